@@ -1,0 +1,33 @@
+//! One account with five million links into the largest ring.
+
+use crate::accounts::Accounts;
+use crate::clock::{Clock, QUIET_SHARE};
+use crate::dice::Dice;
+use crate::window::{Window, cohorts};
+use crate::{Hot, Recipe};
+
+const LINKS: f64 = 5e6;
+const ADDS_A_SECOND: f64 = 1e6 * QUIET_SHARE;
+const LONGEST_LIFE: f64 = 5400.0;
+
+pub(super) fn windows(
+    recipe: Recipe,
+    accounts: Accounts,
+    mainland: u64,
+    dice: Dice,
+) -> Vec<Window> {
+    if recipe.hot == Hot::None {
+        return Vec::new();
+    }
+    // Random partners sometimes coincide, so it takes more draws than that to have so many links.
+    let among = mainland as f64 / recipe.scale;
+    let draws = -among * libm::log(1.0 - LINKS / among);
+    let window = |(cohort, index)| {
+        let dice = dice.numbered(index);
+        Window::new(Clock::Hot(recipe), cohort, move |item, emit| {
+            emit(accounts.resident(dice.numbered(item).below(mainland)), accounts.hot());
+        })
+    };
+    let cohorts = cohorts(ADDS_A_SECOND * recipe.scale, draws / ADDS_A_SECOND, LONGEST_LIFE);
+    cohorts.into_iter().zip(0..).map(window).collect()
+}
