@@ -43,11 +43,13 @@ impl Part {
         (self.index * pieces..(self.index + 1) * pieces).map(move |index| Self { index, count })
     }
 
-    /// This part's share of `items`.
-    pub(crate) fn of(self, items: Range<i64>) -> Range<i64> {
-        let length = (items.end - items.start) as u128;
-        let edge =
-            |index| items.start + (length * u128::from(index) / u128::from(self.count)) as i64;
+    /// This part's share of `items`. Odd items go to different parts for different `rounding`s.
+    pub(crate) fn of(self, items: Range<i64>, rounding: u16) -> Range<i64> {
+        let length = ((items.end - items.start) as u128) << 16;
+        let edge = |index| {
+            let exact = length * u128::from(index) / u128::from(self.count);
+            items.start + ((exact + u128::from(rounding)) >> 16) as i64
+        };
         edge(self.index)..edge(self.index + 1)
     }
 }

@@ -42,6 +42,7 @@ impl Workload {
     /// Later epochs are shuffled, so that the hardest changes are as likely as any to come last.
     pub fn changes(&self, epoch: u64, part: Part) -> Vec<Change> {
         let mut changes = Vec::with_capacity(self.rough_size(epoch, part) as usize);
+        let mut roundings = Dice::new(epoch);
         for window in &self.windows {
             let (added, removed) = window.changed(epoch);
             for (items, delta) in [(added, 1), (removed, -1)] {
@@ -49,7 +50,8 @@ impl Workload {
                     let (from, to) = (self.accounts.id(from), self.accounts.id(to));
                     changes.push(Change { from, to, delta });
                 };
-                part.of(items).for_each(|item| window.links(item, &mut emit));
+                part.of(items, roundings.roll() as u16)
+                    .for_each(|item| window.links(item, &mut emit));
             }
         }
         if epoch > 0 {

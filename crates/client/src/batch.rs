@@ -1,0 +1,29 @@
+//! Rows, encoded once so that every attempt sends the same bytes.
+
+use arrow_array::RecordBatch;
+use arrow_ipc::writer::StreamWriter;
+use arrow_schema::ArrowError;
+use bytes::Bytes;
+
+/// Rows that are applied all together or not at all. Cloning is cheap.
+#[derive(Clone, Debug)]
+pub struct Batch {
+    pub(crate) content_type: &'static str,
+    pub(crate) body: Bytes,
+}
+
+impl Batch {
+    /// CSV, with a header that names the input's columns.
+    pub fn csv(text: impl Into<Bytes>) -> Self {
+        Self { content_type: "text/csv", body: text.into() }
+    }
+
+    /// Arrow columns, which cost both sides much less than CSV does.
+    pub fn arrow(rows: &RecordBatch) -> Result<Self, ArrowError> {
+        let room = rows.get_array_memory_size() + 1024;
+        let mut writer = StreamWriter::try_new(Vec::with_capacity(room), rows.schema_ref())?;
+        writer.write(rows)?;
+        let body = writer.into_inner()?.into();
+        Ok(Self { content_type: "application/vnd.apache.arrow.stream", body })
+    }
+}

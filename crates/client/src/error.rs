@@ -1,0 +1,75 @@
+//! What can go wrong, and for a batch, what that says about its fate.
+
+use std::time::Duration;
+
+use serde::Deserialize;
+
+/// A node's explanation of a failed request.
+#[derive(Clone, Debug, Default, Deserialize, thiserror::Error)]
+#[serde(default)]
+#[error("{detail} (HTTP {status})")]
+pub struct Problem {
+    /// The HTTP status.
+    pub status: u16,
+    /// The kind of problem, such as `epoch-closed`.
+    pub code: String,
+    /// What happened, in words.
+    pub detail: String,
+    /// For a batch: `refused` if this one attempt will never be applied, or else `unknown`.
+    pub outcome: Option<String>,
+}
+
+/// A request that failed for good.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Error {
+    /// A node said no, and asking again would not help.
+    #[error(transparent)]
+    Rejected(#[from] Problem),
+    /// No node gave an answer in time.
+    #[error(
+        "no node answered within {patience:?}; check the addresses, and that a majority of nodes is up (last: {last})"
+    )]
+    Unavailable {
+        /// How long the client kept trying.
+        patience: Duration,
+        /// The most recent failure.
+        last: String,
+    },
+    /// A different cluster now answers at these addresses, and knows nothing of what was sent.
+    #[error(
+        "cluster {found} has replaced cluster {expected}; what was sent before is not in it, so start again"
+    )]
+    ClusterChanged {
+        /// The id that the client first saw.
+        expected: String,
+        /// The id that it sees now.
+        found: String,
+    },
+    /// A reply that this client cannot read.
+    #[error("cannot read the reply; is this a Tidewater node? {0}")]
+    BadReply(String),
+    /// The client was given something that it cannot use.
+    #[error("{0}")]
+    BadOptions(String),
+}
+
+/// A batch that was not acknowledged.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum SendError {
+    /// Nothing that this call sent was applied, or ever will be.
+    #[error("the batch was refused: {0}")]
+    Refused(Error),
+    /// The batch may or may not be applied. To find out, send it again with the same sequence.
+    #[error("the batch's fate is unknown: {0}")]
+    Unknown(Error),
+}
+
+impl Error {
+    /// The kind of problem that a node reported, if one did.
+    pub fn code(&self) -> Option<&str> {
+        match self {
+            Self::Rejected(problem) => Some(&problem.code),
+            _ => None,
+        }
+    }
+}

@@ -1,0 +1,29 @@
+//! Sends batches to a Tidewater cluster and follows its announcements, safely through faults.
+//!
+//! Every request is safe to repeat, so the client repeats it, on one node after another, until it
+//! has an answer or runs out of patience.
+//!
+//! ```no_run
+//! use tidewater_client::{Batch, Client};
+//!
+//! # async fn example() -> Result<(), Box<dyn std::error::Error>> {
+//! let client = Client::new(["127.0.0.1:7400", "127.0.0.1:7401", "127.0.0.1:7402"])?;
+//! let batch = Batch::csv("from,to,delta\n1,2,1\n");
+//! let epoch = client.producer("links", "checkout").send(0, None, &batch).await?;
+//! let announcement = client.announcements(Some(epoch)).next().await?;
+//! println!("epoch {epoch} is final, with digest {}", announcement.digest);
+//! # Ok(()) }
+//! ```
+
+mod announcements;
+mod batch;
+mod client;
+mod error;
+mod failover;
+mod producer;
+
+pub use announcements::{Announcement, Announcements};
+pub use batch::Batch;
+pub use client::{Client, Options, Status};
+pub use error::{Error, Problem, SendError};
+pub use producer::Producer;

@@ -1,0 +1,140 @@
+//! The client against scripted nodes that fail in each way a real one can.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::time::Duration;
+
+use axum::Router;
+use axum::extract::Query;
+use axum::http::StatusCode;
+use axum::routing::{any, get};
+use serde_json::json;
+use tidewater_client::{Batch, Client, Error, Options, SendError};
+use tokio::net::TcpListener;
+
+async fn serve(router: Router) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    tokio::spawn(async { axum::serve(listener, router).await });
+    address
+}
+
+async fn replying(status: u16, cluster: &'static str, body: serde_json::Value) -> String {
+    let status = StatusCode::from_u16(status).unwrap();
+    let reply = (status, [("tidewater-cluster", cluster)], body.to_string());
+    serve(Router::new().fallback(async move || reply)).await
+}
+
+async fn acknowledging() -> String {
+    replying(200, "a", json!({"epoch": 4})).await
+}
+
+async fn failing(status: u16, code: &str, outcome: &str) -> String {
+    replying(status, "a", json!({"code": code, "outcome": outcome})).await
+}
+
+async fn paused() -> String {
+    serve(Router::new().fallback(std::future::pending::<()>)).await
+}
+
+/// Nothing listens on this privileged port.
+fn dead() -> String {
+    "127.0.0.1:1".into()
+}
+
+async fn send(client: &Client) -> Result<u64, SendError> {
+    client.producer("links", "test").send(0, Some(4), &Batch::csv("from,to,delta\n")).await
+}
+
+async fn send_to<const N: usize>(nodes: [String; N]) -> Result<u64, SendError> {
+    send(&Client::new(nodes).unwrap()).await
+}
+
+#[tokio::test]
+async fn a_batch_gets_past_dead_paused_and_failing_nodes() {
+    let unavailable = failing(503, "unavailable", "unknown").await;
+    let nodes = [dead(), paused().await, unavailable, acknowledging().await];
+    assert_eq!(send_to(nodes).await.unwrap(), 4);
+}
+
+#[tokio::test]
+async fn a_refusal_is_final_only_if_no_other_attempt_is_in_doubt() {
+    let refusing = failing(403, "forbidden", "refused").await;
+    assert!(matches!(send_to([dead(), refusing.clone()]).await, Err(SendError::Refused(_))));
+    assert!(matches!(
+        send_to([paused().await, refusing.clone()]).await,
+        Err(SendError::Unknown(_))
+    ));
+    let unsure = failing(503, "unavailable", "unknown").await;
+    assert!(matches!(send_to([unsure, refusing]).await, Err(SendError::Unknown(_))));
+}
+
+#[tokio::test]
+async fn an_epoch_that_closed_without_the_batch_settles_every_attempt() {
+    let nodes = [paused().await, failing(409, "epoch-closed", "refused").await];
+    assert!(matches!(send_to(nodes).await, Err(SendError::Refused(_))));
+}
+
+#[tokio::test]
+async fn silence_is_unknown() {
+    let client = Client::new([paused().await]).unwrap().with_patience(Duration::from_millis(500));
+    assert!(matches!(send(&client).await, Err(SendError::Unknown(Error::Unavailable { .. }))));
+}
+
+#[tokio::test]
+async fn a_busy_node_is_waited_for_and_not_sent_the_batch_twice() {
+    let puts = Arc::new(AtomicUsize::new(0));
+    let counted = puts.clone();
+    let slowly = async move || {
+        counted.fetch_add(1, SeqCst);
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        r#"{"epoch": 4}"#
+    };
+    let busy = Router::new().route("/readyz", get(async || ())).fallback(any(slowly));
+    let options = Options { quiet: Duration::from_secs(1), ..Options::default() };
+    let nodes = [serve(busy.clone()).await, serve(busy).await];
+    send(&Client::with_options(nodes, options).unwrap()).await.unwrap();
+    assert_eq!(puts.load(SeqCst), 1);
+}
+
+#[tokio::test]
+async fn another_cluster_is_refused() {
+    let nodes = [acknowledging().await, replying(200, "b", json!({"epoch": 4})).await];
+    let options = Options { quiet: Duration::from_secs(10), ..Options::default() };
+    let client = Client::with_options(nodes, options).unwrap();
+    send(&client).await.unwrap();
+    let outcome = send(&client.shifted(1)).await;
+    assert!(matches!(outcome, Err(SendError::Unknown(Error::ClusterChanged { .. }))));
+}
+
+/// A node that sends three announcements, the first `skip` epochs too late, and then half of one.
+async fn announcing(skip: u64) -> String {
+    let events = async move |Query(query): Query<HashMap<String, u64>>| {
+        let event = |epoch| {
+            let data = json!({"cluster": "a", "epoch": epoch, "digest": "0", "batches": 0,
+                              "changes": 0, "iterations": 0});
+            format!(":\n\nid: {epoch}\ndata: {data}\n\n")
+        };
+        (query["from"] + skip..).take(3).map(event).collect::<String>() + "data: {\"clus"
+    };
+    serve(Router::new().route("/v1/announcements", get(events))).await
+}
+
+#[tokio::test]
+async fn announcements_resume_without_gaps_or_repeats() {
+    let nodes =
+        [announcing(0).await, paused().await, announcing(1).await, dead(), announcing(0).await];
+    let mut announcements = Client::new(nodes).unwrap().announcements(Some(5));
+    for epoch in 5..25 {
+        assert_eq!(announcements.next().await.unwrap().epoch, epoch);
+    }
+}
+
+#[tokio::test]
+async fn forgotten_announcements_are_an_error() {
+    let client = Client::new([failing(410, "gone", "unknown").await]).unwrap();
+    let mut announcements = client.announcements(Some(0));
+    assert_eq!(announcements.next().await.unwrap_err().code(), Some("gone"));
+    assert!(announcements.next().await.is_err());
+}
