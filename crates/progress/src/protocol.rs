@@ -1,0 +1,221 @@
+//! One seat's part in the distributed protocol.
+//!
+//! A seat adds its workers' reports to its children's, and sends the sum to its parent. Because
+//! reports are added whole and links deliver in order, exactly once, the root has always applied
+//! **a prefix of every worker's steps**. That is all that safety needs, so the caller may hold a
+//! sum for as long as it likes: when to call [`Protocol::send_up`] is a matter of speed alone.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::link::{Content, Link, Packet};
+use crate::root::Root;
+use crate::{Advance, Epoch, Generation, Outstanding, Paths, Report, Seat, Tree};
+
+/// What one seat sends to its parent or to a child.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Message {
+    /// The generation that it belongs to. Any other ignores it.
+    pub generation: Generation,
+    /// The link's packet.
+    pub packet: Packet<Body>,
+}
+
+/// The payload of a [`Message`].
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub enum Body {
+    /// From a child.
+    Report(Report),
+    /// From the parent.
+    Advance(Advance),
+}
+
+/// A message that no correct seat of this generation would send. It is ignored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("seat {0} sent progress that does not fit this dataflow: run one build on every node")]
+pub struct Malformed(pub Seat);
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+enum Role {
+    Root(Box<Root>),
+    Branch { parent: Seat, sum: Report },
+}
+
+/// One seat's state in the protocol. Reports and messages go in; messages and advances come out.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Protocol {
+    paths: Arc<Paths>,
+    generation: Generation,
+    seat: Seat,
+    tree: Tree,
+    role: Role,
+    links: BTreeMap<Seat, Link<Body>>,
+    for_workers: Advance,
+    for_children: Advance,
+    outgoing: Vec<(Seat, Packet<Body>)>,
+}
+
+impl Protocol {
+    /// The state of `seat` as `generation` begins, with `first` as its first epoch.
+    pub fn new(
+        paths: Arc<Paths>,
+        generation: Generation,
+        tree: Tree,
+        seat: Seat,
+        first: Epoch,
+    ) -> Self {
+        let role = match tree.parent(seat) {
+            Some(parent) => Role::Branch { parent, sum: Report::default() },
+            None => Role::Root(Box::new(Root::new(paths.clone(), tree, first))),
+        };
+        let neighbours = tree.children(seat).chain(tree.parent(seat));
+        let links = neighbours.map(|neighbour| (neighbour, Link::default())).collect();
+        let (for_workers, for_children, outgoing) = Default::default();
+        let mut protocol = Self {
+            paths,
+            generation,
+            seat,
+            tree,
+            role,
+            links,
+            for_workers,
+            for_children,
+            outgoing,
+        };
+        protocol.conclude();
+        protocol
+    }
+
+    /// Takes in one or more whole steps of a local worker. A worker's steps must come in order.
+    pub fn report(&mut self, report: Report) {
+        self.add(self.seat, report);
+    }
+
+    /// Takes in a message from another seat.
+    pub fn receive(&mut self, from: Seat, message: Message) -> Result<(), Malformed> {
+        if message.generation != self.generation {
+            return Ok(());
+        }
+        if matches!(&message.packet.content, Content::Payload(_, body) if !self.fits(from, body)) {
+            return Err(Malformed(from));
+        }
+        let received = self.links.get_mut(&from).ok_or(Malformed(from))?.receive(message.packet);
+        self.outgoing.extend(received.replies.into_iter().map(|reply| (from, reply)));
+        for body in received.delivered {
+            match body {
+                Body::Report(report) => self.add(from, report),
+                Body::Advance(advance) => self.pass_down(advance),
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether a sum is waiting for [`Protocol::send_up`].
+    pub fn has_sum(&self) -> bool {
+        matches!(&self.role, Role::Branch { sum, .. } if !sum.is_empty())
+    }
+
+    /// Sends the parent everything heard since last time, as one sum.
+    pub fn send_up(&mut self) {
+        if let Role::Branch { parent, sum } = &mut self.role
+            && !sum.is_empty()
+        {
+            let (parent, sum) = (*parent, std::mem::take(sum));
+            self.send(parent, Body::Report(sum));
+        }
+    }
+
+    /// To be called at a steady pace while the protocol is not quiet, to repair lost messages.
+    pub fn tick(&mut self) {
+        for (neighbour, link) in &mut self.links {
+            self.outgoing.extend(link.tick().map(|packet| (*neighbour, packet)));
+        }
+    }
+
+    /// Whether every message to and from this seat has been acknowledged.
+    pub fn is_quiet(&self) -> bool {
+        self.links.values().all(Link::is_quiet)
+    }
+
+    /// The neighbours that are late in acknowledging.
+    pub fn overdue(&self) -> impl Iterator<Item = Seat> {
+        self.links.iter().filter(|(_, link)| link.is_overdue()).map(|(seat, _)| *seat)
+    }
+
+    /// Whether [`Protocol::take_messages`] has anything to give.
+    pub fn has_messages(&self) -> bool {
+        !self.outgoing.is_empty() || !self.for_children.is_empty()
+    }
+
+    /// The messages to send. Advances that piled up since last time go to each child as one.
+    pub fn take_messages(&mut self) -> Vec<(Seat, Message)> {
+        let advance = std::mem::take(&mut self.for_children);
+        if !advance.is_empty() {
+            for child in self.tree.children(self.seat) {
+                self.send(child, Body::Advance(advance.clone()));
+            }
+        }
+        let generation = self.generation;
+        self.outgoing.drain(..).map(|(to, packet)| (to, Message { generation, packet })).collect()
+    }
+
+    /// What this seat's workers may now be told.
+    pub fn take_advance(&mut self) -> Advance {
+        std::mem::take(&mut self.for_workers)
+    }
+
+    /// What keeps the oldest unfinished epoch from completing. Only the root knows.
+    pub fn outstanding(&self) -> Vec<Outstanding> {
+        match &self.role {
+            Role::Root(root) => root.outstanding(),
+            Role::Branch { .. } => Vec::new(),
+        }
+    }
+
+    fn add(&mut self, from: Seat, report: Report) {
+        match &mut self.role {
+            Role::Root(root) => root.apply(from, report),
+            Role::Branch { sum, .. } => sum.merge(report),
+        }
+        self.conclude();
+    }
+
+    fn conclude(&mut self) {
+        if let Role::Root(root) = &mut self.role {
+            let advance = root.conclude();
+            self.pass_down(advance);
+        }
+    }
+
+    fn pass_down(&mut self, advance: Advance) {
+        if self.tree.children(self.seat).len() > 0 {
+            self.for_children.merge(advance.clone());
+        }
+        self.for_workers.merge(advance);
+    }
+
+    fn send(&mut self, to: Seat, body: Body) {
+        let link = self.links.get_mut(&to).expect("a seat has a link to each neighbour");
+        self.outgoing.push((to, link.send(body)));
+    }
+
+    /// Whether `body` is going the right way, and names only things that this graph has.
+    fn fits(&self, from: Seat, body: &Body) -> bool {
+        let graph = self.paths.graph();
+        match body {
+            Body::Report(report) => {
+                self.tree.parent(from) == Some(self.seat)
+                    && report.deltas.iter().all(|(at, _)| {
+                        at.location.index() < graph.locations().len()
+                            && at.time.depth() == graph.depth(at.location)
+                    })
+            }
+            Body::Advance(advance) => {
+                self.tree.parent(self.seat) == Some(from)
+                    && advance.frontiers.keys().all(|watch| watch.index() < graph.watches().len())
+            }
+        }
+    }
+}
