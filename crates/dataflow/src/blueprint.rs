@@ -1,0 +1,117 @@
+//! Everything that building a dataflow for one worker leaves behind.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::io;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+
+use tidewater_progress::{Epoch, Graph, Location, StuckCycle, WorkerId};
+
+use crate::channel::Arrivals;
+use crate::state::Saveable;
+use crate::step_log::SharedLog;
+use crate::worker::{Operator, Watcher};
+use crate::{Router, Scope};
+
+/// Why a dataflow cannot run.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BuildError {
+    /// A record could go round a cycle without its time advancing.
+    #[error(transparent)]
+    StuckCycle(#[from] StuckCycle),
+    /// An operator was begun but given no logic.
+    #[error("operator `{0}` has no logic: call `build` on it")]
+    Unbuilt(String),
+    /// Two inputs, two keyed states or two answers share a name.
+    #[error("the name `{0}` is used twice: give each input, keyed state and answer its own")]
+    NameTaken(String),
+    /// The graph depends on which worker it was built for.
+    #[error("worker {0} built a different graph: the dataflow must have one shape on every worker")]
+    Uneven(WorkerId),
+}
+
+/// Answers an encoded question, as of an epoch.
+pub(crate) type Answerer = Box<dyn Fn(Epoch, &[u8]) -> io::Result<Vec<u8>> + Send + Sync>;
+
+/// A way into the dataflow from outside: where its capabilities are held, and the channel it feeds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Door {
+    pub input: Location,
+    pub channel: usize,
+    pub channel_location: Location,
+}
+
+/// What is the same on every worker.
+#[derive(Clone, Default, PartialEq, Eq)]
+pub(crate) struct Shape {
+    pub graph: Graph,
+    pub inputs: BTreeMap<String, Door>,
+    /// The doors behind [`Scope::epochs`].
+    pub clocks: Vec<Door>,
+}
+
+/// The parts of a worker that other threads may use while it runs.
+#[derive(Default)]
+pub(crate) struct Reachable {
+    pub states: BTreeMap<String, Box<dyn Saveable>>,
+    pub answers: BTreeMap<String, Answerer>,
+}
+
+/// What a worker is told about where it runs.
+#[derive(Clone)]
+pub(crate) struct Surroundings {
+    pub router: Router,
+    pub secret: u64,
+    /// Identifies the checkpoint being saved; see [`crate::state`].
+    pub cut: Arc<AtomicU64>,
+}
+
+pub(crate) struct Blueprint {
+    pub worker: WorkerId,
+    pub surroundings: Surroundings,
+    pub log: SharedLog,
+    pub shape: Shape,
+    pub reachable: Reachable,
+    pub operators: Vec<Operator>,
+    pub channels: Vec<Box<dyn Arrivals>>,
+    pub watchers: Vec<Watcher>,
+    pub mistake: Option<BuildError>,
+}
+
+impl Blueprint {
+    pub fn draw(
+        dataflow: &dyn Fn(&Scope),
+        worker: WorkerId,
+        surroundings: &Surroundings,
+    ) -> Result<Self, BuildError> {
+        let shared = Rc::new(RefCell::new(Self::blank(worker, surroundings)));
+        dataflow(&Scope::top(shared.clone()));
+        let mut drawn = shared.replace(Self::blank(worker, surroundings));
+        let unbuilt = drawn.operators.iter().find(|operator| operator.logic.is_none());
+        let unbuilt = unbuilt.map(|operator| BuildError::Unbuilt(operator.holder.name.clone()));
+        drawn.mistake.take().or(unbuilt).map_or(Ok(drawn), Err)
+    }
+
+    /// Notes a mistake if `name` was already `taken`.
+    pub fn refuse_if(&mut self, taken: bool, name: &str) {
+        if taken {
+            self.mistake.get_or_insert(BuildError::NameTaken(name.into()));
+        }
+    }
+
+    fn blank(worker: WorkerId, surroundings: &Surroundings) -> Self {
+        Self {
+            worker,
+            surroundings: surroundings.clone(),
+            log: SharedLog::default(),
+            shape: Shape::default(),
+            reachable: Reachable::default(),
+            operators: Vec::new(),
+            channels: Vec::new(),
+            watchers: Vec::new(),
+            mistake: None,
+        }
+    }
+}

@@ -1,0 +1,92 @@
+//! Saving and restoring workers, a chunk at a time.
+//!
+//! A chunk is a list of sections, each the name of a keyed state and some of its entries. No key
+//! is in two chunks, so they can be restored in any order.
+
+use std::io;
+use std::sync::atomic::Ordering;
+
+use borsh::BorshDeserialize;
+use bytes::Bytes;
+use tidewater_progress::{Epoch, WorkerId};
+
+use super::Engine;
+use crate::encode;
+use crate::state::NO_CUT;
+
+/// The next piece of a worker's checkpoint.
+#[derive(Debug)]
+pub enum Saved {
+    /// This seat does not yet know the epoch to be complete.
+    NotYet,
+    /// Bytes for [`Engine::restore`].
+    Chunk {
+        /// They may exceed the size asked for, by about one segment of a map.
+        bytes: Bytes,
+        /// Whether the worker has now been saved in full.
+        last: bool,
+    },
+    /// The checkpoint was given up, or a later one has replaced it.
+    Abandoned,
+}
+
+/// Why a chunk cannot be restored.
+#[derive(Debug, thiserror::Error)]
+pub enum RestoreError {
+    /// The worker is on another seat.
+    #[error("worker {0} is not on this node")]
+    Elsewhere(WorkerId),
+    /// The checkpoint has a keyed state that the dataflow does not.
+    #[error("the checkpoint holds state `{0}`, which this job lacks: run the job that wrote it")]
+    UnknownState(String),
+    /// The entries are not of the dataflow's types.
+    #[error("the checkpoint cannot be read ({0}): run the build of the job that wrote it")]
+    Unreadable(#[from] io::Error),
+}
+
+impl Engine {
+    /// The next chunk, of about `max_bytes`, of a local worker's state as it was at the end of
+    /// `epoch`, which must have been closed as a checkpoint. The job carries on meanwhile.
+    ///
+    /// Calls for one worker must not overlap.
+    pub fn save(&self, worker: WorkerId, epoch: Epoch, max_bytes: usize) -> Saved {
+        if self.progress.lock().unfinished <= epoch {
+            return Saved::NotYet;
+        }
+        let Some(slot) = self.slot(worker) else { return Saved::Abandoned };
+        let mut chunk = Vec::new();
+        for (name, state) in &slot.reachable.states {
+            encode(&(name, 0u64), &mut chunk);
+            let (start, mut done) = (chunk.len(), false);
+            while !done && chunk.len() < max_bytes.max(start + 1) {
+                let Some(last) = state.save_some(epoch, &mut chunk) else {
+                    return Saved::Abandoned;
+                };
+                done = last;
+            }
+            let length = (chunk.len() - start) as u64;
+            chunk[start - 8..start].copy_from_slice(&length.to_le_bytes());
+            if !done {
+                return Saved::Chunk { bytes: chunk.into(), last: false };
+            }
+        }
+        Saved::Chunk { bytes: chunk.into(), last: true }
+    }
+
+    /// Stops keeping old values for the checkpoint that is being saved.
+    pub fn abandon_checkpoint(&self) {
+        self.cut.store(NO_CUT, Ordering::Release);
+    }
+
+    /// Loads one chunk into a local worker. All chunks must be loaded before [`Engine::start`].
+    pub fn restore(&self, worker: WorkerId, mut chunk: &[u8]) -> Result<(), RestoreError> {
+        let states = &self.slot(worker).ok_or(RestoreError::Elsewhere(worker))?.reachable.states;
+        while !chunk.is_empty() {
+            let (name, length) = <(String, u64)>::deserialize(&mut chunk)?;
+            let entries = chunk.split_off(..length as usize);
+            let entries = entries.ok_or(io::Error::from(io::ErrorKind::UnexpectedEof))?;
+            states.get(&name).ok_or(RestoreError::UnknownState(name))?.restore(entries)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,43 @@
+//! Parcels waiting for a worker, or for a flush.
+
+use std::collections::VecDeque;
+
+/// Small deliveries are copied together up to this size; larger ones are moved as they are.
+const BUNDLE_BYTES: usize = 64 << 10;
+
+/// About how much mail is taken at once. It bounds the length of a step, and the size of a packet.
+const TAKE_BYTES: usize = 256 << 10;
+
+#[derive(Default)]
+pub(super) struct Mailbox {
+    bundles: VecDeque<Vec<u8>>,
+}
+
+impl Mailbox {
+    /// Adds whole parcels. It may take the buffer, or leave it to be used again.
+    pub fn put(&mut self, parcels: &mut Vec<u8>) {
+        match self.bundles.back_mut() {
+            Some(last) if last.len() + parcels.len() <= BUNDLE_BYTES => {
+                last.extend_from_slice(parcels)
+            }
+            _ if parcels.len() <= BUNDLE_BYTES / 4 => self.bundles.push_back(parcels.clone()),
+            _ => self.bundles.push_back(std::mem::take(parcels)),
+        }
+    }
+
+    /// The oldest mail, and whether there is more.
+    pub fn take(&mut self) -> (Vec<Vec<u8>>, bool) {
+        let (mut taken, mut bytes) = (Vec::new(), 0);
+        while bytes < TAKE_BYTES
+            && let Some(bundle) = self.bundles.pop_front()
+        {
+            bytes += bundle.len();
+            taken.push(bundle);
+        }
+        (taken, !self.is_empty())
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.bundles.is_empty()
+    }
+}

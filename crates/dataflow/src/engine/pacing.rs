@@ -1,0 +1,41 @@
+//! How eagerly a seat sends. None of this affects safety.
+
+use std::time::Duration;
+
+use tidewater_progress::Tree;
+
+/// The engine's trade-offs between waiting and sending many packets.
+#[derive(Clone, Copy, Debug)]
+pub struct Pacing {
+    /// Whether parcels are relayed over a grid, instead of going straight to each seat.
+    pub relay: bool,
+    /// The most children that a seat has in the progress tree.
+    pub fan_in: u32,
+    /// After sending parcels, a seat rests this long for each packet. A lone record then travels
+    /// at once, while a flood is gathered into fewer, fuller packets.
+    pub rest_per_packet: Duration,
+    /// The longest such rest.
+    pub longest_rest: Duration,
+    /// The least time between two reports, so that a parent can keep up with all its children.
+    pub report_gap: Duration,
+    /// The longest that a sum is held because local workers are still busy.
+    pub longest_hold: Duration,
+    /// How often links acknowledge, and look for lost packets.
+    pub tick: Duration,
+}
+
+impl Pacing {
+    /// What suits a generation of this size.
+    pub fn for_seats(seats: u32) -> Self {
+        let siblings = Tree::new(seats).children(tidewater_progress::Seat(0)).len() as u32;
+        Self {
+            relay: seats > 20,
+            fan_in: Tree::MAX_FAN_IN,
+            rest_per_packet: Duration::from_micros(60),
+            longest_rest: Duration::from_millis(2),
+            report_gap: Duration::from_micros(40) * siblings,
+            longest_hold: Duration::from_millis(5),
+            tick: Duration::from_millis(200),
+        }
+    }
+}

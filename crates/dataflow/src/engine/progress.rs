@@ -1,0 +1,153 @@
+//! The engine's side of progress: closing epochs, settling the sum, and acting on advances.
+//!
+//! It also decides which epochs are *admitted*. A worker handles the records of an epoch only once
+//! this seat has closed the one before, and so knows whether that one is to be a checkpoint. If it
+//! is, the records wait until it is complete and has been cut.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use tidewater_progress::{
+    Antichain, Completion, Epoch, Location, Paths, Protocol, Report, Seat, Tree,
+};
+
+use super::flush::Reason;
+use super::{Engine, Pacing, Setup};
+use crate::blueprint::Door;
+use crate::worker::Interest;
+
+pub(super) struct Progress {
+    pub protocol: Protocol,
+    /// The first epoch that this seat has not closed.
+    pub open: Epoch,
+    /// The first epoch that this seat does not know to be complete.
+    pub unfinished: Epoch,
+    /// Closed epochs that are to be checkpoints and are not complete yet.
+    pub cuts_ahead: VecDeque<Epoch>,
+    completed: Vec<Completion>,
+}
+
+impl Progress {
+    pub fn new(paths: Arc<Paths>, setup: &Setup, pacing: &Pacing) -> Self {
+        let (tree, first) = (Tree::with_max_fan_in(setup.seats, pacing.fan_in), setup.first_epoch);
+        Self {
+            protocol: Protocol::new(paths, setup.generation, tree, setup.seat, first),
+            open: first,
+            unfinished: first,
+            cuts_ahead: VecDeque::new(),
+            completed: Vec::new(),
+        }
+    }
+}
+
+impl Engine {
+    /// Says that this seat will feed no more for `epoch`. Every seat must close every epoch, in
+    /// order, and all must agree on whether it is a `checkpoint`, to be saved once it is complete.
+    pub fn close(&self, epoch: Epoch, checkpoint: bool) {
+        let Self { shape, slots, .. } = self;
+        let mut report = Report::default();
+        for door in shape.inputs.values().chain(&shape.clocks) {
+            report.deltas.add(door.input, epoch.into(), -1);
+            report.deltas.add(door.input, epoch.next().into(), 1);
+        }
+        // The first clock is the engine's own, and nothing listens to it.
+        for clock in &shape.clocks[1..] {
+            report.deltas.add(clock.channel_location, epoch.into(), slots.len() as i64);
+        }
+
+        let mut progress = self.progress.lock();
+        assert_eq!(epoch, progress.open, "epochs are closed in order");
+        progress.open = epoch.next();
+        progress.cuts_ahead.extend(checkpoint.then_some(epoch));
+        self.schedule.lock().sum.merge(report);
+        self.pass_on_advance(&mut progress);
+        drop(progress);
+
+        for clock in &shape.clocks[1..] {
+            self.post_from_outside(clock, epoch, slots.iter().map(|slot| slot.id), &[]);
+        }
+        self.add_to_sum(Report::default());
+    }
+
+    /// The epochs that have become complete, in order. Every seat learns of every one.
+    pub fn take_completed(&self) -> Vec<Completion> {
+        std::mem::take(&mut self.progress.lock().completed)
+    }
+
+    /// Each watched frontier, as this seat knows it.
+    pub fn frontiers(&self) -> Vec<(Location, Antichain)> {
+        let schedule = self.schedule.lock();
+        let watches = self.shape.graph.watches().zip(&schedule.view().frontiers);
+        watches.map(|((_, location, _), frontier)| (location, Antichain::clone(frontier))).collect()
+    }
+
+    /// Counts records that are about to come through `door`, while its capability is still held.
+    pub(super) fn count_as_fed(&self, door: &Door, epoch: Epoch, records: i64) {
+        let progress = self.progress.lock();
+        assert!(epoch >= progress.open, "epoch {epoch} was fed after it was closed");
+        self.schedule.lock().sum.deltas.add(door.channel_location, epoch.into(), records);
+    }
+
+    pub(super) fn add_to_sum(&self, report: Report) {
+        let mut schedule = self.schedule.lock();
+        schedule.sum.merge(report);
+        let idle = schedule.is_idle();
+        drop(schedule);
+        self.sum_grew(idle);
+    }
+
+    /// While local workers are busy the sum is held, since their next steps will mostly cancel it.
+    pub(super) fn sum_grew(&self, idle: bool) {
+        match (idle, self.is_root()) {
+            (true, true) => self.settle(&mut self.progress.lock()),
+            (true, false) => self.want_flush(Reason::Idle),
+            (false, _) => self.want_flush(Reason::Sum),
+        }
+    }
+
+    /// Hands the sum to the protocol. Holding `progress` throughout keeps sums in order.
+    pub(super) fn settle(&self, progress: &mut Progress) {
+        let sum = self.schedule.lock().take_sum();
+        progress.protocol.report(sum);
+        self.pass_on_advance(progress);
+    }
+
+    /// Acts on whatever the protocol has learned.
+    pub(super) fn pass_on_advance(&self, progress: &mut Progress) {
+        if progress.protocol.has_messages() {
+            self.want_flush(Reason::Now);
+        }
+        let advance = progress.protocol.take_advance();
+        if let Some(last) = advance.completions.last() {
+            progress.unfinished = last.epoch.next();
+            while let Some(cut) = progress.cuts_ahead.pop_front_if(|cut| *cut <= last.epoch) {
+                self.cut.store(cut.0, Ordering::Release);
+            }
+            progress.completed.extend(advance.completions);
+            self.wake.completed();
+        }
+
+        let admitted = progress.cuts_ahead.front().copied().unwrap_or(progress.open);
+        let mut schedule = self.schedule.lock();
+        let mut changed = Interest::default();
+        advance.frontiers.keys().for_each(|watch| changed.add(Interest::watch(*watch)));
+        if admitted != schedule.view().admitted {
+            changed.add(Interest::ADMISSION);
+        }
+        if !changed.is_empty() {
+            let woken = schedule.publish(changed, |view| {
+                view.admitted = admitted;
+                for (watch, frontier) in advance.frontiers {
+                    view.frontiers[watch.index()] = Arc::new(frontier);
+                }
+            });
+            drop(schedule);
+            self.wake_threads(woken);
+        }
+    }
+
+    pub(super) fn is_root(&self) -> bool {
+        self.setup.seat == Seat(0)
+    }
+}

@@ -1,0 +1,147 @@
+//! Operators with any number of inputs and outputs. Every other operator is built from this one.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tidewater_progress::{Holds, Location, ScopeId, Summary, Totals};
+
+use crate::capability::Holder;
+use crate::port::{Passage, Queue, SharedFrontier};
+use crate::worker::{Operator, Watcher};
+use crate::{Capability, Input, Output, Scope, Scratch, Stream};
+
+/// How much an operator needs to know about the frontier at one of its inputs.
+///
+/// Each move of a watched frontier is a message to every node, so ask for no more than you need.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Watch {
+    /// The operator runs free, handling records as they come.
+    Nothing,
+    /// The epoch and the iterations of this many outermost loops. `Depth(0)` is the epoch alone.
+    Depth(usize),
+    /// The epoch and the iteration of every enclosing loop.
+    Exact,
+}
+
+/// An operator being put together: add its inputs and outputs, then [`build`](Self::build) it.
+///
+/// ```
+/// # use tidewater_dataflow::*;
+/// fn split(numbers: &Stream<u64>) -> (Stream<u64>, Stream<u64>) {
+///     let mut operator = numbers.scope().operator("split");
+///     let mut input = operator.input(numbers, Watch::Nothing);
+///     let (mut even, evens) = operator.output();
+///     let (mut odd, odds) = operator.output();
+///     operator.build(move |_| {
+///         for (capability, numbers) in &mut input {
+///             let (evens, odds) = numbers.into_iter().partition(|number| number % 2 == 0);
+///             even.send(&capability, evens);
+///             odd.send(&capability, odds);
+///         }
+///     });
+///     (evens, odds)
+/// }
+/// ```
+#[must_use = "an operator does nothing until it is built"]
+pub struct OperatorBuilder {
+    scope: Scope,
+    holder: Arc<Holder>,
+}
+
+/// What an operator can ask of its worker while it runs.
+pub struct Step<'a> {
+    pub(crate) holder: &'a Arc<Holder>,
+    pub(crate) scratch: &'a mut Scratch,
+    pub(crate) again: bool,
+    pub(crate) failure: &'a mut Option<String>,
+}
+
+impl Scope {
+    /// Begins an operator. Its name appears in errors, and in the list of what holds an epoch back.
+    pub fn operator(&self, name: &str) -> OperatorBuilder {
+        let mut blueprint = self.blueprint();
+        let location = blueprint.shape.graph.add_location(self.id, name, Holds::Capabilities);
+        let (operator, log) = (blueprint.operators.len(), blueprint.log.clone());
+        log.lock().runnable.push(false);
+        log.lock().capabilities.push(0);
+        let holder = Arc::new(Holder { name: name.into(), operator, location, log });
+        blueprint.operators.push(Operator { holder: holder.clone(), logic: None });
+        OperatorBuilder { scope: self.clone(), holder }
+    }
+}
+
+impl OperatorBuilder {
+    /// Adds an input that receives this worker's share of `stream`.
+    pub fn input<T>(&mut self, stream: &Stream<T>, watch: Watch) -> Input<T> {
+        let mut input = self.loose_input(self.scope.id, Passage::Within(Summary::SAME));
+        stream.lead_to(&input.queue);
+        input.frontier = match watch {
+            Watch::Nothing => None,
+            Watch::Depth(depth) => Some(self.watch(input.queue.location, depth)),
+            Watch::Exact => Some(self.watch(input.queue.location, usize::MAX)),
+        };
+        input
+    }
+
+    /// Adds an output, and returns it with the stream of what is sent on it.
+    pub fn output<T>(&mut self) -> (Output<T>, Stream<T>) {
+        let stream = self.scope.stream(self.holder.location);
+        (Output { consumers: stream.consumers.clone(), holder: self.holder.clone() }, stream)
+    }
+
+    /// Gives the operator its logic. It is run when records arrive and, while it holds a
+    /// capability, when a frontier that it watches moves. It must never block.
+    pub fn build(self, logic: impl FnMut(&mut Step) + Send + 'static) {
+        self.scope.blueprint().operators[self.holder.operator].logic = Some(Box::new(logic));
+    }
+
+    /// An input in the scope `from`, which no stream leads to yet.
+    pub(crate) fn loose_input<T>(&mut self, from: ScopeId, passage: Passage) -> Input<T> {
+        let Holder { name, operator, location: own, .. } = &*self.holder;
+        let graph = &mut self.scope.blueprint().shape.graph;
+        let location = graph.add_location(from, name, Holds::Records);
+        match passage {
+            Passage::Within(summary) => graph.connect(location, *own, summary),
+            Passage::Enter => graph.enter(location, *own),
+            Passage::Leave => graph.leave(location, *own),
+        }
+        let queue = Arc::new(Queue { location, operator: *operator, batches: Mutex::default() });
+        Input { queue, holder: self.holder.clone(), passage, frontier: None }
+    }
+
+    /// Says that this operator sends to `location` other than through an output.
+    pub(crate) fn posts_to(&mut self, location: Location) {
+        self.scope.blueprint().shape.graph.connect(self.holder.location, location, Summary::SAME);
+    }
+
+    fn watch(&mut self, location: Location, depth: usize) -> SharedFrontier {
+        let mut blueprint = self.scope.blueprint();
+        let watch = blueprint.shape.graph.watch(location, depth);
+        let (operator, frontier) = (self.holder.operator, SharedFrontier::default());
+        blueprint.watchers.push(Watcher { watch, operator, frontier: frontier.clone() });
+        frontier
+    }
+}
+
+impl<T> Stream<T> {
+    pub(crate) fn lead_to(&self, queue: &Arc<Queue<T>>) {
+        self.scope.blueprint().shape.graph.connect(self.source, queue.location, Summary::SAME);
+        self.consumers.queues.lock().push(queue.clone());
+    }
+}
+
+impl Step<'_> {
+    /// Adds `change`, wrapping, to the digest of the output at the capability's epoch.
+    /// It travels with this step's progress, so it costs no message of its own.
+    pub fn add_to_digest(&mut self, capability: &Capability, change: u64) {
+        capability.assert_held_by(self.holder);
+        let totals = Totals { digest_change: change, iterations: 0 };
+        self.holder.log.lock().total(capability.epoch(), totals);
+    }
+
+    /// Asks to be run again soon, so that long work can be done a slice at a time without holding
+    /// a thread. The operator must keep a capability, which is what marks the work as unfinished.
+    pub fn run_again(&mut self) {
+        self.again = true;
+    }
+}

@@ -1,0 +1,63 @@
+//! The streams that come from outside: inputs, and the passing of epochs.
+
+use std::collections::VecDeque;
+
+use tidewater_progress::{Graph, Holds, Summary};
+
+use crate::blueprint::Door;
+use crate::{Capability, Record, Scope, Stream, Watch};
+
+/// How many records of a large batch are let in at each step: few enough to stay in cache.
+const SLICE: usize = 8192;
+
+impl Scope {
+    /// The records of the input called `name`. Each batch arrives on some worker as soon as it is
+    /// certain to be in its epoch, which is usually before that epoch closes.
+    ///
+    /// Records of one epoch may arrive while earlier epochs are still at work. An operator that
+    /// changes keyed state should hold them until its frontier has passed those epochs.
+    pub fn input<T: Record>(&self, name: &str) -> Stream<T> {
+        let (door, batches) = self.door::<Vec<u8>>(name);
+        let taken = self.blueprint().shape.inputs.insert(name.into(), door);
+        self.blueprint().refuse_if(taken.is_some(), name);
+
+        let mut unread: VecDeque<(Capability, Vec<u8>, usize)> = VecDeque::new();
+        batches.unary(name, Watch::Nothing, move |input, output, step| {
+            for (capability, batches) in input {
+                unread.extend(batches.into_iter().map(|batch| (capability.clone(), batch, 0)));
+            }
+            let Some((capability, batch, offset)) = unread.front_mut() else { return };
+            let (mut rest, mut records) = (&batch[*offset..], Vec::new());
+            while !rest.is_empty() && records.len() < SLICE {
+                match T::deserialize(&mut rest) {
+                    Ok(record) => records.push(record),
+                    // The capability is kept, so the epoch stalls rather than losing the batch.
+                    Err(error) => {
+                        return *step.failure = Some(format!("unreadable batch: {error}"));
+                    }
+                }
+            }
+            output.send(capability, records);
+            *offset = batch.len() - rest.len();
+            if rest.is_empty() {
+                unread.pop_front();
+            }
+            step.run_again();
+        })
+    }
+
+    /// One record on every worker as each epoch closes, even an epoch with no input.
+    pub fn epochs(&self) -> Stream<()> {
+        let (door, closes) = self.door("epochs");
+        self.blueprint().shape.clocks.push(door);
+        closes
+    }
+
+    pub(crate) fn door<T: Record>(&self, name: &str) -> (Door, Stream<T>) {
+        let (channel, arrivals) = self.with_id(Graph::TOP).channel(name);
+        let graph = &mut self.blueprint().shape.graph;
+        let input = graph.add_location(Graph::TOP, name, Holds::Input);
+        graph.connect(input, arrivals.source, Summary::SAME);
+        (Door { input, channel, channel_location: arrivals.source }, arrivals)
+    }
+}

@@ -1,0 +1,92 @@
+//! Loops: entering, going round, and leaving.
+//!
+//! ```text
+//!            ┌─ loop ─────────────────────────────┐
+//! stream ─ enter ─▶ concat ─▶ body ─┬─────────▶ leave ─▶ result
+//!            │        ▲             │             │
+//!            │        └─ feedback ◀─┘ iteration+1 │
+//!            └────────────────────────────────────┘
+//! ```
+//!
+//! Queues are unbounded, so a feedback edge never blocks and a loop cannot deadlock.
+
+use std::sync::Arc;
+
+use tidewater_progress::{ScopeId, Summary};
+
+use crate::port::{Passage, Queue};
+use crate::{Scope, Stream};
+
+/// The open end of a feedback edge.
+#[must_use = "nothing goes round the loop until its feedback is connected"]
+pub struct Feedback<T>(Arc<Queue<T>>);
+
+impl<T> Feedback<T> {
+    /// Closes the loop: the records of `stream` go round again.
+    pub fn connect(self, stream: &Stream<T>) {
+        stream.lead_to(&self.0);
+    }
+}
+
+impl Scope {
+    /// An edge back to the start of this loop, and the stream of what comes along it, one
+    /// iteration later than it was sent.
+    pub fn feedback<T: Clone + Send + 'static>(&self) -> (Feedback<T>, Stream<T>) {
+        self.feedback_by(1)
+    }
+
+    /// Like [`Scope::feedback`], but `iterations` later. A cycle must add at least one in all.
+    pub fn feedback_by<T: Clone + Send + 'static>(
+        &self,
+        iterations: u32,
+    ) -> (Feedback<T>, Stream<T>) {
+        let (queue, stream) =
+            self.passage("feedback", self.id, Passage::Within(Summary(iterations)));
+        (Feedback(queue), stream)
+    }
+
+    /// An operator in this scope that passes on records from the scope `from`, changing their time.
+    fn passage<T: Clone + Send + 'static>(
+        &self,
+        name: &str,
+        from: ScopeId,
+        passage: Passage,
+    ) -> (Arc<Queue<T>>, Stream<T>) {
+        let mut operator = self.operator(name);
+        let mut input = operator.loose_input(from, passage);
+        let (mut output, stream) = operator.output();
+        let queue = input.queue.clone();
+        operator.build(move |_| {
+            input.by_ref().for_each(|(capability, batch)| output.send(&capability, batch));
+        });
+        (queue, stream)
+    }
+}
+
+impl<T: Clone + Send + 'static> Stream<T> {
+    /// Brings this stream into a loop directly inside its scope, at iteration 0.
+    pub fn enter(&self, inner: &Scope) -> Stream<T> {
+        let (queue, entered) = inner.passage("enter", self.scope.id, Passage::Enter);
+        self.lead_to(&queue);
+        entered
+    }
+
+    /// Takes this stream out of its loop, forgetting the iteration.
+    pub fn leave(&self) -> Stream<T> {
+        let parent = self.scope.blueprint().shape.graph.parent(self.scope.id);
+        let outer = self.scope.with_id(parent.expect("`leave` needs a stream that is in a loop"));
+        let (queue, left) = outer.passage("leave", self.scope.id, Passage::Leave);
+        self.lead_to(&queue);
+        left
+    }
+
+    /// Puts these records through `body`, and what comes out through `body` again, until nothing
+    /// does. The result is everything that came out, at any iteration.
+    pub fn iterate(&self, name: &str, body: impl FnOnce(&Stream<T>) -> Stream<T>) -> Stream<T> {
+        let inner = self.scope.new_loop(name);
+        let (feedback, again) = inner.feedback();
+        let produced = body(&self.enter(&inner).concat(&again));
+        feedback.connect(&produced);
+        produced.leave()
+    }
+}

@@ -1,0 +1,69 @@
+//! The default way for a job to publish its result: a feed of `(row, delta)`, and a digest.
+
+use std::collections::BTreeMap;
+use std::hash::BuildHasher;
+
+use crate::{Epoch, Record, SecretHasher, Stream, Waiting, Watch, encode};
+
+/// The name under which each worker answers for its share of the feed. The question is `()`, and
+/// the answer an `Option<Vec<(Row, i64)>>`, which is `None` for an epoch that is not kept.
+pub const FEED: &str = "feed";
+
+/// For how many epochs the feed is kept: the 300 promised, and room for those not yet announced.
+pub const FEED_EPOCHS: u64 = 384;
+
+/// Rows to a value, so that no value is large.
+const PAGE: usize = 4096;
+
+impl<Row: Record + std::hash::Hash> Stream<(Row, i64)> {
+    /// Makes this stream of changes the job's output.
+    ///
+    /// Each epoch's changes to a row are summed, and those that do not cancel form its feed. The
+    /// digest is the sum over the output of a hash of each row, so it does not depend on order.
+    pub fn output(&self) {
+        let scope = &self.scope;
+        let pages = scope.keyed::<(Epoch, u32), Vec<(Row, i64)>>(FEED);
+        let kept = pages.clone();
+        scope.answer(FEED, move |epoch, (): ()| {
+            let kept = kept.lock();
+            let pages = (0..).map_while(|page| kept.get(&(epoch, page)));
+            kept.contains_key(&(epoch, 0)).then(|| pages.flatten().cloned().collect::<Vec<_>>())
+        });
+
+        let mut waiting = Waiting::<BTreeMap<Vec<u8>, (Row, i64)>>::default();
+        let mut operator = scope.operator("output");
+        let mut closes = operator.input(&scope.epochs(), Watch::Nothing);
+        let mut changes = operator.input(&self.exchange(|(row, _)| row.clone()), Watch::Exact);
+        operator.build(move |step| {
+            closes.by_ref().for_each(|(capability, _)| _ = waiting.at(capability));
+            for (capability, changes) in &mut changes {
+                let sums = waiting.at(capability);
+                for (row, delta) in changes {
+                    let mut encoded = Vec::new();
+                    encode(&row, &mut encoded);
+                    sums.entry(encoded).or_insert((row, 0)).1 += delta;
+                }
+            }
+            while let Some((capability, sums)) = waiting.next_passed(&[&changes.frontier()]) {
+                let terms = sums.iter().map(|(row, (_, delta))| digest_term(row, *delta));
+                step.add_to_digest(&capability, terms.fold(0, u64::wrapping_add));
+
+                let feed: Vec<_> = sums.into_values().filter(|(_, delta)| *delta != 0).collect();
+                let (epoch, mut pages) = (capability.epoch(), pages.lock());
+                // The close may be heard of after the frontier has passed, so never overwrite.
+                pages.get_or_insert_with((epoch, 0), Vec::new);
+                for (page, rows) in (0..).zip(feed.chunks(PAGE)) {
+                    pages.insert((epoch, page), rows.to_vec());
+                }
+                if let Some(old) = epoch.0.checked_sub(FEED_EPOCHS) {
+                    (0..).map_while(|page| pages.remove(&(Epoch(old), page))).for_each(drop);
+                }
+            }
+        });
+    }
+}
+
+/// Uses no secret, so that clusters can be compared with each other.
+fn digest_term(row: &[u8], delta: i64) -> u64 {
+    SecretHasher::new(0, 0).hash_one(row).wrapping_mul(delta as u64)
+}

@@ -1,0 +1,246 @@
+//! A whole cluster in one thread, for testing a dataflow.
+//!
+//! The seed decides which worker runs next and which packet arrives next, so different seeds try
+//! different orders and one seed always repeats. A job that keeps its contract, that an epoch's
+//! output does not depend on the order of arrival, gives the same digests under every seed.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use crate::{
+    BuildError, Completion, Dataflow, Engine, Epoch, FEED, Generation, Record, Router, Saved,
+    Scope, Scratch, Seat, Setup, Wake, WorkerId, encode_batch,
+};
+
+/// Runs a dataflow under a shuffled schedule. The [crate's documentation](crate) has an example.
+pub struct Rehearsal {
+    dataflow: Dataflow,
+    setup: Setup,
+    engines: Vec<Engine>,
+    random: fastrand::Rng,
+    scratch: Scratch,
+    in_flight: Vec<(Seat, Seat, Bytes)>,
+    now: Duration,
+    open: Epoch,
+    completed: Vec<Completion>,
+}
+
+/// A rehearsal tries everything in turn, so it needs no waking.
+struct Polled;
+
+impl Wake for Polled {
+    fn work(&self) {}
+    fn flush(&self) {}
+    fn completed(&self) {}
+}
+
+impl Rehearsal {
+    /// Starts `dataflow` with `workers` workers spread over `seats` nodes.
+    pub fn new(
+        dataflow: impl Fn(&Scope) + Send + Sync + 'static,
+        seats: u32,
+        workers: u32,
+        seed: u64,
+    ) -> Result<Self, BuildError> {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let setup = Setup {
+            generation: Generation(0),
+            seats,
+            seat: Seat(0),
+            placement: (0..workers).map(|worker| Seat(worker % seats)).collect(),
+            secret: random.u64(..),
+            first_epoch: Epoch(0),
+        };
+        let mut rehearsal = Self {
+            dataflow: Arc::new(dataflow),
+            setup,
+            engines: Vec::new(),
+            random,
+            scratch: Scratch::default(),
+            in_flight: Vec::new(),
+            now: Duration::ZERO,
+            open: Epoch(0),
+            completed: Vec::new(),
+        };
+        rehearsal.begin_generation(&[])?;
+        Ok(rehearsal)
+    }
+
+    /// Adds `records` to the open epoch, in batches of random sizes on random nodes, with some
+    /// work done in between.
+    pub fn feed<T: Record>(&mut self, input: &str, mut records: &[T]) {
+        while let Some(batch) = records.split_off(..self.random.usize(1..=records.len().max(1))) {
+            let seat = self.random.usize(..self.engines.len());
+            self.engines[seat].feed(input, self.open, encode_batch(batch));
+            self.run_a_little();
+        }
+    }
+
+    /// Closes the open epoch without waiting for it, so that several can be in flight.
+    pub fn close(&mut self) -> Epoch {
+        self.close_as(false)
+    }
+
+    /// Runs until `epoch` is complete.
+    ///
+    /// # Panics
+    /// If it never will be, saying what holds it back.
+    pub fn wait_for(&mut self, epoch: Epoch) -> Completion {
+        while self.completed.len() <= epoch.index() {
+            assert!(self.turn(), "epoch {epoch} is stuck: {}", self.explain());
+        }
+        self.completed[epoch.index()]
+    }
+
+    /// Closes the open epoch and runs until it is complete.
+    pub fn finish_epoch(&mut self) -> Completion {
+        let epoch = self.close();
+        self.wait_for(epoch)
+    }
+
+    /// Finishes the open epoch as a checkpoint, then throws every worker away and restores it on
+    /// a random node. Whatever the job kept outside keyed state is lost.
+    pub fn finish_epoch_and_restart(&mut self) -> Completion {
+        let epoch = self.close_as(true);
+        let completion = self.wait_for(epoch);
+        let mut chunks: Vec<_> =
+            self.workers().flat_map(|worker| self.save(worker, epoch)).collect();
+        self.random.shuffle(&mut chunks);
+        self.random.shuffle(&mut self.setup.placement);
+        (self.setup.generation, self.setup.first_epoch) = (self.setup.generation.next(), self.open);
+        self.begin_generation(&chunks).expect("the dataflow was built before");
+        completion
+    }
+
+    /// The digest of the output at a complete epoch.
+    pub fn digest(&self, epoch: Epoch) -> u64 {
+        let changes = self.completed[..=epoch.index()].iter().map(|done| done.digest_change);
+        changes.fold(0, u64::wrapping_add)
+    }
+
+    /// Puts a question to one worker; see [`Scope::answer`].
+    pub fn ask<A: Record>(
+        &self,
+        worker: WorkerId,
+        name: &str,
+        epoch: Epoch,
+        asked: &impl Record,
+    ) -> A {
+        let question = encode_batch(std::slice::from_ref(asked));
+        let answer = self.engine_of(worker).ask(worker, name, epoch, &question);
+        A::try_from_slice(&answer.unwrap_or_else(|error| panic!("{error}"))).expect("wrong type")
+    }
+
+    /// A complete epoch's feed, sorted; see [`Stream::output`](crate::Stream::output).
+    pub fn changes<Row: Record + Ord>(&self, epoch: Epoch) -> Vec<(Row, i64)> {
+        let share = |worker| self.ask::<Option<Vec<_>>>(worker, FEED, epoch, &());
+        let shares = self.workers().map(|worker| share(worker).expect("that feed is not kept"));
+        let mut changes: Vec<_> = shares.flatten().collect();
+        changes.sort();
+        changes
+    }
+
+    /// Every worker.
+    pub fn workers(&self) -> impl Iterator<Item = WorkerId> + use<> {
+        (0..self.setup.placement.len() as u32).map(WorkerId)
+    }
+
+    /// Says which worker each key belongs to.
+    pub fn router(&self) -> Router {
+        Router::new(self.setup.secret, self.setup.placement.len() as u32)
+    }
+
+    fn begin_generation(&mut self, chunks: &[(WorkerId, Bytes)]) -> Result<(), BuildError> {
+        let setups =
+            (0..self.setup.seats).map(|seat| Setup { seat: Seat(seat), ..self.setup.clone() });
+        let engines = setups.map(|setup| Engine::new(&self.dataflow, setup, Arc::new(Polled)));
+        self.engines = engines.collect::<Result<_, _>>()?;
+        for (worker, chunk) in chunks {
+            self.engine_of(*worker).restore(*worker, chunk).expect("state must survive saving");
+        }
+        self.engines.iter().for_each(Engine::start);
+        Ok(())
+    }
+
+    fn close_as(&mut self, checkpoint: bool) -> Epoch {
+        let mut seats: Vec<_> = (0..self.engines.len()).collect();
+        self.random.shuffle(&mut seats);
+        for seat in seats {
+            self.engines[seat].close(self.open, checkpoint);
+            self.run_a_little();
+        }
+        let next = self.open.next();
+        std::mem::replace(&mut self.open, next)
+    }
+
+    fn save(&mut self, worker: WorkerId, epoch: Epoch) -> Vec<(WorkerId, Bytes)> {
+        let mut chunks = Vec::new();
+        loop {
+            match self.engine_of(worker).save(worker, epoch, 4096) {
+                Saved::NotYet => {
+                    assert!(self.turn(), "a node never heard that {epoch} is complete")
+                }
+                Saved::Abandoned => unreachable!("a rehearsal saves one checkpoint at a time"),
+                Saved::Chunk { bytes, last } => {
+                    chunks.push((worker, bytes));
+                    if last {
+                        return chunks;
+                    }
+                }
+            }
+        }
+    }
+
+    fn run_a_little(&mut self) {
+        (0..self.random.usize(..4 * self.engines.len())).for_each(|_| _ = self.turn());
+    }
+
+    /// Does one thing, chosen at random. Returns false if there was nothing to do.
+    fn turn(&mut self) -> bool {
+        let choices = 3 * self.engines.len();
+        let first = self.random.usize(..choices);
+        let acted = (first..first + choices).map(|choice| choice % choices).any(|choice| {
+            match (choice / 3, choice % 3) {
+                (seat, 0) => self.engines[seat].work(&mut self.scratch),
+                (seat, 1) => self.flush(seat),
+                _ => self.deliver(),
+            }
+        });
+        let completed = self.engines[0].take_completed();
+        let acted = acted || !completed.is_empty();
+        self.completed.extend(completed);
+        acted || self.engines.iter().any(|engine| engine.busy_workers() > 0)
+    }
+
+    fn flush(&mut self, seat: usize) -> bool {
+        self.now += Duration::from_micros(self.random.u64(..2000));
+        let flush = self.engines[seat].flush(self.now);
+        let acted = flush.again.is_some() || !flush.packets.is_empty();
+        let from = Seat(seat as u32);
+        self.in_flight.extend(flush.packets.into_iter().map(|(to, packet)| (from, to, packet)));
+        acted
+    }
+
+    fn deliver(&mut self) -> bool {
+        let Some(pick) = self.random.choice(0..self.in_flight.len()) else { return false };
+        let (from, to, packet) = self.in_flight.swap_remove(pick);
+        self.engines[to.index()].receive(from, packet);
+        true
+    }
+
+    fn engine_of(&self, worker: WorkerId) -> &Engine {
+        &self.engines[self.setup.placement[worker.index()].index()]
+    }
+
+    fn explain(&self) -> String {
+        let holdups = self.engines[0].holdups().into_iter().map(|holdup| holdup.to_string());
+        self.engines
+            .iter()
+            .filter_map(Engine::failure)
+            .chain(holdups)
+            .collect::<Vec<_>>()
+            .join("; ")
+    }
+}

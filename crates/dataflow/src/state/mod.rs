@@ -1,0 +1,69 @@
+//! Keyed state: the only memory that lasts from one epoch to the next.
+//!
+//! A checkpoint is a *cut*, made when an epoch is complete and the next has not been let in. The
+//! engine makes it by changing one number. Each map notices when it is next locked, and from then
+//! on keeps the old value of any key that changes before it has been saved. The job never waits.
+
+mod keyed;
+
+use std::hash::Hash;
+use std::io;
+use std::ops::DerefMut;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+pub use keyed::Keyed;
+use parking_lot::Mutex;
+use tidewater_progress::Epoch;
+
+use crate::{Record, SecretHasher};
+
+/// The value of the engine's cut while no checkpoint is being saved.
+pub(crate) const NO_CUT: u64 = u64::MAX;
+
+/// A handle on one worker's part of a map that the engine saves and restores.
+///
+/// Clones share the map, so several operators and answers of one worker can use it.
+pub struct State<K, V> {
+    map: Arc<Mutex<Keyed<K, V>>>,
+    cut: Arc<AtomicU64>,
+}
+
+/// A [`State`] of any type.
+pub(crate) trait Saveable: Send + Sync {
+    /// Appends some of the entries as they were at the end of `epoch`, holding the lock only
+    /// briefly. Says whether that was the last of them, or `None` if that cut has been given up.
+    fn save_some(&self, epoch: Epoch, entries: &mut Vec<u8>) -> Option<bool>;
+
+    fn restore(&self, entries: &[u8]) -> io::Result<()>;
+}
+
+impl<K: Record + Hash + Eq, V: Record> State<K, V> {
+    pub(crate) fn new(hasher: SecretHasher, cut: Arc<AtomicU64>) -> Self {
+        Self { map: Arc::new(Mutex::new(Keyed::new(hasher))), cut }
+    }
+
+    /// The map. Lock it once for a batch, and do not keep it locked from one run to the next.
+    pub fn lock(&self) -> impl DerefMut<Target = Keyed<K, V>> + '_ {
+        let mut map = self.map.lock();
+        let cut = self.cut.load(Ordering::Acquire);
+        map.follow_cut((cut != NO_CUT).then_some(Epoch(cut)));
+        map
+    }
+}
+
+impl<K: Record + Hash + Eq, V: Record> Saveable for State<K, V> {
+    fn save_some(&self, epoch: Epoch, entries: &mut Vec<u8>) -> Option<bool> {
+        self.lock().save_some(epoch, entries)
+    }
+
+    fn restore(&self, entries: &[u8]) -> io::Result<()> {
+        self.lock().restore(entries)
+    }
+}
+
+impl<K, V> Clone for State<K, V> {
+    fn clone(&self) -> Self {
+        Self { map: self.map.clone(), cut: self.cut.clone() }
+    }
+}

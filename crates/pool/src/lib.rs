@@ -1,0 +1,13 @@
+//! The threads that run an engine's workers.
+//!
+//! The engine decides which worker runs next; a [`Pool`] only lends it threads, as many as there
+//! are cores. [`Standalone`] adds what else it takes to run a dataflow in one process, with no
+//! ledger and no network, for benchmarks and experiments.
+
+mod bell;
+mod pool;
+mod standalone;
+
+pub use bell::Bell;
+pub use pool::Pool;
+pub use standalone::Standalone;

@@ -1,0 +1,76 @@
+//! Threads that outlive generations, and run whichever engine is current.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::thread::{self, JoinHandle};
+
+use parking_lot::Mutex;
+use tidewater_dataflow::{Engine, Scratch};
+
+use crate::Bell;
+
+/// A fixed number of threads. Dropping it stops them, after the steps that they are taking.
+pub struct Pool {
+    shared: Arc<Shared>,
+    threads: Vec<JoinHandle<()>>,
+}
+
+struct Shared {
+    bell: Bell,
+    engine: Mutex<Option<Arc<Engine>>>,
+    /// How often `engine` has been replaced, so that busy threads need not lock it to find out.
+    replacements: AtomicUsize,
+    stopping: AtomicBool,
+}
+
+impl Pool {
+    /// Starts `threads` threads, with nothing to run yet.
+    pub fn new(threads: usize) -> Self {
+        let (engine, replacements, stopping) = Default::default();
+        let shared = Arc::new(Shared { bell: Bell::new(threads), engine, replacements, stopping });
+        let spawn = |number| {
+            let shared = shared.clone();
+            let thread = thread::Builder::new().name(format!("pool-{number}"));
+            thread.spawn(move || shared.serve()).expect("the system refused to start a thread")
+        };
+        Self { threads: (0..threads).map(spawn).collect(), shared }
+    }
+
+    /// What an engine's [`Wake::work`](tidewater_dataflow::Wake::work) should ring.
+    pub fn bell(&self) -> Bell {
+        self.shared.bell.clone()
+    }
+
+    /// Runs `engine` from now on, in place of any other.
+    pub fn run(&self, engine: Option<Arc<Engine>>) {
+        let _old = std::mem::replace(&mut *self.shared.engine.lock(), engine);
+        self.shared.replacements.fetch_add(1, Ordering::SeqCst);
+        self.threads.iter().for_each(|_| self.shared.bell.ring());
+    }
+}
+
+impl Shared {
+    fn serve(&self) {
+        let mut scratch = Scratch::default();
+        while !self.stopping.load(Ordering::SeqCst) {
+            let seen = self.replacements.load(Ordering::SeqCst);
+            let current = || self.replacements.load(Ordering::SeqCst) == seen;
+            // Not kept while asleep: an old engine may hold most of the machine's memory.
+            let engine = self.engine.lock().clone();
+            if let Some(engine) = engine {
+                while current() && Bell::during(|| engine.work(&mut scratch)) {}
+            }
+            if current() && !self.stopping.load(Ordering::SeqCst) {
+                self.bell.wait();
+            }
+        }
+    }
+}
+
+impl Drop for Pool {
+    fn drop(&mut self) {
+        self.shared.stopping.store(true, Ordering::SeqCst);
+        self.run(None);
+        self.threads.drain(..).for_each(|thread| _ = thread.join());
+    }
+}
