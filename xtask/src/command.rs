@@ -1,0 +1,36 @@
+//! Running other programs from the root of the repository.
+
+use std::path::Path;
+use std::process::{Command, Stdio};
+
+/// Success, or what to tell the person at the terminal.
+pub type Outcome<T = ()> = Result<T, String>;
+
+/// A program and its arguments, to be run from the root of the repository.
+pub fn command(program: &str, arguments: &[&str]) -> Command {
+    let mut command = Command::new(program);
+    command.args(arguments).current_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join(".."));
+    command
+}
+
+/// The same `cargo` that is running us.
+pub fn cargo(arguments: &[&str]) -> Command {
+    command(env!("CARGO"), arguments)
+}
+
+/// Runs a command with its output on the terminal.
+pub fn run(command: &mut Command) -> Outcome {
+    output(command.stdout(Stdio::inherit())).map(drop)
+}
+
+/// Runs a command and returns what it printed.
+pub fn output(command: &mut Command) -> Outcome<String> {
+    let words = std::iter::once(command.get_program()).chain(command.get_args());
+    let line = words.map(|word| word.to_string_lossy()).collect::<Vec<_>>().join(" ");
+    let result = command.stderr(Stdio::inherit()).output();
+    let result = result.map_err(|error| format!("could not start `{line}`: {error}"))?;
+    if !result.status.success() {
+        return Err(format!("`{line}` failed ({})", result.status));
+    }
+    Ok(String::from_utf8_lossy(&result.stdout).into_owned())
+}

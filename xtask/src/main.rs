@@ -1,0 +1,36 @@
+//! The project's chores, run as `cargo xtask CHORE`.
+
+mod command;
+mod test;
+
+use std::process::ExitCode;
+
+use command::{Outcome, cargo, run};
+
+const USAGE: &str = "\
+usage: cargo xtask test [STEP...]    check formatting and lints, and run every test
+       cargo xtask sim SIMULATOR...  run a simulator; see `cargo xtask sim --help`";
+
+/// The feature that compiles in the deliberate bugs with which the simulators are tested.
+const PLANTED_BUGS: &str = "--features=tidewater-sim/planted-bugs";
+
+fn main() -> ExitCode {
+    let arguments: Vec<String> = std::env::args().skip(1).collect();
+    let outcome = match arguments.split_first() {
+        Some((chore, rest)) if chore == "test" => test::run_steps(rest),
+        Some((chore, rest)) if chore == "sim" => simulate(rest),
+        _ => Err(USAGE.to_owned()),
+    };
+    match outcome {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(message) => {
+            eprintln!("{message}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+/// Uses the development profile, which is optimised and keeps every assertion.
+fn simulate(arguments: &[String]) -> Outcome {
+    run(cargo(&["run", "--quiet", "--package=tidewater-sim", PLANTED_BUGS, "--"]).args(arguments))
+}

@@ -1,0 +1,53 @@
+//! The one test command. To add a check, write a function and list it in [`STEPS`].
+
+use std::time::Instant;
+
+use crate::PLANTED_BUGS;
+use crate::command::{Outcome, cargo, output, run};
+
+type Step = (&'static str, fn() -> Outcome);
+
+/// Quickest first, so that a slip is reported early.
+const STEPS: &[Step] = &[
+    ("format", format),
+    ("no-planted-bugs", product_has_no_planted_bugs),
+    ("lints", lints),
+    ("tests", tests),
+];
+
+/// Runs the named steps, or all of them if none is named, and stops at the first that fails.
+pub fn run_steps(names: &[String]) -> Outcome {
+    let known: Vec<&str> = STEPS.iter().map(|&(name, _)| name).collect();
+    if let Some(name) = names.iter().find(|name| !known.contains(&name.as_str())) {
+        return Err(format!("there is no step `{name}`; choose from {}", known.join(", ")));
+    }
+    for (name, step) in STEPS {
+        if names.is_empty() || names.iter().any(|wanted| wanted == name) {
+            let started = Instant::now();
+            step().map_err(|why| format!("{why}\nrepeat it with `cargo xtask test {name}`"))?;
+            eprintln!("== {name}: ok in {:.1?}", started.elapsed());
+        }
+    }
+    Ok(())
+}
+
+fn format() -> Outcome {
+    run(&mut cargo(&["fmt", "--all", "--check"]))
+}
+
+/// Cargo unifies features, so one careless line in any manifest could put them in the product.
+fn product_has_no_planted_bugs() -> Outcome {
+    let features = output(&mut cargo(&["tree", "--edges=normal,build", "--format={p} {f}"]))?;
+    match features.lines().find(|line| line.contains("planted-bugs")) {
+        Some(line) => Err(format!("`cargo build` would compile planted bugs into: {line}")),
+        None => Ok(()),
+    }
+}
+
+fn lints() -> Outcome {
+    run(&mut cargo(&["clippy", "--workspace", "--all-targets", PLANTED_BUGS, "--", "-Dwarnings"]))
+}
+
+fn tests() -> Outcome {
+    run(&mut cargo(&["test", "--workspace", "--no-fail-fast", PLANTED_BUGS]))
+}
