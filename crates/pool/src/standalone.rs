@@ -1,11 +1,12 @@
 //! A dataflow on this machine's threads, with nothing durable around it.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
-use std::thread::{self, JoinHandle};
-use std::time::Instant;
+use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::sync::{Arc, Weak};
+use std::thread;
+use std::time::{Duration, Instant};
 
-use parking_lot::{Condvar, Mutex};
+use parking_lot::Mutex;
 use tidewater_dataflow::{
     BuildError, Completion, Dataflow, Engine, Epoch, Generation, Record, Scope, Seat, Setup, Wake,
     encode_batch,
@@ -31,23 +32,15 @@ use crate::{Bell, Pool};
 /// ```
 pub struct Standalone {
     engine: Arc<Engine>,
-    signals: Arc<Signals>,
-    completed: Mutex<BTreeMap<Epoch, Completion>>,
-    flusher: Option<JoinHandle<()>>,
+    completions: Mutex<(Receiver<()>, BTreeMap<Epoch, Completion>)>,
     _pool: Pool,
 }
 
+/// Each channel has room for one signal, so signals that pile up become one.
 struct Signals {
     bell: Bell,
-    flush: Signal,
-    completed: Signal,
-}
-
-#[derive(Default)]
-struct Signal {
-    raised: Mutex<bool>,
-    change: Condvar,
-    finished: std::sync::atomic::AtomicBool,
+    flush: SyncSender<()>,
+    completed: SyncSender<()>,
 }
 
 impl Standalone {
@@ -58,7 +51,7 @@ impl Standalone {
         threads: usize,
     ) -> Result<Self, BuildError> {
         let (pool, dataflow): (_, Dataflow) = (Pool::new(threads), Arc::new(dataflow));
-        let (flush, completed) = Default::default();
+        let ((flush, flushes), (completed, completions)) = (sync_channel(1), sync_channel(1));
         let signals = Arc::new(Signals { bell: pool.bell(), flush, completed });
         let setup = Setup {
             generation: Generation(0),
@@ -68,23 +61,12 @@ impl Standalone {
             secret: std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), 0),
             first_epoch: Epoch(0),
         };
-        let engine = Arc::new(Engine::new(&dataflow, setup, signals.clone())?);
+        let engine = Arc::new(Engine::new(&dataflow, setup, signals)?);
         pool.run(Some(engine.clone()));
         engine.start();
-        let flusher = thread::spawn({
-            let (engine, signals, start) = (engine.clone(), signals.clone(), Instant::now());
-            move || {
-                while signals.flush.wait(engine.flush(start.elapsed()).again.map(|at| start + at)) {
-                }
-            }
-        });
-        Ok(Self {
-            engine,
-            signals,
-            completed: Mutex::default(),
-            flusher: Some(flusher),
-            _pool: pool,
-        })
+        let flushed = Arc::downgrade(&engine);
+        thread::spawn(move || keep_flushing(&flushed, &flushes));
+        Ok(Self { engine, completions: Mutex::new((completions, BTreeMap::new())), _pool: pool })
     }
 
     /// The engine, for closing epochs, asking and saving.
@@ -99,23 +81,22 @@ impl Standalone {
 
     /// Blocks until `epoch` is complete.
     pub fn wait_for(&self, epoch: Epoch) -> Completion {
-        let mut completed = self.completed.lock();
-        loop {
+        let (signals, completed) = &mut *self.completions.lock();
+        while !completed.contains_key(&epoch) {
+            signals.recv().expect("the engine holds the sender");
             completed
                 .extend(self.engine.take_completed().into_iter().map(|done| (done.epoch, done)));
-            match completed.get(&epoch) {
-                Some(completion) => return *completion,
-                None => self.signals.completed.wait(None),
-            };
         }
+        completed[&epoch]
     }
 }
 
-impl Drop for Standalone {
-    fn drop(&mut self) {
-        self.signals.flush.finished.store(true, std::sync::atomic::Ordering::SeqCst);
-        self.signals.flush.raise();
-        self.flusher.take().map(JoinHandle::join);
+/// Ends once the engine has been dropped.
+fn keep_flushing(engine: &Weak<Engine>, signals: &Receiver<()>) {
+    let start = Instant::now();
+    while let Some(again) = engine.upgrade().map(|engine| engine.flush(start.elapsed()).again) {
+        _ = signals
+            .recv_timeout(again.map_or(Duration::MAX, |at| at.saturating_sub(start.elapsed())));
     }
 }
 
@@ -125,28 +106,10 @@ impl Wake for Signals {
     }
 
     fn flush(&self) {
-        self.flush.raise();
+        _ = self.flush.try_send(());
     }
 
     fn completed(&self) {
-        self.completed.raise();
-    }
-}
-
-impl Signal {
-    fn raise(&self) {
-        *self.raised.lock() = true;
-        self.change.notify_one();
-    }
-
-    /// Waits to be raised, or for the deadline. Returns whether there is any point in going on.
-    fn wait(&self, deadline: Option<Instant>) -> bool {
-        let mut raised = self.raised.lock();
-        match deadline {
-            Some(at) => _ = self.change.wait_while_until(&mut raised, |raised| !*raised, at),
-            None => self.change.wait_while(&mut raised, |raised| !*raised),
-        }
-        *raised = false;
-        !self.finished.load(std::sync::atomic::Ordering::SeqCst)
+        _ = self.completed.try_send(());
     }
 }
