@@ -1,0 +1,309 @@
+//! How a cluster forms, and how a starting node earns its vote.
+//!
+//! Raft is safe only if nodes remember their votes and entries, and a starting node cannot tell
+//! whether its disk is the one that it left. So it calls the roll and keeps out of Raft while the
+//! others commit a record of its start. It then takes entries, and votes once it has applied that
+//! record: by then it has everything that it could have forgotten.
+//!
+//! That needs a majority *without* this node, which a cluster that restarts all at once does not
+//! have. So a node presumes that its disk is sound once a majority has answered and none knows of a
+//! start that the disk does not. A disk that is empty, corrupt or shown to be old is never
+//! presumed sound.
+
+mod identity;
+mod roll_call;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use rand::Rng;
+use rand::rngs::StdRng;
+
+use self::identity::Founding;
+pub(crate) use self::identity::Identity;
+pub use self::identity::StartError;
+use self::roll_call::Answer;
+pub(crate) use self::roll_call::RollCall;
+use crate::config::planted;
+use crate::consensus::{Consensus, Position, Rights};
+use crate::effect::Outbox;
+use crate::log_store::{LogWriter, Mark};
+use crate::message::Body;
+use crate::state::{Charter, Command, Start};
+use crate::{ClusterId, Config, Incarnation, LogKey, NodeId, State};
+
+/// For how many election timeouts a bare majority waits to hear from the rest.
+const WAIT_FOR_ALL: u32 = 2;
+
+/// For how many it elects only a node with the best log that anyone answered with. That covers a
+/// disk that went back within one run. It cannot last, as that log's owner may be gone for good.
+const WAIT_FOR_BEST_LOG: u32 = 8;
+
+/// After how many a log write that has not finished means that the disk is stalled.
+const WAIT_FOR_DISK: u32 = 3;
+
+/// The parts of the ledger that admission works with.
+pub(crate) struct Context<'a> {
+    pub now: Duration,
+    pub state: &'a State,
+    pub consensus: &'a mut Consensus,
+    pub writer: &'a mut LogWriter,
+    pub out: &'a mut Outbox,
+}
+
+pub(crate) struct Admission {
+    config: Config,
+    identity: Identity,
+    /// Nothing is said to anyone until this start, and the cluster's id, are on disk.
+    silent_until: Mark,
+    nonce: u64,
+    charter: Charter,
+    /// The id that the cluster gets if this node founds it.
+    fresh_id: ClusterId,
+    /// The tokens of nodes that belong to no cluster.
+    blank: BTreeMap<NodeId, u64>,
+    strangers: BTreeSet<NodeId>,
+    /// Where the log ends on each node that answered and has no reason to doubt its disk.
+    sound: BTreeMap<NodeId, Position>,
+    majority_since: Option<Duration>,
+    /// This node's latest start that anyone has reported.
+    recorded: Option<Start>,
+    next_call: Duration,
+    last_asked: Option<(NodeId, Duration)>,
+    incarnation: Option<Incarnation>,
+}
+
+impl Admission {
+    pub fn new(
+        config: &Config,
+        mut identity: Identity,
+        rng: &mut StdRng,
+        writer: &mut LogWriter,
+    ) -> Self {
+        let nonce = rng.r#gen();
+        identity.note_start(nonce);
+        writer.put(LogKey::IDENTITY, &identity);
+        Self {
+            config: config.clone(),
+            identity,
+            silent_until: writer.mark(),
+            nonce,
+            charter: Charter {
+                secret: rng.r#gen(),
+                retained_epochs: config.retained_epochs,
+                max_remembered_batches: config.max_remembered_batches as u64,
+            },
+            fresh_id: ClusterId(rng.r#gen()),
+            blank: BTreeMap::new(),
+            strangers: BTreeSet::new(),
+            sound: BTreeMap::new(),
+            majority_since: None,
+            recorded: None,
+            next_call: Duration::ZERO,
+            last_asked: None,
+            incarnation: None,
+        }
+    }
+
+    pub fn incarnation(&self) -> Option<Incarnation> {
+        self.incarnation
+    }
+
+    /// Of two nodes, each has every committed entry, and neither can do a thing without the
+    /// other's vote. There alone, a lost disk neither needs to abstain nor could recover if it did.
+    fn abstains(&self) -> bool {
+        self.identity.is_lost && self.config.nodes > 2
+    }
+
+    fn start_is_committed(&self) -> bool {
+        self.recorded.is_some_and(|start| start.nonce == self.nonce)
+    }
+
+    pub fn rights(&self, writer: &LogWriter, now: Duration) -> Rights {
+        let timeout = self.config.election_timeout;
+        let is_stalled = writer.stalled_for(now) > WAIT_FOR_DISK * timeout;
+        if self.incarnation.is_some() || planted!(self.config, WipedNodeVotes) {
+            return Rights { follows: true, votes_from: Some(Position::default()), is_stalled };
+        }
+        let waited =
+            |timeouts| self.majority_since.is_some_and(|at| now >= at + timeouts * timeout);
+        let all_answered = self.sound.len() as u32 + 1 == self.config.nodes;
+        let is_presumed_sound =
+            !self.abstains() && waited(if all_answered { 0 } else { WAIT_FOR_ALL });
+        let best_log = self.sound.values().copied().max().filter(|_| !waited(WAIT_FOR_BEST_LOG));
+        Rights {
+            follows: is_presumed_sound || self.start_is_committed(),
+            votes_from: is_presumed_sound.then(|| best_log.unwrap_or_default()),
+            is_stalled,
+        }
+    }
+
+    pub fn receive(
+        &mut self,
+        from: NodeId,
+        cluster: Option<ClusterId>,
+        message: RollCall,
+        context: &mut Context,
+    ) {
+        if !context.writer.is_durable(self.silent_until) {
+            return;
+        }
+        context.out.cluster = self.identity.cluster();
+        match message {
+            RollCall::Call { nonce } => {
+                self.answer(from, nonce, cluster.is_none(), context);
+                // The caller has come up or moved on, so there may be more to hear from it. Only
+                // one side calls back at a time, or two blank nodes would never stop.
+                let is_news = cluster.is_some() || !self.blank.contains_key(&from);
+                let is_known = self.sound.contains_key(&from) || self.strangers.contains(&from);
+                if self.incarnation.is_none() && is_news && !is_known {
+                    self.next_call = self.next_call.min(context.now + self.config.heartbeat / 10);
+                }
+            }
+            RollCall::Answer { nonce, answer } => {
+                if nonce == self.nonce && self.incarnation.is_none() {
+                    self.hear(from, cluster, *answer, context);
+                }
+            }
+        }
+    }
+
+    /// Answers a call, or tells a node unasked that its start is committed.
+    pub fn answer(&self, to: NodeId, nonce: u64, caller_is_blank: bool, context: &mut Context) {
+        let answer = Box::new(Answer {
+            configuration: (self.config.nodes, self.config.fingerprint),
+            token: self.identity.token,
+            founding: caller_is_blank.then(|| self.identity.founding.clone()).flatten(),
+            abstains: self.abstains(),
+            term: context.consensus.term(),
+            last: context.consensus.last(),
+            callers_start: context.state.start_of(to),
+        });
+        context.out.send(to, RollCall::Answer { nonce, answer });
+    }
+
+    fn hear(
+        &mut self,
+        from: NodeId,
+        theirs: Option<ClusterId>,
+        answer: Answer,
+        context: &mut Context,
+    ) {
+        let is_configured_alike =
+            answer.configuration == (self.config.nodes, self.config.fingerprint);
+        match (self.identity.cluster(), theirs) {
+            (None, None) if is_configured_alike => {
+                self.blank.insert(from, answer.token);
+            }
+            (None, Some(_)) if is_configured_alike => {
+                answer.founding.into_iter().for_each(|founding| self.join(founding, context));
+            }
+            (Some(ours), Some(theirs)) if ours == theirs => self.hear_peer(from, &answer, context),
+            (_, Some(_)) => self.hear_stranger(from, context),
+            (_, None) => {}
+        }
+    }
+
+    fn hear_peer(&mut self, from: NodeId, answer: &Answer, context: &mut Context) {
+        context.consensus.learn_term(answer.term);
+        if !answer.abstains {
+            self.sound.insert(from, answer.last);
+        }
+        self.recorded = self.recorded.max(answer.callers_start);
+        let is_old = answer.callers_start.is_some_and(|start| self.identity.is_older_than(start));
+        if is_old && !self.identity.is_lost {
+            self.identity.is_lost = true;
+            context.writer.put(LogKey::IDENTITY, &self.identity);
+        }
+    }
+
+    fn hear_stranger(&mut self, from: NodeId, context: &mut Context) {
+        let enough = self.config.majority().min(self.config.nodes - 1);
+        if self.strangers.insert(from) && self.strangers.len() as u32 == enough {
+            context.out.stop(
+                "the other nodes belong to another cluster than this node's data folder or \
+                 configuration; start it with their configuration, and its own folder or an empty one",
+            );
+        }
+    }
+
+    fn join(&mut self, founding: Founding, context: &mut Context) {
+        self.identity.join(founding);
+        context.writer.put(LogKey::IDENTITY, &self.identity);
+        self.silent_until = context.writer.mark();
+        self.next_call = Duration::ZERO;
+    }
+
+    /// Takes whichever step towards being admitted is possible now.
+    pub fn advance(&mut self, context: &mut Context) {
+        if self.incarnation.is_some() {
+            return self.check_for_twin(context);
+        }
+        if !context.writer.is_durable(self.silent_until) {
+            return;
+        }
+        context.out.cluster = self.identity.cluster();
+        if context.now >= self.next_call {
+            self.next_call = context.now + 2 * self.config.heartbeat;
+            for peer in self.config.peers().filter(|peer| !self.sound.contains_key(peer)) {
+                context.out.send(peer, RollCall::Call { nonce: self.nonce });
+            }
+        }
+        if self.identity.founding.is_none() {
+            return self.found_if_all_are_blank(context);
+        }
+        if self.sound.len() as u32 + 1 >= self.config.majority() {
+            self.majority_since.get_or_insert(context.now);
+        }
+        match context.state.start_of(self.config.node) {
+            Some(start) if start.nonce == self.nonce => {
+                self.incarnation = Some(start.incarnation);
+                self.identity.confirm(start.incarnation);
+                context.writer.put(LogKey::IDENTITY, &self.identity);
+            }
+            applied => {
+                self.recorded = self.recorded.max(applied);
+                self.ask_to_record_start(context);
+            }
+        }
+    }
+
+    /// Only node 0 founds, so that there is one founding even if it takes several starts.
+    fn found_if_all_are_blank(&mut self, context: &mut Context) {
+        if self.config.node == NodeId(0) && self.blank.len() as u32 + 1 == self.config.nodes {
+            let folders = [self.identity.token].into_iter().chain(self.blank.values().copied());
+            self.join(Founding { cluster: self.fresh_id, folders: folders.collect() }, context);
+        }
+    }
+
+    fn ask_to_record_start(&mut self, context: &mut Context) {
+        let Some(leader) = context.consensus.leader(context.now) else { return };
+        let asked_lately = self
+            .last_asked
+            .is_some_and(|(asked, at)| asked == leader && context.now < at + self.config.heartbeat);
+        if asked_lately || self.start_is_committed() {
+            return;
+        }
+        self.last_asked = Some((leader, context.now));
+        let (node, nonce, charter) = (self.config.node, self.nonce, self.charter);
+        let replaces = self.recorded.map(|start| start.incarnation);
+        let start = Command::Start { node, nonce, replaces, charter };
+        context.out.send(leader, Body::Propose(vec![start]));
+        if leader != node {
+            context.out.send(leader, RollCall::Call { nonce });
+        }
+    }
+
+    fn check_for_twin(&self, context: &mut Context) {
+        if context.state.incarnation(self.config.node) != self.incarnation {
+            let node = self.config.node;
+            context.out.stop(format!("another process has started as node {node}; run only one"));
+        }
+    }
+
+    /// When [`Admission::advance`] next has something to do, if before the next heartbeat.
+    pub fn wake_at(&self, writer: &LogWriter) -> Duration {
+        let is_calling = self.incarnation.is_none() && writer.is_durable(self.silent_until);
+        if is_calling { self.next_call } else { Duration::MAX }
+    }
+}

@@ -1,0 +1,34 @@
+//! What a starting node asks the others, and what they answer.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::identity::Founding;
+use crate::consensus::Position;
+use crate::state::Start;
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum RollCall {
+    /// The answer repeats the caller's nonce, so one meant for an earlier run is never believed.
+    Call {
+        nonce: u64,
+    },
+    Answer {
+        nonce: u64,
+        answer: Box<Answer>,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Answer {
+    /// The cluster's size and fingerprint, as configured on the answering node.
+    pub configuration: (u32, u64),
+    /// The token of its folder.
+    pub token: u64,
+    /// Sent only to a caller that belongs to no cluster yet.
+    pub founding: Option<Founding>,
+    pub abstains: bool,
+    pub term: u64,
+    pub last: Position,
+    /// The caller's latest start that the answering node has applied.
+    pub callers_start: Option<Start>,
+}

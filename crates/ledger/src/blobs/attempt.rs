@@ -1,0 +1,109 @@
+//! One attempt to get a blob's fragments onto enough disks.
+//!
+//! Its descriptor can be had only from [`Attempt::descriptor`], and only once every majority would
+//! hold enough synced fragments to decode it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::task::Encoded;
+use super::{Coding, Context, FragmentMessage};
+use crate::node_set::NodeSet;
+use crate::state::Descriptor;
+use crate::{BlobId, Incarnation, NodeId, Urgency};
+
+pub(super) struct Attempt {
+    blob: BlobId,
+    coding: Coding,
+    urgency: Urgency,
+    pub encoded: Encoded,
+    pub since: Duration,
+    next_enquiry: Duration,
+    holders: BTreeMap<NodeId, Incarnation>,
+    refusers: NodeSet,
+}
+
+impl Attempt {
+    /// Sends every reachable node its fragment. The others rebuild theirs when they return.
+    pub fn begin(
+        (blob, coding, urgency): (BlobId, Coding, Urgency),
+        encoded: Encoded,
+        context: &mut Context,
+    ) -> Self {
+        let (since, (holders, refusers)) = (context.now, Default::default());
+        let next_enquiry = since + context.patience_for(coding.len);
+        let attempt =
+            Self { blob, coding, urgency, encoded, since, next_enquiry, holders, refusers };
+        for node in coding.holders_in_order(blob).filter(|&node| context.reachable.contains(node)) {
+            attempt.send_fragment(node, context);
+        }
+        attempt
+    }
+
+    pub fn send_fragment(&self, to: NodeId, context: &mut Context) {
+        let (blob, urgency) = (self.blob, self.urgency);
+        let fragment = self.encoded.fragments[to.index()].clone();
+        context.out.send_as(urgency, to, FragmentMessage::Store { blob, fragment, urgency });
+    }
+
+    pub fn confirm(&mut self, holder: NodeId, incarnation: Incarnation) {
+        let latest = self.holders.entry(holder).or_default();
+        *latest = incarnation.max(*latest);
+    }
+
+    pub fn refuse(&mut self, node: NodeId) {
+        self.refusers.insert(node);
+    }
+
+    /// A holder that has restarted since it confirmed may have come back with another disk.
+    fn is_held_by(&self, node: NodeId, context: &Context) -> bool {
+        self.holders.get(&node).is_some_and(|&then| context.state.incarnation(node) == Some(then))
+    }
+
+    /// The reachable nodes that have neither confirmed nor refused.
+    pub fn awaited(&self, context: &Context) -> Vec<NodeId> {
+        let is_awaited =
+            |&node: &NodeId| !self.is_held_by(node, context) && !self.refusers.contains(node);
+        context.reachable.iter().filter(is_awaited).collect()
+    }
+
+    /// Whether it would succeed if all of `usable` that are awaited were to confirm.
+    pub fn can_succeed(&self, usable: &NodeSet, context: &Context) -> bool {
+        let may_hold = |&node: &NodeId| {
+            self.is_held_by(node, context)
+                || (usable.contains(node) && !self.refusers.contains(node))
+        };
+        let hopes = context.config.everyone().filter(may_hold).count() as u32;
+        hopes >= context.config.holders_required(self.coding.needed)
+    }
+
+    /// Asks those who are late whether they got their fragment. That is cheaper than resending it,
+    /// when the likeliest reason for the delay is that the network is busy.
+    pub fn enquire(&mut self, context: &mut Context) {
+        if context.now >= self.next_enquiry {
+            self.next_enquiry = context.now + context.patience_for(self.coding.len);
+            for node in self.awaited(context) {
+                let enquiry = FragmentMessage::Enquire { blob: self.blob };
+                context.out.send_as(self.urgency, node, enquiry);
+            }
+        }
+    }
+
+    pub fn descriptor(&self, context: &Context) -> Option<Descriptor> {
+        let required = context.config.holders_required(self.coding.needed);
+        if (self.holders.len() as u32) < required {
+            return None;
+        }
+        let holders: NodeSet =
+            self.holders.keys().copied().filter(|&node| self.is_held_by(node, context)).collect();
+        let (blob, coding, as_of) = (self.blob, self.coding, context.state.applied());
+        (holders.len() >= required).then_some(Descriptor { blob, coding, holders, as_of, required })
+    }
+
+    /// Frees the holders' disks without waiting for the blob to expire.
+    pub fn abandon(self, context: &mut Context) {
+        for node in context.reachable.iter() {
+            context.out.send_as(self.urgency, node, FragmentMessage::Discard { blob: self.blob });
+        }
+    }
+}

@@ -1,0 +1,39 @@
+//! The payloads of recent batches, so that the node that took one can feed it without a fetch.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+
+use crate::BlobId;
+
+const MAX_BYTES: usize = 64 << 20;
+const MAX_BLOBS: usize = 4096;
+
+#[derive(Default)]
+pub(super) struct Cache {
+    payloads: BTreeMap<BlobId, Bytes>,
+    oldest_first: VecDeque<BlobId>,
+    bytes: usize,
+}
+
+impl Cache {
+    pub fn get(&self, blob: BlobId) -> Option<&Bytes> {
+        self.payloads.get(&blob)
+    }
+
+    pub fn insert(&mut self, blob: BlobId, payload: Bytes) {
+        self.remove(blob);
+        self.bytes += payload.len();
+        self.payloads.insert(blob, payload);
+        self.oldest_first.push_back(blob);
+        while (self.bytes > MAX_BYTES || self.oldest_first.len() > MAX_BLOBS)
+            && let Some(oldest) = self.oldest_first.pop_front()
+        {
+            self.remove(oldest);
+        }
+    }
+
+    pub fn remove(&mut self, blob: BlobId) {
+        self.bytes -= self.payloads.remove(&blob).map_or(0, |payload| payload.len());
+    }
+}

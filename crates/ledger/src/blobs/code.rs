@@ -1,0 +1,216 @@
+//! The erasure code: a payload becomes one fragment for each node, and any `needed` give it back.
+//!
+//! A fragment is a Reed-Solomon shard followed by a checksum that also covers the blob's id. When
+//! one fragment is enough, they are all the payload itself.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use reed_solomon_simd::{ReedSolomonDecoder, ReedSolomonEncoder};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::{BlobId, NodeId};
+
+const CHECKSUM_BYTES: usize = 8;
+
+/// How much of a blob, with its parity, is worked on at once, so that it stays in the cache.
+const STRIPE_BYTES: usize = 1 << 20;
+
+/// The library lays symbols out in blocks of this size, so stripes must be cut between them.
+const BLOCK_BYTES: usize = 64;
+
+const SUPPORTED: &str = "the library supports this many shards, of whole blocks";
+
+/// All that is needed to decode a blob.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Coding {
+    pub len: u64,
+    pub needed: u32,
+    pub nodes: u32,
+}
+
+impl Coding {
+    /// The nodes in the order of their shards. The first `needed` have the payload as it is and
+    /// are the cheapest to read from, so each blob starts at a different node.
+    pub fn holders_in_order(self, blob: BlobId) -> impl Iterator<Item = NodeId> {
+        let first = self.first_holder(blob);
+        (0..self.nodes).map(move |shard| NodeId((first + shard) % self.nodes))
+    }
+
+    fn first_holder(self, blob: BlobId) -> u32 {
+        (seed(blob) % u64::from(self.nodes)) as u32
+    }
+
+    fn shard_of(self, blob: BlobId, node: NodeId) -> usize {
+        ((node.0 + self.nodes - self.first_holder(blob)) % self.nodes) as usize
+    }
+
+    fn shard_len(self) -> usize {
+        match self.needed {
+            1 => self.len as usize,
+            needed => {
+                (self.len as usize).div_ceil(needed as usize).max(1).next_multiple_of(BLOCK_BYTES)
+            }
+        }
+    }
+
+    /// The ranges of every shard that are coded together.
+    fn stripes(self) -> impl Iterator<Item = std::ops::Range<usize>> {
+        let (len, step) = (self.shard_len(), STRIPE_BYTES / self.nodes as usize);
+        let step = step.next_multiple_of(BLOCK_BYTES);
+        (0..len).step_by(step).map(move |start| start..len.min(start + step))
+    }
+
+    fn counts(self) -> (usize, usize) {
+        (self.needed as usize, (self.nodes - self.needed) as usize)
+    }
+
+    /// Joins `parts` into a payload, and returns it with each node's fragment.
+    pub fn encode(self, blob: BlobId, parts: &[Bytes]) -> (Bytes, Vec<Bytes>) {
+        let (len, shard_len) = (self.len as usize, self.shard_len());
+        let padded_len = shard_len * self.needed as usize;
+        let mut padded = Vec::with_capacity(padded_len + CHECKSUM_BYTES);
+        parts.iter().for_each(|part| padded.extend_from_slice(part));
+        assert_eq!(padded.len(), len, "the coding describes these parts");
+        if self.needed == 1 {
+            let fragment = seal(blob, padded);
+            return (fragment.slice(..len), vec![fragment; self.nodes as usize]);
+        }
+        padded.resize(padded_len, 0);
+        let mut fragments: Vec<_> = self.shards(&padded).map(|shard| seal(blob, shard)).collect();
+        fragments.rotate_right(self.first_holder(blob) as usize);
+        (Bytes::from(padded).slice(..len), fragments)
+    }
+
+    fn shards(self, padded: &[u8]) -> impl Iterator<Item = Vec<u8>> {
+        let ((plain, parity), shard_len) = (self.counts(), self.shard_len());
+        let empty = |_| Vec::with_capacity(shard_len + CHECKSUM_BYTES);
+        let mut shards: Vec<Vec<u8>> = (0..plain + parity).map(empty).collect();
+        let mut encoder = ReedSolomonEncoder::new(plain, parity, BLOCK_BYTES).expect(SUPPORTED);
+        for stripe in self.stripes() {
+            encoder.reset(plain, parity, stripe.len()).expect(SUPPORTED);
+            for (shard, source) in shards.iter_mut().zip(padded.chunks(shard_len)) {
+                shard.extend_from_slice(&source[stripe.clone()]);
+                encoder.add_original_shard(&source[stripe.clone()]).expect(SUPPORTED);
+            }
+            let encoded = encoder.encode().expect(SUPPORTED);
+            for (shard, piece) in shards[plain..].iter_mut().zip(encoded.recovery_iter()) {
+                shard.extend_from_slice(piece);
+            }
+        }
+        shards.into_iter()
+    }
+
+    /// The payload, from at least `needed` fragments; or else the nodes whose fragments are bad.
+    pub fn decode(
+        self,
+        blob: BlobId,
+        fragments: &BTreeMap<NodeId, Bytes>,
+    ) -> Result<Bytes, Vec<NodeId>> {
+        let (mut shards, mut corrupt) = (BTreeMap::new(), Vec::new());
+        for (&node, fragment) in fragments {
+            match unseal(blob, fragment).filter(|shard| shard.len() == self.shard_len()) {
+                Some(shard) => drop(shards.insert(self.shard_of(blob, node), shard)),
+                None => corrupt.push(node),
+            }
+        }
+        match shards.values().next() {
+            _ if !corrupt.is_empty() => Err(corrupt),
+            Some(whole) if self.needed == 1 => Ok(whole.clone()),
+            _ => Ok(Bytes::from(self.restore(&shards)).slice(..self.len as usize)),
+        }
+    }
+
+    fn restore(self, shards: &BTreeMap<usize, Bytes>) -> Vec<u8> {
+        let ((plain, parity), shard_len) = (self.counts(), self.shard_len());
+        let mut padded = vec![0; plain * shard_len];
+        for (&index, shard) in shards.range(..plain) {
+            padded[index * shard_len..][..shard_len].copy_from_slice(shard);
+        }
+        if shards.range(..plain).count() == plain {
+            return padded;
+        }
+        let mut decoder = ReedSolomonDecoder::new(plain, parity, BLOCK_BYTES).expect(SUPPORTED);
+        for stripe in self.stripes() {
+            decoder.reset(plain, parity, stripe.len()).expect(SUPPORTED);
+            for (&index, shard) in shards {
+                let piece = &shard[stripe.clone()];
+                let added = match index.checked_sub(plain) {
+                    None => decoder.add_original_shard(index, piece),
+                    Some(index) => decoder.add_recovery_shard(index, piece),
+                };
+                added.expect(SUPPORTED);
+            }
+            let decoded = decoder.decode().expect("enough fragments were fetched");
+            for (index, piece) in decoded.restored_original_iter() {
+                padded[index * shard_len..][stripe.clone()].copy_from_slice(piece);
+            }
+        }
+        padded
+    }
+}
+
+fn seed(blob: BlobId) -> u64 {
+    xxh3_64(&blob.to_bytes())
+}
+
+fn seal(blob: BlobId, mut shard: Vec<u8>) -> Bytes {
+    shard.extend(xxh3_64_with_seed(&shard, seed(blob)).to_le_bytes());
+    shard.into()
+}
+
+/// The shard inside a fragment, if its checksum holds.
+pub(super) fn unseal(blob: BlobId, fragment: &Bytes) -> Option<Bytes> {
+    let (shard, checksum) = fragment.split_last_chunk::<CHECKSUM_BYTES>()?;
+    let is_sound = xxh3_64_with_seed(shard, seed(blob)) == u64::from_le_bytes(*checksum);
+    is_sound.then(|| fragment.slice(..shard.len()))
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::seq::IteratorRandom;
+    use rand::{RngCore, SeedableRng};
+
+    use super::*;
+
+    fn by_node(fragments: Vec<Bytes>) -> impl Iterator<Item = (NodeId, Bytes)> {
+        (0..).map(NodeId).zip(fragments)
+    }
+
+    #[test]
+    fn any_needed_fragments_give_the_payload_back() {
+        let mut rng = StdRng::seed_from_u64(1);
+        for (needed, nodes) in [(1, 1), (1, 3), (2, 4), (2, 5), (5, 16), (2, 128), (33, 128)] {
+            for len in [0, 1, 63, 64, 1000, 700_001] {
+                let mut payload = vec![0; len];
+                rng.fill_bytes(&mut payload);
+                let parts = [&payload[..len / 3], &payload[len / 3..]].map(Bytes::copy_from_slice);
+                let blob = BlobId { serial: rng.next_u64(), ..BlobId::default() };
+                let coding = Coding { len: len as u64, needed, nodes };
+                let (joined, fragments) = coding.encode(blob, &parts);
+                assert!(joined == payload);
+                for _ in 0..4 {
+                    let some =
+                        by_node(fragments.clone()).choose_multiple(&mut rng, needed as usize);
+                    assert!(coding.decode(blob, &some.into_iter().collect()).unwrap() == payload);
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn a_flipped_bit_or_another_blobs_fragment_is_named_and_never_decoded() {
+        let coding = Coding { len: 300, needed: 3, nodes: 8 };
+        let [blob, other] = [1, 2].map(|serial| BlobId { serial, ..BlobId::default() });
+        let payload = [Bytes::from(vec![7; 300])];
+        let mut fragments = coding.encode(blob, &payload).1;
+        let mut flipped = fragments[0].to_vec();
+        flipped[5] ^= 1;
+        fragments[0] = flipped.into();
+        fragments[2] = coding.encode(other, &payload).1.remove(2);
+        let three = by_node(fragments).take(3).collect();
+        assert_eq!(coding.decode(blob, &three), Err(vec![NodeId(0), NodeId(2)]));
+    }
+}

@@ -1,0 +1,56 @@
+//! What goes into one blob, and how it is described to the log once it is stored.
+
+use bytes::Bytes;
+use xxhash_rust::xxh3::xxh3_128;
+
+use crate::log_store::encode;
+use crate::state::{Action, BatchHeader, BatchId, ChunkHeader, Descriptor};
+use crate::{NewBatch, NewChunk, Ticket, Urgency};
+
+pub(super) enum Content {
+    /// Batches that arrived together share a blob, since each blob costs a packet to every node.
+    Batches(Vec<(Ticket, NewBatch)>),
+    Chunk(Ticket, NewChunk),
+}
+
+impl Content {
+    pub fn urgency(&self) -> Urgency {
+        match self {
+            Self::Batches(_) => Urgency::Urgent,
+            Self::Chunk(..) => Urgency::Bulk,
+        }
+    }
+
+    pub fn parts(&self) -> Vec<Bytes> {
+        match self {
+            Self::Batches(batches) => batches.iter().map(|(_, it)| it.payload.clone()).collect(),
+            Self::Chunk(_, chunk) => vec![chunk.bytes.clone()],
+        }
+    }
+
+    pub fn tickets(&self) -> Vec<Ticket> {
+        match self {
+            Self::Batches(batches) => batches.iter().map(|&(ticket, _)| ticket).collect(),
+            Self::Chunk(ticket, _) => vec![*ticket],
+        }
+    }
+
+    pub fn into_action(self, descriptor: Descriptor, part_hashes: &[u64]) -> Action {
+        match self {
+            Self::Batches(batches) => {
+                let hashed = batches.into_iter().zip(part_hashes);
+                let batches = hashed.map(|((_, batch), &hash)| header(batch, hash)).collect();
+                Action::Batches { descriptor, batches }
+            }
+            Self::Chunk(_, NewChunk { cut, worker, index, last, .. }) => {
+                Action::Chunk { descriptor, header: ChunkHeader { cut, worker, index, last } }
+            }
+        }
+    }
+}
+
+fn header(batch: NewBatch, content_hash: u64) -> BatchHeader {
+    let NewBatch { input, producer, sequence, epoch, rows, payload } = batch;
+    let id = BatchId { producer: xxh3_128(&encode(&(&input, producer))), sequence };
+    BatchHeader { input, id, epoch, rows, len: payload.len() as u64, content_hash }
+}

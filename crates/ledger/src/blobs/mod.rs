@@ -1,0 +1,226 @@
+//! Payloads, erasure-coded over all nodes so that any majority can read them.
+//!
+//! ```text
+//!  writer ──Store──▶ shelf on every node ──Stored──▶ writer ──descriptor──▶ the log
+//!  reader ──Fetch──▶ shelf on a few nodes ─Fetched─▶ reader ──payload─────▶ caller, or repair
+//! ```
+
+mod attempt;
+mod cache;
+mod code;
+mod content;
+mod reader;
+mod repair;
+mod shelf;
+mod task;
+mod writer;
+
+use std::ops::Range;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+
+use self::cache::Cache;
+pub(crate) use self::code::Coding;
+use self::reader::Reader;
+use self::repair::Repair;
+use self::shelf::Shelf;
+use self::task::{Product, Work};
+pub use self::task::{Task, TaskDone};
+use self::writer::{Writer, Written};
+use crate::effect::Outbox;
+use crate::node_set::NodeSet;
+use crate::state::Changes;
+use crate::{
+    BlobId, Config, DiskId, DiskResult, Failure, Incarnation, NewBatch, NewChunk, NodeId, State,
+    Statistics, Ticket, Urgency,
+};
+
+/// The rate below which a transfer is suspected of being lost.
+const SLOW_BYTES_PER_SECOND: f64 = 10e6;
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum FragmentMessage {
+    Store {
+        blob: BlobId,
+        fragment: Bytes,
+        urgency: Urgency,
+    },
+    Stored {
+        blob: BlobId,
+        incarnation: Incarnation,
+    },
+    Refused {
+        blob: BlobId,
+        is_full: bool,
+    },
+    Enquire {
+        blob: BlobId,
+    },
+    NotReceived {
+        blob: BlobId,
+    },
+    /// The writer will never propose this blob.
+    Discard {
+        blob: BlobId,
+    },
+    Fetch {
+        blob: BlobId,
+        urgency: Urgency,
+    },
+    Fetched {
+        blob: BlobId,
+        fragment: Option<Bytes>,
+    },
+    /// The fragment that was fetched failed its checksum.
+    Corrupt {
+        blob: BlobId,
+    },
+}
+
+/// The parts of the ledger that blobs work with.
+pub(crate) struct Context<'a> {
+    pub config: &'a Config,
+    pub now: Duration,
+    pub state: &'a State,
+    pub incarnation: Option<Incarnation>,
+    pub reachable: &'a NodeSet,
+    pub out: &'a mut Outbox,
+}
+
+impl Context<'_> {
+    /// How long to wait for so many bytes to be moved before asking after them.
+    fn patience_for(&self, bytes: u64) -> Duration {
+        self.config.heartbeat + Duration::from_secs_f64(bytes as f64 / SLOW_BYTES_PER_SECOND)
+    }
+}
+
+pub(crate) struct Blobs {
+    writer: Writer,
+    reader: Reader,
+    shelf: Shelf,
+    repair: Repair,
+    cache: Cache,
+}
+
+impl Blobs {
+    /// Blobs are numbered from a random `serial`, so that a fragment left behind by an earlier
+    /// cluster cannot pass for one of ours.
+    pub fn new(config: &Config, held: Vec<BlobId>, state: &State, serial: u32) -> Self {
+        let (reader, repair, cache) = Default::default();
+        let mut shelf = Shelf::new(held);
+        shelf.reconcile(state);
+        Self { writer: Writer::new(config, serial.into()), reader, shelf, repair, cache }
+    }
+
+    pub fn submit(&mut self, ticket: Ticket, batch: NewBatch, context: &mut Context) {
+        self.writer.submit(ticket, batch, context);
+    }
+
+    pub fn save(&mut self, ticket: Ticket, chunk: NewChunk, context: &Context) {
+        self.writer.save(ticket, chunk, context);
+    }
+
+    /// Reads a batch from within a blob, or else the whole blob as a chunk.
+    pub fn read(
+        &mut self,
+        ticket: Ticket,
+        blob: BlobId,
+        batch: Option<Range<usize>>,
+        context: &mut Context,
+    ) {
+        let Some(coding) = context.state.coding(blob) else {
+            return context.out.answer(ticket, Err(Failure::Trimmed));
+        };
+        let urgency = if batch.is_some() { Urgency::Urgent } else { Urgency::Bulk };
+        let waiter = (ticket, batch.unwrap_or(0..coding.len as usize));
+        match self.cache.get(blob) {
+            Some(payload) => reader::answer(waiter, payload, context.out),
+            None => self.reader.read((blob, coding, urgency), Some(waiter), context),
+        }
+    }
+
+    pub fn receive(&mut self, from: NodeId, message: FragmentMessage, context: &mut Context) {
+        use FragmentMessage::*;
+        match message {
+            Store { blob, fragment, urgency } => self.shelf.store(blob, fragment, urgency, context),
+            Stored { blob, incarnation } => self.writer.stored(from, blob, incarnation, context),
+            Refused { blob, is_full } => self.writer.refused(from, blob, is_full, context),
+            Enquire { blob } => self.shelf.enquire(blob, context),
+            NotReceived { blob } => self.writer.not_received(from, blob, context),
+            Discard { blob } => self.shelf.release(blob),
+            Fetch { blob, urgency } => self.shelf.fetch(from, blob, urgency, context),
+            Fetched { blob, fragment } => self.reader.fetched(from, blob, fragment, context.out),
+            Corrupt { blob } => self.shelf.note_corrupt(blob, context.state),
+        }
+    }
+
+    pub fn disk_done(&mut self, id: DiskId, result: &DiskResult, context: &mut Context) {
+        self.shelf.disk_done(id, result, context);
+    }
+
+    pub fn task_done(&mut self, TaskDone { blob, product }: TaskDone, context: &mut Context) {
+        match product {
+            Product::Encoded(encoded) => self.writer.encoded(blob, encoded, context),
+            Product::Decoded(Ok(payload)) => self.decoded(blob, payload, context),
+            Product::Decoded(Err(corrupt)) => self.reader.reject(blob, corrupt, context.out),
+            Product::Rebuilt(fragment) => self.shelf.put_rebuilt(blob, fragment, context),
+            Product::Verified { is_sound: true } => {}
+            Product::Verified { is_sound: false } => self.shelf.note_corrupt(blob, context.state),
+        }
+    }
+
+    fn decoded(&mut self, blob: BlobId, payload: Bytes, context: &mut Context) {
+        if self.reader.finish(blob, &payload, context.out) == Some(Urgency::Urgent) {
+            self.cache.insert(blob, payload.clone());
+        }
+        if let Some(coding) = context.state.coding(blob).filter(|_| self.repair.wants(blob)) {
+            let work = Work::Rebuild { payload, node: context.config.node };
+            context.out.run(Task { blob, coding, urgency: Urgency::Bulk, work });
+        }
+    }
+
+    /// Keeps up with the state as entries are applied.
+    pub fn follow(&mut self, changes: &Changes) {
+        changes.claimed.iter().for_each(|&blob| self.shelf.claim(blob));
+        for &blob in &changes.released {
+            self.shelf.release(blob);
+            self.cache.remove(blob);
+        }
+    }
+
+    /// Catches up with a state that came from a snapshot.
+    pub fn reconcile(&mut self, state: &State) {
+        self.shelf.reconcile(state);
+    }
+
+    /// The work of each heartbeat.
+    pub fn tend(&mut self, context: &mut Context) {
+        self.writer.tend(context);
+        self.reader.tend(context);
+        self.shelf.sweep(context);
+        self.repair.scrub(&mut self.shelf, context);
+    }
+
+    /// Starts what can start, and returns the blobs that are now safely stored.
+    pub fn advance(&mut self, context: &mut Context) -> Vec<Written> {
+        self.writer.advance(context);
+        self.repair.advance(&mut self.shelf, &mut self.reader, context);
+        let mut written = std::mem::take(&mut self.writer.written);
+        for (blob, payload) in written.iter_mut().filter_map(|it| it.to_cache.take()) {
+            self.cache.insert(blob, payload);
+        }
+        written
+    }
+
+    pub fn statistics(&self) -> Statistics {
+        Statistics {
+            fragments: self.shelf.held() as u64,
+            missing_fragments: self.shelf.missing().len() as u64,
+            repaired: self.shelf.repaired,
+            pending_bytes: self.writer.pending_bytes() as u64,
+            ..Statistics::default()
+        }
+    }
+}

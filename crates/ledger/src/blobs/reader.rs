@@ -1,0 +1,150 @@
+//! Reads a blob by fetching just enough fragments, turning to other holders when some are slow,
+//! have none, or have a bad one. A read ends only when it succeeds or its blob is trimmed.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::task::Work;
+use super::{Coding, Context, FragmentMessage, Task};
+use crate::effect::Outbox;
+use crate::{BlobId, Failure, NodeId, Reply, Ticket, Urgency};
+
+/// A request for part of a blob.
+pub(super) type Waiter = (Ticket, Range<usize>);
+
+struct Read {
+    coding: Coding,
+    urgency: Urgency,
+    waiters: Vec<Waiter>,
+    /// Who is left to ask in this round, best first.
+    candidates: VecDeque<NodeId>,
+    asked: BTreeSet<NodeId>,
+    fragments: BTreeMap<NodeId, Bytes>,
+    is_decoding: bool,
+    retries: u32,
+    retry_at: Duration,
+}
+
+impl Read {
+    fn line_up_candidates(&mut self, blob: BlobId, context: &Context) {
+        let mut nodes: Vec<_> = self.coding.holders_in_order(blob).collect();
+        // A whole copy on this node's own disk is best. Failing that, plain shards need no decoding.
+        let is_own_copy = |node| self.coding.needed == 1 && node == context.config.node;
+        nodes.sort_by_key(|&node| (!is_own_copy(node), !context.reachable.contains(node)));
+        self.candidates = nodes.into();
+    }
+
+    /// Decodes if enough fragments are in, and otherwise asks for as many as are lacking.
+    fn advance(&mut self, blob: BlobId, spare: usize, out: &mut Outbox) {
+        let (coding, urgency, needed) = (self.coding, self.urgency, self.coding.needed as usize);
+        if self.is_decoding {
+            return;
+        }
+        if self.fragments.len() >= needed {
+            self.is_decoding = true;
+            let work = Work::Decode { fragments: self.fragments.clone() };
+            return out.run(Task { blob, coding, urgency, work });
+        }
+        while self.fragments.len() + self.asked.len() < needed + spare
+            && let Some(node) = self.candidates.pop_front()
+        {
+            if !self.fragments.contains_key(&node) && self.asked.insert(node) {
+                out.send(node, FragmentMessage::Fetch { blob, urgency });
+            }
+        }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Reader {
+    reads: BTreeMap<BlobId, Read>,
+}
+
+impl Reader {
+    /// Starts reading `blob`, or joins a read that is under way. Repair reads without a waiter.
+    pub fn read(
+        &mut self,
+        (blob, coding, urgency): (BlobId, Coding, Urgency),
+        waiter: Option<Waiter>,
+        context: &mut Context,
+    ) {
+        let read = self.reads.entry(blob).or_insert_with(|| {
+            let (waiters, candidates, asked, fragments) = Default::default();
+            let mut read = Read {
+                coding,
+                urgency,
+                waiters,
+                candidates,
+                asked,
+                fragments,
+                is_decoding: false,
+                retries: 0,
+                retry_at: context.now + context.patience_for(coding.len),
+            };
+            read.line_up_candidates(blob, context);
+            read
+        });
+        read.urgency = read.urgency.min(urgency);
+        read.waiters.extend(waiter);
+        read.advance(blob, 0, context.out);
+    }
+
+    pub fn fetched(&mut self, from: NodeId, blob: BlobId, found: Option<Bytes>, out: &mut Outbox) {
+        let Some(read) = self.reads.get_mut(&blob) else { return };
+        read.asked.remove(&from);
+        read.fragments.extend(found.map(|fragment| (from, fragment)));
+        read.advance(blob, 0, out);
+    }
+
+    /// Answers everyone who waited for `blob`, and says how urgent the read was.
+    pub fn finish(&mut self, blob: BlobId, payload: &Bytes, out: &mut Outbox) -> Option<Urgency> {
+        let read = self.reads.remove(&blob)?;
+        read.waiters.into_iter().for_each(|waiter| answer(waiter, payload, out));
+        Some(read.urgency)
+    }
+
+    pub fn reject(&mut self, blob: BlobId, corrupt: Vec<NodeId>, out: &mut Outbox) {
+        let Some(read) = self.reads.get_mut(&blob) else { return };
+        for node in corrupt {
+            read.fragments.remove(&node);
+            out.send(node, FragmentMessage::Corrupt { blob });
+        }
+        read.is_decoding = false;
+        read.advance(blob, 0, out);
+    }
+
+    /// Stops a read that only repair wanted.
+    pub fn cancel_if_unwanted(&mut self, blob: BlobId) {
+        if self.reads.get(&blob).is_some_and(|read| read.waiters.is_empty()) {
+            self.reads.remove(&blob);
+        }
+    }
+
+    /// The work of each heartbeat.
+    pub fn tend(&mut self, context: &mut Context) {
+        for (_, read) in self.reads.extract_if(.., |&blob, _| context.state.coding(blob).is_none())
+        {
+            context.out.fail(read.waiters.into_iter().map(|(ticket, _)| ticket), &Failure::Trimmed);
+        }
+        for (&blob, read) in self.reads.iter_mut().filter(|(_, read)| context.now >= read.retry_at)
+        {
+            // Waiting longer each time keeps a busy network from being asked for ever more.
+            read.retries = (read.retries + 1).min(4);
+            read.retry_at = context.now + read.retries * context.patience_for(read.coding.len);
+            read.asked.clear();
+            if !read.candidates.iter().any(|&node| context.reachable.contains(node)) {
+                read.line_up_candidates(blob, context);
+            }
+            let spare =
+                if read.retries == 1 { 0 } else { read.retries * read.coding.needed.div_ceil(4) };
+            read.advance(blob, spare as usize, context.out);
+        }
+    }
+}
+
+pub(super) fn answer((ticket, range): Waiter, payload: &Bytes, out: &mut Outbox) {
+    out.answer(ticket, Ok(Reply::Bytes(payload.slice(range))));
+}

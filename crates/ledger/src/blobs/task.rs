@@ -1,0 +1,84 @@
+//! Work in proportion to a payload's size, which must not hold up the ledger's thread.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::code::{Coding, unseal};
+use crate::{BlobId, NodeId, Urgency};
+
+/// Coding or checking to be run on any thread.
+#[derive(Debug)]
+pub struct Task {
+    pub(super) blob: BlobId,
+    pub(super) coding: Coding,
+    pub(super) urgency: Urgency,
+    pub(super) work: Work,
+}
+
+#[derive(Debug)]
+pub(super) enum Work {
+    Encode { parts: Vec<Bytes> },
+    Decode { fragments: BTreeMap<NodeId, Bytes> },
+    Rebuild { payload: Bytes, node: NodeId },
+    Verify { fragment: Bytes },
+}
+
+/// What a [`Task`] came to.
+#[derive(Debug)]
+pub struct TaskDone {
+    pub(super) blob: BlobId,
+    pub(super) product: Product,
+}
+
+#[derive(Debug)]
+pub(super) enum Product {
+    Encoded(Encoded),
+    /// The payload, or the nodes whose fragments were corrupt.
+    Decoded(Result<Bytes, Vec<NodeId>>),
+    Rebuilt(Bytes),
+    Verified {
+        is_sound: bool,
+    },
+}
+
+#[derive(Debug)]
+pub(super) struct Encoded {
+    pub payload: Bytes,
+    pub part_hashes: Vec<u64>,
+    /// By node.
+    pub fragments: Vec<Bytes>,
+}
+
+impl Task {
+    /// Does the work.
+    pub fn run(self) -> TaskDone {
+        let Self { blob, coding, work, .. } = self;
+        let product = match work {
+            Work::Encode { parts } => {
+                let (payload, fragments) = coding.encode(blob, &parts);
+                let part_hashes = parts.iter().map(|part| xxh3_64(part)).collect();
+                Product::Encoded(Encoded { payload, part_hashes, fragments })
+            }
+            Work::Decode { fragments } => Product::Decoded(coding.decode(blob, &fragments)),
+            Work::Rebuild { payload, node } => {
+                Product::Rebuilt(coding.encode(blob, &[payload]).1.swap_remove(node.index()))
+            }
+            Work::Verify { fragment } => {
+                Product::Verified { is_sound: unseal(blob, &fragment).is_some() }
+            }
+        };
+        TaskDone { blob, product }
+    }
+
+    /// Whether anyone is waiting for it.
+    pub fn urgency(&self) -> Urgency {
+        self.urgency
+    }
+
+    /// The length of the payload concerned.
+    pub fn size(&self) -> usize {
+        self.coding.len as usize
+    }
+}

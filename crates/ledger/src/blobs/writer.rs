@@ -1,0 +1,292 @@
+//! Stores batches and chunks: groups them, chooses a coding that the usable nodes can meet, and
+//! starts again with a sturdier one if nodes drop out on the way.
+//!
+//! A write that fails here was never proposed, so its failure is a refusal.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::attempt::Attempt;
+use super::content::Content;
+use super::task::{Encoded, Work};
+use super::{Coding, Context, Task};
+use crate::node_set::NodeSet;
+use crate::state::Action;
+use crate::{BlobId, Config, Failure, Incarnation, NewBatch, NewChunk, NodeId, Ticket, Urgency};
+
+/// For how many ticks of the ledger's clock a blob's descriptor may commit.
+const LIFETIME_TICKS: u64 = 60;
+
+/// A group takes batches until it is this large.
+const GROUP_BYTES: usize = 1 << 20;
+
+/// How many groups may be under way before small batches wait for company, and before all do.
+const MAX_SMALL_GROUPS: usize = 2;
+const MAX_GROUPS: usize = 6;
+
+/// What a batch costs beyond its payload, so that tiny ones are bounded too.
+const BATCH_OVERHEAD: usize = 1024;
+
+/// A blob that any majority can read, ready for the log.
+pub(crate) struct Written {
+    pub action: Action,
+    pub tickets: Vec<Ticket>,
+    /// The payload, if it is likely to be read soon.
+    pub(super) to_cache: Option<(BlobId, Bytes)>,
+}
+
+struct Write {
+    content: Content,
+    coding: Coding,
+    deadline: Duration,
+    /// `None` while the blob is being coded.
+    attempt: Option<Attempt>,
+}
+
+/// What this node has seen of another as a holder.
+#[derive(Clone, Default)]
+struct Peer {
+    heard: Duration,
+    /// Until when it is not counted on. It is still sent fragments, which is how it recovers.
+    doubted_until: Duration,
+    is_full: bool,
+}
+
+pub(super) struct Writer {
+    batches: VecDeque<(Ticket, NewBatch, Duration)>,
+    batch_bytes: usize,
+    /// Contents with their deadlines, waiting for enough usable nodes.
+    unplaced: VecDeque<(Content, Duration)>,
+    writes: BTreeMap<BlobId, Write>,
+    serial: u64,
+    peers: Vec<Peer>,
+    pub written: Vec<Written>,
+}
+
+fn weight(batch: &NewBatch) -> usize {
+    batch.payload.len() + BATCH_OVERHEAD
+}
+
+impl Writer {
+    pub fn new(config: &Config, serial: u64) -> Self {
+        let (batches, unplaced, writes, written) = Default::default();
+        let peers = vec![Peer::default(); config.nodes as usize];
+        Self { batches, batch_bytes: 0, unplaced, writes, serial, peers, written }
+    }
+
+    fn groups(&self) -> impl Iterator<Item = &[(Ticket, NewBatch)]> {
+        let unplaced = self.unplaced.iter().map(|(content, _)| content);
+        let contents = self.writes.values().map(|write| &write.content).chain(unplaced);
+        contents.filter_map(|content| match content {
+            Content::Batches(batches) => Some(batches.as_slice()),
+            Content::Chunk(..) => None,
+        })
+    }
+
+    /// How much input this node holds that is not yet stored.
+    pub fn pending_bytes(&self) -> usize {
+        self.batch_bytes + self.groups().flatten().map(|(_, batch)| weight(batch)).sum::<usize>()
+    }
+
+    pub fn submit(&mut self, ticket: Ticket, batch: NewBatch, context: &mut Context) {
+        let ahead = self.pending_bytes();
+        let pending = ahead + weight(&batch);
+        if ahead > 0 && pending > context.config.max_pending_bytes {
+            return context.out.answer(ticket, Err(Failure::Overloaded));
+        }
+        let allowed = context.config.request_timeout + context.patience_for(pending as u64);
+        self.batch_bytes += weight(&batch);
+        self.batches.push_back((ticket, batch, context.now + allowed));
+    }
+
+    pub fn save(&mut self, ticket: Ticket, chunk: NewChunk, context: &Context) {
+        // Chunks yield to all other traffic, so they may take much longer.
+        let deadline = context.now + 6 * context.config.request_timeout;
+        self.unplaced.push_back((Content::Chunk(ticket, chunk), deadline));
+    }
+
+    /// Starts coding whatever can start.
+    pub fn advance(&mut self, context: &mut Context) {
+        while !self.batches.is_empty() {
+            let limit = if self.batch_bytes < GROUP_BYTES { MAX_SMALL_GROUPS } else { MAX_GROUPS };
+            if self.groups().count() >= limit {
+                break;
+            }
+            let group = self.take_group();
+            self.unplaced.push_back(group);
+        }
+        if self.unplaced.is_empty() {
+            return;
+        }
+        let Some(incarnation) = context.incarnation else { return };
+        let needed = context.config.fragments_needed(self.usable(context).len());
+        // With too few nodes to count on, try them all anyway: some may have recovered.
+        let last_resort = (context.reachable.len() >= context.config.majority()).then_some(1);
+        let Some(needed) = needed.or(last_resort) else { return };
+        while let Some((content, deadline)) = self.unplaced.pop_front() {
+            self.encode(content, deadline, (incarnation, needed), context);
+        }
+    }
+
+    fn take_group(&mut self) -> (Content, Duration) {
+        let (mut group, mut bytes, mut deadline) = (Vec::new(), 0, Duration::ZERO);
+        while bytes < GROUP_BYTES
+            && let Some((ticket, batch, due)) = self.batches.pop_front()
+        {
+            bytes += weight(&batch);
+            deadline = deadline.max(due);
+            group.push((ticket, batch));
+        }
+        self.batch_bytes -= bytes;
+        (Content::Batches(group), deadline)
+    }
+
+    fn usable(&self, context: &Context) -> NodeSet {
+        let is_trusted = |node: &NodeId| context.now >= self.peers[node.index()].doubted_until;
+        context
+            .config
+            .everyone()
+            .filter(|&node| context.reachable.contains(node))
+            .filter(is_trusted)
+            .collect()
+    }
+
+    fn encode(
+        &mut self,
+        content: Content,
+        deadline: Duration,
+        (incarnation, needed): (Incarnation, u32),
+        context: &mut Context,
+    ) {
+        self.serial += 1;
+        let expires = context.state.clock() + LIFETIME_TICKS;
+        let blob = BlobId { node: context.config.node, incarnation, serial: self.serial, expires };
+        let parts = content.parts();
+        let len = parts.iter().map(|part| part.len() as u64).sum();
+        let coding = Coding { len, needed, nodes: context.config.nodes };
+        let work = Work::Encode { parts };
+        context.out.run(Task { blob, coding, urgency: content.urgency(), work });
+        self.writes.insert(blob, Write { content, coding, deadline, attempt: None });
+    }
+
+    pub fn encoded(&mut self, blob: BlobId, encoded: Encoded, context: &mut Context) {
+        if let Some(write) = self.writes.get_mut(&blob) {
+            let what = (blob, write.coding, write.content.urgency());
+            write.attempt = Some(Attempt::begin(what, encoded, context));
+        }
+    }
+
+    /// Notes that a node has answered about some blob, and finds the attempt if it is still on.
+    fn hear(&mut self, from: NodeId, blob: BlobId, now: Duration) -> Option<&mut Attempt> {
+        self.peers[from.index()].heard = now;
+        self.writes.get_mut(&blob)?.attempt.as_mut()
+    }
+
+    pub fn stored(&mut self, from: NodeId, blob: BlobId, run: Incarnation, context: &mut Context) {
+        self.peers[from.index()] = Peer::default();
+        if let Some(attempt) = self.hear(from, blob, context.now) {
+            attempt.confirm(from, run);
+            self.finish_if_stored(blob, context);
+        }
+    }
+
+    pub fn not_received(&mut self, from: NodeId, blob: BlobId, context: &mut Context) {
+        if let Some(attempt) = self.hear(from, blob, context.now) {
+            attempt.send_fragment(from, context);
+        }
+    }
+
+    pub fn refused(&mut self, from: NodeId, blob: BlobId, is_full: bool, context: &mut Context) {
+        self.doubt(from, context);
+        self.peers[from.index()].is_full = is_full;
+        if let Some(attempt) = self.hear(from, blob, context.now) {
+            attempt.refuse(from);
+            self.review(blob, context);
+        }
+    }
+
+    fn doubt(&mut self, node: NodeId, context: &Context) {
+        if let Some(peer) = self.peers.get_mut(node.index()) {
+            peer.doubted_until = context.now + 2 * context.config.request_timeout;
+        }
+    }
+
+    fn finish_if_stored(&mut self, blob: BlobId, context: &Context) {
+        let descriptor =
+            self.writes.get(&blob).and_then(|it| it.attempt.as_ref()?.descriptor(context));
+        if let Some(descriptor) = descriptor
+            && let Some(Write { content, attempt: Some(attempt), .. }) = self.writes.remove(&blob)
+        {
+            let Encoded { payload, part_hashes, .. } = attempt.encoded;
+            let to_cache = (content.urgency() == Urgency::Urgent).then_some((blob, payload));
+            let tickets = content.tickets();
+            let action = content.into_action(descriptor, &part_hashes);
+            self.written.push(Written { action, tickets, to_cache });
+        }
+    }
+
+    /// Ends an attempt that is overdue or hopeless, and begins another if one could do better.
+    fn review(&mut self, blob: BlobId, context: &mut Context) {
+        let usable = self.usable(context);
+        let Some(Write { coding, deadline, attempt: Some(attempt), .. }) = self.writes.get(&blob)
+        else {
+            return;
+        };
+        let sturdier = context.config.fragments_needed(usable.len()).unwrap_or(1) < coding.needed;
+        let is_overdue = context.now >= *deadline;
+        let should_retry = !is_overdue && sturdier && !attempt.can_succeed(&usable, context);
+        let everyone = context.config.everyone().collect();
+        if !is_overdue && !should_retry && attempt.can_succeed(&everyone, context) {
+            return;
+        }
+        let Some(write) = self.writes.remove(&blob) else { return };
+        write.attempt.into_iter().for_each(|attempt| attempt.abandon(context));
+        if should_retry {
+            self.unplaced.push_front((write.content, write.deadline));
+        } else {
+            context.out.fail(write.content.tickets(), &self.failure());
+        }
+    }
+
+    fn failure(&self) -> Failure {
+        Failure::NotStored { disks_full: self.peers.iter().any(|peer| peer.is_full) }
+    }
+
+    /// The work of each heartbeat.
+    pub fn tend(&mut self, context: &mut Context) {
+        for blob in self.writes.keys().copied().collect::<Vec<_>>() {
+            self.finish_if_stored(blob, context);
+            self.chase(blob, context);
+            self.review(blob, context);
+        }
+        let (now, failure) = (context.now, self.failure());
+        while let Some((ticket, batch, _)) = self.batches.pop_front_if(|(.., due)| *due <= now) {
+            self.batch_bytes -= weight(&batch);
+            context.out.fail([ticket], &failure);
+        }
+        self.unplaced.retain(|(content, deadline)| {
+            if *deadline <= now {
+                context.out.fail(content.tickets(), &failure);
+            }
+            *deadline > now
+        });
+    }
+
+    /// The leader may reach a node that this one cannot. A node that is merely busy keeps
+    /// answering about earlier blobs, so only silence counts against it.
+    fn chase(&mut self, blob: BlobId, context: &mut Context) {
+        let Some(Write { coding, attempt: Some(attempt), .. }) = self.writes.get_mut(&blob) else {
+            return;
+        };
+        attempt.enquire(context);
+        let patience = context.config.election_timeout + context.patience_for(coding.len);
+        let since = attempt.since;
+        for node in attempt.awaited(context) {
+            if context.now > since.max(self.peers[node.index()].heard) + patience {
+                self.doubt(node, context);
+            }
+        }
+    }
+}

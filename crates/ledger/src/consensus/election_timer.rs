@@ -1,0 +1,43 @@
+//! When to stand for election.
+//!
+//! With uniformly random timeouts, many of a thousand voters wake within one round trip of the
+//! first and split the vote. Ours are exponentially more likely to be late than early, so whatever
+//! the cluster's size, one node is usually alone at the front. They are also seeded, so they replay.
+
+use std::time::Duration;
+
+use rand::Rng;
+use rand::rngs::StdRng;
+
+use crate::Config;
+
+pub(super) struct ElectionTimer {
+    rng: StdRng,
+    timeout: Duration,
+    steepness: f64,
+    pub due: Duration,
+}
+
+impl ElectionTimer {
+    pub fn new(config: &Config, rng: StdRng, now: Duration) -> Self {
+        let steepness = f64::from(config.nodes).ln() + 1.0;
+        let mut timer = Self { rng, timeout: config.election_timeout, steepness, due: now };
+        timer.arm_soon(now);
+        timer
+    }
+
+    /// Waits until the voters have given up on the leader, and then for this node's turn.
+    pub fn arm(&mut self, now: Duration) {
+        self.due = now + self.timeout.mul_f64(1.02 + self.turn());
+    }
+
+    /// For when there is no leader to give up on.
+    pub fn arm_soon(&mut self, now: Duration) {
+        self.due = now + self.timeout.mul_f64(0.01 + self.turn() / 4.0);
+    }
+
+    /// A number from 0 to 1.
+    fn turn(&mut self) -> f64 {
+        (self.rng.gen_range(0.0..1.0) * self.steepness.exp_m1()).ln_1p() / self.steepness
+    }
+}

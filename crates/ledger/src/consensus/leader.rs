@@ -1,0 +1,134 @@
+//! What only the leader does: gather commands into entries, spread the commit index, keep the
+//! clock and the epoch timer, and notice who is there.
+//!
+//! An entry costs the leader a packet to and from every node, however little it holds. So commands
+//! wait while one entry is in flight and then share the next, which also carries the news that
+//! the first has committed.
+
+use std::collections::BTreeMap;
+use std::mem;
+use std::time::Duration;
+
+use super::replica::Replica;
+use super::wire::{Kind, RaftMessage};
+use crate::effect::Outbox;
+use crate::log_store::encode;
+use crate::node_set::NodeSet;
+use crate::state::Command;
+use crate::{Config, NodeId};
+
+/// How often the ledger's clock advances.
+const TICK: Duration = Duration::from_secs(1);
+
+/// Commands beyond this are dropped, and their senders try again.
+const MAX_WAITING: usize = 16_384;
+
+pub(super) struct Leader {
+    pub term: u64,
+    since: Duration,
+    /// Until when each node counts as reachable.
+    leases: Vec<Duration>,
+    pub reachable: NodeSet,
+    waiting: Vec<Command>,
+    /// The commit index that every follower has been sent.
+    spread: u64,
+    next_tick: Duration,
+    pub next_close: Option<Duration>,
+    snapshots_sent: BTreeMap<NodeId, Duration>,
+}
+
+impl Leader {
+    /// Takes office. The `presumed` nodes get a moment to answer before they count as gone.
+    pub fn new(term: u64, presumed: &NodeSet, config: &Config, now: Duration) -> Self {
+        let grace = now + config.election_timeout / 2;
+        let lease = |node| if presumed.contains(node) { grace } else { Duration::ZERO };
+        Self {
+            term,
+            since: now,
+            leases: config.everyone().map(lease).collect(),
+            reachable: NodeSet::default(),
+            waiting: Vec::new(),
+            spread: 0,
+            next_tick: now + TICK,
+            next_close: config.epoch_every.map(|every| now + every),
+            snapshots_sent: BTreeMap::new(),
+        }
+    }
+
+    pub fn hear(&mut self, follower: NodeId, config: &Config, now: Duration) {
+        self.leases[follower.index()] = now + config.election_timeout;
+        self.reachable.insert(follower);
+    }
+
+    pub fn enqueue(&mut self, commands: Vec<Command>) {
+        if self.waiting.len() < MAX_WAITING {
+            self.waiting.extend(commands);
+        }
+    }
+
+    pub fn has_lost_majority(&self, config: &Config, now: Duration) -> bool {
+        self.reachable.len() < config.majority() && now > self.since + config.election_timeout
+    }
+
+    pub fn heartbeat(
+        &mut self,
+        replica: &mut Replica,
+        config: &Config,
+        now: Duration,
+        out: &mut Outbox,
+    ) {
+        let is_there = |&node: &NodeId| node == config.node || now < self.leases[node.index()];
+        self.reachable = config.everyone().filter(is_there).collect();
+        for peer in config.peers() {
+            let reachable = self.reachable.clone();
+            let kind = Kind::Heartbeat { commit: replica.commit(), reachable };
+            out.send(peer, RaftMessage { term: self.term, kind });
+            if !self.reachable.contains(peer) {
+                replica.report_unreachable(peer);
+            }
+        }
+        if now >= self.next_tick {
+            self.next_tick = now + TICK;
+            self.waiting.push(Command::Tick);
+        }
+        self.resend_lost_snapshots(replica, config, now);
+    }
+
+    fn resend_lost_snapshots(&mut self, replica: &mut Replica, config: &Config, now: Duration) {
+        let sent_at = |node| (node, self.snapshots_sent.get(&node).copied().unwrap_or(now));
+        self.snapshots_sent = replica.awaiting_snapshot().map(sent_at).collect();
+        let is_overdue =
+            |_: &NodeId, sent: &mut Duration| now > *sent + 2 * config.election_timeout;
+        for (follower, _) in self.snapshots_sent.extract_if(.., is_overdue) {
+            replica.give_up_on_snapshot(follower);
+        }
+    }
+
+    /// Proposes what is waiting, if it is time, and tells the followers of any new commit.
+    pub fn advance(
+        &mut self,
+        replica: &mut Replica,
+        config: &Config,
+        now: Duration,
+        out: &mut Outbox,
+    ) {
+        if let (Some(due), Some(every)) = (self.next_close, config.epoch_every)
+            && now >= due
+        {
+            self.waiting.push(Command::CloseOpenEpoch);
+            // Keep to the beat, but do not make up for a pause with a burst of empty epochs.
+            self.next_close = Some(if now < due + every { due + every } else { now + every });
+        }
+        let commit = replica.commit();
+        let in_flight = replica.last().index - commit.index;
+        let may_overlap = || in_flight == 1 && self.waiting.iter().any(Command::closes_an_epoch);
+        if !self.waiting.is_empty() && (in_flight == 0 || may_overlap()) {
+            replica.propose(encode(&mem::take(&mut self.waiting)));
+        } else if commit.index > self.spread {
+            for follower in self.reachable.iter().filter(|&node| node != config.node) {
+                out.send(follower, RaftMessage { term: self.term, kind: Kind::Commit(commit) });
+            }
+        }
+        self.spread = commit.index;
+    }
+}

@@ -1,0 +1,206 @@
+//! Raft's log: the latest snapshot, the entries after it, and this node's vote.
+//!
+//! All of it is in memory. Each change is also handed to the log store, which is read only when
+//! the node starts.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use raft::eraftpb::{ConfState, Entry, HardState, Snapshot};
+use raft::{GetEntriesContext, RaftState, Storage, StorageError};
+
+use super::wire::raft_id;
+use crate::log_store::{Corrupt, LogWriter, load};
+use crate::{LogKey, NodeId};
+
+/// A place in the log. Of two logs, the one that ends at the greater position is more up to date.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+)]
+pub(crate) struct Position {
+    pub term: u64,
+    pub index: u64,
+}
+
+/// The encoded state after applying the log through `at`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct StoredSnapshot {
+    pub at: Position,
+    pub state: Bytes,
+}
+
+impl StoredSnapshot {
+    pub fn from_raft(snapshot: &Snapshot) -> Self {
+        let metadata = snapshot.get_metadata();
+        let at = Position { term: metadata.term, index: metadata.index };
+        Self { at, state: snapshot.data.clone() }
+    }
+
+    pub fn to_raft(&self, nodes: u32) -> Snapshot {
+        let mut snapshot = Snapshot { data: self.state.clone(), ..Snapshot::default() };
+        let metadata = snapshot.mut_metadata();
+        (metadata.term, metadata.index) = (self.at.term, self.at.index);
+        metadata.set_conf_state(everyone_votes(nodes));
+        snapshot
+    }
+}
+
+fn everyone_votes(nodes: u32) -> ConfState {
+    ConfState { voters: (0..nodes).map(NodeId).map(raft_id).collect(), ..ConfState::default() }
+}
+
+pub(crate) struct Log {
+    nodes: u32,
+    hard_state: HardState,
+    snapshot: StoredSnapshot,
+    /// The position just before `entries`. It trails the snapshot, so that a follower that is only
+    /// a little behind can be sent entries.
+    base: Position,
+    entries: VecDeque<Entry>,
+    bytes_since_snapshot: usize,
+}
+
+impl Log {
+    pub fn empty(nodes: u32) -> Self {
+        let (hard_state, snapshot, base, entries) = Default::default();
+        Self { nodes, hard_state, snapshot, base, entries, bytes_since_snapshot: 0 }
+    }
+
+    pub fn load(nodes: u32, stored: &BTreeMap<LogKey, Bytes>) -> Result<Self, Corrupt> {
+        let mut log = Self::empty(nodes);
+        log.snapshot = load(stored, LogKey::SNAPSHOT)?.unwrap_or_default();
+        log.base = log.snapshot.at;
+        let count = stored.range(LogKey::entry(0)..).count();
+        for index in (log.base.index + 1..).take(count) {
+            let (term, data): (u64, Bytes) = load(stored, LogKey::entry(index))?.ok_or(Corrupt)?;
+            log.bytes_since_snapshot += data.len();
+            log.entries.push_back(Entry { term, index, data, ..Entry::default() });
+        }
+        let (term, vote, commit): (u64, u64, u64) = load(stored, LogKey::VOTE)?.unwrap_or_default();
+        if commit > log.last() || term < log.term(log.last()).map_err(|_| Corrupt)? {
+            return Err(Corrupt);
+        }
+        let commit = commit.max(log.base.index);
+        log.hard_state = HardState { term, vote, commit, ..HardState::default() };
+        Ok(log)
+    }
+
+    /// The encoded state that the entries follow, unless they start from the beginning.
+    pub fn snapshot_state(&self) -> Option<&Bytes> {
+        (self.snapshot.at.index > 0).then_some(&self.snapshot.state)
+    }
+
+    pub(super) fn snapshot_index(&self) -> u64 {
+        self.snapshot.at.index
+    }
+
+    fn last(&self) -> u64 {
+        self.base.index + self.entries.len() as u64
+    }
+
+    fn offset(&self, index: u64) -> usize {
+        (index - self.base.index - 1) as usize
+    }
+
+    pub(super) fn set_hard_state(&mut self, new: HardState, writer: &mut LogWriter) {
+        let value = (new.term, new.vote, new.commit);
+        // A commit index can be learned again, so it is not worth a sync of its own.
+        if (new.term, new.vote) == (self.hard_state.term, self.hard_state.vote) {
+            writer.put_lazily(LogKey::VOTE, &value);
+        } else {
+            writer.put(LogKey::VOTE, &value);
+        }
+        self.hard_state = new;
+    }
+
+    /// Adds entries, in place of any from the first one's index on.
+    pub(super) fn append(&mut self, entries: Vec<Entry>, writer: &mut LogWriter) {
+        let Some(first) = entries.first() else { return };
+        for replaced in self.entries.drain(self.offset(first.index)..) {
+            writer.delete(LogKey::entry(replaced.index));
+        }
+        for entry in entries {
+            writer.put(LogKey::entry(entry.index), &(entry.term, &entry.data));
+            self.bytes_since_snapshot += entry.data.len();
+            self.entries.push_back(entry);
+        }
+    }
+
+    /// Replaces the whole log with the leader's snapshot.
+    pub(super) fn install(&mut self, snapshot: StoredSnapshot, writer: &mut LogWriter) {
+        let through = self.last();
+        self.base = snapshot.at;
+        self.entries.clear();
+        self.store_snapshot(snapshot, through, writer);
+    }
+
+    /// Whether a snapshot at `applied` is worth writing. Waiting until the entries outweigh the
+    /// last one keeps the cost of a large state in proportion to the traffic.
+    pub(super) fn wants_snapshot(&self, applied: u64, every: u64) -> bool {
+        applied >= self.snapshot.at.index + every.max(1)
+            && self.bytes_since_snapshot >= self.snapshot.state.len()
+    }
+
+    /// Replaces the stored entries through `index` with the state that they led to.
+    pub(super) fn compact(&mut self, index: u64, state: Bytes, keep: u64, writer: &mut LogWriter) {
+        let term = self.term(index).expect("an entry that was just applied is in the log");
+        self.store_snapshot(StoredSnapshot { at: Position { term, index }, state }, index, writer);
+        while let Some(entry) = self.entries.pop_front_if(|entry| entry.index + keep <= index) {
+            self.base = Position { term: entry.term, index: entry.index };
+        }
+    }
+
+    fn store_snapshot(&mut self, snapshot: StoredSnapshot, through: u64, writer: &mut LogWriter) {
+        for index in self.snapshot.at.index + 1..=through {
+            writer.delete(LogKey::entry(index));
+        }
+        writer.put(LogKey::SNAPSHOT, &snapshot);
+        self.snapshot = snapshot;
+        self.bytes_since_snapshot = 0;
+    }
+}
+
+impl Storage for Log {
+    fn initial_state(&self) -> raft::Result<RaftState> {
+        Ok(RaftState::new(self.hard_state.clone(), everyone_votes(self.nodes)))
+    }
+
+    fn entries(
+        &self,
+        low: u64,
+        high: u64,
+        max_size: impl Into<Option<u64>>,
+        _: GetEntriesContext,
+    ) -> raft::Result<Vec<Entry>> {
+        if low <= self.base.index {
+            return Err(StorageError::Compacted.into());
+        }
+        let mut entries =
+            self.entries.range(self.offset(low)..self.offset(high)).cloned().collect();
+        raft::util::limit_size(&mut entries, max_size.into());
+        Ok(entries)
+    }
+
+    fn term(&self, index: u64) -> raft::Result<u64> {
+        match index.cmp(&self.base.index) {
+            std::cmp::Ordering::Less => Err(StorageError::Compacted.into()),
+            std::cmp::Ordering::Equal => Ok(self.base.term),
+            std::cmp::Ordering::Greater => {
+                Ok(self.entries.get(self.offset(index)).ok_or(StorageError::Unavailable)?.term)
+            }
+        }
+    }
+
+    fn first_index(&self) -> raft::Result<u64> {
+        Ok(self.base.index + 1)
+    }
+
+    fn last_index(&self) -> raft::Result<u64> {
+        Ok(self.last())
+    }
+
+    fn snapshot(&self, _: u64, _: u64) -> raft::Result<Snapshot> {
+        Ok(self.snapshot.to_raft(self.nodes))
+    }
+}

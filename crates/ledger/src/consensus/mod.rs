@@ -1,0 +1,233 @@
+//! One Raft group in which every node votes, so that any majority can carry on.
+//!
+//! The `raft` crate replicates and counts votes. Time is ours: when to stand for election, when to
+//! give up on a leader, and when a leader gives up on itself.
+
+mod election_timer;
+mod leader;
+mod log;
+mod replica;
+mod wire;
+
+use std::time::Duration;
+
+use rand::rngs::StdRng;
+
+use self::election_timer::ElectionTimer;
+use self::leader::Leader;
+pub(crate) use self::log::{Log, Position};
+pub(crate) use self::replica::Committed;
+use self::replica::Replica;
+use self::wire::Kind;
+pub(crate) use self::wire::RaftMessage;
+use crate::effect::Outbox;
+use crate::log_store::{LogWriter, encode};
+use crate::node_set::NodeSet;
+use crate::state::Command;
+use crate::{Config, NodeId, State};
+
+/// How far this node may take part, given what is known about its disk.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Rights {
+    /// Whether it may take entries, and so count towards their commit.
+    pub follows: bool,
+    /// If it may vote: the least that a candidate's log must reach. That goes for itself too.
+    pub votes_from: Option<Position>,
+    /// Whether its disk has stopped taking writes, which makes it no use to the others.
+    pub is_stalled: bool,
+}
+
+impl Rights {
+    fn may_elect(&self, last: Position) -> bool {
+        self.votes_from.is_some_and(|least| last >= least)
+    }
+}
+
+/// What the last heartbeat said.
+#[derive(Default)]
+struct Heard {
+    leader: Option<NodeId>,
+    term: u64,
+    until: Duration,
+    reachable: NodeSet,
+}
+
+pub(crate) struct Consensus {
+    config: Config,
+    replica: Replica,
+    timer: ElectionTimer,
+    leading: Option<Leader>,
+    heard: Heard,
+}
+
+impl Consensus {
+    pub fn new(config: &Config, log: Log, rng: StdRng, now: Duration) -> Self {
+        Self {
+            config: config.clone(),
+            replica: Replica::new(config, log),
+            timer: ElectionTimer::new(config, rng, now),
+            leading: None,
+            heard: Heard::default(),
+        }
+    }
+
+    pub fn term(&self) -> u64 {
+        self.replica.term()
+    }
+
+    pub fn last(&self) -> Position {
+        self.replica.last()
+    }
+
+    pub fn entries_since_snapshot(&self) -> u64 {
+        self.last().index.saturating_sub(self.replica.log().snapshot_index())
+    }
+
+    /// The leader, if it has been heard from lately.
+    pub fn leader(&self, now: Duration) -> Option<NodeId> {
+        if self.leading.is_some() {
+            return Some(self.config.node);
+        }
+        self.heard.leader.filter(|_| now < self.heard.until && self.heard.term >= self.term())
+    }
+
+    /// The nodes that the latest leader could reach.
+    pub fn reachable(&self) -> &NodeSet {
+        self.leading.as_ref().map_or(&self.heard.reachable, |leader| &leader.reachable)
+    }
+
+    pub fn wake_at(&self) -> Duration {
+        match &self.leading {
+            Some(leader) => leader.next_close.unwrap_or(Duration::MAX),
+            None => self.timer.due,
+        }
+    }
+
+    /// Moves on to a term that some node has reached, as an earlier run of this one may have.
+    pub fn learn_term(&mut self, term: u64) {
+        if term > self.term() {
+            self.replica.stand_down(term);
+            self.replica.forgo_vote();
+            self.leading = None;
+        }
+    }
+
+    /// Takes commands for the log, if this node leads.
+    pub fn enqueue(&mut self, commands: Vec<Command>) {
+        if let Some(leader) = &mut self.leading {
+            leader.enqueue(commands);
+        }
+    }
+
+    pub fn receive(
+        &mut self,
+        from: NodeId,
+        message: RaftMessage,
+        rights: Rights,
+        now: Duration,
+        out: &mut Outbox,
+    ) {
+        let (term, is_current) = (message.term, message.term >= self.term());
+        match &message.kind {
+            Kind::Heartbeat { reachable, .. } if is_current => {
+                self.hear_leader(from, term, now);
+                self.heard.reachable = reachable.clone();
+                if rights.follows && !rights.is_stalled {
+                    out.send(from, RaftMessage { term, kind: Kind::HeartbeatReply });
+                }
+            }
+            Kind::Append { .. } | Kind::Snapshot(_) if is_current => {
+                self.hear_leader(from, term, now);
+            }
+            Kind::HeartbeatReply | Kind::Appended { .. } => {
+                if let Some(leader) = self.leading.as_mut().filter(|leader| leader.term == term) {
+                    leader.hear(from, &self.config, now);
+                }
+            }
+            Kind::AskVote { last, .. } => {
+                // A node that alone has lost touch with the leader must not be able to depose it.
+                if self.leader(now).is_some() || !rights.may_elect(*last) {
+                    return;
+                }
+                // Make way only for a candidate that could win this node's vote.
+                if term > self.term() && *last >= self.last() {
+                    self.timer.arm(now);
+                }
+            }
+            _ => {}
+        }
+        if rights.follows {
+            self.replica.step(from, message, &self.config);
+            self.notice_role(now, out);
+        }
+    }
+
+    fn hear_leader(&mut self, leader: NodeId, term: u64, now: Duration) {
+        if term >= self.heard.term || now >= self.heard.until {
+            (self.heard.leader, self.heard.term) = (Some(leader), term);
+            self.heard.until = now + self.config.election_timeout;
+            self.timer.arm(now);
+        }
+    }
+
+    /// Takes or leaves office if Raft has.
+    fn notice_role(&mut self, now: Duration, out: &mut Outbox) {
+        let has_left =
+            |leader: &mut Leader| !self.replica.leads() || leader.term != self.replica.term();
+        if let Some(former) = self.leading.take_if(has_left) {
+            self.heard.reachable = former.reachable;
+            self.timer.arm(now);
+        }
+        if self.replica.leads() && self.leading.is_none() {
+            let predecessor = self.heard.leader.take();
+            let presumed = self.heard.reachable.iter().filter(|&node| Some(node) != predecessor);
+            let mut leader = Leader::new(self.term(), &presumed.collect(), &self.config, now);
+            leader.heartbeat(&mut self.replica, &self.config, now, out);
+            self.leading = Some(leader);
+        }
+    }
+
+    /// The work of each heartbeat.
+    pub fn tend(&mut self, rights: Rights, now: Duration, out: &mut Outbox) {
+        let Some(leader) = &mut self.leading else { return };
+        leader.heartbeat(&mut self.replica, &self.config, now, out);
+        let cannot_serve = rights.is_stalled || !rights.follows;
+        if leader.has_lost_majority(&self.config, now) || (cannot_serve && self.config.nodes > 1) {
+            self.replica.stand_down(0);
+            self.notice_role(now, out);
+        }
+    }
+
+    /// Does all that is due, and returns what has newly committed.
+    pub fn drive(
+        &mut self,
+        rights: Rights,
+        writer: &mut LogWriter,
+        now: Duration,
+        out: &mut Outbox,
+    ) -> Vec<Committed> {
+        let mut committed = self.replica.drive(writer, out);
+        if self.leading.is_none() && now >= self.timer.due {
+            if rights.may_elect(self.last()) && writer.is_idle() {
+                self.timer.arm(now);
+                self.replica.campaign();
+                self.notice_role(now, out);
+            } else {
+                self.timer.arm_soon(now);
+            }
+        }
+        if let Some(leader) = &mut self.leading {
+            leader.advance(&mut self.replica, &self.config, now, out);
+        }
+        committed.extend(self.replica.drive(writer, out));
+        committed
+    }
+
+    /// Trims the log behind `state`, if it has grown long enough.
+    pub fn compact(&mut self, state: &State, writer: &mut LogWriter) {
+        let (log, every) = (self.replica.log_mut(), self.config.snapshot_every);
+        if log.wants_snapshot(state.applied(), every) {
+            log.compact(state.applied(), encode(state).into(), every / 2, writer);
+        }
+    }
+}

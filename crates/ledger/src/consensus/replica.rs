@@ -1,0 +1,208 @@
+//! Drives the `raft` crate: feeds it messages, stores what it says to, and holds back each message
+//! that speaks for the disk until the disk has caught up.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use raft::eraftpb::Message;
+use raft::{RawNode, Ready, SnapshotStatus, StateRole};
+
+use super::log::{Log, Position, StoredSnapshot};
+use super::wire::{Kind, RaftMessage, node_id, raft_id};
+use crate::effect::Outbox;
+use crate::log_store::{LogWriter, Mark};
+use crate::{Config, NodeId};
+
+/// Something for the state to apply.
+pub(crate) enum Committed {
+    Snapshot(Bytes),
+    Entry { index: u64, data: Bytes },
+}
+
+/// One round of Raft's output that waits for the disk.
+struct Unsynced {
+    mark: Mark,
+    number: u64,
+    messages: Vec<Message>,
+}
+
+pub(super) struct Replica {
+    raft: RawNode<Log>,
+    unsynced: VecDeque<Unsynced>,
+    /// The highest commit that this node has been told of, which may be beyond its log.
+    told: Position,
+    handed_out: u64,
+}
+
+impl Replica {
+    pub fn new(config: &Config, log: Log) -> Self {
+        let applied = log.snapshot_index();
+        // Raft is never ticked: `Consensus` has the timers, and the leader's lease with them.
+        let settings = raft::Config {
+            id: raft_id(config.node),
+            applied,
+            pre_vote: true,
+            skip_bcast_commit: true,
+            max_size_per_msg: 1 << 20,
+            max_inflight_msgs: 64,
+            ..raft::Config::default()
+        };
+        let logger = slog::Logger::root(slog::Discard, slog::o!());
+        let raft = RawNode::new(&settings, log, &logger).expect("the settings are valid");
+        Self { raft, unsynced: VecDeque::new(), told: Position::default(), handed_out: applied }
+    }
+
+    pub fn term(&self) -> u64 {
+        self.raft.raft.term
+    }
+
+    pub fn leads(&self) -> bool {
+        self.raft.raft.state == StateRole::Leader
+    }
+
+    pub fn last(&self) -> Position {
+        let log = &self.raft.raft.raft_log;
+        Position { term: log.last_term(), index: log.last_index() }
+    }
+
+    pub fn commit(&self) -> Position {
+        let (index, term) = self.raft.raft.raft_log.commit_info();
+        Position { term, index }
+    }
+
+    pub fn log(&self) -> &Log {
+        self.raft.store()
+    }
+
+    pub fn log_mut(&mut self) -> &mut Log {
+        self.raft.mut_store()
+    }
+
+    pub fn campaign(&mut self) {
+        self.raft.campaign().expect("any voter may stand");
+    }
+
+    /// Becomes a follower of no one, in `term` if that is later than this node's own.
+    pub fn stand_down(&mut self, term: u64) {
+        self.raft.raft.become_follower(term.max(self.term()), raft::INVALID_ID);
+    }
+
+    /// Uses up this term's vote, in case an earlier run cast it and the disk has forgotten.
+    pub fn forgo_vote(&mut self) {
+        let raft = &mut self.raft.raft;
+        if raft.vote == raft::INVALID_ID && raft.term > 0 {
+            raft.vote = raft.id;
+        }
+    }
+
+    pub fn propose(&mut self, entry: Vec<u8>) {
+        self.raft.propose(Vec::new(), entry).expect("a leader takes every proposal");
+    }
+
+    pub fn step(&mut self, from: NodeId, message: RaftMessage, config: &Config) {
+        match message.kind {
+            Kind::Commit(commit) | Kind::Heartbeat { commit, .. } => {
+                self.told = self.told.max(commit);
+            }
+            Kind::Rejected { index, hint } if message.term == self.term() => {
+                self.doubt_follower(from, index, hint);
+            }
+            _ => {}
+        }
+        if let Some(message) = message.into_raft(from, config) {
+            // An error means only that Raft had no use for the message.
+            let _ = self.raft.step(message);
+        }
+        // Having the committed entry proves that the log before it is the leader's too.
+        if !self.leads() && self.told.term > 0 {
+            self.raft.raft.raft_log.maybe_commit(self.told.index, self.told.term);
+        }
+    }
+
+    /// Raft assumes that a follower keeps what it has confirmed, and would ignore one that says
+    /// otherwise for ever. Starting over with it is always safe.
+    fn doubt_follower(&mut self, follower: NodeId, rejected: u64, hint: Position) {
+        if let Some(progress) = self.raft.raft.mut_prs().get_mut(raft_id(follower))
+            && (rejected <= progress.matched || hint.index < progress.matched)
+            && progress.matched > 0
+        {
+            progress.matched = 0;
+            progress.become_probe();
+            progress.next_idx = rejected + 1;
+        }
+    }
+
+    /// The followers that have been sent a snapshot and have not confirmed it.
+    pub fn awaiting_snapshot(&self) -> impl Iterator<Item = NodeId> {
+        let followers = self.raft.raft.prs().iter();
+        let waiting = followers.filter(|(_, of)| of.state == raft::ProgressState::Snapshot);
+        waiting.map(|(&id, _)| node_id(id))
+    }
+
+    pub fn give_up_on_snapshot(&mut self, follower: NodeId) {
+        self.raft.report_snapshot(raft_id(follower), SnapshotStatus::Failure);
+    }
+
+    /// Stops streaming entries to a follower until it is heard from again.
+    pub fn report_unreachable(&mut self, follower: NodeId) {
+        self.raft.report_unreachable(raft_id(follower));
+    }
+
+    /// Does all that Raft has to do now, and returns what has newly committed.
+    pub fn drive(&mut self, writer: &mut LogWriter, out: &mut Outbox) -> Vec<Committed> {
+        let mut committed = Vec::new();
+        loop {
+            while let Some(synced) = self.unsynced.pop_front_if(|it| writer.is_durable(it.mark)) {
+                self.raft.on_persist_ready(synced.number);
+                send(synced.messages, out);
+            }
+            if !self.raft.has_ready() {
+                break;
+            }
+            let ready = self.raft.ready();
+            self.take_up(ready, &mut committed, writer, out);
+        }
+        let log = &self.raft.raft.raft_log;
+        let applied = self.handed_out.min(log.persisted);
+        if applied > log.applied {
+            self.raft.advance_apply_to(applied);
+        }
+        committed
+    }
+
+    fn take_up(
+        &mut self,
+        mut ready: Ready,
+        committed: &mut Vec<Committed>,
+        writer: &mut LogWriter,
+        out: &mut Outbox,
+    ) {
+        send(ready.take_messages(), out);
+        if !ready.snapshot().is_empty() {
+            let snapshot = StoredSnapshot::from_raft(ready.snapshot());
+            self.handed_out = snapshot.at.index;
+            committed.push(Committed::Snapshot(snapshot.state.clone()));
+            self.log_mut().install(snapshot, writer);
+        }
+        for entry in ready.take_committed_entries() {
+            self.handed_out = entry.index;
+            committed.push(Committed::Entry { index: entry.index, data: entry.data });
+        }
+        self.log_mut().append(ready.take_entries(), writer);
+        if let Some(hard_state) = ready.hs() {
+            self.log_mut().set_hard_state(hard_state.clone(), writer);
+        }
+        let messages = ready.take_persisted_messages();
+        self.unsynced.push_back(Unsynced { mark: writer.mark(), number: ready.number(), messages });
+        self.raft.advance_append_async(ready);
+    }
+}
+
+fn send(messages: Vec<Message>, out: &mut Outbox) {
+    for message in messages {
+        let to = node_id(message.to);
+        if let Some(message) = RaftMessage::from_raft(message) {
+            out.send_as(message.urgency(), to, message);
+        }
+    }
+}

@@ -1,0 +1,136 @@
+//! Raft's messages in our own encoding.
+//!
+//! The `raft` crate's types are protobuf, whose parser we do not trust with bytes from a socket.
+//! Mirroring them also means that a peer cannot send the kinds that are meant to be local.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use raft::eraftpb::{Entry, Message, MessageType};
+
+use super::log::{Position, StoredSnapshot};
+use crate::node_set::NodeSet;
+use crate::{Config, NodeId, Urgency};
+
+/// Raft reserves the id 0.
+pub(super) fn raft_id(node: NodeId) -> u64 {
+    u64::from(node.0) + 1
+}
+
+pub(super) fn node_id(raft_id: u64) -> NodeId {
+    NodeId(raft_id as u32 - 1)
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct RaftMessage {
+    pub(super) term: u64,
+    pub(super) kind: Kind,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) enum Kind {
+    /// Entries, each with its term, that follow `after` in the leader's log.
+    Append {
+        after: Position,
+        entries: Vec<(u64, Bytes)>,
+        commit: u64,
+    },
+    Appended {
+        index: u64,
+    },
+    Rejected {
+        index: u64,
+        hint: Position,
+    },
+    Snapshot(StoredSnapshot),
+    AskVote {
+        trial: bool,
+        last: Position,
+    },
+    Vote {
+        trial: bool,
+        granted: bool,
+    },
+    Heartbeat {
+        commit: Position,
+        reachable: NodeSet,
+    },
+    HeartbeatReply,
+    /// Ours, not Raft's, which would send an empty append and have every follower answer it.
+    Commit(Position),
+}
+
+impl RaftMessage {
+    pub(super) fn urgency(&self) -> Urgency {
+        if matches!(self.kind, Kind::Snapshot(_)) { Urgency::Bulk } else { Urgency::Urgent }
+    }
+
+    /// Mirrors a message that Raft wants sent. Heartbeats are left out: we send our own.
+    pub(super) fn from_raft(mut message: Message) -> Option<Self> {
+        use MessageType::*;
+        let at = Position { term: message.log_term, index: message.index };
+        let kind = match message.msg_type {
+            MsgAppend => {
+                let entries = message.take_entries().into_iter();
+                let entries = entries.map(|entry| (entry.term, entry.data)).collect();
+                Kind::Append { after: at, entries, commit: message.commit }
+            }
+            MsgAppendResponse if message.reject => {
+                let hint = Position { term: message.log_term, index: message.reject_hint };
+                Kind::Rejected { index: message.index, hint }
+            }
+            MsgAppendResponse => Kind::Appended { index: message.index },
+            MsgSnapshot => Kind::Snapshot(StoredSnapshot::from_raft(message.get_snapshot())),
+            MsgRequestVote => Kind::AskVote { trial: false, last: at },
+            MsgRequestPreVote => Kind::AskVote { trial: true, last: at },
+            MsgRequestVoteResponse => Kind::Vote { trial: false, granted: !message.reject },
+            MsgRequestPreVoteResponse => Kind::Vote { trial: true, granted: !message.reject },
+            _ => return None,
+        };
+        Some(Self { term: message.term, kind })
+    }
+
+    /// The message for Raft to step, if it has an equivalent.
+    pub(super) fn into_raft(self, from: NodeId, config: &Config) -> Option<Message> {
+        use MessageType::*;
+        let (from, to) = (raft_id(from), raft_id(config.node));
+        let mut message = Message { from, to, term: self.term, ..Message::default() };
+        message.msg_type = match self.kind {
+            Kind::Append { after, entries, commit } => {
+                (message.log_term, message.index, message.commit) =
+                    (after.term, after.index, commit);
+                let numbered = entries.into_iter().zip(after.index.checked_add(1)?..u64::MAX);
+                let entry = |((term, data), index)| Entry { term, index, data, ..Entry::default() };
+                message.entries = numbered.map(entry).collect();
+                MsgAppend
+            }
+            Kind::Appended { index } => {
+                message.index = index;
+                MsgAppendResponse
+            }
+            Kind::Rejected { index, hint } => {
+                (message.reject, message.index) = (true, index);
+                (message.log_term, message.reject_hint) = (hint.term, hint.index);
+                MsgAppendResponse
+            }
+            Kind::Snapshot(snapshot) => {
+                message.set_snapshot(snapshot.to_raft(config.nodes));
+                MsgSnapshot
+            }
+            Kind::AskVote { trial, last } => {
+                (message.log_term, message.index) = (last.term, last.index);
+                if trial { MsgRequestPreVote } else { MsgRequestVote }
+            }
+            Kind::Vote { trial, granted } => {
+                message.reject = !granted;
+                if trial { MsgRequestPreVoteResponse } else { MsgRequestVoteResponse }
+            }
+            // The commit index stays 0. Raft would take it on trust, which is wrong for a follower
+            // whose disk has gone back in time.
+            Kind::Heartbeat { .. } => MsgHeartbeat,
+            Kind::HeartbeatReply => MsgHeartbeatResponse,
+            Kind::Commit(_) => return None,
+        };
+        // Raft would take a term of 0 to mean that the message is its own.
+        (self.term > 0).then_some(message)
+    }
+}

@@ -1,0 +1,106 @@
+//! What the ledger asks of a disk: a small map for the log, and one value for each fragment.
+//!
+//! The ledger checksums everything that it stores, so a disk may return damaged values. It must
+//! never report a write as done before it is synced.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+
+use crate::{BlobId, Urgency};
+
+/// Pairs a [`DiskRequest`] with its result.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct DiskId(pub u64);
+
+/// A key of the log store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct LogKey(pub u64);
+
+/// Work for the disk. Two requests in flight never concern the same blob.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum DiskRequest {
+    /// Apply these changes atomically (`None` deletes) and sync. At most one is in flight. Every
+    /// commit waits for it, so it should never queue behind fragments.
+    WriteLog(Vec<(LogKey, Option<Bytes>)>),
+    /// Store or replace a fragment, and sync. Answer [`DiskError::Full`] while there is still some
+    /// space left, so that the log, whose progress frees fragments, always has room.
+    PutFragment {
+        /// Whose fragment it is.
+        blob: BlobId,
+        /// The value.
+        bytes: Bytes,
+        /// Whether a client is waiting.
+        urgency: Urgency,
+    },
+    /// Read a fragment. Answer `Ok(None)` if it is absent or unreadable.
+    GetFragment {
+        /// Whose fragment it is.
+        blob: BlobId,
+    },
+    /// Remove fragments. No sync is needed.
+    DeleteFragments(Vec<BlobId>),
+}
+
+/// The value that was read, or `None` after a write.
+pub type DiskResult = Result<Option<Bytes>, DiskError>;
+
+/// Why a write did not happen.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DiskError {
+    /// Nothing was written, and the same request may be tried again.
+    #[error("the disk is full")]
+    Full,
+    /// What the disk now holds is unknown.
+    #[error("{0}")]
+    Failed(String),
+}
+
+/// What a disk holds when a node starts.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Stored {
+    /// The whole log store. If it cannot be opened, leave this empty: it counts as a lost disk.
+    pub log: BTreeMap<LogKey, Bytes>,
+    /// The keys of the fragment store.
+    pub fragments: Vec<BlobId>,
+}
+
+/// A disk that never fails, for tests and for clusters that live in one process.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct MemoryDisk {
+    /// The log store.
+    pub log: BTreeMap<LogKey, Bytes>,
+    /// The fragment store.
+    pub fragments: BTreeMap<BlobId, Bytes>,
+}
+
+impl MemoryDisk {
+    /// Carries out a request.
+    pub fn apply(&mut self, request: DiskRequest) -> DiskResult {
+        match request {
+            DiskRequest::WriteLog(changes) => {
+                for (key, value) in changes {
+                    match value {
+                        Some(value) => self.log.insert(key, value),
+                        None => self.log.remove(&key),
+                    };
+                }
+            }
+            DiskRequest::PutFragment { blob, bytes, .. } => {
+                self.fragments.insert(blob, bytes);
+            }
+            DiskRequest::GetFragment { blob } => return Ok(self.fragments.get(&blob).cloned()),
+            DiskRequest::DeleteFragments(blobs) => {
+                for blob in blobs {
+                    self.fragments.remove(&blob);
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    /// What a node starting on this disk would find.
+    pub fn stored(&self) -> Stored {
+        Stored { log: self.log.clone(), fragments: self.fragments.keys().copied().collect() }
+    }
+}

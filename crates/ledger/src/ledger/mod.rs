@@ -1,0 +1,259 @@
+//! One node's ledger: routes each event to the part that it concerns, and applies what commits.
+
+mod requests;
+mod views;
+
+use std::collections::BTreeMap;
+use std::mem;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+pub use self::views::Statistics;
+use crate::admission::{self, Admission, Identity};
+use crate::blobs::{self, Blobs};
+use crate::consensus::{Committed, Consensus, Log, Rights};
+use crate::effect::Outbox;
+use crate::log_store::{Corrupt, LogWriter, load};
+use crate::message::Body;
+use crate::proposals::Proposals;
+use crate::state::Changes;
+use crate::{
+    Config, DiskId, DiskResult, Effect, Fact, LogKey, Member, Message, NodeId, StartError, State,
+    Stored, TaskDone,
+};
+
+/// One node's share of the ledger.
+///
+/// Events and requests only record what happened. Call [`Ledger::poll`] after each, or after a
+/// burst of them, and no later than [`Ledger::wake_at`]. Times come from any monotonic clock.
+pub struct Ledger {
+    config: Config,
+    now: Duration,
+    next_heartbeat: Duration,
+    tickets: u64,
+    state: State,
+    admission: Admission,
+    consensus: Consensus,
+    proposals: Proposals,
+    blobs: Blobs,
+    writer: LogWriter,
+    out: Outbox,
+}
+
+impl Ledger {
+    /// Starts from what the disk holds. `seed` must be fresh randomness at every start.
+    pub fn new(
+        config: Config,
+        stored: Stored,
+        seed: u64,
+        now: Duration,
+    ) -> Result<Self, StartError> {
+        if config.node.0 >= config.nodes {
+            return Err(StartError::NoSuchNode { node: config.node, nodes: config.nodes });
+        }
+        let mut rng = StdRng::seed_from_u64(seed);
+        let mut writer = LogWriter::default();
+        let identity: Option<Identity> = load(&stored.log, LogKey::IDENTITY).unwrap_or(None);
+        identity.iter().try_for_each(|identity| identity.check(&config))?;
+        let (identity, (log, state)) = match (identity, restore(&config, &stored.log)) {
+            (Some(identity), Ok(restored)) => (identity, restored),
+            _ if config.nodes == 1 && !stored.log.is_empty() => return Err(StartError::Corrupt),
+            // No part of a damaged log can be trusted, so it is treated as a lost disk.
+            _ => {
+                stored.log.keys().for_each(|&key| writer.delete(key));
+                let nothing = (Log::empty(config.nodes), State::default());
+                (Identity::blank(&config, rng.r#gen()), nothing)
+            }
+        };
+        Ok(Self {
+            now,
+            next_heartbeat: now,
+            tickets: 0,
+            admission: Admission::new(&config, identity, &mut rng, &mut writer),
+            blobs: Blobs::new(&config, stored.fragments, &state, rng.r#gen()),
+            consensus: Consensus::new(&config, log, rng, now),
+            proposals: Proposals::default(),
+            out: Outbox::new(config.node),
+            state,
+            writer,
+            config,
+        })
+    }
+
+    /// Takes a message from another node.
+    pub fn receive(&mut self, from: NodeId, message: Message, now: Duration) {
+        self.set_time(now);
+        if from.0 >= self.config.nodes || from == self.config.node {
+            return;
+        }
+        let Message { cluster, body } = message;
+        if let Body::RollCall(call) = body {
+            let (admission, mut context) = self.admission();
+            admission.receive(from, cluster, call, &mut context);
+        } else if cluster.is_some() && cluster == self.cluster() {
+            self.deliver(from, body);
+        }
+    }
+
+    fn deliver(&mut self, from: NodeId, body: Body) {
+        match body {
+            Body::RollCall(_) => {}
+            Body::Raft(message) => {
+                self.consensus.receive(from, message, self.rights(), self.now, &mut self.out);
+            }
+            Body::Propose(commands) => self.consensus.enqueue(commands),
+            Body::Fragment(message) => {
+                let (blobs, mut context) = self.blobs();
+                blobs.receive(from, message, &mut context);
+            }
+        }
+    }
+
+    /// Takes the result of an [`Effect::Disk`].
+    pub fn disk_done(&mut self, id: DiskId, result: DiskResult, now: Duration) {
+        self.set_time(now);
+        if self.writer.awaits(id) {
+            self.writer.finish(result, self.now, &mut self.out);
+        } else {
+            let (blobs, mut context) = self.blobs();
+            blobs.disk_done(id, &result, &mut context);
+        }
+    }
+
+    /// Takes the result of an [`Effect::Run`].
+    pub fn task_done(&mut self, done: TaskDone, now: Duration) {
+        self.set_time(now);
+        let (blobs, mut context) = self.blobs();
+        blobs.task_done(done, &mut context);
+    }
+
+    /// Does all that can be done now, and returns the effects in order.
+    pub fn poll(&mut self, now: Duration) -> Vec<Effect> {
+        self.set_time(now);
+        if self.now >= self.next_heartbeat {
+            self.next_heartbeat = self.now + self.config.heartbeat;
+            self.tend();
+        }
+        loop {
+            while let Some(body) = self.out.loopback.pop_front() {
+                self.deliver(self.config.node, body);
+            }
+            self.replicate();
+            let (admission, mut context) = self.admission();
+            admission.advance(&mut context);
+            self.propose();
+            if self.out.loopback.is_empty() {
+                break;
+            }
+        }
+        self.writer.flush(self.now, &mut self.out);
+        mem::take(&mut self.out.effects)
+    }
+
+    /// When to poll again if nothing else happens.
+    pub fn wake_at(&self) -> Duration {
+        self.next_heartbeat.min(self.consensus.wake_at()).min(self.admission.wake_at(&self.writer))
+    }
+
+    fn set_time(&mut self, now: Duration) {
+        self.now = self.now.max(now);
+    }
+
+    /// Heartbeats, retries and deadlines. Nothing on a request's normal path waits for this.
+    fn tend(&mut self) {
+        self.consensus.tend(self.rights(), self.now, &mut self.out);
+        self.proposals.tend(&self.config, self.now, &mut self.out);
+        let (blobs, mut context) = self.blobs();
+        blobs.tend(&mut context);
+    }
+
+    fn replicate(&mut self) {
+        let rights = self.rights();
+        for committed in self.consensus.drive(rights, &mut self.writer, self.now, &mut self.out) {
+            if let Err(error) = self.apply(committed) {
+                panic!("a committed entry cannot be read; do all nodes run one version? {error}");
+            }
+        }
+        self.consensus.compact(&self.state, &mut self.writer);
+    }
+
+    fn apply(&mut self, committed: Committed) -> std::io::Result<()> {
+        let mut changes = Changes::default();
+        match committed {
+            Committed::Snapshot(state) => {
+                self.state = borsh::from_slice(&state)?;
+                self.blobs.reconcile(&self.state);
+                changes.facts.push(Fact::Reset);
+            }
+            // A new leader begins with an empty entry.
+            Committed::Entry { index, data } => {
+                let commands = if data.is_empty() { Vec::new() } else { borsh::from_slice(&data)? };
+                self.state.apply(index, commands, &mut changes);
+            }
+        }
+        self.blobs.follow(&changes);
+        for fact in changes.facts {
+            if let Fact::Started(member) = fact {
+                self.welcome(member.node);
+            }
+            self.out.effects.push(Effect::Fact(fact));
+        }
+        for (origin, serial, outcome) in changes.outcomes {
+            if Some(origin) == self.member() {
+                self.proposals.settle(serial, outcome, &mut self.out);
+            }
+        }
+        Ok(())
+    }
+
+    /// A node that keeps out of Raft cannot see its start commit, so the leader tells it.
+    fn welcome(&mut self, node: NodeId) {
+        if self.leader() == Some(self.config.node)
+            && let Some(start) = self.state.start_of(node)
+        {
+            let (admission, mut context) = self.admission();
+            admission.answer(node, start.nonce, false, &mut context);
+        }
+    }
+
+    /// Sends the leader the descriptors of newly stored blobs, and any other new requests.
+    fn propose(&mut self) {
+        let (blobs, mut context) = self.blobs();
+        for written in blobs.advance(&mut context) {
+            let deadline = self.now + self.config.request_timeout;
+            self.proposals.push(written.action, written.tickets, deadline);
+        }
+        if let Some(origin) = self.member() {
+            self.proposals.send(origin, self.leader(), &mut self.out);
+        }
+    }
+
+    fn member(&self) -> Option<Member> {
+        self.incarnation().map(|incarnation| Member { node: self.config.node, incarnation })
+    }
+
+    fn rights(&self) -> Rights {
+        self.admission.rights(&self.writer, self.now)
+    }
+
+    fn admission(&mut self) -> (&mut Admission, admission::Context<'_>) {
+        let Self { admission, now, state, consensus, writer, out, .. } = self;
+        (admission, admission::Context { now: *now, state, consensus, writer, out })
+    }
+
+    fn blobs(&mut self) -> (&mut Blobs, blobs::Context<'_>) {
+        let Self { blobs, config, now, state, admission, consensus, out, .. } = self;
+        let (incarnation, reachable) = (admission.incarnation(), consensus.reachable());
+        (blobs, blobs::Context { config, now: *now, state, incarnation, reachable, out })
+    }
+}
+
+/// The stored log, and the state that its entries follow.
+fn restore(config: &Config, stored: &BTreeMap<LogKey, Bytes>) -> Result<(Log, State), Corrupt> {
+    let log = Log::load(config.nodes, stored)?;
+    let state = log.snapshot_state().map(|state| borsh::from_slice(state)).transpose();
+    Ok((log, state.map_err(|_| Corrupt)?.unwrap_or_default()))
+}

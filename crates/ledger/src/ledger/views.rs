@@ -1,0 +1,76 @@
+//! What a ledger knows, as of the last event or poll.
+
+use super::Ledger;
+use crate::{ClusterId, Incarnation, NodeId, Standing, State};
+
+/// Figures for monitoring.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Statistics {
+    /// Raft's term, which grows with each election.
+    pub term: u64,
+    /// The index of the last log entry applied.
+    pub applied: u64,
+    /// Log entries since the last snapshot.
+    pub log_entries: u64,
+    /// Blobs that the ledger refers to.
+    pub blobs: u64,
+    /// Fragments on this node's disk.
+    pub fragments: u64,
+    /// Blobs of which this node should have a fragment and does not.
+    pub missing_fragments: u64,
+    /// Fragments rebuilt since this node started.
+    pub repaired: u64,
+    /// Input that this node has taken and not yet stored.
+    pub pending_bytes: u64,
+}
+
+impl Ledger {
+    /// What this node has applied. It may lag the cluster: see [`Ledger::catch_up`].
+    pub fn state(&self) -> &State {
+        &self.state
+    }
+
+    /// Whether this node can take requests, and if not, why.
+    pub fn standing(&self) -> Standing {
+        if self.cluster().is_none() {
+            Standing::Forming
+        } else if self.leader().is_none() {
+            Standing::NoMajority
+        } else if self.incarnation().is_none() || self.rights().is_stalled {
+            Standing::CatchingUp
+        } else {
+            Standing::Ready
+        }
+    }
+
+    /// The cluster's id, once it is on this node's disk.
+    pub fn cluster(&self) -> Option<ClusterId> {
+        self.out.cluster
+    }
+
+    /// This run's incarnation, once [`Ledger::state`] holds all that was committed before it began.
+    pub fn incarnation(&self) -> Option<Incarnation> {
+        self.admission.incarnation()
+    }
+
+    /// The leader, if it has been heard from lately.
+    pub fn leader(&self) -> Option<NodeId> {
+        self.consensus.leader(self.now)
+    }
+
+    /// The nodes that the leader has heard from lately, itself included. Empty without a leader.
+    pub fn reachable(&self) -> Vec<NodeId> {
+        self.leader().map_or(Vec::new(), |_| self.consensus.reachable().iter().collect())
+    }
+
+    /// Figures for monitoring.
+    pub fn statistics(&self) -> Statistics {
+        Statistics {
+            term: self.consensus.term(),
+            applied: self.state.applied(),
+            log_entries: self.consensus.entries_since_snapshot(),
+            blobs: self.state.blobs().len() as u64,
+            ..self.blobs.statistics()
+        }
+    }
+}

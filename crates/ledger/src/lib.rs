@@ -1,0 +1,47 @@
+//! The durable record of what each epoch holds, readable by **any** majority of the nodes.
+//!
+//! ```text
+//!  submit ─▶ code ─▶ a fragment on each node's disk ─▶ descriptor through Raft ─▶ acknowledgement
+//!            blobs                                     consensus                  state
+//! ```
+//!
+//! Payloads never pass through Raft. They are erasure-coded over all nodes, and only once enough
+//! fragments are synced does a small descriptor go into the one log in which every node votes.
+//! Applying that log gives every node the same [`State`]: batches, closed epochs, generations and
+//! checkpoints.
+//!
+//! A [`Ledger`] is one node's part. It has no sockets, disks, clocks or threads: events go in and
+//! [`Effect`]s come out, so a simulator can run the very code that ships.
+//!
+//! Read `state` first for what is agreed, then `consensus` for how, `blobs` for the payloads, and
+//! `admission` for how a starting node finds out whether its disk can be trusted.
+
+mod admission;
+mod blobs;
+mod config;
+mod consensus;
+mod disk;
+mod effect;
+mod ids;
+mod ledger;
+mod log_store;
+mod message;
+mod node_set;
+mod proposals;
+mod request;
+mod state;
+
+pub use admission::StartError;
+pub use blobs::{Task, TaskDone};
+pub use config::Config;
+#[cfg(feature = "planted-bugs")]
+pub use config::PlantedBug;
+pub use disk::{DiskError, DiskId, DiskRequest, DiskResult, LogKey, MemoryDisk, Stored};
+pub use effect::{Effect, Urgency};
+pub use ids::{BlobId, ClusterId, Incarnation, Member, NodeId, Ticket};
+pub use ledger::{Ledger, Statistics};
+pub use message::Message;
+pub use request::{Failure, NewBatch, NewChunk, NewGeneration, Part, Reply, Standing};
+pub use state::{
+    Batch, Checkpoint, Cut, EpochRecord, Fact, GenerationRecord, MAX_EPOCHS_AHEAD, State,
+};

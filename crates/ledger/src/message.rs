@@ -1,0 +1,50 @@
+//! What one node's ledger says to another's.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::ClusterId;
+use crate::admission::RollCall;
+use crate::blobs::FragmentMessage;
+use crate::consensus::RaftMessage;
+use crate::state::Command;
+
+/// A message between ledgers. Cloning one copies no payload.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Message {
+    pub(crate) cluster: Option<ClusterId>,
+    pub(crate) body: Body,
+}
+
+impl Message {
+    /// The length of its encoding, found without copying payloads.
+    pub fn size(&self) -> usize {
+        borsh::object_length(self).unwrap_or(usize::MAX)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Body {
+    RollCall(RollCall),
+    Raft(RaftMessage),
+    /// Commands for the leader to put in the log.
+    Propose(Vec<Command>),
+    Fragment(FragmentMessage),
+}
+
+impl From<RollCall> for Body {
+    fn from(message: RollCall) -> Self {
+        Self::RollCall(message)
+    }
+}
+
+impl From<RaftMessage> for Body {
+    fn from(message: RaftMessage) -> Self {
+        Self::Raft(message)
+    }
+}
+
+impl From<FragmentMessage> for Body {
+    fn from(message: FragmentMessage) -> Self {
+        Self::Fragment(message)
+    }
+}

@@ -1,0 +1,38 @@
+//! A set of nodes at one bit each, because descriptors and heartbeats carry one.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::NodeId;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct NodeSet(Vec<u8>);
+
+impl NodeSet {
+    pub fn insert(&mut self, node: NodeId) {
+        let byte = node.index() / 8;
+        if self.0.len() <= byte {
+            self.0.resize(byte + 1, 0);
+        }
+        self.0[byte] |= 1 << (node.0 % 8);
+    }
+
+    pub fn contains(&self, node: NodeId) -> bool {
+        self.0.get(node.index() / 8).is_some_and(|byte| byte & (1 << (node.0 % 8)) != 0)
+    }
+
+    pub fn len(&self) -> u32 {
+        self.0.iter().map(|byte| byte.count_ones()).sum()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = NodeId> {
+        (0..self.0.len() as u32 * 8).map(NodeId).filter(|&node| self.contains(node))
+    }
+}
+
+impl FromIterator<NodeId> for NodeSet {
+    fn from_iter<I: IntoIterator<Item = NodeId>>(nodes: I) -> Self {
+        let mut set = Self::default();
+        nodes.into_iter().for_each(|node| set.insert(node));
+        set
+    }
+}

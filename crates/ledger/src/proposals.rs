@@ -1,0 +1,97 @@
+//! This node's requests on their way through the log.
+//!
+//! A request is sent to the leader again and again until this node applies it or gives up. The
+//! state applies each serial number at most once, so its first outcome is its only one.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::effect::Outbox;
+use crate::message::Body;
+use crate::state::{Action, Command, Outcome};
+use crate::{Config, Failure, Member, NodeId, Ticket};
+
+/// The most requests that may wait for the log at once.
+const MAX_PENDING: usize = 4096;
+
+struct Pending {
+    action: Action,
+    tickets: Vec<Ticket>,
+    deadline: Duration,
+}
+
+#[derive(Default)]
+pub(crate) struct Proposals {
+    pending: BTreeMap<u64, Pending>,
+    next_serial: u64,
+    /// Requests from this serial on have not been sent to `leader`.
+    unsent: u64,
+    leader: Option<NodeId>,
+    /// The oldest request and since when it has been the oldest, or was last resent.
+    oldest: (u64, Duration),
+}
+
+impl Proposals {
+    pub fn is_full(&self) -> bool {
+        self.pending.len() >= MAX_PENDING
+    }
+
+    /// Queues an action that answers `tickets`.
+    pub fn push(&mut self, action: Action, tickets: Vec<Ticket>, deadline: Duration) {
+        if action == Action::Nothing
+            && let Some((_, last)) = self.pending.range_mut(self.unsent..).next_back()
+            && last.action == Action::Nothing
+            && last.deadline == deadline
+        {
+            return last.tickets.extend(tickets);
+        }
+        self.pending.insert(self.next_serial, Pending { action, tickets, deadline });
+        self.next_serial += 1;
+    }
+
+    /// Sends whatever `leader` has not been sent.
+    pub fn send(&mut self, origin: Member, leader: Option<NodeId>, out: &mut Outbox) {
+        if leader != self.leader {
+            (self.leader, self.unsent) = (leader, 0);
+        }
+        let (Some(leader), Some(&floor)) = (leader, self.pending.keys().next()) else { return };
+        let request = |(&serial, pending): (&u64, &Pending)| Command::Request {
+            origin,
+            serial,
+            floor,
+            action: pending.action.clone(),
+        };
+        let commands: Vec<_> = self.pending.range(self.unsent..).map(request).collect();
+        self.unsent = self.next_serial;
+        if !commands.is_empty() {
+            out.send(leader, Body::Propose(commands));
+        }
+    }
+
+    /// Answers a request that this node has just applied.
+    pub fn settle(&mut self, serial: u64, outcome: Outcome, out: &mut Outbox) {
+        let Some(Pending { tickets, .. }) = self.pending.remove(&serial) else { return };
+        match outcome {
+            Outcome::All(result) => {
+                tickets.into_iter().for_each(|ticket| out.answer(ticket, result.clone()));
+            }
+            Outcome::Each(results) => {
+                assert_eq!(tickets.len(), results.len(), "each batch has one ticket");
+                tickets.into_iter().zip(results).for_each(|(to, result)| out.answer(to, result));
+            }
+        }
+    }
+
+    /// Gives up on overdue requests, and has the rest resent if the oldest is stuck.
+    pub fn tend(&mut self, config: &Config, now: Duration, out: &mut Outbox) {
+        for (_, overdue) in self.pending.extract_if(.., |_, pending| pending.deadline <= now) {
+            out.fail(overdue.tickets, &Failure::TimedOut);
+        }
+        let Some(&oldest) = self.pending.keys().next() else { return };
+        if oldest != self.oldest.0 {
+            self.oldest = (oldest, now);
+        } else if now >= self.oldest.1 + 2 * config.heartbeat {
+            (self.oldest.1, self.unsent) = (now, 0);
+        }
+    }
+}

@@ -1,0 +1,154 @@
+//! What can be asked of the ledger, and how it answers.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use tidewater_progress::{Epoch, Generation, WorkerId};
+
+use crate::{Cut, MAX_EPOCHS_AHEAD, Member};
+
+/// A batch on its way in.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct NewBatch {
+    /// The input that it feeds.
+    pub input: String,
+    /// With `input` and `sequence`, the batch's id.
+    pub producer: String,
+    /// The producer's number for it. Numbers may skip, or arrive out of order.
+    pub sequence: u64,
+    /// The only epoch that it may join. Without one, it joins the open epoch.
+    pub epoch: Option<Epoch>,
+    /// How many records it holds.
+    pub rows: u64,
+    /// The records, which the ledger does not look into.
+    pub payload: Bytes,
+}
+
+/// One of several producers that must all ask for an epoch to close.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Part {
+    /// Which producer, from 0.
+    pub index: u32,
+    /// How many there are.
+    pub of: u32,
+}
+
+/// A proposal to replace one replica's generation.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct NewGeneration {
+    /// Which replica of the computation.
+    pub replica: u32,
+    /// The generation that the proposer believes to be current.
+    pub replaces: Option<Generation>,
+    /// Who takes part, by seat.
+    pub members: Vec<Member>,
+    /// Anything small that the members must agree on.
+    pub plan: Bytes,
+}
+
+/// A piece of one worker's saved state.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct NewChunk {
+    /// The checkpoint that it belongs to.
+    pub cut: Cut,
+    /// Whose state it is.
+    pub worker: WorkerId,
+    /// Its place among that worker's chunks, from 0.
+    pub index: u32,
+    /// Whether the worker has no more.
+    pub last: bool,
+    /// The state, which the ledger does not look into.
+    pub bytes: Bytes,
+}
+
+/// How a request succeeded.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Reply {
+    /// The batch is in this epoch, and any majority can read it.
+    Acknowledged(Epoch),
+    /// The request is committed, and this node has applied it.
+    Done,
+    /// What was read.
+    Bytes(Bytes),
+}
+
+/// Whether a node can take requests.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Standing {
+    /// No cluster exists yet, as far as this node knows.
+    #[error("the cluster has not formed yet; start every node in its configuration")]
+    Forming,
+    /// This node may be missing what others have committed.
+    #[error("this node is catching up with the ledger; try another node, or try again shortly")]
+    CatchingUp,
+    /// This node hears no leader.
+    #[error("this node cannot reach a majority of the cluster; try another node")]
+    NoMajority,
+    /// All is well.
+    #[error("this node is ready")]
+    Ready,
+}
+
+/// How a request failed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Failure {
+    /// This node cannot take requests now.
+    #[error("{0}")]
+    Unavailable(Standing),
+    /// Too much is waiting already.
+    #[error("too much input is waiting; slow down and send it again")]
+    Overloaded,
+    /// Too few nodes stored their fragments.
+    #[error("too few nodes could store the data; {}", match disks_full {
+        true => "free some disk space, then send it again",
+        false => "send it again",
+    })]
+    NotStored {
+        /// Whether some of them said that they had no room.
+        disks_full: bool,
+    },
+    /// The request may yet take effect.
+    #[error("no majority confirmed the request in time, but it may still apply; send it again")]
+    TimedOut,
+    /// The ledger's word that the epoch closed without this batch.
+    #[error("epoch {epoch} closed without this batch; send its rows to a later epoch")]
+    EpochClosed {
+        /// The epoch that was asked for.
+        epoch: Epoch,
+    },
+    /// The epoch is too far ahead.
+    #[error(
+        "epoch {epoch} is too far ahead: only the open epoch, {open}, can close, and a batch can \
+         be at most {MAX_EPOCHS_AHEAD} epochs ahead of it"
+    )]
+    EpochNotOpen {
+        /// The epoch that was asked for.
+        epoch: Epoch,
+        /// The epoch that was open.
+        open: Epoch,
+    },
+    /// The batch's id is taken.
+    #[error("this batch id was already used for other contents; give each batch its own sequence")]
+    DifferentContents,
+    /// The batch's id is too old to tell whether it was applied.
+    #[error("this batch id is older than the ids that are remembered, and will not be applied now")]
+    Forgotten,
+    /// The vote does not fit the others for its epoch.
+    #[error("this epoch closes in {of} parts, numbered from 0; give every producer the same count")]
+    PartsDisagree {
+        /// The count that holds.
+        of: u32,
+    },
+    /// The generation or checkpoint is not the current one.
+    #[error("a newer generation or checkpoint has taken this one's place")]
+    Superseded,
+    /// The data is behind the sealed checkpoint.
+    #[error("the data has been trimmed; start from the latest checkpoint")]
+    Trimmed,
+}
+
+impl Failure {
+    /// Whether this attempt is certain never to apply. If not, its outcome is unknown.
+    pub fn is_refusal(&self) -> bool {
+        !matches!(self, Self::TimedOut | Self::Forgotten)
+    }
+}

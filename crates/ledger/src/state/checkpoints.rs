@@ -1,0 +1,165 @@
+//! Checkpoints: planned before a close, filled with chunks, and sealed when whole.
+//!
+//! Input is trimmed only by the command that seals a checkpoint, so the ledger always holds a
+//! whole checkpoint and every batch after it.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use tidewater_progress::{Epoch, Generation, WorkerId};
+
+use super::command::{ChunkHeader, Descriptor};
+use super::{Changes, Fact, State};
+use crate::{BlobId, Failure};
+
+/// Names a checkpoint: one generation's state when one epoch completed.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
+pub struct Cut {
+    /// The generation that saves it.
+    pub generation: Generation,
+    /// The last epoch that it covers.
+    pub epoch: Epoch,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct WorkerChunks {
+    chunks: BTreeMap<u32, BlobId>,
+    last: Option<u32>,
+}
+
+impl WorkerChunks {
+    fn is_whole(&self) -> bool {
+        let highest = self.chunks.keys().next_back().copied();
+        self.last.is_some_and(|last| highest == Some(last) && self.chunks.len() > last as usize)
+    }
+}
+
+/// Every worker's saved state at one cut, or as much of it as has arrived.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Checkpoint {
+    cut: Cut,
+    /// How many workers there are, and the summary.
+    summary: Option<(u32, Bytes)>,
+    workers: BTreeMap<WorkerId, WorkerChunks>,
+    bytes: u64,
+}
+
+impl Checkpoint {
+    /// Its name.
+    pub fn cut(&self) -> Cut {
+        self.cut
+    }
+
+    /// What was given to [`Ledger::summarize_checkpoint`](crate::Ledger::summarize_checkpoint).
+    pub fn summary(&self) -> Option<&Bytes> {
+        self.summary.as_ref().map(|(_, summary)| summary)
+    }
+
+    /// One worker's chunks, in order.
+    pub fn chunks(&self, worker: WorkerId) -> Vec<BlobId> {
+        self.workers.get(&worker).map_or(Vec::new(), |of| of.chunks.values().copied().collect())
+    }
+
+    /// The sum of its chunks' lengths, before coding.
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    fn is_whole(&self) -> bool {
+        let has = |worker| self.workers.get(&WorkerId(worker)).is_some_and(WorkerChunks::is_whole);
+        self.summary.as_ref().is_some_and(|&(workers, _)| (0..workers).all(has))
+    }
+
+    fn into_blobs(self) -> impl Iterator<Item = BlobId> {
+        self.workers.into_values().flat_map(|worker| worker.chunks.into_values())
+    }
+}
+
+impl State {
+    pub(super) fn plan_checkpoint(
+        &mut self,
+        generation: Generation,
+        changes: &mut Changes,
+    ) -> Result<(), Failure> {
+        let is_current = self.generations.values().any(|record| record.generation == generation);
+        if !is_current || self.pending.is_some() {
+            return Err(Failure::Superseded);
+        }
+        let cut = Cut { generation, epoch: self.open };
+        self.epochs.entry(self.open).or_default().cut_for = Some(generation);
+        self.pending = Some(Checkpoint { cut, summary: None, workers: BTreeMap::new(), bytes: 0 });
+        changes.facts.push(Fact::CheckpointPlanned(cut));
+        Ok(())
+    }
+
+    /// The checkpoint at `cut` if it can be added to, or `None` if it is sealed already.
+    fn checkpoint_to_fill(&mut self, cut: Cut) -> Result<Option<&mut Checkpoint>, Failure> {
+        match (&mut self.pending, &self.sealed) {
+            (Some(pending), _) if pending.cut == cut && cut.epoch < self.open => Ok(Some(pending)),
+            (_, Some(sealed)) if sealed.cut == cut => Ok(None),
+            _ => Err(Failure::Superseded),
+        }
+    }
+
+    pub(super) fn add_chunk(
+        &mut self,
+        descriptor: &Descriptor,
+        header: ChunkHeader,
+        changes: &mut Changes,
+    ) -> Result<(), Failure> {
+        self.check_descriptor(descriptor)?;
+        let Some(checkpoint) = self.checkpoint_to_fill(header.cut)? else { return Ok(()) };
+        let worker = checkpoint.workers.entry(header.worker).or_default();
+        if worker.chunks.contains_key(&header.index) {
+            return Ok(());
+        }
+        worker.chunks.insert(header.index, descriptor.blob);
+        worker.last = worker.last.or(header.last.then_some(header.index));
+        checkpoint.bytes += descriptor.coding.len;
+        self.refer_to(descriptor, changes);
+        self.seal_if_whole(changes);
+        Ok(())
+    }
+
+    pub(super) fn summarize(
+        &mut self,
+        cut: Cut,
+        summary: (u32, Bytes),
+        changes: &mut Changes,
+    ) -> Result<(), Failure> {
+        if let Some(checkpoint) = self.checkpoint_to_fill(cut)? {
+            checkpoint.summary.get_or_insert(summary);
+            self.seal_if_whole(changes);
+        }
+        Ok(())
+    }
+
+    fn seal_if_whole(&mut self, changes: &mut Changes) {
+        let Some(whole) = self.pending.take_if(|pending| pending.is_whole()) else { return };
+        let cut = whole.cut;
+        for blob in self.sealed.replace(whole).into_iter().flat_map(Checkpoint::into_blobs) {
+            self.let_go_of(blob, changes);
+        }
+        self.trim_through(cut.epoch, changes);
+        changes.facts.push(Fact::CheckpointSealed(cut));
+    }
+
+    pub(super) fn abandon(&mut self, cut: Cut, changes: &mut Changes) {
+        if self.pending.as_ref().is_some_and(|pending| pending.cut == cut) {
+            self.drop_pending_checkpoint(changes);
+        }
+    }
+
+    pub(super) fn drop_pending_checkpoint(&mut self, changes: &mut Changes) {
+        let Some(dropped) = self.pending.take() else { return };
+        let cut = dropped.cut;
+        if cut.epoch == self.open {
+            self.epochs.entry(self.open).or_default().cut_for = None;
+        }
+        dropped.into_blobs().for_each(|blob| self.let_go_of(blob, changes));
+        changes.facts.push(Fact::CheckpointDropped(cut));
+    }
+}

@@ -1,0 +1,102 @@
+//! What the log holds. Each entry is a list of commands: those that shared one commit.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use tidewater_progress::{Epoch, Generation, WorkerId};
+
+use crate::blobs::Coding;
+use crate::node_set::NodeSet;
+use crate::{BlobId, Cut, Incarnation, Member, NewGeneration, NodeId, Part};
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Command {
+    /// Advances the clock by which blobs expire. The leader adds one a second.
+    Tick,
+    /// Closes whichever epoch is open. The leader adds these if epochs close on a timer.
+    CloseOpenEpoch,
+    /// Records a node's start. `replaces` keeps a late copy from undoing a later start.
+    Start { node: NodeId, nonce: u64, replaces: Option<Incarnation>, charter: Charter },
+    /// Something that `origin` waits for. It no longer waits for serials below `floor`.
+    Request { origin: Member, serial: u64, floor: u64, action: Action },
+}
+
+impl Command {
+    /// Whether an announcement may be waiting for it.
+    pub fn closes_an_epoch(&self) -> bool {
+        matches!(self, Self::CloseOpenEpoch | Self::Request { action: Action::Close { .. }, .. })
+    }
+}
+
+/// Settings that steer the state. The first node to start sets them for good, so that nodes whose
+/// configurations differ cannot drift apart.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Charter {
+    pub secret: u64,
+    pub retained_epochs: u64,
+    pub max_remembered_batches: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Action {
+    /// Changes nothing. A node that applies its own has applied all that was committed before.
+    Nothing,
+    /// Batches whose payloads lie end to end in one blob.
+    Batches {
+        descriptor: Descriptor,
+        batches: Vec<BatchHeader>,
+    },
+    Close {
+        epoch: Epoch,
+        part: Option<Part>,
+    },
+    StartGeneration(NewGeneration),
+    PlanCheckpoint(Generation),
+    Chunk {
+        descriptor: Descriptor,
+        header: ChunkHeader,
+    },
+    Summarize {
+        cut: Cut,
+        workers: u32,
+        summary: Bytes,
+    },
+    Abandon(Cut),
+}
+
+/// The claim that a blob's fragments are on disk.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Descriptor {
+    pub blob: BlobId,
+    pub coding: Coding,
+    pub holders: NodeSet,
+    /// Each holder confirmed in the incarnation that was its latest at this log index. That names
+    /// all their incarnations in eight bytes.
+    pub as_of: u64,
+    /// How many holders must still be in that incarnation when the descriptor commits.
+    pub required: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct BatchHeader {
+    pub input: String,
+    pub id: BatchId,
+    pub epoch: Option<Epoch>,
+    pub rows: u64,
+    pub len: u64,
+    pub content_hash: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct BatchId {
+    /// A hash of the input's and the producer's names, so that long names cost nothing to keep.
+    pub producer: u128,
+    pub sequence: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct ChunkHeader {
+    pub cut: Cut,
+    pub worker: WorkerId,
+    pub index: u32,
+    pub last: bool,
+}

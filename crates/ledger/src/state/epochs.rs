@@ -1,0 +1,150 @@
+//! What each epoch holds. An epoch's contents never change once it has closed.
+
+use std::collections::BTreeSet;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_progress::{Epoch, Generation};
+
+use super::command::{BatchHeader, Descriptor};
+use super::{Changes, Fact, Outcome, State};
+use crate::{BlobId, Failure, Part, Reply};
+
+/// How far beyond the open epoch a batch may be pinned.
+pub const MAX_EPOCHS_AHEAD: u64 = 20;
+
+/// A committed batch, and where its payload is.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Batch {
+    /// The epoch that it is in.
+    pub epoch: Epoch,
+    /// Its place among that epoch's batches.
+    pub index: u32,
+    /// The input that it feeds.
+    pub input: String,
+    /// How many records it holds.
+    pub rows: u64,
+    /// The blob that holds its payload, perhaps among others.
+    pub blob: BlobId,
+    /// Where in the blob the payload starts.
+    pub offset: u64,
+    /// The payload's length.
+    pub len: u64,
+}
+
+/// One epoch's contents so far.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct EpochRecord {
+    /// Its batches, in the order that they committed.
+    pub batches: Vec<Batch>,
+    /// The sum of their rows.
+    pub rows: u64,
+    /// The sum of their lengths.
+    pub bytes: u64,
+    /// The generation that is to save a checkpoint when this epoch completes. Like the rest, it is
+    /// fixed by the close, even if the checkpoint is dropped later.
+    pub cut_for: Option<Generation>,
+}
+
+/// The producers that have asked for the open epoch to close.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct Votes {
+    of: u32,
+    cast: BTreeSet<u32>,
+}
+
+impl State {
+    pub(super) fn add_batches(
+        &mut self,
+        descriptor: &Descriptor,
+        headers: Vec<BatchHeader>,
+        changes: &mut Changes,
+    ) -> Outcome {
+        let mut offset = 0;
+        let mut results = Vec::with_capacity(headers.len());
+        for header in headers {
+            let len = header.len;
+            let epoch = self.add_batch(descriptor, offset, header, changes);
+            results.push(epoch.map(Reply::Acknowledged));
+            offset += len;
+        }
+        Outcome::Each(results)
+    }
+
+    fn add_batch(
+        &mut self,
+        descriptor: &Descriptor,
+        offset: u64,
+        header: BatchHeader,
+        changes: &mut Changes,
+    ) -> Result<Epoch, Failure> {
+        let BatchHeader { input, id, epoch, rows, len, content_hash } = header;
+        if let Some(joined) = self.batch_ids.find(id, content_hash)? {
+            return Ok(joined);
+        }
+        let (open, epoch) = (self.open, epoch.unwrap_or(self.open));
+        if epoch < open {
+            return Err(Failure::EpochClosed { epoch });
+        }
+        if epoch.0 - open.0 > MAX_EPOCHS_AHEAD {
+            return Err(Failure::EpochNotOpen { epoch, open });
+        }
+        self.check_descriptor(descriptor)?;
+        self.batch_ids.make_room(id, self.charter.max_remembered_batches, open)?;
+
+        self.batch_ids.remember(id, epoch, content_hash);
+        self.refer_to(descriptor, changes);
+        let record = self.epochs.entry(epoch).or_default();
+        let index = record.batches.len() as u32;
+        let batch = Batch { epoch, index, input, rows, blob: descriptor.blob, offset, len };
+        record.batches.push(batch.clone());
+        record.rows = record.rows.saturating_add(rows);
+        record.bytes += len;
+        self.batch_bytes += len;
+        changes.facts.push(Fact::Batch(batch));
+        Ok(epoch)
+    }
+
+    pub(super) fn close(
+        &mut self,
+        epoch: Epoch,
+        part: Option<Part>,
+        changes: &mut Changes,
+    ) -> Result<(), Failure> {
+        if epoch > self.open {
+            return Err(Failure::EpochNotOpen { epoch, open: self.open });
+        }
+        if epoch == self.open && part.map_or(Ok(true), |part| self.vote(part))? {
+            self.close_open_epoch(changes);
+        }
+        Ok(())
+    }
+
+    /// Counts a vote, and says whether all are in.
+    fn vote(&mut self, part: Part) -> Result<bool, Failure> {
+        let of = self.votes.as_ref().map_or(part.of, |votes| votes.of);
+        if part.of != of || part.index >= of {
+            return Err(Failure::PartsDisagree { of });
+        }
+        let votes = self.votes.get_or_insert(Votes { of, cast: BTreeSet::new() });
+        votes.cast.insert(part.index);
+        Ok(votes.cast.len() == of as usize)
+    }
+
+    pub(super) fn close_open_epoch(&mut self, changes: &mut Changes) {
+        changes.facts.push(Fact::Closed(self.open));
+        self.open = self.open.next();
+        self.epochs.entry(self.open).or_default();
+        self.votes = None;
+        let oldest_retained = self.open.0.saturating_sub(self.charter.retained_epochs);
+        self.batch_ids.forget_before(Epoch(oldest_retained));
+    }
+
+    /// Lets go of the batches of `epoch` and of all before it.
+    pub(super) fn trim_through(&mut self, epoch: Epoch, changes: &mut Changes) {
+        let kept = self.epochs.split_off(&epoch.next());
+        for record in std::mem::replace(&mut self.epochs, kept).into_values() {
+            self.batch_bytes -= record.bytes;
+            record.batches.iter().for_each(|batch| self.let_go_of(batch.blob, changes));
+        }
+    }
+}

@@ -1,0 +1,50 @@
+//! Which nodes run each replica of the computation. One generation follows another by
+//! compare-and-swap, so any node may propose one and at most one of them wins.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use tidewater_progress::Generation;
+
+use super::{Changes, Checkpoint, Cut, Fact, State};
+use crate::{Failure, Member, NewGeneration};
+
+/// One line of execution, as the ledger recorded it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct GenerationRecord {
+    /// Its number, which no other generation of any replica shares.
+    pub generation: Generation,
+    /// The replica that it runs.
+    pub replica: u32,
+    /// Who takes part, by seat.
+    pub members: Vec<Member>,
+    /// The checkpoint that it starts from. Its first epoch is the one after that, or else 0.
+    pub base: Option<Cut>,
+    /// What its proposer wanted the members to know.
+    pub plan: Bytes,
+}
+
+impl State {
+    pub(super) fn start_generation(
+        &mut self,
+        new: NewGeneration,
+        changes: &mut Changes,
+    ) -> Result<(), Failure> {
+        let NewGeneration { replica, replaces, members, plan } = new;
+        let is_running =
+            |member: &Member| self.incarnation(member.node) == Some(member.incarnation);
+        let current = self.generation(replica).map(|record| record.generation);
+        if current != replaces || !members.iter().all(is_running) {
+            return Err(Failure::Superseded);
+        }
+        if self.pending.as_ref().is_some_and(|pending| Some(pending.cut().generation) == replaces) {
+            self.drop_pending_checkpoint(changes);
+        }
+        let newest = self.generations.values().map(|record| record.generation).max();
+        let generation = newest.unwrap_or_default().next();
+        let base = self.checkpoint().map(Checkpoint::cut);
+        let record = GenerationRecord { generation, replica, members, base, plan };
+        self.generations.insert(replica, record.clone());
+        changes.facts.push(Fact::Generation(record));
+        Ok(())
+    }
+}

@@ -1,0 +1,279 @@
+//! The replicated state: what every node gets by applying the log, command by command.
+//!
+//! It is a function of the log alone. Nothing here may depend on which node applies it, or when.
+
+mod batch_ids;
+mod checkpoints;
+mod command;
+mod epochs;
+mod generations;
+mod runs;
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_progress::Epoch;
+
+use self::batch_ids::BatchIds;
+pub use self::checkpoints::{Checkpoint, Cut};
+pub(crate) use self::command::{
+    Action, BatchHeader, BatchId, Charter, ChunkHeader, Command, Descriptor,
+};
+use self::epochs::Votes;
+pub use self::epochs::{Batch, EpochRecord, MAX_EPOCHS_AHEAD};
+pub use self::generations::GenerationRecord;
+use self::runs::Run;
+pub(crate) use self::runs::Start;
+use crate::blobs::Coding;
+use crate::{BlobId, Failure, Incarnation, Member, NodeId, Reply};
+
+/// A change to the [`State`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Fact {
+    /// The state was replaced by a later one, so facts were skipped. Read it afresh.
+    Reset,
+    /// A node started, so its earlier incarnations are dead.
+    Started(Member),
+    /// A batch joined its epoch.
+    Batch(Batch),
+    /// An epoch's contents are fixed for good.
+    Closed(Epoch),
+    /// A replica has a new generation.
+    Generation(GenerationRecord),
+    /// A checkpoint is to be saved.
+    CheckpointPlanned(Cut),
+    /// A checkpoint is whole, and all that came before it is trimmed.
+    CheckpointSealed(Cut),
+    /// A planned checkpoint will never be sealed.
+    CheckpointDropped(Cut),
+}
+
+/// How a request ended, for the tickets that wait on it.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum Outcome {
+    All(Result<Reply, Failure>),
+    Each(Vec<Result<Reply, Failure>>),
+}
+
+/// What applying some commands did.
+#[derive(Debug, Default)]
+pub(crate) struct Changes {
+    pub facts: Vec<Fact>,
+    /// By origin and serial.
+    pub outcomes: Vec<(Member, u64, Outcome)>,
+    /// Blobs that must be kept from now on.
+    pub claimed: Vec<BlobId>,
+    /// Blobs that nothing will ever refer to again.
+    pub released: Vec<BlobId>,
+}
+
+/// All that the cluster has agreed on, as far as one node has applied it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct State {
+    /// The index of the last entry applied.
+    applied: u64,
+    clock: u64,
+    charter: Charter,
+    runs: BTreeMap<NodeId, Run>,
+    open: Epoch,
+    votes: Option<Votes>,
+    epochs: BTreeMap<Epoch, EpochRecord>,
+    batch_bytes: u64,
+    batch_ids: BatchIds,
+    generations: BTreeMap<u32, GenerationRecord>,
+    sealed: Option<Checkpoint>,
+    pending: Option<Checkpoint>,
+    /// How each live blob is coded, and how many batches or chunks refer to it.
+    blobs: BTreeMap<BlobId, (Coding, u32)>,
+}
+
+impl Default for State {
+    fn default() -> Self {
+        Self {
+            applied: 0,
+            clock: 0,
+            charter: Charter::default(),
+            runs: BTreeMap::new(),
+            open: Epoch(0),
+            votes: None,
+            epochs: BTreeMap::from([(Epoch(0), EpochRecord::default())]),
+            batch_bytes: 0,
+            batch_ids: BatchIds::default(),
+            generations: BTreeMap::new(),
+            sealed: None,
+            pending: None,
+            blobs: BTreeMap::new(),
+        }
+    }
+}
+
+impl State {
+    /// The first epoch that has not closed.
+    pub fn open_epoch(&self) -> Epoch {
+        self.open
+    }
+
+    /// The first epoch that has not been trimmed.
+    pub fn first_epoch(&self) -> Epoch {
+        self.checkpoint().map_or(Epoch(0), |sealed| sealed.cut().epoch.next())
+    }
+
+    /// The record of any epoch from the first to the open one, or of a later one with batches.
+    pub fn epoch(&self, epoch: Epoch) -> Option<&EpochRecord> {
+        self.epochs.get(&epoch)
+    }
+
+    /// Every epoch that has a record, in order.
+    pub fn epochs(&self) -> impl Iterator<Item = (Epoch, &EpochRecord)> {
+        self.epochs.iter().map(|(&epoch, record)| (epoch, record))
+    }
+
+    /// A replica's current generation.
+    pub fn generation(&self, replica: u32) -> Option<&GenerationRecord> {
+        self.generations.get(&replica)
+    }
+
+    /// A node's latest recorded start.
+    pub fn incarnation(&self, node: NodeId) -> Option<Incarnation> {
+        self.start_of(node).map(|start| start.incarnation)
+    }
+
+    /// The latest sealed checkpoint.
+    pub fn checkpoint(&self) -> Option<&Checkpoint> {
+        self.sealed.as_ref()
+    }
+
+    /// The checkpoint that is planned but not yet sealed.
+    pub fn pending_checkpoint(&self) -> Option<&Checkpoint> {
+        self.pending.as_ref()
+    }
+
+    /// How much input has not been trimmed, before coding.
+    pub fn retained_batch_bytes(&self) -> u64 {
+        self.batch_bytes
+    }
+
+    /// A random number that only the cluster knows, fixed once any node has an incarnation.
+    pub fn secret(&self) -> u64 {
+        self.charter.secret
+    }
+
+    /// The index of the last log entry applied. Two nodes at the same index have equal states.
+    pub fn applied(&self) -> u64 {
+        self.applied
+    }
+
+    pub(crate) fn clock(&self) -> u64 {
+        self.clock
+    }
+
+    pub(crate) fn start_of(&self, node: NodeId) -> Option<Start> {
+        self.runs.get(&node).map(|run| run.start)
+    }
+
+    pub(crate) fn coding(&self, blob: BlobId) -> Option<Coding> {
+        self.blobs.get(&blob).map(|&(coding, _)| coding)
+    }
+
+    pub(crate) fn blobs(&self) -> impl ExactSizeIterator<Item = BlobId> {
+        self.blobs.keys().copied()
+    }
+
+    /// Applies the log entry at `index`.
+    pub(crate) fn apply(&mut self, index: u64, commands: Vec<Command>, changes: &mut Changes) {
+        assert_eq!(index, self.applied + 1, "entries are applied in order");
+        self.applied = index;
+        for command in commands {
+            match command {
+                Command::Tick => self.clock += 1,
+                Command::CloseOpenEpoch => self.close_open_epoch(changes),
+                Command::Start { node, nonce, replaces, charter } => {
+                    if self.incarnation(node) == replaces {
+                        self.start(node, nonce, charter, changes);
+                    }
+                }
+                Command::Request { origin, serial, floor, action } => {
+                    let run = self.runs.get_mut(&origin.node);
+                    let run = run.filter(|run| run.start.incarnation == origin.incarnation);
+                    if run.is_some_and(|run| run.admit(serial, floor)) {
+                        let outcome = self.act(action, changes);
+                        changes.outcomes.push((origin, serial, outcome));
+                    }
+                }
+            }
+        }
+    }
+
+    fn start(&mut self, node: NodeId, nonce: u64, charter: Charter, changes: &mut Changes) {
+        if self.runs.is_empty() {
+            self.charter = charter;
+        }
+        let incarnation = Incarnation(self.applied);
+        self.runs.insert(node, Run::new(Start { incarnation, nonce }));
+        changes.facts.push(Fact::Started(Member { node, incarnation }));
+    }
+
+    fn act(&mut self, action: Action, changes: &mut Changes) -> Outcome {
+        let result = match action {
+            Action::Nothing => Ok(()),
+            Action::Batches { descriptor, batches } => {
+                let outcome = self.add_batches(&descriptor, batches, changes);
+                self.release_if_unused(descriptor.blob, changes);
+                return outcome;
+            }
+            Action::Close { epoch, part } => self.close(epoch, part, changes),
+            Action::StartGeneration(new) => self.start_generation(new, changes),
+            Action::PlanCheckpoint(generation) => self.plan_checkpoint(generation, changes),
+            Action::Chunk { descriptor, header } => {
+                let result = self.add_chunk(&descriptor, header, changes);
+                self.release_if_unused(descriptor.blob, changes);
+                result
+            }
+            Action::Summarize { cut, workers, summary } => {
+                self.summarize(cut, (workers, summary), changes)
+            }
+            Action::Abandon(cut) => {
+                self.abandon(cut, changes);
+                Ok(())
+            }
+        };
+        Outcome::All(result.map(|()| Reply::Done))
+    }
+
+    /// Fragments land before their descriptor, and can be gone by the time it commits: swept as
+    /// orphans, or lost with the disk of a holder that has restarted since.
+    fn check_descriptor(&self, descriptor: &Descriptor) -> Result<(), Failure> {
+        let has_not_restarted = |&holder: &NodeId| {
+            self.incarnation(holder).is_some_and(|incarnation| incarnation.0 <= descriptor.as_of)
+        };
+        let holders = descriptor.holders.iter().filter(has_not_restarted).count();
+        if self.clock > descriptor.blob.expires || holders < descriptor.required as usize {
+            return Err(Failure::NotStored { disks_full: false });
+        }
+        Ok(())
+    }
+
+    fn refer_to(&mut self, descriptor: &Descriptor, changes: &mut Changes) {
+        let (_, references) = self.blobs.entry(descriptor.blob).or_insert_with(|| {
+            changes.claimed.push(descriptor.blob);
+            (descriptor.coding, 0)
+        });
+        *references += 1;
+    }
+
+    fn let_go_of(&mut self, blob: BlobId, changes: &mut Changes) {
+        let (_, references) = self.blobs.get_mut(&blob).expect("what is referred to is live");
+        *references -= 1;
+        if *references == 0 {
+            self.blobs.remove(&blob);
+            changes.released.push(blob);
+        }
+    }
+
+    /// A blob has one descriptor, which applies once. If that made no use of it, nothing will.
+    fn release_if_unused(&self, blob: BlobId, changes: &mut Changes) {
+        if !self.blobs.contains_key(&blob) {
+            changes.released.push(blob);
+        }
+    }
+}

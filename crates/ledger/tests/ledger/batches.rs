@@ -1,0 +1,134 @@
+//! Batches and epochs in a healthy cluster.
+
+use tidewater_ledger::*;
+use tidewater_progress::Epoch;
+
+use crate::world::*;
+
+#[test]
+fn a_batch_sent_to_any_node_can_be_read_from_every_node() {
+    for nodes in [1, 2, 3, 4, 5, 16] {
+        let mut world = World::new(nodes);
+        for node in 0..nodes {
+            assert_eq!(world.submit(node, batch(node as u64, None)), acknowledged(0));
+        }
+        for node in 0..nodes {
+            assert_eq!(world.read_everything(node).len(), nodes);
+        }
+    }
+}
+
+#[test]
+fn sending_an_id_again_gives_the_same_reply_and_applies_nothing() {
+    let mut world = World::new(3);
+    assert_eq!(world.submit(0, batch(7, None)), acknowledged(0));
+    world.close(1, 0).unwrap();
+    assert_eq!(world.submit(2, batch(7, None)), acknowledged(0));
+    assert_eq!(world.submit(1, batch(7, Some(0))), acknowledged(0));
+    let other = NewBatch { sequence: 7, ..batch(8, None) };
+    assert_eq!(world.submit(1, other), Err(Failure::DifferentContents));
+    assert_eq!(world.read_everything(0), [(7, 0)].into());
+    world.run_for(seconds(1));
+    assert!(world.machines.iter().all(|machine| machine.disk.fragments.len() == 1));
+}
+
+#[test]
+fn a_pinned_batch_joins_its_epoch_or_none() {
+    let mut world = World::new(3);
+    world.close(0, 0).unwrap();
+    assert_eq!(world.submit(0, batch(1, Some(0))), Err(Failure::EpochClosed { epoch: Epoch(0) }));
+    assert_eq!(world.submit(0, batch(2, Some(21))), acknowledged(21));
+    let too_far = Failure::EpochNotOpen { epoch: Epoch(22), open: Epoch(1) };
+    assert_eq!(world.submit(0, batch(3, Some(22))), Err(too_far));
+    assert_eq!(world.read_everything(1), [(2, 21)].into());
+}
+
+#[test]
+fn a_forgotten_id_is_never_applied_again() {
+    let mut world = World::with(3, 0, |config| config.retained_epochs = 2);
+    world.submit(0, batch(5, None)).unwrap();
+    (0..2).for_each(|epoch| assert_eq!(world.close(0, epoch), Ok(Reply::Done)));
+    assert_eq!(world.submit(0, batch(5, None)), acknowledged(0));
+    world.submit(0, batch(3, None)).unwrap();
+    world.close(0, 2).unwrap();
+    assert_eq!(world.submit(1, batch(5, None)), Err(Failure::Forgotten));
+    assert_eq!(world.submit(1, batch(4, None)), Err(Failure::Forgotten));
+    assert_eq!(world.submit(1, batch(3, None)), acknowledged(2));
+    assert_eq!(world.submit(1, batch(6, None)), acknowledged(3));
+}
+
+#[test]
+fn remembered_ids_and_waiting_input_are_bounded() {
+    let mut world = World::with(3, 0, |config| {
+        (config.max_remembered_batches, config.max_pending_bytes) = (2, 2000);
+    });
+    let first = world.ask(0, |ledger, now| ledger.submit(batch(1, None), now));
+    assert_eq!(world.submit(0, batch(2, None)), Err(Failure::Overloaded));
+    assert_eq!(world.await_answer(first), acknowledged(0));
+    assert_eq!(world.submit(0, batch(2, None)), acknowledged(0));
+    assert_eq!(world.submit(0, batch(3, None)), Err(Failure::Overloaded));
+    world.close(0, 0).unwrap();
+    assert_eq!(world.submit(0, batch(3, None)), acknowledged(1));
+    assert_eq!(world.submit(0, batch(2, None)), Err(Failure::Forgotten));
+}
+
+#[test]
+fn an_epoch_closes_at_its_last_part() {
+    let mut world = World::new(3);
+    let mut vote = |epoch, index, of| {
+        let part = Some(Part { index, of });
+        let answer = world.call(0, |ledger, now| ledger.close(Epoch(epoch), part, now));
+        answer.map(|_| world.ledger(0).state().open_epoch().0)
+    };
+    assert_eq!(vote(0, 1, 2), Ok(0));
+    assert_eq!(vote(0, 1, 2), Ok(0));
+    assert_eq!(vote(0, 0, 3), Err(Failure::PartsDisagree { of: 2 }));
+    assert_eq!(vote(1, 0, 2), Err(Failure::EpochNotOpen { epoch: Epoch(1), open: Epoch(0) }));
+    assert_eq!(vote(0, 0, 2), Ok(1));
+    assert_eq!(vote(0, 1, 2), Ok(1));
+}
+
+#[test]
+fn the_epoch_timer_outlives_its_leader() {
+    let mut world = World::with(3, 0, |config| config.epoch_every = Some(seconds(1)));
+    let nodes = world.leader_first();
+    let open = |world: &World| world.ledger(nodes[1]).state().open_epoch().0;
+    let before = open(&world);
+    world.run_for(seconds(10));
+    assert_eq!(open(&world), before + 10);
+    world.kill(nodes[0]);
+    world.run_for(seconds(10));
+    assert!((16..=20).contains(&(open(&world) - before)));
+}
+
+#[test]
+fn nothing_waits_for_a_timer_between_a_batch_and_every_node_knowing_its_close() {
+    let mut world = World::new(16);
+    let follower = world.leader_first()[1];
+    for epoch in 0..20 {
+        let began = world.now;
+        world.submit(follower, batch(epoch, None)).unwrap();
+        world.ask(follower, |ledger, now| ledger.close(Epoch(epoch), None, now));
+        world.run_until("the close", |world| {
+            (0..16).all(|node| world.ledger(node).state().open_epoch() > Epoch(epoch))
+        });
+        // Ten hops of 1 ms and three syncs of up to 2 ms, perhaps behind one of the clock's ticks.
+        assert!(world.now - began < millis(21), "took {:?}", world.now - began);
+    }
+}
+
+#[test]
+fn a_burst_of_batches_shares_its_blobs_and_commits() {
+    let mut world = World::new(16);
+    let nodes = world.leader_first();
+    let before = world.machines[nodes[0]].packets_sent;
+    let submit = |n: usize| {
+        world.ask(nodes[1 + n % 4], |ledger, now| ledger.submit(batch(n as u64, None), now))
+    };
+    for asked in (0..400).map(submit).collect::<Vec<_>>() {
+        assert_eq!(world.await_answer(asked), acknowledged(0));
+    }
+    assert!(world.ledger(nodes[0]).statistics().blobs <= 12);
+    assert!(world.machines[nodes[0]].packets_sent - before <= 6 * 16);
+    assert_eq!(world.read_everything(nodes[9]).len(), 400);
+}

@@ -1,0 +1,98 @@
+//! Generations, checkpoints, and trimming.
+
+use bytes::Bytes;
+use tidewater_ledger::*;
+use tidewater_progress::{Epoch, Generation, WorkerId};
+
+use crate::world::*;
+
+fn start_generation(world: &mut World, replaces: Option<u64>) -> Answer {
+    let member = Member { node: NodeId(0), incarnation: world.ledger(0).incarnation().unwrap() };
+    let replaces = replaces.map(Generation);
+    let new = NewGeneration { replica: 0, replaces, members: vec![member], plan: Bytes::new() };
+    world.call(0, |ledger, now| ledger.start_generation(new, now))
+}
+
+/// Plans a checkpoint of two workers, closes its epoch, and saves all but one chunk.
+fn almost_checkpoint(world: &mut World, epoch: u64) -> Cut {
+    let cut = Cut { generation: Generation(1), epoch: Epoch(epoch) };
+    world.call(0, |ledger, now| ledger.plan_checkpoint(cut.generation, now)).unwrap();
+    world.close(0, epoch).unwrap();
+    world.call(0, |ledger, now| ledger.summarize_checkpoint(cut, 2, "so far".into(), now)).unwrap();
+    save(world, cut, 0, 0, true).unwrap();
+    save(world, cut, 1, 1, true).unwrap();
+    cut
+}
+
+fn save(world: &mut World, cut: Cut, worker: u32, index: u32, last: bool) -> Answer {
+    let bytes = format!("{worker}/{index}").into();
+    let chunk = NewChunk { cut, worker: WorkerId(worker), index, last, bytes };
+    world.call(0, |ledger, now| ledger.save_chunk(chunk, now))
+}
+
+#[test]
+fn one_generation_wins_and_none_has_a_dead_member() {
+    let mut world = World::new(3);
+    assert_eq!(start_generation(&mut world, None), Ok(Reply::Done));
+    assert_eq!(start_generation(&mut world, None), Err(Failure::Superseded));
+    let members = world.ledger(0).state().generation(0).unwrap().members.clone();
+    world.start(0);
+    world.settle();
+    let stale =
+        NewGeneration { replica: 0, replaces: Some(Generation(1)), members, plan: Bytes::new() };
+    let answer = world.call(1, |ledger, now| ledger.start_generation(stale, now));
+    assert_eq!(answer, Err(Failure::Superseded));
+    assert_eq!(start_generation(&mut world, Some(1)), Ok(Reply::Done));
+}
+
+#[test]
+fn input_is_trimmed_only_behind_a_whole_checkpoint() {
+    let mut world = World::new(5);
+    start_generation(&mut world, None).unwrap();
+    world.submit(0, batch(1, Some(0))).unwrap();
+    world.submit(0, batch(2, Some(1))).unwrap();
+    let trimmed = world.ledger(0).state().epoch(Epoch(0)).unwrap().batches[0].clone();
+    let cut = almost_checkpoint(&mut world, 0);
+    assert_eq!(world.read_everything(1), [(1, 0), (2, 1)].into());
+
+    save(&mut world, cut, 1, 0, false).unwrap();
+    assert_eq!(world.read_everything(1), [(2, 1)].into());
+    let read = world.call(1, |ledger, now| ledger.read_batch(&trimmed, now));
+    assert_eq!(read, Err(Failure::Trimmed));
+
+    start_generation(&mut world, Some(1)).unwrap();
+    assert_eq!(world.ledger(0).state().generation(0).unwrap().base, Some(cut));
+    world.kill(0);
+    world.kill(2);
+    let chunks = world.ledger(1).state().checkpoint().unwrap().chunks(WorkerId(1));
+    let read = world.call(1, |ledger, now| ledger.read_chunk(chunks[1], now));
+    assert_eq!(read, Ok(Reply::Bytes("1/1".into())));
+}
+
+#[test]
+fn a_replaced_generation_cannot_finish_its_checkpoint() {
+    let mut world = World::new(3);
+    start_generation(&mut world, None).unwrap();
+    let cut = almost_checkpoint(&mut world, 0);
+    start_generation(&mut world, Some(1)).unwrap();
+    assert_eq!(save(&mut world, cut, 1, 0, false), Err(Failure::Superseded));
+    assert_eq!(world.ledger(0).state().checkpoint(), None);
+    world.run_for(seconds(1));
+    assert!(world.machines.iter().all(|machine| machine.disk.fragments.is_empty()));
+}
+
+#[test]
+fn disks_level_off_under_steady_load() {
+    let mut world = World::with(3, 0, |config| config.retained_epochs = 10);
+    start_generation(&mut world, None).unwrap();
+    for epoch in 0..200 {
+        world.submit(1, batch(epoch, None)).unwrap();
+        let cut = almost_checkpoint(&mut world, epoch);
+        save(&mut world, cut, 1, 0, false).unwrap();
+        world.run_for(millis(200));
+        for Machine { disk, .. } in &world.machines {
+            assert_eq!(disk.fragments.len(), 3);
+            assert!(disk.log.values().map(Bytes::len).sum::<usize>() < 10_000);
+        }
+    }
+}

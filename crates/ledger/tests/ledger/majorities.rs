@@ -1,0 +1,105 @@
+//! Forming a cluster, and carrying on with any majority of it.
+
+use rand::seq::SliceRandom;
+use tidewater_ledger::*;
+
+use crate::world::*;
+
+#[test]
+fn a_cluster_forms_only_once_every_node_is_up() {
+    let mut world = World::switched_off(3, 0);
+    (0..2).for_each(|node| world.start(node));
+    world.run_for(seconds(20));
+    assert_eq!(world.submit(0, batch(1, None)), Err(Failure::Unavailable(Standing::Forming)));
+    world.start(2);
+    world.settle();
+    assert_ne!(world.ledger(0).cluster(), World::with(3, 1, |_| {}).ledger(0).cluster());
+}
+
+#[test]
+fn forming_survives_a_crash_at_any_moment() {
+    for moment in 0..150 {
+        let mut world = World::switched_off(3, moment);
+        (0..3).for_each(|node| world.start(node));
+        world.run_for(millis(2 * moment));
+        (0..3).filter(|node| (1 + moment % 7) >> node & 1 == 1).for_each(|node| world.start(node));
+        world.settle();
+        assert_eq!(world.submit(1, batch(1, None)), acknowledged(0));
+    }
+}
+
+#[test]
+fn any_bare_majority_reads_everything_and_takes_more_even_after_a_power_cut() {
+    for (seed, nodes) in (0..).zip([3, 4, 5, 8, 16, 33, 64]) {
+        let mut world = World::with(nodes, seed, |_| {});
+        for sequence in 0..10 {
+            world.submit(sequence as usize % nodes, batch(sequence, None)).unwrap();
+        }
+        let mut survivors = world.running();
+        survivors.iter().for_each(|&node| world.kill(node));
+        survivors.shuffle(&mut world.rng);
+        survivors[..nodes / 2 + 1].iter().for_each(|&node| world.start(node));
+        world.settle();
+        assert_eq!(world.submit(survivors[0], batch(10, None)), acknowledged(0));
+        assert_eq!(world.read_everything(survivors[1]).len(), 11);
+    }
+}
+
+#[test]
+fn a_write_under_way_when_nodes_die_is_coded_again_for_those_that_are_left() {
+    let mut world = World::new(16);
+    let nodes = world.leader_first();
+    nodes[9..].iter().for_each(|&node| world.kill(node));
+    assert_eq!(world.submit(nodes[1], batch(1, None)), acknowledged(0));
+}
+
+#[test]
+fn a_node_that_reaches_only_a_bare_majority_can_still_write() {
+    let mut world = World::new(16);
+    let nodes = world.leader_first();
+    world.cuts.extend(nodes[9..].iter().map(|&node| (nodes[1], node)));
+    assert_eq!(world.submit(nodes[1], batch(1, None)), acknowledged(0));
+}
+
+#[test]
+fn a_minority_refuses_input_and_says_why() {
+    let mut world = World::new(5);
+    let nodes = world.leader_first();
+    world.isolate(&nodes[..2]);
+    assert!(world.submit(nodes[0], batch(1, None)).unwrap_err().is_refusal());
+    assert_eq!(
+        world.submit(nodes[1], batch(2, None)),
+        Err(Failure::Unavailable(Standing::NoMajority))
+    );
+    assert_eq!(world.submit(nodes[2], batch(3, None)), acknowledged(0));
+    world.cuts.clear();
+    assert_eq!(world.read_everything(nodes[0]), [(3, 0)].into());
+}
+
+#[test]
+fn a_node_that_cannot_hear_the_leader_does_not_depose_it() {
+    let mut world = World::new(5);
+    let nodes = world.leader_first();
+    let term = world.ledger(nodes[0]).statistics().term;
+    world.cuts.insert((nodes[0], nodes[1]));
+    world.run_for(seconds(20));
+    world.cuts.clear();
+    world.settle();
+    assert_eq!(world.ledger(nodes[0]).statistics().term, term);
+}
+
+#[test]
+fn a_leader_that_cannot_hear_or_cannot_write_makes_way() {
+    for is_deaf in [true, false] {
+        let mut world = World::new(3);
+        let nodes = world.leader_first();
+        if is_deaf {
+            world.cuts.extend([(nodes[1], nodes[0]), (nodes[2], nodes[0])]);
+        } else {
+            world.machines[nodes[0]].log_fails = Some(DiskError::Full);
+        }
+        world.run_for(seconds(8));
+        assert_eq!(world.submit(nodes[1], batch(1, None)), acknowledged(0));
+        assert!(!world.ledger(nodes[1]).reachable().contains(&NodeId(nodes[0] as u32)));
+    }
+}

@@ -1,0 +1,312 @@
+//! A cluster of ledgers on a simulated network, with disks that lose what they have not synced.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use tidewater_ledger::*;
+use tidewater_progress::Epoch;
+
+pub type Answer = Result<Reply, Failure>;
+
+pub const fn seconds(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
+pub const fn millis(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+/// A batch whose payload follows from its sequence, so that any reader can check it.
+pub fn batch(sequence: u64, epoch: Option<u64>) -> NewBatch {
+    let payload = sequence.to_le_bytes().repeat(1 + (sequence * 37 % 200) as usize).into();
+    let (input, producer) = ("links".to_owned(), "test".to_owned());
+    NewBatch { input, producer, sequence, epoch: epoch.map(Epoch), rows: sequence, payload }
+}
+
+pub fn acknowledged(epoch: u64) -> Answer {
+    Ok(Reply::Acknowledged(Epoch(epoch)))
+}
+
+/// A request, by the node and the run of it that was asked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Asked(usize, u64, Ticket);
+
+enum Event {
+    Message(NodeId, Vec<u8>),
+    Disk(u64, DiskId, DiskRequest),
+    Task(u64, Task),
+    Wake,
+}
+
+#[derive(Default)]
+pub struct Machine {
+    pub ledger: Option<Ledger>,
+    pub disk: MemoryDisk,
+    pub fragments_fail: Option<DiskError>,
+    pub log_fails: Option<DiskError>,
+    pub stopped: Option<String>,
+    pub paused_until: Duration,
+    pub packets_sent: u64,
+    run: u64,
+    wake_at: Option<Duration>,
+}
+
+pub struct World {
+    pub now: Duration,
+    pub rng: StdRng,
+    pub config: Config,
+    pub machines: Vec<Machine>,
+    /// Pairs of sender and receiver between which nothing passes.
+    pub cuts: BTreeSet<(usize, usize)>,
+    /// The chance that a message is lost. Others are repeated, or held for seconds, less often.
+    pub loss: f64,
+    pub slowest_sync: Duration,
+    pub answers: BTreeMap<Asked, Answer>,
+    events: BTreeMap<(Duration, u64), (usize, Event)>,
+    scheduled: u64,
+}
+
+impl World {
+    /// A cluster that has formed and is ready.
+    pub fn new(nodes: usize) -> Self {
+        Self::with(nodes, 0, |_| {})
+    }
+
+    pub fn with(nodes: usize, seed: u64, configure: impl FnOnce(&mut Config)) -> Self {
+        let mut world = Self::switched_off(nodes, seed);
+        configure(&mut world.config);
+        (0..nodes).for_each(|node| world.start(node));
+        world.settle();
+        world
+    }
+
+    pub fn switched_off(nodes: usize, seed: u64) -> Self {
+        Self {
+            now: Duration::ZERO,
+            rng: StdRng::seed_from_u64(seed),
+            config: Config { snapshot_every: 32, ..Config::new(NodeId(0), nodes as u32) },
+            machines: (0..nodes).map(|_| Machine::default()).collect(),
+            cuts: BTreeSet::new(),
+            loss: 0.0,
+            slowest_sync: millis(2),
+            answers: BTreeMap::new(),
+            events: BTreeMap::new(),
+            scheduled: 0,
+        }
+    }
+
+    pub fn start(&mut self, node: usize) {
+        let config = Config { node: NodeId(node as u32), ..self.config.clone() };
+        let stored = self.machines[node].disk.stored();
+        let ledger = Ledger::new(config, stored, self.rng.r#gen(), self.now).unwrap();
+        self.kill(node);
+        self.machines[node].ledger = Some(ledger);
+        self.poll(node);
+    }
+
+    /// Cuts the power. A fragment that was being written is left torn.
+    pub fn kill(&mut self, node: usize) {
+        let machine = &mut self.machines[node];
+        for (_, event) in self.events.values().filter(|(owner, _)| *owner == node) {
+            if let Event::Disk(run, _, DiskRequest::PutFragment { blob, bytes, .. }) = event
+                && *run == machine.run
+            {
+                machine.disk.fragments.insert(*blob, bytes.slice(..bytes.len() / 2));
+            }
+        }
+        (machine.ledger, machine.wake_at, machine.paused_until) = (None, None, Duration::ZERO);
+        machine.run += 1;
+    }
+
+    pub fn replace_disk(&mut self, node: usize, disk: MemoryDisk) {
+        self.kill(node);
+        self.machines[node].disk = disk;
+    }
+
+    pub fn isolate(&mut self, side: &[usize]) {
+        for other in (0..self.machines.len()).filter(|other| !side.contains(other)) {
+            self.cuts.extend(side.iter().flat_map(|&node| [(node, other), (other, node)]));
+        }
+    }
+
+    pub fn ledger(&self, node: usize) -> &Ledger {
+        self.machines[node].ledger.as_ref().expect("the node is running")
+    }
+
+    pub fn running(&self) -> Vec<usize> {
+        (0..self.machines.len()).filter(|&node| self.machines[node].ledger.is_some()).collect()
+    }
+
+    /// The leader first, then the other running nodes.
+    pub fn leader_first(&self) -> Vec<usize> {
+        let mut nodes = self.running();
+        nodes.sort_by_key(|&node| self.ledger(node).leader() != Some(NodeId(node as u32)));
+        nodes
+    }
+
+    pub fn ask(&mut self, node: usize, ask: impl FnOnce(&mut Ledger, Duration) -> Ticket) -> Asked {
+        let ticket = ask(self.machines[node].ledger.as_mut().unwrap(), self.now);
+        self.poll(node);
+        Asked(node, self.machines[node].run, ticket)
+    }
+
+    /// Makes a request and waits for its answer.
+    pub fn call(
+        &mut self,
+        node: usize,
+        ask: impl FnOnce(&mut Ledger, Duration) -> Ticket,
+    ) -> Answer {
+        let asked = self.ask(node, ask);
+        self.await_answer(asked)
+    }
+
+    pub fn await_answer(&mut self, asked: Asked) -> Answer {
+        self.run_until("an answer", |world| world.answers.contains_key(&asked));
+        self.answers[&asked].clone()
+    }
+
+    pub fn submit(&mut self, node: usize, batch: NewBatch) -> Answer {
+        self.call(node, |ledger, now| ledger.submit(batch, now))
+    }
+
+    pub fn close(&mut self, node: usize, epoch: u64) -> Answer {
+        self.call(node, |ledger, now| ledger.close(Epoch(epoch), None, now))
+    }
+
+    /// Reads and checks every batch in the ledger, and gives each one's epoch by its sequence.
+    pub fn read_everything(&mut self, node: usize) -> BTreeMap<u64, u64> {
+        self.run_until("catching up", |world| world.ledger(node).standing() == Standing::Ready);
+        while self.call(node, Ledger::catch_up).is_err() {
+            self.run_for(millis(100));
+        }
+        let epochs = self.ledger(node).state().epochs();
+        let batches: Vec<_> = epochs.flat_map(|(_, record)| record.batches.clone()).collect();
+        let read = |batch| self.ask(node, |ledger, now| ledger.read_batch(batch, now));
+        let reads: Vec<_> = batches.iter().map(read).collect();
+        let mut found = BTreeMap::new();
+        for (stored, asked) in batches.iter().zip(reads) {
+            let sequence = stored.rows;
+            assert_eq!(self.await_answer(asked), Ok(Reply::Bytes(batch(sequence, None).payload)));
+            assert_eq!(found.insert(sequence, stored.epoch.0), None, "{sequence} applied twice");
+        }
+        found
+    }
+
+    /// Waits until every running node is ready and sees just the running nodes.
+    pub fn settle(&mut self) {
+        let running: Vec<_> = self.running().iter().map(|&node| NodeId(node as u32)).collect();
+        self.run_until("every node to be ready", |world| {
+            running
+                .iter()
+                .map(|node| world.ledger(node.index()))
+                .all(|ledger| ledger.standing() == Standing::Ready && ledger.reachable() == running)
+        });
+    }
+
+    /// Runs until `is_done`, which the promises say must be within 30 seconds.
+    pub fn run_until(&mut self, what: &str, is_done: impl Fn(&Self) -> bool) {
+        let deadline = self.now + seconds(30);
+        while !is_done(self) {
+            assert!(self.step(deadline), "waited 30 s for {what}");
+        }
+    }
+
+    pub fn run_for(&mut self, duration: Duration) {
+        let deadline = self.now + duration;
+        while self.step(deadline) {}
+    }
+
+    fn step(&mut self, deadline: Duration) -> bool {
+        let Some(next) = self.events.first_entry().filter(|next| next.key().0 <= deadline) else {
+            self.now = deadline;
+            return false;
+        };
+        let ((now, _), (node, event)) = next.remove_entry();
+        self.now = now;
+        let machine = &mut self.machines[node];
+        let Some(ledger) = &mut machine.ledger else { return true };
+        if now < machine.paused_until {
+            let rest = machine.paused_until - now;
+            self.schedule(rest, node, event);
+            return true;
+        }
+        match event {
+            Event::Message(from, bytes) => {
+                ledger.receive(from, borsh::from_slice(&bytes).unwrap(), now);
+            }
+            Event::Disk(run, id, request) if run == machine.run => {
+                let failure = match request {
+                    DiskRequest::WriteLog(_) => machine.log_fails.clone(),
+                    DiskRequest::PutFragment { .. } => machine.fragments_fail.clone(),
+                    _ => None,
+                };
+                ledger.disk_done(id, failure.map_or_else(|| machine.disk.apply(request), Err), now);
+            }
+            Event::Task(run, task) if run == machine.run => ledger.task_done(task.run(), now),
+            Event::Wake if machine.wake_at.take_if(|at| *at <= now).is_some() => {}
+            _ => return true,
+        }
+        self.poll(node);
+        true
+    }
+
+    fn poll(&mut self, node: usize) {
+        let machine = &mut self.machines[node];
+        let (run, ledger) = (machine.run, machine.ledger.as_mut().unwrap());
+        let (effects, wake_at) = (ledger.poll(self.now), ledger.wake_at());
+        assert!(wake_at > self.now, "a poll leaves nothing due");
+        if machine.wake_at.is_none_or(|planned| wake_at < planned) {
+            machine.wake_at = Some(wake_at);
+            self.schedule(wake_at - self.now, node, Event::Wake);
+        }
+        for effect in effects {
+            match effect {
+                Effect::Send { to, message, .. } => self.send(node, to.index(), &message),
+                Effect::Disk { id, request } => {
+                    let delay = self.rng.gen_range(self.slowest_sync / 4..=self.slowest_sync);
+                    self.schedule(delay, node, Event::Disk(run, id, request));
+                }
+                Effect::Run(task) => self.schedule(millis(1) / 10, node, Event::Task(run, task)),
+                Effect::Answer { ticket, result } => {
+                    let earlier = self.answers.insert(Asked(node, run, ticket), result);
+                    assert_eq!(earlier, None, "a ticket is answered once");
+                }
+                Effect::Fact(_) => {}
+                Effect::Stop(reason) => {
+                    self.machines[node].stopped = Some(reason);
+                    return self.kill(node);
+                }
+            }
+        }
+    }
+
+    fn send(&mut self, from: usize, to: usize, message: &Message) {
+        self.machines[from].packets_sent += 1;
+        if self.cuts.contains(&(from, to)) || self.rng.gen_bool(self.loss) {
+            return;
+        }
+        let event = || Event::Message(NodeId(from as u32), borsh::to_vec(message).unwrap());
+        let jitter = if self.loss > 0.0 { millis(5) } else { Duration::ZERO };
+        let delay = millis(1) + self.rng.gen_range(Duration::ZERO..=jitter);
+        self.schedule(delay, to, event());
+        if self.rng.gen_bool(self.loss / 2.0) {
+            let delay = self.rng.gen_range(Duration::ZERO..seconds(8));
+            self.schedule(delay, to, event());
+        }
+    }
+
+    fn schedule(&mut self, delay: Duration, node: usize, event: Event) {
+        self.scheduled += 1;
+        self.events.insert((self.now + delay, self.scheduled), (node, event));
+    }
+}
+
+pub fn flip_a_bit(value: &mut Bytes, rng: &mut StdRng) {
+    let mut bytes = value.to_vec();
+    let place = rng.gen_range(0..bytes.len());
+    bytes[place] ^= 1 << rng.gen_range(0..8);
+    *value = bytes.into();
+}
