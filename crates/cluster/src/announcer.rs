@@ -1,0 +1,130 @@
+//! Turns completed epochs into announcements: in order, without gaps, and never contradicted.
+//!
+//! An epoch's digest is a function of the ledger, so an announcement needs no agreement. Whoever
+//! learns of one first may pass it on: this node's own seat, a seat of any generation, the leader
+//! or a checkpoint. If two of them ever differ, the job has broken its contract, and the only
+//! safe thing is to stop announcing.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidewater_ledger::{Cut, GenerationRecord};
+use tidewater_progress::{Epoch, Generation};
+
+use crate::announcements::summary_of;
+use crate::context::Context;
+use crate::plan::first_epoch;
+use crate::{Announcement, Announcements, Effect};
+
+/// Where one epoch's time went, on this node's clock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Timing {
+    /// When this node learned from the ledger that the epoch had closed.
+    pub closed_at: Duration,
+    /// When this node's seat had fed its share and closed the epoch in its engine.
+    pub fed_at: Option<Duration>,
+    /// When this node announced it.
+    pub announced_at: Duration,
+}
+
+#[derive(Default)]
+pub(crate) struct Announcer {
+    retained: Announcements,
+    /// The first epoch that each current generation has not completed, as far as we have heard.
+    unfinished: BTreeMap<Generation, Epoch>,
+    /// The checkpoint whose summary we have taken in.
+    checkpoint: Option<Cut>,
+    /// When each unannounced epoch was closed, and then fed.
+    clocks: BTreeMap<Epoch, (Duration, Option<Duration>)>,
+    /// What each epoch since the checkpoint took, not counting its wait for the one before.
+    costs: BTreeMap<Epoch, Duration>,
+    last_announced_at: Duration,
+    /// An epoch for which this node has seen two digests.
+    pub mismatch: Option<Epoch>,
+    /// The same, seen by another node.
+    pub mismatch_elsewhere: Option<Epoch>,
+}
+
+impl Announcer {
+    pub fn retained(&self) -> &Announcements {
+        &self.retained
+    }
+
+    pub fn closed(&mut self, epoch: Epoch, now: Duration) {
+        if epoch >= self.retained.unannounced() {
+            self.clocks.insert(epoch, (now, None));
+        }
+    }
+
+    pub fn fed(&mut self, epoch: Epoch, now: Duration) {
+        if let Some((_, fed_at)) = self.clocks.get_mut(&epoch) {
+            *fed_at = Some(now);
+        }
+    }
+
+    /// Takes in epochs that `generation` has just completed.
+    pub fn completed(&mut self, cx: &mut Context, generation: Generation, list: &[Announcement]) {
+        if let Some(last) = list.last() {
+            self.unfinished.retain(|&known, _| cx.generation(known).is_some());
+            let unfinished = self.unfinished.entry(generation).or_insert(Epoch(0));
+            *unfinished = last.epoch.next().max(*unfinished);
+        }
+        self.learn(cx, list);
+    }
+
+    /// Announces those that come next. Any beyond a gap will be sent again by the leader.
+    pub fn learn(&mut self, cx: &mut Context, list: &[Announcement]) {
+        for &announcement in list {
+            if announcement.epoch == self.retained.unannounced() {
+                self.announce(cx, announcement);
+            } else if let Some(known) = self.retained.get(announcement.epoch)
+                && known.digest != announcement.digest
+            {
+                self.mismatch.get_or_insert(known.epoch);
+            }
+        }
+    }
+
+    /// Takes in the history that a newly sealed checkpoint carries, and forgets what is older.
+    pub fn follow_checkpoint(&mut self, cx: &mut Context) {
+        let Some(checkpoint) = cx.state().checkpoint() else { return };
+        let cut = checkpoint.cut();
+        if self.checkpoint.replace(cut) == Some(cut) {
+            return;
+        }
+        let summary = summary_of(checkpoint);
+        if summary[0].epoch > self.retained.unannounced() {
+            self.announce(cx, summary[0]);
+        }
+        self.learn(cx, &summary);
+        self.retained.forget_before(summary[0].epoch);
+        self.costs.retain(|&epoch, _| epoch > cut.epoch);
+        self.clocks.retain(|&epoch, _| epoch > cut.epoch);
+    }
+
+    fn announce(&mut self, cx: &mut Context, announcement: Announcement) {
+        if self.mismatch.or(self.mismatch_elsewhere).is_some() {
+            return;
+        }
+        let clock = self.clocks.remove(&announcement.epoch);
+        let timing =
+            clock.map(|(closed_at, fed_at)| Timing { closed_at, fed_at, announced_at: cx.now });
+        let began_at = clock.map_or(self.last_announced_at, |(closed_at, _)| closed_at);
+        if !self.last_announced_at.is_zero() || clock.is_some() {
+            self.costs.insert(announcement.epoch, cx.now - began_at.max(self.last_announced_at));
+        }
+        self.last_announced_at = cx.now;
+        self.retained.push(announcement);
+        cx.effects.push(Effect::Announce { announcement, timing });
+    }
+
+    /// The first epoch that a generation has not completed, as far as this node has heard.
+    pub fn unfinished_in(&self, record: &GenerationRecord) -> Epoch {
+        self.unfinished.get(&record.generation).copied().unwrap_or(first_epoch(record))
+    }
+
+    /// What the epochs since the last checkpoint took, and so about what a replay would.
+    pub fn cost_since_checkpoint(&self) -> Duration {
+        self.costs.values().sum()
+    }
+}

@@ -1,0 +1,81 @@
+//! What a node is told at its start.
+
+use std::time::Duration;
+
+use tidewater_ledger::{self as ledger, NodeId};
+
+/// A node's settings. All but the node's own id must be the same throughout a cluster.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// Who this node is, how many there are, and the ledger's own settings.
+    pub ledger: ledger::Config,
+    /// The workers of one replica. Fixed for the cluster's life.
+    pub workers: u32,
+    /// How many copies of the job run, on disjoint sets of nodes, while enough nodes are up.
+    pub replicas: u32,
+    /// How often each node reports to the leader.
+    pub report_every: Duration,
+    /// How long a node may be silent before its workers move.
+    pub evict_after: Duration,
+    /// How long a look-up waits for its epoch, or for a recovery.
+    pub ask_timeout: Duration,
+    /// The work queued in one node's engine at which input is refused.
+    pub max_backlog_bytes: u64,
+    /// The number of closed but unannounced epochs at which input is refused.
+    pub max_unannounced_epochs: u64,
+    /// When checkpoints are taken, and how fast.
+    pub checkpoints: CheckpointPolicy,
+}
+
+impl Config {
+    /// The default settings for one node of a cluster.
+    pub fn new(node: NodeId, nodes: u32, workers: u32) -> Config {
+        Config {
+            ledger: ledger::Config::new(node, nodes),
+            workers,
+            replicas: 1,
+            report_every: Duration::from_millis(200),
+            evict_after: Duration::from_millis(2500),
+            ask_timeout: Duration::from_secs(5),
+            max_backlog_bytes: 256 << 20,
+            max_unannounced_epochs: 20,
+            checkpoints: CheckpointPolicy::default(),
+        }
+    }
+
+    pub(crate) fn nodes(&self) -> impl Iterator<Item = NodeId> + use<> {
+        (0..self.ledger.nodes).map(NodeId)
+    }
+
+    pub(crate) fn majority(&self) -> usize {
+        self.ledger.nodes as usize / 2 + 1
+    }
+}
+
+/// When checkpoints are taken, and how fast. One is due when any of the first three is reached.
+#[derive(Clone, Debug)]
+pub struct CheckpointPolicy {
+    /// Epochs since the last checkpoint.
+    pub every_epochs: u64,
+    /// Input since the last checkpoint, for each node. It must also be half that checkpoint's
+    /// size: there is no gain in rewriting a large state to trim a little input.
+    pub every_bytes_per_node: u64,
+    /// The time that it would take to replay the epochs since the last checkpoint.
+    pub replay_budget: Duration,
+    /// The most state that is saved in one step, under one worker's lock.
+    pub chunk_bytes: usize,
+    /// How fast each node saves. A large state goes faster, so that it ends in good time.
+    pub bytes_per_second: u64,
+}
+
+impl Default for CheckpointPolicy {
+    fn default() -> CheckpointPolicy {
+        CheckpointPolicy {
+            every_epochs: 120,
+            every_bytes_per_node: 8 << 20,
+            replay_budget: Duration::from_secs(6),
+            chunk_bytes: 4 << 20,
+            bytes_per_second: 16 << 20,
+        }
+    }
+}

@@ -1,0 +1,102 @@
+//! What every part of a node shares: its settings, the time, the ledger and the way out.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use tidewater_ledger::{GenerationRecord, Ledger, NodeId, State, Ticket};
+use tidewater_progress::{Epoch, Generation};
+
+use crate::message::Body;
+use crate::task::Work;
+use crate::{Config, Effect, Failure, Message, Reply, Task};
+
+/// Who is waiting for the answer to a request made of the ledger.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Waiter {
+    /// A client's batch.
+    Submit(Ticket),
+    /// A client's close.
+    Close(Ticket, Epoch),
+    /// A look-up, which wants to know whether its epoch has closed.
+    Lookup(Ticket),
+    /// This node's seat, if it still belongs to this generation.
+    Seat(Generation),
+    /// The leader, which makes one proposal at a time.
+    Leader,
+    /// Nobody: the outcome will show in the ledger's state.
+    Nobody,
+}
+
+pub(crate) struct Context {
+    pub config: Config,
+    pub ledger: Ledger,
+    pub now: Duration,
+    pub effects: Vec<Effect>,
+    pub waiters: BTreeMap<Ticket, Waiter>,
+    /// Messages from this node to itself, so that no part needs a special case for them.
+    pub loopback: VecDeque<Body>,
+    /// Whether the ledger has been given something since it was last polled.
+    pub ledger_is_due: bool,
+}
+
+impl Context {
+    pub fn new(config: Config, ledger: Ledger, now: Duration) -> Context {
+        Context {
+            config,
+            ledger,
+            now,
+            effects: Vec::new(),
+            waiters: BTreeMap::new(),
+            loopback: VecDeque::new(),
+            ledger_is_due: false,
+        }
+    }
+
+    pub fn node(&self) -> NodeId {
+        self.config.ledger.node
+    }
+
+    pub fn state(&self) -> &State {
+        self.ledger.state()
+    }
+
+    /// The current generation of each replica that is running.
+    pub fn generations(&self) -> impl Iterator<Item = &GenerationRecord> {
+        (0..self.config.replicas)
+            .filter_map(|replica| self.state().generation(replica))
+            .filter(|record| !record.members.is_empty())
+    }
+
+    /// That generation's record, unless it has been replaced.
+    pub fn generation(&self, generation: Generation) -> Option<&GenerationRecord> {
+        self.generations().find(|record| record.generation == generation)
+    }
+
+    pub fn request(
+        &mut self,
+        waiter: Waiter,
+        request: impl FnOnce(&mut Ledger, Duration) -> Ticket,
+    ) -> Ticket {
+        let ticket = request(&mut self.ledger, self.now);
+        self.waiters.insert(ticket, waiter);
+        self.ledger_is_due = true;
+        ticket
+    }
+
+    pub fn send(&mut self, to: NodeId, body: Body) {
+        if to == self.node() {
+            self.loopback.push_back(body);
+        } else {
+            let urgency = body.urgency();
+            self.effects.push(Effect::Send { to, message: Message(body), urgency });
+        }
+    }
+
+    pub fn run(&mut self, work: Work) {
+        self.effects.push(Effect::Run(Task(work)));
+    }
+
+    pub fn answer(&mut self, ticket: Ticket, result: Result<Reply, Failure>) {
+        self.effects.push(Effect::Answer { ticket, result });
+    }
+}

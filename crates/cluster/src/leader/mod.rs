@@ -1,0 +1,187 @@
+//! What the Raft leader does for the cluster: it hears reports, starts generations, schedules
+//! checkpoints and shuts the door.
+//!
+//! Nothing here is needed for safety. Every decision is a compare-and-swap in the ledger, so two
+//! leaders at once, or a leader with a wrong idea of who is alive, can only cost time.
+
+mod planner;
+mod reputation;
+mod roster;
+mod schedule;
+
+use std::time::Duration;
+
+use tidewater_ledger::{Cut, NewGeneration, NodeId};
+
+use self::planner::{Change, Survey};
+pub(crate) use self::reputation::Reputation;
+use self::roster::Roster;
+pub(crate) use self::schedule::expected_checkpoint_bytes;
+use crate::Backpressure;
+use crate::announcer::Announcer;
+use crate::context::{Context, Waiter};
+use crate::message::Body;
+use crate::plan::Plan;
+use crate::report::{Bulletin, Report};
+
+/// Input is refused once a majority's disks have less room than this.
+const MIN_FREE_DISK: u64 = 1 << 20;
+/// The rest between one checkpoint's failure and the next attempt.
+const RETRY_CHECKPOINT_AFTER: Duration = Duration::from_secs(5);
+/// A replay this short is not worth taking a checkpoint to avoid.
+const SHORT_REPLAY: Duration = Duration::from_secs(1);
+/// How long an optional change waits for a checkpoint before it settles for a longer replay.
+const MAX_WAIT_FOR_CHECKPOINT: Duration = Duration::from_secs(60);
+
+/// One node's term as leader.
+pub(crate) struct Leader {
+    roster: Roster,
+    /// Whether a proposal is on its way. The next is decided only once its outcome is known.
+    pub proposing: bool,
+    wish: Option<Wish>,
+    /// The checkpoint last seen under way, and when another may be tried if that one failed.
+    pending_cut: Option<Cut>,
+    next_checkpoint_at: Duration,
+    /// The part of each bulletin that is the same for every node.
+    door: Option<Backpressure>,
+}
+
+/// A change that the planner has been asking for.
+struct Wish {
+    replica: u32,
+    is_urgent: bool,
+    since: Duration,
+    /// The sealed checkpoint at that time.
+    checkpoint: Option<Cut>,
+}
+
+impl Leader {
+    pub fn new(cx: &Context, predecessor: Option<NodeId>) -> Leader {
+        Leader {
+            roster: Roster::new(cx, predecessor),
+            proposing: false,
+            wish: None,
+            pending_cut: None,
+            next_checkpoint_at: cx.now,
+            door: None,
+        }
+    }
+
+    /// Takes a report, and answers it if the node needs to know something.
+    pub fn receive(&mut self, cx: &mut Context, from: NodeId, report: Report, ours: &Announcer) {
+        let (announced, theirs) = (ours.retained(), report.unannounced);
+        if announced.get(theirs).is_some() {
+            cx.send(from, Body::Missed(announced.since(theirs)));
+        }
+        let generation = report.seat.as_ref().map(|seat| seat.generation);
+        self.roster.heard(cx, from, report);
+        let bulletin = Bulletin {
+            door: self.door,
+            congested: generation.is_some_and(|it| self.roster.congested_in(it).is_some()),
+            mismatch: self.roster.mismatch(),
+            wanted: Some(announced.unannounced()).filter(|&wanted| wanted < theirs),
+            holdup: self.roster.holdup(cx),
+        };
+        if self.roster.needs_telling(from, bulletin != Bulletin::default()) {
+            cx.send(from, Body::Bulletin(bulletin));
+        }
+    }
+
+    pub fn tick(&mut self, cx: &mut Context, announcer: &Announcer, reputation: &Reputation) {
+        self.roster.tick(cx);
+        self.door = self.decide_door(cx);
+        if self.proposing {
+            return;
+        }
+        let survey = self.roster.survey(cx, reputation);
+        let change = planner::next_change(&survey);
+        self.note_wish(cx, change.as_ref());
+        match change {
+            Some(change) if self.is_time_for(cx, announcer, &survey) => self.propose(cx, change),
+            _ => self.schedule_checkpoint(cx, announcer),
+        }
+    }
+
+    /// A congested replica does not shut the door while another keeps up.
+    fn decide_door(&self, cx: &Context) -> Option<Backpressure> {
+        if self.roster.free_disk_of(cx.config.majority()) < MIN_FREE_DISK {
+            return Some(Backpressure::Disk);
+        }
+        let congested = cx.generations().map(|record| self.roster.congested_in(record.generation));
+        congested.min().flatten().map(Backpressure::Backlog)
+    }
+
+    fn note_wish(&mut self, cx: &Context, change: Option<&Change>) {
+        let wished = change.map(|change| (change.replica, change.is_urgent));
+        if wished != self.wish.as_ref().map(|wish| (wish.replica, wish.is_urgent)) {
+            let checkpoint = cx.state().checkpoint().map(|sealed| sealed.cut());
+            let since = cx.now;
+            self.wish =
+                wished.map(|(replica, is_urgent)| Wish { replica, is_urgent, since, checkpoint });
+        }
+    }
+
+    /// A generation is expensive, so even an urgent one waits a moment for a node that may be
+    /// failing or returning along with the first. An optional one waits until it is cheap.
+    fn is_time_for(&self, cx: &Context, announcer: &Announcer, survey: &Survey) -> bool {
+        let Some(wish) = &self.wish else { return false };
+        let waited = cx.now - wish.since;
+        if wish.is_urgent {
+            return !survey.awaits_a_node() || waited >= cx.config.evict_after;
+        }
+        let (state, replay) = (cx.state(), schedule::replay_time(cx, announcer));
+        let is_saving = state.pending_checkpoint().is_some_and(|pending| {
+            pending.cut().epoch < state.open_epoch() && waited < 2 * MAX_WAIT_FOR_CHECKPOINT
+        });
+        let keeps_up = announcer.retained().unannounced().next() >= state.open_epoch();
+        let is_cheap = replay <= SHORT_REPLAY
+            || state.checkpoint().map(|sealed| sealed.cut()) != wish.checkpoint
+            || (waited >= MAX_WAIT_FOR_CHECKPOINT && replay <= cx.config.checkpoints.replay_budget);
+        waited >= cx.config.evict_after && keeps_up && is_cheap && !is_saving
+    }
+
+    fn propose(&mut self, cx: &mut Context, change: Change) {
+        let Change { replica, mut members, blamed, reason, .. } = change;
+        // Seat 0 sums every seat's progress, and the leader has enough to do. Seat 1, like seat 0,
+        // is among the last to be dealt an extra worker.
+        if let Some(ours) = members.iter().position(|member| member.node == cx.node()) {
+            let second = 1.min(members.len() - 1);
+            members.swap(ours, second);
+        }
+        let new = NewGeneration {
+            replica,
+            replaces: cx.state().generation(replica).map(|record| record.generation),
+            members,
+            plan: Plan { live_from: cx.state().open_epoch(), blamed, reason }.encode(),
+        };
+        self.proposing = true;
+        cx.request(Waiter::Leader, |ledger, now| ledger.start_generation(new, now));
+    }
+
+    fn schedule_checkpoint(&mut self, cx: &mut Context, announcer: &Announcer) {
+        let sealed = cx.state().checkpoint().map(|sealed| sealed.cut());
+        let pending = cx.state().pending_checkpoint().map(|pending| pending.cut());
+        if let Some(ended) = std::mem::replace(&mut self.pending_cut, pending)
+            && pending.is_none()
+            && sealed != Some(ended)
+            && cx.generation(ended.generation).is_some()
+        {
+            self.next_checkpoint_at = cx.now + RETRY_CHECKPOINT_AFTER;
+        }
+        if pending.is_some() || cx.now < self.next_checkpoint_at {
+            return;
+        }
+        let is_wished = self.wish.as_ref().is_some_and(|wish| {
+            !wish.is_urgent
+                && wish.checkpoint == sealed
+                && schedule::replay_time(cx, announcer) > SHORT_REPLAY
+        });
+        let furthest = cx.generations().max_by_key(|record| announcer.unfinished_in(record));
+        if let Some(generation) = furthest.map(|record| record.generation)
+            && schedule::should_checkpoint(cx, announcer, &self.roster, is_wished)
+        {
+            self.proposing = true;
+            cx.request(Waiter::Leader, |ledger, now| ledger.plan_checkpoint(generation, now));
+        }
+    }
+}

@@ -1,0 +1,212 @@
+//! Decides who should hold a seat. A pure function, from a survey of the cluster to one change.
+//!
+//! Replica `r` of `R` is at home on the nodes whose id is `r` modulo `R`. A replica that has lost
+//! too much of its home stops, and the others carry on undisturbed. If none is left, a single
+//! replica runs on every node that remains. With one replica, that last rule is the only one.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tidewater_ledger::{Incarnation, Member, NodeId};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Presence {
+    Present,
+    /// It has missed a few reports.
+    Quiet,
+    /// It has not reported to this leader, or since it restarted, but still has time to.
+    Expected,
+    Gone,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Vitals {
+    /// Its latest start, by the ledger.
+    pub incarnation: Option<Incarnation>,
+    pub presence: Presence,
+    pub strikes: u32,
+    pub on_probation: bool,
+}
+
+/// A replica's current generation. It has no members if the replica is not running.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Running {
+    pub members: Vec<Member>,
+    pub overtaken: bool,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Survey {
+    pub leader: NodeId,
+    pub nodes: Vec<Vitals>,
+    /// Pairs of present nodes that cannot talk, the lower id first.
+    pub broken_links: BTreeSet<(NodeId, NodeId)>,
+    pub replicas: Vec<Running>,
+}
+
+/// A replica's next generation.
+#[derive(Debug, PartialEq, Eq)]
+pub(super) struct Change {
+    pub replica: u32,
+    /// Empty to stop the replica.
+    pub members: Vec<Member>,
+    /// Whether the replica is getting nowhere as it is.
+    pub is_urgent: bool,
+    pub blamed: Vec<NodeId>,
+    pub reason: String,
+}
+
+/// Why a generation cannot go on.
+struct Fault {
+    blamed: Vec<NodeId>,
+    reason: String,
+}
+
+pub(super) fn next_change(survey: &Survey) -> Option<Change> {
+    let severed = survey.severed();
+    let faults: Vec<_> = survey.replicas.iter().map(|it| survey.fault(it, &severed)).collect();
+    let layout = survey.layout(&severed, faults[0].is_none())?;
+    let mut changes = Vec::new();
+    for (replica, (wanted, fault)) in layout.into_iter().zip(faults).enumerate() {
+        let current = &survey.replicas[replica].members;
+        let is_unchanged = wanted == current.iter().map(|member| member.node).collect();
+        let is_blocked =
+            wanted.iter().any(|&it| survey.replica_of(it).is_some_and(|r| r != replica));
+        if is_blocked || (is_unchanged && fault.is_none()) {
+            continue;
+        }
+        let is_urgent = fault.is_some() || current.is_empty();
+        let Fault { blamed, reason } = fault.unwrap_or_else(|| {
+            let reason = if current.is_empty() { "starting" } else { "sharing the workers anew" };
+            Fault { blamed: Vec::new(), reason: reason.to_owned() }
+        });
+        let members = wanted.into_iter().filter_map(|node| survey.member(node)).collect();
+        changes.push(Change { replica: replica as u32, members, is_urgent, blamed, reason });
+    }
+    // An optional change never stops the last replica that works: another must have started.
+    let running = survey.replicas.iter().filter(|running| !running.members.is_empty()).count();
+    changes.retain(|change| change.is_urgent || !change.members.is_empty() || running > 1);
+    changes.into_iter().min_by_key(|change| !change.is_urgent)
+}
+
+impl Survey {
+    /// Whether a node that had a seat, or any node at the very start, is neither here nor gone.
+    pub fn awaits_a_node(&self) -> bool {
+        let is_first = self.replicas.iter().all(|running| running.members.is_empty());
+        self.ids().any(|node| {
+            matches!(self.vitals(node).presence, Presence::Quiet | Presence::Expected)
+                && (is_first || self.replica_of(node).is_some())
+        })
+    }
+
+    fn ids(&self) -> impl Iterator<Item = NodeId> + use<> {
+        (0..self.nodes.len() as u32).map(NodeId)
+    }
+
+    fn vitals(&self, node: NodeId) -> &Vitals {
+        &self.nodes[node.0 as usize]
+    }
+
+    fn member(&self, node: NodeId) -> Option<Member> {
+        self.vitals(node).incarnation.map(|incarnation| Member { node, incarnation })
+    }
+
+    fn replica_of(&self, node: NodeId) -> Option<usize> {
+        self.replicas.iter().position(|it| it.members.iter().any(|member| member.node == node))
+    }
+
+    /// Whether this very run of the node holds a seat.
+    fn is_seated(&self, node: NodeId) -> bool {
+        let member = self.member(node);
+        self.replicas.iter().flat_map(|it| &it.members).any(|&seated| Some(seated) == member)
+    }
+
+    /// A small set of nodes without which all the rest can talk: a greedy vertex cover. A node
+    /// without a seat goes first, so that it never displaces one that is working.
+    fn severed(&self) -> BTreeSet<NodeId> {
+        let (mut links, mut severed) = (self.broken_links.clone(), BTreeSet::new());
+        loop {
+            let mut degrees = BTreeMap::<NodeId, usize>::new();
+            for node in links.iter().flat_map(|&(one, other)| [one, other]) {
+                *degrees.entry(node).or_default() += 1;
+            }
+            let Some((worst, _)) = degrees.into_iter().max_by_key(|&(node, degree)| {
+                (node != self.leader, !self.is_seated(node), degree, self.vitals(node).strikes)
+            }) else {
+                return severed;
+            };
+            links.retain(|&(one, other)| one != worst && other != worst);
+            severed.insert(worst);
+        }
+    }
+
+    fn fault(&self, running: &Running, severed: &BTreeSet<NodeId>) -> Option<Fault> {
+        let mut reasons = Vec::new();
+        for &member in &running.members {
+            let node = member.node;
+            if self.member(node) != Some(member) {
+                reasons.push((node, "restarted"));
+            } else if self.vitals(node).presence == Presence::Gone {
+                reasons.push((node, "stopped answering"));
+            } else if severed.contains(&node) {
+                reasons.push((node, "cannot reach every other node"));
+            }
+        }
+        let reason = match reasons.as_slice() {
+            [] if running.overtaken => "it fell behind another replica's checkpoint".to_owned(),
+            [] => return None,
+            [(node, why)] => format!("node {node} {why}"),
+            [(node, why), rest @ ..] => {
+                format!("node {node} {why}, and {} more failed", rest.len())
+            }
+        };
+        Some(Fault { blamed: reasons.into_iter().map(|(node, _)| node).collect(), reason })
+    }
+
+    /// The nodes that each replica should have, or `None` if too few are fit for any.
+    fn layout(
+        &self,
+        severed: &BTreeSet<NodeId>,
+        first_is_sound: bool,
+    ) -> Option<Vec<BTreeSet<NodeId>>> {
+        let is_fit = |node: &NodeId| {
+            matches!(self.vitals(*node).presence, Presence::Present | Presence::Quiet)
+                && !severed.contains(node)
+        };
+        let (mut trusted, mut doubted): (Vec<_>, Vec<_>) = (self.ids().filter(is_fit))
+            .partition(|&node| !self.vitals(node).on_probation || self.is_seated(node));
+        if let Some(homes) = self.homes(&trusted, first_is_sound) {
+            return Some(homes);
+        }
+        // The state is only promised to fit on a majority, so probation gives way to reach one.
+        let shortfall = (self.nodes.len() / 2 + 1).saturating_sub(trusted.len());
+        if shortfall > 0 {
+            doubted.sort_by_key(|&node| self.vitals(node).strikes);
+            let tolerated = self.vitals(*doubted.get(shortfall - 1)?).strikes;
+            trusted.extend(doubted.iter().filter(|&&node| self.vitals(node).strikes <= tolerated));
+        }
+        let mut layout = vec![BTreeSet::new(); self.replicas.len()];
+        layout[0].extend(trusted);
+        Some(layout)
+    }
+
+    /// Each replica on its own home, if at least one has three quarters of it. A sound single
+    /// replica on all nodes is split up again only when all of them have.
+    fn homes(&self, trusted: &[NodeId], first_is_sound: bool) -> Option<Vec<BTreeSet<NodeId>>> {
+        let replicas = self.replicas.len();
+        let home_of = |node: NodeId| node.0 as usize % replicas;
+        let mut homes = vec![BTreeSet::new(); replicas];
+        for &node in trusted {
+            homes[home_of(node)].insert(node);
+        }
+        let whole = self.nodes.len() / replicas;
+        homes.iter_mut().filter(|home| 4 * home.len() < 3 * whole).for_each(BTreeSet::clear);
+        let is_merged = self.replicas[0].members.iter().any(|member| home_of(member.node) != 0);
+        let needed = if is_merged && first_is_sound { replicas } else { 1 };
+        let viable = homes.iter().filter(|home| !home.is_empty()).count();
+        (replicas > 1 && viable >= needed).then_some(homes)
+    }
+}
+
+#[cfg(test)]
+#[path = "planner_tests.rs"]
+mod tests;

@@ -1,0 +1,106 @@
+use super::*;
+
+/// A cluster that has settled with every node present.
+fn settled(nodes: usize, replicas: usize) -> Survey {
+    let vitals = Vitals {
+        incarnation: Some(Incarnation(1)),
+        presence: Presence::Present,
+        strikes: 0,
+        on_probation: false,
+    };
+    let mut survey = Survey {
+        leader: NodeId(0),
+        nodes: vec![vitals; nodes],
+        broken_links: BTreeSet::new(),
+        replicas: vec![Running::default(); replicas],
+    };
+    assert_eq!(settle(&mut survey).len(), replicas);
+    survey
+}
+
+/// Applies changes until there are none, and returns each one's replica and nodes.
+fn settle(survey: &mut Survey) -> Vec<(u32, Vec<u32>)> {
+    let mut history = Vec::new();
+    while let Some(Change { replica, members, .. }) = next_change(survey) {
+        history.push((replica, members.iter().map(|member| member.node.0).collect()));
+        survey.replicas[replica as usize] = Running { members, overtaken: false };
+        assert!(history.len() < 10, "it never settles: {history:?}");
+    }
+    history
+}
+
+fn set(survey: &mut Survey, nodes: &[usize], presence: Presence) {
+    nodes.iter().for_each(|&node| survey.nodes[node].presence = presence);
+}
+
+#[test]
+fn a_quiet_node_keeps_its_seat_and_a_gone_one_loses_it() {
+    let mut survey = settled(3, 1);
+    set(&mut survey, &[2], Presence::Quiet);
+    assert_eq!(settle(&mut survey), []);
+    set(&mut survey, &[2], Presence::Gone);
+    assert_eq!(settle(&mut survey), [(0, vec![0, 1])]);
+}
+
+#[test]
+fn a_restarted_node_needs_a_new_generation_though_the_nodes_are_the_same() {
+    let mut survey = settled(3, 1);
+    survey.nodes[1].incarnation = Some(Incarnation(2));
+    assert_eq!(settle(&mut survey), [(0, vec![0, 1, 2])]);
+}
+
+#[test]
+fn a_partial_partition_costs_only_the_node_at_its_centre() {
+    let mut survey = settled(5, 1);
+    survey.broken_links = [(NodeId(1), NodeId(2)), (NodeId(1), NodeId(4))].into();
+    assert_eq!(settle(&mut survey), [(0, vec![0, 2, 3, 4])]);
+}
+
+#[test]
+fn probation_keeps_a_node_out_unless_a_majority_needs_it() {
+    let mut survey = settled(3, 1);
+    set(&mut survey, &[2], Presence::Gone);
+    settle(&mut survey);
+    set(&mut survey, &[2], Presence::Present);
+    survey.nodes[2].on_probation = true;
+    assert_eq!(settle(&mut survey), []);
+    set(&mut survey, &[1], Presence::Gone);
+    assert_eq!(settle(&mut survey), [(0, vec![0, 2])]);
+}
+
+#[test]
+fn a_failure_in_one_replica_never_disturbs_the_other() {
+    let mut survey = settled(8, 2);
+    set(&mut survey, &[1], Presence::Gone);
+    assert_eq!(settle(&mut survey), [(1, vec![3, 5, 7])]);
+    set(&mut survey, &[3], Presence::Gone);
+    assert_eq!(settle(&mut survey), [(1, vec![])]);
+}
+
+#[test]
+fn replicas_merge_when_none_can_run_and_split_when_all_can() {
+    let mut survey = settled(6, 2);
+    set(&mut survey, &[4, 5], Presence::Gone);
+    assert_eq!(settle(&mut survey), [(1, vec![]), (0, vec![0, 1, 2, 3])]);
+    set(&mut survey, &[4, 5], Presence::Present);
+    assert_eq!(settle(&mut survey), [(0, vec![0, 2, 4]), (1, vec![1, 3, 5])]);
+}
+
+#[test]
+fn from_any_set_of_failures_a_majority_ends_up_with_a_working_replica() {
+    for replicas in 1..=3 {
+        let mut survey = settled(7, replicas);
+        // Each pattern follows on from the last, so this covers many starting layouts too.
+        for gone in (0..1 << 14).map(|step: u32| step.wrapping_mul(step / 5 + 77) % 128) {
+            for (node, vitals) in survey.nodes.iter_mut().enumerate() {
+                let is_gone = gone >> node & 1 == 1;
+                vitals.presence = if is_gone { Presence::Gone } else { Presence::Present };
+            }
+            settle(&mut survey);
+            let works = |running: &Running| {
+                !running.members.is_empty() && survey.fault(running, &BTreeSet::new()).is_none()
+            };
+            assert!(gone.count_ones() > 3 || survey.replicas.iter().any(works), "{survey:?}");
+        }
+    }
+}

@@ -1,0 +1,187 @@
+//! The leader's picture of every node, built from their reports.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tidewater_ledger::{Member, NodeId};
+use tidewater_progress::{Epoch, Generation};
+
+use super::Reputation;
+use super::planner::{Presence, Running, Survey, Vitals};
+use crate::Holdup;
+use crate::context::Context;
+use crate::report::{Position, Report};
+
+pub(super) struct Roster {
+    /// By node.
+    entries: Vec<Entry>,
+    ticked_at: Duration,
+}
+
+struct Entry {
+    /// The latest report. It is forgotten when the node is gone or has restarted.
+    report: Option<Report>,
+    /// When that came, or the leader's term began.
+    heard_at: Duration,
+    /// Since when the node has reported without a break.
+    present_since: Duration,
+    /// Where the leader was in the ledger, and when. The node has yet to say that it got there.
+    owed: (Position, Duration),
+    /// Whether the last bulletin to this node had any news.
+    was_told: bool,
+}
+
+impl Roster {
+    pub fn new(cx: &Context, predecessor: Option<NodeId>) -> Roster {
+        let entry = |node| {
+            // The old leader has been silent for an election already.
+            let head_start = u32::from(Some(node) == predecessor) * cx.config.evict_after * 2 / 3;
+            Entry {
+                report: None,
+                heard_at: cx.now.saturating_sub(head_start),
+                present_since: cx.now,
+                owed: (position(cx), cx.now),
+                was_told: false,
+            }
+        };
+        Roster { entries: cx.config.nodes().map(entry).collect(), ticked_at: cx.now }
+    }
+
+    pub fn heard(&mut self, cx: &Context, node: NodeId, report: Report) {
+        let Some(entry) = self.entries.get_mut(node.0 as usize) else { return };
+        if cx.state().incarnation(node) != Some(report.incarnation) {
+            return;
+        }
+        let is_back = entry.report.as_ref().is_none_or(|it| it.incarnation != report.incarnation);
+        if is_back {
+            entry.present_since = cx.now;
+        }
+        if is_back || report.position >= entry.owed.0 {
+            entry.owed = (position(cx), cx.now);
+        }
+        entry.heard_at = cx.now;
+        entry.report = Some(report);
+    }
+
+    pub fn tick(&mut self, cx: &Context) {
+        // If the leader itself was held up, reports may be queued behind this tick.
+        let gap = cx.now - std::mem::replace(&mut self.ticked_at, cx.now);
+        let excused = if gap > cx.config.report_every { gap } else { Duration::ZERO };
+        for (node, entry) in cx.config.nodes().zip(&mut self.entries) {
+            entry.heard_at = (entry.heard_at + excused).min(cx.now);
+            entry.owed.1 = (entry.owed.1 + excused).min(cx.now);
+            let is_silent = cx.now - entry.heard_at >= cx.config.evict_after;
+            let current = cx.state().incarnation(node);
+            entry.report.take_if(|report| is_silent || Some(report.incarnation) != current);
+            if entry.is_stuck(cx) {
+                entry.present_since = cx.now;
+            }
+        }
+    }
+
+    /// Whether to send a bulletin: when it has news, and once more to say that the news is over.
+    pub fn needs_telling(&mut self, node: NodeId, has_news: bool) -> bool {
+        let entry = self.entries.get_mut(node.0 as usize);
+        entry.is_some_and(|entry| std::mem::replace(&mut entry.was_told, has_news) || has_news)
+    }
+
+    fn reports(&self) -> impl Iterator<Item = (NodeId, &Report)> {
+        let entries = (0..).map(NodeId).zip(&self.entries);
+        entries.filter_map(|(node, entry)| Some((node, entry.report.as_ref()?)))
+    }
+
+    pub fn present(&self) -> usize {
+        self.reports().count()
+    }
+
+    pub fn mismatch(&self) -> Option<Epoch> {
+        self.reports().find_map(|(_, report)| report.mismatch)
+    }
+
+    /// What the root that is furthest ahead says, if every replica is stalled.
+    pub fn holdup(&self, cx: &Context) -> Option<Holdup> {
+        let roots = cx.generations().map(|record| &self.entries[record.members[0].node.0 as usize]);
+        let holdups = roots.map(|root| root.report.as_ref()?.seat.as_ref()?.holdup.as_ref());
+        holdups.collect::<Option<Vec<_>>>()?.into_iter().max_by_key(|it| it.epoch).cloned()
+    }
+
+    pub fn congested_in(&self, generation: Generation) -> Option<NodeId> {
+        self.reports().find_map(|(node, report)| {
+            let seat = report.seat.as_ref()?;
+            (seat.generation == generation && seat.congested).then_some(node)
+        })
+    }
+
+    /// The free space that at least `count` nodes have, or all that have reported if fewer.
+    pub fn free_disk_of(&self, count: usize) -> u64 {
+        let mut free: Vec<u64> = self.reports().map(|(_, report)| report.free_disk).collect();
+        free.sort_unstable();
+        free.get(free.len().saturating_sub(count)).copied().unwrap_or(u64::MAX)
+    }
+
+    pub fn survey(&self, cx: &Context, reputation: &Reputation) -> Survey {
+        let vitals = |(node, entry): (NodeId, &Entry)| Vitals {
+            incarnation: cx.state().incarnation(node),
+            presence: entry.presence(cx),
+            strikes: reputation.strikes(node, cx.now),
+            on_probation: cx.now - entry.present_since
+                < reputation.probation(node, cx.now, cx.config.evict_after),
+        };
+        Survey {
+            leader: cx.node(),
+            nodes: cx.config.nodes().zip(&self.entries).map(vitals).collect(),
+            broken_links: self.broken_links(cx),
+            replicas: (0..cx.config.replicas).map(|replica| self.running(cx, replica)).collect(),
+        }
+    }
+
+    fn running(&self, cx: &Context, replica: u32) -> Running {
+        let Some(record) = cx.state().generation(replica) else { return Running::default() };
+        let is_overtaken = |member: &Member| {
+            let seat = self.entries[member.node.0 as usize].report.as_ref()?.seat.as_ref()?;
+            Some(seat.generation == record.generation && seat.overtaken)
+        };
+        let overtaken = record.members.iter().filter_map(is_overtaken).any(|it| it);
+        Running { members: record.members.clone(), overtaken }
+    }
+
+    /// A complaint counts only if both nodes have been present for longer than it takes a ping to
+    /// clear it. Otherwise it may be left over from a time when one of them was simply down.
+    fn broken_links(&self, cx: &Context) -> BTreeSet<(NodeId, NodeId)> {
+        let is_settled = |node: NodeId| {
+            self.entries.get(node.0 as usize).is_some_and(|entry| {
+                entry.presence(cx) == Presence::Present
+                    && cx.now - entry.present_since >= cx.config.evict_after * 3 / 4
+            })
+        };
+        self.reports()
+            .flat_map(|(node, report)| report.unreachable.iter().map(move |&other| (node, other)))
+            .filter(|&(node, other)| is_settled(node) && is_settled(other))
+            .map(|(node, other)| (node.min(other), node.max(other)))
+            .collect()
+    }
+}
+
+impl Entry {
+    /// A node whose disk hangs still reports, but reads no further in the ledger.
+    fn is_stuck(&self, cx: &Context) -> bool {
+        self.report.is_some() && cx.now - self.owed.1 >= 2 * cx.config.evict_after
+    }
+
+    fn presence(&self, cx: &Context) -> Presence {
+        let silence = cx.now - self.heard_at;
+        if silence >= cx.config.evict_after || self.is_stuck(cx) {
+            Presence::Gone
+        } else if self.report.is_none() {
+            Presence::Expected
+        } else if silence > 3 * cx.config.report_every {
+            Presence::Quiet
+        } else {
+            Presence::Present
+        }
+    }
+}
+
+fn position(cx: &Context) -> Position {
+    Position::of(cx.state(), cx.config.replicas)
+}

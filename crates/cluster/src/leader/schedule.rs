@@ -1,0 +1,58 @@
+//! When to take a checkpoint.
+//!
+//! A checkpoint rewrites the whole state, so it is taken as seldom as recovery allows: when
+//! replaying what came after the last one would take too long, or that input takes too much disk.
+
+use std::time::Duration;
+
+use tidewater_ledger::State;
+
+use super::roster::Roster;
+use crate::announcer::Announcer;
+use crate::context::Context;
+
+/// How fast one node is assumed to replay input that has not been timed.
+const REPLAY_BYTES_PER_SECOND: f64 = 10e6;
+
+pub(super) fn should_checkpoint(
+    cx: &Context,
+    announcer: &Announcer,
+    roster: &Roster,
+    is_wished: bool,
+) -> bool {
+    let (state, policy) = (cx.state(), &cx.config.checkpoints);
+    let nodes = u64::from(cx.config.ledger.nodes);
+    let last_bytes = state.checkpoint().map_or(0, |sealed| sealed.bytes());
+    let input_bytes = state.retained_batch_bytes();
+    let Some(slack) = room(cx, roster).checked_sub(expected_checkpoint_bytes(state)) else {
+        return false;
+    };
+    is_wished
+        || state.open_epoch().next().0 - state.first_epoch().0 >= policy.every_epochs
+        || input_bytes >= policy.every_bytes_per_node.saturating_mul(nodes).max(last_bytes / 2)
+        || announcer.cost_since_checkpoint() >= policy.replay_budget
+        // Soon it will not fit, and then nothing could ever be trimmed.
+        || input_bytes > slack
+}
+
+/// About how long a new generation would take to catch up, after restoring.
+pub(super) fn replay_time(cx: &Context, announcer: &Announcer) -> Duration {
+    let per_node = cx.state().retained_batch_bytes() as f64 / f64::from(cx.config.ledger.nodes);
+    let by_bytes = Duration::from_secs_f64(per_node / REPLAY_BYTES_PER_SECOND);
+    announcer.cost_since_checkpoint().max(by_bytes)
+}
+
+/// A guess at the next checkpoint's size: the last one's, or more if much input has come since.
+pub(crate) fn expected_checkpoint_bytes(state: &State) -> u64 {
+    let last_bytes = state.checkpoint().map_or(0, |sealed| sealed.bytes());
+    (last_bytes + last_bytes / 8).max(state.retained_batch_bytes())
+}
+
+/// How much more data the cluster can store. With `k` fragments to decode, each holder stores
+/// one `k`th, and `k` more holders are needed than there are nodes in a minority.
+fn room(cx: &Context, roster: &Roster) -> u64 {
+    let nodes = cx.config.ledger.nodes as usize;
+    let minority = nodes - cx.config.majority();
+    let k = roster.present().saturating_sub(minority).clamp(1, (nodes / 4).max(1));
+    roster.free_disk_of(k + minority).saturating_mul(k as u64)
+}

@@ -1,0 +1,57 @@
+//! One node of a Tidewater cluster: the logic that joins the ledger to the dataflow engine.
+//!
+//! The ledger alone decides what an epoch holds, and a job's output is a function of that. So
+//! everything here may be thrown away and recomputed, and that is the whole of recovery: when
+//! anything goes wrong, the leader starts a new *generation*, whose seats restore the last
+//! checkpoint and feed the ledger's batches again.
+//!
+//! ```text
+//!             reports                    generations, checkpoint cuts
+//!   any node ─────────▶ leader::* ───────────────────────────────────┐
+//!                                                                    ▼
+//!   submit, close ──▶ door ──────────────────────────────────────▶ ledger
+//!                                                                  │    ▲
+//!                                    batches, closes, saved chunks ▼    │ chunks
+//!   ask ──▶ lookup::* ─────────────────────────────────────────▶ seat::* ◀──▶ engine
+//!                                                                  │ completed epochs
+//!                                                                  ▼
+//!                                                               announcer
+//! ```
+//!
+//! A [`Node`] has no sockets, disks, clocks or threads. Events and the time go in, [`Effect`]s
+//! come out, and so the simulator runs the very code that ships. `docs/recovery.md` tells the
+//! same story for operators.
+
+mod announcements;
+mod announcer;
+mod config;
+mod context;
+mod door;
+mod effect;
+mod leader;
+mod lookup;
+mod message;
+mod node;
+mod plan;
+mod probe;
+mod report;
+mod request;
+mod seat;
+mod status;
+mod task;
+
+pub use announcements::{Announcement, Announcements};
+pub use announcer::Timing;
+pub use config::{CheckpointPolicy, Config};
+pub use door::Backpressure;
+pub use effect::{BuildEngine, Effect, Seated};
+pub use message::Message;
+pub use node::Node;
+pub use request::{Ask, Failure, Reply};
+pub use status::{CheckpointStatus, Doubt, GenerationStatus, Holdup, NodeStatus, Status};
+pub use task::{Task, TaskDone};
+pub use tidewater_ledger as ledger;
+pub use tidewater_ledger::{
+    ClusterId, DiskError, DiskId, DiskRequest, DiskResult, MemoryDisk, NewBatch, NodeId, Part,
+    Standing, StartError, Statistics, Stored, Ticket, Urgency,
+};

@@ -1,0 +1,146 @@
+//! Hands each event to the part that it concerns.
+
+use std::time::Duration;
+
+use tidewater_ledger::{self as ledger, DiskId, DiskResult, Fact, NodeId, Ticket};
+use tidewater_progress::Generation;
+
+use super::Node;
+use crate::context::Waiter;
+use crate::message::Body;
+use crate::plan::Plan;
+use crate::report::Bulletin;
+use crate::seat::Tenure;
+use crate::task::{Outcome, Work};
+use crate::{Effect, Failure, Message, Reply, TaskDone};
+
+impl Node {
+    /// A message has come from another node.
+    pub fn receive(&mut self, from: NodeId, message: Message, now: Duration) {
+        self.cx.now = now;
+        self.on_message(from, message.0);
+    }
+
+    /// The disk has answered an [`Effect::Disk`].
+    pub fn disk_done(&mut self, id: DiskId, result: DiskResult, now: Duration) {
+        self.cx.now = now;
+        self.cx.ledger.disk_done(id, result, now);
+    }
+
+    /// The task of an [`Effect::Run`] has finished.
+    pub fn task_done(&mut self, done: TaskDone, now: Duration) {
+        self.cx.now = now;
+        let cx = &mut self.cx;
+        match done.0 {
+            Outcome::Ledger(done) => cx.ledger.task_done(done, now),
+            Outcome::Restored { generation, result: Ok(()) } => {
+                if let Some(tenure) = tenure_in(&mut self.tenure, generation) {
+                    tenure.restored();
+                }
+            }
+            Outcome::Restored { result: Err(error), .. } => cx.effects.push(Effect::Stop(format!(
+                "this program cannot load the cluster's checkpoint ({error}); run the job that \
+                 the cluster was started with"
+            ))),
+            Outcome::Saved { cut, worker, saved } => {
+                if let Some(tenure) = tenure_in(&mut self.tenure, cut.generation) {
+                    tenure.saved(cx, cut, worker, saved);
+                }
+            }
+            Outcome::Answered { asker, answer } => self.answerer.answered(cx, asker, answer),
+            Outcome::Freed => {}
+        }
+    }
+
+    pub(super) fn on_message(&mut self, from: NodeId, body: Body) {
+        let cx = &mut self.cx;
+        match body {
+            Body::Ledger(message) => cx.ledger.receive(from, message, cx.now),
+            Body::Ping => cx.send(from, Body::Pong),
+            Body::Pong => self.prober.answered(from),
+            // A node that has not caught up takes no part in anything else.
+            _ if self.open_at_start.is_none() => {}
+            Body::Report(report) => {
+                if let Some(leader) = &mut self.leader {
+                    leader.receive(cx, from, report, &self.announcer);
+                }
+            }
+            Body::Bulletin(bulletin) => self.on_bulletin(from, bulletin),
+            Body::Completed(generation, list) => self.announcer.completed(cx, generation, &list),
+            Body::Missed(list) => self.announcer.learn(cx, &list),
+            Body::Question(question) => self.answerer.receive(from, question, cx.now),
+            Body::Answer(answer) => self.asker.receive(cx, from, answer),
+        }
+    }
+
+    fn on_bulletin(&mut self, leader: NodeId, bulletin: Bulletin) {
+        let retained = self.announcer.retained();
+        if let Some(wanted) = bulletin.wanted.filter(|&wanted| retained.get(wanted).is_some()) {
+            self.cx.send(leader, Body::Missed(retained.since(wanted)));
+        }
+        self.door.post(bulletin, self.cx.now + 5 * self.cx.config.report_every);
+    }
+
+    pub(super) fn on_ledger_effect(&mut self, effect: ledger::Effect) {
+        let effects = &mut self.cx.effects;
+        match effect {
+            ledger::Effect::Send { to, message, urgency } => {
+                effects.push(Effect::Send { to, message: Message(Body::Ledger(message)), urgency });
+            }
+            ledger::Effect::Disk { id, request } => effects.push(Effect::Disk { id, request }),
+            ledger::Effect::Stop(why) => effects.push(Effect::Stop(why)),
+            ledger::Effect::Run(task) => self.cx.run(Work::Ledger(task)),
+            ledger::Effect::Answer { ticket, result } => self.on_ledger_answer(ticket, result),
+            ledger::Effect::Fact(fact) => self.on_fact(fact),
+        }
+    }
+
+    /// Facts serve only to note when things happened. All else reads the ledger's state, which is
+    /// right even when a snapshot has skipped some facts.
+    fn on_fact(&mut self, fact: Fact) {
+        match fact {
+            _ if self.open_at_start.is_none() => {}
+            Fact::Closed(epoch) => self.announcer.closed(epoch, self.cx.now),
+            Fact::Generation(record) => {
+                for node in Plan::of(&record).blamed {
+                    self.reputation.blame(node, self.cx.now);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn on_ledger_answer(&mut self, ticket: Ticket, result: Result<ledger::Reply, ledger::Failure>) {
+        let cx = &mut self.cx;
+        match cx.waiters.remove(&ticket).expect("the ledger answers each request once") {
+            Waiter::Submit(client) => {
+                let result = result.map(|reply| match reply {
+                    ledger::Reply::Acknowledged(epoch) => Reply::Acknowledged(epoch),
+                    other => unreachable!("a batch was answered with {other:?}"),
+                });
+                cx.answer(client, result.map_err(Failure::Ledger));
+            }
+            Waiter::Close(client, epoch) => {
+                let result = result.map(|_| Reply::Closed(epoch < cx.state().open_epoch()));
+                cx.answer(client, result.map_err(Failure::Ledger));
+            }
+            Waiter::Lookup(client) if result.is_ok() => self.asker.caught_up(cx, client),
+            Waiter::Seat(generation) => {
+                if let Some(tenure) = tenure_in(&mut self.tenure, generation) {
+                    tenure.answered(cx, ticket, result);
+                }
+            }
+            Waiter::Leader => {
+                if let Some(leader) = &mut self.leader {
+                    leader.proposing = false;
+                }
+            }
+            Waiter::Lookup(_) | Waiter::Nobody => {}
+        }
+    }
+}
+
+/// The seat, unless what has just finished was begun for an earlier generation.
+fn tenure_in(tenure: &mut Option<Tenure>, generation: Generation) -> Option<&mut Tenure> {
+    tenure.as_mut().filter(|tenure| tenure.seated.generation == generation)
+}

@@ -1,0 +1,191 @@
+//! The node itself: the parts, and what a client may ask of them.
+
+mod events;
+mod steps;
+
+use std::time::Duration;
+
+use tidewater_ledger::{Ledger, NewBatch, NodeId, Part, Standing, StartError, Stored, Ticket};
+use tidewater_progress::{Epoch, Generation};
+
+use crate::announcer::Announcer;
+use crate::context::{Context, Waiter};
+use crate::door::Door;
+use crate::leader::{Leader, Reputation};
+use crate::lookup::{Answerer, Asker};
+use crate::probe::Prober;
+use crate::seat::Tenure;
+use crate::{
+    Announcements, Ask, Backpressure, BuildEngine, CheckpointStatus, Config, Doubt, Failure,
+    GenerationStatus, Holdup, NodeStatus, Status,
+};
+
+/// One node's logic, as a single-threaded state machine.
+///
+/// Events and requests only record. After each, or after a burst of them, the driver calls
+/// [`poll`](Node::poll) and carries out the effects; and it polls by [`wake_at`](Node::wake_at)
+/// in any case. Every request is answered exactly once, by a timeout if need be.
+pub struct Node {
+    cx: Context,
+    build: BuildEngine,
+    announcer: Announcer,
+    asker: Asker,
+    answerer: Answerer,
+    prober: Prober,
+    door: Door,
+    reputation: Reputation,
+    /// Present while this node holds a seat.
+    tenure: Option<Tenure>,
+    /// The newest generation that it has joined. None is joined twice.
+    joined: Option<Generation>,
+    /// Present while this node leads the ledger.
+    leader: Option<Leader>,
+    /// The last leader that this node followed, or was.
+    last_leader: Option<NodeId>,
+    /// The epoch that was open when this start was recorded. Any earlier one may have been
+    /// announced to a client before then, by this node or another.
+    open_at_start: Option<Epoch>,
+    free_disk: u64,
+    next_ticket: u64,
+    next_tick: Duration,
+    next_report: Duration,
+}
+
+impl Node {
+    /// Starts a node from what its disk holds. `seed` must be fresh randomness at every start.
+    pub fn new(
+        config: Config,
+        stored: Stored,
+        build: BuildEngine,
+        seed: u64,
+        now: Duration,
+    ) -> Result<Node, StartError> {
+        assert!(config.workers > 0, "a job needs a worker");
+        assert!((1..=config.ledger.nodes).contains(&config.replicas), "a replica needs a node");
+        let ledger = Ledger::new(config.ledger.clone(), stored, seed, now)?;
+        Ok(Node {
+            cx: Context::new(config, ledger, now),
+            build,
+            announcer: Announcer::default(),
+            asker: Asker::new(seed.wrapping_mul(0x9E37_79B9_7F4A_7C15)),
+            answerer: Answerer::default(),
+            prober: Prober::default(),
+            door: Door::default(),
+            reputation: Reputation::default(),
+            tenure: None,
+            joined: None,
+            leader: None,
+            last_leader: None,
+            open_at_start: None,
+            free_disk: u64::MAX,
+            next_ticket: 0,
+            next_tick: now,
+            next_report: now,
+        })
+    }
+
+    /// Offers a batch. The answer is [`Reply::Acknowledged`](crate::Reply::Acknowledged).
+    pub fn submit(&mut self, batch: NewBatch, now: Duration) -> Ticket {
+        let ticket = self.begin_request(now);
+        match self.door() {
+            Ok(()) => {
+                self.cx.request(Waiter::Submit(ticket), |ledger, now| ledger.submit(batch, now));
+            }
+            Err(backpressure) => self.cx.answer(ticket, Err(Failure::Backpressure(backpressure))),
+        }
+        ticket
+    }
+
+    /// Closes an epoch, or votes to. The answer is [`Reply::Closed`](crate::Reply::Closed).
+    pub fn close(&mut self, epoch: Epoch, part: Option<Part>, now: Duration) -> Ticket {
+        let ticket = self.begin_request(now);
+        self.cx.request(Waiter::Close(ticket, epoch), |ledger, now| ledger.close(epoch, part, now));
+        ticket
+    }
+
+    /// Starts a look-up, which waits for a closed epoch to complete, and through a recovery.
+    /// The answer is [`Reply::Answers`](crate::Reply::Answers). Retention is the job's to check.
+    pub fn ask(&mut self, ask: Ask, now: Duration) -> Ticket {
+        let ticket = self.begin_request(now);
+        self.asker.ask(&mut self.cx, &self.announcer, ticket, ask);
+        ticket
+    }
+
+    fn begin_request(&mut self, now: Duration) -> Ticket {
+        self.cx.now = now;
+        self.next_ticket += 1;
+        Ticket(self.next_ticket)
+    }
+
+    /// Tells the node how many more bytes its fragment store can take. Unlimited until called.
+    pub fn set_free_disk(&mut self, bytes: u64) {
+        self.free_disk = bytes;
+    }
+
+    /// The node's copy of the ledger.
+    pub fn ledger(&self) -> &Ledger {
+        &self.cx.ledger
+    }
+
+    /// The announcements that this node retains.
+    pub fn announcements(&self) -> &Announcements {
+        self.announcer.retained()
+    }
+
+    /// Whether this node may tell a client which epoch is the latest.
+    pub fn vouches(&self) -> Result<(), Doubt> {
+        if let Some(epoch) = self.announcer.mismatch.or(self.announcer.mismatch_elsewhere) {
+            return Err(Doubt::Mismatch(epoch));
+        }
+        match (self.cx.ledger.standing(), self.open_at_start) {
+            (Standing::Ready, Some(open)) if self.announcements().unannounced() >= open => Ok(()),
+            (Standing::Ready, Some(open)) => Err(Doubt::Replaying { until: Epoch(open.0 - 1) }),
+            (Standing::Ready, None) => Err(Doubt::Ledger(Standing::CatchingUp)),
+            (standing, _) => Err(Doubt::Ledger(standing)),
+        }
+    }
+
+    /// Whether the door is open to input, so that a server can refuse before reading a body.
+    pub fn door(&self) -> Result<(), Backpressure> {
+        let cx = &self.cx;
+        let behind = cx.state().open_epoch().0.saturating_sub(self.announcements().unannounced().0);
+        let is_congested = self.tenure.as_ref().is_some_and(|tenure| tenure.is_congested(cx));
+        if cx.ledger.standing() != Standing::Ready {
+            // The ledger will refuse, and with the better reason.
+            Ok(())
+        } else if behind > cx.config.max_unannounced_epochs {
+            Err(Backpressure::Unannounced(behind))
+        } else if is_congested && cx.generations().count() == 1 {
+            Err(Backpressure::Backlog(cx.node()))
+        } else {
+            self.door.bulletin().door.map_or(Ok(()), Err)
+        }
+    }
+
+    /// This node's view of the cluster.
+    pub fn status(&self) -> Status {
+        let (state, tenure) = (self.cx.state(), self.tenure.as_ref());
+        let unannounced = self.announcements().unannounced();
+        let nodes = NodeStatus::all(&self.cx);
+        let is_waiting = unannounced < state.open_epoch();
+        let at_work = || self.door.bulletin().holdup.clone().or(tenure.map(Tenure::holdup));
+        Status {
+            doubt: self.vouches().err(),
+            door: self.door().err(),
+            // An announcement from another node can outrun this node's copy of the ledger.
+            open_epoch: state.open_epoch().max(unannounced),
+            announced_epoch: self.announcements().latest().map(|latest| latest.epoch),
+            leader: self.cx.ledger.leader(),
+            generations: self.cx.generations().map(GenerationStatus::of).collect(),
+            checkpoint: (state.checkpoint()).map(|sealed| CheckpointStatus {
+                epoch: sealed.cut().epoch,
+                bytes: sealed.bytes(),
+            }),
+            checkpointing: state.pending_checkpoint().map(|pending| pending.cut().epoch),
+            holding_back: is_waiting.then(|| Holdup::find(unannounced, &nodes, at_work())),
+            backlog_bytes: tenure.map_or(0, |tenure| tenure.seated.engine.backlog_bytes() as u64),
+            retained_batch_bytes: state.retained_batch_bytes(),
+            nodes,
+        }
+    }
+}

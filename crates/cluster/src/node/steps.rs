@@ -1,0 +1,143 @@
+//! One poll of a node, as a list of named steps.
+
+use std::time::Duration;
+
+use tidewater_ledger::Member;
+use tidewater_progress::Seat;
+
+use super::Node;
+use crate::Effect;
+use crate::leader::Leader;
+use crate::message::Body;
+use crate::report::{Position, Report};
+use crate::seat::Tenure;
+use crate::task::Work;
+
+/// How many times in each report interval the timers are looked at.
+const TICKS_PER_REPORT: u32 = 4;
+
+impl Node {
+    /// Does everything that is due, and returns the effects in order. Cheap when idle.
+    pub fn poll(&mut self, now: Duration) -> Vec<Effect> {
+        self.cx.now = now;
+        loop {
+            self.poll_ledger();
+            self.deliver_to_self();
+            if self.cx.ledger.incarnation().is_some() {
+                self.open_at_start.get_or_insert(self.cx.state().open_epoch());
+                self.announcer.follow_checkpoint(&mut self.cx);
+                self.follow_generations();
+                self.follow_leader();
+                self.advance_seat();
+                self.report();
+            }
+            self.tick();
+            if !self.cx.ledger_is_due && self.cx.loopback.is_empty() {
+                return std::mem::take(&mut self.cx.effects);
+            }
+        }
+    }
+
+    /// When to poll at the latest. Ask again after each poll.
+    pub fn wake_at(&self) -> Duration {
+        self.cx.ledger.wake_at().min(self.next_tick)
+    }
+
+    fn poll_ledger(&mut self) {
+        self.cx.ledger_is_due = false;
+        for effect in self.cx.ledger.poll(self.cx.now) {
+            self.on_ledger_effect(effect);
+        }
+    }
+
+    fn deliver_to_self(&mut self) {
+        while let Some(body) = self.cx.loopback.pop_front() {
+            self.on_message(self.cx.node(), body);
+        }
+    }
+
+    /// Leaves a generation that has been replaced, and joins one that names this run of the node.
+    fn follow_generations(&mut self) {
+        let cx = &mut self.cx;
+        if let Some(old) = self.tenure.take_if(|old| cx.generation(old.seated.generation).is_none())
+        {
+            cx.effects.push(Effect::Seat(None));
+            cx.run(Work::Free(old.seated));
+        }
+        let Some(incarnation) = cx.ledger.incarnation().filter(|_| self.tenure.is_none()) else {
+            return;
+        };
+        let us = Member { node: cx.node(), incarnation };
+        let Some((record, seat)) = (cx.generations())
+            .filter(|record| Some(record.generation) > self.joined)
+            .find_map(|record| Some((record, record.members.iter().position(|&it| it == us)?)))
+        else {
+            return;
+        };
+        self.joined = Some(record.generation);
+        let effect = match Tenure::begin(cx, record, Seat(seat as u32), &mut self.build) {
+            Ok(tenure) => Effect::Seat(Some(self.tenure.insert(tenure).seated.clone())),
+            Err(error) => Effect::Stop(format!("the job's dataflow cannot be built: {error}")),
+        };
+        cx.effects.push(effect);
+    }
+
+    /// Takes up or lays down the leader's duties, and greets a new leader with a report at once.
+    fn follow_leader(&mut self) {
+        let (current, us) = (self.cx.ledger.leader(), self.cx.node());
+        if current != Some(us) {
+            self.leader = None;
+        } else if self.leader.is_none() {
+            self.leader = Some(Leader::new(&self.cx, self.last_leader.filter(|&last| last != us)));
+        }
+        if current.is_some() && current != self.last_leader {
+            self.last_leader = current;
+            self.next_report = self.cx.now;
+        }
+    }
+
+    fn advance_seat(&mut self) {
+        let bulletin = self.door.bulletin();
+        self.announcer.mismatch_elsewhere = bulletin.mismatch;
+        if let Some(tenure) = &mut self.tenure {
+            tenure.advance(&mut self.cx, &mut self.announcer, bulletin.congested);
+            self.answerer.advance(&mut self.cx, tenure);
+        }
+    }
+
+    fn report(&mut self) {
+        let cx = &mut self.cx;
+        if cx.now >= self.next_report
+            && let (Some(leader), Some(incarnation)) = (cx.ledger.leader(), cx.ledger.incarnation())
+        {
+            self.next_report = cx.now + cx.config.report_every;
+            let report = Report {
+                incarnation,
+                position: Position::of(cx.state(), cx.config.replicas),
+                unannounced: self.announcer.retained().unannounced(),
+                seat: self.tenure.as_ref().map(|tenure| tenure.report(cx)),
+                unreachable: self.prober.unreachable(),
+                free_disk: self.free_disk,
+                mismatch: self.announcer.mismatch,
+            };
+            cx.send(leader, Body::Report(report));
+        }
+    }
+
+    fn tick(&mut self) {
+        let cx = &mut self.cx;
+        if cx.now < self.next_tick {
+            return;
+        }
+        self.next_tick = cx.now + cx.config.report_every / TICKS_PER_REPORT;
+        let is_uneasy = self.tenure.as_ref().is_none_or(|tenure| tenure.is_stalled(cx));
+        // Only a leader can act on what the pings find.
+        self.prober.tick(cx, is_uneasy && cx.ledger.leader().is_some());
+        self.door.tick(cx.now);
+        self.asker.tick(cx, &self.announcer);
+        self.answerer.tick(cx);
+        if let Some(leader) = &mut self.leader {
+            leader.tick(cx, &self.announcer, &self.reputation);
+        }
+    }
+}

@@ -1,0 +1,68 @@
+//! The heartbeat: each node reports to the leader, and the leader answers if it has news.
+//!
+//! A node reports only while it hears the leader, so a report proves that the path works both
+//! ways. That is one message a node each interval, never one for each pair.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_ledger::{Incarnation, NodeId, State};
+use tidewater_progress::{Epoch, Generation};
+
+use crate::{Backpressure, Holdup};
+
+/// How one node is doing.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Report {
+    pub incarnation: Incarnation,
+    pub position: Position,
+    /// The first epoch that this node has not announced.
+    pub unannounced: Epoch,
+    pub seat: Option<SeatReport>,
+    /// The nodes that have stopped answering this node's pings.
+    pub unreachable: Vec<NodeId>,
+    pub free_disk: u64,
+    /// An epoch for which this node has seen two different digests.
+    pub mismatch: Option<Epoch>,
+}
+
+/// How a node's share of its generation is doing.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct SeatReport {
+    pub generation: Generation,
+    pub congested: bool,
+    /// What it still had to read was trimmed, so its generation can never catch up.
+    pub overtaken: bool,
+    /// From the root alone, while an epoch is stalled.
+    pub holdup: Option<Holdup>,
+}
+
+/// How far a node has read the ledger, in the two things that other seats wait for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Position {
+    open_epoch: Epoch,
+    newest_generation: Option<Generation>,
+}
+
+impl Position {
+    pub fn of(state: &State, replicas: u32) -> Position {
+        let generations = (0..replicas).filter_map(|replica| state.generation(replica));
+        Position {
+            open_epoch: state.open_epoch(),
+            newest_generation: generations.map(|record| record.generation).max(),
+        }
+    }
+}
+
+/// The leader's answer to a report. It lapses unless repeated, so silence means all is well.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Bulletin {
+    /// Refuse input.
+    pub door: Option<Backpressure>,
+    /// A seat of the receiver's generation is congested: feed it gently.
+    pub congested: bool,
+    /// Some node has seen two digests for this epoch: announce no more.
+    pub mismatch: Option<Epoch>,
+    /// The receiver is ahead of the leader, which lacks the announcements from this epoch on.
+    pub wanted: Option<Epoch>,
+    /// What the root says of a stalled epoch.
+    pub holdup: Option<Holdup>,
+}

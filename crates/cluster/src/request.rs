@@ -1,0 +1,73 @@
+//! What clients ask of a node, and what they get back.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use tidewater_ledger as ledger;
+use tidewater_progress::{Epoch, Generation, WorkerId};
+
+use crate::Backpressure;
+
+/// A look-up: a question for the job, as of an announced epoch.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Ask {
+    /// Whom to ask; `None` asks every worker.
+    pub worker: Option<WorkerId>,
+    /// The name under which the job answers.
+    pub name: String,
+    /// The epoch to answer for.
+    pub epoch: Epoch,
+    /// The job's own encoded question.
+    pub question: Bytes,
+    /// A job's inner state may differ between generations, so a look-up of several steps names
+    /// the generation that gave its first answer, and starts again on [`Failure::Superseded`].
+    pub generation: Option<Generation>,
+}
+
+/// A request's success.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Reply {
+    /// The batch is durable, and belongs to this epoch.
+    Acknowledged(Epoch),
+    /// Whether the epoch is now closed. If not, the vote was recorded and others are awaited.
+    Closed(bool),
+    /// A look-up's answers, all from one generation.
+    Answers {
+        /// The generation that answered.
+        generation: Generation,
+        /// One answer, or every worker's in order.
+        answers: Vec<Bytes>,
+    },
+}
+
+/// Why a request failed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Failure {
+    /// The ledger refused it, or could not say.
+    #[error("{0}")]
+    Ledger(ledger::Failure),
+    /// The cluster is taking no more input for now.
+    #[error("{0}")]
+    Backpressure(Backpressure),
+    /// The look-up names an epoch that is not closed yet.
+    #[error("epoch {} has not closed yet; wait for its announcement", .0)]
+    NotAnnounced(Epoch),
+    /// The look-up ran out of time.
+    #[error("the workers that hold this answer are still computing or recovering; try again")]
+    Recovering,
+    /// The generation that the look-up named has been replaced.
+    #[error("the workers moved in the middle of this look-up; start it again")]
+    Superseded,
+    /// The job could not answer.
+    #[error("the job could not answer: {0}")]
+    Job(String),
+}
+
+impl Failure {
+    /// Whether this attempt is certain never to be applied.
+    pub fn is_refusal(&self) -> bool {
+        match self {
+            Failure::Ledger(failure) => failure.is_refusal(),
+            _ => true,
+        }
+    }
+}

@@ -1,0 +1,251 @@
+//! This node's part in one generation, from restoring its workers until it is replaced.
+//!
+//! A seat belongs to one run of one process. It is never resumed or repaired: a node that restarts
+//! has a new incarnation, which no existing generation names.
+
+mod feeder;
+mod restorer;
+mod saver;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_dataflow::{Saved, Setup};
+use tidewater_ledger::{self as ledger, Cut, GenerationRecord, NodeId, Ticket};
+use tidewater_progress::{Epoch, Seat, WorkerId};
+
+use self::feeder::{Closed, Feeder};
+use self::restorer::Restorer;
+use self::saver::Saver;
+use crate::announcements::summary_of;
+use crate::announcer::Announcer;
+use crate::context::Context;
+use crate::message::Body;
+use crate::plan::{first_epoch, seat_of_worker, workers_of};
+use crate::report::SeatReport;
+use crate::{Announcement, BuildEngine, Holdup, Seated};
+
+/// One node's time in one seat.
+pub(crate) struct Tenure {
+    pub seated: Seated,
+    pub workers: Vec<WorkerId>,
+    seat: Seat,
+    /// The nodes outside the generation that hear of its completed epochs from this seat.
+    audience: Vec<NodeId>,
+    /// Present until the engine has started.
+    restorer: Option<Restorer>,
+    feeder: Feeder,
+    saver: Option<Saver>,
+    /// The epochs that this seat has closed in its engine, and that are not complete.
+    closed: VecDeque<Closed>,
+    /// The first epoch that is not complete.
+    unfinished: Epoch,
+    /// The output's digest before that epoch.
+    digest: u64,
+    /// The last time that this seat had nothing to wait for.
+    idle_at: Duration,
+    /// The last time that it was idle or completed an epoch.
+    progressed_at: Duration,
+    /// Another replica's checkpoint trimmed something that this seat still needed.
+    overtaken: bool,
+}
+
+impl Tenure {
+    pub fn begin(
+        cx: &Context,
+        record: &GenerationRecord,
+        seat: Seat,
+        build: &mut BuildEngine,
+    ) -> Result<Tenure, String> {
+        let nodes: Arc<[NodeId]> = record.members.iter().map(|member| member.node).collect();
+        let seats = nodes.len();
+        let first_epoch = first_epoch(record);
+        let engine = build(Setup {
+            generation: record.generation,
+            seats: seats as u32,
+            seat,
+            placement: (0..cx.config.workers).map(|w| seat_of_worker(WorkerId(w), seats)).collect(),
+            secret: cx.state().secret(),
+            first_epoch,
+        })?;
+        let workers: Vec<WorkerId> = workers_of(seat, seats, cx.config.workers).collect();
+        let sealed = cx.state().checkpoint();
+        let outsiders = cx.config.nodes().filter(|node| !nodes.contains(node));
+        Ok(Tenure {
+            audience: outsiders.skip(seats - 1 - seat.0 as usize).step_by(seats).collect(),
+            seated: Seated { engine: Arc::new(engine), generation: record.generation, nodes },
+            restorer: Some(Restorer::new(sealed, &workers)),
+            feeder: Feeder::new(record, seat, first_epoch),
+            saver: None,
+            closed: VecDeque::new(),
+            unfinished: first_epoch,
+            digest: sealed.and_then(|base| summary_of(base).pop()).map_or(0, |last| last.digest),
+            idle_at: cx.now,
+            progressed_at: cx.now,
+            overtaken: sealed.map(|base| base.cut()) != record.base,
+            workers,
+            seat,
+        })
+    }
+
+    /// Does all that can be done now. `congested` says that some other seat is.
+    pub fn advance(&mut self, cx: &mut Context, announcer: &mut Announcer, congested: bool) {
+        if self.overtaken {
+            return;
+        }
+        self.overtaken = self.feeder.read_ahead(cx).is_err();
+        if self.restore(cx) {
+            self.announce_completed(cx, announcer);
+            self.save(cx, announcer);
+            self.feed(cx, announcer, congested);
+        }
+    }
+
+    /// Returns whether the engine has started.
+    fn restore(&mut self, cx: &mut Context) -> bool {
+        if let Some(restorer) = &mut self.restorer
+            && restorer.advance(cx, &self.seated)
+        {
+            self.restorer = None;
+            self.seated.engine.start();
+        }
+        self.restorer.is_none()
+    }
+
+    fn announce_completed(&mut self, cx: &mut Context, announcer: &mut Announcer) {
+        if self.closed.is_empty() {
+            (self.idle_at, self.progressed_at) = (cx.now, cx.now);
+            return;
+        }
+        let mut list = Vec::new();
+        for completion in self.seated.engine.take_completed() {
+            let closed = self.closed.pop_front().filter(|closed| closed.epoch == completion.epoch);
+            let Closed { epoch, batches, changes, is_cut } =
+                closed.expect("epochs complete in order, and only once every seat has closed them");
+            if is_cut && self.saver.is_none() {
+                // The engine has only now made a cut that was dropped while it was on its way.
+                self.seated.engine.abandon_checkpoint();
+            }
+            self.digest = self.digest.wrapping_add(completion.digest_change);
+            self.unfinished = epoch.next();
+            self.progressed_at = cx.now;
+            let (digest, iterations) = (self.digest, completion.iterations);
+            list.push(Announcement { epoch, digest, batches, changes, iterations });
+        }
+        if !list.is_empty() {
+            announcer.completed(cx, self.seated.generation, &list);
+            for &node in &self.audience {
+                cx.send(node, Body::Completed(self.seated.generation, list.clone()));
+            }
+        }
+    }
+
+    fn save(&mut self, cx: &mut Context, announcer: &Announcer) {
+        let Some(saver) = &mut self.saver else { return };
+        if cx.state().pending_checkpoint().map(|pending| pending.cut()) != Some(saver.cut) {
+            // Sealed or dropped: either way the engine need keep no old values for it.
+            self.seated.engine.abandon_checkpoint();
+            self.saver = None;
+        } else if self.unfinished > saver.cut.epoch {
+            let busy_for = (!self.closed.is_empty()).then(|| cx.now - self.idle_at);
+            saver.advance(cx, &self.seated, busy_for);
+            if self.seat == Seat(0) {
+                saver.summarize(cx, announcer);
+            }
+        }
+    }
+
+    fn feed(&mut self, cx: &mut Context, announcer: &mut Announcer, congested: bool) {
+        let engine = Arc::clone(&self.seated.engine);
+        while let Some(closed) = self.feeder.feed(cx, &engine, self.unfinished, congested) {
+            announcer.fed(closed.epoch, cx.now);
+            self.closed.push_back(closed);
+            if closed.is_cut {
+                let cut = Cut { generation: self.seated.generation, epoch: closed.epoch };
+                self.saver = Some(Saver::new(cx, cut, &self.workers, self.seated.nodes.len()));
+                // The cut may have been dropped already, and a later one be next in line.
+                self.save(cx, announcer);
+            }
+        }
+        self.overtaken |= self.feeder.read_ahead(cx).is_err();
+    }
+
+    /// Takes the answer to one of this seat's requests of the ledger.
+    pub fn answered(
+        &mut self,
+        cx: &mut Context,
+        ticket: Ticket,
+        result: Result<ledger::Reply, ledger::Failure>,
+    ) {
+        match result {
+            Ok(ledger::Reply::Bytes(bytes)) => {
+                if let Some(restorer) = &mut self.restorer {
+                    restorer.read(cx, &self.seated, ticket, &bytes);
+                }
+                self.feeder.read(ticket, bytes);
+            }
+            Err(ledger::Failure::Trimmed) => self.overtaken = true,
+            result => {
+                if let Some(saver) = &mut self.saver {
+                    saver.stored(cx, ticket, result.err());
+                }
+            }
+        }
+    }
+
+    pub fn restored(&mut self) {
+        self.restorer.as_mut().expect("the engine starts after its last chunk").restored();
+    }
+
+    pub fn saved(&mut self, cx: &mut Context, cut: Cut, worker: WorkerId, saved: Saved) {
+        if let Some(saver) = self.saver.as_mut().filter(|saver| saver.cut == cut) {
+            saver.saved(cx, worker, saved);
+        }
+    }
+
+    /// Whether this seat's workers can answer as of `epoch`.
+    pub fn has_completed(&self, epoch: Epoch) -> bool {
+        self.restorer.is_none() && !self.overtaken && epoch < self.unfinished
+    }
+
+    /// Whether an epoch is taking long enough to make it worth checking on the other seats.
+    pub fn is_stalled(&self, cx: &Context) -> bool {
+        cx.now - self.progressed_at > cx.config.evict_after / 5
+    }
+
+    pub fn is_congested(&self, cx: &Context) -> bool {
+        self.seated.engine.backlog_bytes() as u64 > cx.config.max_backlog_bytes
+    }
+
+    pub fn report(&self, cx: &Context) -> SeatReport {
+        SeatReport {
+            generation: self.seated.generation,
+            congested: self.is_congested(cx),
+            overtaken: self.overtaken,
+            holdup: (self.seat == Seat(0) && self.is_stalled(cx)).then(|| self.holdup()),
+        }
+    }
+
+    /// What holds back this seat's oldest epoch. Only the root knows what other seats are doing.
+    pub fn holdup(&self) -> Holdup {
+        let (engine, here) = (&self.seated.engine, vec![self.seat]);
+        let (reason, seats) = if let Some(failure) = engine.failure() {
+            (failure, here)
+        } else if let Some(restorer) = &self.restorer {
+            (format!("restoring the checkpoint: {} chunks to go", restorer.remaining()), here)
+        } else if self.closed.is_empty() {
+            ("reading and feeding the batches".to_owned(), here)
+        } else if let Some(mut first) = engine.holdups().into_iter().next() {
+            let seats = std::mem::take(&mut first.seats);
+            (first.to_string(), seats)
+        } else {
+            (
+                format!("computing, with {} workers busy", engine.busy_workers()),
+                engine.overdue_seats(),
+            )
+        };
+        let nodes = seats.into_iter().map(|seat| self.seated.node_of(seat)).collect();
+        Holdup { epoch: self.unfinished, reason, nodes }
+    }
+}

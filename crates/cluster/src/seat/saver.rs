@@ -1,0 +1,155 @@
+//! Writes a seat's share of one checkpoint, while the job runs on.
+//!
+//! Saving competes with the job for locks, cores and the network. So it goes at a steady pace,
+//! and starts no chunk between an epoch's close and its announcement, when a client is waiting.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use tidewater_dataflow::Saved;
+use tidewater_ledger::{Cut, Failure, NewChunk, Ticket};
+use tidewater_progress::WorkerId;
+
+use crate::Seated;
+use crate::announcer::Announcer;
+use crate::context::{Context, Waiter};
+use crate::task::Work;
+
+/// The chunks' worth of bytes, and the number of chunks however small, being stored at once.
+const MAX_STORING_CHUNKS_WORTH: usize = 3;
+const MAX_STORING: usize = 16;
+/// The longest that saving waits for the job to fall idle. An overloaded job needs checkpoints too.
+const MAX_COURTESY: Duration = Duration::from_millis(500);
+/// A large state is saved fast enough to end in about this time, since the replay grows meanwhile.
+const TARGET_SECONDS: u64 = 20;
+const RETRY_AFTER: Duration = Duration::from_millis(200);
+/// How long sealing, which trims the ledger, waits for a replica that is behind.
+const MAX_WAIT_FOR_REPLICAS: Duration = Duration::from_secs(60);
+
+pub(super) struct Saver {
+    pub cut: Cut,
+    began_at: Duration,
+    bytes_per_second: u64,
+    /// The workers with more to save, and the index of each one's next chunk.
+    unsaved: VecDeque<(WorkerId, u32)>,
+    /// Whether a task is taking a chunk from the first of them.
+    taking: bool,
+    storing: BTreeMap<Ticket, NewChunk>,
+    /// Chunks that the ledger failed to store. They are kept, for the engine gives each only once.
+    failed: Vec<NewChunk>,
+    not_before: Duration,
+    summary: Summary,
+    /// The checkpoint cannot succeed, and the ledger is to be told until it has dropped it.
+    giving_up: bool,
+}
+
+#[derive(PartialEq)]
+enum Summary {
+    Unsent,
+    Sent(Ticket),
+}
+
+impl Saver {
+    pub fn new(cx: &Context, cut: Cut, workers: &[WorkerId], seats: usize) -> Saver {
+        let share = crate::leader::expected_checkpoint_bytes(cx.state()) / seats as u64;
+        Saver {
+            cut,
+            began_at: cx.now,
+            bytes_per_second: cx.config.checkpoints.bytes_per_second.max(share / TARGET_SECONDS),
+            unsaved: workers.iter().map(|&worker| (worker, 0)).collect(),
+            taking: false,
+            storing: BTreeMap::new(),
+            failed: Vec::new(),
+            not_before: cx.now,
+            summary: Summary::Unsent,
+            giving_up: false,
+        }
+    }
+
+    /// Takes the next chunk if it is time. `busy_for` says how long a client has been waiting.
+    pub fn advance(&mut self, cx: &mut Context, seated: &Seated, busy_for: Option<Duration>) {
+        if cx.now < self.not_before || busy_for.is_some_and(|time| time < MAX_COURTESY) {
+            return;
+        }
+        let (cut, max_bytes) = (self.cut, cx.config.checkpoints.chunk_bytes);
+        if self.giving_up {
+            self.not_before = cx.now + 5 * RETRY_AFTER;
+            cx.request(Waiter::Nobody, |ledger, now| ledger.abandon_checkpoint(cut, now));
+            return;
+        }
+        for chunk in std::mem::take(&mut self.failed) {
+            self.store(cx, chunk);
+        }
+        if let Some(&(worker, _)) = self.unsaved.front()
+            && !self.taking
+            && self.has_room(max_bytes)
+        {
+            self.taking = true;
+            cx.run(Work::Save { seated: seated.clone(), cut, worker, max_bytes });
+        }
+    }
+
+    fn has_room(&self, chunk_bytes: usize) -> bool {
+        let bytes: usize = self.storing.values().map(|chunk| chunk.bytes.len()).sum();
+        self.storing.len() < MAX_STORING && bytes < MAX_STORING_CHUNKS_WORTH * chunk_bytes
+    }
+
+    pub fn saved(&mut self, cx: &mut Context, worker: WorkerId, saved: Saved) {
+        self.taking = false;
+        match saved {
+            Saved::NotYet => self.not_before = cx.now + Duration::from_millis(10),
+            Saved::Abandoned => self.giving_up = true,
+            Saved::Chunk { bytes, last } => {
+                let (_, index) = self.unsaved.pop_front().expect("the chunk was asked for");
+                if !last {
+                    // Taking turns keeps any one worker's lock from being taken twice running.
+                    self.unsaved.push_back((worker, index + 1));
+                }
+                // Time lost to courtesy may be made up, but only that much.
+                let cost = bytes.len() as f64 / self.bytes_per_second as f64;
+                self.not_before = self.not_before.max(cx.now.saturating_sub(MAX_COURTESY))
+                    + Duration::from_secs_f64(cost);
+                self.store(cx, NewChunk { cut: self.cut, worker, index, last, bytes });
+            }
+        }
+    }
+
+    fn store(&mut self, cx: &mut Context, chunk: NewChunk) {
+        let waiter = Waiter::Seat(self.cut.generation);
+        let ticket = cx.request(waiter, |ledger, now| ledger.save_chunk(chunk.clone(), now));
+        self.storing.insert(ticket, chunk);
+    }
+
+    pub fn stored(&mut self, cx: &Context, ticket: Ticket, failure: Option<Failure>) {
+        let chunk = self.storing.remove(&ticket);
+        let Some(failure) = failure else { return };
+        if self.summary == Summary::Sent(ticket) {
+            self.summary = Summary::Unsent;
+        } else if let Some(chunk) = chunk {
+            self.giving_up |= failure == Failure::NotStored { disks_full: true };
+            self.failed.push(chunk);
+        } else {
+            return;
+        }
+        self.not_before = self.not_before.max(cx.now + RETRY_AFTER);
+    }
+
+    /// The root's last duty. Without the summary the checkpoint cannot be sealed, so holding it
+    /// back also keeps the ledger from trimming what a slower replica has yet to read.
+    pub fn summarize(&mut self, cx: &mut Context, announcer: &Announcer) {
+        if self.summary != Summary::Unsent || !self.unsaved.is_empty() || cx.now < self.not_before {
+            return;
+        }
+        let (cut, workers) = (self.cut, cx.config.workers);
+        let all_past = cx.generations().all(|record| announcer.unfinished_in(record) > cut.epoch);
+        if (all_past || cx.now > self.began_at + MAX_WAIT_FOR_REPLICAS)
+            && let Some(summary) =
+                announcer.retained().summarize(cut.epoch, cx.config.ledger.retained_epochs)
+        {
+            self.summary =
+                Summary::Sent(cx.request(Waiter::Seat(cut.generation), |ledger, now| {
+                    ledger.summarize_checkpoint(cut, workers, summary, now)
+                }));
+        }
+    }
+}

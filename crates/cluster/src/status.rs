@@ -1,0 +1,159 @@
+//! What a node can say about the cluster, and whether it can vouch for it.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_ledger::{GenerationRecord, NodeId, Standing};
+use tidewater_progress::{Epoch, Generation, Seat};
+
+use crate::Backpressure;
+use crate::context::Context;
+use crate::plan::{Plan, first_epoch, workers_of};
+
+/// Why a node cannot vouch for its idea of the latest epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Doubt {
+    /// It is not in touch with a majority, or is still reading the ledger.
+    #[error("{0}")]
+    Ledger(Standing),
+    /// It has restarted, and clients may have been told of epochs that it does not know again yet.
+    #[error("this node has restarted, and is catching up to epoch {until}; try again shortly")]
+    Replaying {
+        /// The last epoch that could have been announced before this node started.
+        until: Epoch,
+    },
+    /// Two runs of the job disagreed.
+    #[error(
+        "two runs of epoch {0} gave different digests, so announcements have stopped; the job's \
+         output must not depend on the order of its records: fix it, then restart every node"
+    )]
+    Mismatch(Epoch),
+}
+
+/// One node's view of the cluster.
+#[derive(Clone, Debug)]
+pub struct Status {
+    /// If present, the rest may be out of date.
+    pub doubt: Option<Doubt>,
+    /// If present, input is being refused.
+    pub door: Option<Backpressure>,
+    /// The first epoch that is not closed.
+    pub open_epoch: Epoch,
+    /// The latest epoch that is announced.
+    pub announced_epoch: Option<Epoch>,
+    /// The ledger's leader.
+    pub leader: Option<NodeId>,
+    /// The generation of each running replica.
+    pub generations: Vec<GenerationStatus>,
+    /// Every node.
+    pub nodes: Vec<NodeStatus>,
+    /// The latest sealed checkpoint.
+    pub checkpoint: Option<CheckpointStatus>,
+    /// The epoch of the checkpoint that is planned or being saved.
+    pub checkpointing: Option<Epoch>,
+    /// Absent when every closed epoch is announced.
+    pub holding_back: Option<Holdup>,
+    /// The work queued in this node's engine.
+    pub backlog_bytes: u64,
+    /// The input that a recovery would replay.
+    pub retained_batch_bytes: u64,
+}
+
+/// One replica's current generation.
+#[derive(Clone, Debug)]
+pub struct GenerationStatus {
+    /// The replica, from 0.
+    pub replica: u32,
+    /// Its generation.
+    pub generation: Generation,
+    /// The node in each seat.
+    pub nodes: Vec<NodeId>,
+    /// The first epoch after the checkpoint that it started from.
+    pub first_epoch: Epoch,
+    /// Why it was started.
+    pub reason: String,
+}
+
+/// One node.
+#[derive(Clone, Debug)]
+pub struct NodeStatus {
+    /// Its id.
+    pub node: NodeId,
+    /// Whether the leader has heard from it lately.
+    pub up: bool,
+    /// The replica in which it has a seat.
+    pub replica: Option<u32>,
+    /// How many workers it holds.
+    pub workers: u32,
+}
+
+/// A sealed checkpoint.
+#[derive(Clone, Debug)]
+pub struct CheckpointStatus {
+    /// The epoch whose end it holds.
+    pub epoch: Epoch,
+    /// Its size before coding.
+    pub bytes: u64,
+}
+
+/// What holds back the oldest epoch that is closed but not announced.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Holdup {
+    /// That epoch.
+    pub epoch: Epoch,
+    /// In words.
+    pub reason: String,
+    /// The nodes concerned, where known.
+    pub nodes: Vec<NodeId>,
+}
+
+impl GenerationStatus {
+    pub(crate) fn of(record: &GenerationRecord) -> GenerationStatus {
+        GenerationStatus {
+            replica: record.replica,
+            generation: record.generation,
+            nodes: record.members.iter().map(|member| member.node).collect(),
+            first_epoch: first_epoch(record),
+            reason: Plan::of(record).reason,
+        }
+    }
+}
+
+impl NodeStatus {
+    pub(crate) fn all(cx: &Context) -> Vec<NodeStatus> {
+        let idle = |node| NodeStatus { node, up: false, replica: None, workers: 0 };
+        let mut nodes: Vec<NodeStatus> = cx.config.nodes().map(idle).collect();
+        for node in cx.ledger.reachable() {
+            nodes[node.0 as usize].up = true;
+        }
+        for record in cx.generations() {
+            for (seat, member) in (0..).map(Seat).zip(&record.members) {
+                let node = &mut nodes[member.node.0 as usize];
+                node.replica = Some(record.replica);
+                node.workers =
+                    workers_of(seat, record.members.len(), cx.config.workers).count() as u32;
+            }
+        }
+        nodes
+    }
+}
+
+impl Holdup {
+    /// The most fundamental cause that this node can see. `at_work` is what some seat says.
+    pub(crate) fn find(epoch: Epoch, nodes: &[NodeStatus], at_work: Option<Holdup>) -> Holdup {
+        let seated = || nodes.iter().filter(|node| node.replica.is_some());
+        let down: Vec<NodeId> = seated().filter(|node| !node.up).map(|node| node.node).collect();
+        let (reason, nodes) = if seated().next().is_none() {
+            ("waiting for enough nodes to start a generation".to_owned(), Vec::new())
+        } else if !down.is_empty() {
+            ("some nodes are not answering; their workers will move".to_owned(), down)
+        } else {
+            match at_work {
+                Some(it) if it.epoch < epoch => {
+                    (format!("replaying epoch {}: {}", it.epoch, it.reason), it.nodes)
+                }
+                Some(it) => (it.reason, it.nodes),
+                None => ("computing on other nodes".to_owned(), Vec::new()),
+            }
+        };
+        Holdup { epoch, reason, nodes }
+    }
+}

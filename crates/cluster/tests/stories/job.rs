@@ -1,0 +1,52 @@
+//! A small job whose digest shows any row that is lost, fed twice, or forgotten by a checkpoint.
+
+use std::sync::Arc;
+
+use tidewater_cluster::NewBatch;
+use tidewater_dataflow::{Dataflow, Epoch, Scope, Waiting, Watch, encode_batch};
+
+const BATCHES_PER_EPOCH: u64 = 3;
+const KEYS: u64 = 20;
+pub const ROWS_PER_EPOCH: u64 = BATCHES_PER_EPOCH * KEYS;
+
+/// Counts the rows of each key. The digest is the sum of the squares of the counts.
+pub fn dataflow() -> Dataflow {
+    Arc::new(|scope: &Scope| {
+        let counts = scope.keyed::<u64, u64>("counts");
+        let rows_by_epoch = scope.keyed::<Epoch, u64>("rows");
+        let history = rows_by_epoch.clone();
+        scope.answer("rows", move |as_of, (): ()| -> u64 {
+            history.lock().iter().filter(|(epoch, _)| **epoch <= as_of).map(|(_, rows)| rows).sum()
+        });
+        let mut waiting = Waiting::<Vec<u64>>::default();
+        let keys = scope.input::<u64>("keys").exchange(|key| *key);
+        keys.unary::<()>("count", Watch::Exact, move |input, _, step| {
+            input.by_ref().for_each(|(capability, keys)| waiting.at(capability).extend(keys));
+            while let Some((capability, keys)) = waiting.next_passed(&[&input.frontier()]) {
+                rows_by_epoch.lock().insert(capability.epoch(), keys.len() as u64);
+                for key in keys {
+                    let mut counts = counts.lock();
+                    let count = counts.get_or_insert_with(key, || 0);
+                    step.add_to_digest(&capability, 2 * *count + 1);
+                    *count += 1;
+                }
+            }
+        });
+    })
+}
+
+/// Every batch has each key once.
+pub fn batches(epoch: Epoch) -> impl Iterator<Item = NewBatch> {
+    (0..BATCHES_PER_EPOCH).map(move |index| NewBatch {
+        input: "keys".into(),
+        producer: "story".into(),
+        sequence: epoch.0 * BATCHES_PER_EPOCH + index,
+        epoch: Some(epoch),
+        rows: KEYS,
+        payload: encode_batch(&(0..KEYS).collect::<Vec<_>>()),
+    })
+}
+
+pub fn digest(epoch: Epoch) -> u64 {
+    KEYS * (BATCHES_PER_EPOCH * epoch.next().0).pow(2)
+}

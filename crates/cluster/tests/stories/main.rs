@@ -1,0 +1,187 @@
+//! One story for each thing that can happen to a cluster. Every announcement in every story is
+//! checked against the digest that its epoch must have.
+
+mod job;
+mod world;
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidewater_cluster::{Ask, Backpressure, Config, Doubt, Failure, Reply};
+use tidewater_progress::Epoch;
+
+use crate::world::{WORKERS, World};
+
+fn frequent_checkpoints(config: &mut Config) {
+    config.checkpoints.every_epochs = 3;
+}
+
+fn two_replicas(config: &mut Config) {
+    frequent_checkpoints(config);
+    config.replicas = 2;
+}
+
+fn seconds(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
+fn count_rows(epoch: Epoch) -> Ask {
+    Ask { worker: None, name: "rows".into(), epoch, question: Bytes::new(), generation: None }
+}
+
+/// Asks every worker how many rows it had as of `epoch`, and checks the total.
+fn look_up(world: &mut World, node: u32, epoch: Epoch) {
+    let reply = world.request(node, |node, now| node.ask(count_rows(epoch), now));
+    let Ok(Reply::Answers { answers, .. }) = reply else { panic!("{reply:?}") };
+    assert_eq!(answers.len(), WORKERS as usize);
+    let rows: u64 = answers.iter().map(|answer| borsh::from_slice::<u64>(answer).unwrap()).sum();
+    assert_eq!(rows, job::ROWS_PER_EPOCH * epoch.next().0);
+}
+
+#[test]
+fn every_node_announces_every_epoch_and_answers_for_it() {
+    for nodes in [1, 2, 3, 5, 9] {
+        let mut world = World::new(nodes, frequent_checkpoints);
+        for node in (0..nodes).cycle().take(10) {
+            world.finish_epochs(node, 1);
+        }
+        world.run_for(seconds(10));
+        for node in 0..nodes {
+            let latest = world.node(node).announcements().latest().unwrap();
+            assert_eq!((latest.epoch, latest.changes), (Epoch(9), job::ROWS_PER_EPOCH));
+            look_up(&mut world, node, Epoch(7));
+        }
+        assert_eq!(world.generations.len(), 1, "nothing failed");
+    }
+}
+
+#[test]
+fn a_look_up_never_shows_an_open_epoch() {
+    let mut world = World::new(3, |_| {});
+    world.finish_epochs(0, 1);
+    let reply = world.request(1, |node, now| node.ask(count_rows(Epoch(1)), now));
+    assert_eq!(reply, Err(Failure::NotAnnounced(Epoch(1))));
+}
+
+#[test]
+fn losing_any_node_costs_under_five_seconds_and_it_takes_its_share_back() {
+    for victim in 0..3 {
+        let (mut world, client) = (World::new(3, frequent_checkpoints), (victim + 1) % 3);
+        world.finish_epochs(victim, 8);
+        world.kill(victim);
+        let killed_at = world.now;
+        world.finish_epochs(client, 1);
+        assert!(world.now - killed_at < seconds(5), "{:?}", world.now - killed_at);
+        look_up(&mut world, client, Epoch(2));
+
+        world.start(victim);
+        world.finish_epochs(victim, 2);
+        look_up(&mut world, victim, Epoch(10));
+        while world.seated(client).len() < 3 {
+            assert!(world.now - killed_at < seconds(20));
+            world.finish_epochs(client, 1);
+            world.run_for(seconds(1));
+        }
+        world.finish_epochs(victim, 2);
+        assert_eq!(world.generations.len(), 3);
+    }
+}
+
+#[test]
+fn after_a_full_restart_no_node_vouches_for_less_than_was_announced() {
+    let mut world = World::new(3, frequent_checkpoints);
+    world.finish_epochs(0, 20);
+    assert!(world.node(0).status().checkpoint.is_some());
+    (0..3).for_each(|node| world.kill(node));
+    (0..3).for_each(|node| world.start(node));
+    assert!(matches!(world.node(1).vouches(), Err(Doubt::Ledger(_))));
+    world.run_until(|world| world.node(1).vouches().is_ok());
+    assert_eq!(world.node(1).announcements().iter().count(), 20);
+    look_up(&mut world, 1, Epoch(1));
+    world.finish_epochs(2, 2);
+}
+
+#[test]
+fn a_short_pause_of_any_node_costs_no_generation() {
+    let mut world = World::new(3, |_| {});
+    let leader = world.leader(0);
+    for (node, millis) in [((leader + 1) % 3, 2000), (leader, 800)] {
+        world.pause(node, true);
+        world.run_for(Duration::from_millis(millis));
+        world.pause(node, false);
+        world.finish_epochs(0, 2);
+        world.run_for(seconds(5));
+    }
+    assert_eq!(world.generations.len(), 1);
+}
+
+#[test]
+fn a_one_way_cut_between_two_followers_settles_after_one_generation() {
+    let mut world = World::new(5, frequent_checkpoints);
+    let leader = world.leader(0);
+    let followers = (0..5).filter(|&node| node != leader);
+    let root = world.node(0).status().generations[0].nodes[0].0;
+    world.cuts.insert((followers.clone().find(|&node| node != root).unwrap(), root));
+    for _ in 0..40 {
+        world.finish_epochs(leader, 1);
+        world.run_for(seconds(1));
+    }
+    assert_eq!((world.generations.len(), world.seated(leader).len()), (2, 4));
+    for node in followers {
+        assert_eq!(world.node(node).announcements().unannounced(), Epoch(40));
+    }
+}
+
+#[test]
+fn a_flapping_node_is_soon_left_out() {
+    let mut world = World::new(3, frequent_checkpoints);
+    let leader = world.leader(0);
+    for _ in 0..12 {
+        for (paused, time) in [(true, 4), (false, 8)] {
+            world.pause((leader + 1) % 3, paused);
+            for _ in 0..time {
+                world.send_epoch(leader);
+                world.run_for(seconds(1));
+            }
+        }
+    }
+    assert!(world.generations.len() <= 6, "{:?}", world.generations);
+}
+
+#[test]
+fn the_door_shuts_while_announcements_are_far_behind() {
+    let mut world = World::new(3, |config| config.max_unannounced_epochs = 2);
+    let leader = world.leader(0);
+    world.pause((leader + 1) % 3, true);
+    (0..3).for_each(|_| _ = world.send_epoch(leader));
+    assert_eq!(world.node(leader).door(), Err(Backpressure::Unannounced(3)));
+    assert_eq!(world.node(leader).status().holding_back.unwrap().epoch, Epoch(0));
+    world.finish_epochs(leader, 1);
+}
+
+#[test]
+fn with_two_replicas_a_paused_follower_delays_no_epoch() {
+    let mut world = World::new(8, two_replicas);
+    let leader = world.leader(0);
+    world.finish_epochs(leader, 5);
+    world.pause((leader + 2) % 8, true);
+    for second in 0..30 {
+        let began = world.now;
+        world.finish_epochs(leader, 1);
+        look_up(&mut world, leader, Epoch(5 + second));
+        assert!(world.now - began < Duration::from_millis(300), "{:?}", world.now - began);
+        world.pause((leader + 2) % 8, second < 5);
+        world.run_for(seconds(1));
+    }
+    assert_eq!(world.seated(leader).len(), 8);
+}
+
+#[test]
+fn two_replicas_fall_back_to_one_on_a_bare_majority() {
+    let mut world = World::new(9, two_replicas);
+    world.finish_epochs(0, 5);
+    (5..9).for_each(|node| world.kill(node));
+    world.finish_epochs(0, 5);
+    world.run_for(seconds(5));
+    assert_eq!(world.node(0).status().generations.len(), 1);
+}

@@ -1,0 +1,213 @@
+//! A few nodes on a tidy network with a steady clock, for telling one story at a time.
+//! Disorder is the simulator's business.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidewater_cluster::*;
+use tidewater_dataflow::{Engine, Scratch, Wake};
+use tidewater_progress::{Epoch, Generation};
+
+use crate::job;
+
+const STEP: Duration = Duration::from_millis(2);
+pub const WORKERS: u32 = 7;
+
+struct Polled;
+
+impl Wake for Polled {
+    fn work(&self) {}
+    fn flush(&self) {}
+    fn completed(&self) {}
+}
+
+enum Packet {
+    Control(Message),
+    Dataflow(Bytes),
+}
+
+#[derive(Default)]
+struct Machine {
+    disk: MemoryDisk,
+    node: Option<Node>,
+    seated: Option<Seated>,
+    inbox: VecDeque<(NodeId, Packet)>,
+    answers: BTreeMap<Ticket, Result<Reply, Failure>>,
+    paused: bool,
+}
+
+pub struct World {
+    pub now: Duration,
+    /// Messages from the first node to the second are lost.
+    pub cuts: BTreeSet<(u32, u32)>,
+    /// Every generation that any node has joined.
+    pub generations: BTreeSet<Generation>,
+    machines: Vec<Machine>,
+    tune: fn(&mut Config),
+    starts: u64,
+    /// The digest that each closed epoch must have.
+    expected: Vec<u64>,
+}
+
+impl World {
+    pub fn new(nodes: u32, tune: fn(&mut Config)) -> World {
+        let mut world = World {
+            now: Duration::ZERO,
+            cuts: BTreeSet::new(),
+            generations: BTreeSet::new(),
+            machines: (0..nodes).map(|_| Machine::default()).collect(),
+            tune,
+            starts: 0,
+            expected: Vec::new(),
+        };
+        (0..nodes).for_each(|node| world.start(node));
+        world.run_until(|world| world.machines.iter().all(|machine| machine.seated.is_some()));
+        world
+    }
+
+    pub fn start(&mut self, node: u32) {
+        let mut config = Config::new(NodeId(node), self.machines.len() as u32, WORKERS);
+        config.checkpoints.chunk_bytes = 256;
+        (self.tune)(&mut config);
+        let build: BuildEngine = Box::new(|setup| {
+            Engine::new(&job::dataflow(), setup, Arc::new(Polled)).map_err(|it| it.to_string())
+        });
+        self.starts += 1;
+        let machine = &mut self.machines[node as usize];
+        let stored = machine.disk.stored();
+        machine.node = Some(Node::new(config, stored, build, self.starts, self.now).unwrap());
+    }
+
+    pub fn kill(&mut self, node: u32) {
+        let machine = &mut self.machines[node as usize];
+        *machine = Machine { disk: machine.disk.clone(), ..Machine::default() };
+    }
+
+    pub fn pause(&mut self, node: u32, paused: bool) {
+        self.machines[node as usize].paused = paused;
+    }
+
+    pub fn node(&self, node: u32) -> &Node {
+        self.machines[node as usize].node.as_ref().expect("the node is running")
+    }
+
+    pub fn leader(&self, according_to: u32) -> u32 {
+        self.node(according_to).status().leader.expect("there is a leader").0
+    }
+
+    /// The nodes that hold workers.
+    pub fn seated(&self, according_to: u32) -> Vec<u32> {
+        let nodes = self.node(according_to).status().nodes;
+        nodes.iter().filter(|it| it.replica.is_some()).map(|it| it.node.0).collect()
+    }
+
+    /// Makes a request, and waits for its answer.
+    pub fn request(
+        &mut self,
+        node: u32,
+        request: impl FnOnce(&mut Node, Duration) -> Ticket,
+    ) -> Result<Reply, Failure> {
+        let index = node as usize;
+        let ticket = request(self.machines[index].node.as_mut().unwrap(), self.now);
+        self.run_until(|world| world.machines[index].answers.contains_key(&ticket));
+        self.machines[index].answers.remove(&ticket).unwrap()
+    }
+
+    /// Sends the next epoch's batches to `node`, and closes it.
+    pub fn send_epoch(&mut self, node: u32) -> Epoch {
+        let (epoch, began) = (Epoch(self.expected.len() as u64), self.now);
+        for batch in job::batches(epoch) {
+            while let Err(error) = self.request(node, |node, now| node.submit(batch.clone(), now)) {
+                assert!(self.now < began + Duration::from_secs(30), "{error}");
+                self.run_for(Duration::from_millis(100));
+            }
+        }
+        self.expected.push(job::digest(epoch));
+        while self.request(node, |node, now| node.close(epoch, None, now)).is_err() {
+            self.run_for(Duration::from_millis(100));
+        }
+        epoch
+    }
+
+    /// Sends that many epochs, each once `node` has announced the last.
+    pub fn finish_epochs(&mut self, node: u32, count: usize) {
+        for _ in 0..count {
+            let epoch = self.send_epoch(node);
+            self.run_until(|world| world.node(node).announcements().get(epoch).is_some());
+        }
+    }
+
+    pub fn run_for(&mut self, time: Duration) {
+        let end = self.now + time;
+        while self.now < end {
+            self.step();
+        }
+    }
+
+    /// Nothing may take longer than the promised 30 seconds.
+    #[track_caller]
+    pub fn run_until(&mut self, done: impl Fn(&World) -> bool) {
+        let deadline = self.now + Duration::from_secs(30);
+        while !done(self) {
+            let statuses = || self.machines.iter().flat_map(|it| &it.node).map(Node::status);
+            assert!(self.now < deadline, "still waiting: {:#?}", statuses().collect::<Vec<_>>());
+            self.step();
+        }
+    }
+
+    fn step(&mut self) {
+        self.now += STEP;
+        let mut sent = Vec::new();
+        for (from, machine) in (0..).zip(&mut self.machines) {
+            let packets = machine.step(self.now, &self.expected);
+            sent.extend(packets.into_iter().map(|(to, packet)| (from, to.0, packet)));
+            self.generations.extend(machine.seated.as_ref().map(|seated| seated.generation));
+        }
+        for (from, to, packet) in sent {
+            let machine = &mut self.machines[to as usize];
+            if machine.node.is_some() && !self.cuts.contains(&(from, to)) {
+                machine.inbox.push_back((NodeId(from), packet));
+            }
+        }
+    }
+}
+
+impl Machine {
+    fn step(&mut self, now: Duration, expected: &[u64]) -> Vec<(NodeId, Packet)> {
+        let mut sent = Vec::new();
+        let Some(node) = self.node.as_mut().filter(|_| !self.paused) else { return sent };
+        for (from, packet) in self.inbox.drain(..) {
+            match (packet, &self.seated) {
+                (Packet::Control(message), _) => node.receive(from, message, now),
+                (Packet::Dataflow(bytes), Some(seated)) => {
+                    seated.seat_of(from).into_iter().for_each(|seat| {
+                        seated.engine.receive(seat, bytes.clone());
+                    });
+                }
+                (Packet::Dataflow(_), None) => {}
+            }
+        }
+        if let Some(seated) = &self.seated {
+            while seated.engine.work(&mut Scratch::default()) {}
+            for (seat, bytes) in seated.engine.flush(now).packets {
+                sent.push((seated.node_of(seat), Packet::Dataflow(bytes)));
+            }
+        }
+        for effect in node.poll(now) {
+            match effect {
+                Effect::Send { to, message, .. } => sent.push((to, Packet::Control(message))),
+                Effect::Disk { id, request } => node.disk_done(id, self.disk.apply(request), now),
+                Effect::Run(task) => node.task_done(task.run(), now),
+                Effect::Answer { ticket, result } => drop(self.answers.insert(ticket, result)),
+                Effect::Announce { announcement: Announcement { epoch, digest, .. }, .. } => {
+                    assert_eq!(digest, expected[epoch.index()], "the digest of epoch {epoch}");
+                }
+                Effect::Seat(seated) => self.seated = seated,
+                Effect::Stop(why) => panic!("{why}"),
+            }
+        }
+        sent
+    }
+}
