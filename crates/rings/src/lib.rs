@@ -1,0 +1,18 @@
+//! Tidewater's main job: which accounts are connected, as links between them come and go.
+//!
+//! A link exists while the sum of its [`Change`]s is above zero. An account's *ring* is the
+//! smallest account that it is connected to. The job uses only the engine's public API.
+//!
+//! The algorithm is behind four functions: [`dataflow`], and the look-ups [`ring_of`], [`members`]
+//! and [`feed`]. Routes and tests know nothing else about it.
+
+mod change;
+mod labels;
+mod look_up;
+
+pub use change::Change;
+pub use labels::{dataflow, feed, members, ring_of};
+pub use look_up::{AsOf, Feed, Ring};
+
+/// The name of the job's one input.
+pub const LINKS: &str = "links";

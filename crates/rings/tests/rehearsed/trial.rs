@@ -1,0 +1,143 @@
+//! Feeds the job and the oracle the same changes, and compares all that they say.
+
+use std::collections::BTreeMap;
+
+use futures_util::FutureExt;
+use tidewater_dataflow::{Epoch, Record, Rehearsal, Router, WorkerId};
+use tidewater_rings::{AsOf, LINKS, Ring};
+use tidewater_workload::Change;
+use tidewater_workload::oracle::{Graph, Rings};
+
+/// How an epoch ends.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Ending {
+    /// It is closed, and the next begins while it is still at work.
+    Overlap,
+    Finish,
+    /// It is finished, and every worker is restored from a checkpoint.
+    Restart,
+}
+
+pub struct Trial {
+    run: Rehearsal,
+    graph: Graph,
+    /// By epoch, the right output and some accounts that changes touched.
+    expected: Vec<(Rings, Vec<u64>)>,
+    unchecked: u64,
+}
+
+#[derive(Debug)]
+pub struct Forgotten;
+
+struct Rehearsed<'a>(&'a Rehearsal, Epoch);
+
+impl Trial {
+    pub fn new(seats: u32, workers: u32, seed: u64) -> Self {
+        let run = Rehearsal::new(tidewater_rings::dataflow, seats, workers, seed).unwrap();
+        Self { run, graph: Graph::default(), expected: Vec::new(), unchecked: 0 }
+    }
+
+    pub fn epoch(&mut self, changes: &[Change], ending: Ending) {
+        let rows = changes.iter().map(|&Change { from, to, delta }| (from, to, delta));
+        let rows = rows.map(|(from, to, delta)| tidewater_rings::Change { from, to, delta });
+        self.run.feed(LINKS, &rows.collect::<Vec<_>>());
+        let epoch = self.expected.len() as u64;
+        if self.unchecked == epoch && epoch > 0 {
+            // The next epoch's changes have been taken in, and must not show.
+            self.look_ups_are_right(epoch - 1).unwrap();
+        }
+        self.graph.apply(changes.iter().copied());
+        let touched = changes.iter().take(4).flat_map(|change| [change.from, change.to]);
+        self.expected.push((self.graph.rings(), touched.chain([0, u64::MAX]).collect()));
+
+        match ending {
+            Ending::Overlap if epoch < self.unchecked + 10 => {
+                self.run.close();
+                return;
+            }
+            Ending::Overlap | Ending::Finish => self.run.finish_epoch(),
+            Ending::Restart => self.run.finish_epoch_and_restart(),
+        };
+        for epoch in std::mem::replace(&mut self.unchecked, epoch + 1)..=epoch {
+            assert_eq!(self.digest(epoch), self.rings(epoch).digest(), "digest of epoch {epoch}");
+            self.feed_is_right(epoch).unwrap();
+            self.look_ups_are_right(epoch).unwrap();
+        }
+    }
+
+    pub fn digest(&self, epoch: u64) -> u64 {
+        self.run.digest(Epoch(epoch))
+    }
+
+    /// Panics if the feed is wrong.
+    pub fn feed_is_right(&self, epoch: u64) -> Result<(), Forgotten> {
+        let feed = ready(tidewater_rings::feed(&Rehearsed(&self.run, Epoch(epoch))))?;
+        let before = epoch.checked_sub(1).into_iter().flat_map(|last| self.rings(last).iter());
+        let mut folded: BTreeMap<u64, u64> = before.collect();
+        let renames: BTreeMap<u64, u64> = feed.renames.into_iter().collect();
+        renames.keys().for_each(|&old| _ = folded.entry(old).or_insert(old));
+        folded.values_mut().for_each(|ring| *ring = *renames.get(ring).unwrap_or(ring));
+        folded.extend(feed.moves);
+        folded.retain(|account, ring| account != ring);
+        assert!(folded == self.rings(epoch).iter().collect(), "the feed of epoch {epoch} is wrong");
+        Ok(())
+    }
+
+    /// Panics if a look-up is wrong.
+    pub fn look_ups_are_right(&self, epoch: u64) -> Result<(), Forgotten> {
+        let job = Rehearsed(&self.run, Epoch(epoch));
+        // Accounts that change next are the likeliest to be shown too soon.
+        let touched = self.expected[epoch as usize..].iter().take(2).flat_map(|it| &it.1);
+        for &account in touched {
+            let members = self.rings(epoch).members(account);
+            let ring = ready(tidewater_rings::ring_of(&job, account))?;
+            let right = Ring { id: members[0], size: members.len() as u64 };
+            assert_eq!(ring, right, "ring of {account} at epoch {epoch}");
+
+            let (limit, mut after) = (members.len() / 2 + 1, None);
+            for page in members.chunks(limit).chain([&[][..]]) {
+                let found = ready(tidewater_rings::members(&job, ring, after, limit))?;
+                assert_eq!(found, page, "members of {} at epoch {epoch}", ring.id);
+                after = page.last().copied();
+            }
+        }
+        Ok(())
+    }
+
+    fn rings(&self, epoch: u64) -> &Rings {
+        &self.expected[epoch as usize].0
+    }
+}
+
+fn ready<T>(look_up: impl Future<Output = T>) -> T {
+    look_up.now_or_never().expect("a rehearsal answers at once")
+}
+
+impl AsOf for Rehearsed<'_> {
+    type Error = Forgotten;
+
+    fn router(&self) -> Router {
+        self.0.router()
+    }
+
+    async fn ask<Q: Record + Sync, A: Record>(
+        &self,
+        worker: WorkerId,
+        name: &str,
+        question: &Q,
+    ) -> Result<A, Forgotten> {
+        Ok(self.0.ask(worker, name, self.1, question))
+    }
+
+    async fn ask_all<Q: Record + Sync, A: Record>(
+        &self,
+        name: &str,
+        question: &Q,
+    ) -> Result<Vec<A>, Forgotten> {
+        Ok(self.0.workers().map(|worker| self.0.ask(worker, name, self.1, question)).collect())
+    }
+
+    fn forgotten(&self) -> Forgotten {
+        Forgotten
+    }
+}
