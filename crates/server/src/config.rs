@@ -1,0 +1,265 @@
+//! `cluster.toml`: what every node of a cluster must agree on, and where each one listens.
+
+use std::collections::HashSet;
+use std::net::IpAddr;
+use std::path::{Path, PathBuf};
+use std::str::FromStr;
+use std::time::Duration;
+use std::{fmt, fs};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+
+use crate::security::TokenHashes;
+
+/// The version of `cluster.toml` that this build reads and writes.
+pub const CONFIG_FORMAT: u32 = 1;
+const MAX_NODES: usize = 1024;
+const MAX_WORKERS: u32 = 16_384;
+
+/// The contents of `cluster.toml`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// Always [`CONFIG_FORMAT`].
+    pub format: u32,
+    /// Tells this cluster's nodes and data folders from those of any other.
+    pub name: String,
+    /// The workers of one replica. Fixed for the cluster's life.
+    pub workers: u32,
+    /// How many copies of the computation race each other, on disjoint sets of nodes.
+    pub replicas: u32,
+    /// When epochs close.
+    pub epoch_every: EpochEvery,
+    /// Allows listening beyond loopback without TLS and tokens.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub insecure: bool,
+    /// If present, every connection uses TLS and every client needs one of these tokens.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tokens: Option<TokenHashes>,
+    /// The nodes, by id.
+    #[serde(rename = "node")]
+    pub nodes: Vec<NodeAddresses>,
+    /// The folder that the file is in, beside its certificates.
+    #[serde(skip)]
+    pub dir: PathBuf,
+}
+
+/// Where one node is reached.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeAddresses {
+    /// For clients.
+    pub http: Address,
+    /// For the other nodes.
+    pub peer: Address,
+}
+
+impl Config {
+    /// Reads and checks a configuration. Any error fits on one line.
+    pub fn load(path: &Path) -> Result<Config> {
+        let shown = path.display();
+        let text = fs::read_to_string(path)
+            .with_context(|| format!("cannot read {shown}, which `init` writes"))?;
+        let mut config = Config::parse(&text).with_context(|| format!("{shown} is not valid"))?;
+        config.dir = path.parent().unwrap_or(Path::new(".")).to_owned();
+        Ok(config)
+    }
+
+    fn parse(text: &str) -> Result<Config> {
+        #[derive(Deserialize)]
+        struct Versioned {
+            format: u32,
+        }
+        let one_line = |error: toml::de::Error| {
+            let before = text.get(..error.span().map_or(0, |span| span.start)).unwrap_or("");
+            let line = before.matches('\n').count() + 1;
+            anyhow!("line {line}: {}", error.message().trim().replace('\n', "; "))
+        };
+        let Versioned { format } = toml::from_str(text).map_err(one_line)?;
+        ensure!(
+            format == CONFIG_FORMAT,
+            "it has format {format} and this build reads {CONFIG_FORMAT}; run the build that wrote it"
+        );
+        let config: Config = toml::from_str(text).map_err(one_line)?;
+        config.check()?;
+        Ok(config)
+    }
+
+    /// Checks the rules that the types do not carry.
+    pub fn check(&self) -> Result<()> {
+        let nodes = self.nodes.len();
+        ensure!((1..=64).contains(&self.name.len()), "`name` must have 1 to 64 characters");
+        ensure!((1..=MAX_NODES).contains(&nodes), "a cluster has 1 to {MAX_NODES} nodes");
+        ensure!((1..=MAX_WORKERS).contains(&self.workers), "`workers` must be 1 to {MAX_WORKERS}");
+        ensure!(
+            (1..=nodes).contains(&(self.replicas as usize)),
+            "`replicas` must be 1 to {nodes}, since each needs a node of its own"
+        );
+        let mut seen = HashSet::new();
+        for address in self.nodes.iter().flat_map(|node| [&node.http, &node.peer]) {
+            ensure!(seen.insert(address), "{address} is used twice; give each its own port");
+        }
+        Ok(())
+    }
+
+    /// Where [`Config::save`] writes.
+    pub fn path(&self) -> PathBuf {
+        self.dir.join("cluster.toml")
+    }
+
+    /// Writes `cluster.toml`, whole or not at all.
+    pub fn save(&self) -> Result<()> {
+        let head =
+            "# Give every node this same file. Only addresses and tokens may be changed later.\n";
+        let (draft, path) = (self.dir.join("cluster.toml.new"), self.path());
+        fs::write(&draft, format!("{head}{}", toml::to_string(self)?))
+            .and_then(|()| fs::rename(&draft, &path))
+            .with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    /// Whether no node can be reached from another machine.
+    pub fn is_loopback(&self) -> bool {
+        self.nodes.iter().all(|node| node.http.is_loopback() && node.peer.is_loopback())
+    }
+
+    /// How many nodes run on the same machine as `node`, itself included.
+    pub(crate) fn neighbours(&self, node: &NodeAddresses) -> usize {
+        let same_machine = |other: &&NodeAddresses| {
+            other.peer.host == node.peer.host || other.peer.is_loopback() && node.peer.is_loopback()
+        };
+        self.nodes.iter().filter(same_machine).count()
+    }
+
+    /// A hash of everything that must match on all nodes, for the cluster's life.
+    pub(crate) fn fingerprint(&self, job: &str) -> u64 {
+        let Config { name, workers, replicas, nodes, .. } = self;
+        let hash = Sha256::digest(format!("{name:?} {job:?} {workers} {replicas} {}", nodes.len()));
+        u64::from_le_bytes(hash[..8].try_into().expect("a SHA-256 hash has 32 bytes"))
+    }
+}
+
+/// A host name or IP address, and a port.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct Address {
+    /// Without brackets, even for IPv6.
+    pub host: String,
+    /// Never 0.
+    pub port: u16,
+}
+
+impl Address {
+    /// Whether only this machine can reach it.
+    pub fn is_loopback(&self) -> bool {
+        self.host == "localhost" || self.host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
+    }
+}
+
+impl FromStr for Address {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Address, String> {
+        let parse = || {
+            let (host, port) = text.rsplit_once(':')?;
+            let bracketed = host.strip_prefix('[').and_then(|host| host.strip_suffix(']'));
+            let host = bracketed.or((!host.contains(':')).then_some(host))?;
+            let port = port.parse().ok().filter(|&port| port != 0)?;
+            (!host.is_empty()).then(|| Address { host: host.to_owned(), port })
+        };
+        parse().ok_or_else(|| format!("`{text}` is not HOST:PORT"))
+    }
+}
+
+impl fmt::Display for Address {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Address { host, port } = self;
+        if host.contains(':') { write!(f, "[{host}]:{port}") } else { write!(f, "{host}:{port}") }
+    }
+}
+
+/// The period on which the cluster closes epochs, or `None` if clients close them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct EpochEvery(pub Option<Duration>);
+
+impl EpochEvery {
+    /// The default.
+    pub const SECOND: EpochEvery = EpochEvery(Some(Duration::from_secs(1)));
+}
+
+impl FromStr for EpochEvery {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<EpochEvery, String> {
+        let sensible = Duration::from_millis(10)..=Duration::from_secs(24 * 3600);
+        match humantime::parse_duration(text) {
+            Ok(period) if sensible.contains(&period) => Ok(EpochEvery(Some(period))),
+            _ if text == "manual" => Ok(EpochEvery(None)),
+            _ => Err(format!("`{text}` is neither `manual` nor a period from `10ms` to `24h`")),
+        }
+    }
+}
+
+impl fmt::Display for EpochEvery {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.0 {
+            Some(period) => humantime::format_duration(period).fmt(f),
+            None => f.write_str("manual"),
+        }
+    }
+}
+
+/// Lets serde keep a type as the text that `FromStr` and `Display` agree on.
+macro_rules! kept_as_text {
+    ($($name:ty),*) => {$(
+        impl TryFrom<String> for $name {
+            type Error = String;
+
+            fn try_from(text: String) -> Result<Self, String> {
+                text.parse()
+            }
+        }
+
+        impl From<$name> for String {
+            fn from(value: $name) -> String {
+                value.to_string()
+            }
+        }
+    )*};
+}
+kept_as_text!(Address, EpochEvery);
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const GOOD: &str = "format = 1\nname = 'a'\nworkers = 4\nreplicas = 1\nepoch_every = '1s'\n\
+                        [[node]]\nhttp = '[::1]:1'\npeer = 'localhost:2'\n";
+
+    #[test]
+    fn a_configuration_survives_being_written_and_read() {
+        let config = Config::parse(GOOD).unwrap();
+        let again = Config::parse(&toml::to_string(&config).unwrap()).unwrap();
+        assert_eq!(again.nodes[0].http, Address { host: "::1".into(), port: 1 });
+        assert_eq!(again.fingerprint("job"), config.fingerprint("job"));
+        assert!(again.is_loopback());
+    }
+
+    #[test]
+    fn a_mistake_is_explained_on_one_line() {
+        for (from, to, expected) in [
+            ("format = 1", "format = 2\nnovelty = 1", "it has format 2"),
+            ("'1s'", "'soon'", "line 5: `soon` is neither"),
+            ("workers = 4", "workers = 0", "`workers` must be"),
+            ("workers", "wrokers", "line 3: unknown field `wrokers`"),
+            ("replicas = 1", "replicas = 2", "`replicas` must be 1 to 1"),
+            ("localhost:2", "[::1]:1", "[::1]:1 is used twice"),
+            ("localhost:2", "localhost", "is not HOST:PORT"),
+        ] {
+            let error = Config::parse(&GOOD.replace(from, to)).unwrap_err().to_string();
+            assert!(error.contains(expected) && !error.contains('\n'), "{error}");
+        }
+    }
+}

@@ -1,0 +1,244 @@
+//! The control thread: it alone owns the [`Node`], gives it events, and carries out its effects.
+//!
+//! ```text
+//! transport ─┐                      ┌─▶ transport
+//! disk ──────┼─▶ events ─▶ Node ────┼─▶ disk
+//! crews ─────┤                      ├─▶ crews
+//! HTTP ──────┘                      └─▶ HTTP (answers, and the View)
+//! ```
+//!
+//! It never waits for anything but the next event, and does no work that grows with a payload.
+
+use std::collections::{BTreeSet, HashMap};
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, Sender};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail};
+use tidewater_cluster::{
+    DiskId, DiskResult, Effect, Failure, Message, Node, NodeId, Reply, Seated, Task, TaskDone,
+    Ticket, Urgency,
+};
+use tokio::sync::{oneshot, watch};
+use tracing::{debug, info, warn};
+
+use crate::crew::Crew;
+use crate::disk::Disk;
+use crate::metrics::{Metrics, Readings};
+use crate::seat::Seat;
+use crate::transport::{Lane, Transport};
+use crate::view::{Health, View};
+
+/// Longer messages are encoded off this thread, and yield to the dataflow's packets.
+const SMALL_MESSAGE_BYTES: usize = 64 << 10;
+/// Events that arrive together share one step, and so one sync, but timers must get their turn.
+const MAX_BURST: usize = 1024;
+const MEASURE_DISK_EVERY: Duration = Duration::from_millis(500);
+
+type Answer = Result<Reply, Failure>;
+type Request = Box<dyn FnOnce(&mut Node, Duration) -> Ticket + Send>;
+type Inspection = Box<dyn FnOnce(&Control) + Send>;
+
+/// Something that the control thread must hear about.
+pub(crate) enum Event {
+    Message(NodeId, Message),
+    Disk(DiskId, DiskResult),
+    Task(TaskDone),
+    /// The engine has completed an epoch.
+    Completed,
+    Request(Request, oneshot::Sender<Answer>),
+    Inspect(Inspection),
+    Stop,
+}
+
+/// The way to the control thread. Once that has stopped, events are dropped.
+#[derive(Clone)]
+pub(crate) struct Events(pub(crate) Sender<(Instant, Event)>);
+
+impl Events {
+    pub(crate) fn send(&self, event: Event) {
+        self.0.send((Instant::now(), event)).ok();
+    }
+
+    /// Makes a request of the node, and waits for its answer. `None` if the node stops first.
+    pub(crate) async fn request(
+        &self,
+        request: impl FnOnce(&mut Node, Duration) -> Ticket + Send + 'static,
+    ) -> Option<Answer> {
+        let (reply, answer) = oneshot::channel();
+        self.send(Event::Request(Box::new(request), reply));
+        answer.await.ok()
+    }
+
+    /// The node's state after its next step. `None` if it stops first.
+    pub(crate) async fn readings(&self) -> Option<Readings> {
+        let (reply, readings) = oneshot::channel();
+        self.send(Event::Inspect(Box::new(|control| drop(reply.send(control.readings())))));
+        readings.await.ok()
+    }
+}
+
+/// The node, and everything that its effects act on.
+pub(crate) struct Control {
+    pub(crate) node: Node,
+    /// The node's clock reads zero here.
+    pub(crate) started: Instant,
+    pub(crate) events: Events,
+    pub(crate) transport: Arc<Transport>,
+    pub(crate) seat: Seat,
+    pub(crate) urgent: Crew,
+    pub(crate) background: Crew,
+    pub(crate) disk: Disk,
+    pub(crate) view: watch::Sender<View>,
+    pub(crate) metrics: Arc<Metrics>,
+    pub(crate) waiting: HashMap<Ticket, oneshot::Sender<Answer>>,
+}
+
+impl Control {
+    /// Runs until told to stop, or until the node finds that it must.
+    pub(crate) fn run(&mut self, events: &Receiver<(Instant, Event)>) -> Result<()> {
+        let (mut inspections, mut measure_disk_at) = (Vec::<Inspection>::new(), Duration::ZERO);
+        loop {
+            if self.now() >= measure_disk_at {
+                measure_disk_at = self.now() + MEASURE_DISK_EVERY;
+                self.node.set_free_disk(self.disk.room_bytes());
+            }
+            self.step()?;
+            inspections.drain(..).for_each(|inspect| inspect(self));
+
+            let patience = self.node.wake_at().saturating_sub(self.now());
+            let first = events.recv_timeout(patience.min(MEASURE_DISK_EVERY)).ok();
+            if let Some((sent_at, _)) = &first {
+                self.metrics.control_delay.observe(sent_at.elapsed().as_secs_f64());
+            }
+            for (_, event) in first.into_iter().chain(events.try_iter().take(MAX_BURST)) {
+                let now = self.now();
+                match event {
+                    Event::Message(from, message) => self.node.receive(from, message, now),
+                    Event::Disk(id, result) => self.node.disk_done(id, result, now),
+                    Event::Task(done) => self.node.task_done(done, now),
+                    Event::Completed => {}
+                    Event::Request(request, reply) => {
+                        self.waiting.insert(request(&mut self.node, now), reply);
+                    }
+                    Event::Inspect(inspection) => inspections.push(inspection),
+                    Event::Stop => return Ok(()),
+                }
+            }
+        }
+    }
+
+    fn now(&self) -> Duration {
+        self.started.elapsed()
+    }
+
+    fn step(&mut self) -> Result<()> {
+        let effects = self.node.poll(self.now());
+        self.publish_health();
+        let mut peers = BTreeSet::new();
+        for effect in effects {
+            match effect {
+                Effect::Send { to, message, urgency } => {
+                    peers.extend(self.queue(to, message, urgency));
+                }
+                Effect::Disk { id, request } => self.disk.submit(id, request),
+                Effect::Run(task) => self.start(task),
+                Effect::Answer { ticket, result } => {
+                    // The client may have hung up.
+                    self.waiting.remove(&ticket).map(|reply| reply.send(result));
+                }
+                Effect::Announce { announcement, timing } => {
+                    self.view.send_modify(|view| view.announce(announcement));
+                    if let Some(timing) = timing {
+                        debug!(epoch = announcement.epoch.0, ?timing, "announced");
+                        self.metrics.announced(&announcement, &timing);
+                    }
+                }
+                Effect::Seat(seated) => self.take_seat(seated),
+                Effect::Stop(why) => bail!(why),
+            }
+        }
+        peers.into_iter().for_each(|peer| self.transport.flush(peer));
+        Ok(())
+    }
+
+    /// Returns the peer if it now has something queued, to be flushed at the end of the step.
+    fn queue(&self, to: NodeId, message: Message, urgency: Urgency) -> Option<NodeId> {
+        let encode = |message: &Message| {
+            let mut bytes = Vec::with_capacity(message.size() + 64);
+            borsh::to_writer(&mut bytes, message).expect("a message fits in memory");
+            bytes.into()
+        };
+        let lane = match urgency {
+            Urgency::Bulk => Lane::Bulk,
+            Urgency::Urgent if message.size() > SMALL_MESSAGE_BYTES => Lane::Payload,
+            Urgency::Urgent => {
+                self.transport.queue(to, Lane::Control, encode(&message));
+                return Some(to);
+            }
+        };
+        let transport = self.transport.clone();
+        self.crew(urgency).add(move || transport.send(to, lane, encode(&message)));
+        None
+    }
+
+    fn start(&self, task: Task) {
+        let events = self.events.clone();
+        self.crew(task.urgency()).add(move || events.send(Event::Task(task.run())));
+    }
+
+    fn crew(&self, urgency: Urgency) -> &Crew {
+        match urgency {
+            Urgency::Urgent => &self.urgent,
+            Urgency::Bulk => &self.background,
+        }
+    }
+
+    fn take_seat(&self, seated: Option<Seated>) {
+        match &seated {
+            Some(Seated { generation, nodes, .. }) => {
+                info!(generation = generation.0, nodes = nodes.len(), "joined a generation");
+                self.metrics.generations.inc();
+            }
+            None => info!("left the generation"),
+        }
+        // Freeing an engine's state can take seconds.
+        let old = self.seat.replace(seated);
+        self.background.add(move || drop(old));
+    }
+
+    fn publish_health(&self) {
+        let ledger = self.node.ledger();
+        let health = Health {
+            cluster: ledger.cluster(),
+            secret: ledger.incarnation().map(|_| ledger.state().secret()),
+            doubt: self.node.vouches().err(),
+            door: self.node.door().err(),
+        };
+        let before = self.view.borrow().health;
+        if health == before {
+            return;
+        }
+        self.view.send_modify(|view| view.health = health);
+        match health.doubt {
+            doubt if doubt == before.doubt => {}
+            Some(doubt) => warn!(why = %doubt, "not ready"),
+            None => info!(cluster = health.cluster.map(tracing::field::display), "ready"),
+        }
+        match (before.door, health.door) {
+            (None, Some(why)) => info!(%why, "refusing input"),
+            (Some(_), None) => info!("taking input again"),
+            _ => {}
+        }
+    }
+
+    fn readings(&self) -> Readings {
+        Readings {
+            status: self.node.status(),
+            ledger: self.node.ledger().statistics(),
+            connected_peers: self.transport.connected_peers(),
+            room_bytes: self.disk.room_bytes(),
+            fragment_bytes: self.disk.fragment_bytes(),
+        }
+    }
+}

@@ -1,0 +1,181 @@
+//! A node's disk: the ledger's log, and fragments of batches and checkpoints.
+//!
+//! The log, urgent fragments and bulk fragments each have their own files and thread, so a sync that
+//! a client is waiting for never includes a checkpoint. No write is reported done before its sync.
+
+mod folder;
+mod fragments;
+mod log;
+#[cfg(test)]
+mod tests;
+
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::thread::JoinHandle;
+use std::time::Instant;
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use prometheus_client::metrics::histogram::Histogram;
+use tidewater_ledger::{
+    BlobId, DiskError, DiskId, DiskRequest, DiskResult, LogKey, Stored, Urgency,
+};
+
+use self::folder::Folder;
+pub(crate) use self::folder::Owner;
+use self::fragments::{Fragments, Tail};
+use self::log::Log;
+use crate::crew::{self, Crew, Priority};
+use crate::metrics::Syncs;
+
+/// Fragments are refused when they would leave less than this free, so that the log has room.
+const RESERVE_BYTES: u64 = 128 << 20;
+/// A sync waits behind whatever the device has already been given, so groups are kept modest.
+const GROUP_BYTES: usize = 4 << 20;
+const READERS: usize = 4;
+
+type Report = Arc<dyn Fn(DiskId, DiskResult) + Send + Sync>;
+type LogWrite = (DiskId, Vec<(LogKey, Option<Bytes>)>);
+type FragmentWrite = (DiskId, BlobId, Bytes);
+
+/// Dropping it finishes the writes in hand and unlocks the folder.
+pub(crate) struct Disk {
+    log: Sender<LogWrite>,
+    urgent: Sender<FragmentWrite>,
+    bulk: Sender<FragmentWrite>,
+    /// After the senders, whose dropping is what ends these threads.
+    _writers: Writers,
+    readers: Crew,
+    store: Arc<Store>,
+}
+
+struct Writers(Vec<JoinHandle<()>>);
+
+struct Store {
+    folder: Arc<Folder>,
+    fragments: Fragments,
+    report: Report,
+}
+
+impl Disk {
+    /// Opens a data folder and returns what it holds. Each request's result goes to `report`.
+    pub(crate) fn open(
+        path: &Path,
+        owner: &Owner,
+        syncs: &Syncs,
+        report: impl Fn(DiskId, DiskResult) + Send + Sync + 'static,
+    ) -> Result<(Disk, Stored)> {
+        let folder = Arc::new(Folder::open(path, owner)?);
+        let fragments = Fragments::open(folder.fragments())
+            .with_context(|| format!("cannot open {}", folder.fragments().display()))?;
+        let (log, entries) = Log::open(folder.clone())?;
+        let stored = Stored { log: entries, fragments: fragments.blobs() };
+        let store = Arc::new(Store { folder, fragments, report: Arc::new(report) });
+
+        let (log_writes, writes) = mpsc::channel();
+        let (report, timer) = (store.report.clone(), syncs.log.clone());
+        let body = move || write_log(log, &writes, &report, &timer);
+        let mut writers = vec![crew::spawn("disk-log", Priority::Normal, body)];
+        let mut fragment_writer = |name, priority, timer: &Histogram| {
+            let ((sender, writes), store, timer) = (mpsc::channel(), store.clone(), timer.clone());
+            writers.push(crew::spawn(name, priority, move || store.write_all(&writes, &timer)));
+            sender
+        };
+        let disk = Disk {
+            log: log_writes,
+            urgent: fragment_writer("disk-urgent", Priority::Normal, &syncs.urgent),
+            bulk: fragment_writer("disk-bulk", Priority::Background, &syncs.bulk),
+            _writers: Writers(writers),
+            readers: Crew::spawn("disk-read", READERS, Priority::Normal),
+            store,
+        };
+        Ok((disk, stored))
+    }
+
+    /// Starts a request, and returns at once.
+    pub(crate) fn submit(&self, id: DiskId, request: DiskRequest) {
+        const ALIVE: &str = "a disk's writers live as long as it does";
+        let store = self.store.clone();
+        match request {
+            DiskRequest::WriteLog(changes) => self.log.send((id, changes)).expect(ALIVE),
+            DiskRequest::PutFragment { blob, bytes, urgency: Urgency::Urgent } => {
+                self.urgent.send((id, blob, bytes)).expect(ALIVE);
+            }
+            DiskRequest::PutFragment { blob, bytes, urgency: Urgency::Bulk } => {
+                self.bulk.send((id, blob, bytes)).expect(ALIVE);
+            }
+            DiskRequest::GetFragment { blob } => {
+                self.readers.add(move || (store.report)(id, Ok(store.fragments.get(blob))));
+            }
+            DiskRequest::DeleteFragments(blobs) => self.readers.add(move || {
+                blobs.into_iter().for_each(|blob| store.fragments.delete(blob));
+                (store.report)(id, Ok(None));
+            }),
+        }
+    }
+
+    /// How many more bytes of fragments would fit.
+    pub(crate) fn room_bytes(&self) -> u64 {
+        self.store.room_bytes()
+    }
+
+    pub(crate) fn fragment_bytes(&self) -> u64 {
+        self.store.fragments.stored_bytes()
+    }
+}
+
+fn write_log(mut log: Log, writes: &Receiver<LogWrite>, report: &Report, timer: &Histogram) {
+    for (id, changes) in writes {
+        report(id, timed(timer, || log.write(changes)).map(|()| None));
+    }
+}
+
+impl Store {
+    /// Whatever arrives during one sync shares the next.
+    fn write_all(&self, writes: &Receiver<FragmentWrite>, timer: &Histogram) {
+        let mut tail = Tail::default();
+        for first in writes {
+            let (mut ids, mut group, mut size) = (Vec::new(), Vec::new(), 0);
+            for (id, blob, bytes) in std::iter::once(first).chain(writes.try_iter()) {
+                size += bytes.len();
+                ids.push(id);
+                group.push((blob, bytes));
+                if size >= GROUP_BYTES {
+                    break;
+                }
+            }
+            let result = if size as u64 > self.room_bytes() {
+                Err(DiskError::Full)
+            } else {
+                timed(timer, || self.fragments.put(&mut tail, &group)).map_err(disk_error)
+            };
+            ids.into_iter().for_each(|id| (self.report)(id, result.clone().map(|()| None)));
+        }
+    }
+
+    fn room_bytes(&self) -> u64 {
+        self.folder.free_bytes().saturating_sub(RESERVE_BYTES)
+    }
+}
+
+fn disk_error(error: std::io::Error) -> DiskError {
+    tracing::warn!(%error, "cannot store fragments");
+    match error.kind() {
+        std::io::ErrorKind::StorageFull | std::io::ErrorKind::QuotaExceeded => DiskError::Full,
+        _ => DiskError::Failed(error.to_string()),
+    }
+}
+
+fn timed<T>(timer: &Histogram, work: impl FnOnce() -> T) -> T {
+    let start = Instant::now();
+    let result = work();
+    timer.observe(start.elapsed().as_secs_f64());
+    result
+}
+
+impl Drop for Writers {
+    fn drop(&mut self) {
+        self.0.drain(..).for_each(|thread| drop(thread.join()));
+    }
+}

@@ -1,0 +1,167 @@
+//! The disk on real files, against the ledger's `MemoryDisk` and against damage.
+
+use std::fs;
+use std::path::PathBuf;
+
+use proptest::collection::vec;
+use proptest::prelude::*;
+use tempfile::TempDir;
+use tidewater_ledger::{Incarnation, MemoryDisk, NodeId};
+
+use super::*;
+use crate::metrics::Metrics;
+
+struct Opened {
+    disk: Disk,
+    stored: Stored,
+    results: Receiver<DiskResult>,
+}
+
+fn owner() -> Owner {
+    Owner { cluster: "test".into(), fingerprint: 1, node: NodeId(0) }
+}
+
+fn open_as(path: &Path, owner: &Owner) -> Result<Opened> {
+    let (report, results) = mpsc::channel();
+    let report = move |_, result| report.send(result).unwrap();
+    let (disk, stored) = Disk::open(path, owner, &Metrics::new().syncs, report)?;
+    Ok(Opened { disk, stored, results })
+}
+
+fn open(dir: &TempDir) -> Opened {
+    open_as(dir.path(), &owner()).unwrap()
+}
+
+impl Opened {
+    fn apply(&self, request: DiskRequest) -> Option<Bytes> {
+        self.disk.submit(DiskId(0), request);
+        self.results.recv().unwrap().unwrap()
+    }
+}
+
+fn blob(serial: u64) -> BlobId {
+    BlobId { node: NodeId(0), incarnation: Incarnation(1), serial, expires: 9 }
+}
+
+fn put(serial: u64, bytes: Vec<u8>, urgency: Urgency) -> DiskRequest {
+    DiskRequest::PutFragment { blob: blob(serial), bytes: bytes.into(), urgency }
+}
+
+fn files(dir: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path());
+    paths.flat_map(|path| if path.is_dir() { files(&path) } else { vec![path] }).collect()
+}
+
+/// `None` is a restart.
+fn step() -> impl Strategy<Value = Option<DiskRequest>> {
+    let bytes = || vec(any::<u8>(), 1..99);
+    let change = (0..4u64, prop::option::of(bytes()));
+    let change = change.prop_map(|(key, value)| (LogKey(key), value.map(Bytes::from)));
+    let urgency = prop_oneof![Just(Urgency::Urgent), Just(Urgency::Bulk)];
+    prop::option::weighted(
+        0.9,
+        prop_oneof![
+            vec(change, 0..6).prop_map(DiskRequest::WriteLog),
+            (0..4u64, bytes(), urgency)
+                .prop_map(|(serial, bytes, urgency)| put(serial, bytes, urgency)),
+            (0..4u64).prop_map(|serial| DiskRequest::GetFragment { blob: blob(serial) }),
+            (0..4u64).prop_map(|serial| DiskRequest::DeleteFragments(vec![blob(serial)])),
+        ],
+    )
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(12))]
+
+    #[test]
+    fn a_restart_finds_everything_that_was_reported_done(steps in vec(step(), 0..60)) {
+        let (dir, mut model) = (TempDir::new().unwrap(), MemoryDisk::default());
+        let mut real = open(&dir);
+        for step in steps {
+            if let Some(request) = step {
+                prop_assert_eq!(real.apply(request.clone()), model.apply(request).unwrap());
+                continue;
+            }
+            drop(real);
+            real = open(&dir);
+            let expected = model.stored();
+            prop_assert_eq!(&real.stored.log, &expected.log);
+            // Deleted fragments may come back, and the ledger then deletes them again.
+            let (kept, revived): (Vec<_>, _) =
+                real.stored.fragments.iter().partition(|blob| expected.fragments.contains(blob));
+            prop_assert_eq!(kept, expected.fragments);
+            real.apply(DiskRequest::DeleteFragments(revived));
+        }
+    }
+}
+
+#[test]
+fn deleting_fragments_gives_their_space_back() {
+    let dir = TempDir::new().unwrap();
+    let (real, segments) = (open(&dir), dir.path().join("tidewater-fragments"));
+    (0..9).for_each(|serial| _ = real.apply(put(serial, vec![1; 8 << 20], Urgency::Bulk)));
+    assert_eq!(files(&segments).len(), 3);
+    real.apply(DiskRequest::DeleteFragments((0..7).map(blob).collect()));
+    assert_eq!((files(&segments).len(), real.disk.fragment_bytes()), (2, 16 << 20));
+    real.apply(DiskRequest::DeleteFragments((7..9).map(blob).collect()));
+    assert!(files(&segments).is_empty());
+}
+
+#[test]
+fn a_torn_write_costs_only_its_own_fragment() {
+    let dir = TempDir::new().unwrap();
+    let real = open(&dir);
+    (0..3).for_each(|serial| _ = real.apply(put(serial, vec![1; 100], Urgency::Urgent)));
+    drop(real);
+    let segment = &files(&dir.path().join("tidewater-fragments"))[0];
+    let bytes = fs::read(segment).unwrap();
+    fs::write(segment, &bytes[..bytes.len() - 1]).unwrap();
+    assert_eq!(open(&dir).stored.fragments, [blob(0), blob(1)]);
+}
+
+#[test]
+fn a_damaged_folder_opens_as_an_old_or_lost_disk_and_never_as_a_wrong_one() {
+    let write = |dir: &TempDir| {
+        let real = open(dir);
+        let entry = |key: u64| (LogKey(key), Some(vec![key as u8; 50].into()));
+        (0..4).for_each(|key| _ = real.apply(DiskRequest::WriteLog(vec![entry(key)])));
+        real.apply(put(0, vec![1; 100], Urgency::Urgent));
+    };
+    let sample = TempDir::new().unwrap();
+    write(&sample);
+    let names = files(sample.path()).into_iter().filter(|path| !path.ends_with("ballast"));
+    for name in names.map(|path| path.strip_prefix(sample.path()).unwrap().to_owned()) {
+        for eighth in 0..=8 {
+            let dir = TempDir::new().unwrap();
+            write(&dir);
+            let path = dir.path().join(&name);
+            let mut bytes = fs::read(&path).unwrap();
+            let used = bytes.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1);
+            bytes.truncate(used);
+            match bytes.get_mut(used * eighth / 8) {
+                Some(byte) => (*byte ^= 0x10, fs::write(&path, bytes).unwrap()).1,
+                None => fs::remove_file(&path).unwrap(),
+            }
+            for (index, (LogKey(key), value)) in (0..).zip(open(&dir).stored.log) {
+                assert!(key == index && value == vec![key as u8; 50], "{}", name.display());
+            }
+        }
+    }
+}
+
+#[test]
+fn a_folder_that_is_in_use_or_is_anothers_is_refused() {
+    let dir = TempDir::new().unwrap();
+    let refusal = |owner| format!("{:#}", open_as(dir.path(), &owner).err().unwrap());
+    let first = open(&dir);
+    assert!(refusal(owner()).contains("another node is using"));
+    drop(first);
+    assert!(refusal(Owner { node: NodeId(2), ..owner() }).contains("to node 0, not node 2"));
+    assert!(refusal(Owner { cluster: "b".into(), ..owner() }).contains("to cluster test"));
+    assert!(refusal(Owner { fingerprint: 2, ..owner() }).contains("fixed for a cluster's life"));
+
+    let future = "format 99\n";
+    let sealed = format!("{future}checksum {:08x}\n", crc32fast::hash(future.as_bytes()));
+    fs::write(dir.path().join("owner"), sealed).unwrap();
+    assert!(refusal(owner()).contains("format 99, not format 1; run the build that wrote it"));
+}

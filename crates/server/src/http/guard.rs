@@ -1,0 +1,96 @@
+//! What every request passes through: the check of its token, and what every reply carries.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::extract::{MatchedPath, Request, State};
+use axum::http::{HeaderMap, HeaderValue, Method, header};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use futures_util::StreamExt;
+
+use super::problem::Outcome;
+use super::{Api, Code, Problem};
+use crate::security::Role;
+
+/// Routes that reveal nothing of the data, and that probes and browsers reach with no token.
+const PUBLIC: [&str; 4] = ["/", "/healthz", "/readyz", "/openapi.json"];
+const WRITES: [&str; 2] =
+    ["/v1/inputs/{input}/batches/{producer}/{sequence}", "/v1/epochs/{epoch}/close"];
+const LINGER: Duration = Duration::from_secs(5);
+
+pub(super) async fn guard(State(api): State<Arc<Api>>, request: Request, next: Next) -> Response {
+    let route = request.extensions().get::<MatchedPath>().cloned();
+    let route = route.as_ref().map_or("other", MatchedPath::as_str);
+    let method = request.method().clone();
+    let (head, body) = request.into_parts();
+    let mut response = match authorize(&api, &method, route, &head.headers) {
+        Ok(()) => next.run(Request::from_parts(head, lingering(body))).await,
+        Err(problem) => {
+            drop(lingering(body));
+            problem.into_response()
+        }
+    };
+    // Once a batch reaches the ledger its handler states the outcome. Before that, none is applied.
+    if method == Method::PUT
+        && let Some(problem) = response.extensions_mut().remove::<Problem>()
+        && problem.outcome.is_none()
+    {
+        response = problem.with_outcome(Outcome::Refused).into_response();
+    }
+    if let Some(cluster) = HeaderValue::try_from(api.cluster()).ok().filter(|it| !it.is_empty()) {
+        response.headers_mut().insert("tidewater-cluster", cluster);
+    }
+    api.metrics.replied(route, response.status().as_u16());
+    response
+}
+
+fn authorize(api: &Api, method: &Method, route: &str, headers: &HeaderMap) -> Result<(), Problem> {
+    let Some(tokens) = &api.config.tokens else { return Ok(()) };
+    let needed = match *method {
+        Method::GET | Method::HEAD if PUBLIC.contains(&route) => return Ok(()),
+        Method::GET | Method::HEAD => Role::Read,
+        _ if WRITES.contains(&route) => Role::Write,
+        _ => Role::Admin,
+    };
+    let credentials = headers.get(header::AUTHORIZATION).and_then(|it| it.to_str().ok());
+    let bearer = credentials.and_then(|it| it.split_once(' '));
+    let token = bearer.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"));
+    let advice = format!("send `Authorization: Bearer` and what is in {}.token", needed.name());
+    match token.and_then(|(_, token)| tokens.role(token.trim())) {
+        Some(role) if role >= needed => Ok(()),
+        Some(role) => {
+            let detail = format!("a {} token does not allow this; {advice}", role.name());
+            Err(Problem::new(Code::Forbidden, detail))
+        }
+        None => Err(Problem::new(Code::Unauthorized, format!("no valid token; {advice}"))),
+    }
+}
+
+/// A body that, if dropped unread, is read and discarded for a few seconds more. Closing a socket
+/// on a client that is still sending would reset it, and the client would never see why.
+fn lingering(body: Body) -> Body {
+    struct Unread(Option<axum::body::BodyDataStream>);
+    impl Drop for Unread {
+        fn drop(&mut self) {
+            if let Some((rest, runtime)) =
+                self.0.take().zip(tokio::runtime::Handle::try_current().ok())
+            {
+                let rest = rest.take_while(|chunk| std::future::ready(chunk.is_ok()));
+                runtime.spawn(async move { tokio::time::timeout(LINGER, rest.count()).await });
+            }
+        }
+    }
+    if axum::body::HttpBody::is_end_stream(&body) {
+        return body;
+    }
+    let unread = Unread(Some(body.into_data_stream()));
+    Body::from_stream(futures_util::stream::unfold(unread, async |mut unread| {
+        let chunk = unread.0.as_mut()?.next().await;
+        if chunk.is_none() {
+            unread.0 = None;
+        }
+        Some((chunk?, unread))
+    }))
+}

@@ -1,0 +1,202 @@
+//! Errors, as `application/problem+json` (RFC 9457).
+
+use std::fmt::Display;
+
+use axum::Json;
+use axum::http::{HeaderValue, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use serde::Serialize;
+use tidewater_cluster::{Failure, ledger};
+use tidewater_progress::Epoch;
+use utoipa::ToSchema;
+
+use crate::rows::Malformed;
+
+/// What went wrong, and what to do next.
+#[derive(Clone, Debug, Serialize, ToSchema)]
+pub struct Problem {
+    /// The HTTP status.
+    status: u16,
+    /// The status in words.
+    title: &'static str,
+    code: Code,
+    /// What happened and what to do, for a person.
+    detail: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(super) outcome: Option<Outcome>,
+    /// The row at fault, from 1, not counting a header.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    row: Option<u64>,
+    /// The line of CSV at fault, from 1.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    line: Option<u64>,
+    /// The column at fault.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    column: Option<&'static str>,
+}
+
+/// The kind of problem, for a program.
+#[derive(Clone, Copy, Debug, Serialize, ToSchema)]
+#[serde(rename_all = "kebab-case")]
+pub(super) enum Code {
+    BadRequest,
+    Unauthorized,
+    Forbidden,
+    NotFound,
+    WrongMethod,
+    TooSlow,
+    Conflict,
+    EpochClosed,
+    EpochAhead,
+    BatchConflict,
+    Gone,
+    TooLarge,
+    UnsupportedType,
+    Overloaded,
+    Internal,
+    Unavailable,
+}
+
+/// Of a failed `PUT`: `refused` if this attempt will never be applied, and otherwise `unknown`.
+#[derive(Clone, Copy, Debug, Serialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub(super) enum Outcome {
+    Refused,
+    Unknown,
+}
+
+impl Code {
+    fn status(self) -> StatusCode {
+        match self {
+            Code::BadRequest => StatusCode::BAD_REQUEST,
+            Code::Unauthorized => StatusCode::UNAUTHORIZED,
+            Code::Forbidden => StatusCode::FORBIDDEN,
+            Code::NotFound => StatusCode::NOT_FOUND,
+            Code::WrongMethod => StatusCode::METHOD_NOT_ALLOWED,
+            Code::TooSlow => StatusCode::REQUEST_TIMEOUT,
+            Code::Conflict | Code::EpochClosed | Code::EpochAhead | Code::BatchConflict => {
+                StatusCode::CONFLICT
+            }
+            Code::Gone => StatusCode::GONE,
+            Code::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
+            Code::UnsupportedType => StatusCode::UNSUPPORTED_MEDIA_TYPE,
+            Code::Overloaded => StatusCode::TOO_MANY_REQUESTS,
+            Code::Internal => StatusCode::INTERNAL_SERVER_ERROR,
+            Code::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
+        }
+    }
+}
+
+impl Problem {
+    pub(super) fn new(code: Code, detail: impl Into<String>) -> Problem {
+        let (status, detail) = (code.status(), detail.into());
+        let (status, title) = (status.as_u16(), status.canonical_reason().unwrap_or(""));
+        Problem { status, title, code, detail, outcome: None, row: None, line: None, column: None }
+    }
+
+    /// `400`: the request is wrong.
+    pub fn bad_request(detail: impl Into<String>) -> Problem {
+        Problem::new(Code::BadRequest, detail)
+    }
+
+    /// `404`: there is no such thing, or not yet.
+    pub fn not_found(detail: impl Into<String>) -> Problem {
+        Problem::new(Code::NotFound, detail)
+    }
+
+    /// `409`: the request does not fit the present state.
+    pub fn conflict(detail: impl Into<String>) -> Problem {
+        Problem::new(Code::Conflict, detail)
+    }
+
+    /// `410`: the answer is no longer kept.
+    pub fn gone(detail: impl Into<String>) -> Problem {
+        Problem::new(Code::Gone, detail)
+    }
+
+    /// `500`: the job or the server has a bug.
+    pub fn internal(detail: impl Into<String>) -> Problem {
+        Problem::new(Code::Internal, detail)
+    }
+
+    /// `503`: a fault is in the way. The client should try again, perhaps on another node.
+    pub fn unavailable(detail: impl Into<String>) -> Problem {
+        Problem::new(Code::Unavailable, detail)
+    }
+
+    pub(crate) fn bug(error: impl Display) -> Problem {
+        tracing::error!(%error, "cannot answer a request");
+        Problem::internal(format!("the job's types do not fit its routes: {error}"))
+    }
+
+    pub(super) fn stopping() -> Problem {
+        Problem::unavailable("this node is stopping; try another")
+    }
+
+    /// `410` if `epoch` is more than `retained` behind the latest announcement.
+    pub(crate) fn check_retained(
+        epoch: Epoch,
+        latest: Option<Epoch>,
+        retained: u64,
+    ) -> Result<(), Problem> {
+        let oldest = Epoch(latest.map_or(0, |latest| latest.0.saturating_sub(retained)));
+        if epoch < oldest { Err(Problem::too_old(epoch, oldest)) } else { Ok(()) }
+    }
+
+    pub(super) fn too_old(Epoch(epoch): Epoch, Epoch(oldest): Epoch) -> Problem {
+        Problem::gone(format!("epoch {epoch} is no longer retained; the oldest is {oldest}"))
+    }
+
+    pub(super) fn with_outcome(self, outcome: Outcome) -> Problem {
+        Problem { outcome: Some(outcome), ..self }
+    }
+}
+
+impl From<Malformed> for Problem {
+    fn from(malformed: Malformed) -> Problem {
+        let Malformed { row, line, column, .. } = malformed;
+        Problem { row, line, column, ..Problem::bad_request(malformed.to_string()) }
+    }
+}
+
+impl From<Failure> for Problem {
+    fn from(failure: Failure) -> Problem {
+        use ledger::Failure as Ledger;
+        let code = match &failure {
+            Failure::Ledger(Ledger::Overloaded) | Failure::Backpressure(_) => Code::Overloaded,
+            Failure::Ledger(Ledger::EpochClosed { .. }) => Code::EpochClosed,
+            Failure::Ledger(Ledger::EpochNotOpen { .. }) => Code::EpochAhead,
+            Failure::Ledger(Ledger::DifferentContents) => Code::BatchConflict,
+            Failure::Ledger(Ledger::PartsDisagree { .. }) => Code::Conflict,
+            Failure::Ledger(Ledger::Forgotten) => Code::Gone,
+            Failure::NotAnnounced(_) => Code::NotFound,
+            Failure::Job(_) => Code::Internal,
+            Failure::Ledger(_) | Failure::Recovering | Failure::Superseded => Code::Unavailable,
+        };
+        Problem::new(code, failure.to_string())
+    }
+}
+
+impl Display for Problem {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(&self.detail)
+    }
+}
+
+impl std::error::Error for Problem {}
+
+impl IntoResponse for Problem {
+    fn into_response(self) -> Response {
+        let mut response = (self.code.status(), Json(&self)).into_response();
+        let mut set =
+            |name, value| response.headers_mut().insert(name, HeaderValue::from_static(value));
+        set(header::CONTENT_TYPE, "application/problem+json");
+        match self.code {
+            Code::Overloaded | Code::Unavailable => set(header::RETRY_AFTER, "1"),
+            Code::Unauthorized => set(header::WWW_AUTHENTICATE, "Bearer"),
+            _ => None,
+        };
+        response.extensions_mut().insert(self);
+        response
+    }
+}

@@ -1,0 +1,169 @@
+//! The node's state: for people, for Prometheus and for probes.
+
+use axum::Json;
+use axum::extract::State;
+use axum::http::header;
+use axum::response::IntoResponse;
+use serde::Serialize;
+use tidewater_cluster::{self as cluster, NodeId};
+use utoipa::ToSchema;
+
+use super::{Api, Problem};
+use crate::Workers;
+
+/// The cluster, as one node sees it.
+#[derive(Serialize, ToSchema)]
+pub(super) struct Status {
+    /// The cluster's id.
+    cluster: String,
+    job: String,
+    /// The node that answered.
+    node: u32,
+    /// The epoch that takes batches. All before it are closed.
+    open_epoch: u64,
+    /// The latest announced epoch; null before the first.
+    announced_epoch: Option<u64>,
+    /// Null if clients close the epochs.
+    epoch_every_ms: Option<u64>,
+    /// The workers of one replica.
+    workers: u32,
+    /// The node that orders the ledger.
+    leader: Option<u32>,
+    /// The newest of `generations`.
+    generation: Option<u64>,
+    /// One for each replica that is running.
+    generations: Vec<Generation>,
+    nodes: Vec<Node>,
+    /// Null when every closed epoch is announced.
+    holding_back: Option<Holdup>,
+    /// Why input is being refused, if it is.
+    refusing_input: Option<String>,
+    checkpoint: Option<Checkpoint>,
+    /// The epoch whose checkpoint is being saved.
+    checkpointing: Option<u64>,
+    /// Records that wait for this node's workers.
+    backlog_bytes: u64,
+    /// Input that no checkpoint covers yet.
+    retained_batch_bytes: u64,
+}
+
+/// One arrangement of a replica's workers on nodes.
+#[derive(Serialize, ToSchema)]
+struct Generation {
+    generation: u64,
+    replica: u32,
+    nodes: Vec<u32>,
+    first_epoch: u64,
+    /// Why it was started.
+    reason: String,
+}
+
+#[derive(Serialize, ToSchema)]
+struct Node {
+    id: u32,
+    /// Where clients reach it.
+    address: String,
+    /// `up` or `down`.
+    state: &'static str,
+    replica: Option<u32>,
+    workers: u32,
+}
+
+/// What the oldest unfinished epoch is waiting for.
+#[derive(Serialize, ToSchema)]
+struct Holdup {
+    epoch: u64,
+    reason: String,
+    nodes: Vec<u32>,
+}
+
+/// The latest durable checkpoint.
+#[derive(Serialize, ToSchema)]
+struct Checkpoint {
+    epoch: u64,
+    bytes: u64,
+}
+
+/// Read the cluster's state
+#[utoipa::path(
+    get, path = "/v1/status", operation_id = "get_status",
+    responses(
+        (status = 200, body = Status),
+        (status = 503, description = "This node cannot vouch for its answer",
+         body = Problem, content_type = "application/problem+json"),
+    ),
+)]
+pub(super) async fn status(State(Workers(api)): State<Workers>) -> Result<Json<Status>, Problem> {
+    let status = api.events.readings().await.ok_or_else(Problem::stopping)?.status;
+    let Some(doubt) = status.doubt else { return Ok(Json(describe(&api, status))) };
+    let holdup = status.holding_back.map(|it| format!(" (epoch {}: {})", it.epoch.0, it.reason));
+    Err(Problem::unavailable(format!("{doubt}{}", holdup.unwrap_or_default())))
+}
+
+fn describe(api: &Api, status: cluster::Status) -> Status {
+    let ids = |nodes: Vec<NodeId>| nodes.into_iter().map(|node| node.0).collect();
+    let generation = |it: cluster::GenerationStatus| Generation {
+        generation: it.generation.0,
+        replica: it.replica,
+        nodes: ids(it.nodes),
+        first_epoch: it.first_epoch.0,
+        reason: it.reason,
+    };
+    let node = |it: cluster::NodeStatus| Node {
+        id: it.node.0,
+        address: api.config.nodes[it.node.0 as usize].http.to_string(),
+        state: if it.up { "up" } else { "down" },
+        replica: it.replica,
+        workers: it.workers,
+    };
+    let holdup =
+        |it: cluster::Holdup| Holdup { epoch: it.epoch.0, reason: it.reason, nodes: ids(it.nodes) };
+    Status {
+        cluster: api.cluster(),
+        job: api.job.name.clone(),
+        node: api.node.0,
+        open_epoch: status.open_epoch.0,
+        announced_epoch: status.announced_epoch.map(|epoch| epoch.0),
+        epoch_every_ms: api.config.epoch_every.0.map(|period| period.as_millis() as u64),
+        workers: api.config.workers,
+        leader: status.leader.map(|node| node.0),
+        generation: status.generations.iter().map(|it| it.generation.0).max(),
+        generations: status.generations.into_iter().map(generation).collect(),
+        nodes: status.nodes.into_iter().map(node).collect(),
+        holding_back: status.holding_back.map(holdup),
+        refusing_input: status.door.map(|why| why.to_string()),
+        checkpoint: status.checkpoint.map(|it| Checkpoint { epoch: it.epoch.0, bytes: it.bytes }),
+        checkpointing: status.checkpointing.map(|epoch| epoch.0),
+        backlog_bytes: status.backlog_bytes,
+        retained_batch_bytes: status.retained_batch_bytes,
+    }
+}
+
+/// Read this node's Prometheus metrics
+#[utoipa::path(get, path = "/metrics", responses((status = 200, body = String)))]
+pub(super) async fn metrics(
+    State(Workers(api)): State<Workers>,
+) -> Result<impl IntoResponse, Problem> {
+    let readings = api.events.readings().await.ok_or_else(Problem::stopping)?;
+    let content_type = [(header::CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")];
+    Ok((content_type, api.metrics.render(readings)))
+}
+
+/// Check that the process is alive
+#[utoipa::path(get, path = "/healthz", responses((status = 200, body = String)))]
+pub(super) async fn healthz() -> &'static str {
+    "alive\n"
+}
+
+/// Check that this node vouches for its answers
+#[utoipa::path(
+    get, path = "/readyz",
+    responses(
+        (status = 200, body = String),
+        (status = 503, body = Problem, content_type = "application/problem+json"),
+    ),
+)]
+pub(super) async fn readyz(State(Workers(api)): State<Workers>) -> Result<&'static str, Problem> {
+    let doubt = api.view.borrow().health.doubt;
+    doubt.map_or(Ok("ready\n"), |doubt| Err(Problem::unavailable(doubt.to_string())))
+}

@@ -1,0 +1,103 @@
+//! What a job tells the server about itself.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use borsh::BorshDeserialize;
+use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
+use serde::Serialize;
+use tidewater_dataflow::{Dataflow, Scope};
+use utoipa_axum::router::OpenApiRouter;
+
+use crate::rows::{self, Format, Malformed, Records, Row};
+use crate::{Problem, Snapshot, Workers};
+
+pub(crate) type Parse = fn(Format, &[u8]) -> Result<Records, Malformed>;
+type Feed = Arc<dyn Fn(Snapshot) -> BoxFuture<'static, Result<Vec<u8>, Problem>> + Send + Sync>;
+
+/// A dataflow, with the inputs that clients may write and the results that they may read.
+#[derive(Clone)]
+pub struct Job {
+    pub(crate) name: String,
+    dataflow: Dataflow,
+    pub(crate) inputs: BTreeMap<String, Input>,
+    pub(crate) feed: Option<Feed>,
+    pub(crate) routes: OpenApiRouter<Workers>,
+}
+
+#[derive(Clone)]
+pub(crate) struct Input {
+    pub(crate) columns: &'static [&'static str],
+    pub(crate) parse: Parse,
+}
+
+impl Job {
+    /// `dataflow` runs once for each worker, and must build the same graph every time. Nodes that
+    /// run jobs of different names refuse each other, and each other's data folders.
+    pub fn new(name: &str, dataflow: impl Fn(&Scope) + Send + Sync + 'static) -> Job {
+        Job {
+            name: name.to_owned(),
+            dataflow: Arc::new(dataflow),
+            inputs: BTreeMap::new(),
+            feed: None,
+            routes: OpenApiRouter::new(),
+        }
+    }
+
+    /// Takes batches at `PUT /v1/inputs/{name}/batches/…`, for `scope.input::<T>(name)`.
+    #[must_use]
+    pub fn input<T: Row>(mut self, name: &str) -> Job {
+        self.inputs.insert(name.to_owned(), Input { columns: T::COLUMNS, parse: rows::parse::<T> });
+        self
+    }
+
+    /// Serves the stream of `(R, delta)` that the dataflow marked as its output, at
+    /// `GET /v1/epochs/{E}/changes`. `columns` names the fields of `R`; `delta` follows them.
+    #[must_use]
+    pub fn output<R: BorshDeserialize + Serialize + Send + 'static>(self, columns: &[&str]) -> Job {
+        let header = format!("{},delta\n", columns.join(","));
+        self.feed(move |snapshot| default_feed::<R>(snapshot, header.clone()))
+    }
+
+    /// Serves `GET /v1/epochs/{E}/changes` the job's own way. `feed` returns CSV with a header.
+    #[must_use]
+    pub fn feed<F>(mut self, feed: impl Fn(Snapshot) -> F + Send + Sync + 'static) -> Job
+    where
+        F: Future<Output = Result<Vec<u8>, Problem>> + Send + 'static,
+    {
+        self.feed = Some(Arc::new(move |snapshot| feed(snapshot).boxed()));
+        self
+    }
+
+    /// Adds routes, which appear in `/openapi.json`. On a secured cluster, `GET` needs a read token
+    /// and any other method an admin token.
+    #[must_use]
+    pub fn routes(mut self, routes: OpenApiRouter<Workers>) -> Job {
+        self.routes = self.routes.merge(routes);
+        self
+    }
+
+    /// The name given to [`Job::new`].
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
+    /// The dataflow given to [`Job::new`].
+    pub fn dataflow(&self) -> &Dataflow {
+        &self.dataflow
+    }
+}
+
+async fn default_feed<R>(snapshot: Snapshot, header: String) -> Result<Vec<u8>, Problem>
+where
+    R: BorshDeserialize + Serialize + Send + 'static,
+{
+    let shares: Vec<Option<Vec<(R, i64)>>> = snapshot.ask_all("feed", &()).await?;
+    let mut csv = csv::WriterBuilder::new().has_headers(false).from_writer(header.into_bytes());
+    for share in shares {
+        let share = share.ok_or_else(|| Problem::gone("that epoch's feed is no longer kept"))?;
+        share.into_iter().try_for_each(|row| csv.serialize(row)).map_err(Problem::bug)?;
+    }
+    csv.into_inner().map_err(Problem::bug)
+}

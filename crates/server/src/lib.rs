@@ -1,0 +1,39 @@
+//! Runs a Tidewater node on a real machine.
+//!
+//! All decisions are made by `tidewater_cluster::Node`, which has no I/O. This crate gives it
+//! sockets, a disk, threads and a clock, and gives clients an HTTP API to it.
+//!
+//! ```text
+//! clients ─▶ http ─▶ rows ─┐
+//!                          ▼
+//!            disk ◀──▶ control (the Node) ◀──▶ transport ◀──▶ other nodes
+//!                          │                       ▲
+//!                          ▼                       │
+//!                  seat (the Engine) ◀─────────────┘
+//! ```
+//!
+//! Start reading at `control.rs`. Job authors use all this through the `tidewater` crate.
+
+mod config;
+mod control;
+mod crew;
+mod disk;
+mod http;
+mod job;
+mod listen;
+mod metrics;
+mod rows;
+mod seat;
+mod security;
+mod server;
+mod transport;
+mod view;
+mod workers;
+
+pub use config::{Address, CONFIG_FORMAT, Config, EpochEvery, NodeAddresses};
+pub use http::{Path, Problem, Query};
+pub use job::Job;
+pub use rows::{Fields, Invalid, Row};
+pub use security::{TokenHashes, random_bytes, secure};
+pub use server::{Options, Server, Stopper};
+pub use workers::{Snapshot, Workers};

@@ -1,0 +1,243 @@
+//! Every Prometheus metric of a node, in one place.
+
+use std::time::Duration;
+
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, text};
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
+use tidewater_cluster::{Announcement, Statistics, Status, Timing};
+
+use crate::transport::Lane;
+
+type Labelled<M, const N: usize> = Family<[(&'static str, String); N], M>;
+
+/// Finest around the 300 ms that the main job aims for.
+const EPOCH_BUCKETS: [f64; 16] =
+    [0.005, 0.01, 0.025, 0.05, 0.075, 0.1, 0.15, 0.2, 0.25, 0.3, 0.4, 0.5, 1.0, 2.5, 10.0, 30.0];
+
+/// The metrics that are updated as things happen.
+pub(crate) struct Metrics {
+    registry: Registry,
+    pub(crate) traffic: Traffic,
+    pub(crate) syncs: Syncs,
+    /// From a parsed batch to its acknowledgement.
+    pub(crate) acknowledge: Histogram,
+    pub(crate) parse: Histogram,
+    /// How long an event waited for the control thread.
+    pub(crate) control_delay: Histogram,
+    pub(crate) rows: Counter,
+    pub(crate) generations: Counter,
+    close_to_fed: Histogram,
+    close_to_announcement: Histogram,
+    iterations: Histogram,
+    requests: Labelled<Counter, 2>,
+}
+
+/// Messages between nodes.
+#[derive(Clone, Default)]
+pub(crate) struct Traffic {
+    lanes: [LaneTraffic; Lane::ALL.len()],
+    disconnections: Counter,
+}
+
+#[derive(Clone, Default)]
+struct LaneTraffic {
+    sent_messages: Counter,
+    sent_bytes: Counter,
+    received_bytes: Counter,
+    dropped_messages: Counter,
+}
+
+/// How long a write and its sync took, for each of the disk's three writers.
+pub(crate) struct Syncs {
+    pub(crate) log: Histogram,
+    pub(crate) urgent: Histogram,
+    pub(crate) bulk: Histogram,
+}
+
+/// The metrics that are read off the node when Prometheus asks.
+#[derive(Debug)]
+pub(crate) struct Readings {
+    pub(crate) status: Status,
+    pub(crate) ledger: Statistics,
+    pub(crate) connected_peers: u64,
+    pub(crate) room_bytes: u64,
+    pub(crate) fragment_bytes: u64,
+}
+
+impl Metrics {
+    pub(crate) fn new() -> Metrics {
+        let mut registry = Registry::with_prefix("tidewater");
+        let mut histogram = |name: &str, help: &str, histogram: Histogram| {
+            registry.register(name, help, histogram.clone());
+            histogram
+        };
+        let epochs = || Histogram::new(EPOCH_BUCKETS);
+        let mut metrics = Metrics {
+            acknowledge: histogram("acknowledge_seconds", "Time to make a batch durable", timer()),
+            parse: histogram("parse_seconds", "Time to check and encode a batch", timer()),
+            control_delay: histogram("control_delay_seconds", "Time an event was queued", timer()),
+            close_to_fed: histogram(
+                "epoch_feed_seconds",
+                "From a close to its last input",
+                epochs(),
+            ),
+            close_to_announcement: histogram(
+                "epoch_latency_seconds",
+                "From hearing of a close to announcing its epoch",
+                epochs(),
+            ),
+            iterations: histogram(
+                "epoch_iterations",
+                "Loop iterations in an epoch",
+                Histogram::new(exponential_buckets(1.0, 2.0, 11)),
+            ),
+            traffic: Traffic::default(),
+            syncs: Syncs { log: timer(), urgent: timer(), bulk: timer() },
+            rows: Counter::default(),
+            generations: Counter::default(),
+            requests: Family::default(),
+            registry,
+        };
+        metrics.register_the_rest();
+        metrics
+    }
+
+    fn register_the_rest(&mut self) {
+        let Metrics { registry, syncs, traffic, .. } = self;
+        registry.register("acknowledged_rows", "Rows acknowledged here", self.rows.clone());
+        registry.register("generations", "Generations joined", self.generations.clone());
+        registry.register("http_requests", "Replies to clients", self.requests.clone());
+        registry.register(
+            "peer_disconnections",
+            "Lost connections",
+            traffic.disconnections.clone(),
+        );
+        for (name, timer) in [("log", &syncs.log), ("batch", &syncs.urgent), ("bulk", &syncs.bulk)]
+        {
+            let help = format!("Time to write and sync a group of {name} data");
+            registry.register(format!("{name}_sync_seconds"), help, timer.clone());
+        }
+        let mut by_lane = |name: &str, help: &str, pick: fn(&mut LaneTraffic) -> &mut Counter| {
+            let family = Labelled::<Counter, 1>::default();
+            for (lane, counters) in Lane::ALL.iter().zip(&mut traffic.lanes) {
+                let label = [("lane", format!("{lane:?}").to_lowercase())];
+                *pick(counters) = family.get_or_create(&label).clone();
+            }
+            registry.register(name, help, family);
+        };
+        by_lane("peer_sent_messages", "Messages sent to peers", |it| &mut it.sent_messages);
+        by_lane("peer_sent_bytes", "Bytes sent to peers", |it| &mut it.sent_bytes);
+        by_lane("peer_received_bytes", "Bytes from peers", |it| &mut it.received_bytes);
+        by_lane("peer_dropped_messages", "Messages not sent", |it| &mut it.dropped_messages);
+    }
+
+    pub(crate) fn announced(&self, announcement: &Announcement, timing: &Timing) {
+        let since_close = |at: Duration| at.saturating_sub(timing.closed_at).as_secs_f64();
+        self.close_to_announcement.observe(since_close(timing.announced_at));
+        if let Some(fed_at) = timing.fed_at {
+            self.close_to_fed.observe(since_close(fed_at));
+        }
+        self.iterations.observe(announcement.iterations as f64);
+    }
+
+    pub(crate) fn replied(&self, route: &str, status: u16) {
+        let labels = [("route", route.to_owned()), ("status", status.to_string())];
+        self.requests.get_or_create(&labels).inc();
+    }
+
+    /// Prometheus's text format.
+    pub(crate) fn render(&self, readings: Readings) -> String {
+        let mut now = Registry::with_prefix("tidewater");
+        now.register_collector(Box::new(readings));
+        let mut page = String::new();
+        text::encode_registry(&mut page, &self.registry)
+            .and_then(|()| text::encode_registry(&mut page, &now))
+            .expect("a string takes any text");
+        name_counters_in_full(&page)
+    }
+}
+
+fn timer() -> Histogram {
+    Histogram::new(exponential_buckets(0.000_125, 2.0, 16))
+}
+
+/// The library writes OpenMetrics, which leaves `_total` off a counter's `HELP` and `TYPE` lines.
+/// Prometheus's own format, which every scraper and `promtool` read, differs only in wanting it.
+fn name_counters_in_full(page: &str) -> String {
+    let counters =
+        page.lines().filter_map(|it| it.strip_prefix("# TYPE ")?.strip_suffix(" counter"));
+    counters.fold(page.to_owned(), |page, name| {
+        page.replace(&format!(" {name} "), &format!(" {name}_total "))
+    })
+}
+
+impl Traffic {
+    pub(crate) fn sent(&self, lane: Lane, bytes: usize) {
+        self.lanes[lane as usize].sent_messages.inc();
+        self.lanes[lane as usize].sent_bytes.inc_by(bytes as u64);
+    }
+
+    pub(crate) fn received(&self, lane: Lane, bytes: usize) {
+        self.lanes[lane as usize].received_bytes.inc_by(bytes as u64);
+    }
+
+    pub(crate) fn dropped(&self, lane: Lane) {
+        self.lanes[lane as usize].dropped_messages.inc();
+    }
+
+    pub(crate) fn disconnected(&self) {
+        self.disconnections.inc();
+    }
+}
+
+impl Collector for Readings {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> std::fmt::Result {
+        let Readings { status, ledger, .. } = self;
+        let announced = status.announced_epoch.map_or(0, |epoch| epoch.0 + 1);
+        let checkpoint = status.checkpoint.as_ref();
+        let up = status.nodes.iter().filter(|node| node.up).count();
+        let gauges = [
+            ("ready", "1 if this node vouches for its answers", status.doubt.is_none().into()),
+            ("refusing_input", "1 under backpressure", status.door.is_some().into()),
+            ("closed_epochs", "Epochs closed", status.open_epoch.0),
+            ("announced_epochs", "Epochs announced", announced),
+            ("checkpointed_epochs", "Epochs saved", checkpoint.map_or(0, |it| it.epoch.0 + 1)),
+            (
+                "checkpoint_bytes",
+                "Size of the last checkpoint",
+                checkpoint.map_or(0, |it| it.bytes),
+            ),
+            ("nodes", "Nodes in the configuration", status.nodes.len() as u64),
+            ("nodes_up", "Nodes that the leader hears", up as u64),
+            ("connected_peers", "Nodes that this one is connected to", self.connected_peers),
+            ("backlog_bytes", "Records waiting for workers", status.backlog_bytes),
+            ("retained_batch_bytes", "Input not yet checkpointed", status.retained_batch_bytes),
+            ("disk_room_bytes", "Space left for fragments", self.room_bytes),
+            ("fragment_bytes", "Fragments on this node's disk", self.fragment_bytes),
+            ("missing_fragments", "Fragments this node must rebuild", ledger.missing_fragments),
+            ("pending_bytes", "Input taken but not acknowledged", ledger.pending_bytes),
+            ("ledger_term", "The Raft term", ledger.term),
+            ("ledger_applied_index", "The last Raft entry applied", ledger.applied),
+            ("ledger_log_entries", "Raft entries since the snapshot", ledger.log_entries),
+        ];
+        for (name, help, value) in gauges {
+            constant(&mut encoder, name, help, &ConstGauge::new(value as i64))?;
+        }
+        let repaired = ConstCounter::new(ledger.repaired);
+        constant(&mut encoder, "repaired_fragments", "Fragments rebuilt", &repaired)
+    }
+}
+
+fn constant(
+    encoder: &mut DescriptorEncoder,
+    name: &str,
+    help: &str,
+    metric: &impl EncodeMetric,
+) -> std::fmt::Result {
+    metric.encode(encoder.encode_descriptor(name, help, None, metric.metric_type())?)
+}

@@ -1,0 +1,148 @@
+//! Both formats, against Arrow's own writer and against damage.
+
+use std::sync::Arc;
+
+use arrow_array::*;
+use proptest::collection::vec;
+use proptest::prelude::*;
+
+use super::*;
+
+#[derive(BorshSerialize)]
+struct Sample(u64, i64, String);
+
+impl Row for Sample {
+    const COLUMNS: &[&str] = &["id", "delta", "note"];
+
+    fn read(row: &mut impl Fields) -> Result<Sample, Invalid> {
+        match (row.u64()?, row.i64()?) {
+            (_, 0) => Err(Invalid::new("must not be zero")),
+            (id, delta) => Ok(Sample(id, delta, row.str()?.to_owned())),
+        }
+    }
+}
+
+fn expected(rows: &[(u64, i64, String)]) -> Records {
+    let bytes = rows.iter().flat_map(|row| borsh::to_vec(row).unwrap()).collect();
+    Records { rows: rows.len() as u64, bytes }
+}
+
+fn complaint(format: Format, body: impl AsRef<[u8]>) -> String {
+    parse::<Sample>(format, body.as_ref()).unwrap_err().to_string()
+}
+
+/// A stream of two record batches, with the columns out of order.
+fn stream(id: ArrayRef, delta: ArrayRef, note: ArrayRef) -> Vec<u8> {
+    let all = RecordBatch::try_from_iter([("note", note), ("id", id), ("delta", delta)]).unwrap();
+    let mut writer = arrow_ipc::writer::StreamWriter::try_new(Vec::new(), &all.schema()).unwrap();
+    let half = all.num_rows() / 2;
+    writer.write(&all.slice(0, half)).unwrap();
+    writer.write(&all.slice(half, all.num_rows() - half)).unwrap();
+    writer.into_inner().unwrap()
+}
+
+/// The same rows as each of three sets of Arrow types.
+fn streams(rows: &[(u64, i64, String)]) -> [Vec<u8>; 3] {
+    let (ids, deltas) = (|| rows.iter().map(|row| row.0), || rows.iter().map(|row| row.1));
+    let notes = || rows.iter().map(|row| &row.2);
+    let id = Arc::new(UInt64Array::from_iter_values(ids()));
+    [
+        stream(
+            id.clone(),
+            Arc::new(Int8Array::from_iter_values(deltas().map(|it| it as i8))),
+            Arc::new(StringArray::from_iter_values(notes())),
+        ),
+        stream(
+            id,
+            Arc::new(Int32Array::from_iter_values(deltas().map(|it| it as i32))),
+            Arc::new(StringViewArray::from_iter_values(notes())),
+        ),
+        stream(
+            Arc::new(StringArray::from_iter_values(ids().map(|id| id.to_string()))),
+            Arc::new(Int64Array::from_iter_values(deltas())),
+            Arc::new(LargeStringArray::from_iter_values(notes())),
+        ),
+    ]
+}
+
+fn csv_of(rows: &[(u64, i64, String)]) -> Vec<u8> {
+    let lines = rows.iter().map(|(id, delta, note)| format!("\"{note}\",{delta:+},{id}\r\n"));
+    format!("\u{feff}note, delta,id\r\n{}", String::from_iter(lines)).into_bytes()
+}
+
+fn rows() -> impl Strategy<Value = Vec<(u64, i64, String)>> {
+    let id = prop_oneof![any::<u64>(), Just(u64::MAX), Just(0)];
+    vec((id, prop_oneof![-128..0i64, 1..128i64], "[a-zé,]{0,20}"), 0..20)
+}
+
+#[test]
+fn a_bad_row_of_csv_is_named_with_its_line_and_column() {
+    for (row, expected) in [
+        ("1,0,x", "row 2, line 4, column `delta`: must not be zero"),
+        ("-1,1,x", "column `id`: must be a whole number from 0 to 18446744073709551615, not `-1`"),
+        ("18446744073709551616,1,x", "row 2, line 4, column `id`"),
+        (",1,x", "row 2, line 4, column `id`"),
+        ("1,1.0,x", "row 2, line 4, column `delta`"),
+        ("1,--1,x", "row 2, line 4, column `delta`"),
+        ("1,1", "row 2, line 4: must have 3 fields, not 2"),
+    ] {
+        let complaint = complaint(Format::Csv, format!("id,delta,note\r\n1,1,x\r\n\r\n{row}"));
+        assert!(complaint.contains(expected), "{complaint}");
+    }
+}
+
+#[test]
+fn the_header_must_name_exactly_the_columns() {
+    for body in ["", "1,1,x", "id,delta", "id,id,note", "epoch,id,delta,note"] {
+        assert!(complaint(Format::Csv, body).contains("must name the columns `id,delta,note`"));
+    }
+}
+
+#[test]
+fn arrow_values_that_do_not_fit_are_named() {
+    let one = || Arc::new(Int8Array::from(vec![1, 1]));
+    let note = || Arc::new(StringArray::from(vec!["a", "b"]));
+    let ids: [(ArrayRef, _); 4] = [
+        (Arc::new(UInt64Array::from(vec![Some(1), None])), "row 2, column `id`: must be a whole"),
+        (Arc::new(Int64Array::from(vec![1, -5])), "not -5"),
+        (Arc::new(Float64Array::from(vec![1.0, 2.0])), "not the float 1.0"),
+        (Arc::new(BooleanArray::from(vec![true, true])), "column `id` must hold plain integers"),
+    ];
+    for (id, expected) in ids {
+        let complaint = complaint(Format::Arrow, stream(id, one(), note()));
+        assert!(complaint.contains(expected), "{complaint}");
+    }
+}
+
+#[test]
+fn an_arrow_stream_that_is_cut_inside_a_message_is_refused() {
+    let [whole, ..] = streams(&[(1, 1, "a".into()), (2, 1, "b".into())]);
+    assert!(complaint(Format::Arrow, &whole[..whole.len() - 9]).contains("cut short"));
+    assert!(complaint(Format::Arrow, whole.repeat(2)).contains("follows the end"));
+}
+
+proptest! {
+    #[test]
+    fn every_format_gives_the_same_records(rows in rows()) {
+        prop_assert_eq!(parse::<Sample>(Format::Csv, &csv_of(&rows)).unwrap(), expected(&rows));
+        for stream in streams(&rows) {
+            prop_assert_eq!(parse::<Sample>(Format::Arrow, &stream).unwrap(), expected(&rows));
+        }
+    }
+
+    /// Each case tries 400 damaged bodies. Set `PROPTEST_CASES` to fuzz for longer.
+    #[test]
+    fn no_damage_makes_a_parser_panic(
+        rows in rows(),
+        edits in vec(vec((any::<usize>(), prop_oneof![any::<u8>(), Just(0xFF), Just(0x7F), 0..9u8]), 1..4), 100),
+    ) {
+        let arrow = streams(&rows).map(|stream| (Format::Arrow, stream));
+        for (format, body) in arrow.into_iter().chain([(Format::Csv, csv_of(&rows))]) {
+            for edits in &edits {
+                let mut damaged = body.clone();
+                edits.iter().for_each(|&(at, byte)| damaged[at % body.len()] = byte);
+                let _ = parse::<Sample>(format, &damaged);
+            }
+        }
+    }
+}

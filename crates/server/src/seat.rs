@@ -1,0 +1,151 @@
+//! The engine that this node is running, and the threads that work it and flush it.
+//!
+//! Dataflow packets never touch the control thread. They go from the transport straight into the
+//! engine, and from the flushing thread straight into the socket.
+
+use std::io;
+use std::sync::Arc;
+use std::thread::JoinHandle;
+use std::time::Instant;
+
+use bytes::Bytes;
+use parking_lot::{Condvar, Mutex, RwLock};
+use tidewater_cluster::{NodeId, Seated};
+use tidewater_dataflow::Wake;
+use tidewater_pool::{Bell, Pool};
+
+use crate::control::{Event, Events};
+use crate::crew::{self, Priority};
+use crate::transport::{Inbox, Lane, Transport};
+
+/// Runs whichever engine the node has been given, if any.
+pub(crate) struct Seat {
+    current: Arc<Current>,
+    pool: Pool,
+    flusher: Option<JoinHandle<()>>,
+}
+
+struct Current {
+    seated: RwLock<Option<Seated>>,
+    signals: Arc<Signals>,
+}
+
+/// What an engine calls. It is apart from [`Current`], or the engine would keep itself alive.
+struct Signals {
+    bell: Bell,
+    events: Events,
+    flags: Mutex<Flags>,
+    raised: Condvar,
+}
+
+#[derive(Default)]
+struct Flags {
+    flush: bool,
+    stop: bool,
+}
+
+impl Seat {
+    pub(crate) fn spawn(threads: usize, transport: Arc<Transport>, events: Events) -> Seat {
+        let (pool, (flags, raised)) = (Pool::new(threads), Default::default());
+        let signals = Arc::new(Signals { bell: pool.bell(), events, flags, raised });
+        let current = Arc::new(Current { seated: RwLock::default(), signals });
+        let flushed = current.clone();
+        let flusher = crew::spawn("flush", Priority::Normal, move || flushed.flush_all(&transport));
+        Seat { current, pool, flusher: Some(flusher) }
+    }
+
+    /// For the engines that this seat will run.
+    pub(crate) fn wake(&self) -> Arc<dyn Wake> {
+        self.current.signals.clone()
+    }
+
+    /// For the transport.
+    pub(crate) fn inbox(&self) -> Arc<dyn Inbox> {
+        self.current.clone()
+    }
+
+    /// Runs `seated` from now on, and returns what it replaces.
+    pub(crate) fn replace(&self, seated: Option<Seated>) -> Option<Seated> {
+        let engine = seated.as_ref().map(|seated| seated.engine.clone());
+        let old = std::mem::replace(&mut *self.current.seated.write(), seated);
+        self.pool.run(engine);
+        self.current.signals.flush();
+        old
+    }
+}
+
+impl Drop for Seat {
+    fn drop(&mut self) {
+        self.current.signals.raise(|flags| flags.stop = true);
+        self.flusher.take().map(JoinHandle::join);
+    }
+}
+
+impl Current {
+    /// Has a thread to itself because its waits are far shorter than an async timer's millisecond.
+    fn flush_all(&self, transport: &Transport) {
+        let (started, mut deadline) = (Instant::now(), None);
+        while self.signals.wait_for_flush(deadline) {
+            deadline = self.seated().and_then(|seated| {
+                let flush = seated.engine.flush(started.elapsed());
+                let queue = |(seat, packet)| {
+                    transport.queue(seated.node_of(seat), Lane::Dataflow, packet);
+                    seated.node_of(seat)
+                };
+                let peers: Vec<NodeId> = flush.packets.into_iter().map(queue).collect();
+                peers.into_iter().for_each(|peer| transport.flush(peer));
+                flush.again.map(|at| started + at)
+            });
+        }
+    }
+
+    fn seated(&self) -> Option<Seated> {
+        self.seated.read().clone()
+    }
+}
+
+impl Inbox for Current {
+    fn receive(&self, from: NodeId, lane: Lane, message: Bytes) -> io::Result<()> {
+        if lane != Lane::Dataflow {
+            self.signals.events.send(Event::Message(from, borsh::from_slice(&message)?));
+        } else if let Some(seated) = self.seated()
+            && let Some(seat) = seated.seat_of(from)
+        {
+            seated.engine.receive(seat, message);
+        }
+        Ok(())
+    }
+}
+
+impl Signals {
+    fn raise(&self, set: impl FnOnce(&mut Flags)) {
+        set(&mut self.flags.lock());
+        self.raised.notify_one();
+    }
+
+    /// Returns false when it is time to stop.
+    fn wait_for_flush(&self, deadline: Option<Instant>) -> bool {
+        let (mut flags, idle) =
+            (self.flags.lock(), |flags: &mut Flags| !flags.flush && !flags.stop);
+        match deadline {
+            Some(deadline) => _ = self.raised.wait_while_until(&mut flags, idle, deadline),
+            None => self.raised.wait_while(&mut flags, idle),
+        }
+        flags.flush = false;
+        !flags.stop
+    }
+}
+
+impl Wake for Signals {
+    fn work(&self) {
+        self.bell.ring();
+    }
+
+    fn flush(&self) {
+        self.raise(|flags| flags.flush = true);
+    }
+
+    fn completed(&self) {
+        self.events.send(Event::Completed);
+    }
+}

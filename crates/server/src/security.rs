@@ -1,0 +1,48 @@
+//! Who may talk to a cluster: nodes prove themselves with certificates, clients with tokens.
+//!
+//! Beside `cluster.toml`, a secured cluster's folder holds:
+//!
+//! ```text
+//! ca.pem                      for every node and client
+//! node-I.pem, node-I.key      for node I alone
+//! read.token, write.token     for clients; nodes know only their hashes
+//! admin.token, ca.key         for the operator
+//! ```
+
+mod authority;
+mod tls;
+mod tokens;
+
+use std::fs::OpenOptions;
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+
+pub(crate) use self::tls::{Stream, Tls};
+pub(crate) use self::tokens::Role;
+pub use self::tokens::TokenHashes;
+use crate::Config;
+
+/// Makes a certificate authority, a certificate for each node and a token for each role, in the
+/// configuration's folder, and makes the configuration require them.
+pub fn secure(config: &mut Config) -> Result<()> {
+    authority::issue(config)?;
+    config.tokens = Some(tokens::issue(&config.dir)?);
+    Ok(())
+}
+
+/// Writes a new file that only its owner can read, from the moment it exists.
+fn write_private(path: &Path, contents: &str) -> Result<()> {
+    let file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path);
+    file.and_then(|mut file| file.write_all(contents.as_bytes()))
+        .with_context(|| format!("cannot create {}", path.display()))
+}
+
+/// Bytes from the operating system's generator, fit for secrets.
+pub fn random_bytes<const N: usize>() -> [u8; N] {
+    let mut bytes = [0; N];
+    getrandom::fill(&mut bytes).expect("the operating system has a source of randomness");
+    bytes
+}

@@ -1,0 +1,208 @@
+//! Starting and stopping one node.
+
+use std::collections::HashMap;
+use std::path::PathBuf;
+use std::sync::{Arc, mpsc};
+use std::thread::JoinHandle;
+use std::time::Instant;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use tidewater_cluster::{Node, NodeId, Stored};
+use tidewater_dataflow::Engine;
+use tokio::net::TcpListener;
+use tokio::runtime::{self, Runtime};
+use tokio::sync::watch;
+
+use crate::control::{Control, Event, Events};
+use crate::crew::{self, Crew, Priority};
+use crate::disk::{Disk, Owner};
+use crate::http::{self, Api};
+use crate::metrics::Metrics;
+use crate::seat::Seat;
+use crate::security::{Tls, random_bytes};
+use crate::transport::{Identity, Transport};
+use crate::view::{FEED_EPOCHS, View};
+use crate::{Config, Job, listen};
+
+/// What is particular to one node.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// The node's place in the configuration, from 0.
+    pub id: u32,
+    /// The folder for its log and fragments.
+    pub data: PathBuf,
+    /// Threads for the dataflow. By default, the nodes on a machine share its cores equally.
+    pub threads: Option<usize>,
+}
+
+/// A running node. Dropping it stops the node at once, which is always safe.
+pub struct Server {
+    stopper: Stopper,
+    thread: Option<JoinHandle<Result<()>>>,
+}
+
+/// Asks a [`Server`] to stop, from any thread.
+#[derive(Clone)]
+pub struct Stopper {
+    stopping: watch::Sender<bool>,
+    events: Events,
+}
+
+impl Server {
+    /// Opens the node's ports and data folder, and starts its threads. An error fits on one line.
+    pub fn start(job: &Job, config: &Config, options: &Options) -> Result<Server> {
+        let (events, queue) = mpsc::channel();
+        let stopper = Stopper { stopping: watch::Sender::default(), events: Events(events) };
+        let (job, config, options) = (job.clone(), config.clone(), options.clone());
+        let (started, outcome) = mpsc::channel();
+        // The control thread builds and drops the runtimes, which the caller could not do in one.
+        let handles = stopper.clone();
+        let thread = crew::spawn("control", Priority::Normal, move || {
+            let mut parts = Parts::assemble(job, config, &options, handles)?;
+            started.send(()).ok();
+            parts.control.run(&queue)
+        });
+        let server = Server { stopper, thread: Some(thread) };
+        match outcome.recv() {
+            Ok(()) => Ok(server),
+            Err(_) => Err(server.wait().err().unwrap_or_else(|| anyhow!("the node did not start"))),
+        }
+    }
+
+    /// For stopping the node while another thread [waits](Server::wait).
+    pub fn stopper(&self) -> Stopper {
+        self.stopper.clone()
+    }
+
+    /// Whether [`Server::wait`] would return at once.
+    pub fn has_stopped(&self) -> bool {
+        self.thread.as_ref().is_none_or(JoinHandle::is_finished)
+    }
+
+    /// Waits for the node to stop. An error says why it could not go on.
+    pub fn wait(mut self) -> Result<()> {
+        let thread = self.thread.take().expect("only dropping or waiting takes the thread");
+        thread.join().map_err(|_| anyhow!("the control thread panicked"))?
+    }
+}
+
+impl Drop for Server {
+    fn drop(&mut self) {
+        self.stopper.events.send(Event::Stop);
+        self.thread.take().map(JoinHandle::join);
+    }
+}
+
+impl Stopper {
+    /// Takes no more requests, gives those in hand a few seconds, and then stops the node.
+    pub fn stop(&self) {
+        self.stopping.send_replace(true);
+    }
+}
+
+/// Everything that a node runs, in the order in which it is stopped.
+struct Parts {
+    _clients: Runtime,
+    _peers: Runtime,
+    control: Control,
+}
+
+impl Parts {
+    fn assemble(job: Job, config: Config, options: &Options, stopper: Stopper) -> Result<Parts> {
+        let (id, Stopper { stopping, events }) = (NodeId(options.id), stopper);
+        let view = watch::Sender::<View>::default();
+        let last = config.nodes.len() - 1;
+        let addresses = config.nodes.get(id.0 as usize);
+        let addresses = addresses.with_context(|| format!("--id must be from 0 to {last}"))?;
+        let tls = credentials(&config, id)?;
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let threads =
+            options.threads.unwrap_or(cores.div_ceil(config.neighbours(addresses))).max(1);
+
+        let (metrics, fingerprint) = (Arc::new(Metrics::new()), config.fingerprint(&job.name));
+        let owner = Owner { cluster: config.name.clone(), fingerprint, node: id };
+        let reports = events.clone();
+        let report = move |id, result| reports.send(Event::Disk(id, result));
+        let (disk, stored) = Disk::open(&options.data, &owner, &metrics.syncs, report)?;
+        let (for_clients, for_peers) =
+            (listen::bind(&addresses.http)?, listen::bind(&addresses.peer)?);
+
+        let identity = Identity { node: id, fingerprint, tls: tls.clone() };
+        let peer_addresses = config.nodes.iter().map(|node| node.peer.clone()).collect();
+        let transport = Arc::new(Transport::new(identity, peer_addresses, metrics.traffic.clone()));
+        let seat = Seat::spawn(threads, transport.clone(), events.clone());
+        let control = Control {
+            node: build_node(&job, &config, id, stored, &seat)?,
+            started: Instant::now(),
+            events: events.clone(),
+            transport: transport.clone(),
+            seat,
+            // Look-ups wait for workers' locks, and must not take every thread while they do.
+            urgent: Crew::spawn("urgent", threads.min(16) + 2, Priority::Normal),
+            background: Crew::spawn("background", threads, Priority::Background),
+            disk,
+            view: view.clone(),
+            metrics: metrics.clone(),
+            waiting: HashMap::new(),
+        };
+
+        tracing::info!(node = id.0, http = %addresses.http, threads, tls = tls.is_some(), "starting");
+        let peers = runtime("peers", threads.div_ceil(8))?;
+        peers.spawn(transport.run(register(for_peers, &peers)?, control.seat.inbox()));
+        let clients = runtime("clients", threads.div_ceil(4).clamp(2, 4))?;
+        let api = Api::new(
+            job,
+            config,
+            id,
+            events.clone(),
+            view.subscribe(),
+            stopping.subscribe(),
+            metrics,
+        );
+        let listener = register(for_clients, &clients)?;
+        clients.spawn(async move {
+            http::serve(listener, tls, api).await;
+            events.send(Event::Stop);
+        });
+        Ok(Parts { _clients: clients, _peers: peers, control })
+    }
+}
+
+/// The node's certificate and key, unless the cluster is one that may go without.
+fn credentials(config: &Config, id: NodeId) -> Result<Option<Tls>> {
+    if config.tokens.is_some() {
+        return Tls::load(&config.dir, id).map(Some);
+    }
+    ensure!(
+        config.insecure || config.is_loopback(),
+        "this cluster reaches beyond loopback without TLS or tokens; make them with `init --hosts`, \
+         or pass --insecure if everyone on the network may read and change its data"
+    );
+    Ok(None)
+}
+
+fn build_node(job: &Job, config: &Config, id: NodeId, stored: Stored, seat: &Seat) -> Result<Node> {
+    let mut settings =
+        tidewater_cluster::Config::new(id, config.nodes.len() as u32, config.workers);
+    settings.replicas = config.replicas;
+    settings.ledger.fingerprint = config.fingerprint(&job.name);
+    settings.ledger.epoch_every = config.epoch_every.0;
+    settings.ledger.retained_epochs = settings.ledger.retained_epochs.max(FEED_EPOCHS + 1);
+    let (dataflow, wake) = (job.dataflow().clone(), seat.wake());
+    let build =
+        move |setup| Engine::new(&dataflow, setup, wake.clone()).map_err(|it| it.to_string());
+    let seed = u64::from_le_bytes(random_bytes());
+    Node::new(settings, stored, Box::new(build), seed, Default::default())
+        .map_err(|it| anyhow!("{it}"))
+}
+
+fn runtime(name: &str, threads: usize) -> Result<Runtime> {
+    let mut builder = runtime::Builder::new_multi_thread();
+    builder.thread_name(name).worker_threads(threads).enable_all();
+    builder.build().context("cannot start the network's threads")
+}
+
+fn register(listener: std::net::TcpListener, runtime: &Runtime) -> Result<TcpListener> {
+    let _inside = runtime.enter();
+    Ok(TcpListener::from_std(listener)?)
+}

@@ -1,0 +1,106 @@
+//! Making connections. Of each pair, the node with the lower id dials and the other accepts.
+
+use std::io;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use tidewater_ledger::NodeId;
+use tokio::net::{TcpStream, lookup_host};
+use tokio::time::{interval, timeout};
+
+use super::handshake::{Hello, refusal};
+use super::link::Connection;
+use crate::Address;
+use crate::security::{Stream, Tls};
+
+/// The time allowed for reaching a peer, and again for the handshake.
+const PATIENCE: Duration = Duration::from_secs(3);
+/// While nothing answers, a fresh attempt joins the earlier ones this often. Left to itself, TCP
+/// would repeat a lost SYN only after one second, then after longer.
+const ATTEMPT_EVERY: Duration = Duration::from_millis(250);
+
+/// What a node proves about itself to its peers, and demands of them.
+pub(crate) struct Identity {
+    pub(crate) node: NodeId,
+    pub(crate) fingerprint: u64,
+    pub(crate) tls: Option<Tls>,
+}
+
+impl Identity {
+    pub(super) async fn dial(&self, peer: NodeId, address: &Address) -> io::Result<Connection> {
+        let socket = timeout(PATIENCE, reach(address)).await??;
+        tune(&socket)?;
+        let handshake = async {
+            match &self.tls {
+                Some(tls) => Ok(self.greet(peer, tls.connect(peer, socket).await?).await?.into()),
+                None => Ok(plain(self.greet(peer, socket).await?)),
+            }
+        };
+        timeout(PATIENCE, handshake).await?
+    }
+
+    pub(super) async fn accept(&self, mut socket: TcpStream) -> io::Result<(NodeId, Connection)> {
+        tune(&socket)?;
+        let handshake = async {
+            let Some(tls) = &self.tls else {
+                return Ok((self.answer(&mut socket).await?, plain(socket)));
+            };
+            let mut stream = tls.accept_peer(socket).await?;
+            let peer = self.answer(&mut stream).await?;
+            if !Tls::is_from(&stream, peer) {
+                return Err(refusal("its certificate is another node's"));
+            }
+            Ok((peer, stream.into()))
+        };
+        timeout(PATIENCE, handshake).await?
+    }
+
+    async fn greet<S: Stream>(&self, peer: NodeId, mut stream: S) -> io::Result<S> {
+        let ours = Hello::new(self.fingerprint, self.node, peer);
+        ours.write(&mut stream).await?;
+        ours.check(&Hello::read(&mut stream).await?)?;
+        Ok(stream)
+    }
+
+    /// Replies even to a greeting that it refuses, so that both ends can log why.
+    async fn answer(&self, stream: &mut impl Stream) -> io::Result<NodeId> {
+        let theirs = Hello::read(stream).await?;
+        let ours = Hello::new(self.fingerprint, self.node, theirs.from);
+        ours.write(stream).await?;
+        ours.check(&theirs)?;
+        Ok(theirs.from)
+    }
+}
+
+async fn reach(address: &Address) -> io::Result<TcpStream> {
+    let found: Vec<SocketAddr> = lookup_host((&*address.host, address.port)).await?.collect();
+    let (mut attempts, mut tick) = (FuturesUnordered::new(), interval(ATTEMPT_EVERY));
+    loop {
+        tokio::select! {
+            _ = tick.tick() => attempts.push(TcpStream::connect(&found[..])),
+            Some(outcome) = attempts.next() => return outcome,
+        }
+    }
+}
+
+fn tune(socket: &TcpStream) -> io::Result<()> {
+    // Bytes queued in the kernel cannot be overtaken, so keep few there that are not yet on the wire.
+    #[cfg(target_os = "linux")]
+    socket2::SockRef::from(socket).set_tcp_notsent_lowat(128 << 10)?;
+    socket.set_nodelay(true)
+}
+
+/// Unlike those of a TLS stream, a socket's two directions need no lock between them.
+fn plain(socket: TcpStream) -> Connection {
+    let (reader, writer) = socket.into_split();
+    Connection { reader: Box::new(reader), writer: Box::new(writer) }
+}
+
+impl<S: Stream> From<S> for Connection {
+    fn from(stream: S) -> Connection {
+        let (reader, writer) = tokio::io::split(stream);
+        Connection { reader: Box::new(reader), writer: Box::new(writer) }
+    }
+}

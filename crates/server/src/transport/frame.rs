@@ -1,0 +1,222 @@
+//! Messages as frames, so that a small urgent message can pass a large one on the same connection.
+//!
+//! ```text
+//! | lane: u8 | remaining: u32 LE | min(remaining, FRAME_BYTES) bytes of the message |
+//! ```
+//!
+//! `remaining` counts what is left of the lane's current message, this frame included. Within a
+//! lane, messages keep their order.
+
+use std::collections::VecDeque;
+use std::io;
+
+use bytes::{Buf, Bytes};
+
+/// The longest that one message can hold up a more urgent one: 0.16 ms at 200 MB/s.
+const FRAME_BYTES: usize = 32 << 10;
+/// No message is longer, and no lane queues more.
+pub(super) const MAX_LANE_BYTES: usize = 256 << 20;
+const HEADER_BYTES: usize = 5;
+/// In place of a lane, marks a frame that only shows the connection to be alive.
+const PING: u8 = 0xFF;
+
+/// The kinds of traffic between nodes, most urgent first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Lane {
+    /// Small messages that something is waiting for: votes, commits, questions.
+    Control,
+    /// Records and progress, from one engine to another.
+    Dataflow,
+    /// Large messages that something is waiting for: fragments of batches, long answers.
+    Payload,
+    /// Checkpoints and repair.
+    Bulk,
+}
+
+impl Lane {
+    pub(crate) const ALL: [Lane; 4] = [Lane::Control, Lane::Dataflow, Lane::Payload, Lane::Bulk];
+}
+
+/// Messages waiting to be sent on one connection.
+#[derive(Default)]
+pub(super) struct Framer {
+    lanes: [Queue; Lane::ALL.len()],
+    ping: bool,
+}
+
+#[derive(Default)]
+struct Queue {
+    messages: VecDeque<Bytes>,
+    bytes: usize,
+}
+
+impl Framer {
+    /// Returns false, dropping the message, if its lane is full.
+    pub(super) fn push(&mut self, lane: Lane, message: Bytes) -> bool {
+        let queue = &mut self.lanes[lane as usize];
+        let fits = queue.bytes + message.len() <= MAX_LANE_BYTES;
+        if fits {
+            queue.bytes += message.len();
+            queue.messages.push_back(message);
+        }
+        fits
+    }
+
+    pub(super) fn ping(&mut self) {
+        self.ping = true;
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        !self.ping && self.lanes.iter().all(|queue| queue.messages.is_empty())
+    }
+
+    /// Appends the most urgent frames to `out`, until it holds `enough` or nothing is left.
+    pub(super) fn fill(&mut self, out: &mut Vec<u8>, enough: usize) {
+        if std::mem::take(&mut self.ping) {
+            out.extend([PING, 0, 0, 0, 0]);
+        }
+        for (lane, queue) in (0u8..).zip(&mut self.lanes) {
+            while out.len() < enough
+                && let Some(message) = queue.messages.front_mut()
+            {
+                let len = message.len().min(FRAME_BYTES);
+                out.push(lane);
+                out.extend((message.len() as u32).to_le_bytes());
+                out.extend_from_slice(&message[..len]);
+                message.advance(len);
+                queue.bytes -= len;
+                if message.is_empty() {
+                    queue.messages.pop_front();
+                }
+            }
+        }
+    }
+}
+
+/// Puts the frames of one connection back together.
+#[derive(Default)]
+pub(super) struct Deframer {
+    lanes: [Partial; Lane::ALL.len()],
+}
+
+#[derive(Default)]
+struct Partial {
+    bytes: Vec<u8>,
+    remaining: usize,
+}
+
+impl Deframer {
+    /// Takes the whole frames at the start of `input`, and returns how many bytes they were.
+    pub(super) fn read(
+        &mut self,
+        input: &[u8],
+        mut deliver: impl FnMut(Lane, Bytes) -> io::Result<()>,
+    ) -> io::Result<usize> {
+        let mut rest = input;
+        while let Some((&[lane, remaining @ ..], body)) = rest.split_first_chunk::<HEADER_BYTES>() {
+            let remaining = u32::from_le_bytes(remaining) as usize;
+            if (lane, remaining) == (PING, 0) {
+                rest = body;
+                continue;
+            }
+            let lane = *Lane::ALL.get(usize::from(lane)).ok_or_else(|| bad("an unknown lane"))?;
+            let Some((frame, after)) = body.split_at_checked(remaining.min(FRAME_BYTES)) else {
+                break;
+            };
+            if let Some(message) = self.lanes[lane as usize].add(remaining, frame)? {
+                deliver(lane, message)?;
+            }
+            rest = after;
+        }
+        Ok(input.len() - rest.len())
+    }
+}
+
+impl Partial {
+    fn add(&mut self, remaining: usize, frame: &[u8]) -> io::Result<Option<Bytes>> {
+        if remaining > MAX_LANE_BYTES {
+            return Err(bad("a length over the limit"));
+        } else if self.remaining == 0 {
+            self.bytes.reserve_exact(remaining);
+        } else if self.remaining != remaining {
+            return Err(bad("a length that does not continue its message"));
+        }
+        self.bytes.extend_from_slice(frame);
+        self.remaining = remaining - frame.len();
+        Ok((self.remaining == 0).then(|| std::mem::take(&mut self.bytes).into()))
+    }
+}
+
+fn bad(what: &str) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, format!("a frame has {what}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    /// Feeds `wire` to a deframer `step` bytes at a time.
+    fn deframe(wire: &[u8], step: usize) -> io::Result<Vec<(Lane, Bytes)>> {
+        let (mut deframer, mut buffer, mut messages) = (Deframer::default(), vec![], vec![]);
+        for piece in wire.chunks(step) {
+            buffer.extend_from_slice(piece);
+            let used = deframer.read(&buffer, |lane, message| {
+                messages.push((lane, message));
+                Ok(())
+            })?;
+            buffer.drain(..used);
+        }
+        Ok(messages)
+    }
+
+    #[test]
+    fn an_urgent_message_passes_a_bulk_one_that_is_half_sent() {
+        let (mut framer, mut wire) = (Framer::default(), Vec::new());
+        framer.push(Lane::Bulk, vec![7; 1 << 20].into());
+        framer.fill(&mut wire, 1);
+        framer.push(Lane::Control, "vote".into());
+        framer.fill(&mut wire, FRAME_BYTES + HEADER_BYTES + 1);
+        assert_eq!(deframe(&wire, 999).unwrap(), [(Lane::Control, "vote".into())]);
+    }
+
+    #[test]
+    fn a_full_lane_drops_messages_and_spares_the_others() {
+        let (mut framer, message) = (Framer::default(), Bytes::from(vec![0; 1 << 20]));
+        let taken = (0..999).filter(|_| framer.push(Lane::Bulk, message.clone())).count();
+        assert_eq!(taken << 20, MAX_LANE_BYTES);
+        assert!(framer.push(Lane::Control, message));
+    }
+
+    proptest! {
+        #[test]
+        fn each_lane_delivers_its_messages_whole_and_in_order(
+            plan in vec((0..4usize, prop_oneof![0..99usize, Just(FRAME_BYTES), 0..99_999usize], any::<bool>()), 0..12),
+            step in 1..70_000usize,
+        ) {
+            let (mut framer, mut wire, mut sent) = (Framer::default(), vec![], vec![]);
+            for (lane, len, send_some) in plan {
+                let message: Bytes = (0..len).map(|at| (at % 251 + sent.len()) as u8).collect();
+                framer.push(Lane::ALL[lane], message.clone());
+                sent.push((Lane::ALL[lane], message));
+                if send_some {
+                    let enough = wire.len() + 1;
+                    framer.ping();
+                    framer.fill(&mut wire, enough + HEADER_BYTES);
+                }
+            }
+            framer.fill(&mut wire, usize::MAX);
+            let mut received = deframe(&wire, step).unwrap();
+            sent.sort_by_key(|(lane, _)| *lane as u8);
+            received.sort_by_key(|(lane, _)| *lane as u8);
+            prop_assert!(framer.is_empty() && sent == received);
+        }
+
+        #[test]
+        fn no_bytes_make_the_deframer_panic(wire in vec(prop_oneof![0..5u8, Just(0), any::<u8>()], 0..200)) {
+            let _ = deframe(&wire, 7);
+        }
+    }
+}

@@ -1,0 +1,191 @@
+//! The transport over real sockets, with and without TLS.
+
+use std::net::SocketAddr;
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
+use tempfile::TempDir;
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+
+use super::*;
+use crate::security::Tls;
+use crate::{CONFIG_FORMAT, Config, EpochEvery, NodeAddresses};
+
+type Received = mpsc::UnboundedReceiver<(NodeId, Lane, Bytes)>;
+
+impl Inbox for mpsc::UnboundedSender<(NodeId, Lane, Bytes)> {
+    fn receive(&self, from: NodeId, lane: Lane, message: Bytes) -> io::Result<()> {
+        self.send((from, lane, message)).map_err(io::Error::other)
+    }
+}
+
+fn address(socket: SocketAddr) -> Address {
+    socket.to_string().parse().unwrap()
+}
+
+async fn listen() -> (TcpListener, SocketAddr) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let socket = listener.local_addr().unwrap();
+    (listener, socket)
+}
+
+fn plain(node: u32) -> Identity {
+    Identity { node: NodeId(node), fingerprint: 7, tls: None }
+}
+
+/// Claims to be `node`, with the key of `holder`.
+fn certified(dir: &Path, node: u32, holder: u32) -> Identity {
+    Identity { tls: Some(Tls::load(dir, NodeId(holder)).unwrap()), ..plain(node) }
+}
+
+fn authority() -> TempDir {
+    let dir = TempDir::new().unwrap();
+    let any = || Address { host: "localhost".into(), port: 1 };
+    let mut config = Config {
+        format: CONFIG_FORMAT,
+        name: "test".into(),
+        workers: 1,
+        replicas: 1,
+        epoch_every: EpochEvery(None),
+        insecure: false,
+        tokens: None,
+        nodes: vec![NodeAddresses { http: any(), peer: any() }; 3],
+        dir: dir.path().into(),
+    };
+    crate::secure(&mut config).unwrap();
+    dir
+}
+
+/// Starts a node of a pair, which looks for node 1 at `acceptor`.
+fn start(
+    identity: Identity,
+    listener: TcpListener,
+    acceptor: SocketAddr,
+) -> (Arc<Transport>, Received) {
+    let transport =
+        Arc::new(Transport::new(identity, vec![address(acceptor); 2], Traffic::default()));
+    let (inbox, received) = mpsc::unbounded_channel();
+    tokio::spawn(transport.clone().run(listener, Arc::new(inbox)));
+    (transport, received)
+}
+
+/// Sends until something arrives, as the layers above do.
+async fn get_through(from: &Transport, to: u32, received: &mut Received, text: &'static str) {
+    for _ in 0..600 {
+        from.send(NodeId(to), Lane::Control, text.into());
+        while let Ok(Some((.., message))) =
+            timeout(Duration::from_millis(50), received.recv()).await
+        {
+            if message == text {
+                return;
+            }
+        }
+    }
+    panic!("`{text}` never arrived");
+}
+
+/// Whether each end accepts the other.
+async fn shake_hands(dialler: Identity, acceptor: Identity) -> (io::Result<()>, io::Result<()>) {
+    let (listener, socket) = listen().await;
+    let (accept, address) =
+        (async { acceptor.accept(listener.accept().await?.0).await }, address(socket));
+    let (dialled, accepted) = tokio::join!(dialler.dial(NodeId(1), &address), accept);
+    (dialled.map(drop), accepted.map(drop))
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_flood_arrives_whole_and_an_urgent_message_overtakes_it() {
+    let dir = authority();
+    let secured = [certified(dir.path(), 0, 0), certified(dir.path(), 1, 1)];
+    for [first, second] in [[plain(0), plain(1)], secured] {
+        let (listener, socket) = listen().await;
+        let (_receiver, mut received) = start(second, listener, socket);
+        let (sender, _replies) = start(first, listen().await.0, socket);
+        get_through(&sender, 1, &mut received, "hello").await;
+
+        let block: Bytes = (0..16_000_001u32).map(|at| (at % 251) as u8).collect();
+        (0..4).for_each(|_| sender.queue(NodeId(1), Lane::Bulk, block.clone()));
+        sender.send(NodeId(1), Lane::Dataflow, "urgent".into());
+        let mut order = Vec::new();
+        while order.len() < 5 {
+            let (from, lane, message) = received.recv().await.unwrap();
+            assert!(from == NodeId(0) && (lane != Lane::Bulk || message == block));
+            order.extend((lane != Lane::Control).then_some(lane));
+        }
+        assert_ne!(order.last(), Some(&Lane::Dataflow));
+    }
+}
+
+#[tokio::test]
+async fn a_connection_that_goes_silent_is_replaced() {
+    let ((listener, socket), (proxy, proxied)) = (listen().await, listen().await);
+    let swallow = Arc::new(AtomicBool::new(false));
+    let swallowing = swallow.clone();
+    tokio::spawn(async move {
+        loop {
+            let (mut near, _) = proxy.accept().await.unwrap();
+            let (mut far, swallow) =
+                (TcpStream::connect(socket).await.unwrap(), swallowing.clone());
+            tokio::spawn(async move {
+                tokio::select! {
+                    _ = tokio::io::copy_bidirectional(&mut near, &mut far) => return,
+                    () = async { while !swallow.swap(false, SeqCst) { sleep(REDIAL_AFTER).await } } => {}
+                }
+                // Both sockets stay open, so neither node is told.
+                std::future::pending::<()>().await;
+            });
+        }
+    });
+    let (second, mut at_second) = start(plain(1), listener, socket);
+    let (first, mut at_first) = start(plain(0), listen().await.0, proxied);
+    get_through(&first, 1, &mut at_second, "before").await;
+
+    swallow.store(true, SeqCst);
+    while swallow.load(SeqCst) {
+        sleep(REDIAL_AFTER).await;
+    }
+    get_through(&second, 0, &mut at_first, "after").await;
+}
+
+#[tokio::test]
+async fn nodes_of_different_clusters_tell_each_other_so() {
+    let (dialled, accepted) = shake_hands(Identity { fingerprint: 8, ..plain(0) }, plain(1)).await;
+    for error in [dialled.unwrap_err(), accepted.unwrap_err()] {
+        assert!(
+            is_refusal(&error) && error.to_string().contains("another cluster.toml"),
+            "{error}"
+        );
+    }
+    let (dialled, _) = shake_hands(plain(0), plain(2)).await;
+    assert!(dialled.unwrap_err().to_string().contains("it is node 2"));
+}
+
+#[tokio::test]
+async fn a_node_without_its_own_certificate_is_turned_away() {
+    let (ours, theirs) = (authority(), authority());
+    let (ours, theirs) = (ours.path(), theirs.path());
+    let (dialled, accepted) = shake_hands(certified(ours, 0, 0), certified(ours, 1, 1)).await;
+    assert!(dialled.is_ok() && accepted.is_ok());
+
+    // The stranger trusts our authority, so it is we who must refuse.
+    std::fs::copy(ours.join("ca.pem"), theirs.join("ca.pem")).unwrap();
+    for impostor in [plain(0), certified(theirs, 0, 0), certified(ours, 0, 2)] {
+        assert!(shake_hands(impostor, certified(ours, 1, 1)).await.1.is_err());
+    }
+    for impostor in [plain(1), certified(theirs, 1, 1), certified(ours, 1, 2)] {
+        assert!(shake_hands(certified(ours, 0, 0), impostor).await.0.is_err());
+    }
+}
+
+#[tokio::test]
+async fn a_stranger_does_not_disturb_a_connection() {
+    let (listener, socket) = listen().await;
+    let (_second, mut received) = start(plain(1), listener, socket);
+    let (first, _replies) = start(plain(0), listen().await.0, socket);
+    get_through(&first, 1, &mut received, "before").await;
+    TcpStream::connect(socket).await.unwrap().write_all(&[0xAB; 99]).await.unwrap();
+    plain(9).dial(NodeId(1), &address(socket)).await.ok();
+    get_through(&first, 1, &mut received, "after").await;
+}

@@ -1,0 +1,67 @@
+//! What the control thread publishes for HTTP handlers, so that most need not ask it.
+
+use std::collections::VecDeque;
+
+use tidewater_cluster::{Announcement, Backpressure, ClusterId, Doubt, Standing};
+use tidewater_progress::Epoch;
+
+/// How far behind the latest announcement a client may ask for announcements and the feed.
+pub(crate) const FEED_EPOCHS: u64 = 300;
+/// How far behind the latest announcement a client may look things up.
+pub(crate) const LOOKUP_EPOCHS: u64 = 20;
+/// More than is promised, so that a burst of announcements does not outrun a subscriber.
+const KEPT_ANNOUNCEMENTS: usize = 4096;
+
+/// The node as of its last step.
+#[derive(Default)]
+pub(crate) struct View {
+    pub(crate) health: Health,
+    /// Consecutive epochs.
+    announcements: VecDeque<Announcement>,
+}
+
+/// What the node knows, and whether it can serve.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) struct Health {
+    pub(crate) cluster: Option<ClusterId>,
+    /// Seeds the hashing of keys to workers.
+    pub(crate) secret: Option<u64>,
+    pub(crate) doubt: Option<Doubt>,
+    pub(crate) door: Option<Backpressure>,
+}
+
+impl Default for Health {
+    fn default() -> Health {
+        let doubt = Some(Doubt::Ledger(Standing::Forming));
+        Health { cluster: None, secret: None, doubt, door: None }
+    }
+}
+
+impl View {
+    pub(crate) fn announce(&mut self, announcement: Announcement) {
+        if self.latest().is_some_and(|latest| latest.0 + 1 != announcement.epoch.0) {
+            // The node was away for longer than announcements are retained.
+            self.announcements.clear();
+        } else if self.announcements.len() == KEPT_ANNOUNCEMENTS {
+            self.announcements.pop_front();
+        }
+        self.announcements.push_back(announcement);
+    }
+
+    pub(crate) fn latest(&self) -> Option<Epoch> {
+        self.announcements.back().map(|announcement| announcement.epoch)
+    }
+
+    pub(crate) fn oldest(&self) -> Option<Epoch> {
+        self.announcements.front().map(|announcement| announcement.epoch)
+    }
+
+    pub(crate) fn announcement(&self, epoch: Epoch) -> Option<Announcement> {
+        let index = epoch.0.checked_sub(self.oldest()?.0)?;
+        self.announcements.get(usize::try_from(index).ok()?).copied()
+    }
+
+    pub(crate) fn has_announced(&self, epoch: Epoch) -> bool {
+        self.latest().is_some_and(|latest| epoch <= latest)
+    }
+}

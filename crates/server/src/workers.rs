@@ -1,0 +1,115 @@
+//! Asking a job's workers about an announced epoch.
+
+use std::sync::{Arc, OnceLock};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use tidewater_cluster::{Ask, Failure, Reply};
+use tidewater_dataflow::Router;
+use tidewater_progress::{Epoch, Generation, WorkerId};
+
+use crate::Problem;
+use crate::http::Api;
+use crate::view::LOOKUP_EPOCHS;
+
+/// The state of a job's own HTTP routes: their way to the workers, wherever those run.
+#[derive(Clone)]
+pub struct Workers(pub(crate) Arc<Api>);
+
+/// The job as of one announced epoch.
+///
+/// All its answers come from one line of execution, so a look-up in several steps may pass inner
+/// names from one to the next. If a fault ends that line, the next step fails with `503`.
+#[derive(Clone)]
+pub struct Snapshot {
+    api: Arc<Api>,
+    epoch: Epoch,
+    router: Router,
+    generation: Arc<OnceLock<Generation>>,
+}
+
+impl Workers {
+    /// The job as of `epoch`, or as of the latest announcement. Epochs that are too old get `410`.
+    pub async fn as_of(&self, epoch: Option<Epoch>) -> Result<Snapshot, Problem> {
+        Snapshot::new(&self.0, epoch, LOOKUP_EPOCHS).await
+    }
+}
+
+impl Snapshot {
+    pub(crate) async fn new(
+        api: &Arc<Api>,
+        epoch: Option<Epoch>,
+        retained: u64,
+    ) -> Result<Snapshot, Problem> {
+        let (latest, secret) =
+            api.settle(epoch, |view| (view.latest(), view.health.secret)).await?;
+        let secret = secret.ok_or_else(|| Problem::unavailable("this node is still starting"))?;
+        let epoch = epoch.or(latest);
+        let epoch = epoch.ok_or_else(|| Problem::not_found("no epoch has been announced yet"))?;
+        Problem::check_retained(epoch, latest, retained)?;
+        let router = Router::new(secret, api.config.workers);
+        Ok(Snapshot { api: api.clone(), epoch, router, generation: Arc::default() })
+    }
+
+    /// The epoch that every answer is about.
+    pub fn epoch(&self) -> Epoch {
+        self.epoch
+    }
+
+    /// How many workers the job has.
+    pub fn workers(&self) -> u32 {
+        self.api.config.workers
+    }
+
+    /// The same router that the dataflow sees.
+    pub fn router(&self) -> &Router {
+        &self.router
+    }
+
+    /// Calls what one worker registered with `scope.answer(name, …)`. If the epoch is closed but not
+    /// yet announced, this waits a few seconds for it. If it is not closed, the problem is `404`.
+    pub async fn ask<Q: BorshSerialize, A: BorshDeserialize>(
+        &self,
+        worker: WorkerId,
+        name: &str,
+        question: &Q,
+    ) -> Result<A, Problem> {
+        let answers = self.request(Some(worker), name, encode(question)?).await?;
+        decode(answers.first().ok_or_else(|| Problem::internal("the worker gave no answer"))?)
+    }
+
+    /// Puts one question to every worker, and returns the answers in their order.
+    pub async fn ask_all<Q: BorshSerialize, A: BorshDeserialize>(
+        &self,
+        name: &str,
+        question: &Q,
+    ) -> Result<Vec<A>, Problem> {
+        self.request(None, name, encode(question)?).await?.iter().map(decode).collect()
+    }
+
+    async fn request(
+        &self,
+        worker: Option<WorkerId>,
+        name: &str,
+        question: Bytes,
+    ) -> Result<Vec<Bytes>, Problem> {
+        let _turn = self.api.limits.ask().await?;
+        let (name, generation) = (name.to_owned(), self.generation.get().copied());
+        let ask = Ask { worker, name, epoch: self.epoch, question, generation };
+        match self.api.request(move |node, now| node.ask(ask, now)).await? {
+            Reply::Answers { generation, answers } => {
+                let same = *self.generation.get_or_init(|| generation) == generation;
+                if same { Ok(answers) } else { Err(Failure::Superseded.into()) }
+            }
+            other => unreachable!("a question was answered with {other:?}"),
+        }
+    }
+}
+
+fn encode(question: &impl BorshSerialize) -> Result<Bytes, Problem> {
+    borsh::to_vec(question).map(Bytes::from).map_err(Problem::bug)
+}
+
+fn decode<A: BorshDeserialize>(answer: &Bytes) -> Result<A, Problem> {
+    borsh::from_slice(answer).map_err(Problem::bug)
+}

@@ -1,0 +1,121 @@
+//! The commands that every job's program has.
+
+pub(crate) mod init;
+mod node;
+mod status;
+mod target;
+mod up;
+mod watch;
+
+use std::io;
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::Parser;
+use tokio::signal::unix::{SignalKind, signal};
+
+pub use self::target::Target;
+use crate::Job;
+
+/// The standard commands. To add others, flatten this into an enum of your own:
+///
+/// ```no_run
+/// # fn job() -> tidewater::Job { tidewater::Job::new("idle", |_| {}) }
+/// #[derive(clap::Parser)]
+/// enum Cli {
+///     #[command(flatten)]
+///     Standard(tidewater::Command),
+///     /// Says hello
+///     Hello,
+/// }
+///
+/// fn main() -> std::process::ExitCode {
+///     tidewater::exit(match <Cli as clap::Parser>::parse() {
+///         Cli::Standard(command) => command.run(&job()),
+///         Cli::Hello => Ok(println!("hello")),
+///     })
+/// }
+/// ```
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Write a new cluster's configuration
+    Init(init::Init),
+    /// Run one node in the foreground
+    Node(node::Node),
+    /// Run every node of a cluster on this machine, until Ctrl-C
+    Up(up::Up),
+    /// Show the cluster's state, and what holds back its oldest epoch
+    Status(status::Status),
+    /// Print each epoch's announcement as it is made
+    Watch(watch::Watch),
+}
+
+impl Command {
+    /// Runs the command to its end. Call it from outside any async runtime.
+    pub fn run(self, job: &Job) -> Result<()> {
+        match self {
+            Command::Init(init) => init.run(),
+            Command::Node(node) => node.run(job),
+            Command::Up(up) => up.run(),
+            Command::Status(status) => block_on(status.run()),
+            Command::Watch(watch) => block_on(watch.run()),
+        }
+    }
+}
+
+/// A whole program: the standard commands, for `job`.
+pub fn main(job: Job) -> ExitCode {
+    /// A Tidewater job. To try it on this machine: up DIR
+    #[derive(Parser)]
+    #[command(version)]
+    struct Cli {
+        #[command(subcommand)]
+        command: Command,
+    }
+    exit(Cli::parse().command.run(&job))
+}
+
+/// Prints an error on one line. A reader that closed our output, as `head` does, is not one.
+pub fn exit(result: Result<()>) -> ExitCode {
+    let reader_left = |error: &anyhow::Error| {
+        let mut causes = error.chain().filter_map(|cause| cause.downcast_ref::<io::Error>());
+        causes.any(|cause| cause.kind() == io::ErrorKind::BrokenPipe)
+    };
+    match result {
+        Err(error) if !reader_left(&error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+        _ => ExitCode::SUCCESS,
+    }
+}
+
+/// Runs `future` on a thread of its own, so the caller may itself be inside a runtime.
+pub(crate) fn block_on<T: Send>(future: impl Future<Output = Result<T>> + Send) -> Result<T> {
+    let run =
+        || tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(future);
+    std::thread::scope(|scope| scope.spawn(run).join())
+        .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+}
+
+/// Calls `stop` on another thread at the first SIGTERM or Ctrl-C, and exits at once at the third.
+/// (A terminal and a supervisor may each pass on the same request.)
+fn on_stop_signal(stop: impl FnOnce() + Send + 'static) -> Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
+    let listen = |kind| runtime.block_on(async { signal(kind) });
+    let (mut term, mut interrupt) =
+        (listen(SignalKind::terminate())?, listen(SignalKind::interrupt())?);
+    std::thread::spawn(move || {
+        let mut wait = || {
+            runtime.block_on(async {
+                tokio::select! { _ = term.recv() => {}, _ = interrupt.recv() => {} }
+            });
+        };
+        wait();
+        stop();
+        wait();
+        wait();
+        std::process::exit(130);
+    });
+    Ok(())
+}

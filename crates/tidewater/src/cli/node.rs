@@ -1,0 +1,89 @@
+//! `node`: runs one node until it is told to stop.
+
+use std::io;
+use std::path::PathBuf;
+
+use anyhow::Result;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tidewater_server::{Config, Options, Server};
+use tracing_subscriber::EnvFilter;
+
+use crate::Job;
+
+#[derive(clap::Args)]
+pub struct Node {
+    /// The cluster.toml that `init` wrote
+    #[arg(long, value_name = "DIR/cluster.toml")]
+    config: PathBuf,
+    /// Which node this is, from 0
+    #[arg(long, value_name = "I")]
+    id: u32,
+    /// This node's own folder for its log and fragments
+    #[arg(long, value_name = "PATH")]
+    data: PathBuf,
+    /// Threads for the dataflow [default: this node's share of the machine's cores]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=1024))]
+    threads: Option<u16>,
+    /// Allow listening beyond loopback when the configuration has no TLS and tokens
+    #[arg(long)]
+    insecure: bool,
+    /// Log JSON lines to standard output, not text to standard error. $TIDEWATER_LOG sets the level
+    #[arg(long)]
+    json: bool,
+    /// Stop when standard input closes, so as not to outlive a parent that was killed
+    #[arg(long, hide = true)]
+    supervised: bool,
+}
+
+impl Node {
+    pub(super) fn run(self, job: &Job) -> Result<()> {
+        let mut config = Config::load(&self.config)?;
+        config.insecure |= self.insecure;
+        self.start_logging();
+        abort_on_panic();
+        allow_many_connections();
+
+        let threads = self.threads.map(usize::from);
+        let server =
+            Server::start(job, &config, &Options { id: self.id, data: self.data, threads })?;
+        let stopper = server.stopper();
+        super::on_stop_signal(move || stopper.stop())?;
+        if self.supervised {
+            let stopper = server.stopper();
+            std::thread::spawn(move || {
+                io::copy(&mut io::stdin(), &mut io::sink()).ok();
+                stopper.stop();
+            });
+        }
+        server.wait()
+    }
+
+    fn start_logging(&self) {
+        let filter = EnvFilter::try_from_env("TIDEWATER_LOG").unwrap_or_else(|_| "info".into());
+        // A log that cannot be written, as on a full disk, must not stop the node.
+        let logs = tracing_subscriber::fmt().with_target(false).log_internal_errors(false);
+        if self.json {
+            logs.with_env_filter(filter).json().flatten_event(true).try_init().ok();
+        } else {
+            logs.with_env_filter(filter).with_writer(io::stderr).try_init().ok();
+        }
+    }
+}
+
+/// The cluster recovers from a node that has died, but not from one that has lost a thread.
+fn abort_on_panic() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::abort();
+    }));
+}
+
+/// The usual soft limit of 1,024 descriptors would let clients crowd out peers and files.
+fn allow_many_connections() {
+    let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
+    let wanted = Some(maximum.unwrap_or(u64::MAX).min(16_384));
+    if current.is_some() && current < wanted {
+        setrlimit(Resource::Nofile, Rlimit { current: wanted, maximum }).ok();
+    }
+}

@@ -1,0 +1,111 @@
+//! `status`: the cluster's state in words.
+
+use std::io::{self, Write};
+use std::time::Duration;
+
+use anyhow::Result;
+use serde::Deserialize;
+
+use super::Target;
+
+#[derive(clap::Args)]
+pub struct Status {
+    #[command(flatten)]
+    target: Target,
+    /// Print the node's reply as one line of JSON
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Deserialize)]
+struct Report {
+    cluster: String,
+    job: String,
+    open_epoch: u64,
+    announced_epoch: Option<u64>,
+    epoch_every_ms: Option<u64>,
+    leader: Option<u32>,
+    nodes: Vec<Node>,
+    holding_back: Option<Holdup>,
+    refusing_input: Option<String>,
+    checkpoint: Option<Checkpoint>,
+}
+
+#[derive(Deserialize)]
+struct Node {
+    id: u32,
+    address: String,
+    state: String,
+    replica: Option<u32>,
+    workers: u32,
+}
+
+#[derive(Deserialize)]
+struct Holdup {
+    epoch: u64,
+    reason: String,
+}
+
+#[derive(Deserialize)]
+struct Checkpoint {
+    epoch: u64,
+    bytes: u64,
+}
+
+impl Status {
+    pub(super) async fn run(self) -> Result<()> {
+        let client = self.target.client()?.with_patience(Duration::from_secs(3));
+        let reply: serde_json::Value = client.get_json("/v1/status").await?;
+        if self.json {
+            return Ok(writeln!(io::stdout(), "{reply}")?);
+        }
+        Ok(Report::deserialize(reply)?.print(&mut io::stdout().lock())?)
+    }
+}
+
+impl Report {
+    fn print(&self, out: &mut impl Write) -> io::Result<()> {
+        let Report { cluster, job, open_epoch, nodes, .. } = self;
+        let up = nodes.iter().filter(|node| node.state == "up").count();
+        writeln!(out, "Cluster {cluster} runs `{job}`, with {up} of {} nodes up.", nodes.len())?;
+        match self.epoch_every_ms {
+            Some(ms) => writeln!(out, "Epoch {open_epoch} is open; one closes every {ms} ms.")?,
+            None => writeln!(out, "Epoch {open_epoch} is open until a client closes it.")?,
+        }
+        match self.announced_epoch {
+            Some(epoch) => writeln!(out, "Epochs up to {epoch} are final.")?,
+            None => writeln!(out, "No epoch is final yet.")?,
+        }
+        match &self.holding_back {
+            Some(Holdup { epoch, reason }) => {
+                writeln!(out, "Epoch {epoch} is not final: {reason}")?
+            }
+            None => writeln!(out, "Nothing is held back.")?,
+        }
+        if let Some(why) = &self.refusing_input {
+            writeln!(out, "Input is being refused: {why}")?;
+        }
+        if let Some(Checkpoint { epoch, bytes }) = self.checkpoint {
+            writeln!(
+                out,
+                "The last checkpoint is of epoch {epoch} ({:.1} MB).",
+                bytes as f64 / 1e6
+            )?;
+        }
+        self.print_nodes(out)
+    }
+
+    fn print_nodes(&self, out: &mut impl Write) -> io::Result<()> {
+        let width = self.nodes.iter().map(|node| node.address.len()).fold(7, usize::max);
+        writeln!(out, "\nNODE  {:width$}  STATE  REPLICA  WORKERS", "ADDRESS")?;
+        for Node { id, address, state, replica, workers } in &self.nodes {
+            let replica = replica.map_or("-".into(), |replica| replica.to_string());
+            let note = if self.leader == Some(*id) { "  leads the ledger" } else { "" };
+            writeln!(
+                out,
+                "{id:>4}  {address:width$}  {state:5}  {replica:>7}  {workers:>7}{note}"
+            )?;
+        }
+        Ok(())
+    }
+}

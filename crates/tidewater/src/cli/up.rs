@@ -1,0 +1,72 @@
+//! `up`: a whole cluster on this machine, one process for each node.
+
+use std::path::PathBuf;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use tidewater_server::Config;
+
+use super::init::Layout;
+use super::target::program;
+use crate::local::LocalCluster;
+
+#[derive(clap::Args)]
+pub struct Up {
+    /// The cluster's folder. If it has no cluster.toml, one is written, by default for 3 nodes
+    dir: PathBuf,
+    #[command(flatten)]
+    layout: Layout,
+    /// Print one line of JSON when the cluster is ready
+    #[arg(long)]
+    json: bool,
+}
+
+impl Up {
+    pub(super) fn run(self) -> Result<()> {
+        let config = self.configure()?;
+        let (stop, stopped) = mpsc::channel();
+        super::on_stop_signal(move || _ = stop.send(()))?;
+        let mut cluster = LocalCluster::supervise(&std::env::current_exe()?, config.clone())?;
+        let mut announced = false;
+        while stopped.recv_timeout(Duration::from_millis(50)) == Err(RecvTimeoutError::Timeout) {
+            if let Err(death) = cluster.check_alive() {
+                ensure!(announced && cluster.running() > 0, death);
+                eprintln!("{death:#}; the other nodes carry on");
+            }
+            if !announced && cluster.is_ready() {
+                announced = true;
+                self.greet(&config, &cluster.addresses());
+            }
+        }
+        cluster.stop();
+        Ok(())
+    }
+
+    fn configure(&self) -> Result<Config> {
+        let path = self.dir.join("cluster.toml");
+        let config =
+            if path.exists() { Config::load(&path)? } else { self.layout.create(&self.dir)? };
+        if let Some(flag) = self.layout.conflict_with(&config) {
+            bail!("{flag} differs from {}; drop the flag, or use a new folder", path.display());
+        }
+        Ok(config)
+    }
+
+    fn greet(&self, config: &Config, addresses: &[String]) {
+        if self.json {
+            return println!("{}", serde_json::json!({ "ready": true, "http": addresses }));
+        }
+        let (dir, mut flags, mut scheme) = (self.dir.display(), addresses.join(","), "http");
+        if config.tokens.is_some() {
+            flags += &format!(" --ca {dir}/ca.pem --token-file {dir}/read.token");
+            scheme = "https";
+        }
+        println!(
+            "{} nodes are ready. Logs and data are in {dir}. Ctrl-C stops them.",
+            addresses.len()
+        );
+        println!("  Console:        {scheme}://{}/", addresses[0]);
+        println!("  Announcements:  {} watch --to {flags}", program());
+    }
+}

@@ -1,0 +1,46 @@
+//! Streaming dataflows with loops, that say exactly when a result is final.
+//!
+//! Describe a [`Job`] and hand it to [`main`]. The program then has the commands `init`, `node`,
+//! `up`, `status` and `watch`, and its clusters have durable input, recovery, announcements and a
+//! feed of changes.
+//!
+//! ```no_run
+//! use borsh::{BorshDeserialize, BorshSerialize};
+//! use tidewater::{Fields, Invalid, Job, Row, Scope};
+//!
+//! #[derive(Clone, BorshSerialize, BorshDeserialize)]
+//! struct Payment { payer: u64, cents: u64 }
+//!
+//! impl Row for Payment {
+//!     const COLUMNS: &[&str] = &["payer", "cents"];
+//!
+//!     fn read(row: &mut impl Fields) -> Result<Payment, Invalid> {
+//!         Ok(Payment { payer: row.u64()?, cents: row.u64()? })
+//!     }
+//! }
+//!
+//! fn large_payments(scope: &Scope) {
+//!     let payments = scope.input::<Payment>("payments");
+//!     payments.filter(|it| it.cents >= 1_000_000).map(|it| (it.payer, 1)).output();
+//! }
+//!
+//! fn main() -> std::process::ExitCode {
+//!     let job = Job::new("large", large_payments).input::<Payment>("payments");
+//!     tidewater::main(job.output::<u64>(&["payer"]))
+//! }
+//! ```
+//!
+//! A job has one duty: **an epoch's output must not depend on the order in which its records
+//! arrive.** That is what lets Tidewater compute it again after a fault and get the same answer.
+
+mod cli;
+pub mod local;
+
+pub use cli::{Command, Target, exit, main};
+pub use tidewater_dataflow::*;
+pub use tidewater_server::{Fields, Invalid, Job, Path, Problem, Query, Row, Snapshot, Workers};
+pub use {axum, tidewater_client as client, tidewater_dataflow as dataflow, utoipa, utoipa_axum};
+
+/// Workers free on one thread what they allocate on another, which the system's allocator does slowly.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;

@@ -1,0 +1,190 @@
+//! A whole cluster on this machine, for demonstrations, benchmarks and tests.
+
+mod member;
+
+use std::net::TcpListener;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use tempfile::TempDir;
+use tidewater_server::{Config, EpochEvery, random_bytes};
+
+use self::member::{Launcher, Member};
+use crate::cli::block_on;
+use crate::cli::init::Layout;
+use crate::{Job, Target};
+
+const READY_WITHIN: Duration = Duration::from_secs(90);
+
+/// The shape of a [`LocalCluster`].
+#[derive(Clone, Debug)]
+pub struct Plan {
+    /// How many nodes.
+    pub nodes: u16,
+    /// The first of `2 * nodes` ports, or `None` to find free ones.
+    pub port: Option<u16>,
+    /// The workers of one replica, or `None` for one on each core.
+    pub workers: Option<u32>,
+    /// Copies of the computation.
+    pub replicas: u32,
+    /// How often epochs close, or `None` if clients close them.
+    pub epoch_every: Option<Duration>,
+    /// A folder for the cluster, or `None` for a temporary one that goes when the cluster does.
+    pub dir: Option<PathBuf>,
+}
+
+impl Plan {
+    /// One replica with manual epochs, on free ports and in a temporary folder.
+    pub fn nodes(nodes: u16) -> Plan {
+        Plan { nodes, port: None, workers: None, replicas: 1, epoch_every: None, dir: None }
+    }
+}
+
+/// Nodes with real sockets and disks, which are killed when this is dropped.
+///
+/// Its methods block, and may be called from inside an async runtime.
+pub struct LocalCluster {
+    members: Vec<Option<Member>>,
+    config: Config,
+    launcher: Launcher,
+    /// After the members, which must stop before their folders go.
+    temporary: Option<TempDir>,
+}
+
+impl LocalCluster {
+    /// Runs the nodes as threads of this process, and waits until they are ready.
+    pub fn in_process(job: &Job, plan: &Plan) -> Result<LocalCluster> {
+        LocalCluster::create(Launcher::Threads(Box::new(job.clone())), plan)
+    }
+
+    /// Runs each node as `program node …`, logging to `node-I.log`, and waits until they are ready.
+    pub fn processes(program: &Path, plan: &Plan) -> Result<LocalCluster> {
+        LocalCluster::create(Launcher::Program(program.to_owned()), plan)
+    }
+
+    /// Starts the nodes of an existing configuration, without waiting for them.
+    pub(crate) fn supervise(program: &Path, config: Config) -> Result<LocalCluster> {
+        LocalCluster::launch(Launcher::Program(program.to_owned()), config)
+    }
+
+    fn create(launcher: Launcher, plan: &Plan) -> Result<LocalCluster> {
+        let (dir, temporary) = match &plan.dir {
+            Some(dir) => (dir.clone(), None),
+            None => TempDir::with_prefix("tidewater-").map(|it| (it.path().into(), Some(it)))?,
+        };
+        let layout = Layout {
+            nodes: Some(plan.nodes),
+            port: Some(plan.port.map_or_else(|| free_ports(plan.nodes.saturating_mul(2)), Ok)?),
+            workers: plan.workers,
+            replicas: Some(plan.replicas),
+            epoch_every: Some(EpochEvery(plan.epoch_every)),
+            ..Layout::default()
+        };
+        let mut cluster = LocalCluster::launch(launcher, layout.create(&dir)?)?;
+        cluster.temporary = temporary;
+        cluster.wait_until_ready()?;
+        Ok(cluster)
+    }
+
+    fn launch(launcher: Launcher, config: Config) -> Result<LocalCluster> {
+        let members = config.nodes.iter().map(|_| None).collect();
+        let mut cluster = LocalCluster { members, config, launcher, temporary: None };
+        (0..cluster.members.len() as u16).try_for_each(|node| cluster.start(node))?;
+        Ok(cluster)
+    }
+
+    /// Every node's `HOST:PORT`, for a client.
+    pub fn addresses(&self) -> Vec<String> {
+        self.config.nodes.iter().map(|node| node.http.to_string()).collect()
+    }
+
+    /// The folder with `cluster.toml`, and the nodes' logs and data.
+    pub fn dir(&self) -> &Path {
+        &self.config.dir
+    }
+
+    /// One node's data folder.
+    pub fn data_dir(&self, node: u16) -> PathBuf {
+        self.config.dir.join(format!("node-{node}"))
+    }
+
+    /// The process of a node that is running as one.
+    pub fn pid(&self, node: u16) -> Option<u32> {
+        self.members[usize::from(node)].as_ref()?.pid()
+    }
+
+    /// Stops a node with no warning: with SIGKILL, if it is a process.
+    pub fn kill(&mut self, node: u16) {
+        self.members[usize::from(node)] = None;
+    }
+
+    /// Starts a node that is not running, on whatever its data folder holds.
+    pub fn start(&mut self, node: u16) -> Result<()> {
+        ensure!(self.members[usize::from(node)].is_none(), "node {node} is already running");
+        let member = self.launcher.start(&self.config, node, self.data_dir(node))?;
+        self.members[usize::from(node)] = Some(member);
+        Ok(())
+    }
+
+    /// Waits until every running node vouches for its answers. Fails if one stops by itself.
+    pub fn wait_until_ready(&mut self) -> Result<()> {
+        let deadline = Instant::now() + READY_WITHIN;
+        while !self.is_ready() {
+            self.check_alive()?;
+            ensure!(Instant::now() < deadline, "the cluster was not ready after {READY_WITHIN:?}");
+            std::thread::sleep(Duration::from_millis(20));
+        }
+        self.check_alive()
+    }
+
+    /// Fails with the last words of a node that has stopped by itself, once for each such node.
+    pub fn check_alive(&mut self) -> Result<()> {
+        for (node, member) in self.members.iter_mut().enumerate() {
+            if let Some(stopped) = member.take_if(Member::has_stopped) {
+                return Err(stopped.last_words().context(format!("node {node} has stopped")));
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn is_ready(&self) -> bool {
+        let ca = self.config.tokens.as_ref().map(|_| self.config.dir.join("ca.pem"));
+        let running = self.addresses().into_iter().zip(&self.members).filter(|it| it.1.is_some());
+        let running: Vec<String> = running.map(|(address, _)| address).collect();
+        let probe = async {
+            for address in running {
+                let client =
+                    Target { to: vec![address], ca: ca.clone(), token_file: None }.client()?;
+                client.with_patience(Duration::from_millis(250)).get("/readyz").await?;
+            }
+            Ok(())
+        };
+        block_on(probe).is_ok()
+    }
+
+    pub(crate) fn running(&self) -> usize {
+        self.members.iter().flatten().count()
+    }
+
+    /// Lets every node finish its requests and stop, and kills those that take too long.
+    pub fn stop(mut self) {
+        self.members.iter().flatten().for_each(Member::ask_to_stop);
+        let deadline = Instant::now() + Duration::from_secs(8);
+        while !self.members.iter_mut().flatten().all(Member::has_stopped)
+            && Instant::now() < deadline
+        {
+            std::thread::sleep(Duration::from_millis(10));
+        }
+    }
+}
+
+/// The first of `count` ports that are free now, below those that the system gives to outgoing
+/// connections. It is drawn at random, so that clusters started together rarely collide.
+pub fn free_ports(count: u16) -> Result<u16> {
+    let draw = || 16_384 + u16::from_le_bytes(random_bytes()) % 14_000;
+    let free = |port| TcpListener::bind(("127.0.0.1", port)).is_ok();
+    let mut candidates = std::iter::repeat_with(draw).take(100);
+    let found = candidates.find(|&first| (first..first.saturating_add(count)).all(free));
+    found.with_context(|| format!("cannot find {count} free ports in a row; name the first"))
+}

@@ -1,0 +1,94 @@
+//! One node of a local cluster: a child process, or threads of this one.
+
+use std::fs::{self, File};
+use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
+
+use anyhow::{Context, Error, Result, anyhow};
+use rustix::process::{Pid, Signal, kill_process};
+use tidewater_server::{Config, Options, Server};
+
+use crate::Job;
+
+pub(super) enum Launcher {
+    Threads(Box<Job>),
+    Program(PathBuf),
+}
+
+/// Dropping a member kills it.
+pub(super) enum Member {
+    Threads(Server),
+    Process(Process),
+}
+
+pub(super) struct Process {
+    child: Child,
+    log: PathBuf,
+}
+
+impl Launcher {
+    pub(super) fn start(&self, config: &Config, node: u16, data: PathBuf) -> Result<Member> {
+        let program = match self {
+            Launcher::Program(program) => program,
+            Launcher::Threads(job) => {
+                let options = Options { id: node.into(), data, threads: None };
+                return Server::start(job, config, &options).map(Member::Threads);
+            }
+        };
+        let log = data.with_extension("log");
+        let output = File::options().create(true).append(true).open(&log);
+        let output = output.with_context(|| format!("cannot write {}", log.display()))?;
+        let mut command = Command::new(program);
+        command.arg("node").arg("--config").arg(config.path());
+        command.args(["--id", &node.to_string(), "--data"]).arg(data).arg("--supervised");
+        command.stdin(Stdio::piped()).stdout(output.try_clone()?).stderr(output);
+        let child = command.spawn().with_context(|| format!("cannot run {}", program.display()))?;
+        Ok(Member::Process(Process { child, log }))
+    }
+}
+
+impl Member {
+    pub(super) fn pid(&self) -> Option<u32> {
+        match self {
+            Member::Threads(_) => None,
+            Member::Process(process) => Some(process.child.id()),
+        }
+    }
+
+    pub(super) fn ask_to_stop(&self) {
+        match self {
+            Member::Threads(server) => server.stopper().stop(),
+            Member::Process(it) => _ = kill_process(Pid::from_child(&it.child), Signal::TERM),
+        }
+    }
+
+    pub(super) fn has_stopped(&mut self) -> bool {
+        match self {
+            Member::Threads(server) => server.has_stopped(),
+            Member::Process(process) => !matches!(process.child.try_wait(), Ok(None)),
+        }
+    }
+
+    /// Why a member that has stopped did so.
+    pub(super) fn last_words(self) -> Error {
+        let mut process = match self {
+            Member::Threads(it) => return it.wait().err().unwrap_or_else(|| anyhow!("on request")),
+            Member::Process(process) => process,
+        };
+        let log = fs::read_to_string(&process.log).unwrap_or_default();
+        match (
+            log.lines().last().and_then(|line| line.strip_prefix("error: ")),
+            process.child.wait(),
+        ) {
+            (Some(error), _) => anyhow!("{error}"),
+            (None, Ok(status)) => anyhow!("{status}; see {}", process.log.display()),
+            (None, Err(error)) => error.into(),
+        }
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        self.child.kill().and_then(|()| self.child.wait()).ok();
+    }
+}

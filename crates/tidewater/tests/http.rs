@@ -1,0 +1,218 @@
+//! The HTTP API of a small job, on clusters with real sockets and disks.
+
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::TcpStream;
+use std::time::{Duration, Instant};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use reqwest::Method;
+use reqwest::blocking::{Client, RequestBuilder};
+use serde_json::{Value, json};
+use tidewater::local::{LocalCluster, Plan};
+use tidewater::{Fields, Invalid, Job, Row};
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+struct Vote(u64, i64);
+
+impl Row for Vote {
+    const COLUMNS: &[&str] = &["for", "weight"];
+
+    fn read(row: &mut impl Fields) -> Result<Vote, Invalid> {
+        Ok(Vote(row.u64()?, row.i64()?))
+    }
+}
+
+struct Cluster {
+    nodes: LocalCluster,
+    http: Client,
+}
+
+impl Cluster {
+    fn of(nodes: u16) -> Cluster {
+        let job = Job::new("votes", |scope| {
+            scope
+                .input::<Vote>("votes")
+                .map(|Vote(candidate, weight)| (candidate, weight))
+                .output();
+        });
+        let job = job.input::<Vote>("votes").output::<u64>(&["for"]);
+        let plan = Plan { workers: Some(4), ..Plan::nodes(nodes) };
+        let http = Client::builder().no_proxy().timeout(Duration::from_secs(60)).build().unwrap();
+        Cluster { nodes: LocalCluster::in_process(&job, &plan).unwrap(), http }
+    }
+
+    fn request(&self, node: usize, method: Method, path: &str) -> RequestBuilder {
+        self.http.request(method, format!("http://{}{path}", self.nodes.addresses()[node]))
+    }
+
+    fn put(&self, node: usize, id: &str, body: impl Into<Vec<u8>>) -> (u16, Value) {
+        let request = self.request(node, Method::PUT, &format!("/v1/inputs/votes/batches/{id}"));
+        reply(request.header("content-type", "text/csv; charset=utf-8").body(body.into()))
+    }
+
+    fn post(&self, node: usize, path: &str) -> (u16, Value) {
+        reply(self.request(node, Method::POST, path))
+    }
+
+    fn get(&self, node: usize, path: &str) -> (u16, Value) {
+        reply(self.request(node, Method::GET, path))
+    }
+
+    /// The sorted rows of an epoch's feed.
+    fn changes(&self, node: usize, epoch: u64) -> Vec<String> {
+        let (_, csv) = eventually(200, || self.get(node, &format!("/v1/epochs/{epoch}/changes")));
+        let rows = csv.as_str().unwrap().strip_prefix("for,delta\n").unwrap();
+        let mut rows: Vec<String> = rows.lines().map(str::to_owned).collect();
+        rows.sort();
+        rows
+    }
+}
+
+/// The status, and the body as JSON if it is that. Every error must be a problem.
+fn reply(request: RequestBuilder) -> (u16, Value) {
+    let response = request.send().unwrap();
+    let (status, headers) = (response.status().as_u16(), response.headers());
+    assert_eq!(headers["content-type"] == "application/problem+json", status >= 400);
+    assert_eq!(headers.contains_key("retry-after"), matches!(status, 429 | 503));
+    let text = response.text().unwrap();
+    (status, serde_json::from_str(&text).unwrap_or(text.into()))
+}
+
+fn eventually(status: u16, ask: impl Fn() -> (u16, Value)) -> (u16, Value) {
+    let deadline = Instant::now() + Duration::from_secs(60);
+    loop {
+        let reply = ask();
+        if reply.0 == status {
+            return reply;
+        }
+        assert!(Instant::now() < deadline, "still {reply:?}");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+fn announcements(request: RequestBuilder) -> impl Iterator<Item = Value> {
+    let lines = BufReader::new(request.send().unwrap().error_for_status().unwrap()).lines();
+    lines.filter_map(|line| serde_json::from_str(line.unwrap().strip_prefix("data: ")?).ok())
+}
+
+#[test]
+fn a_batch_sent_to_one_node_is_announced_by_all_and_applied_once() {
+    for size in [1, 2, 3] {
+        let (cluster, last) = (Cluster::of(size), usize::from(size) - 1);
+        let acknowledged = (200, json!({"epoch": 0}));
+        assert_eq!(cluster.get(0, "/v1/status").1["announced_epoch"], Value::Null);
+        assert_eq!(cluster.put(0, "a/0", "for,weight\n7,1\n8,2\n7,4\n"), acknowledged);
+        assert_eq!(cluster.put(last, "a/0", "for,weight\n7,1\n8,2\n7,4\n"), acknowledged);
+        assert_eq!(cluster.put(last, "a/9?epoch=1", "for,weight\n9,1\n").1["epoch"], 1);
+        assert_eq!(cluster.get(last, "/v1/epochs/0/changes").0, 404);
+
+        assert_eq!(cluster.post(0, "/v1/epochs/0/close?part=1/2").1["closed"], false);
+        assert_eq!(cluster.post(last, "/v1/epochs/0/close?part=0/2").1["closed"], true);
+        assert_eq!(cluster.post(0, "/v1/epochs/1/close").0, 200);
+        for node in 0..=last {
+            let follow = || cluster.request(node, Method::GET, "/v1/announcements?from=0");
+            let first = announcements(follow()).next().unwrap();
+            assert_eq!([&first["epoch"], &first["batches"], &first["changes"]], [0, 1, 3]);
+            assert_eq!(
+                announcements(follow().header("last-event-id", "0")).next().unwrap()["epoch"],
+                1
+            );
+            assert_eq!(cluster.changes(node, 0), ["7,5", "8,2"]);
+        }
+        assert_eq!(cluster.put(0, "a/0", "for,weight\n7,1\n8,2\n7,4\n"), acknowledged);
+    }
+}
+
+#[test]
+fn bad_input_is_refused_whole_and_told_why() {
+    let cluster = Cluster::of(1);
+    cluster.post(0, "/v1/epochs/0/close");
+    cluster.put(0, "a/0", "for,weight\n1,1\n");
+    let (good, oversized) =
+        ("for,weight\n2,1\n", format!("for,weight\n{}", "2,1\n".repeat(9 << 20)));
+    for (id, body, status, code) in [
+        ("a/1", "for,weight\n2,1\n3,x\n", 400, "bad-request"),
+        ("a/-1", good, 400, "bad-request"),
+        ("a/1?epoc=5", good, 400, "bad-request"),
+        (&format!("{}/1", "a".repeat(129)), good, 400, "bad-request"),
+        ("a", good, 404, "not-found"),
+        ("a/0", good, 409, "batch-conflict"),
+        ("a/1?epoch=0", good, 409, "epoch-closed"),
+        ("a/1?epoch=22", good, 409, "epoch-ahead"),
+        ("a/1?epoch=18446744073709551615", good, 409, "epoch-ahead"),
+        ("a/1", &oversized, 413, "too-large"),
+    ] {
+        let (found, problem) = cluster.put(0, id, body);
+        assert_eq!((found, &problem["code"]), (status, &json!(code)), "{id}: {problem}");
+        assert_eq!(problem["outcome"], "refused");
+    }
+    let problem = cluster.put(0, "a/1", "for,weight\n2,1\n3,x\n").1;
+    assert_eq!([&problem["row"], &problem["line"]], [2, 3]);
+    assert_eq!(
+        reply(cluster.request(0, Method::PUT, "/v1/inputs/votes/batches/a/1").body(good)).0,
+        415
+    );
+    assert_eq!(cluster.post(0, "/v1/epochs/2/close").0, 409);
+    assert_eq!(cluster.post(0, "/v1/epochs/1/close?part=2/2").0, 400);
+    assert_eq!(cluster.get(0, "/v1/epochs/1/close").0, 405);
+
+    // A body that breaks off after some good rows.
+    let mut socket = TcpStream::connect(&cluster.nodes.addresses()[0]).unwrap();
+    let head =
+        "PUT /v1/inputs/votes/batches/a/2 HTTP/1.1\r\ncontent-type: text/csv\r\ncontent-length: 99";
+    write!(socket, "{head}\r\n\r\n{good}").unwrap();
+    socket.shutdown(std::net::Shutdown::Write).unwrap();
+    socket.read_to_end(&mut Vec::new()).ok();
+
+    cluster.post(0, "/v1/epochs/1/close");
+    assert_eq!(cluster.changes(0, 1), ["1,1"]);
+}
+
+#[test]
+fn a_batch_of_sixteen_mebibytes_is_taken() {
+    let cluster = Cluster::of(3);
+    let body = format!("for,weight\n{}", "10000000000000000000,0000000001\n".repeat(1 << 19));
+    assert_eq!(eventually(200, || cluster.put(1, "a/0", body.clone())).1["epoch"], 0);
+    eventually(200, || cluster.post(2, "/v1/epochs/0/close"));
+    assert_eq!(cluster.changes(0, 0), ["10000000000000000000,524288"]);
+}
+
+#[test]
+fn old_epochs_are_gone_and_never_wrong() {
+    let cluster = Cluster::of(1);
+    for epoch in 0..=301 {
+        cluster.post(0, &format!("/v1/epochs/{epoch}/close"));
+    }
+    cluster.changes(0, 301);
+    assert!(cluster.changes(0, 1).is_empty());
+    assert_eq!(cluster.get(0, "/v1/epochs/0/changes").0, 410);
+    assert_eq!(cluster.get(0, "/v1/announcements?from=0").0, 410);
+    let retained = announcements(cluster.request(0, Method::GET, "/v1/announcements?from=1"));
+    assert!(retained.take(301).map(|it| it["epoch"].as_u64().unwrap()).eq(1..=301));
+}
+
+#[test]
+fn a_minority_refuses_input_sends_subscribers_away_and_recovers() {
+    let mut cluster = Cluster::of(3);
+    assert_eq!(cluster.put(0, "a/0", "for,weight\n1,1\n").0, 200);
+    let subscription = announcements(cluster.request(0, Method::GET, "/v1/announcements"));
+    cluster.nodes.kill(1);
+    cluster.nodes.kill(2);
+    eventually(503, || cluster.get(0, "/v1/status"));
+    assert_eq!((cluster.get(0, "/readyz").0, cluster.get(0, "/healthz").0), (503, 200));
+    let (status, problem) = cluster.put(0, "a/1", "for,weight\n2,1\n");
+    assert_eq!((status, &problem["outcome"]), (503, &json!("refused")));
+    assert_eq!(subscription.count(), 0);
+
+    cluster.nodes.start(2).unwrap();
+    eventually(200, || cluster.post(2, "/v1/epochs/0/close"));
+    assert_eq!(cluster.changes(2, 0), ["1,1"]);
+}
+
+#[test]
+fn the_description_names_every_route() {
+    let (_, description) = Cluster::of(1).get(0, "/openapi.json");
+    let paths = Vec::from_iter(description["paths"].as_object().unwrap().keys());
+    assert_eq!(paths.len(), 8, "{paths:?}");
+    assert!(description["components"]["schemas"]["Problem"]["properties"]["outcome"].is_object());
+}
