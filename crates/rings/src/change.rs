@@ -1,6 +1,7 @@
 //! What goes into the job, and how what comes out is summed up.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater::{Fields, Invalid, Row};
 
 /// A link added or removed. Links have no direction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -11,6 +12,18 @@ pub struct Change {
     pub to: u64,
     /// 1 or -1.
     pub delta: i8,
+}
+
+impl Row for Change {
+    const COLUMNS: &[&str] = &["from", "to", "delta"];
+
+    fn read(row: &mut impl Fields) -> Result<Self, Invalid> {
+        let (from, to) = (row.u64()?, row.u64()?);
+        match row.i64()? {
+            delta @ (1 | -1) => Ok(Self { from, to, delta: delta as i8 }),
+            other => Err(Invalid::new(format!("must be 1 or -1, not {other}"))),
+        }
+    }
 }
 
 /// What `account` adds, wrapping, to the digest while it is in `ring`.

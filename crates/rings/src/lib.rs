@@ -9,10 +9,12 @@
 mod change;
 mod labels;
 mod look_up;
+mod routes;
 
 pub use change::Change;
 pub use labels::{dataflow, feed, members, ring_of};
 pub use look_up::{AsOf, Feed, Ring};
+pub use routes::job;
 
 /// The name of the job's one input.
 pub const LINKS: &str = "links";

@@ -1,6 +1,6 @@
 //! What look-ups need and what they give, whatever the algorithm and wherever its workers run.
 
-use tidewater_dataflow::{Record, Router, WorkerId};
+use tidewater::{Record, Router, WorkerId};
 
 /// The job's workers as of one complete epoch: on a cluster, or in a rehearsal.
 pub trait AsOf: Sync {

@@ -6,7 +6,7 @@
 use std::hash::BuildHasher;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_dataflow::{Keyed, SecretHasher};
+use tidewater::{Keyed, SecretHasher};
 
 /// The number of pages doubles when they hold more than this on average.
 const LINKS_A_PAGE: u32 = 64;

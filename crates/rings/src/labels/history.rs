@@ -4,7 +4,7 @@
 //! one logged after `E`, or else the present one.
 
 use hashbrown::HashMap;
-use tidewater_dataflow::{Epoch, FEED_EPOCHS, Record};
+use tidewater::{Epoch, FEED_EPOCHS, Record};
 
 use super::log::{self, Log};
 use super::tables::Tables;

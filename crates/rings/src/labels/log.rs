@@ -1,6 +1,6 @@
 //! Rows filed by epoch in keyed state, a page to a key. Pages are numbered from 0 without gaps.
 
-use tidewater_dataflow::{Epoch, Keyed, Record};
+use tidewater::{Epoch, Keyed, Record};
 
 const ROWS_A_PAGE: usize = 1024;
 

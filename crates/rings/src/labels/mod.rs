@@ -35,7 +35,7 @@ mod tables;
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use questions::{feed, members, ring_of};
 use tables::States;
-use tidewater_dataflow::{Scope, Stream, Watch};
+use tidewater::{Scope, Stream, Watch};
 
 use crate::{Change, LINKS};
 

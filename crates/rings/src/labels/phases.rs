@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use tidewater_dataflow::{Antichain, Capability, Epoch, Output, Step, Stream, Time, Watch};
+use tidewater::{Antichain, Capability, Epoch, Output, Step, Stream, Time, Watch};
 
 use super::Message;
 use super::repair::Repair;

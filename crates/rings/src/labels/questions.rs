@@ -1,6 +1,6 @@
 //! The questions that workers answer, and the look-ups that are made of them.
 
-use tidewater_dataflow::{FEED, Record, Scope};
+use tidewater::{FEED, Record, Scope};
 
 use super::tables::States;
 use crate::{AsOf, Feed, Ring};

@@ -1,6 +1,6 @@
 //! All that a worker keeps from one epoch to the next.
 
-use tidewater_dataflow::{Epoch, Keyed, Scope, SecretHasher, State};
+use tidewater::{Epoch, Keyed, Scope, SecretHasher, State};
 
 use super::account::{Account, Link, Opened, Pages};
 use super::log::Log;

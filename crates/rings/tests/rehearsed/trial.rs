@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use futures_util::FutureExt;
-use tidewater_dataflow::{Epoch, Record, Rehearsal, Router, WorkerId};
+use tidewater::{Epoch, Record, Rehearsal, Router, WorkerId};
 use tidewater_rings::{AsOf, LINKS, Ring};
 use tidewater_workload::Change;
 use tidewater_workload::oracle::{Graph, Rings};

@@ -1,0 +1,156 @@
+//! The job over HTTP: its feed and its look-ups.
+
+use std::io::Write;
+
+use axum::Json;
+use axum::extract::State;
+use serde::{Deserialize, Serialize};
+use tidewater::{Epoch, Job, Path, Problem, Query, Record, Router, Snapshot, WorkerId, Workers};
+use utoipa::{IntoParams, ToSchema};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use crate::{AsOf, Change, LINKS};
+
+const DEFAULT_PAGE: usize = 1000;
+const LARGEST_PAGE: usize = 10_000;
+
+/// The whole job, ready for a cluster.
+pub fn job() -> Job {
+    let routes = OpenApiRouter::new().routes(routes!(account)).routes(routes!(members));
+    Job::new("rings", crate::dataflow).input::<Change>(LINKS).feed(changes).routes(routes)
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct When {
+    /// An announced epoch. By default, the latest.
+    epoch: Option<u64>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct Paging {
+    /// The `next` of the previous page. Pass that page's `epoch` with it.
+    #[param(value_type = Option<String>)]
+    after: Option<u64>,
+    /// How many members to return at most: 1,000 by default, and never over 10,000.
+    limit: Option<usize>,
+}
+
+/// An account's ring. Ids are strings, because JSON numbers cannot hold 64 bits.
+#[derive(Serialize, ToSchema)]
+struct Account {
+    /// The epoch that this is true of.
+    epoch: u64,
+    /// The smallest account that it is connected to.
+    ring: String,
+    /// How many accounts the ring has.
+    size: u64,
+}
+
+/// One page of a ring's members.
+#[derive(Serialize, ToSchema)]
+struct Members {
+    /// The epoch that this is true of.
+    epoch: u64,
+    /// The ring's smallest account.
+    ring: String,
+    /// How many accounts the ring has in all.
+    size: u64,
+    /// In ascending order.
+    members: Vec<String>,
+    /// The value of `after` for the next page, or null on the last.
+    next: Option<String>,
+}
+
+/// The ring that an account is in, and its size.
+#[utoipa::path(
+    get,
+    path = "/v1/accounts/{id}",
+    params(("id" = String, Path, description = "Any account"), When),
+    responses((status = 200, body = Account), (status = "default", body = Problem)),
+)]
+async fn account(
+    State(workers): State<Workers>,
+    Path(id): Path<u64>,
+    Query(when): Query<When>,
+) -> Result<Json<Account>, Problem> {
+    let snapshot = workers.as_of(when.epoch.map(Epoch)).await?;
+    let ring = crate::ring_of(&snapshot, id).await?;
+    Ok(Json(Account { epoch: snapshot.epoch().0, ring: ring.id.to_string(), size: ring.size }))
+}
+
+/// A ring's members, in pages.
+#[utoipa::path(
+    get,
+    path = "/v1/rings/{id}/members",
+    params(("id" = String, Path, description = "The ring, or any account in it"), When, Paging),
+    responses((status = 200, body = Members), (status = "default", body = Problem)),
+)]
+async fn members(
+    State(workers): State<Workers>,
+    Path(id): Path<u64>,
+    Query(when): Query<When>,
+    Query(paging): Query<Paging>,
+) -> Result<Json<Members>, Problem> {
+    let limit = paging.limit.unwrap_or(DEFAULT_PAGE).min(LARGEST_PAGE);
+    if limit == 0 {
+        return Err(Problem::bad_request("`limit` must be at least 1"));
+    }
+    let snapshot = workers.as_of(when.epoch.map(Epoch)).await?;
+    let ring = crate::ring_of(&snapshot, id).await?;
+    // One more than a page shows whether there is another.
+    let found = crate::members(&snapshot, ring, paging.after, limit + 1).await?;
+    Ok(Json(Members {
+        epoch: snapshot.epoch().0,
+        ring: ring.id.to_string(),
+        size: ring.size,
+        members: found.iter().take(limit).map(u64::to_string).collect(),
+        next: (found.len() > limit).then(|| found[limit - 1].to_string()),
+    }))
+}
+
+async fn changes(snapshot: Snapshot) -> Result<Vec<u8>, Problem> {
+    let feed = crate::feed(&snapshot).await?;
+    // Writing out a large feed would hold up every request that shares this thread.
+    let csv = tokio::task::spawn_blocking(move || {
+        let mut csv = b"kind,subject,ring\n".to_vec();
+        for (kind, rows) in [("rename", feed.renames), ("move", feed.moves)] {
+            for (subject, ring) in rows {
+                writeln!(csv, "{kind},{subject},{ring}").expect("a vector takes any bytes");
+            }
+        }
+        csv
+    });
+    csv.await.map_err(|_| Problem::unavailable("this node is stopping: ask another"))
+}
+
+impl AsOf for Snapshot {
+    type Error = Problem;
+
+    fn router(&self) -> Router {
+        *Snapshot::router(self)
+    }
+
+    async fn ask<Q: Record + Sync, A: Record>(
+        &self,
+        worker: WorkerId,
+        name: &str,
+        question: &Q,
+    ) -> Result<A, Problem> {
+        Snapshot::ask(self, worker, name, question).await
+    }
+
+    async fn ask_all<Q: Record + Sync, A: Record>(
+        &self,
+        name: &str,
+        question: &Q,
+    ) -> Result<Vec<A>, Problem> {
+        Snapshot::ask_all(self, name, question).await
+    }
+
+    fn forgotten(&self) -> Problem {
+        Problem::gone(format!("epoch {} is no longer kept: ask about a later one", self.epoch()))
+    }
+}
