@@ -57,7 +57,7 @@ pub use engine::{
 };
 pub use hash::{Router, SecretHasher};
 pub use operator::{OperatorBuilder, Step, Watch};
-pub use operators::{FEED, FEED_EPOCHS, Feedback, Waiting};
+pub use operators::{FEED, FEED_EPOCHS, Feedback, Waiting, digest_of_change};
 pub use port::{Input, Output};
 pub use rehearsal::Rehearsal;
 pub use scope::{Scope, Stream};

@@ -3,15 +3,26 @@
 use std::process::ExitCode;
 
 use clap::Parser;
+use tidewater_sim::cluster;
 
 /// Runs the shipping code in a deterministic simulation, and checks its promises.
 #[derive(Parser)]
 #[command(bin_name = "cargo xtask sim")]
-enum Simulator {}
+enum Simulator {
+    /// Whole nodes, on machines that crash, pause, split and lose their disks.
+    Cluster(cluster::Arguments),
+}
 
 fn main() -> ExitCode {
-    match Simulator::try_parse() {
-        Ok(simulator) => match simulator {},
-        Err(error) => error.exit(),
+    let outcome = match Simulator::parse() {
+        Simulator::Cluster(arguments) => cluster::simulate(&arguments),
+    };
+    match outcome {
+        Ok(true) => ExitCode::SUCCESS,
+        Ok(false) => ExitCode::FAILURE,
+        Err(message) => {
+            eprintln!("{message}");
+            ExitCode::FAILURE
+        }
     }
 }

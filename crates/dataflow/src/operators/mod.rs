@@ -9,5 +9,5 @@ mod transform;
 mod waiting;
 
 pub use loops::Feedback;
-pub use output::{FEED, FEED_EPOCHS};
+pub use output::{FEED, FEED_EPOCHS, digest_of_change};
 pub use waiting::Waiting;

@@ -63,6 +63,13 @@ impl<Row: Record + std::hash::Hash> Stream<(Row, i64)> {
     }
 }
 
+/// What one change of a feed adds, wrapping, to the digest. With it, anyone can check a digest.
+pub fn digest_of_change(row: &impl Record, delta: i64) -> u64 {
+    let mut encoded = Vec::new();
+    encode(row, &mut encoded);
+    digest_term(&encoded, delta)
+}
+
 /// Uses no secret, so that clusters can be compared with each other.
 fn digest_term(row: &[u8], delta: i64) -> u64 {
     SecretHasher::new(0, 0).hash_one(row).wrapping_mul(delta as u64)

@@ -163,6 +163,11 @@ impl State {
         self.applied
     }
 
+    /// Every blob that is referred to, and how many of its fragments it takes to decode it.
+    pub fn fragments_needed(&self) -> impl ExactSizeIterator<Item = (BlobId, u32)> {
+        self.blobs.iter().map(|(&blob, (coding, _))| (blob, coding.needed))
+    }
+
     pub(crate) fn clock(&self) -> u64 {
         self.clock
     }

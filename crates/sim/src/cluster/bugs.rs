@@ -1,0 +1,67 @@
+//! Bugs planted on purpose, to show that the checkers can fail.
+//!
+//! Four are in the ledger, behind a feature that the product never has. The other two need no
+//! code outside the simulator.
+
+use std::fmt;
+
+use clap::ValueEnum;
+use tidewater_cluster::Config;
+
+/// A known way to break a promise.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Bug {
+    /// Holders confirm a fragment before it is synced.
+    AckBeforeSync,
+    /// A batch is acknowledged with no fragments to spare.
+    TooFewFragments,
+    /// A node with an empty or old disk votes at once.
+    WipedNodeVotes,
+    /// Fragments are swept while their descriptor can still commit.
+    CommitAfterSweep,
+    /// Engines take packets of any generation.
+    StaleGeneration,
+    /// The job keeps its loop's state where no checkpoint sees it.
+    UnsavedLoopState,
+}
+
+impl Bug {
+    /// Every one of them.
+    pub const ALL: [Bug; 6] = [
+        Bug::AckBeforeSync,
+        Bug::TooFewFragments,
+        Bug::WipedNodeVotes,
+        Bug::CommitAfterSweep,
+        Bug::StaleGeneration,
+        Bug::UnsavedLoopState,
+    ];
+
+    pub(super) fn named(name: &str) -> Result<Bug, String> {
+        if !cfg!(feature = "planted-bugs") {
+            return Err("this build has no planted bugs; run `cargo xtask sim`".to_owned());
+        }
+        Bug::from_str(name, true)
+            .map_err(|_| format!("no bug is called `{name}`; see --plant list"))
+    }
+
+    #[cfg(feature = "planted-bugs")]
+    pub(super) fn plant_in(self, config: &mut Config) {
+        use tidewater_cluster::ledger::PlantedBug;
+        config.ledger.planted = match self {
+            Bug::AckBeforeSync => Some(PlantedBug::AckBeforeSync),
+            Bug::TooFewFragments => Some(PlantedBug::TooFewFragments),
+            Bug::WipedNodeVotes => Some(PlantedBug::WipedNodeVotes),
+            Bug::CommitAfterSweep => Some(PlantedBug::CommitAfterSweep),
+            Bug::StaleGeneration | Bug::UnsavedLoopState => None,
+        };
+    }
+
+    #[cfg(not(feature = "planted-bugs"))]
+    pub(super) fn plant_in(self, _: &mut Config) {}
+}
+
+impl fmt::Display for Bug {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(self.to_possible_value().expect("none is hidden").get_name())
+    }
+}

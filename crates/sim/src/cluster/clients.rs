@@ -1,0 +1,304 @@
+//! The clients: producers that retry, closers, a reader and a subscriber, each at any node.
+//!
+//! They are impatient on purpose. A request is often sent again while an earlier attempt is still
+//! under way elsewhere, and whatever that attempt is answered is recorded too.
+
+use std::time::Duration;
+
+use borsh::BorshDeserialize;
+use bytes::Bytes;
+use tidewater_cluster::{Ask, Failure, NewBatch, Node, NodeId, Part, Reply, Ticket};
+use tidewater_dataflow::{Epoch, FEED, Router, encode_batch};
+
+use super::Scenario;
+use super::dice::{Dice, millis, seconds};
+use super::faults::Moment;
+use super::history::{History, Sent, Sight};
+use super::job::{self, Row, Slot, Token};
+use super::promises::Verdict;
+use super::world::{Event, Input, Trace, World};
+
+/// How many batches in a run may be given up while in doubt. Each doubles the checker's search.
+const MAX_ABANDONED: u32 = 3;
+
+/// For how many epochs look-ups are promised.
+const LOOKUP_EPOCHS: u64 = 20;
+
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Request {
+    Submit(usize),
+    Close(Epoch, Option<Part>),
+    Feed(Epoch),
+    Total(Epoch, Slot),
+}
+
+/// One attempt at a request.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Call {
+    client: usize,
+    turn: u64,
+    pub request: Request,
+    /// What clients knew to be open, or past, when it was sent.
+    pub open: Epoch,
+}
+
+#[derive(Clone, Copy)]
+enum Role {
+    /// With the batch that it is trying to settle.
+    Producer(Option<usize>),
+    Closer(u32),
+    Reader,
+    Subscriber,
+}
+
+pub(super) struct Clients {
+    /// Each one's role, and the number of the turn that it is waiting for.
+    each: Vec<(Role, u64)>,
+    /// If set, the clients know that only these nodes are worth trying.
+    pub healed: Option<Vec<NodeId>>,
+    /// Whether producers only settle the batches that they have.
+    pub is_winding_down: bool,
+    /// The next epoch that the subscriber is to hear of.
+    pub subscribed_from: Epoch,
+    abandoned: u32,
+    dice: Dice,
+}
+
+impl Clients {
+    pub fn new(scenario: &Scenario) -> Clients {
+        let producers = (0..scenario.load.producers).map(|_| Role::Producer(None));
+        let closers = (0..scenario.load.closers).map(Role::Closer);
+        let roles = producers.chain(closers).chain([Role::Reader, Role::Subscriber]);
+        Clients {
+            each: roles.map(|role| (role, 0)).collect(),
+            healed: None,
+            is_winding_down: false,
+            subscribed_from: Epoch(0),
+            abandoned: 0,
+            dice: Dice::new(scenario.seed, "clients"),
+        }
+    }
+
+    pub fn are_settled(&self) -> bool {
+        !self.each.iter().any(|(role, _)| matches!(role, Role::Producer(Some(_))))
+    }
+}
+
+impl Call {
+    pub fn put_to(
+        &self,
+        node: &mut Node,
+        history: &History,
+        scenario: &Scenario,
+        now: Duration,
+    ) -> Ticket {
+        let ask = |worker, name: &str, epoch, question| Ask {
+            worker,
+            name: name.to_owned(),
+            epoch,
+            question,
+            generation: None,
+        };
+        match self.request {
+            Request::Submit(sequence) => {
+                let sent = &history.batches[sequence];
+                let batch = NewBatch {
+                    input: job::INPUT.to_owned(),
+                    producer: sent.producer.to_string(),
+                    sequence: sequence as u64,
+                    epoch: sent.pinned,
+                    rows: sent.tokens.len() as u64,
+                    payload: encode_batch(&sent.tokens),
+                };
+                node.submit(batch, now)
+            }
+            Request::Close(epoch, part) => node.close(epoch, part, now),
+            Request::Feed(epoch) => node.ask(ask(None, FEED, epoch, Bytes::new()), now),
+            Request::Total(epoch, slot) => {
+                let router = Router::new(node.ledger().state().secret(), scenario.config.workers);
+                let worker = node.ledger().incarnation().map(|_| router.worker_for(&slot.0));
+                node.ask(ask(worker, job::TOTAL, epoch, encode_batch(&[slot])), now)
+            }
+        }
+    }
+
+    /// What the answers to this look-up show, and as of which epoch.
+    pub fn sight(&self, answers: &[Bytes]) -> (Epoch, Sight) {
+        fn each<T: BorshDeserialize>(answers: &[Bytes]) -> impl Iterator<Item = T> {
+            answers.iter().map(|bytes| T::try_from_slice(bytes).expect("the job's own answer"))
+        }
+        match self.request {
+            Request::Total(epoch, slot) => {
+                (epoch, Sight::Total(slot, each(answers).fold(0, u64::wrapping_add)))
+            }
+            Request::Feed(epoch) => {
+                let shares: Option<Vec<Vec<(Row, i64)>>> = each::<Option<_>>(answers).collect();
+                let copies = |(row, delta): (Row, i64)| vec![row; delta as usize];
+                let mut rows = shares.map(|it| it.into_iter().flatten().flat_map(copies).collect());
+                rows.iter_mut().for_each(|rows: &mut Vec<Row>| rows.sort_unstable());
+                (epoch, Sight::Feed(rows))
+            }
+            other => panic!("{other:?} was answered as a look-up"),
+        }
+    }
+}
+
+impl World {
+    /// Gives every client a turn now, whatever it was waiting for.
+    pub fn rouse_clients(&mut self) {
+        (0..self.clients.each.len()).for_each(|client| self.next_turn(client, millis(1)));
+    }
+
+    fn next_turn(&mut self, client: usize, delay: Duration) {
+        let (_, turn) = &mut self.clients.each[client];
+        *turn += 1;
+        self.agenda.after(delay, Event::Client(client, *turn));
+    }
+
+    pub(super) fn take_turn(&mut self, client: usize, turn: u64) -> Verdict {
+        let (role, awaited) = self.clients.each[client];
+        if turn != awaited {
+            return Ok(());
+        }
+        let Some(node) = self.choose_node() else {
+            self.next_turn(client, millis(100));
+            return Ok(());
+        };
+        let request = match role {
+            Role::Producer(unsettled) => self.choose_batch(client, unsettled).map(Request::Submit),
+            Role::Closer(part) => Some(self.choose_close(part)),
+            Role::Reader => Some(self.choose_lookup()),
+            Role::Subscriber => self.resume_subscription(node).map(|()| None)?,
+        };
+        let patience = self.clients.dice.spread(millis(200), seconds(3));
+        self.next_turn(client, if request.is_some() { patience } else { millis(200) });
+        if let Some(request) = request {
+            self.trace(Trace::Clients, format_args!("node {node} is sent {request:?}"));
+            let call = Call { client, turn: turn + 1, request, open: self.history.open };
+            self.agenda.after(Duration::ZERO, Event::Input(node, None, Input::Call(call)));
+        }
+        Ok(())
+    }
+
+    /// Any node that takes a connection. Once the faults have stopped, a healed one that is ready.
+    fn choose_node(&mut self) -> Option<NodeId> {
+        let nodes: Vec<NodeId> = match &self.clients.healed {
+            Some(healed) => healed.iter().copied().filter(|&node| self.vouches(node)).collect(),
+            None => {
+                let is_running = |node: &NodeId| self.machines[node.index()].process.is_some();
+                self.scenario.nodes().filter(is_running).collect()
+            }
+        };
+        self.clients.dice.choice(nodes)
+    }
+
+    fn choose_batch(&mut self, client: usize, unsettled: Option<usize>) -> Option<usize> {
+        let unsettled = unsettled.filter(|&sequence| self.persists_with(sequence));
+        self.clients.each[client].0 = Role::Producer(unsettled);
+        let sequence = match unsettled {
+            Some(sequence) => sequence,
+            None if self.clients.is_winding_down => return None,
+            None => self.settled_batch_to_repeat().unwrap_or_else(|| self.new_batch(client)),
+        };
+        self.history.batches[sequence].attempts_in_doubt += 1;
+        Some(sequence)
+    }
+
+    /// A batch that is given up after a refusal is the only way to see that refusals are true.
+    fn persists_with(&mut self, sequence: usize) -> bool {
+        let (sent, clients) = (&self.history.batches[sequence], &mut self.clients);
+        if sent.fate.is_some() {
+            false
+        } else if sent.attempts_in_doubt == 0 {
+            !clients.dice.one_in(3)
+        } else {
+            let abandons = clients.abandoned < MAX_ABANDONED && clients.dice.one_in(20);
+            clients.abandoned += u32::from(abandons);
+            !abandons
+        }
+    }
+
+    fn settled_batch_to_repeat(&mut self) -> Option<usize> {
+        let dice = &mut self.clients.dice;
+        let sequence = dice.choice(0..self.history.batches.len()).filter(|_| dice.one_in(10))?;
+        self.history.batches[sequence].fate.map(|_| sequence)
+    }
+
+    fn new_batch(&mut self, producer: usize) -> usize {
+        let (load, dice) = (&self.scenario.load, &mut self.clients.dice);
+        let (sequence, open) = (self.history.batches.len(), self.history.open);
+        let tokens = (0..dice.u32(load.rows.clone())).map(|row| Token {
+            id: (sequence as u64) << 32 | u64::from(row),
+            value: dice.u64(..),
+            hops_left: dice.u32(load.hops.clone()),
+        });
+        self.history.batches.push(Sent {
+            producer,
+            tokens: tokens.collect(),
+            pinned: dice.one_in(4).then(|| Epoch(open.0 + dice.u64(..3))),
+            not_before: open,
+            attempts_in_doubt: 0,
+            fate: None,
+        });
+        self.clients.each[producer].0 = Role::Producer(Some(sequence));
+        sequence
+    }
+
+    /// Usually the open epoch, and now and then the one before it again.
+    fn choose_close(&mut self, index: u32) -> Request {
+        let (history, of) = (&mut self.history, self.scenario.load.closers);
+        let epoch = Epoch(history.open.0.saturating_sub(self.clients.dice.one_in(10).into()));
+        history.votes.entry(epoch).or_default().insert(index);
+        Request::Close(epoch, (of > 1).then_some(Part { index, of }))
+    }
+
+    /// As of a recent epoch, and often one that is not announced yet.
+    fn choose_lookup(&mut self) -> Request {
+        let (load, dice) = (&self.scenario.load, &mut self.clients.dice);
+        let is_recent = dice.bool() || self.clients.is_winding_down;
+        let age = dice.u64(..if is_recent { 3 } else { LOOKUP_EPOCHS });
+        let epoch = Epoch(self.history.unannounced().0.saturating_sub(age));
+        match dice.bool() {
+            true => Request::Feed(epoch),
+            false => Request::Total(epoch, (dice.u32(..load.cells), dice.u32(..*load.hops.end()))),
+        }
+    }
+
+    fn resume_subscription(&mut self, id: NodeId) -> Verdict {
+        let Some(node) = self.awake(id).filter(|node| node.vouches().is_ok()) else {
+            return Ok(());
+        };
+        let retained = node.announcements();
+        self.history.check_window(id, retained)?;
+        self.clients.subscribed_from = self.clients.subscribed_from.max(retained.unannounced());
+        Ok(())
+    }
+
+    pub(super) fn answered(
+        &mut self,
+        node: NodeId,
+        call: Call,
+        result: Result<Reply, Failure>,
+    ) -> Verdict {
+        let request = call.request;
+        self.trace(Trace::Clients, format_args!("node {node} answers {request:?}: {result:?}"));
+        self.history.record_answer(&call, &result)?;
+        let load = &self.scenario.load;
+        let (what, rest) = match &result {
+            Ok(Reply::Acknowledged(_)) => ("acknowledgements", self.clients.dice.up_to(load.rest)),
+            Ok(Reply::Closed(true)) => ("closes", load.epoch_every),
+            Ok(Reply::Closed(false)) => ("votes to close", millis(100)),
+            Ok(Reply::Answers { .. }) => ("look-ups", self.clients.dice.up_to(seconds(1))),
+            Err(failure) if failure.is_refusal() => ("refusals", millis(100)),
+            Err(_) => ("unknown outcomes", millis(100)),
+        };
+        self.coverage.count(what);
+        if let Ok(Reply::Acknowledged(_)) = result {
+            self.notice(Moment::Acknowledged, node);
+        }
+        if self.clients.each[call.client].1 == call.turn {
+            self.next_turn(call.client, rest);
+        }
+        Ok(())
+    }
+}

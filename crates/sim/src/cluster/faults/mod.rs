@@ -1,0 +1,169 @@
+//! The nemesis: chooses faults, their victims and their moments.
+//!
+//! It keeps within what is promised and no further. Any number of nodes may be down, paused or cut
+//! off, but those with harmed disks are always a minority. A disk that was rolled back looks sound
+//! to its own node, so only the others can expose it: until they have, *all* troubled nodes together
+//! must be a minority.
+
+mod harm;
+mod healing;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tidewater_cluster::NodeId;
+
+pub(super) use self::harm::Kind;
+use super::Scenario;
+use super::dice::{Dice, millis, seconds};
+use super::promises::Verdict;
+use super::world::{Damage, Event, World};
+
+#[derive(Clone, Debug)]
+pub(super) struct Fault {
+    kind: Kind,
+    victims: Vec<NodeId>,
+    lasts: Duration,
+}
+
+/// A moment at which a fault is especially likely to find a bug.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Moment {
+    Acknowledged,
+    Announced,
+    Elected,
+    Rebuilt,
+    Sealed,
+    Seated,
+    Started,
+}
+
+const MOMENTS: [Moment; 7] = {
+    use Moment::*;
+    [Acknowledged, Announced, Elected, Rebuilt, Sealed, Seated, Started]
+};
+
+pub(super) struct Nemesis {
+    /// The kinds of fault that may strike now. None while all is calm.
+    kinds: Vec<Kind>,
+    /// No fault lasts beyond this.
+    curfew: Duration,
+    /// The moment that the next fault is lying in wait for.
+    ambush: Option<Moment>,
+    is_plotting: bool,
+    dice: Dice,
+}
+
+impl Nemesis {
+    pub fn new(scenario: &Scenario) -> Nemesis {
+        let dice = Dice::new(scenario.seed, "faults");
+        Nemesis {
+            kinds: Vec::new(),
+            curfew: Duration::ZERO,
+            ambush: None,
+            is_plotting: false,
+            dice,
+        }
+    }
+}
+
+impl World {
+    /// From now on, faults of these kinds strike, and none of them lasts beyond `curfew`.
+    pub fn unleash(&mut self, kinds: &[Kind], curfew: Duration) {
+        (self.nemesis.kinds, self.nemesis.curfew) = (kinds.to_vec(), curfew);
+        self.nemesis.ambush = Some(Moment::Started);
+        if !std::mem::replace(&mut self.nemesis.is_plotting, true) {
+            self.plot_later();
+        }
+    }
+
+    fn plot_later(&mut self) {
+        let gap = self.nemesis.dice.up_to(self.scenario.storm.longest_gap);
+        self.agenda.after(gap, Event::Plot);
+    }
+
+    pub(super) fn plot(&mut self) {
+        self.plot_later();
+        for machine in &mut self.machines {
+            if self.nemesis.dice.one_in(3) && self.nemesis.kinds.contains(&Kind::RolledBack) {
+                machine.disk.back_up();
+            }
+        }
+        if self.nemesis.dice.one_in(3) {
+            self.nemesis.ambush = Some(self.nemesis.dice.pick(&MOMENTS));
+        } else {
+            let leader = self.leader().filter(|_| self.nemesis.dice.one_in(3));
+            self.aim_at(leader, Duration::ZERO);
+        }
+    }
+
+    /// Springs the ambush, if this is what it was waiting for.
+    pub fn notice(&mut self, moment: Moment, node: NodeId) {
+        if self.nemesis.ambush.take_if(|awaited| *awaited == moment).is_some() {
+            let delay = self.nemesis.dice.spread(millis(1) / 20, millis(100));
+            let target = Some(node).filter(|_| !self.nemesis.dice.one_in(3));
+            self.aim_at(target, delay);
+        }
+    }
+
+    fn aim_at(&mut self, target: Option<NodeId>, mut delay: Duration) {
+        let (dice, storm) = (&mut self.nemesis.dice, &self.scenario.storm);
+        let Some(&kind) = dice.choice(&self.nemesis.kinds) else { return };
+        let mut victims: Vec<NodeId> = self.scenario.nodes().collect();
+        dice.shuffle(&mut victims);
+        victims.sort_by_key(|&node| Some(node) != target);
+        let minority = self.scenario.minority().max(1);
+        victims.truncate(match dice.u32(..10) {
+            _ if kind == Kind::Blackout => usize::MAX,
+            0..5 => 1,
+            5..7 => dice.usize(1..=minority),
+            7..9 => minority,
+            _ => dice.usize(1..=victims.len()),
+        });
+        let longest = if dice.bool() { storm.longest_fault } else { seconds(3) };
+        let lasts = if dice.bool() { dice.up_to(longest) } else { dice.spread(millis(5), longest) };
+        let flaps = if dice.one_in(6) { dice.u32(2..8) } else { 1 };
+        for _ in 0..flaps {
+            let fault = Fault { kind, victims: victims.clone(), lasts: lasts / flaps };
+            self.agenda.after(delay, Event::Strike(fault.into()));
+            delay += lasts / flaps + dice.spread(millis(50), seconds(4));
+        }
+    }
+
+    pub(super) fn strike(&mut self, fault: Fault) -> Verdict {
+        let until = (self.now() + fault.lasts).min(self.nemesis.curfew);
+        if !self.nemesis.kinds.contains(&fault.kind) || until <= self.now() || !self.allows(&fault)
+        {
+            return Ok(());
+        }
+        let Fault { kind, victims, lasts } = fault;
+        let names: Vec<u32> = victims.iter().map(|node| node.0).collect();
+        self.tell(format_args!("FAULT {kind:?} on {names:?} for {lasts:?}"));
+        self.coverage.count(kind.name());
+        self.inflict(kind, &victims, until);
+        for node in victims {
+            let machine = &mut self.machines[node.index()];
+            machine.troubled_until = machine.troubled_until.max(until);
+        }
+        self.check_disks()
+    }
+
+    fn allows(&self, fault: &Fault) -> bool {
+        let damage = |node: NodeId| self.machines[node.index()].disk.damage;
+        let worst = self.scenario.nodes().filter_map(damage).chain(fault.kind.damage()).max();
+        let mut failed: BTreeSet<NodeId> =
+            self.scenario.nodes().filter(|&node| damage(node).is_some()).collect();
+        if worst == Some(Damage::Hidden) {
+            failed.extend(self.scenario.nodes().filter(|&node| self.is_troubled(node)));
+        }
+        if worst == Some(Damage::Hidden) || fault.kind.damage().is_some() {
+            failed.extend(&fault.victims);
+        }
+        failed.len() <= self.scenario.minority()
+    }
+
+    fn is_troubled(&self, id: NodeId) -> bool {
+        self.now() < self.machines[id.index()].troubled_until
+            || self.awake(id).is_none_or(|node| node.ledger().incarnation().is_none())
+    }
+}

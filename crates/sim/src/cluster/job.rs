@@ -1,0 +1,111 @@
+//! The job under test: tokens hop from cell to cell, and pick up what each cell has seen.
+//!
+//! ```text
+//!  input ─▶ enter ─▶ exchange by cell ─▶ visit ─┬─▶ leave ─▶ output
+//!                 ▲                       keyed │
+//!                 └──────── feedback ◀──────────┘
+//! ```
+//!
+//! A cell keeps a running total for each iteration, over all epochs so far. That total decides a
+//! token's next value and next cell. So a record that is lost, repeated, early or late, or an entry
+//! that a checkpoint misses, changes the digest from then on.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_dataflow::{Dataflow, Epoch, Scope, Stream, Waiting, Watch};
+
+pub(super) const INPUT: &str = "tokens";
+
+/// The look-up that gives a [`Slot`]'s total as of an epoch.
+pub(super) const TOTAL: &str = "total";
+
+/// A cell, at one iteration.
+pub(super) type Slot = (u32, u32);
+
+/// A finished token's id and value.
+pub(super) type Row = (u64, u64);
+
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(super) struct Token {
+    pub id: u64,
+    pub value: u64,
+    pub hops_left: u32,
+}
+
+impl Token {
+    pub fn cell(&self, cells: u32) -> u32 {
+        (self.value % u64::from(cells)) as u32
+    }
+
+    /// This token as it leaves a cell that has reached `total`.
+    pub fn after(self, total: u64) -> Token {
+        Token { value: mix(self.value ^ total), hops_left: self.hops_left - 1, ..self }
+    }
+}
+
+/// SplitMix64's step.
+pub(super) fn mix(mut x: u64) -> u64 {
+    x = x.wrapping_add(0x9E37_79B9_7F4A_7C15);
+    x = (x ^ (x >> 30)).wrapping_mul(0xBF58_476D_1CE4_E5B9);
+    x = (x ^ (x >> 27)).wrapping_mul(0x94D0_49BB_1331_11EB);
+    x ^ (x >> 31)
+}
+
+/// A slot's total after each epoch that changed it.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(super) struct Totals(Vec<(Epoch, u64)>);
+
+impl Totals {
+    /// Adds the tokens of the next epoch to have any, and returns the new total.
+    pub fn add(&mut self, epoch: Epoch, tokens: &[Token]) -> u64 {
+        let before = self.0.last().map_or(0, |&(_, total)| total);
+        let total = tokens.iter().fold(before, |total, token| total.wrapping_add(token.value));
+        self.0.push((epoch, total));
+        total
+    }
+
+    pub fn as_of(&self, epoch: Epoch) -> u64 {
+        self.0.iter().rfind(|(changed, _)| *changed <= epoch).map_or(0, |&(_, total)| total)
+    }
+}
+
+pub(super) fn dataflow(cells: u32, saves_loop_state: bool) -> Dataflow {
+    Arc::new(move |scope: &Scope| {
+        let hopped = scope.input::<Token>(INPUT).iterate("hop", |tokens| {
+            let travelling = tokens.filter(|token| token.hops_left > 0);
+            visit(&travelling.exchange(move |token| token.cell(cells)), cells, saves_loop_state)
+        });
+        let finished = hopped.filter(|token| token.hops_left == 0);
+        finished.map(|token| ((token.id, token.value), 1)).output();
+    })
+}
+
+fn visit(tokens: &Stream<Token>, cells: u32, saves_loop_state: bool) -> Stream<Token> {
+    let saved = tokens.scope().keyed::<Slot, Totals>("totals");
+    let mut unsaved = BTreeMap::<Slot, Totals>::new();
+    let answers = saved.clone();
+    tokens.scope().answer(TOTAL, move |epoch, slot: Slot| {
+        answers.lock().get(&slot).map_or(0, |totals| totals.as_of(epoch))
+    });
+
+    let mut waiting = Waiting::<BTreeMap<u32, Vec<Token>>>::default();
+    tokens.unary("visit", Watch::Exact, move |input, output, _| {
+        for (capability, tokens) in input.by_ref() {
+            let by_cell = waiting.at(capability);
+            tokens.into_iter().for_each(|it| by_cell.entry(it.cell(cells)).or_default().push(it));
+        }
+        while let Some((capability, by_cell)) = waiting.next_passed(&[&input.frontier()]) {
+            let (epoch, iteration) = (capability.epoch(), capability.time().iteration());
+            for (cell, tokens) in by_cell {
+                let (slot, mut saved) = ((cell, iteration), saved.lock());
+                let mut total = saved.get_or_insert_with(slot, Totals::default).add(epoch, &tokens);
+                if !saves_loop_state {
+                    total = unsaved.entry(slot).or_default().add(epoch, &tokens);
+                }
+                output.send(&capability, tokens.iter().map(|token| token.after(total)).collect());
+            }
+        }
+    })
+}

@@ -1,0 +1,102 @@
+//! The cluster simulator: the shipping node, ledger and engine, on machines that misbehave.
+//!
+//! ```text
+//!  scenario ─▶ faults ─▶ world: machines (clock, disk, node, engine) on a network
+//!                          ▲ requests        │ answers, announcements     │ disks, ledgers
+//!                       clients ◀────────────┤                            ▼
+//!                                            └─▶ history ─▶ promises ◀── audit
+//! ```
+//!
+//! A run has three acts. The cluster forms; a storm of faults strikes it while clients keep at
+//! work; and then only a bare majority of the machines is healed, which must finish everything
+//! within 30 seconds. All that the clients were told is checked against a plain model of the job.
+
+mod agenda;
+mod bugs;
+mod clients;
+mod coverage;
+mod dice;
+mod faults;
+mod history;
+mod job;
+mod model;
+mod promises;
+mod run;
+mod scenario;
+mod world;
+
+use std::sync::Mutex;
+
+use serde_json::Map;
+
+pub use self::bugs::Bug;
+pub use self::coverage::Coverage;
+pub use self::promises::{Promise, Violation};
+pub use self::run::{Report, measure_traffic, run};
+pub use self::scenario::{Ending, Scenario};
+pub use self::world::{Trace, Traffic};
+use crate::{Failure, Options, Summary, run_seeds};
+
+/// How many machines the traffic is measured on, unless a number is given.
+const MEASURED_MACHINES: u32 = 16;
+
+/// The flags of `cargo xtask sim cluster`.
+#[derive(Clone, Debug, Default, clap::Args)]
+pub struct Arguments {
+    /// Those that every simulator has.
+    #[command(flatten)]
+    pub options: Options,
+    /// End every run in this way [default: each seed chooses]
+    #[arg(long, value_name = "HOW")]
+    pub ending: Option<Ending>,
+    /// Tell the story of a run on standard error
+    #[arg(long, value_name = "DETAIL", num_args = 0..=1, default_missing_value = "story")]
+    pub trace: Option<Trace>,
+}
+
+impl Arguments {
+    /// What `seed` stands for, under these flags.
+    pub fn scenario(&self, seed: u64, bug: Option<Bug>) -> Scenario {
+        let drawn = Scenario::stormy(seed, self.options.machines, self.options.workers);
+        Scenario { bug, trace: self.trace, ending: self.ending.unwrap_or(drawn.ending), ..drawn }
+    }
+}
+
+/// Runs the seeds, and returns those that failed with what all of them exercised.
+pub fn explore(arguments: &Arguments, bug: Option<Bug>) -> (Vec<Failure>, Coverage) {
+    let total = Mutex::new(Coverage::default());
+    let failures = run_seeds(arguments.options.seed_range(), |seed| {
+        let report = run(arguments.scenario(seed, bug));
+        total.lock().expect("adding counts cannot panic").add_run(&report.coverage);
+        report.violation.map_or(Ok(()), |violation| Err(violation.to_string()))
+    });
+    (failures, total.into_inner().expect("adding counts cannot panic"))
+}
+
+/// Does what the command line asks, and says whether every promise was kept.
+pub fn simulate(arguments: &Arguments) -> Result<bool, String> {
+    let options = &arguments.options;
+    if options.plant.as_deref() == Some("list") {
+        Bug::ALL.iter().for_each(|bug| println!("{bug}"));
+        return Ok(true);
+    }
+    let bug = options.plant.as_deref().map(Bug::named).transpose()?;
+    let (failures, coverage) = explore(arguments, bug);
+
+    let machines = options.machines.unwrap_or(MEASURED_MACHINES);
+    let calm = Scenario::calm(machines, options.workers.unwrap_or(4 * machines));
+    let traffic = measure_traffic(calm).map_err(|it| format!("with no faults at all: {it}"))?;
+    let mut more = Map::new();
+    coverage.describe(&mut more);
+    traffic.describe(&mut more);
+    let summary = Summary {
+        seeds: options.seed_range().count() as u64,
+        violations: failures.len(),
+        progress_messages_per_epoch: traffic.progress_messages,
+        progress_bytes_per_epoch: traffic.progress_bytes,
+        more,
+    };
+    let ending = arguments.ending.map_or(String::new(), |ending| format!(" --ending {ending}"));
+    summary.print(&format!("cluster{ending}"), options, &failures);
+    Ok(failures.is_empty())
+}

@@ -1,0 +1,144 @@
+//! Looks behind the clients' backs, at the ledgers and the disks.
+//!
+//! Data that is one unlucky majority away from being lost is as much a bug as data that is lost,
+//! and far more likely to be seen. So whatever the ledger refers to must at all times be readable
+//! by *every* majority of the sound disks, not just by the one that a run happens to end with.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tidewater_cluster::ledger::{BlobId, Cut, State};
+use tidewater_cluster::{Doubt, NodeId};
+use tidewater_dataflow::{Epoch, Generation};
+
+use super::Promise::{Correctness, Durability};
+use super::Verdict;
+use crate::cluster::faults::Moment;
+use crate::cluster::world::World;
+
+/// Enough of a ledger's state to tell two histories apart.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+struct Outline {
+    open: Epoch,
+    blobs: usize,
+    batch_bytes: u64,
+    generation: Option<Generation>,
+    sealed: Option<Cut>,
+    pending: Option<Cut>,
+}
+
+#[derive(Default)]
+pub(in crate::cluster) struct Audit {
+    /// The state after each log entry, as the first node to be seen there had it.
+    outlines: BTreeMap<u64, Outline>,
+    /// The blobs of the latest of those, and how many fragments each needs.
+    blobs: BTreeMap<BlobId, u32>,
+    terms: BTreeSet<u64>,
+}
+
+impl Audit {
+    fn entries(&self) -> u64 {
+        self.outlines.last_key_value().map_or(0, |(&index, _)| index)
+    }
+
+    fn latest(&self) -> Outline {
+        self.outlines.last_key_value().map(|(_, &outline)| outline).unwrap_or_default()
+    }
+}
+
+impl Outline {
+    fn of(state: &State, replicas: u32) -> Outline {
+        let generations = (0..replicas).filter_map(|replica| state.generation(replica));
+        Outline {
+            open: state.open_epoch(),
+            blobs: state.fragments_needed().len(),
+            batch_bytes: state.retained_batch_bytes(),
+            generation: generations.map(|record| record.generation).max(),
+            sealed: state.checkpoint().map(|sealed| sealed.cut()),
+            pending: state.pending_checkpoint().map(|pending| pending.cut()),
+        }
+    }
+}
+
+impl World {
+    /// Checks a node that has just been polled.
+    pub fn inspect(&mut self, id: NodeId) -> Verdict {
+        let Some(process) = &self.machines[id.index()].process else { return Ok(()) };
+        let failure = process.seated.as_ref().and_then(|seated| seated.engine.failure());
+        Correctness.require(failure.is_none(), || format!("node {id}'s engine: {failure:?}"))?;
+        if let Err(doubt @ Doubt::Mismatch(_)) = process.node.vouches() {
+            return Err(Correctness.broken(format!("node {id}: {doubt}")));
+        }
+        let ledger = process.node.ledger();
+        if ledger.leader() == Some(id) && self.audit.terms.insert(ledger.statistics().term) {
+            self.tell(format_args!("node {id} leads in term {}", ledger.statistics().term));
+            self.coverage.count("leaders");
+            self.notice(Moment::Elected, id);
+        }
+        self.check_first_words(id)?;
+        self.note_if_rebuilt(id);
+        self.compare_ledger(id)
+    }
+
+    /// A node whose disk was harmed counts as failed until its log and fragments are rebuilt.
+    fn note_if_rebuilt(&mut self, id: NodeId) {
+        let machine = &mut self.machines[id.index()];
+        let Some(ledger) = machine.process.as_ref().map(|it| it.node.ledger()) else { return };
+        if machine.disk.damage.is_some()
+            && ledger.incarnation().is_some()
+            && ledger.statistics().missing_fragments == 0
+            && machine.disk.is_settled()
+        {
+            machine.disk.damage = None;
+            self.coverage.count("disks rebuilt");
+            self.tell(format_args!("node {id} has rebuilt its disk"));
+            self.notice(Moment::Rebuilt, id);
+        }
+    }
+
+    fn compare_ledger(&mut self, id: NodeId) -> Verdict {
+        let Some(process) = &self.machines[id.index()].process else { return Ok(()) };
+        let (state, before) = (process.node.ledger().state(), self.audit.latest());
+        let (index, ours) = (state.applied(), Outline::of(state, self.scenario.config.replicas));
+        let is_news = index > self.audit.entries();
+        let first = *self.audit.outlines.entry(index).or_insert(ours);
+        Durability.require(ours == first, || {
+            format!("after log entry {index}, node {id} has {ours:?} where another had {first:?}")
+        })?;
+        if !is_news {
+            return Ok(());
+        }
+        let known = std::mem::replace(&mut self.audit.blobs, state.fragments_needed().collect());
+        self.note_progress(id, before, ours);
+        let mut added = self.audit.blobs.iter().filter(|(blob, _)| !known.contains_key(blob));
+        added.try_for_each(|(&blob, &needed)| self.check_blob(blob, needed))
+    }
+
+    fn note_progress(&mut self, id: NodeId, before: Outline, after: Outline) {
+        if after.generation != before.generation {
+            self.coverage.count("generations");
+            let running = self.process(id).node.status().generations;
+            self.coverage.add("generations beside another replica", u64::from(running.len() > 1));
+            self.tell(format_args!("generations: {running:?}"));
+        }
+        if after.sealed != before.sealed {
+            self.coverage.count("checkpoints sealed");
+            self.tell(format_args!("sealed: {:?}", after.sealed));
+            self.notice(Moment::Sealed, id);
+        } else if before.pending.is_some() && after.pending != before.pending {
+            self.coverage.count("checkpoints dropped");
+        }
+    }
+
+    /// Checks every blob that the ledger refers to.
+    pub fn check_disks(&self) -> Verdict {
+        self.audit.blobs.iter().try_for_each(|(&blob, &needed)| self.check_blob(blob, needed))
+    }
+
+    fn check_blob(&self, blob: BlobId, needed: u32) -> Verdict {
+        let sound = self.machines.iter().filter(|machine| machine.disk.damage.is_none());
+        let lacking = sound.filter(|machine| !machine.disk.holds(blob)).count();
+        Durability.require(lacking + needed as usize <= self.scenario.majority(), || {
+            format!("blob {blob} needs {needed} fragments, but {lacking} sound disks have none")
+        })
+    }
+}

@@ -1,0 +1,63 @@
+//! The promises, and the checkers that hold the cluster to them.
+//!
+//! | Promise | Checked by |
+//! |---|---|
+//! | 1, durability | `audit`: every majority of sound disks can decode everything committed |
+//! | 2, finality | `told` and `outputs`: nothing is announced early, short, or differently later |
+//! | 3, correctness | `outputs`: digests, feeds and look-ups equal the model's; `told`: in order |
+//! | 4, atomicity | `outputs`: an epoch holds whole batches, once, and none that was refused |
+//! | 5, completion | `run`: any bare majority finishes within 30 seconds, with no operator |
+//! | consistency | `told`: no answer contradicts an earlier one |
+
+mod audit;
+mod outputs;
+mod told;
+
+use std::fmt;
+
+pub(super) use self::audit::Audit;
+pub(super) use self::outputs::check_outputs;
+
+/// Something that the cluster promises its clients.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Promise {
+    /// An acknowledged batch is never lost.
+    Durability,
+    /// An epoch is announced only with all its input in the output, and never retracted.
+    Finality,
+    /// Each epoch's output equals a failure-free run's, and announcements come in order.
+    Correctness,
+    /// Refused input is never applied, in whole or in part.
+    Atomicity,
+    /// Once faults stop, any majority completes every epoch within 30 seconds.
+    Completion,
+    /// Nothing that a client has been told is later contradicted.
+    Consistency,
+}
+
+/// A promise that was not kept.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Violation {
+    /// Which one.
+    pub promise: Promise,
+    /// What happened.
+    pub detail: String,
+}
+
+pub(super) type Verdict = Result<(), Violation>;
+
+impl Promise {
+    pub(super) fn broken(self, detail: String) -> Violation {
+        Violation { promise: self, detail }
+    }
+
+    pub(super) fn require(self, holds: bool, otherwise: impl FnOnce() -> String) -> Verdict {
+        if holds { Ok(()) } else { Err(self.broken(otherwise())) }
+    }
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:?}: {}", self.promise, self.detail)
+    }
+}

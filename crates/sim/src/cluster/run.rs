@@ -1,0 +1,141 @@
+//! One run, act by act.
+
+use std::time::Duration;
+
+use tidewater_cluster::NodeId;
+use tidewater_dataflow::Epoch;
+
+use super::dice::{millis, seconds};
+use super::faults::Kind;
+use super::promises::{Verdict, check_outputs};
+use super::world::{Meter, World};
+use super::{Coverage, Promise, Scenario, Traffic, Violation};
+
+/// The fifth promise.
+const DEADLINE: Duration = seconds(30);
+
+/// How often to look whether a wait is over.
+const GLANCE: Duration = millis(50);
+
+const MEASURED_EPOCHS: u64 = 20;
+
+/// How a run went.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Report {
+    /// The first promise that it broke.
+    pub violation: Option<Violation>,
+    /// What it exercised.
+    pub coverage: Coverage,
+    /// How many events it had, and its last digest. Two runs that differ at all differ here.
+    pub fingerprint: (u64, Option<u64>),
+}
+
+/// Forms a cluster, lets the storm loose on it, heals a bare majority, and checks every promise.
+pub fn run(scenario: Scenario) -> Report {
+    let mut world = World::new(scenario);
+    world.tell(format_args!("{:?}", world.scenario));
+    let played = world.form().and_then(|()| world.storm()).and_then(|()| world.recover());
+    // A wrong answer matters more than a stall, and may be its cause.
+    let violation = check_outputs(&world.history, world.scenario.load.cells).and(played).err();
+    if violation.is_some() {
+        world.tell_how_things_stand();
+    }
+    world.scenario.nodes().for_each(|node| world.crash(node, Duration::ZERO));
+    let machines = world.scenario.machines();
+    world.coverage.add("clusters of over 16", (machines > 16).into());
+    world.coverage.add("clusters of 128 or more", (machines >= 128).into());
+    world.coverage.add("simulated seconds", world.now().as_secs());
+    let digest = world.history.announcements.last().map(|last| last.digest);
+    Report { violation, fingerprint: (world.agenda.count(), digest), coverage: world.coverage }
+}
+
+/// Counts every packet of 20 epochs without faults, and checks their outputs too.
+pub fn measure_traffic(scenario: Scenario) -> Result<Traffic, Violation> {
+    let mut world = World::new(scenario);
+    world.form()?;
+    world.rouse_clients();
+    let first = world.history.unannounced().0 + 3;
+    world.wait("the first epochs", |world| world.history.unannounced().0 >= first)?;
+    world.meter = Some(Meter::new(world.scenario.machines()));
+    let end = world.history.unannounced().0 + MEASURED_EPOCHS;
+    world.wait("the measured epochs", |world| world.history.unannounced().0 >= end)?;
+    check_outputs(&world.history, world.scenario.load.cells)?;
+    Ok(world.meter.expect("it was set above").per_epoch(MEASURED_EPOCHS))
+}
+
+impl World {
+    /// Forming needs every node, so the faults that strike meanwhile all pass.
+    fn form(&mut self) -> Verdict {
+        if self.scenario.storm.strikes_while_forming {
+            let kinds =
+                [Kind::Crash, Kind::Blackout, Kind::Partition, Kind::Clog, Kind::FailedSync];
+            self.unleash(&kinds, seconds(4));
+            self.run_for(seconds(4))?;
+        }
+        self.wait("the cluster to form", |world| world.scenario.nodes().all(|it| world.vouches(it)))
+    }
+
+    fn storm(&mut self) -> Verdict {
+        self.rouse_clients();
+        self.unleash(&self.scenario.storm.kinds.clone(), Duration::MAX);
+        self.run_for(self.scenario.storm.lasts)?;
+        self.check_disks()
+    }
+
+    /// Within one deadline, everything that was stalled must finish, and new work after it.
+    fn recover(&mut self) -> Verdict {
+        let (healed_at, old_batches) = (self.now(), self.history.batches.len());
+        let deadline = healed_at + DEADLINE;
+        self.clients.healed = Some(self.heal_a_bare_majority());
+        self.rouse_clients();
+
+        self.wait_until(deadline, "new input to be accepted", |world| {
+            world.history.batches[old_batches..].iter().any(|sent| sent.epoch().is_some())
+        })?;
+        self.clients.is_winding_down = true;
+        self.wait_until(deadline, "batches in doubt to be settled", |it| it.clients.are_settled())?;
+        let acknowledged = self.history.batches.iter().filter_map(|sent| sent.epoch());
+        let last = acknowledged.max().expect("a batch was just acknowledged");
+        self.wait_until(deadline, &format!("a majority to announce epoch {last}"), |world| {
+            let nodes = world.scenario.nodes().filter(|&node| world.has_announced(node, last));
+            nodes.count() >= world.scenario.majority()
+        })?;
+        self.wait_until(deadline, &format!("epoch {last} to be read"), |world| {
+            let has_looked = world.history.sights.iter().any(|&(epoch, _)| epoch >= last);
+            has_looked && world.clients.subscribed_from > last
+        })?;
+        self.coverage.recovered_in(self.now() - healed_at);
+        self.check_disks()
+    }
+
+    fn has_announced(&self, id: NodeId, epoch: Epoch) -> bool {
+        self.vouches(id)
+            && self.awake(id).is_some_and(|it| it.announcements().unannounced() > epoch)
+    }
+
+    fn wait(&mut self, what: &str, is_done: impl Fn(&World) -> bool) -> Verdict {
+        self.wait_until(self.now() + DEADLINE, what, is_done)
+    }
+
+    fn wait_until(
+        &mut self,
+        deadline: Duration,
+        what: &str,
+        done: impl Fn(&World) -> bool,
+    ) -> Verdict {
+        while !done(self) {
+            let is_in_time = self.now() < deadline;
+            Promise::Completion.require(is_in_time, || format!("waited in vain for {what}"))?;
+            self.run_for(GLANCE.min(deadline - self.now()))?;
+        }
+        self.tell(format_args!("done waiting for {what}"));
+        Ok(())
+    }
+
+    fn tell_how_things_stand(&self) {
+        for (id, node) in self.scenario.nodes().filter_map(|id| Some((id, self.awake(id)?))) {
+            let status = tidewater_cluster::Status { nodes: Vec::new(), ..node.status() };
+            self.tell(format_args!("node {id}: {status:?} {:?}", node.ledger().statistics()));
+        }
+    }
+}

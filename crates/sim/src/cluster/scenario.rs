@@ -1,0 +1,241 @@
+//! Everything that a seed fixes before its run begins.
+//!
+//! Each seed turns on only some kinds of fault and turns the knobs its own way. Many lopsided runs
+//! reach more corners than the same number of average ones. Timeouts are never changed: the
+//! 30 seconds are promised for the ones that ship.
+
+use std::fmt;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use clap::ValueEnum;
+use tidewater_cluster::{Config, NodeId};
+
+use super::dice::{Dice, micros, millis, seconds};
+use super::faults::Kind;
+use super::{Bug, Trace};
+
+/// The settings of one run.
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    /// Decides all that is left to chance.
+    pub seed: u64,
+    /// A bug to plant.
+    pub bug: Option<Bug>,
+    /// How much of the run to tell.
+    pub trace: Option<Trace>,
+    /// What becomes of the machines that are not healed.
+    pub ending: Ending,
+    /// Node 0's. The others differ only in their id.
+    pub(super) config: Config,
+    pub(super) load: Load,
+    pub(super) hardware: Hardware,
+    pub(super) storm: Storm,
+}
+
+/// What becomes of the machines outside the bare majority that is healed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Ending {
+    /// They are destroyed.
+    Destroyed,
+    /// They are destroyed, and the leader is among them if the others are enough.
+    LeaderDestroyed,
+    /// Each stays broken in its own way: dead, paused, deaf, mute, or in touch with only some.
+    Lingering,
+}
+
+/// What the clients do.
+#[derive(Clone, Debug)]
+pub(super) struct Load {
+    pub producers: u32,
+    /// The longest that a producer rests between batches.
+    pub rest: Duration,
+    pub rows: RangeInclusive<u32>,
+    pub hops: RangeInclusive<u32>,
+    pub cells: u32,
+    /// How many clients must vote to close an epoch. None if the leader closes them on a timer.
+    pub closers: u32,
+    pub epoch_every: Duration,
+}
+
+/// How the machines and the network behave between faults.
+#[derive(Clone, Debug)]
+pub(super) struct Hardware {
+    pub latency: Duration,
+    pub jitter: Duration,
+    /// Whether packets from one machine to another keep their order, as they do over TCP.
+    pub is_ordered: bool,
+    /// The share of packets that are lost, and of those that come again much later.
+    pub loss: f64,
+    pub echo: f64,
+    /// The longest that a step, and a use of the disk, normally take.
+    pub step_time: Duration,
+    pub disk_time: Duration,
+}
+
+/// The faults that strike.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Storm {
+    pub kinds: Vec<Kind>,
+    pub lasts: Duration,
+    pub longest_gap: Duration,
+    pub longest_fault: Duration,
+    pub strikes_while_forming: bool,
+}
+
+impl Scenario {
+    /// The run with faults that `seed` stands for.
+    pub fn stormy(seed: u64, machines: Option<u32>, workers: Option<u32>) -> Scenario {
+        let mut dice = Dice::new(seed, "scenario");
+        let drawn = draw_machines(&mut dice);
+        let workers = workers.or(machines.map(|machines| 4 * machines));
+        let machines = machines.unwrap_or(drawn);
+        let workers =
+            workers.unwrap_or_else(|| dice.u32(1..=(2 * machines).min(machines / 4 + 12)));
+        let load = Load::draw(&mut dice);
+        Scenario {
+            seed,
+            bug: None,
+            trace: None,
+            ending: dice.pick(Ending::value_variants()),
+            config: draw_config(&mut dice, machines, workers, &load),
+            load,
+            hardware: Hardware::draw(&mut dice),
+            storm: Storm::draw(&mut dice, machines),
+        }
+    }
+
+    /// A run without faults, on the default settings, in which every epoch keeps every worker
+    /// busy for 40 iterations.
+    pub fn calm(machines: u32, workers: u32) -> Scenario {
+        let mut config = Config::new(NodeId(0), machines, workers);
+        config.ledger.epoch_every = Some(seconds(1));
+        let rows = workers.div_ceil(16);
+        let load = Load {
+            producers: 4,
+            rest: millis(500),
+            rows: rows..=rows,
+            hops: 40..=40,
+            cells: 16 * workers,
+            closers: 0,
+            epoch_every: seconds(1),
+        };
+        let hardware = Hardware {
+            latency: micros(1000),
+            jitter: micros(400),
+            is_ordered: true,
+            loss: 0.0,
+            echo: 0.0,
+            step_time: micros(100),
+            disk_time: millis(2),
+        };
+        let (ending, storm) = (Ending::Destroyed, Storm::default());
+        Scenario { seed: 0, bug: None, trace: None, ending, config, load, hardware, storm }
+    }
+
+    /// How many machines there are.
+    pub fn machines(&self) -> u32 {
+        self.config.ledger.nodes
+    }
+
+    pub(super) fn nodes(&self) -> impl Iterator<Item = NodeId> + use<> {
+        (0..self.machines()).map(NodeId)
+    }
+
+    pub(super) fn majority(&self) -> usize {
+        self.machines() as usize / 2 + 1
+    }
+
+    pub(super) fn minority(&self) -> usize {
+        self.machines() as usize - self.majority()
+    }
+
+    pub(super) fn config_of(&self, node: NodeId) -> Config {
+        let mut config = self.config.clone();
+        config.ledger.node = node;
+        self.bug.into_iter().for_each(|bug| bug.plant_in(&mut config));
+        config
+    }
+}
+
+/// Small clusters are cheap, and meet the corners of quorum arithmetic most often.
+fn draw_machines(dice: &mut Dice) -> u32 {
+    match dice.u32(..1000) {
+        0..300 => 3,
+        300..900 => dice.u32(4..=7),
+        900..980 => dice.u32(8..=16),
+        980..995 => dice.u32(17..=48),
+        995..998 => dice.u32(49..128),
+        _ => 128,
+    }
+}
+
+fn draw_config(dice: &mut Dice, machines: u32, workers: u32, load: &Load) -> Config {
+    let mut config = Config::new(NodeId(0), machines, workers);
+    config.replicas = dice.pick(&[1, 1, 1, 1, 2, 2, 3]).min(machines);
+    config.max_backlog_bytes = dice.pick(&[4 << 10, 1 << 30, 1 << 30, 1 << 30]);
+    // A checkpoint sends each worker's chunks to every machine, so large clusters take fewer.
+    let rarity = u64::from(machines).div_ceil(32);
+    config.checkpoints.every_epochs = dice.pick(&[1, 3, 3, 10, 10, 120]) * rarity;
+    config.checkpoints.chunk_bytes = dice.pick(&[256, 4 << 20]);
+    config.checkpoints.bytes_per_second = dice.pick(&[16 << 10, 16 << 20]);
+    config.ledger.epoch_every = (load.closers == 0).then_some(load.epoch_every);
+    config.ledger.retained_epochs = dice.pick(&[12, 300, 300]);
+    config.ledger.snapshot_every = dice.pick(&[4, 64, 4096]);
+    config
+}
+
+impl Load {
+    fn draw(dice: &mut Dice) -> Load {
+        Load {
+            producers: dice.u32(1..=4),
+            rest: dice.pick(&[millis(200), millis(1000), millis(3000)]),
+            rows: 0..=dice.u32(1..=6),
+            hops: 1..=dice.pick(&[2, 4, 8]),
+            cells: dice.u32(2..=24),
+            closers: dice.pick(&[0, 0, 1, 1, 2]),
+            epoch_every: dice.pick(&[millis(300), seconds(1), seconds(1)]),
+        }
+    }
+}
+
+impl Hardware {
+    fn draw(dice: &mut Dice) -> Hardware {
+        Hardware {
+            latency: dice.spread(micros(50), millis(20)),
+            jitter: dice.spread(micros(20), millis(20)),
+            is_ordered: dice.bool(),
+            loss: dice.pick(&[0.0, 0.0, 0.0, 0.001, 0.02]),
+            echo: dice.pick(&[0.0, 0.0, 0.001, 0.02]),
+            step_time: dice.spread(micros(20), millis(2)),
+            disk_time: dice.spread(micros(200), millis(50)),
+        }
+    }
+}
+
+impl Storm {
+    fn draw(dice: &mut Dice, machines: u32) -> Storm {
+        let share = dice.pick(&[0.2, 0.5, 1.0]);
+        let mut kinds: Vec<Kind> = Kind::ALL.into_iter().filter(|_| dice.chance(share)).collect();
+        kinds.push(dice.pick(&Kind::ALL));
+        // Long enough for an uncommitted fragment to expire, which takes a minute.
+        let is_long = dice.one_in(25) && machines <= 16;
+        Storm {
+            kinds,
+            lasts: if is_long { seconds(120) } else { seconds(3) + dice.up_to(seconds(30)) },
+            longest_gap: dice.pick(&[seconds(1), seconds(3), seconds(8)]),
+            longest_fault: if is_long {
+                seconds(90)
+            } else {
+                dice.pick(&[seconds(3), seconds(15)])
+            },
+            strikes_while_forming: dice.one_in(8),
+        }
+    }
+}
+
+impl fmt::Display for Ending {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(self.to_possible_value().expect("none is hidden").get_name())
+    }
+}

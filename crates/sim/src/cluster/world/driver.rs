@@ -1,0 +1,219 @@
+//! Does for each node what the server does: hands it events, polls it, and carries out its effects.
+
+use std::time::Duration;
+
+use tidewater_cluster::{Effect, NodeId, Seated};
+
+use super::machine::{Packet, Process};
+use super::{Event, Input, Trace, World};
+use crate::cluster::dice::{millis, seconds};
+use crate::cluster::faults::Moment;
+use crate::cluster::promises::{Promise, Verdict};
+
+/// How many times as long a slow machine takes over everything.
+const SLOWDOWN: u32 = 100;
+
+/// How many polls in a row may ask for another at once, before the node is said to spin.
+const MAX_SPINS: u32 = 1000;
+
+impl World {
+    pub(super) fn boot(&mut self, id: NodeId) -> Verdict {
+        let (now, machine) = (self.now(), &mut self.machines[id.index()]);
+        if machine.process.is_some() || now < machine.down_until {
+            return Ok(());
+        }
+        let started = Process::start((&self.scenario, id), &machine.disk, now, &mut self.dice);
+        let refused =
+            |error| Promise::Completion.broken(format!("node {id} will not start: {error}"));
+        let process = machine.process.insert(started.map_err(refused)?);
+        process.owed = Some(self.history.unannounced());
+        machine.starts += 1;
+        self.tell(format_args!("node {id} starts"));
+        self.notice(Moment::Started, id);
+        self.schedule_step(id);
+        Ok(())
+    }
+
+    /// Ends a machine's process as a loss of power would, and starts another at `until`.
+    pub fn crash(&mut self, id: NodeId, until: Duration) {
+        let machine = &mut self.machines[id.index()];
+        if let Some(process) = machine.process.take() {
+            self.coverage.add("fragments repaired", process.node.ledger().statistics().repaired);
+            self.coverage.add("torn writes", machine.disk.crash(&mut self.dice));
+        }
+        (machine.down_until, machine.paused_until) =
+            (until.max(machine.down_until), Duration::ZERO);
+        self.agenda.at(until, Event::Boot(id));
+    }
+
+    pub(super) fn deliver(&mut self, id: NodeId, only_for: Option<u32>, input: Input) -> Verdict {
+        self.trace(Trace::Everything, format_args!("node {id} gets {input:?}"));
+        let now = self.now();
+        if matches!(input, Input::Packet(from, _) if now < self.network.link(from, id).cut_until) {
+            return Ok(());
+        }
+        let machine = &mut self.machines[id.index()];
+        let is_current = only_for.is_none_or(|number| number == machine.starts);
+        let Some(process) = machine.process.as_mut().filter(|_| is_current) else { return Ok(()) };
+        let is_hung = matches!(input, Input::Disk(_)) && now < machine.disk.hung_until;
+        if is_hung || now < machine.paused_until {
+            process.deferred.push(input);
+            return Ok(());
+        }
+        let local = process.clock.read(now);
+        process.has_news |= !matches!(input, Input::Packet(..));
+        match input {
+            Input::Packet(from, packet) => process.receive(from, packet, local),
+            Input::Disk(request) => {
+                let result = machine.disk.finish(request, now, &mut self.dice);
+                process.node.disk_done(request, result, local);
+            }
+            Input::Task(task) => process.node.task_done(task.run(), local),
+            Input::Call(call) => {
+                let ticket = call.put_to(&mut process.node, &self.history, &self.scenario, local);
+                process.calls.insert(ticket, call);
+            }
+        }
+        self.schedule_step(id);
+        Ok(())
+    }
+
+    pub(super) fn resume(&mut self, id: NodeId) -> Verdict {
+        let Some(process) = &mut self.machines[id.index()].process else { return Ok(()) };
+        let deferred = std::mem::take(&mut process.deferred);
+        // Its timers may fire before it reads what came meanwhile, or after.
+        if self.dice.bool() {
+            self.step(id)?;
+        }
+        deferred.into_iter().try_for_each(|input| self.deliver(id, None, input))?;
+        self.schedule_step(id);
+        Ok(())
+    }
+
+    /// How long something that normally takes up to `most` takes on this machine now.
+    fn time_for(&mut self, id: NodeId, most: Duration) -> Duration {
+        let is_slow = self.now() < self.machines[id.index()].slow_until;
+        self.dice.up_to(if is_slow { (most * SLOWDOWN).min(seconds(2)) } else { most })
+    }
+
+    /// Puts the process's next step on the agenda. Whatever arrives before then shares that step.
+    pub fn schedule_step(&mut self, id: NodeId) {
+        let soon = self.now() + self.time_for(id, self.scenario.hardware.step_time);
+        let Some(process) = &mut self.machines[id.index()].process else { return };
+        if process.next_step.is_some() {
+            return;
+        }
+        if process.is_busy() {
+            process.next_step = Some(soon);
+            return self.agenda.at(soon, Event::Step(id));
+        }
+        let alarm = process.wake_at().max(soon);
+        if process.next_alarm.is_none_or(|set| alarm < set) {
+            process.next_alarm = Some(alarm);
+            self.agenda.at(alarm, Event::Step(id));
+        }
+    }
+
+    pub(super) fn step(&mut self, id: NodeId) -> Verdict {
+        let (now, machine) = (self.now(), &mut self.machines[id.index()]);
+        let Some(process) = &mut machine.process else { return Ok(()) };
+        process.next_step.take_if(|at| *at <= now);
+        process.next_alarm.take_if(|at| *at <= now);
+        if now < machine.paused_until {
+            return Ok(());
+        }
+        let local = process.clock.read(now);
+        let packets = process.run_engine(self.dice.u32(1..=8), local);
+        let wants_poll = process.wants_poll(local);
+        packets.into_iter().for_each(|(to, packet)| self.send(id, to, packet));
+        if wants_poll {
+            self.poll(id, local)?;
+        }
+        self.schedule_step(id);
+        Ok(())
+    }
+
+    fn poll(&mut self, id: NodeId, local: Duration) -> Verdict {
+        let (now, machine) = (self.now(), &mut self.machines[id.index()]);
+        let Some(process) = &mut machine.process else { return Ok(()) };
+        process.node.set_free_disk(if now < machine.disk.full_until { 0 } else { 1 << 40 });
+        let effects = process.node.poll(local);
+        process.spins = if process.node.wake_at() <= local { process.spins + 1 } else { 0 };
+        Promise::Completion.require(process.spins < MAX_SPINS, || format!("node {id} spins"))?;
+        for effect in effects {
+            // A node that has said stop is gone, and the rest of its effects with it.
+            if self.machines[id.index()].process.is_some() {
+                self.carry_out(id, effect)?;
+            }
+        }
+        self.inspect(id)
+    }
+
+    fn carry_out(&mut self, id: NodeId, effect: Effect) -> Verdict {
+        let hardware = &self.scenario.hardware;
+        match effect {
+            Effect::Send { to, message, .. } => self.send(id, to, Packet::Control(message)),
+            Effect::Disk { id: request_id, request } => {
+                self.later(id, hardware.disk_time, Input::Disk(request_id));
+                self.machines[id.index()].disk.begin(request_id, request);
+            }
+            Effect::Run(task) => self.later(id, 4 * hardware.step_time, Input::Task(task.into())),
+            Effect::Answer { ticket, result } => {
+                let call = self.process(id).calls.remove(&ticket);
+                self.answered(id, call.expect("each request is answered once"), result)?;
+            }
+            Effect::Announce { announcement, .. } => self.announced(id, announcement)?,
+            Effect::Seat(seated) => self.seat(id, seated),
+            Effect::Stop(why) => self.stop(id, &why)?,
+        }
+        Ok(())
+    }
+
+    pub fn process(&mut self, id: NodeId) -> &mut Process {
+        self.machines[id.index()].process.as_mut().expect("the node is running")
+    }
+
+    fn later(&mut self, id: NodeId, most: Duration, input: Input) {
+        // Now and then a thread is descheduled, or a sync waits behind another.
+        let most = if self.dice.one_in(500) { millis(200) } else { most };
+        let delay = self.time_for(id, most);
+        self.agenda.after(delay, Event::Input(id, Some(self.machines[id.index()].starts), input));
+    }
+
+    fn send(&mut self, from: NodeId, to: NodeId, packet: Packet) {
+        assert_ne!(from, to, "a node never sends to itself");
+        if let Some(meter) = &mut self.meter {
+            meter.count(from, to, &packet);
+        }
+        let Some(arrival) = self.network.arrival(from, to, self.agenda.now()) else { return };
+        if let Some(delay) = self.network.echo() {
+            self.agenda
+                .at(arrival + delay, Event::Input(to, None, Input::Packet(from, packet.clone())));
+        }
+        self.agenda.at(arrival, Event::Input(to, None, Input::Packet(from, packet)));
+    }
+
+    fn seat(&mut self, id: NodeId, seated: Option<Seated>) {
+        if let Some(seated) = &seated {
+            if seated.engine.setup().first_epoch.0 > 0 {
+                self.coverage.count("seats restored");
+            }
+            if self.machines[id.index()].starts > 1 {
+                self.coverage.count("seats after a restart");
+            }
+            self.notice(Moment::Seated, id);
+        }
+        self.process(id).take_seat(seated);
+    }
+
+    /// Recovery needs no operator, so a node may give up only when its disk has failed it.
+    fn stop(&mut self, id: NodeId, why: &str) -> Verdict {
+        self.tell(format_args!("node {id} stops: {why}"));
+        let has_cause = why.contains("the sync failed");
+        Promise::Completion.require(has_cause, || format!("node {id} gave up: {why}"))?;
+        self.coverage.count("stops on a failed sync");
+        let until = self.now() + self.dice.up_to(seconds(1));
+        self.crash(id, until);
+        Ok(())
+    }
+}

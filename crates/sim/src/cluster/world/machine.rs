@@ -1,0 +1,195 @@
+//! One machine, and the process on it: a node, its engine, and what a server would keep for them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidewater_cluster::{
+    BuildEngine, DiskId, Message, Node, NodeId, Seated, StartError, Task, Ticket,
+};
+use tidewater_dataflow::{Engine, Epoch, Generation, Scratch, Seat, Wake};
+
+use super::clock::Clock;
+use super::disk::Disk;
+use crate::cluster::clients::Call;
+use crate::cluster::dice::{Dice, seconds};
+use crate::cluster::{Bug, Scenario, job};
+
+/// What one machine sends to another.
+#[derive(Clone, Debug)]
+pub enum Packet {
+    Control(Message),
+    Dataflow(Bytes),
+}
+
+/// Something for a process to handle.
+#[derive(Debug)]
+pub enum Input {
+    Packet(NodeId, Packet),
+    Disk(DiskId),
+    Task(Box<Task>),
+    Call(Call),
+}
+
+#[derive(Default)]
+pub struct Machine {
+    pub disk: Disk,
+    pub process: Option<Process>,
+    /// How many processes it has started.
+    pub starts: u32,
+    pub down_until: Duration,
+    pub paused_until: Duration,
+    pub slow_until: Duration,
+    /// Until when a fault of any kind has this machine as its victim.
+    pub troubled_until: Duration,
+}
+
+pub struct Process {
+    pub node: Node,
+    pub clock: Clock,
+    pub seated: Option<Seated>,
+    /// The clients' requests that await an answer.
+    pub calls: BTreeMap<Ticket, Call>,
+    /// What came while the process was paused, or its disk hung.
+    pub deferred: Vec<Input>,
+    /// The true time of the step that is on the agenda, for news and for timers.
+    pub next_step: Option<Duration>,
+    pub next_alarm: Option<Duration>,
+    /// Whether the node has been given something since its last poll.
+    pub has_news: bool,
+    /// How many polls in a row have asked for another at once.
+    pub spins: u32,
+    /// The epoch after the last that this process announced.
+    pub unannounced: Option<Epoch>,
+    /// Until it first vouches: how many epochs clients had been told of when it started.
+    pub owed: Option<Epoch>,
+    bells: Arc<Bells>,
+    flush_at: Option<Duration>,
+    scratch: Scratch,
+}
+
+/// What the engine has asked for. It gets nothing that it did not ask for, so a lost wake-up stalls.
+#[derive(Default)]
+struct Bells {
+    work: AtomicBool,
+    flush: AtomicBool,
+    completed: AtomicBool,
+}
+
+impl Wake for Bells {
+    fn work(&self) {
+        self.work.store(true, Ordering::Relaxed);
+    }
+
+    fn flush(&self) {
+        self.flush.store(true, Ordering::Relaxed);
+    }
+
+    fn completed(&self) {
+        self.completed.store(true, Ordering::Relaxed);
+    }
+}
+
+fn answer(bell: &AtomicBool) -> bool {
+    bell.swap(false, Ordering::Relaxed)
+}
+
+impl Process {
+    pub fn start(
+        (scenario, id): (&Scenario, NodeId),
+        disk: &Disk,
+        now: Duration,
+        dice: &mut Dice,
+    ) -> Result<Process, StartError> {
+        let bells = Arc::<Bells>::default();
+        let origin = if dice.bool() { Duration::ZERO } else { dice.up_to(seconds(1_000_000)) };
+        let build = engine_builder(scenario, bells.clone());
+        Ok(Process {
+            node: Node::new(scenario.config_of(id), disk.stored(), build, dice.u64(..), origin)?,
+            clock: Clock::new(now, origin),
+            seated: None,
+            calls: BTreeMap::new(),
+            deferred: Vec::new(),
+            next_step: None,
+            next_alarm: None,
+            has_news: true,
+            spins: 0,
+            unannounced: None,
+            owed: None,
+            bells,
+            flush_at: None,
+            scratch: Scratch::default(),
+        })
+    }
+
+    pub fn take_seat(&mut self, seated: Option<Seated>) {
+        self.seated = seated;
+        self.bells.work();
+        self.bells.flush();
+    }
+
+    pub fn receive(&mut self, from: NodeId, packet: Packet, now: Duration) {
+        match packet {
+            Packet::Control(message) => {
+                self.node.receive(from, message, now);
+                self.has_news = true;
+            }
+            Packet::Dataflow(bytes) => {
+                if let Some(seated) = &self.seated
+                    && let Some(seat) = seated.seat_of(from)
+                {
+                    seated.engine.receive(seat, bytes);
+                }
+            }
+        }
+    }
+
+    /// Runs up to `steps` of the workers' steps, and returns the packets that are then due.
+    pub fn run_engine(&mut self, steps: u32, now: Duration) -> Vec<(NodeId, Packet)> {
+        let must_work = answer(&self.bells.work);
+        let Some(seated) = &self.seated else {
+            (self.flush_at, _) = (None, answer(&self.bells.flush));
+            return Vec::new();
+        };
+        if must_work && (0..steps).all(|_| seated.engine.work(&mut self.scratch)) {
+            self.bells.work();
+        }
+        if !answer(&self.bells.flush) && self.flush_at.is_none_or(|due| now < due) {
+            return Vec::new();
+        }
+        let flush = seated.engine.flush(now);
+        self.flush_at = flush.again;
+        let address =
+            |(seat, bytes): (Seat, Bytes)| (seated.node_of(seat), Packet::Dataflow(bytes));
+        flush.packets.into_iter().map(address).collect()
+    }
+
+    /// Whether the node is to be polled now. Asking clears the reasons.
+    pub fn wants_poll(&mut self, now: Duration) -> bool {
+        answer(&self.bells.completed) | std::mem::take(&mut self.has_news)
+            || now >= self.node.wake_at()
+    }
+
+    pub fn is_busy(&self) -> bool {
+        let Bells { work, flush, completed } = &*self.bells;
+        self.has_news || [work, flush, completed].iter().any(|bell| bell.load(Ordering::Relaxed))
+    }
+
+    /// The true time of its next timer.
+    pub fn wake_at(&self) -> Duration {
+        self.clock.when(self.node.wake_at().min(self.flush_at.unwrap_or(Duration::MAX)))
+    }
+}
+
+fn engine_builder(scenario: &Scenario, bells: Arc<Bells>) -> BuildEngine {
+    let bug = scenario.bug;
+    let dataflow = job::dataflow(scenario.load.cells, bug != Some(Bug::UnsavedLoopState));
+    Box::new(move |mut setup| {
+        if bug == Some(Bug::StaleGeneration) {
+            setup.generation = Generation(0);
+        }
+        Engine::new(&dataflow, setup, bells.clone()).map_err(|error| error.to_string())
+    })
+}

@@ -1,0 +1,138 @@
+//! The simulated world, and the loop that runs it: one event at a time, on one thread.
+
+mod clock;
+mod disk;
+mod driver;
+mod machine;
+mod meter;
+mod network;
+
+use std::fmt;
+use std::time::Duration;
+
+use tidewater_cluster::{Node, NodeId};
+
+pub(super) use self::clock::TRUE_RATE;
+pub(super) use self::disk::Damage;
+pub(super) use self::machine::{Input, Machine};
+pub(super) use self::meter::Meter;
+pub use self::meter::Traffic;
+pub(super) use self::network::Link;
+use self::network::Network;
+use super::agenda::Agenda;
+use super::clients::Clients;
+use super::dice::Dice;
+use super::faults::{Fault, Nemesis};
+use super::history::History;
+use super::promises::{Audit, Verdict};
+use super::{Coverage, Scenario};
+
+/// How much of a run to tell.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
+pub enum Trace {
+    /// Faults, leaders, generations, checkpoints and announcements.
+    Story,
+    /// Also each request of a client, and its answer.
+    Clients,
+    /// Also everything that each node is given.
+    Everything,
+}
+
+pub(super) enum Event {
+    /// A machine starts a process, unless it has one or is to stay down.
+    Boot(NodeId),
+    /// Input for a machine: for whichever process it has, or only for the one of this number.
+    Input(NodeId, Option<u32>, Input),
+    Step(NodeId),
+    /// A pause or a hang may be over.
+    Resume(NodeId),
+    /// A client's turn has come, if it is still waiting for the turn of this number.
+    Client(usize, u64),
+    /// It is time to choose a fault.
+    Plot,
+    Strike(Box<Fault>),
+}
+
+pub(super) struct World {
+    pub scenario: Scenario,
+    pub agenda: Agenda<Event>,
+    pub machines: Vec<Machine>,
+    pub network: Network,
+    pub nemesis: Nemesis,
+    pub clients: Clients,
+    pub history: History,
+    pub audit: Audit,
+    pub coverage: Coverage,
+    pub meter: Option<Meter>,
+    pub dice: Dice,
+}
+
+impl World {
+    pub fn new(scenario: Scenario) -> World {
+        let mut agenda = Agenda::new();
+        let mut dice = Dice::new(scenario.seed, "machines");
+        for node in scenario.nodes() {
+            agenda.after(dice.up_to(Duration::from_millis(300)), Event::Boot(node));
+        }
+        World {
+            agenda,
+            machines: scenario.nodes().map(|_| Machine::default()).collect(),
+            network: Network::new(&scenario),
+            nemesis: Nemesis::new(&scenario),
+            clients: Clients::new(&scenario),
+            history: History::new(&scenario),
+            audit: Audit::default(),
+            coverage: Coverage::default(),
+            meter: None,
+            dice,
+            scenario,
+        }
+    }
+
+    pub fn now(&self) -> Duration {
+        self.agenda.now()
+    }
+
+    pub fn run_for(&mut self, time: Duration) -> Verdict {
+        let end = self.now() + time;
+        while let Some(event) = self.agenda.next_until(end) {
+            match event {
+                Event::Boot(node) => self.boot(node)?,
+                Event::Input(node, process, input) => self.deliver(node, process, input)?,
+                Event::Step(node) => self.step(node)?,
+                Event::Resume(node) => self.resume(node)?,
+                Event::Client(client, turn) => self.take_turn(client, turn)?,
+                Event::Plot => self.plot(),
+                Event::Strike(fault) => self.strike(*fault)?,
+            }
+        }
+        Ok(())
+    }
+
+    /// The node on a machine, if it is running and not paused.
+    pub fn awake(&self, id: NodeId) -> Option<&Node> {
+        let machine = &self.machines[id.index()];
+        machine.process.as_ref().filter(|_| self.now() >= machine.paused_until).map(|it| &it.node)
+    }
+
+    pub fn vouches(&self, id: NodeId) -> bool {
+        self.awake(id).is_some_and(|node| node.vouches().is_ok())
+    }
+
+    /// The node that leads in the latest term.
+    pub fn leader(&self) -> Option<NodeId> {
+        let ledgers = self.scenario.nodes().filter_map(|id| Some((id, self.awake(id)?.ledger())));
+        let leaders = ledgers.filter(|(id, ledger)| ledger.leader() == Some(*id));
+        leaders.max_by_key(|(_, ledger)| ledger.statistics().term).map(|(id, _)| id)
+    }
+
+    pub fn trace(&self, detail: Trace, line: fmt::Arguments) {
+        if self.scenario.trace >= Some(detail) {
+            eprintln!("{:10.6} {line}", self.now().as_secs_f64());
+        }
+    }
+
+    pub fn tell(&self, line: fmt::Arguments) {
+        self.trace(Trace::Story, line);
+    }
+}

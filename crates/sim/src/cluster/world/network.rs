@@ -1,0 +1,71 @@
+//! The network: each direction between two machines delays, loses, repeats or holds up packets.
+//!
+//! A fault is a time until which it lasts, so nothing has to undo it.
+
+use std::time::Duration;
+
+use tidewater_cluster::NodeId;
+
+use crate::cluster::dice::{Dice, millis, seconds};
+use crate::cluster::scenario::{Hardware, Scenario};
+
+/// One direction between two machines.
+#[derive(Clone, Default)]
+pub struct Link {
+    /// Until then packets vanish, those in flight included.
+    pub cut_until: Duration,
+    /// Until then packets wait, as in a connection that stalls and then carries on.
+    pub stalled_until: Duration,
+    /// Until then a third of the packets vanish.
+    pub lossy_until: Duration,
+    last_arrival: Duration,
+}
+
+pub struct Network {
+    hardware: Hardware,
+    machines: usize,
+    links: Vec<Link>,
+    dice: Dice,
+}
+
+impl Network {
+    pub fn new(scenario: &Scenario) -> Network {
+        let machines = scenario.machines() as usize;
+        Network {
+            hardware: scenario.hardware.clone(),
+            machines,
+            links: vec![Link::default(); machines * machines],
+            dice: Dice::new(scenario.seed, "network"),
+        }
+    }
+
+    pub fn link(&mut self, from: NodeId, to: NodeId) -> &mut Link {
+        &mut self.links[from.index() * self.machines + to.index()]
+    }
+
+    /// When a packet sent now arrives, if it does.
+    pub fn arrival(&mut self, from: NodeId, to: NodeId, now: Duration) -> Option<Duration> {
+        let link = &mut self.links[from.index() * self.machines + to.index()];
+        let loss = if now < link.lossy_until { 0.33 } else { self.hardware.loss };
+        if now < link.cut_until || self.dice.chance(loss) {
+            return None;
+        }
+        let delay = self.hardware.latency + self.dice.up_to(self.hardware.jitter);
+        let mut arrival = now.max(link.stalled_until) + delay;
+        if self.hardware.is_ordered {
+            arrival = arrival.max(link.last_arrival);
+            link.last_arrival = arrival;
+        }
+        Some(arrival)
+    }
+
+    /// How long after a packet a copy of it arrives, if one does.
+    pub fn echo(&mut self) -> Option<Duration> {
+        self.dice.chance(self.hardware.echo).then(|| self.dice.spread(millis(1), seconds(10)))
+    }
+
+    /// Ends the losses that are not any one fault's.
+    pub fn stop_losing(&mut self) {
+        self.hardware.loss = 0.0;
+    }
+}
