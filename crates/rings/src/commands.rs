@@ -1,0 +1,61 @@
+//! The subcommands. Those that every job has come from the `tidewater` crate.
+
+mod bench;
+mod check;
+mod demo;
+mod generate;
+mod kafka;
+mod load;
+mod recipe;
+mod record;
+mod replay;
+mod ring;
+
+use anyhow::Result;
+use tidewater::Job;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Watch the job find a fraud ring in generated data, with nothing to set up.
+    Demo(demo::Demo),
+    #[command(flatten)]
+    Standard(tidewater::Command),
+    /// Show an account's ring and its members.
+    Ring(ring::Ring),
+    /// Read changes from a Kafka topic exactly once, and publish announcements to another.
+    Kafka(kafka::Kafka),
+    /// Write a workload file to standard output.
+    Generate(generate::Generate),
+    /// Feed a workload file to a cluster with manual epochs.
+    Replay(replay::Replay),
+    /// Generate a workload, feed it, time every epoch, and check every answer.
+    Bench(bench::Bench),
+    /// Check the digests that `bench --json` recorded, from the seed.
+    Check(check::Check),
+}
+
+impl Command {
+    pub fn run(self, job: &Job) -> Result<()> {
+        match self {
+            Self::Demo(demo) => demo.run(job),
+            Self::Standard(standard) => standard.run(job),
+            Self::Ring(ring) => block_on(ring.run()),
+            Self::Kafka(kafka) => block_on(kafka.run()),
+            Self::Generate(generate) => generate.run(),
+            Self::Replay(replay) => block_on(replay.run()),
+            Self::Bench(bench) => bench.run(),
+            Self::Check(check) => check.run(),
+        }
+    }
+}
+
+/// Runs a client's work on a few threads, which leaves most cores to any node on this machine.
+fn block_on<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
+    let threads =
+        std::thread::available_parallelism().map_or(1, |cores| cores.get() / 4).clamp(2, 8);
+    tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(threads)
+        .enable_all()
+        .build()?
+        .block_on(work)
+}

@@ -1,0 +1,104 @@
+//! `tidewater bench`: generates, feeds and times a workload, and only then checks the answers.
+
+use anyhow::{Result, ensure};
+use tidewater::Target;
+use tidewater::client::Client;
+use tidewater::local::{LocalCluster, Plan};
+use tidewater_workload::{Part, Workload};
+
+use super::load::{Feeder, Pace, Source};
+use super::recipe::RecipeFlags;
+use super::record::{self, EpochLine, Heading, Summary};
+use super::{block_on, check};
+
+#[derive(clap::Args)]
+pub struct Bench {
+    #[command(flatten)]
+    target: Target,
+    /// Without --to, start this many node processes on this machine.
+    #[arg(long, default_value_t = 1, conflicts_with = "to")]
+    nodes: u16,
+    /// The workers of one replica on those nodes.
+    #[arg(long, conflicts_with = "to")]
+    workers: Option<u32>,
+    /// The replicas on those nodes.
+    #[arg(long, default_value_t = 1, conflicts_with = "to")]
+    replicas: u32,
+    /// The first of those nodes' ports. By default, any that are free.
+    #[arg(long, conflicts_with = "to")]
+    port: Option<u16>,
+    /// Be producer I of K, counted from 0. Give all K the same flags otherwise.
+    #[arg(long, value_name = "I/K", default_value_t = Part::WHOLE, requires = "to")]
+    part: Part,
+    /// The time between the instants at which epochs are due.
+    #[arg(long, value_name = "PERIOD", default_value = "1s")]
+    epoch_every: humantime::Duration,
+    /// Batches that each producer spreads over an epoch, besides a small one at its end.
+    #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u32).range(1..=1000))]
+    batches: u32,
+    /// Hold back all of an epoch's rows until it is due to close.
+    #[arg(long, conflicts_with = "batches")]
+    burst: bool,
+    /// Wait this long between the announcement of epoch 0 and the start of epoch 1.
+    #[arg(long, value_name = "PAUSE", default_value = "0s")]
+    settle: humantime::Duration,
+    /// Leave the answers unchecked, for `tidewater check` to check from the JSON lines.
+    #[arg(long)]
+    no_check: bool,
+    /// Print JSON lines.
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    recipe: RecipeFlags,
+}
+
+impl Bench {
+    pub fn run(self) -> Result<()> {
+        let workload = self.recipe.workload()?;
+        let lines = if !self.target.to.is_empty() {
+            block_on(self.measure(self.target.client()?, &workload))?
+        } else {
+            let Self { port, workers, replicas, .. } = self;
+            let plan = Plan { port, workers, replicas, ..Plan::nodes(self.nodes) };
+            let cluster = LocalCluster::processes(&std::env::current_exe()?, &plan)?;
+            block_on(self.measure(Client::new(cluster.addresses())?, &workload))?
+        };
+        if self.no_check {
+            return record::print(&Summary::of(&lines), self.json);
+        }
+        check::conclude(&workload, &lines, self.json)
+    }
+
+    async fn measure(&self, client: Client, workload: &Workload) -> Result<Vec<EpochLine>> {
+        ensure!(
+            client.status().await?.open_epoch == 0,
+            "this cluster has been used; a benchmark needs a new one, with empty data folders"
+        );
+        let batches = if self.burst { 0 } else { self.batches };
+        let pace = Pace { period: *self.epoch_every, batches, settle: *self.settle };
+        let heading = Heading {
+            recipe: *workload.recipe(),
+            last_epoch: self.recipe.epochs,
+            part: self.part.index(),
+            parts: self.part.count(),
+            period_ms: record::milliseconds(pace.period),
+            burst: self.burst,
+        };
+        record::print(&heading, self.json)?;
+
+        let source =
+            Source::generated(self.recipe.workload()?, self.part, self.recipe.epochs, |_| {
+                Vec::new()
+            });
+        let mut lines = Vec::new();
+        let report = async |timing| {
+            let mut line = EpochLine::from(timing);
+            line.upheaval = workload.upheaval(line.epoch);
+            record::print(&line, self.json)?;
+            lines.push(line);
+            Ok(())
+        };
+        Feeder { client, part: self.part, pace: Some(pace) }.run(source, report).await?;
+        Ok(lines)
+    }
+}

@@ -1,0 +1,51 @@
+//! `tidewater kafka`: changes from a Kafka topic, exactly once, and announcements to another.
+//!
+//! ```text
+//! TOPIC ──▶ intake ──▶ cluster ──▶ publisher ──▶ TOPIC.announcements
+//!            │  ▲
+//!            │  └────▶ TOPIC.progress     which records make up each batch
+//!            └───────▶ TOPIC.rejected     records that are not changes
+//! ```
+
+mod broker;
+mod change;
+mod intake;
+mod progress;
+mod publisher;
+
+use anyhow::{Context, Result};
+use tidewater::Target;
+
+use self::broker::Brokers;
+use self::intake::Intake;
+
+#[derive(clap::Args)]
+pub struct Kafka {
+    /// Some of the Kafka cluster's brokers.
+    #[arg(long, value_name = "HOST:PORT,…", value_delimiter = ',', required = true)]
+    brokers: Vec<String>,
+    /// The topic of changes. A record is `{"from": "7", "to": "9", "delta": 1}`, or `7,9,1`.
+    #[arg(long)]
+    topic: String,
+    /// Starts the names of the connector's own three topics. By default, the name of --topic.
+    #[arg(long)]
+    name: Option<String>,
+    #[command(flatten)]
+    target: Target,
+}
+
+impl Kafka {
+    /// Runs until something is wrong that waiting cannot mend. It is safe to kill at any moment.
+    pub async fn run(self) -> Result<()> {
+        let (client, name) = (self.target.client()?, self.name.as_ref().unwrap_or(&self.topic));
+        client.status().await.context("cannot reach the Tidewater cluster")?;
+        let brokers = Brokers::connect(self.brokers).await?;
+        let intake = Intake::open(&brokers, &client, &self.topic, name).await?;
+        let announcements = brokers.own_topic(&format!("{name}.announcements")).await?;
+        eprintln!(
+            "reading changes from `{}`, and announcing to `{name}.announcements`",
+            self.topic
+        );
+        tokio::try_join!(intake.run(), publisher::run(&client, &announcements)).map(drop)
+    }
+}

@@ -1,0 +1,100 @@
+//! The few things that the connector asks of Kafka.
+
+use std::ops::Range;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result, ensure};
+use rskafka::BackoffConfig;
+use rskafka::client::error::{Error, ProtocolError};
+use rskafka::client::partition::{Compression, OffsetAt, PartitionClient, UnknownTopicHandling};
+use rskafka::client::{Client, ClientBuilder};
+use rskafka::record::{Record, RecordAndOffset};
+use tokio::time::timeout;
+
+const CONNECT_PATIENCE: Duration = Duration::from_secs(30);
+/// Asks for the broker's own default.
+const DEFAULT_REPLICATION: i16 = -1;
+const FETCH_BYTES: i32 = 1 << 20;
+
+pub struct Brokers(Client);
+
+/// One partition of a topic. Its calls wait out a broker that is down.
+pub struct Partition(PartitionClient);
+
+impl Brokers {
+    pub async fn connect(addresses: Vec<String>) -> Result<Self> {
+        let unreachable = format!("cannot reach a Kafka broker at {}", addresses.join(","));
+        let backoff =
+            BackoffConfig { max_backoff: Duration::from_secs(2), ..BackoffConfig::default() };
+        let connecting = ClientBuilder::new(addresses).backoff_config(backoff).build();
+        Ok(Self(timeout(CONNECT_PATIENCE, connecting).await.context(unreachable)??))
+    }
+
+    pub async fn partition_count(&self, topic: &str) -> Result<usize> {
+        let found = self.0.list_topics().await?.into_iter().find(|other| other.name == topic);
+        Ok(found
+            .with_context(|| format!("there is no topic `{topic}`; create it first"))?
+            .partitions
+            .len())
+    }
+
+    pub async fn partition(&self, topic: &str, index: usize) -> Result<Partition> {
+        Ok(Partition(
+            self.0.partition_client(topic, index as i32, UnknownTopicHandling::Retry).await?,
+        ))
+    }
+
+    /// The first partition of a topic that the connector writes, which is made if need be.
+    pub async fn own_topic(&self, topic: &str) -> Result<Partition> {
+        match self.0.controller_client()?.create_topic(topic, 1, DEFAULT_REPLICATION, 30_000).await
+        {
+            Ok(())
+            | Err(Error::ServerError {
+                protocol_error: ProtocolError::TopicAlreadyExists, ..
+            }) => self.partition(topic, 0).await,
+            Err(error) => Err(error).with_context(|| format!("cannot create the topic `{topic}`")),
+        }
+    }
+}
+
+impl Partition {
+    pub fn name(&self) -> String {
+        format!("`{}` partition {}", self.0.topic(), self.0.partition())
+    }
+
+    /// The offsets of the records that Kafka still holds.
+    pub async fn offsets(&self) -> Result<Range<i64>> {
+        Ok(self.0.get_offset(OffsetAt::Earliest).await?
+            ..self.0.get_offset(OffsetAt::Latest).await?)
+    }
+
+    /// Consecutive records from `offset`, or none if there are none yet.
+    pub async fn fetch(&self, offset: i64) -> Result<Vec<RecordAndOffset>> {
+        let fetched = self.0.fetch_records(offset, 1..FETCH_BYTES, 0).await;
+        let (records, _) =
+            fetched.with_context(|| format!("cannot read {} at {offset}", self.name()))?;
+        // With gaps, the same offsets might read differently later, or hold an aborted transaction.
+        ensure!(
+            records.iter().zip(offset..).all(|(record, expected)| record.offset == expected),
+            "{} skips offsets after {offset}; compacted and transactional topics cannot be read",
+            self.name()
+        );
+        Ok(records)
+    }
+
+    /// The value of the record at `offset`.
+    pub async fn value_at(&self, offset: i64) -> Result<Vec<u8>> {
+        let first = self.fetch(offset).await?.into_iter().next();
+        first
+            .and_then(|it| it.record.value)
+            .with_context(|| format!("{} has nothing at {offset}", self.name()))
+    }
+
+    /// Appends a record, perhaps more than once, and returns the offset of its last copy.
+    pub async fn append(&self, key: String, value: Vec<u8>) -> Result<i64> {
+        let (key, value) = (Some(key.into_bytes()), Some(value));
+        let record = Record { key, value, headers: [].into(), timestamp: SystemTime::now().into() };
+        let offsets = self.0.produce(vec![record], Compression::NoCompression).await;
+        Ok(offsets.with_context(|| format!("cannot write to {}", self.name()))?[0])
+    }
+}

@@ -1,0 +1,224 @@
+//! Sends epochs, closes them, and measures how late each announcement is.
+//!
+//! ```text
+//!  start           due
+//!    │ ▪ ▪ ▪ ▪ ▪ ▪ ▪▪│──── acknowledged ──── closed ──────── announced
+//!         batches    └──────────────── latency ─────────────────┘
+//! ```
+//!
+//! With a [`Pace`], due instants are fixed in advance, so every kind of waiting counts as latency.
+//! They are counted from the arrival of epoch 0's announcement. That is one event which all
+//! producers see, so they agree on the schedule without comparing clocks.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use indicatif::HumanCount;
+use tidewater::client::{Announcement, Client};
+use tidewater_workload::{Change, Part};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep_until};
+
+use super::lanes::{self, InFlight, LANES, Lanes};
+use super::{Pace, Source, progress_bar};
+
+/// Rows in one batch after epoch 0, at most: about 1 MiB. More are shared among the lanes.
+const BATCH_ROWS: usize = 64_000;
+/// Epochs that may be sent before an earlier one is closed. The cluster takes up to 20.
+const EPOCHS_AHEAD: usize = 16;
+
+pub struct Feeder {
+    pub client: Client,
+    pub part: Part,
+    /// Without a pace, each epoch is due as soon as the last is announced.
+    pub pace: Option<Pace>,
+}
+
+/// How one epoch went. Each duration runs from the instant at which the epoch was due.
+pub struct Timing {
+    pub announcement: Announcement,
+    /// Until this producer's last batch was acknowledged.
+    pub acknowledged: Duration,
+    /// Until its request to close was acknowledged.
+    pub closed: Duration,
+    /// Until the announcement arrived.
+    pub latency: Duration,
+}
+
+/// An epoch whose batches have all been started.
+struct Sent {
+    epoch: u64,
+    due: Instant,
+    in_flight: InFlight,
+}
+
+/// An epoch that this producer has finished with.
+struct Closed {
+    due: Instant,
+    acknowledged: Duration,
+    closed: Duration,
+}
+
+/// Announcements, each with the instant of its arrival.
+struct Arrivals(mpsc::UnboundedReceiver<Result<(Announcement, Instant)>>);
+
+impl Feeder {
+    /// Feeds everything in `source`, and reports on each epoch from 0, in order.
+    pub async fn run(
+        mut self,
+        mut source: Source,
+        mut report: impl AsyncFnMut(Timing) -> Result<()>,
+    ) -> Result<()> {
+        // Producers that are given the same list of nodes share it out evenly.
+        let home = self.part.index() * self.client.node_count() as u64 / self.part.count();
+        self.client = self.client.shifted(home as usize);
+        ensure!(
+            self.client.status().await?.epoch_every_ms.is_none(),
+            "this cluster closes epochs on a timer; make one with `--epoch-every manual`"
+        );
+        let mut arrivals = Arrivals::listen(&self.client);
+        let mut lanes = Lanes::new(&self.client, self.part);
+
+        let (loaded, timing) = self.load(&mut source, &mut lanes, &mut arrivals).await?;
+        report(timing).await?;
+        let Some(pace) = self.pace else {
+            return self.take_turns(source, lanes, arrivals, report).await;
+        };
+
+        let (sending, mut sent) = mpsc::channel(EPOCHS_AHEAD);
+        let (closing, mut closed) = mpsc::unbounded_channel();
+        let send = send_on_schedule(pace, loaded + pace.settle, source, lanes, sending);
+        let close = async move {
+            while let Some(epoch) = sent.recv().await {
+                closing.send(self.close(epoch?).await?)?;
+            }
+            anyhow::Ok(())
+        };
+        let hear = async {
+            while let Some(epoch) = closed.recv().await {
+                report(arrivals.time(epoch).await?).await?;
+            }
+            Ok(())
+        };
+        // A failure to send or close still lets the epochs before it be reported.
+        let feed = async { Ok(tokio::join!(send, close).1) };
+        tokio::try_join!(feed, hear).and_then(|(fed, ())| fed)
+    }
+
+    /// Sends epoch 0 as fast as the cluster takes it. Returns when it was announced.
+    async fn load(
+        &self,
+        source: &mut Source,
+        lanes: &mut Lanes,
+        arrivals: &mut Arrivals,
+    ) -> Result<(Instant, Timing)> {
+        let progress = progress_bar("loading the initial graph", source.initial_batches);
+        progress.enable_steady_tick(Duration::from_millis(200));
+        let (due, mut in_flight, mut rows) = (Instant::now(), InFlight::default(), 0);
+        while let Some(changes) = source.next().await? {
+            rows += changes.len() as u64;
+            in_flight.drain_to(LANES - 1).await?;
+            lanes.send(progress.position() as usize, 0, changes, &mut in_flight);
+            progress.inc(1);
+            progress.set_message(format!("({} rows)", HumanCount(rows)));
+        }
+        let closed = self.close(Sent { epoch: 0, due, in_flight }).await?;
+        progress.set_message("(waiting for its rings)");
+        let timing = arrivals.time(closed).await?;
+        progress.finish_and_clear();
+        Ok((due + timing.latency, timing))
+    }
+
+    async fn take_turns(
+        self,
+        mut source: Source,
+        mut lanes: Lanes,
+        mut arrivals: Arrivals,
+        mut report: impl AsyncFnMut(Timing) -> Result<()>,
+    ) -> Result<()> {
+        for epoch in 1.. {
+            let Some(changes) = source.next().await? else { break };
+            let mut sent = Sent { epoch, due: Instant::now(), in_flight: InFlight::default() };
+            sent.add(&changes, &mut lanes);
+            report(arrivals.time(self.close(sent).await?).await?).await?;
+        }
+        Ok(())
+    }
+
+    async fn close(&self, mut sent: Sent) -> Result<Closed> {
+        sent.in_flight.drain_to(0).await?;
+        let acknowledged = sent.due.elapsed();
+        lanes::close(&self.client, sent.epoch, self.part).await?;
+        Ok(Closed { due: sent.due, acknowledged, closed: sent.due.elapsed() })
+    }
+}
+
+/// Starts each batch at its time, without waiting for earlier ones, until nobody takes the epochs.
+async fn send_on_schedule(
+    pace: Pace,
+    mut start: Instant,
+    mut source: Source,
+    mut lanes: Lanes,
+    sending: mpsc::Sender<Result<Sent>>,
+) {
+    let mut upcoming = source.next().await;
+    for epoch in 1.. {
+        let changes = match upcoming {
+            Ok(Some(changes)) => changes,
+            Ok(None) => return,
+            Err(error) => return drop(sending.send(Err(error)).await),
+        };
+        let mut sent = Sent { epoch, due: start + pace.period, in_flight: InFlight::default() };
+        let send = async {
+            for (after, rows) in pace.schedule(changes.len()) {
+                sleep_until(start + after).await;
+                sent.add(&changes[rows], &mut lanes);
+            }
+            sending.send(Ok(sent)).await
+        };
+        // Taking an epoch sets the source making another. Half way through the period, that work
+        // takes no core from a node on this machine while an announcement is awaited.
+        let take_next = async {
+            sleep_until(start + pace.period / 2).await;
+            Ok(source.next().await)
+        };
+        let Ok(((), next)) = tokio::try_join!(send, take_next) else { return };
+        (upcoming, start) = (next, start + pace.period);
+    }
+}
+
+impl Sent {
+    fn add(&mut self, changes: &[Change], lanes: &mut Lanes) {
+        for (lane, batch) in changes.chunks(BATCH_ROWS).enumerate() {
+            lanes.send(lane, self.epoch, batch.to_vec(), &mut self.in_flight);
+        }
+    }
+}
+
+impl Arrivals {
+    /// Listens in a task of its own, so that nothing else that the feeder does delays the stamps.
+    fn listen(client: &Client) -> Self {
+        let mut announcements = client.announcements(Some(0));
+        let (sender, receiver) = mpsc::unbounded_channel();
+        tokio::spawn(async move {
+            loop {
+                let arrival = announcements.next().await.map(|heard| (heard, Instant::now()));
+                let failed = arrival.is_err();
+                if sender.send(arrival.context("cannot follow the announcements")).is_err()
+                    || failed
+                {
+                    return;
+                }
+            }
+        });
+        Self(receiver)
+    }
+
+    /// Waits for the next announcement, which is that of the epoch just closed.
+    async fn time(&mut self, epoch: Closed) -> Result<Timing> {
+        let (announcement, arrived) =
+            self.0.recv().await.context("the announcements have ended")??;
+        let Closed { due, acknowledged, closed } = epoch;
+        Ok(Timing { announcement, acknowledged, closed, latency: arrived - due })
+    }
+}

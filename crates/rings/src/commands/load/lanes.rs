@@ -1,0 +1,99 @@
+//! One producer's connections to the cluster, spread over several nodes.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use arrow_array::{ArrayRef, Int8Array, RecordBatch, UInt64Array};
+use tidewater::client::{Batch, Client, Producer, SendError};
+use tidewater_workload::{Change, Part};
+use tokio::task::JoinSet;
+use tokio::time::sleep;
+
+/// How many nodes one producer sends to at once, when it has that much to send.
+pub(super) const LANES: usize = 8;
+/// The pause before asking again about an epoch that slower producers have yet to let open.
+const AHEAD_PAUSE: Duration = Duration::from_millis(5);
+
+/// Batches that are on their way.
+#[derive(Default)]
+pub(super) struct InFlight(JoinSet<Result<()>>);
+
+pub(super) struct Lanes {
+    producers: Vec<Producer>,
+    next_sequence: u64,
+}
+
+impl Lanes {
+    /// The producer's name and sequences depend only on its part and its rows. So a second run of
+    /// the same command applies nothing twice, and a different one is told of the conflict.
+    pub fn new(client: &Client, part: Part) -> Self {
+        let name = format!("load-{}-of-{}", part.index(), part.count());
+        let producers =
+            (0..LANES).map(|lane| client.shifted(lane).producer("links", &name)).collect();
+        Self { producers, next_sequence: 0 }
+    }
+
+    /// Starts to send one batch, unless it is empty.
+    pub fn send(
+        &mut self,
+        lane: usize,
+        epoch: u64,
+        changes: Vec<Change>,
+        in_flight: &mut InFlight,
+    ) {
+        if changes.is_empty() {
+            return;
+        }
+        let (producer, sequence) = (self.producers[lane % LANES].clone(), self.next_sequence);
+        self.next_sequence += 1;
+        in_flight.0.spawn(async move {
+            let batch = encode(&changes)?;
+            loop {
+                match producer.send(sequence, Some(epoch), &batch).await {
+                    Err(SendError::Refused(error) | SendError::Unknown(error))
+                        if error.code() == Some("epoch-ahead") =>
+                    {
+                        sleep(AHEAD_PAUSE).await
+                    }
+                    outcome => return outcome.map(drop).with_context(|| format!("epoch {epoch}")),
+                }
+            }
+        });
+    }
+}
+
+impl InFlight {
+    /// Waits until at most `remaining` batches are unacknowledged.
+    pub async fn drain_to(&mut self, remaining: usize) -> Result<()> {
+        while self.0.len() > remaining {
+            self.0.join_next().await.expect("the set is not empty")??;
+        }
+        Ok(())
+    }
+}
+
+/// Says that this producer has sent all of `epoch`.
+pub(super) async fn close(client: &Client, epoch: u64, part: Part) -> Result<()> {
+    loop {
+        let outcome = match part {
+            Part::WHOLE => client.close(epoch).await,
+            _ => client.close_part(epoch, part.index(), part.count()).await,
+        };
+        match outcome {
+            Err(error) if error.code() == Some("epoch-ahead") => sleep(AHEAD_PAUSE).await,
+            outcome => return outcome.with_context(|| format!("cannot close epoch {epoch}")),
+        }
+    }
+}
+
+/// A batch for the input `links`.
+pub fn encode(changes: &[Change]) -> Result<Batch> {
+    let ids = |end: fn(&Change) -> u64| -> ArrayRef {
+        Arc::new(UInt64Array::from_iter_values(changes.iter().map(end)))
+    };
+    let deltas = Arc::new(Int8Array::from_iter_values(changes.iter().map(|change| change.delta)));
+    let columns =
+        [("from", ids(|change| change.from)), ("to", ids(|change| change.to)), ("delta", deltas)];
+    Ok(Batch::arrow(&RecordBatch::try_from_iter(columns)?)?)
+}

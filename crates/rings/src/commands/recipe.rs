@@ -1,0 +1,36 @@
+//! The flags that describe a generated workload.
+
+use tidewater_workload::{BadRecipe, Hot, Recipe, Shape, Workload};
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Workload")]
+pub struct RecipeFlags {
+    /// `payments` (one giant ring) or `identity` (many small rings, and deep chains).
+    #[arg(long, default_value = "payments")]
+    shape: Shape,
+    /// 1 is 400M accounts and 2M changes an epoch.
+    #[arg(long, default_value_t = 0.001)]
+    scale: f64,
+    /// How many epochs follow epoch 0, the initial graph.
+    #[arg(long, default_value_t = 30, value_parser = clap::value_parser!(u64).range(..=1_000_000_000))]
+    pub epochs: u64,
+    /// The same seed always gives the same changes.
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// Multiplies the changes in each epoch, on a graph of the same size.
+    #[arg(long, default_value_t = 1.0)]
+    rate: f64,
+    /// The hot account's share of changes: `varying` (1%, at times 10%), `none`, or such as 0.1.
+    #[arg(long, default_value = "varying")]
+    hot: Hot,
+    /// Leave out the changes that rename the largest ring every 20 epochs.
+    #[arg(long)]
+    no_upheavals: bool,
+}
+
+impl RecipeFlags {
+    pub fn workload(&self) -> Result<Workload, BadRecipe> {
+        let Self { shape, scale, seed, rate, hot, .. } = *self;
+        Workload::new(Recipe { shape, scale, seed, rate, hot, upheavals: !self.no_upheavals })
+    }
+}

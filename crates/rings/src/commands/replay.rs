@@ -1,0 +1,42 @@
+//! `tidewater replay`: feeds a workload file to a cluster.
+
+use std::fs::File;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use tidewater::Target;
+use tidewater_workload::Part;
+
+use super::load::{Feeder, Pace, file};
+use super::record::{self, EpochLine};
+
+#[derive(clap::Args)]
+pub struct Replay {
+    /// CSV with the header `epoch,from,to,delta`, or `-` for standard input.
+    file: PathBuf,
+    #[command(flatten)]
+    target: Target,
+    /// Close epochs at this pace, such as 1s. By default, send each once the last is announced.
+    #[arg(long, value_name = "PERIOD")]
+    epoch_every: Option<humantime::Duration>,
+    /// Be producer I of K, counted from 0. An epoch closes when all K have sent it.
+    #[arg(long, value_name = "I/K", default_value_t = Part::WHOLE)]
+    part: Part,
+    /// Print JSON lines.
+    #[arg(long)]
+    json: bool,
+}
+
+impl Replay {
+    pub async fn run(self) -> Result<()> {
+        let source = if self.file == Path::new("-") {
+            file::read(std::io::stdin())
+        } else {
+            let opened = File::open(&self.file);
+            file::read(opened.with_context(|| format!("cannot open {}", self.file.display()))?)
+        };
+        let pace = self.epoch_every.map(|period| Pace::every(period.into()));
+        let feeder = Feeder { client: self.target.client()?, part: self.part, pace };
+        feeder.run(source, async |timing| record::print(&EpochLine::from(timing), self.json)).await
+    }
+}

@@ -1,0 +1,178 @@
+//! The job's own subcommands, run as a user would run them.
+
+use std::fs;
+use std::path::Path;
+use std::process::{Command, Output};
+
+use serde_json::Value;
+use tidewater::local::{LocalCluster, Plan};
+use tidewater_workload::{Recipe, Shape, Workload, oracle};
+
+const PROGRAM: &str = env!("CARGO_BIN_EXE_tidewater");
+const TINY: &str = "--shape identity --scale 0.0001 --epochs 8 --seed 3";
+
+/// A folder, and a cluster that commands run there talk to.
+struct Desk {
+    folder: tempfile::TempDir,
+    cluster: LocalCluster,
+}
+
+impl Desk {
+    fn new() -> Self {
+        let plan = Plan { workers: Some(4), ..Plan::nodes(2) };
+        let cluster = LocalCluster::processes(Path::new(PROGRAM), &plan).unwrap();
+        Self { folder: tempfile::tempdir().unwrap(), cluster }
+    }
+
+    fn run(&self, words: &str) -> Output {
+        let words = words.replace("NODES", &self.cluster.addresses().join(","));
+        Command::new(PROGRAM).args(words.split(' ')).current_dir(&self.folder).output().unwrap()
+    }
+
+    fn write(&self, file: &str, contents: impl AsRef<[u8]>) {
+        fs::write(self.folder.path().join(file), contents).unwrap();
+    }
+
+    /// Runs a command for each of two parts at once, with `PART` replaced by its number.
+    fn run_both(&self, words: &str) -> [Output; 2] {
+        std::thread::scope(|scope| {
+            let runs =
+                ["0", "1"].map(|part| scope.spawn(|| self.run(&words.replace("PART", part))));
+            runs.map(|run| run.join().unwrap())
+        })
+    }
+}
+
+fn run(words: &str) -> Output {
+    Command::new(PROGRAM).args(words.split(' ')).output().unwrap()
+}
+
+fn lines(output: &Output) -> Vec<Value> {
+    serde_json::Deserializer::from_slice(&output.stdout).into_iter().map(Result::unwrap).collect()
+}
+
+#[track_caller]
+fn succeeded(output: &Output) -> Vec<Value> {
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    lines(output)
+}
+
+#[track_caller]
+fn assert_fails(output: &Output, saying: &str) {
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && said.contains(saying), "it said: {said}");
+}
+
+fn digests(lines: &[Value]) -> Vec<u64> {
+    lines
+        .iter()
+        .map(|line| u64::from_str_radix(line["digest"].as_str().unwrap(), 16).unwrap())
+        .collect()
+}
+
+fn counts(lines: &[Value]) -> [u64; 3] {
+    ["epochs", "checked", "wrong"].map(|field| lines.last().unwrap()[field].as_u64().unwrap())
+}
+
+#[test]
+fn generated_parts_replay_to_the_oracles_digests_and_a_second_replay_applies_nothing() {
+    let desk = Desk::new();
+    for (part, file) in desk.run_both(&format!("generate {TINY} --part PART/2")).iter().enumerate()
+    {
+        desk.write(&format!("{part}.csv"), &file.stdout);
+    }
+    let workload = Workload::new(Recipe::new(Shape::Identity, 0.0001, 3)).unwrap();
+    for _ in 0..2 {
+        for output in
+            desk.run_both("replay PART.csv --to NODES --part PART/2 --epoch-every 20ms --json")
+        {
+            assert_eq!(digests(&succeeded(&output)), oracle::digests(&workload, 0..9).unwrap());
+        }
+    }
+}
+
+#[test]
+fn replay_reports_empty_epochs_and_ring_finds_the_members() {
+    let desk = Desk::new();
+    desk.write("few.csv", "epoch,from,to,delta\r\n2,1,2,+1\r\n2,3,2,1\r\n\r\n2,7,9,1\r\n4,7,7,-1");
+    let announced = digests(&succeeded(&desk.run("replay few.csv --to NODES --json")));
+    let known = 0x8817_682a_ba75_2ef7;
+    assert_eq!(announced, [0, 0, known, known, known]);
+
+    let found = &succeeded(&desk.run("ring 3 --to NODES --json"))[0];
+    assert_eq!((&found["ring"], &found["size"]), (&"1".into(), &3.into()));
+    assert_eq!(found["members"].as_array().unwrap().len(), 3);
+}
+
+#[test]
+fn replay_stops_at_a_bad_row_and_leaves_its_epoch_open() {
+    let desk = Desk::new();
+    desk.write("bad.csv", "epoch,from,to,delta\n0,1,2,1\n1,2,3,1\n2,3,4,1\n2,4,5,7\n");
+    let output = desk.run("replay bad.csv --to NODES --epoch-every 20ms --json");
+    assert_fails(&output, "line 5: `delta` must be 1 or -1");
+    assert_eq!(lines(&output).len(), 2);
+    assert_eq!(succeeded(&desk.run("status --to NODES --json"))[0]["open_epoch"], 2);
+}
+
+#[test]
+fn a_stall_counts_against_every_epoch_that_was_due_during_it() {
+    let desk = Desk::new();
+    let signal = |name: &str| {
+        let node = desk.cluster.pid(1).unwrap().to_string();
+        assert!(
+            Command::new("sh").args(["-c", "kill $0 $1", name, &node]).status().unwrap().success()
+        );
+    };
+    let bench =
+        "bench --to NODES --scale 0.00001 --epochs 40 --epoch-every 50ms --settle 1s --json";
+    let lines = std::thread::scope(|scope| {
+        let bench = scope.spawn(|| succeeded(&desk.run(bench)));
+        while succeeded(&desk.run("status --to NODES --json"))[0]["announced_epoch"].is_null() {}
+        signal("-STOP");
+        std::thread::sleep(std::time::Duration::from_secs(6));
+        signal("-CONT");
+        bench.join().unwrap()
+    });
+    // A closed loop would blame one epoch. The last was due three seconds before the stall ended.
+    assert!(lines[41]["latency_ms"].as_f64().unwrap() > 1000.0);
+    assert_eq!(counts(&lines), [40, 40, 0]);
+}
+
+#[test]
+fn check_verifies_what_bench_left_unchecked_and_catches_a_wrong_or_missing_epoch() {
+    let desk = Desk::new();
+    let bench =
+        format!("bench {TINY} --to NODES --part PART/2 --epoch-every 50ms --no-check --json");
+    let outputs = desk.run_both(&bench);
+    for (part, output) in outputs.iter().enumerate() {
+        assert_eq!(counts(&succeeded(output)), [8, 0, 0]);
+        desk.write(&format!("{part}.jsonl"), &output.stdout);
+    }
+    assert_eq!(counts(&succeeded(&desk.run("check 0.jsonl 1.jsonl --json"))), [8, 8, 0]);
+
+    let mut record = lines(&outputs[0]);
+    record[5]["digest"] = record[4]["digest"].clone();
+    let text = |lines: &[Value]| lines.iter().map(|line| format!("{line}\n")).collect::<String>();
+    desk.write("wrong.jsonl", text(&record));
+    let wrong = desk.run("check wrong.jsonl --json");
+    assert_fails(&wrong, "epoch 4 is the first that is wrong");
+    assert_eq!(counts(&lines(&wrong)), [8, 8, 1]);
+
+    desk.write("short.jsonl", text(&record[..4]));
+    assert_fails(&desk.run("check short.jsonl"), "stopped early");
+    assert_fails(&desk.run("bench --to NODES"), "needs a new one");
+}
+
+#[test]
+fn bench_starts_its_own_nodes() {
+    let output =
+        run(&format!("bench {TINY} --nodes 3 --workers 3 --epoch-every 50ms --burst --json"));
+    assert_eq!(counts(&succeeded(&output)), [8, 8, 0]);
+}
+
+#[test]
+fn the_demo_finds_the_planted_ring() {
+    let scenes = succeeded(&run("demo --epochs 6 --scale 0.0001 --json"));
+    let sizes = scenes.iter().map(|scene| scene["fraud_ring"].as_array().unwrap().len());
+    assert_eq!(sizes.collect::<Vec<_>>(), [1, 1, 4, 4, 4, 4, 40]);
+}
