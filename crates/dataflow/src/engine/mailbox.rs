@@ -25,6 +25,10 @@ impl Mailbox {
         }
     }
 
+    pub fn append(&mut self, mut other: Self) {
+        self.bundles.append(&mut other.bundles);
+    }
+
     /// The oldest mail, and whether there is more.
     pub fn take(&mut self) -> (Vec<Vec<u8>>, bool) {
         let (mut taken, mut bytes) = (Vec::new(), 0);

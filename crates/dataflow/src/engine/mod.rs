@@ -10,10 +10,11 @@
 //! ```
 //!
 //! Every method may be called from any thread. Locks are taken in this order: `timers`,
-//! `progress`, `schedule`; no other lock is held while taking another.
+//! `progress`, `schedule`, `post`, a mailbox.
 
 mod checkpoint;
 mod flush;
+mod grid;
 mod holdup;
 mod mailbox;
 mod pacing;
@@ -139,13 +140,13 @@ impl Engine {
         let cut = Arc::new(AtomicU64::new(NO_CUT));
         let router = Router::new(setup.secret, setup.placement.len() as u32);
         let surroundings = Surroundings { router, secret: setup.secret, cut: cut.clone() };
-        let routes = Routes::new(&setup, pacing.relay);
+        let routes = Routes::new(&setup);
         let (shape, slots) = build_workers(dataflow, routes.local_workers(), &surroundings)?;
         let paths = Arc::new(Paths::new(shape.graph.clone())?);
         Ok(Self {
             schedule: Mutex::new(Schedule::new(slots.len(), &shape.graph, setup.first_epoch)),
             progress: Mutex::new(Progress::new(paths, &setup, &pacing)),
-            post: Mutex::new(Post::default()),
+            post: Mutex::new(Post::new(&setup, &pacing)),
             timers: Mutex::default(),
             wanted: Wanted::default(),
             unopened: AtomicUsize::new(0),
@@ -256,7 +257,7 @@ impl Engine {
     fn slot(&self, worker: WorkerId) -> Option<&Slot> {
         match self.routes.destination(worker)? {
             Destination::Slot(slot) => Some(&self.slots[slot]),
-            Destination::Hop(_) => None,
+            Destination::Seat(_) => None,
         }
     }
 
@@ -279,17 +280,18 @@ impl Engine {
 
     /// Moves the parcels in `scratch` to mailboxes and to the post. Returns the slots that got any.
     fn deliver(&self, scratch: &mut Scratch) -> Vec<usize> {
-        let (mut recipients, mut remote) = (Vec::new(), Vec::new());
+        let (mut recipients, mut post) = (Vec::new(), None);
         scratch.drain(|destination, parcels| match destination {
             Destination::Slot(slot) => {
                 self.unopened.fetch_add(parcels.len(), Ordering::Relaxed);
                 self.slots[slot].mailbox.lock().put(parcels);
                 recipients.push(slot);
             }
-            Destination::Hop(seat) => remote.push((seat, std::mem::take(parcels))),
+            Destination::Seat(seat) => {
+                post.get_or_insert_with(|| self.post.lock()).put(seat, parcels)
+            }
         });
-        if !remote.is_empty() {
-            self.post.lock().put(remote);
+        if post.take().is_some() {
             self.want_flush(Reason::Parcels);
         }
         recipients

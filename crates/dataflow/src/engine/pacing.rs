@@ -7,8 +7,9 @@ use tidewater_progress::Tree;
 /// The engine's trade-offs between waiting and sending many packets.
 #[derive(Clone, Copy, Debug)]
 pub struct Pacing {
-    /// Whether parcels are relayed over a grid, instead of going straight to each seat.
-    pub relay: bool,
+    /// Small parcels for more seats than this are relayed over a grid, not sent straight to each.
+    /// At 0 everything is, which also bounds the number of connections.
+    pub most_direct: u32,
     /// The most children that a seat has in the progress tree.
     pub fan_in: u32,
     /// After sending parcels, a seat rests this long for each packet. A lone record then travels
@@ -29,7 +30,11 @@ impl Pacing {
     pub fn for_seats(seats: u32) -> Self {
         let siblings = Tree::new(seats).children(tidewater_progress::Seat(0)).len() as u32;
         Self {
-            relay: seats > 20,
+            most_direct: match seats {
+                ..=20 => seats,
+                21..=128 => super::grid::neighbours(seats),
+                _ => 0,
+            },
             fan_in: Tree::MAX_FAN_IN,
             rest_per_packet: Duration::from_micros(60),
             longest_rest: Duration::from_millis(2),

@@ -7,22 +7,30 @@ use tidewater_progress::Seat;
 use tidewater_progress::link::{Link, Packet};
 
 use super::mailbox::Mailbox;
+use super::{Pacing, Setup, grid};
 
 /// A peer that has sent this much is acknowledged at once, since it counts as that peer's backlog.
 const ACKNOWLEDGE_BYTES: usize = 1 << 20;
+
+/// At about this size a packet's bytes cost as much as the packet does. Relaying fuller ones would
+/// double the bytes to save little.
+const FULL_PACKET_BYTES: usize = 8 << 10;
 
 /// Parcels end to end. Shared, because the link keeps them until they are acknowledged.
 pub(super) type Bundles = Arc<Vec<Vec<u8>>>;
 
 #[derive(Default)]
 struct Peer {
-    waiting: Mailbox,
     link: Link<Bundles>,
     bytes_since_acknowledging: usize,
 }
 
-#[derive(Default)]
 pub(super) struct Post {
+    seat: Seat,
+    seats: u32,
+    most_direct: u32,
+    /// By the seat that they are finally for.
+    waiting: BTreeMap<Seat, Mailbox>,
     peers: BTreeMap<Seat, Peer>,
     waiting_bytes: usize,
     outgoing: Vec<(Seat, Packet<Bundles>)>,
@@ -33,11 +41,15 @@ fn size(bundles: &Bundles) -> usize {
 }
 
 impl Post {
-    pub fn put(&mut self, parcels: Vec<(Seat, Vec<u8>)>) {
-        for (hop, mut parcels) in parcels {
-            self.waiting_bytes += parcels.len();
-            self.peers.entry(hop).or_default().waiting.put(&mut parcels);
-        }
+    pub fn new(setup: &Setup, pacing: &Pacing) -> Self {
+        let (waiting, peers, waiting_bytes, outgoing) = Default::default();
+        let (&Setup { seat, seats, .. }, most_direct) = (setup, pacing.most_direct);
+        Self { seat, seats, most_direct, waiting, peers, waiting_bytes, outgoing }
+    }
+
+    pub fn put(&mut self, to: Seat, parcels: &mut Vec<u8>) {
+        self.waiting_bytes += parcels.len();
+        self.waiting.entry(to).or_default().put(parcels);
     }
 
     pub fn has_parcels(&self) -> bool {
@@ -46,16 +58,23 @@ impl Post {
 
     /// Turns every waiting parcel into packets. Returns how many peers they are for.
     pub fn send_parcels(&mut self) -> u32 {
-        let mut written_to = 0;
-        for (seat, peer) in &mut self.peers {
-            written_to += u32::from(!peer.waiting.is_empty());
-            while !peer.waiting.is_empty() {
-                self.outgoing.push((*seat, peer.link.send(Arc::new(peer.waiting.take().0))));
-                peer.bytes_since_acknowledging = 0;
+        let mut waiting = std::mem::take(&mut self.waiting);
+        let thin = self.waiting_bytes < FULL_PACKET_BYTES * waiting.len();
+        if self.most_direct == 0 || thin && waiting.len() > self.most_direct as usize {
+            for (to, parcels) in std::mem::take(&mut waiting) {
+                let hop = grid::next_hop(self.seats, self.seat, to);
+                waiting.entry(hop).or_default().append(parcels);
             }
         }
+        for (seat, parcels) in &mut waiting {
+            let peer = self.peers.entry(*seat).or_default();
+            while !parcels.is_empty() {
+                self.outgoing.push((*seat, peer.link.send(Arc::new(parcels.take().0))));
+            }
+            peer.bytes_since_acknowledging = 0;
+        }
         self.waiting_bytes = 0;
-        written_to
+        waiting.len() as u32
     }
 
     /// Returns the parcels that have now arrived for the first time.

@@ -4,7 +4,7 @@
 //!
 //! ```text
 //! network PLACE HOST:PORT,HOST:PORT,… TRIAL…
-//! network 0 a:7000,b:7000 phases=10,records=1000 phases=1,deep=1000,relay=1,rest_us=0
+//! network 0 a:7000,b:7000 phases=10,records=1000 phases=1,deep=1000,most_direct=0,rest_us=0
 //! ```
 //!
 //! The first machine prints each trial's milliseconds an epoch. `journal/pacing.md` has results.
@@ -90,7 +90,7 @@ fn plan(
     };
     let (seats, usual) = (hosts.len() as u32, Pacing::for_seats(hosts.len() as u32));
     let pacing = Pacing {
-        relay: get("relay", usual.relay.into()) == 1,
+        most_direct: get("most_direct", usual.most_direct),
         fan_in: get("fan_in", usual.fan_in),
         rest_per_packet: micros("rest_us", usual.rest_per_packet),
         longest_rest: micros("longest_rest_us", usual.longest_rest),
