@@ -1,0 +1,33 @@
+//! Node processes, and a client of theirs that blocks.
+
+use std::fmt::Write;
+use std::path::Path;
+use std::sync::LazyLock;
+
+use tidewater::client::{Batch, Client};
+use tidewater::local::{LocalCluster, Plan};
+use tidewater_workload::Change;
+use tokio::runtime::Runtime;
+
+pub const PROGRAM: &str = env!("CARGO_BIN_EXE_tidewater");
+
+pub fn block_on<T>(future: impl Future<Output = T>) -> T {
+    static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| Runtime::new().unwrap());
+    RUNTIME.block_on(future)
+}
+
+/// Seven workers, which no size of cluster here but one shares evenly.
+pub fn start(nodes: u16) -> (LocalCluster, Client) {
+    let plan = Plan { workers: Some(7), ..Plan::nodes(nodes) };
+    let cluster = LocalCluster::processes(Path::new(PROGRAM), &plan).unwrap();
+    let client = Client::new(cluster.addresses()).unwrap();
+    (cluster, client)
+}
+
+pub fn csv(changes: &[Change]) -> Batch {
+    let mut text = String::from("from,to,delta\n");
+    for Change { from, to, delta } in changes {
+        writeln!(text, "{from},{to},{delta}").unwrap();
+    }
+    Batch::csv(text)
+}

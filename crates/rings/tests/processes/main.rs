@@ -1,0 +1,8 @@
+//! The `tidewater` binary as real processes, with real sockets and disks, against the oracle.
+
+mod answers;
+mod bad_input;
+mod bad_starts;
+mod cluster;
+mod crashes;
+mod witness;
