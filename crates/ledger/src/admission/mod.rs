@@ -70,6 +70,7 @@ pub(crate) struct Admission {
     recorded: Option<Start>,
     next_call: Duration,
     last_asked: Option<(NodeId, Duration)>,
+    confirmed_by: Option<Mark>,
     incarnation: Option<Incarnation>,
 }
 
@@ -101,6 +102,7 @@ impl Admission {
             recorded: None,
             next_call: Duration::ZERO,
             last_asked: None,
+            confirmed_by: None,
             incarnation: None,
         }
     }
@@ -257,15 +259,24 @@ impl Admission {
         }
         match context.state.start_of(self.config.node) {
             Some(start) if start.nonce == self.nonce => {
-                self.incarnation = Some(start.incarnation);
-                self.identity.confirm(start.incarnation);
-                context.writer.put(LogKey::IDENTITY, &self.identity);
+                self.confirm(start.incarnation, context);
             }
             applied => {
                 self.recorded = self.recorded.max(applied);
                 self.ask_to_record_start(context);
             }
         }
+    }
+
+    /// A node has caught up only once its disk says so. Until then a crash would undo it, and an
+    /// operator who had moved on to replace the next disk would have one failure too many.
+    fn confirm(&mut self, incarnation: Incarnation, context: &mut Context) {
+        let mark = *self.confirmed_by.get_or_insert_with(|| {
+            self.identity.confirm(incarnation);
+            context.writer.put(LogKey::IDENTITY, &self.identity);
+            context.writer.mark()
+        });
+        self.incarnation = context.writer.is_durable(mark).then_some(incarnation);
     }
 
     /// Only node 0 founds, so that there is one founding even if it takes several starts.

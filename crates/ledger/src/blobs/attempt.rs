@@ -28,10 +28,11 @@ impl Attempt {
     pub fn begin(
         (blob, coding, urgency): (BlobId, Coding, Urgency),
         encoded: Encoded,
+        backlog_bytes: u64,
         context: &mut Context,
     ) -> Self {
         let (since, (holders, refusers)) = (context.now, Default::default());
-        let next_enquiry = since + context.patience_for(coding.len);
+        let next_enquiry = since + context.patience_for(coding.len.max(backlog_bytes));
         let attempt =
             Self { blob, coding, urgency, encoded, since, next_enquiry, holders, refusers };
         for node in coding.holders_in_order(blob).filter(|&node| context.reachable.contains(node)) {
@@ -81,7 +82,8 @@ impl Attempt {
     /// when the likeliest reason for the delay is that the network is busy.
     pub fn enquire(&mut self, context: &mut Context) {
         if context.now >= self.next_enquiry {
-            self.next_enquiry = context.now + context.patience_for(self.coding.len);
+            let waited = (context.now - self.since).min(context.config.election_timeout);
+            self.next_enquiry = context.now + context.patience_for(self.coding.len) + waited / 2;
             for node in self.awaited(context) {
                 let enquiry = FragmentMessage::Enquire { blob: self.blob };
                 context.out.send_as(self.urgency, node, enquiry);

@@ -199,13 +199,13 @@ impl Blobs {
     pub fn tend(&mut self, context: &mut Context) {
         self.writer.tend(context);
         self.reader.tend(context);
-        self.shelf.sweep(context);
         self.repair.scrub(&mut self.shelf, context);
     }
 
     /// Starts what can start, and returns the blobs that are now safely stored.
     pub fn advance(&mut self, context: &mut Context) -> Vec<Written> {
         self.writer.advance(context);
+        self.shelf.sweep(context);
         self.repair.advance(&mut self.shelf, &mut self.reader, context);
         let mut written = std::mem::take(&mut self.writer.written);
         for (blob, payload) in written.iter_mut().filter_map(|it| it.to_cache.take()) {

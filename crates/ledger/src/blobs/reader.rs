@@ -48,7 +48,10 @@ impl Read {
             let work = Work::Decode { fragments: self.fragments.clone() };
             return out.run(Task { blob, coding, urgency, work });
         }
-        while self.fragments.len() + self.asked.len() < needed + spare
+        // A few more than are needed, so that one paused holder does not hold up an epoch. A second
+        // whole copy would cost too much, and the first is usually on this node's own disk.
+        let hedge = if urgency == Urgency::Urgent && needed > 1 { needed.div_ceil(8) } else { 0 };
+        while self.fragments.len() + self.asked.len() < needed + spare + hedge
             && let Some(node) = self.candidates.pop_front()
         {
             if !self.fragments.contains_key(&node) && self.asked.insert(node) {

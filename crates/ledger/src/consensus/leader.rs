@@ -3,7 +3,8 @@
 //!
 //! An entry costs the leader a packet to and from every node, however little it holds. So commands
 //! wait while one entry is in flight and then share the next, which also carries the news that
-//! the first has committed.
+//! the first has committed. When there is no next entry, that news goes at once to those who wait
+//! for it: everyone for a close, but only its origin for a batch.
 
 use std::collections::BTreeMap;
 use std::mem;
@@ -30,8 +31,10 @@ pub(super) struct Leader {
     leases: Vec<Duration>,
     pub reachable: NodeSet,
     waiting: Vec<Command>,
-    /// The commit index that every follower has been sent.
+    /// The commit index that has been sent to all who wait for it.
     spread: u64,
+    /// The entries in flight that only some nodes wait for, and those nodes.
+    audiences: BTreeMap<u64, NodeSet>,
     next_tick: Duration,
     pub next_close: Option<Duration>,
     snapshots_sent: BTreeMap<NodeId, Duration>,
@@ -49,6 +52,7 @@ impl Leader {
             reachable: NodeSet::default(),
             waiting: Vec::new(),
             spread: 0,
+            audiences: BTreeMap::new(),
             next_tick: now + TICK,
             next_close: config.epoch_every.map(|every| now + every),
             snapshots_sent: BTreeMap::new(),
@@ -123,12 +127,29 @@ impl Leader {
         let in_flight = replica.last().index - commit.index;
         let may_overlap = || in_flight == 1 && self.waiting.iter().any(Command::closes_an_epoch);
         if !self.waiting.is_empty() && (in_flight == 0 || may_overlap()) {
-            replica.propose(encode(&mem::take(&mut self.waiting)));
+            self.propose(replica);
         } else if commit.index > self.spread {
-            for follower in self.reachable.iter().filter(|&node| node != config.node) {
+            let is_waiting =
+                |&node: &NodeId| node != config.node && self.waits_for(node, commit.index);
+            for follower in self.reachable.iter().filter(is_waiting) {
                 out.send(follower, RaftMessage { term: self.term, kind: Kind::Commit(commit) });
             }
         }
         self.spread = commit.index;
+        self.audiences.retain(|&index, _| index > commit.index);
+    }
+
+    fn propose(&mut self, replica: &mut Replica) {
+        let commands = mem::take(&mut self.waiting);
+        replica.propose(encode(&commands));
+        if commands.iter().all(Command::is_private) {
+            let origins = commands.iter().filter_map(Command::origin).collect();
+            self.audiences.insert(replica.last().index, origins);
+        }
+    }
+
+    fn waits_for(&self, node: NodeId, commit: u64) -> bool {
+        let concerns = |index| self.audiences.get(&index).is_none_or(|it| it.contains(node));
+        (self.spread + 1..=commit).any(concerns)
     }
 }

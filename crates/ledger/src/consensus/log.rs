@@ -103,6 +103,10 @@ impl Log {
         (index - self.base.index - 1) as usize
     }
 
+    pub(super) fn data(&self, index: u64) -> Bytes {
+        self.entries[self.offset(index)].data.clone()
+    }
+
     pub(super) fn set_hard_state(&mut self, new: HardState, writer: &mut LogWriter) {
         let value = (new.term, new.vote, new.commit);
         // A commit index can be learned again, so it is not worth a sync of its own.
@@ -143,10 +147,16 @@ impl Log {
     }
 
     /// Replaces the stored entries through `index` with the state that they led to.
-    pub(super) fn compact(&mut self, index: u64, state: Bytes, keep: u64, writer: &mut LogWriter) {
+    pub(super) fn compact(
+        &mut self,
+        index: u64,
+        state: Bytes,
+        forget_through: u64,
+        writer: &mut LogWriter,
+    ) {
         let term = self.term(index).expect("an entry that was just applied is in the log");
         self.store_snapshot(StoredSnapshot { at: Position { term, index }, state }, index, writer);
-        while let Some(entry) = self.entries.pop_front_if(|entry| entry.index + keep <= index) {
+        while let Some(entry) = self.entries.pop_front_if(|entry| entry.index <= forget_through) {
             self.base = Position { term: entry.term, index: entry.index };
         }
     }

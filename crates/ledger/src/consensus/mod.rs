@@ -225,9 +225,9 @@ impl Consensus {
 
     /// Trims the log behind `state`, if it has grown long enough.
     pub fn compact(&mut self, state: &State, writer: &mut LogWriter) {
-        let (log, every) = (self.replica.log_mut(), self.config.snapshot_every);
+        let (log, every) = (self.replica.log(), self.config.snapshot_every);
         if log.wants_snapshot(state.applied(), every) {
-            log.compact(state.applied(), encode(state).into(), every / 2, writer);
+            self.replica.compact(state.applied(), encode(state).into(), every / 2, writer);
         }
     }
 }

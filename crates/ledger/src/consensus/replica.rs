@@ -44,7 +44,7 @@ impl Replica {
             pre_vote: true,
             skip_bcast_commit: true,
             max_size_per_msg: 1 << 20,
-            max_inflight_msgs: 64,
+            max_inflight_msgs: 256,
             ..raft::Config::default()
         };
         let logger = slog::Logger::root(slog::Discard, slog::o!());
@@ -74,8 +74,15 @@ impl Replica {
         self.raft.store()
     }
 
-    pub fn log_mut(&mut self) -> &mut Log {
+    fn log_mut(&mut self) -> &mut Log {
         self.raft.mut_store()
+    }
+
+    /// Replaces the log through `index` with `state`, but keeps in memory the last `keep` entries
+    /// and any that Raft does not know to be applied.
+    pub fn compact(&mut self, index: u64, state: Bytes, keep: u64, writer: &mut LogWriter) {
+        let forget_through = index.saturating_sub(keep).min(self.raft.raft.raft_log.applied);
+        self.log_mut().compact(index, state, forget_through, writer);
     }
 
     pub fn campaign(&mut self) {
@@ -162,6 +169,13 @@ impl Replica {
             let ready = self.raft.ready();
             self.take_up(ready, &mut committed, writer, out);
         }
+        // Raft would hand out only what this disk has synced. But a committed entry is safe on a
+        // majority already, and an epoch should not wait for the slowest disk in the cluster.
+        while self.handed_out < self.commit().index {
+            self.handed_out += 1;
+            let data = self.log().data(self.handed_out);
+            committed.push(Committed::Entry { index: self.handed_out, data });
+        }
         let log = &self.raft.raft.raft_log;
         let applied = self.handed_out.min(log.persisted);
         if applied > log.applied {
@@ -183,10 +197,6 @@ impl Replica {
             self.handed_out = snapshot.at.index;
             committed.push(Committed::Snapshot(snapshot.state.clone()));
             self.log_mut().install(snapshot, writer);
-        }
-        for entry in ready.take_committed_entries() {
-            self.handed_out = entry.index;
-            committed.push(Committed::Entry { index: entry.index, data: entry.data });
         }
         self.log_mut().append(ready.take_entries(), writer);
         if let Some(hard_state) = ready.hs() {

@@ -70,6 +70,27 @@ fn a_disk_that_went_back_within_one_run_loses_nothing_when_the_whole_cluster_res
 }
 
 #[test]
+fn a_node_has_not_caught_up_until_its_disk_says_so() {
+    let mut world = World::new(3);
+    (0..100).for_each(|epoch| assert_eq!(world.close(0, epoch), Ok(Reply::Done)));
+    let node = world.leader_first()[1];
+    world.replace_disk(node, MemoryDisk::default());
+    world.start(node);
+    world.run_until("the log", |world| world.ledger(node).state().applied() > 0);
+    world.machines[node].log_fails = Some(DiskError::Full);
+    world.run_for(seconds(10));
+    assert_eq!(world.ledger(node).incarnation(), None);
+}
+
+#[test]
+fn a_slow_disk_does_not_delay_its_node_in_learning_of_a_close() {
+    let mut world = World::new(3);
+    let nodes = world.leader_first();
+    world.machines[nodes[1]].log_fails = Some(DiskError::Full);
+    assert_eq!(world.close(nodes[1], 0), Ok(Reply::Done));
+}
+
+#[test]
 fn every_disk_can_be_replaced_in_turn() {
     for nodes in [2, 3, 8] {
         let mut world = World::new(nodes);

@@ -4,7 +4,6 @@
 //! `LEDGER_SEEDS=0..10000 cargo test -p tidewater-ledger random_faults` runs more seeds.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 
 use rand::Rng;
 use rand::seq::SliceRandom;
@@ -158,6 +157,9 @@ impl Trial {
             assert!(self.world.now < deadline, "input is still refused after 30 s");
             self.world.run_for(millis(100));
         }
+        // A batch that is still under way could be acknowledged after the ledger has been read.
+        let asked: Vec<_> = self.attempts.values().flatten().collect();
+        self.world.run_until("every answer", |world| !asked.iter().any(|it| world.owes(it)));
         let found = self.world.read_everything(survivor);
         self.observe();
         for (sequence, attempts) in &self.attempts {
@@ -174,7 +176,10 @@ impl Trial {
     }
 }
 
-fn failing_seeds(seeds: Range<u64>, configure: impl Fn(&mut Config) + Copy) -> Vec<u64> {
+fn failing_seeds(
+    seeds: impl Iterator<Item = u64>,
+    configure: impl Fn(&mut Config) + Copy,
+) -> Vec<u64> {
     let trial = |seed| std::panic::AssertUnwindSafe(move || Trial::new(seed, configure).run());
     seeds.filter(|&seed| std::panic::catch_unwind(trial(seed)).is_err()).collect()
 }
@@ -184,6 +189,11 @@ fn no_acknowledged_batch_is_lost_and_no_refused_one_applied() {
     let seeds = std::env::var("LEDGER_SEEDS").unwrap_or("0..60".into());
     let (from, to) = seeds.split_once("..").expect("LEDGER_SEEDS is a range, such as 0..1000");
     assert_eq!(failing_seeds(from.parse().unwrap()..to.parse().unwrap(), |_| {}), [0; 0]);
+}
+
+#[test]
+fn seeds_that_once_failed_still_pass() {
+    assert_eq!(failing_seeds([151, 498, 2857].into_iter(), |_| {}), [0; 0]);
 }
 
 #[cfg(feature = "planted-bugs")]

@@ -163,6 +163,11 @@ impl World {
         self.await_answer(asked)
     }
 
+    /// Whether a request is unanswered, though the run that took it is still going.
+    pub fn owes(&self, asked: &Asked) -> bool {
+        self.machines[asked.0].run == asked.1 && !self.answers.contains_key(asked)
+    }
+
     pub fn await_answer(&mut self, asked: Asked) -> Answer {
         self.run_until("an answer", |world| world.answers.contains_key(&asked));
         self.answers[&asked].clone()
