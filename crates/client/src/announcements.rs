@@ -71,7 +71,9 @@ impl Announcements {
         if let Some(error) = &self.failed {
             return Err(error.clone());
         }
-        let delivery = self.received.recv().await.expect("a listener ends by delivering its error");
+        // A listener ends by delivering its error, unless its runtime is shutting down.
+        let stopped = || Error::BadOptions("the runtime that began listening has stopped".into());
+        let delivery = self.received.recv().await.unwrap_or_else(|| Err(stopped()));
         delivery.inspect_err(|error| self.failed = Some(error.clone()))
     }
 }
