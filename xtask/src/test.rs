@@ -13,6 +13,7 @@ const STEPS: &[Step] = &[
     ("no-planted-bugs", product_has_no_planted_bugs),
     ("lints", lints),
     ("tests", tests),
+    ("prometheus", crate::prometheus::check),
 ];
 
 /// Runs the named steps, or all of them if none is named, and stops at the first that fails.

@@ -1,0 +1,88 @@
+//! Clients that send rubbish, or too much.
+
+use std::io::{Read, Write};
+use std::net::{Shutdown, TcpStream};
+
+use reqwest::Method;
+
+use crate::program::{BATCH, LINKS, Running, Site, status, wait_until};
+
+fn one_node() -> (Site, Running) {
+    let site = Site::new();
+    site.run("init c --nodes 1 --workers 2 --port PORT --epoch-every manual");
+    let node = site.node(0);
+    site.wait_until_ready(0);
+    (site, node)
+}
+
+/// Set `FUZZ_ROUNDS` to try more requests.
+#[test]
+fn no_request_crashes_a_node_or_gets_a_server_error() {
+    let (site, mut node) = one_node();
+    site.load();
+    let put = format!("PUT {BATCH}1?epoch=1 HTTP/1.1\r\ncontent-type: text/csv\r\n");
+    let get = |path: &str| format!("GET {path} HTTP/1.1\r\n\r\n");
+    let corpus = [
+        format!("{put}content-length: {}\r\n\r\n{LINKS}", LINKS.len()),
+        format!("{put}transfer-encoding: chunked\r\n\r\n{:x}\r\n{LINKS}\r\n0\r\n\r\n", LINKS.len()),
+        "POST /v1/epochs/1/close?part=0/2 HTTP/1.1\r\n\r\n".to_owned(),
+        "HEAD /v1/announcements?from=0 HTTP/1.1\r\nlast-event-id: 0\r\n\r\n".to_owned(),
+        get("/v1/epochs/0/changes"),
+        get("/v1/accounts/3?epoch=0"),
+        get("/v1/rings/1/members?epoch=0&limit=2&after=1"),
+    ];
+    let words =
+        ["18446744073709551615", "4294967296", "-1", "%00", "%ff", "\"", ",", "\n", "/", "é"];
+    let mut random = fastrand::Rng::new();
+    println!("seed {}", random.get_seed());
+    for _ in 0..std::env::var("FUZZ_ROUNDS").map_or(3000, |it| it.parse().unwrap()) {
+        let mut request = random
+            .choice(&corpus)
+            .unwrap()
+            .replacen("\r\n", "\r\nconnection: close\r\n", 1)
+            .into_bytes();
+        for _ in 0..random.u8(1..3) {
+            // Numbers are where a request most easily goes wrong while staying well-formed.
+            let digits = (0..request.len()).filter(|&at| request[at].is_ascii_digit());
+            let (digit, any) =
+                (random.choice(Vec::from_iter(digits)).unwrap(), random.usize(..request.len()));
+            match random.u8(..4) {
+                0 => request[any] = random.u8(..),
+                1 => drop(request.remove(any)),
+                _ => drop(request.splice(digit..=digit, random.choice(words).unwrap().bytes())),
+            }
+        }
+        let reply = exchange(site.port, &request);
+        assert!(!reply.starts_with("HTTP/1.1 5"), "{}\n{reply}", request.escape_ascii());
+        assert!(node.is_alive(), "{}\n{}", request.escape_ascii(), node.output());
+    }
+    assert_eq!(status(site.request(0, Method::GET, "/v1/accounts/3")), 200);
+}
+
+/// The start of the reply. A request that seems unfinished is given up on.
+fn exchange(port: u16, request: &[u8]) -> String {
+    let (mut socket, mut reply) = (TcpStream::connect(("127.0.0.1", port)).unwrap(), [0; 999]);
+    socket.set_read_timeout(Some(std::time::Duration::from_millis(20))).unwrap();
+    let len = socket.write_all(request).and_then(|()| socket.read(&mut reply)).unwrap_or(0);
+    socket.shutdown(Shutdown::Both).ok();
+    String::from_utf8_lossy(&reply[..len]).into_owned()
+}
+
+#[test]
+fn unfinished_uploads_are_bounded_and_their_room_is_given_back() {
+    let (site, _node) = one_node();
+    let (size, padding) = (32 << 20, vec![b'\n'; (32 << 20) - 1]);
+    let stall = || {
+        let mut socket = TcpStream::connect(("127.0.0.1", site.port)).unwrap();
+        let head =
+            format!("PUT {BATCH} HTTP/1.1\r\ncontent-type: text/csv\r\ncontent-length: {size}");
+        write!(socket, "{head}\r\n\r\n").and_then(|()| socket.write_all(&padding)).unwrap();
+        socket
+    };
+    let stalled: Vec<TcpStream> = std::iter::repeat_with(stall).take(8).collect();
+    let put = |body| status(site.request(0, Method::PUT, BATCH).body(body));
+    wait_until("uploads are refused", || put("not,the,header") == 429);
+    assert_eq!(status(site.request(0, Method::GET, "/v1/status")), 200);
+    drop(stalled);
+    wait_until("uploads are taken again", || put(LINKS) == 200);
+}

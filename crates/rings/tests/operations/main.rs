@@ -1,0 +1,7 @@
+//! The `tidewater` program as an operator meets it: starting, stopping, securing and monitoring.
+
+mod commands;
+mod hostile;
+mod monitoring;
+mod program;
+mod security;

@@ -1,0 +1,131 @@
+//! Runs the real program in a folder of its own.
+
+use std::fs::{self, File};
+use std::path::PathBuf;
+use std::process::{Child, Command, ExitStatus};
+use std::time::{Duration, Instant};
+
+use reqwest::blocking::{Client, RequestBuilder};
+use reqwest::{Certificate, Method};
+use tempfile::TempDir;
+use tidewater::local::free_ports;
+
+pub const BATCH: &str = "/v1/inputs/links/batches/test/0";
+pub const LINKS: &str = "from,to,delta\n1,2,1\n2,3,1\n7,9,1\n";
+pub const DIGEST: &str = "8817682aba752ef7";
+
+/// A working folder and some free ports. Arguments may name the first as `PORT`.
+pub struct Site {
+    dir: TempDir,
+    pub port: u16,
+}
+
+/// A command in the background, with all its output in one file. It is killed when dropped.
+pub struct Running {
+    child: Child,
+    output: PathBuf,
+}
+
+impl Site {
+    pub fn new() -> Site {
+        Site { dir: TempDir::new().unwrap(), port: free_ports(12).unwrap() }
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.dir.path().join(name)
+    }
+
+    pub fn read(&self, name: &str) -> String {
+        fs::read_to_string(self.path(name)).unwrap()
+    }
+
+    pub fn spawn(&self, arguments: &str) -> Running {
+        let (file, output): (File, _) =
+            tempfile::NamedTempFile::new_in(&self.dir).unwrap().keep().unwrap();
+        let mut command = Command::new(env!("CARGO_BIN_EXE_tidewater"));
+        command.args(arguments.replace("PORT", &self.port.to_string()).split(' '));
+        command.current_dir(&self.dir).stdout(file.try_clone().unwrap()).stderr(file);
+        Running { child: command.spawn().unwrap(), output }
+    }
+
+    pub fn node(&self, id: u16) -> Running {
+        self.spawn(&format!("node --config c/cluster.toml --id {id} --data data-{id} --threads 2"))
+    }
+
+    /// Runs a command that must succeed, and returns its output.
+    pub fn run(&self, arguments: &str) -> String {
+        let mut running = self.spawn(arguments);
+        assert!(running.wait().success(), "{arguments}: {}", running.output());
+        running.output()
+    }
+
+    /// Runs a command that must fail with one line, which must include `expected`.
+    pub fn refuse(&self, arguments: &str, expected: &str) {
+        let mut running = self.spawn(arguments);
+        let (status, output) = (running.wait(), running.output());
+        let clear = output.lines().count() == 1 && output.contains(expected);
+        assert!(status.code() == Some(1) && clear, "{arguments}: {status}: {output}");
+    }
+
+    /// A request to the port `offset` above the first, over TLS if the cluster in `c` has it.
+    pub fn request(&self, offset: u16, method: Method, path: &str) -> RequestBuilder {
+        let (mut client, mut scheme) = (Client::builder().no_proxy(), "http");
+        if let Ok(pem) = fs::read(self.path("c/ca.pem")) {
+            client = client.add_root_certificate(Certificate::from_pem(&pem).unwrap());
+            scheme = "https";
+        }
+        let url = format!("{scheme}://127.0.0.1:{}{path}", self.port + offset);
+        client.build().unwrap().request(method, url).header("content-type", "text/csv")
+    }
+
+    pub fn wait_until_ready(&self, offset: u16) {
+        wait_until("a node is ready", || {
+            status(self.request(offset, Method::GET, "/readyz")) == 200
+        });
+    }
+
+    /// Sends [`LINKS`] and closes epoch 0.
+    pub fn load(&self) {
+        assert_eq!(status(self.request(0, Method::PUT, BATCH).body(LINKS)), 200);
+        assert_eq!(status(self.request(0, Method::POST, "/v1/epochs/0/close")), 200);
+    }
+}
+
+impl Running {
+    pub fn output(&self) -> String {
+        fs::read_to_string(&self.output).unwrap()
+    }
+
+    pub fn signal(&self, name: &str) {
+        let script = format!("kill -{name} {}", self.child.id());
+        assert!(Command::new("sh").args(["-c", &script]).status().unwrap().success());
+    }
+
+    pub fn is_alive(&mut self) -> bool {
+        self.child.try_wait().unwrap().is_none()
+    }
+
+    pub fn wait(&mut self) -> ExitStatus {
+        wait_until("a command ends", || !self.is_alive());
+        self.child.wait().unwrap()
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        self.child.kill().and_then(|()| self.child.wait()).ok();
+    }
+}
+
+/// The reply's status, or 0 if there was none.
+pub fn status(request: RequestBuilder) -> u16 {
+    request.send().map_or(0, |reply| reply.status().as_u16())
+}
+
+pub fn wait_until(what: &str, mut done: impl FnMut() -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(90);
+    while !done() {
+        assert!(Instant::now() < deadline, "gave up waiting until {what}");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}

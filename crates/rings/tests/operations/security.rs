@@ -1,0 +1,73 @@
+//! Nobody gets in without credentials.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+
+use reqwest::Method;
+
+use crate::program::{BATCH, DIGEST, LINKS, Site, status, wait_until};
+
+const INIT: &str = "--hosts 127.0.0.1,127.0.0.1 --port PORT --workers 2 --epoch-every manual";
+const SECRETS: [&str; 6] =
+    ["ca.key", "node-0.key", "node-1.key", "read.token", "write.token", "admin.token"];
+
+#[test]
+fn a_client_gets_only_what_its_token_allows() {
+    let site = Site::new();
+    let mut printed = site.run(&format!("init c {INIT}"));
+    let nodes = [site.node(0), site.node(1)];
+    [0, 2].into_iter().for_each(|offset| site.wait_until_ready(offset));
+
+    let token = |role: &str| site.read(&format!("c/{role}.token")).trim().to_owned();
+    let tokens = [String::new(), "guess".into(), token("read"), token("write"), token("admin")];
+    for (method, path, expected) in [
+        (Method::GET, "/healthz", [200; 5]),
+        (Method::GET, "/metrics", [401, 401, 200, 200, 200]),
+        (Method::GET, "/v1/announcements", [401, 401, 200, 200, 200]),
+        (Method::PUT, BATCH, [401, 401, 403, 200, 200]),
+        (Method::POST, "/v1/epochs/0/close", [401, 401, 403, 200, 200]),
+        (Method::GET, "/v1/accounts/3?epoch=0", [401, 401, 200, 200, 200]),
+        (Method::DELETE, "/v1/accounts/3", [401, 401, 403, 403, 405]),
+    ] {
+        let ask =
+            |token| status(site.request(2, method.clone(), path).bearer_auth(token).body(LINKS));
+        assert_eq!(tokens.each_ref().map(ask), expected, "{method} {path}");
+    }
+    let watch = "watch --to 127.0.0.1:PORT --count 1 --ca c/ca.pem";
+    assert!(site.run(&format!("{watch} --token-file c/read.token")).contains(DIGEST));
+    site.refuse(watch, "no valid token");
+    site.refuse("status --to 127.0.0.1:PORT --token-file c/read.token", "");
+
+    printed.extend(nodes.iter().map(|node| node.output()).chain([site.read("c/cluster.toml")]));
+    for name in SECRETS.map(|name| format!("c/{name}")) {
+        assert_eq!(fs::metadata(site.path(&name)).unwrap().permissions().mode() & 0o077, 0);
+        assert!(site.read(&name).lines().all(|line| !printed.contains(line)), "{name} was shown");
+    }
+}
+
+#[test]
+fn a_node_with_another_authoritys_certificate_cannot_join() {
+    let site = Site::new();
+    site.run(&format!("init c {INIT} --name same"));
+    site.run(&format!("init forged {INIT} --name same"));
+    fs::copy(site.path("c/ca.pem"), site.path("forged/ca.pem")).unwrap();
+    let first = site.node(0);
+    let impostor = site.spawn("node --config forged/cluster.toml --id 1 --data x");
+    wait_until("the impostor is noticed", || first.output().contains("invalid peer certificate"));
+    assert_eq!(status(site.request(0, Method::GET, "/readyz")), 503);
+
+    drop(impostor);
+    let _second = site.node(1);
+    site.wait_until_ready(0);
+}
+
+#[test]
+fn listening_beyond_loopback_without_credentials_needs_the_flag() {
+    let site = Site::new();
+    site.run("init c --nodes 1 --workers 1 --port PORT");
+    let exposed = site.read("c/cluster.toml").replace("127.0.0.1", "0.0.0.0");
+    fs::write(site.path("c/cluster.toml"), exposed).unwrap();
+    site.refuse("node --config c/cluster.toml --id 0 --data x", "--insecure");
+    let _node = site.spawn("node --config c/cluster.toml --id 0 --data x --insecure");
+    site.wait_until_ready(0);
+}

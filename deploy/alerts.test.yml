@@ -1,0 +1,54 @@
+# promtool test rules deploy/alerts.test.yml
+rule_files: [alerts.yml]
+evaluation_interval: 15s
+
+tests:
+  - name: a healthy cluster raises nothing
+    interval: 15s
+    input_series:
+      - {series: 'up{job="tidewater", instance="a"}', values: 1x120}
+      - {series: 'tidewater_ready{job="tidewater", instance="a"}', values: 1x120}
+      - {series: 'tidewater_closed_epochs{job="tidewater", instance="a"}', values: 1+15x120}
+      - {series: 'tidewater_announced_epochs{job="tidewater", instance="a"}', values: 0+15x120}
+      - {series: 'tidewater_refusing_input{job="tidewater", instance="a"}', values: 0x120}
+      - {series: 'tidewater_epoch_latency_seconds_bucket{job="tidewater", instance="a", le="0.3"}', values: 0+15x120}
+      - {series: 'tidewater_epoch_latency_seconds_bucket{job="tidewater", instance="a", le="1.0"}', values: 0+15x120}
+      - {series: 'tidewater_epoch_latency_seconds_bucket{job="tidewater", instance="a", le="+Inf"}', values: 0+15x120}
+      - {series: 'tidewater_missing_fragments{job="tidewater", instance="a"}', values: 9x120}
+      - {series: 'tidewater_repaired_fragments_total{job="tidewater", instance="a"}', values: 0+1x120}
+      - {series: 'tidewater_disk_room_bytes{job="tidewater", instance="a"}', values: 900x120}
+      - {series: 'tidewater_fragment_bytes{job="tidewater", instance="a"}', values: 100x120}
+      - {series: 'tidewater_generations_total{job="tidewater", instance="a"}', values: 1x120}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 25m
+        exp_samples: []
+
+  - name: every alert fires for its fault
+    interval: 15s
+    input_series:
+      - {series: 'up{job="tidewater", instance="a"}', values: 1x120}
+      - {series: 'tidewater_ready{job="tidewater", instance="a"}', values: 0x120}
+      - {series: 'tidewater_closed_epochs{job="tidewater", instance="a"}', values: 8x120}
+      - {series: 'tidewater_announced_epochs{job="tidewater", instance="a"}', values: 7x120}
+      - {series: 'tidewater_refusing_input{job="tidewater", instance="a"}', values: 1x120}
+      - {series: 'tidewater_epoch_latency_seconds_bucket{job="tidewater", instance="a", le="0.3"}', values: 0+14x120}
+      - {series: 'tidewater_epoch_latency_seconds_bucket{job="tidewater", instance="a", le="1.0"}', values: 0+15x120}
+      - {series: 'tidewater_epoch_latency_seconds_bucket{job="tidewater", instance="a", le="+Inf"}', values: 0+15x120}
+      - {series: 'tidewater_missing_fragments{job="tidewater", instance="a"}', values: 9x120}
+      - {series: 'tidewater_repaired_fragments_total{job="tidewater", instance="a"}', values: 5x120}
+      - {series: 'tidewater_disk_room_bytes{job="tidewater", instance="a"}', values: 50x120}
+      - {series: 'tidewater_fragment_bytes{job="tidewater", instance="a"}', values: 100x120}
+      - {series: 'tidewater_generations_total{job="tidewater", instance="a"}', values: 0+1x120}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 25m
+        exp_samples:
+          - {labels: '{alertname="TidewaterNoMajority"}', value: 1}
+          - {labels: '{alertname="TidewaterEpochStalled"}', value: 1}
+          - {labels: '{alertname="TidewaterRefusingInput"}', value: 1}
+          - {labels: '{alertname="TidewaterEpochsSlow"}', value: 1}
+          - {labels: '{alertname="TidewaterNodeDown"}', value: 1}
+          - {labels: '{alertname="TidewaterRebuildStuck"}', value: 1}
+          - {labels: '{alertname="TidewaterDiskShort"}', value: 1}
+          - {labels: '{alertname="TidewaterFlapping"}', value: 1}

@@ -1,0 +1,68 @@
+# One Prometheus job for each cluster, with a name that starts `tidewater`.
+groups:
+  - name: tidewater
+    rules:
+      - alert: TidewaterNoMajority
+        expr: max by (job) (tidewater_ready) == 0 or max by (job) (up{job=~"tidewater.*"}) == 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: No node can vouch for its answers, so input is being refused.
+          runbook: docs/runbook.md#no-majority
+
+      - alert: TidewaterEpochStalled
+        expr: |
+          max by (job) (tidewater_closed_epochs offset 45s) > max by (job) (tidewater_announced_epochs)
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: An epoch closed over 45 seconds ago and has not been announced.
+          runbook: docs/runbook.md#a-stalled-epoch
+
+      - alert: TidewaterRefusingInput
+        expr: max by (job) (avg_over_time(tidewater_refusing_input[2m])) > 0.5
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: The cluster is behind or short of disk, and is mostly answering 429.
+          runbook: docs/runbook.md#input-is-refused
+
+      - alert: TidewaterEpochsSlow
+        expr: |
+          histogram_quantile(0.99, sum by (job, le) (rate(tidewater_epoch_latency_seconds_bucket[10m]))) > 0.3
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: More than 1% of epochs take over 300 ms from close to announcement.
+          runbook: docs/runbook.md#slow-epochs
+
+      - alert: TidewaterNodeDown
+        expr: up{job=~"tidewater.*"} == 0 or tidewater_ready == 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: A node is down or cut off, so the cluster can survive one fault fewer.
+          runbook: docs/runbook.md#a-lost-disk-or-machine
+
+      - alert: TidewaterRebuildStuck
+        expr: tidewater_missing_fragments > 0 and increase(tidewater_repaired_fragments_total[5m]) == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: A node lacks fragments and is not rebuilding them.
+          runbook: docs/runbook.md#a-lost-disk-or-machine
+
+      - alert: TidewaterDiskShort
+        expr: tidewater_disk_room_bytes < tidewater_fragment_bytes
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: A node has less room than it already uses, and the next checkpoint may not fit.
+          runbook: docs/runbook.md#a-full-disk
+
+      - alert: TidewaterFlapping
+        expr: max by (job) (increase(tidewater_generations_total[10m])) > 6
+        labels: {severity: ticket}
+        annotations:
+          summary: Workers keep being moved between nodes.
+          runbook: docs/runbook.md#slow-epochs

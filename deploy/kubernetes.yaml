@@ -1,0 +1,97 @@
+# Five nodes. README.md, beside this file, says how to make the secret that they mount.
+apiVersion: v1
+kind: Service
+metadata:
+  name: tidewater
+spec:
+  clusterIP: None
+  # No node is ready until it has found the others.
+  publishNotReadyAddresses: true
+  selector: {app: tidewater}
+  ports:
+    - {name: https, port: 7400}
+    - {name: peer, port: 7401}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: tidewater
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: {app: tidewater}
+---
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: tidewater
+spec:
+  serviceName: tidewater
+  # As many as cluster.toml names. Scaling this does not resize the cluster.
+  replicas: 5
+  # A cluster forms only when all of its nodes are up.
+  podManagementPolicy: Parallel
+  minReadySeconds: 30
+  selector:
+    matchLabels: {app: tidewater}
+  template:
+    metadata:
+      labels: {app: tidewater}
+    spec:
+      automountServiceAccountToken: false
+      enableServiceLinks: false
+      terminationGracePeriodSeconds: 15
+      securityContext:
+        runAsNonRoot: true
+        runAsUser: 65532
+        fsGroup: 65532
+        seccompProfile: {type: RuntimeDefault}
+      affinity:
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: kubernetes.io/hostname
+              labelSelector:
+                matchLabels: {app: tidewater}
+      containers:
+        - name: node
+          image: tidewater:0.1.0
+          args: [node, --config=/etc/tidewater/cluster.toml, --id=$(ID), --data=/var/lib/tidewater, --threads=4, --json]
+          env:
+            - name: ID
+              valueFrom:
+                fieldRef:
+                  fieldPath: metadata.labels['apps.kubernetes.io/pod-index']
+          ports:
+            - {name: https, containerPort: 7400}
+            - {name: peer, containerPort: 7401}
+          # No CPU limit: one throttled node holds up every epoch.
+          resources:
+            requests: {cpu: "4", memory: 16Gi}
+            limits: {memory: 16Gi}
+          startupProbe:
+            httpGet: {path: /healthz, port: https, scheme: HTTPS}
+            periodSeconds: 2
+            failureThreshold: 150
+          livenessProbe:
+            httpGet: {path: /healthz, port: https, scheme: HTTPS}
+            timeoutSeconds: 5
+          readinessProbe:
+            httpGet: {path: /readyz, port: https, scheme: HTTPS}
+            periodSeconds: 2
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: {drop: [ALL]}
+          volumeMounts:
+            - {name: config, mountPath: /etc/tidewater, readOnly: true}
+            - {name: data, mountPath: /var/lib/tidewater}
+      volumes:
+        - name: config
+          secret: {secretName: tidewater, defaultMode: 0440}
+  volumeClaimTemplates:
+    - metadata:
+        name: data
+      spec:
+        accessModes: [ReadWriteOnce]
+        resources:
+          requests: {storage: 32Gi}

@@ -1,0 +1,17 @@
+# List every node under `targets`, and put ca.pem and read.token beside this file.
+global:
+  scrape_interval: 5s
+  evaluation_interval: 5s
+
+rule_files:
+  - alerts.yml
+
+scrape_configs:
+  - job_name: tidewater
+    scheme: https
+    tls_config:
+      ca_file: ca.pem
+    authorization:
+      credentials_file: read.token
+    static_configs:
+      - targets: [a.example:7400, b.example:7400, c.example:7400]
