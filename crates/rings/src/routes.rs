@@ -18,7 +18,8 @@ const LARGEST_PAGE: usize = 10_000;
 /// The whole job, ready for a cluster.
 pub fn job() -> Job {
     let routes = OpenApiRouter::new().routes(routes!(account)).routes(routes!(members));
-    Job::new("rings", crate::dataflow).input::<Change>(LINKS).feed(changes).routes(routes)
+    let feed = |snapshot| futures_util::stream::once(changes(snapshot));
+    Job::new("rings", crate::dataflow).input::<Change>(LINKS).feed(feed).routes(routes)
 }
 
 #[derive(Deserialize, IntoParams)]

@@ -232,6 +232,28 @@ macro_rules! kept_as_text {
 kept_as_text!(Address, EpochEvery);
 
 #[cfg(test)]
+impl Config {
+    /// A cluster with manual epochs, on ports that were free a moment ago.
+    pub(crate) fn for_tests(nodes: usize, dir: &Path) -> Config {
+        let free = || {
+            let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+            listener.local_addr().unwrap().to_string().parse().unwrap()
+        };
+        Config {
+            format: CONFIG_FORMAT,
+            name: "test".into(),
+            workers: 4,
+            replicas: 1,
+            epoch_every: EpochEvery(None),
+            insecure: false,
+            tokens: None,
+            nodes: (0..nodes).map(|_| NodeAddresses { http: free(), peer: free() }).collect(),
+            dir: dir.into(),
+        }
+    }
+}
+
+#[cfg(test)]
 mod tests {
     use super::*;
 

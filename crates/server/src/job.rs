@@ -4,17 +4,17 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use borsh::BorshDeserialize;
-use futures_util::FutureExt;
-use futures_util::future::BoxFuture;
+use futures_util::stream::{self, BoxStream};
+use futures_util::{Stream, StreamExt, TryStreamExt};
 use serde::Serialize;
-use tidewater_dataflow::{Dataflow, Scope};
+use tidewater_dataflow::{Dataflow, FEED, Scope};
 use utoipa_axum::router::OpenApiRouter;
 
 use crate::rows::{self, Format, Malformed, Records, Row};
 use crate::{Problem, Snapshot, Workers};
 
 pub(crate) type Parse = fn(Format, &[u8]) -> Result<Records, Malformed>;
-type Feed = Arc<dyn Fn(Snapshot) -> BoxFuture<'static, Result<Vec<u8>, Problem>> + Send + Sync>;
+type Feed = Arc<dyn Fn(Snapshot) -> BoxStream<'static, Result<Vec<u8>, Problem>> + Send + Sync>;
 
 /// A dataflow, with the inputs that clients may write and the results that they may read.
 #[derive(Clone)]
@@ -60,11 +60,12 @@ impl Job {
         self.feed(move |snapshot| default_feed::<R>(snapshot, header.clone()))
     }
 
-    /// Serves `GET /v1/epochs/{E}/changes` the job's own way. `feed` returns CSV with a header.
+    /// Serves `GET /v1/epochs/{E}/changes` the job's own way. `feed` yields CSV, header first, in
+    /// pieces of any size. An epoch's changes may not fit in memory: see [`Snapshot::ask_each`].
     #[must_use]
     pub fn feed<F>(mut self, feed: impl Fn(Snapshot) -> F + Send + Sync + 'static) -> Job
     where
-        F: Future<Output = Result<Vec<u8>, Problem>> + Send + 'static,
+        F: Stream<Item = Result<Vec<u8>, Problem>> + Send + 'static,
     {
         self.feed = Some(Arc::new(move |snapshot| feed(snapshot).boxed()));
         self
@@ -89,15 +90,26 @@ impl Job {
     }
 }
 
-async fn default_feed<R>(snapshot: Snapshot, header: String) -> Result<Vec<u8>, Problem>
+fn default_feed<R>(
+    snapshot: Snapshot,
+    header: String,
+) -> impl Stream<Item = Result<Vec<u8>, Problem>>
 where
     R: BorshDeserialize + Serialize + Send + 'static,
 {
-    let shares: Vec<Option<Vec<(R, i64)>>> = snapshot.ask_all("feed", &()).await?;
-    let mut csv = csv::WriterBuilder::new().has_headers(false).from_writer(header.into_bytes());
-    for share in shares {
+    let write = |share: Option<Vec<(R, i64)>>| {
         let share = share.ok_or_else(|| Problem::gone("that epoch's feed is no longer kept"))?;
+        let mut csv = csv::WriterBuilder::new().has_headers(false).from_writer(Vec::new());
         share.into_iter().try_for_each(|row| csv.serialize(row)).map_err(Problem::bug)?;
-    }
-    csv.into_inner().map_err(Problem::bug)
+        csv.into_inner().map_err(Problem::bug)
+    };
+    let rows = snapshot.ask_each(FEED, ()).and_then(move |it| compute(move || write(it)));
+    stream::iter([Ok(header.into_bytes())]).chain(rows)
+}
+
+/// Does long work for a route or a feed on another thread, where it holds up no announcement.
+pub async fn compute<T: Send + 'static>(
+    work: impl FnOnce() -> Result<T, Problem> + Send + 'static,
+) -> Result<T, Problem> {
+    tokio::task::spawn_blocking(work).await.map_err(|_| Problem::stopping())?
 }

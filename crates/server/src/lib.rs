@@ -32,7 +32,7 @@ mod workers;
 
 pub use config::{Address, CONFIG_FORMAT, Config, EpochEvery, NodeAddresses};
 pub use http::{Path, Problem, Query};
-pub use job::Job;
+pub use job::{Job, compute};
 pub use rows::{Fields, Invalid, Row};
 pub use security::{TokenHashes, random_bytes, secure};
 pub use server::{Options, Server, Stopper};

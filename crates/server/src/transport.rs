@@ -6,6 +6,8 @@
 
 mod connect;
 mod frame;
+#[cfg(test)]
+mod fuzz;
 mod handshake;
 mod link;
 #[cfg(test)]

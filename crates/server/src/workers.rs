@@ -4,6 +4,7 @@ use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use futures_util::{Stream, StreamExt, stream};
 use tidewater_cluster::{Ask, Failure, Reply};
 use tidewater_dataflow::Router;
 use tidewater_progress::{Epoch, Generation, WorkerId};
@@ -11,6 +12,8 @@ use tidewater_progress::{Epoch, Generation, WorkerId};
 use crate::Problem;
 use crate::http::Api;
 use crate::view::LOOKUP_EPOCHS;
+
+const ASKS_AHEAD: usize = 16;
 
 /// The state of a job's own HTTP routes: their way to the workers, wherever those run.
 #[derive(Clone)]
@@ -74,8 +77,7 @@ impl Snapshot {
         name: &str,
         question: &Q,
     ) -> Result<A, Problem> {
-        let answers = self.request(Some(worker), name, encode(question)?).await?;
-        decode(answers.first().ok_or_else(|| Problem::internal("the worker gave no answer"))?)
+        self.ask_one(worker, name, encode(question)?).await
     }
 
     /// Puts one question to every worker, and returns the answers in their order.
@@ -85,6 +87,37 @@ impl Snapshot {
         question: &Q,
     ) -> Result<Vec<A>, Problem> {
         self.request(None, name, encode(question)?).await?.iter().map(decode).collect()
+    }
+
+    /// Like [`Snapshot::ask_all`], but asks only a few workers ahead of the reader, for answers that
+    /// together may not fit in memory.
+    pub fn ask_each<Q, A>(
+        &self,
+        name: &'static str,
+        question: Q,
+    ) -> impl Stream<Item = Result<A, Problem>> + Send + use<Q, A>
+    where
+        Q: BorshSerialize,
+        A: BorshDeserialize + Send,
+    {
+        let (snapshot, question) = (self.clone(), encode(&question));
+        let ask = move |worker| {
+            let (snapshot, question) = (snapshot.clone(), question.clone());
+            async move { snapshot.ask_one(WorkerId(worker), name, question?).await }
+        };
+        // The first answer settles which generation the others must come from.
+        let rest = stream::iter(1..self.workers()).map(ask.clone()).buffered(ASKS_AHEAD);
+        stream::once(ask(0)).chain(rest)
+    }
+
+    async fn ask_one<A: BorshDeserialize>(
+        &self,
+        worker: WorkerId,
+        name: &str,
+        question: Bytes,
+    ) -> Result<A, Problem> {
+        let answers = self.request(Some(worker), name, question).await?;
+        decode(answers.first().ok_or_else(|| Problem::internal("the worker gave no answer"))?)
     }
 
     async fn request(

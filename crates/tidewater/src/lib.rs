@@ -38,7 +38,9 @@ pub mod local;
 
 pub use cli::{Command, Target, exit, main};
 pub use tidewater_dataflow::*;
-pub use tidewater_server::{Fields, Invalid, Job, Path, Problem, Query, Row, Snapshot, Workers};
+pub use tidewater_server::{
+    Fields, Invalid, Job, Path, Problem, Query, Row, Snapshot, Workers, compute,
+};
 pub use {axum, tidewater_client as client, tidewater_dataflow as dataflow, utoipa, utoipa_axum};
 
 /// Workers free on one thread what they allocate on another, which the system's allocator does slowly.

@@ -9,7 +9,7 @@ use reqwest::Method;
 use reqwest::blocking::{Client, RequestBuilder};
 use serde_json::{Value, json};
 use tidewater::local::{LocalCluster, Plan};
-use tidewater::{Fields, Invalid, Job, Row};
+use tidewater::{Fields, Invalid, Job, Problem, Row};
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 struct Vote(u64, i64);
@@ -35,10 +35,13 @@ impl Cluster {
                 .map(|Vote(candidate, weight)| (candidate, weight))
                 .output();
         });
-        let job = job.input::<Vote>("votes").output::<u64>(&["for"]);
+        Cluster::running(&job.input::<Vote>("votes").output::<u64>(&["for"]), nodes)
+    }
+
+    fn running(job: &Job, nodes: u16) -> Cluster {
         let plan = Plan { workers: Some(4), ..Plan::nodes(nodes) };
         let http = Client::builder().no_proxy().timeout(Duration::from_secs(60)).build().unwrap();
-        Cluster { nodes: LocalCluster::in_process(&job, &plan).unwrap(), http }
+        Cluster { nodes: LocalCluster::in_process(job, &plan).unwrap(), http }
     }
 
     fn request(&self, node: usize, method: Method, path: &str) -> RequestBuilder {
@@ -207,6 +210,18 @@ fn a_minority_refuses_input_sends_subscribers_away_and_recovers() {
     cluster.nodes.start(2).unwrap();
     eventually(200, || cluster.post(2, "/v1/epochs/0/close"));
     assert_eq!(cluster.changes(2, 0), ["1,1"]);
+}
+
+#[test]
+fn a_long_feed_is_streamed_and_a_broken_one_cannot_pass_for_whole() {
+    let job = Job::new("long", |_| {}).feed(|snapshot| {
+        let fault = (snapshot.epoch().0 == 1).then(|| Err(Problem::unavailable("a fault")));
+        futures_util::stream::iter((0..40).map(|_| Ok(vec![b'x'; 1 << 20])).chain(fault))
+    });
+    let cluster = Cluster::running(&job, 1);
+    let read = |path| cluster.request(0, Method::GET, path).send().and_then(|it| it.bytes());
+    assert_eq!(read("/v1/epochs/0/changes").unwrap().len(), 40 << 20);
+    assert!(read("/v1/epochs/1/changes").is_err());
 }
 
 #[test]

@@ -144,13 +144,13 @@ impl Upload {
             let (Upload { bytes, room: _room }, start) = (self, Instant::now());
             let records = parser(format, &bytes);
             timer.observe(start.elapsed().as_secs_f64());
-            records
+            Ok(records?)
         };
         if small {
-            return Ok(parse()?);
+            return parse();
         }
         let _turn = api.limits.parser().await?;
-        Ok(tokio::task::spawn_blocking(parse).await.map_err(|_| Problem::stopping())??)
+        crate::compute(parse).await
     }
 }
 

@@ -1,10 +1,12 @@
 //! Closing an epoch, and reading what it changed.
 
 use axum::Json;
+use axum::body::Body;
 use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
 use bytes::Bytes;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tidewater_cluster::{Part, Reply};
 use tidewater_progress::Epoch;
@@ -16,6 +18,8 @@ use crate::view::FEED_EPOCHS;
 use crate::{Snapshot, Workers};
 
 const MAX_PARTS: u32 = 4096;
+/// A feed up to this size is gathered before any of it is sent. A longer one is streamed.
+const WHOLE_FEED_BYTES: usize = 32 << 20;
 
 /// A misspelt `part` would close the epoch on the other producers, so unknown parameters are refused.
 #[derive(Deserialize, IntoParams)]
@@ -83,12 +87,18 @@ pub(super) async fn changes(
 ) -> Result<impl IntoResponse, Problem> {
     let feed = api.job.feed.clone().ok_or_else(|| Problem::not_found("this job has no feed"))?;
     let snapshot = Snapshot::new(&api, Some(Epoch(epoch)), FEED_EPOCHS).await?;
-    let _turn = api.limits.feed().await?;
-    // Writing out millions of rows would hold up announcements that share a thread with it.
-    let write = move || tokio::runtime::Handle::current().block_on(feed(snapshot));
-    let csv = tokio::task::spawn_blocking(write).await.map_err(|_| Problem::stopping())??;
-    let download = Download { _room: api.limits.download(csv.len())?, csv };
-    Ok(([(header::CONTENT_TYPE, "text/csv")], Bytes::from_owner(download)))
+    let (turn, mut pieces, mut csv) = (api.limits.feed().await?, feed(snapshot), Vec::new());
+    let content_type = [(header::CONTENT_TYPE, "text/csv")];
+    while csv.len() < WHOLE_FEED_BYTES {
+        let Some(piece) = pieces.try_next().await? else {
+            let download = Download { _room: api.limits.download(csv.len())?, csv };
+            return Ok((content_type, Body::from(Bytes::from_owner(download))));
+        };
+        csv.extend_from_slice(&piece);
+    }
+    // Too late for a status now: a failure breaks the reply off, so that it cannot pass for whole.
+    let rest = pieces.inspect(move |_| _ = &turn);
+    Ok((content_type, Body::from_stream(stream::iter([Ok(csv)]).chain(rest))))
 }
 
 /// A reply, and its share of the node's room for them.

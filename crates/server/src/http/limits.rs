@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
 use super::{Code, Problem};
@@ -19,7 +19,7 @@ pub(super) const UPLOAD: Duration = Duration::from_secs(60);
 const UPLOAD_BYTES: usize = 256 << 20;
 const DOWNLOAD_BYTES: usize = 512 << 20;
 const PARSERS: usize = 8;
-const FEEDS: usize = 4;
+const FEEDS: usize = 8;
 const ASKS: usize = 1024;
 /// How long a request may queue for its turn before it is told to come back.
 const QUEUE: Duration = Duration::from_secs(5);
@@ -27,9 +27,9 @@ const QUEUE: Duration = Duration::from_secs(5);
 pub(crate) struct Limits {
     upload_bytes: Arc<Semaphore>,
     download_bytes: Arc<Semaphore>,
-    parsers: Semaphore,
-    feeds: Semaphore,
-    asks: Semaphore,
+    parsers: Arc<Semaphore>,
+    feeds: Arc<Semaphore>,
+    asks: Arc<Semaphore>,
 }
 
 impl Limits {
@@ -37,9 +37,9 @@ impl Limits {
         Limits {
             upload_bytes: Arc::new(Semaphore::new(UPLOAD_BYTES)),
             download_bytes: Arc::new(Semaphore::new(DOWNLOAD_BYTES)),
-            parsers: Semaphore::new(PARSERS),
-            feeds: Semaphore::new(FEEDS),
-            asks: Semaphore::new(ASKS),
+            parsers: Arc::new(Semaphore::new(PARSERS)),
+            feeds: Arc::new(Semaphore::new(FEEDS)),
+            asks: Arc::new(Semaphore::new(ASKS)),
         }
     }
 
@@ -55,21 +55,25 @@ impl Limits {
         self.download_bytes.clone().try_acquire_many_owned(bytes).map_err(|_| overloaded("replies"))
     }
 
-    pub(super) async fn parser(&self) -> Result<SemaphorePermit<'_>, Problem> {
+    pub(super) async fn parser(&self) -> Result<OwnedSemaphorePermit, Problem> {
         turn(&self.parsers, "batches").await
     }
 
-    pub(super) async fn feed(&self) -> Result<SemaphorePermit<'_>, Problem> {
+    pub(super) async fn feed(&self) -> Result<OwnedSemaphorePermit, Problem> {
         turn(&self.feeds, "requests for the feed").await
     }
 
-    pub(crate) async fn ask(&self) -> Result<SemaphorePermit<'_>, Problem> {
+    pub(crate) async fn ask(&self) -> Result<OwnedSemaphorePermit, Problem> {
         turn(&self.asks, "look-ups").await
     }
 }
 
-async fn turn<'a>(turns: &'a Semaphore, what: &str) -> Result<SemaphorePermit<'a>, Problem> {
-    timeout(QUEUE, turns.acquire()).await.ok().and_then(Result::ok).ok_or_else(|| overloaded(what))
+async fn turn(turns: &Arc<Semaphore>, what: &str) -> Result<OwnedSemaphorePermit, Problem> {
+    timeout(QUEUE, turns.clone().acquire_owned())
+        .await
+        .ok()
+        .and_then(Result::ok)
+        .ok_or_else(|| overloaded(what))
 }
 
 fn overloaded(what: &str) -> Problem {

@@ -129,7 +129,7 @@ impl Problem {
         Problem::internal(format!("the job's types do not fit its routes: {error}"))
     }
 
-    pub(super) fn stopping() -> Problem {
+    pub(crate) fn stopping() -> Problem {
         Problem::unavailable("this node is stopping; try another")
     }
 

@@ -1,11 +1,12 @@
 //! Messages as frames, so that a small urgent message can pass a large one on the same connection.
 //!
 //! ```text
-//! | lane: u8 | remaining: u32 LE | min(remaining, FRAME_BYTES) bytes of the message |
+//! | checksum: u32 | lane: u8 | remaining: u32 | min(remaining, FRAME_BYTES) bytes of the message |
 //! ```
 //!
 //! `remaining` counts what is left of the lane's current message, this frame included. Within a
-//! lane, messages keep their order.
+//! lane, messages keep their order. The checksum covers the rest of the frame: TCP's own misses one
+//! fault in 65,536, and a damaged record would become a wrong answer.
 
 use std::collections::VecDeque;
 use std::io;
@@ -16,7 +17,7 @@ use bytes::{Buf, Bytes};
 const FRAME_BYTES: usize = 32 << 10;
 /// No message is longer, and no lane queues more.
 pub(super) const MAX_LANE_BYTES: usize = 256 << 20;
-const HEADER_BYTES: usize = 5;
+const HEADER_BYTES: usize = 9;
 /// In place of a lane, marks a frame that only shows the connection to be alive.
 const PING: u8 = 0xFF;
 
@@ -73,16 +74,13 @@ impl Framer {
     /// Appends the most urgent frames to `out`, until it holds `enough` or nothing is left.
     pub(super) fn fill(&mut self, out: &mut Vec<u8>, enough: usize) {
         if std::mem::take(&mut self.ping) {
-            out.extend([PING, 0, 0, 0, 0]);
+            write_frame(out, PING, &[]);
         }
         for (lane, queue) in (0u8..).zip(&mut self.lanes) {
             while out.len() < enough
                 && let Some(message) = queue.messages.front_mut()
             {
-                let len = message.len().min(FRAME_BYTES);
-                out.push(lane);
-                out.extend((message.len() as u32).to_le_bytes());
-                out.extend_from_slice(&message[..len]);
+                let len = write_frame(out, lane, message);
                 message.advance(len);
                 queue.bytes -= len;
                 if message.is_empty() {
@@ -91,6 +89,17 @@ impl Framer {
             }
         }
     }
+}
+
+/// Appends a frame with the start of `message`, and returns how much of that it holds.
+fn write_frame(out: &mut Vec<u8>, lane: u8, message: &[u8]) -> usize {
+    let (start, len) = (out.len(), message.len().min(FRAME_BYTES));
+    out.extend([0, 0, 0, 0, lane]);
+    out.extend((message.len() as u32).to_le_bytes());
+    out.extend_from_slice(&message[..len]);
+    let (checksum, covered) = out[start..].split_at_mut(4);
+    checksum.copy_from_slice(&crc32fast::hash(covered).to_le_bytes());
+    len
 }
 
 /// Puts the frames of one connection back together.
@@ -113,20 +122,23 @@ impl Deframer {
         mut deliver: impl FnMut(Lane, Bytes) -> io::Result<()>,
     ) -> io::Result<usize> {
         let mut rest = input;
-        while let Some((&[lane, remaining @ ..], body)) = rest.split_first_chunk::<HEADER_BYTES>() {
-            let remaining = u32::from_le_bytes(remaining) as usize;
-            if (lane, remaining) == (PING, 0) {
-                rest = body;
+        while let Some(&[a, b, c, d, lane, ref remaining @ ..]) = rest.first_chunk::<HEADER_BYTES>()
+        {
+            let remaining = u32::from_le_bytes(*remaining) as usize;
+            let Some(frame) = rest.split_off(..HEADER_BYTES + remaining.min(FRAME_BYTES)) else {
+                break;
+            };
+            if crc32fast::hash(&frame[4..]).to_le_bytes() != [a, b, c, d] {
+                return Err(bad("a wrong checksum"));
+            } else if lane == PING {
                 continue;
             }
             let lane = *Lane::ALL.get(usize::from(lane)).ok_or_else(|| bad("an unknown lane"))?;
-            let Some((frame, after)) = body.split_at_checked(remaining.min(FRAME_BYTES)) else {
-                break;
-            };
-            if let Some(message) = self.lanes[lane as usize].add(remaining, frame)? {
+            if let Some(message) =
+                self.lanes[lane as usize].add(remaining, &frame[HEADER_BYTES..])?
+            {
                 deliver(lane, message)?;
             }
-            rest = after;
         }
         Ok(input.len() - rest.len())
     }
@@ -215,8 +227,28 @@ mod tests {
         }
 
         #[test]
-        fn no_bytes_make_the_deframer_panic(wire in vec(prop_oneof![0..5u8, Just(0), any::<u8>()], 0..200)) {
-            let _ = deframe(&wire, 7);
+        fn a_damaged_stream_delivers_only_what_was_sent(
+            messages in vec(vec(any::<u8>(), 0..30), 1..9),
+            at: usize,
+            flip in 1..=255u8,
+        ) {
+            let mut wire = Vec::new();
+            messages.iter().for_each(|message| _ = write_frame(&mut wire, 0, message));
+            let at = at % wire.len();
+            wire[at] ^= flip;
+            let mut received = Vec::new();
+            let _ = Deframer::default().read(&wire, |_, message| {
+                received.push(message.to_vec());
+                Ok(())
+            });
+            prop_assert!(received.len() < messages.len() && messages.starts_with(&received));
+        }
+
+        #[test]
+        fn no_frames_make_the_deframer_panic(frames in vec((0..6u8, 0..3 * FRAME_BYTES), 0..9)) {
+            let mut wire = Vec::new();
+            frames.iter().for_each(|&(lane, len)| _ = write_frame(&mut wire, lane, &vec![0; len]));
+            let _ = deframe(&wire, 9999);
         }
     }
 }

@@ -10,8 +10,8 @@ use tokio::net::TcpStream;
 use tokio::time::timeout;
 
 use super::*;
+use crate::Config;
 use crate::security::Tls;
-use crate::{CONFIG_FORMAT, Config, EpochEvery, NodeAddresses};
 
 type Received = mpsc::UnboundedReceiver<(NodeId, Lane, Bytes)>;
 
@@ -42,19 +42,7 @@ fn certified(dir: &Path, node: u32, holder: u32) -> Identity {
 
 fn authority() -> TempDir {
     let dir = TempDir::new().unwrap();
-    let any = || Address { host: "localhost".into(), port: 1 };
-    let mut config = Config {
-        format: CONFIG_FORMAT,
-        name: "test".into(),
-        workers: 1,
-        replicas: 1,
-        epoch_every: EpochEvery(None),
-        insecure: false,
-        tokens: None,
-        nodes: vec![NodeAddresses { http: any(), peer: any() }; 3],
-        dir: dir.path().into(),
-    };
-    crate::secure(&mut config).unwrap();
+    crate::secure(&mut Config::for_tests(3, dir.path())).unwrap();
     dir
 }
 
