@@ -1,0 +1,24 @@
+"""Send link changes to a Tidewater cluster, and learn when each result is final.
+
+client = tidewater.Client("127.0.0.1:7400,127.0.0.1:7401,127.0.0.1:7402")
+epoch = client.send([(7, 9, +1)])
+client.wait_for(epoch)
+print(client.ring(9, epoch))
+"""
+
+from ._announcements import Announcement
+from ._client import BatchId, Client, Ring
+from ._errors import ClusterChanged, Error, Refused, Rejected, Unavailable, Unknown
+
+__all__ = [
+    "Announcement",
+    "BatchId",
+    "Client",
+    "ClusterChanged",
+    "Error",
+    "Refused",
+    "Rejected",
+    "Ring",
+    "Unavailable",
+    "Unknown",
+]

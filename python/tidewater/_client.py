@@ -1,0 +1,127 @@
+"""The handle to a cluster."""
+
+import csv
+import itertools
+import os
+import time
+import uuid
+from collections.abc import Iterator, Sequence
+from contextlib import closing
+from dataclasses import dataclass
+from typing import Any
+from urllib.parse import quote
+
+from ._announcements import Announcement, follow
+from ._errors import Error, Refused, Rejected, Unavailable, Unknown
+from ._failover import Nodes
+from ._rows import Rows, encode
+
+#: A producer's name, and a sequence that it has used for nothing else.
+BatchId = tuple[str, int]
+
+FOREVER = float("inf")
+
+
+@dataclass(frozen=True)
+class Ring:
+    """A ring as of one announced epoch."""
+
+    #: The smallest account in it.
+    id: int
+    size: int
+    epoch: int
+
+
+class Client:
+    """A connection to a cluster through any of its nodes. Threads may share it; processes not.
+
+    A request moves to the next node when one fails or is silent for `quiet` seconds, and gives up
+    after `patience` seconds. With `ca`, the path of the cluster's ``ca.pem``, it uses TLS.
+    """
+
+    def __init__(
+        self,
+        addresses: str | Sequence[str] = "127.0.0.1:7400",
+        *,
+        ca: str | os.PathLike[str] | None = None,
+        token: str | None = None,
+        patience: float = 120.0,
+        quiet: float = 2.0,
+    ) -> None:
+        addresses = addresses.split(",") if isinstance(addresses, str) else addresses
+        self._nodes = Nodes(addresses, ca, token, patience, quiet)
+        self._producer = f"python-{uuid.uuid4().hex}"
+        self._sequences = itertools.count()
+
+    def send(
+        self,
+        rows: Rows,
+        *,
+        epoch: int | None = None,
+        batch_id: BatchId | None = None,
+        input: str = "links",
+        columns: Sequence[str] = ("from", "to", "delta"),
+    ) -> int:
+        """Send one batch until it is acknowledged, and return the epoch that holds it.
+
+        `rows` is tuples, dicts, or a pandas, polars or Arrow table. With `epoch`, they join that
+        epoch or none. Give a `batch_id` of your own to make it safe to send them again after this
+        program has crashed. Raises `Refused` or `Unknown`.
+        """
+        content = encode(rows, columns)
+        producer, sequence = batch_id or (self._producer, next(self._sequences))
+        path = f"/v1/inputs/{quote(input, safe='')}/batches/{quote(producer, safe='')}/{sequence}"
+        try:
+            return int(self._nodes.request("PUT", path + _at(epoch), content).json()["epoch"])
+        except Error as error:
+            # Only the ledger's word that the epoch closed without it speaks for every attempt.
+            if not error.in_doubt or (isinstance(error, Rejected) and error.code == "epoch-closed"):
+                raise Refused(str(error)) from error
+            raise Unknown(error, (producer, sequence)) from error
+
+    def close(self, epoch: int, *, part: tuple[int, int] | None = None) -> None:
+        """Fix an epoch's contents. With ``part=(i, k)``, it closes once all `k` have asked."""
+        query = f"?part={part[0]}/{part[1]}" if part else ""
+        self._nodes.request("POST", f"/v1/epochs/{epoch}/close{query}")
+
+    def announcements(self, start: int | None = None) -> Iterator[Announcement]:
+        """Every announcement from epoch `start`, or else from the latest, as it is made."""
+        return follow(self._nodes, start, FOREVER)
+
+    def wait_for(self, epoch: int, *, timeout: float = FOREVER) -> Announcement:
+        """Wait until `epoch` is final. Raises `Unavailable` after about `timeout` seconds."""
+        with closing(follow(self._nodes, epoch, time.monotonic() + timeout)) as announcements:
+            for announcement in announcements:
+                return announcement
+        raise Unavailable(f"epoch {epoch} was not announced in {timeout} s; has it been closed?")
+
+    def ring(self, account: int, epoch: int | None = None) -> Ring:
+        """An account's ring as of an announced epoch, by default the latest."""
+        found = self.get(f"/v1/accounts/{account}{_at(epoch)}")
+        return Ring(id=int(found["ring"]), size=found["size"], epoch=found["epoch"])
+
+    def members(self, ring: Ring) -> Iterator[int]:
+        """The accounts in a ring, as of the epoch at which it was looked up."""
+        path = f"/v1/rings/{ring.id}/members{_at(ring.epoch)}"
+        page = self.get(path)
+        yield from map(int, page["members"])
+        while page.get("next") is not None:
+            page = self.get(f"{path}&after={page['next']}")
+            yield from map(int, page["members"])
+
+    def changes(self, epoch: int) -> Iterator[dict[str, str]]:
+        """The rows of an announced epoch's feed."""
+        feed = self._nodes.request("GET", f"/v1/epochs/{epoch}/changes").data
+        return csv.DictReader(feed.decode().splitlines(keepends=True))
+
+    def status(self) -> dict[str, Any]:
+        """The cluster's state, including ``open_epoch`` and ``announced_epoch``."""
+        return dict(self.get("/v1/status"))
+
+    def get(self, path: str) -> Any:
+        """The JSON at any path, such as a look-up of another job's."""
+        return self._nodes.request("GET", path).json()
+
+
+def _at(epoch: int | None) -> str:
+    return "" if epoch is None else f"?epoch={epoch}"

@@ -1,0 +1,44 @@
+"""Rows or a table, encoded once so that every attempt sends the same bytes."""
+
+import csv
+import io
+import sys
+from collections.abc import Iterable, Mapping, Sequence
+from typing import Any, Protocol
+
+
+class Table(Protocol):
+    """A pandas, polars or Arrow table, or anything else that speaks Arrow's C interface."""
+
+    def __arrow_c_stream__(self, requested_schema: Any = None) -> Any: ...
+
+
+Rows = Table | Iterable[Sequence[object] | Mapping[str, object]]
+
+
+def encode(rows: Rows, columns: Sequence[str]) -> tuple[str, bytes]:
+    """The content type and body of a batch that holds the named columns."""
+    if hasattr(rows, "__arrow_c_stream__"):
+        return "application/vnd.apache.arrow.stream", _arrow(rows, list(columns))
+    text = io.StringIO()
+    writer = csv.writer(text, lineterminator="\n")
+    writer.writerow(columns)
+    for row in rows:
+        writer.writerow([row[name] for name in columns] if isinstance(row, Mapping) else row)
+    return "text/csv", text.getvalue().encode()
+
+
+def _arrow(rows: Any, columns: list[str]) -> bytes:
+    try:
+        import pyarrow
+    except ImportError as missing:
+        raise ImportError("sending a table needs pyarrow: pip install pyarrow") from missing
+    # Other columns of a pandas frame may hold objects that Arrow cannot convert.
+    pandas = sys.modules.get("pandas")
+    if pandas is not None and isinstance(rows, pandas.DataFrame):
+        rows = rows[columns]
+    table = pyarrow.table(rows).select(columns).replace_schema_metadata()
+    body = io.BytesIO()
+    with pyarrow.ipc.new_stream(body, table.schema) as writer:
+        writer.write_table(table)
+    return body.getvalue()
