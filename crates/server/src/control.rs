@@ -19,6 +19,7 @@ use tidewater_cluster::{
     DiskId, DiskResult, Effect, Failure, Message, Node, NodeId, Reply, Seated, Task, TaskDone,
     Ticket, Urgency,
 };
+use tidewater_dataflow::Engine;
 use tokio::sync::{oneshot, watch};
 use tracing::{debug, info, warn};
 
@@ -75,6 +76,13 @@ impl Events {
         let (reply, readings) = oneshot::channel();
         self.send(Event::Inspect(Box::new(|control| drop(reply.send(control.readings())))));
         readings.await.ok()
+    }
+
+    /// The engine that the node is running, if any.
+    pub(crate) async fn engine(&self) -> Option<Arc<Engine>> {
+        let (reply, engine) = oneshot::channel();
+        self.send(Event::Inspect(Box::new(|control| drop(reply.send(control.seat.engine())))));
+        engine.await.ok()?
     }
 }
 
@@ -148,7 +156,8 @@ impl Control {
                     self.waiting.remove(&ticket).map(|reply| reply.send(result));
                 }
                 Effect::Announce { announcement, timing } => {
-                    self.view.send_modify(|view| view.announce(announcement));
+                    let latency = timing.map(|it| it.announced_at.saturating_sub(it.closed_at));
+                    self.view.send_modify(|view| view.announce(announcement, latency));
                     if let Some(timing) = timing {
                         debug!(epoch = announcement.epoch.0, ?timing, "announced");
                         self.metrics.announced(&announcement, &timing);

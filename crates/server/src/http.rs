@@ -3,6 +3,7 @@
 mod announcements;
 mod batches;
 mod connections;
+mod console;
 mod epochs;
 mod extract;
 mod guard;
@@ -14,7 +15,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::http::{Uri, header};
-use axum::response::Html;
 use axum::routing::get;
 use axum::{Router, middleware};
 use bytes::Bytes;
@@ -103,6 +103,8 @@ impl Api {
             .routes(routes!(epochs::changes))
             .routes(routes!(announcements::subscribe))
             .routes(routes!(status::status))
+            .routes(routes!(console::timings))
+            .routes(routes!(console::dataflow))
             .routes(routes!(status::metrics))
             .routes(routes!(status::healthz))
             .routes(routes!(status::readyz))
@@ -112,7 +114,7 @@ impl Api {
             ([(header::CONTENT_TYPE, "application/json")], self.describe(description));
         router
             .route("/openapi.json", get(description))
-            .route("/", get(Html(include_str!("../console/index.html"))))
+            .route("/", get(console::page))
             .fallback(async |uri: Uri| {
                 Problem::not_found(format!("nothing is at {}; see /openapi.json", uri.path()))
             })

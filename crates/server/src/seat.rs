@@ -11,7 +11,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use parking_lot::{Condvar, Mutex, RwLock};
 use tidewater_cluster::{NodeId, Seated};
-use tidewater_dataflow::Wake;
+use tidewater_dataflow::{Engine, Wake};
 use tidewater_pool::{Bell, Pool};
 
 use crate::control::{Event, Events};
@@ -62,6 +62,11 @@ impl Seat {
     /// For the transport.
     pub(crate) fn inbox(&self) -> Arc<dyn Inbox> {
         self.current.clone()
+    }
+
+    /// What it is running.
+    pub(crate) fn engine(&self) -> Option<Arc<Engine>> {
+        self.current.seated().map(|seated| seated.engine)
     }
 
     /// Runs `seated` from now on, and returns what it replaces.

@@ -1,6 +1,7 @@
 //! What the control thread publishes for HTTP handlers, so that most need not ask it.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use tidewater_cluster::{Announcement, Backpressure, ClusterId, Doubt, Standing};
 use tidewater_progress::Epoch;
@@ -16,8 +17,8 @@ const KEPT_ANNOUNCEMENTS: usize = 4096;
 #[derive(Default)]
 pub(crate) struct View {
     pub(crate) health: Health,
-    /// Consecutive epochs.
-    announcements: VecDeque<Announcement>,
+    /// Consecutive epochs, each with how long after its close it came, if this node saw both.
+    announcements: VecDeque<(Announcement, Option<Duration>)>,
 }
 
 /// What the node knows, and whether it can serve.
@@ -38,27 +39,35 @@ impl Default for Health {
 }
 
 impl View {
-    pub(crate) fn announce(&mut self, announcement: Announcement) {
+    pub(crate) fn announce(&mut self, announcement: Announcement, latency: Option<Duration>) {
         if self.latest().is_some_and(|latest| latest.0 + 1 != announcement.epoch.0) {
             // The node was away for longer than announcements are retained.
             self.announcements.clear();
         } else if self.announcements.len() == KEPT_ANNOUNCEMENTS {
             self.announcements.pop_front();
         }
-        self.announcements.push_back(announcement);
+        self.announcements.push_back((announcement, latency));
+    }
+
+    /// The latest `count` announcements, oldest first, with their latencies.
+    pub(crate) fn recent(
+        &self,
+        count: usize,
+    ) -> impl Iterator<Item = (Announcement, Option<Duration>)> {
+        self.announcements.range(self.announcements.len().saturating_sub(count)..).copied()
     }
 
     pub(crate) fn latest(&self) -> Option<Epoch> {
-        self.announcements.back().map(|announcement| announcement.epoch)
+        self.announcements.back().map(|(announcement, _)| announcement.epoch)
     }
 
     pub(crate) fn oldest(&self) -> Option<Epoch> {
-        self.announcements.front().map(|announcement| announcement.epoch)
+        self.announcements.front().map(|(announcement, _)| announcement.epoch)
     }
 
     pub(crate) fn announcement(&self, epoch: Epoch) -> Option<Announcement> {
         let index = epoch.0.checked_sub(self.oldest()?.0)?;
-        self.announcements.get(usize::try_from(index).ok()?).copied()
+        self.announcements.get(usize::try_from(index).ok()?).map(|&(announcement, _)| announcement)
     }
 
     pub(crate) fn has_announced(&self, epoch: Epoch) -> bool {

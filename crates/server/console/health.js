@@ -1,0 +1,36 @@
+// The nodes, and in one sentence, whether anything is being held back.
+
+// A healthy epoch is waited for too, but it is over within a couple of readings.
+const PATIENCE_MS = 1000;
+let waiting = { epoch: null, since: 0 };
+
+function showVerdict(words, trouble) {
+  byId("verdict").textContent = words;
+  byId("verdict").classList.toggle("trouble", trouble);
+}
+
+function showHealth(status) {
+  const { job, cluster, node, workers, checkpoint, holding_back: holdup } = status;
+  byId("identity").textContent = `${job} · ${workers} workers · cluster ${cluster} · seen from node ${node}`;
+  byId("checkpoint").textContent = checkpoint ? `checkpoint at epoch ${checkpoint.epoch}` : "no checkpoint yet";
+
+  if (waiting.epoch !== holdup?.epoch) waiting = { epoch: holdup?.epoch, since: performance.now() };
+  const stalled = Boolean(holdup) && performance.now() - waiting.since > PATIENCE_MS;
+  const down = status.nodes.filter((it) => it.state !== "up").length;
+  const sentences = [
+    status.announced_epoch === null ? "No epoch is final yet." : `Epoch ${status.announced_epoch} is final.`,
+    `Epoch ${status.open_epoch} is open.`,
+    holdup ? `Epoch ${holdup.epoch} is held back: ${holdup.reason}.` : "Nothing is held back.",
+    status.refusing_input && `Input is being refused: ${status.refusing_input}.`,
+    down > 0 && `${down} of ${status.nodes.length} nodes ${down === 1 ? "is" : "are"} down.`,
+  ];
+  showVerdict(sentences.filter(Boolean).join(" "), stalled || down > 0 || Boolean(status.refusing_input));
+
+  const tile = ({ id, address, state, workers }) => {
+    const holding = stalled && holdup.nodes.includes(id) ? " holding" : "";
+    const role = id === status.leader ? ", leader" : "";
+    const details = [address, `${workers} workers${role}`].map((words) => html("small", {}, words));
+    return html("li", { class: state + holding }, `node ${id}: ${state}`, ...details);
+  };
+  byId("nodes").replaceChildren(...status.nodes.map(tile));
+}

@@ -1,0 +1,48 @@
+// Asks this node for its readings twice a second, and hands each to its panel.
+
+const REFRESH_MS = 500;
+const TIMEOUT_MS = 10000;
+
+async function get(path) {
+  const token = sessionStorage.getItem("token");
+  const headers = token ? { authorization: `Bearer ${token}` } : {};
+  const response = await fetch(path, { headers, signal: AbortSignal.timeout(TIMEOUT_MS) }).catch(() => {
+    throw new Error("it does not answer; try the console of another node");
+  });
+  byId("sign-in").hidden = response.status !== 401;
+  document.querySelector("main").hidden = response.status === 401;
+  const body = await response.json();
+  if (!response.ok) throw new Error(body.detail);
+  return body;
+}
+
+const note = (error) => html("p", { class: "note" }, error.message);
+
+async function refresh() {
+  const [status] = await Promise.allSettled([
+    get("/v1/status").then(showHealth),
+    get("/v1/timings").then(showLatency),
+    get("/v1/dataflow").then(showDataflow, (error) => byId("dataflow").replaceChildren(note(error))),
+  ]);
+  document.querySelector("main").classList.toggle("stale", status.status === "rejected");
+  if (status.reason) showVerdict(`This node has no current view of the cluster: ${status.reason.message}`, true);
+  setTimeout(refresh, REFRESH_MS);
+}
+
+byId("sign-in").onsubmit = (event) => {
+  event.preventDefault();
+  sessionStorage.setItem("token", byId("token").value.trim());
+  event.target.reset();
+};
+
+byId("search").onsubmit = async (event) => {
+  event.preventDefault();
+  const found = await findRing(byId("account").value.trim(), get).catch((error) => [note(error)]);
+  byId("ring").replaceChildren(...found);
+};
+
+// Every job gets this console, but only one with rings gets the search.
+fetch("/openapi.json").then(async (response) => {
+  byId("rings").hidden = !("/v1/rings/{id}/members" in (await response.json()).paths);
+});
+refresh();
