@@ -1,5 +1,6 @@
 //! The one test command. To add a check, write a function and list it in [`STEPS`].
 
+use std::process::Command;
 use std::time::Instant;
 
 use crate::PLANTED_BUGS;
@@ -14,6 +15,7 @@ const STEPS: &[Step] = &[
     ("lints", lints),
     ("tests", tests),
     ("prometheus", crate::prometheus::check),
+    ("acceptance", acceptance),
 ];
 
 /// Runs the named steps, or all of them if none is named, and stops at the first that fails.
@@ -51,4 +53,9 @@ fn lints() -> Outcome {
 
 fn tests() -> Outcome {
     run(&mut cargo(&["test", "--workspace", "--no-fail-fast", PLANTED_BUGS]))
+}
+
+/// The Python client, the Kafka connector and the console, each against the real thing.
+fn acceptance() -> Outcome {
+    run(&mut Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../acceptance/run")))
 }

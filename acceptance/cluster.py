@@ -1,0 +1,73 @@
+"""Real node processes for a test to start, pause and kill."""
+
+import os
+import random
+import signal
+import socket
+import subprocess
+import time
+from contextlib import ExitStack
+from pathlib import Path
+
+import tidewater
+
+PROGRAM = os.environ["TIDEWATER_PROGRAM"]
+TOOLS = Path(os.environ["TIDEWATER_TOOLS"])
+
+
+def free_ports(count):
+    """The first of `count` free ports, below those that the system hands out by itself."""
+    while True:
+        first = random.SystemRandom().randrange(14000, 15000 - count)
+        with ExitStack() as stack:
+            try:
+                for port in range(first, first + count):
+                    stack.enter_context(socket.socket()).bind(("127.0.0.1", port))
+                return first
+            except OSError:
+                continue
+
+
+def eventually(condition, seconds=90):
+    """Waits until `condition` returns something true, and returns that."""
+    deadline = time.monotonic() + seconds
+    while not (result := condition()):
+        assert time.monotonic() < deadline, "waited too long"
+        time.sleep(0.05)
+    return result
+
+
+class Cluster:
+    """Three nodes. If `secure`, they use TLS and tokens."""
+
+    def __init__(self, folder, epoch_every, secure=False, port=None):
+        self.folder, self.secure, self.port = folder, secure, port or free_ports(12)
+        self.addresses = [f"127.0.0.1:{self.port + node}" for node in range(3)]
+        self.processes = {}
+        where = ["--hosts", ",".join(["127.0.0.1"] * 3)] if secure else ["--nodes", "3"]
+        flags = ["--port", str(self.port), "--workers", "6", "--epoch-every", epoch_every]
+        subprocess.run([PROGRAM, "init", folder, *where, *flags], check=True)
+
+    def token(self, role):
+        return (self.folder / f"{role}.token").read_text().strip()
+
+    def client(self, role="write", **options):
+        if self.secure:
+            options = {"ca": self.folder / "ca.pem", "token": self.token(role)} | options
+        return tidewater.Client(self.addresses, **options)
+
+    def start(self, node):
+        flags = ["--config", self.folder / "cluster.toml", "--data", self.folder / f"data-{node}"]
+        self.processes[node] = subprocess.Popen([PROGRAM, "node", "--id", str(node), *flags])
+
+    def pause(self, node):
+        self.processes[node].send_signal(signal.SIGSTOP)
+
+    def kill(self, node):
+        process = self.processes.pop(node)
+        process.kill()
+        process.wait()
+
+    def stop(self):
+        for node in list(self.processes):
+            self.kill(node)

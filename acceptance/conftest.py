@@ -1,0 +1,20 @@
+import pytest
+from cluster import Cluster
+
+
+@pytest.fixture
+def start_cluster(tmp_path):
+    """Starts clusters that are ready for use, and stops them when the test ends."""
+    clusters = []
+
+    def start(epoch_every="manual", **options):
+        cluster = Cluster(tmp_path / f"cluster-{len(clusters)}", epoch_every, **options)
+        clusters.append(cluster)
+        for node in range(3):
+            cluster.start(node)
+        cluster.client().status()
+        return cluster
+
+    yield start
+    for cluster in clusters:
+        cluster.stop()

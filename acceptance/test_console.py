@@ -1,0 +1,95 @@
+"""The console in a real browser. Screenshots are left in target/acceptance."""
+
+import re
+import shutil
+import subprocess
+
+import pytest
+from cluster import PROGRAM, TOOLS
+from playwright.sync_api import expect, sync_playwright
+
+expect.set_options(timeout=60_000)
+
+
+@pytest.fixture
+def page():
+    """A page that fails the test if a script throws, or anything is fetched from elsewhere."""
+    program = next(filter(None, map(shutil.which, ["chromium", "chromium-browser", "google-chrome"])))
+    with sync_playwright() as playwright:
+        browser = playwright.chromium.launch(executable_path=program)
+        page = browser.new_page(viewport={"width": 1240, "height": 900}, ignore_https_errors=True)
+        errors, urls = [], []
+        page.on("pageerror", lambda error: errors.append(error))
+        page.on("request", lambda request: urls.append(request.url))
+        yield page
+        browser.close()
+    assert errors == []
+    assert all(re.match(r"https?://127\.0\.0\.1:", url) for url in urls)
+
+
+def search(page, account):
+    page.get_by_label("Account", exact=True).fill(account)
+    page.get_by_role("button", name="Find").click()
+    return page.locator("#ring")
+
+
+def test_it_shows_live_latency_frontiers_nodes_and_a_ring(start_cluster, page):
+    cluster = start_cluster()
+    page.goto(f"http://{cluster.addresses[1]}/")
+    expect(page.get_by_role("status")).to_contain_text("No epoch is final yet")
+
+    cluster.client().send([(account, account + 1, 1) for account in range(1000, 1039)])
+    workload = [PROGRAM, "generate", "--shape", "identity", "--scale", "0.0001", "--epochs", "40"]
+    replay = [PROGRAM, "replay", "-", "--to", cluster.addresses[0]]
+    subprocess.run(replay, input=subprocess.check_output(workload), check=True)
+
+    expect(page.get_by_role("status")).to_contain_text("Epoch 40 is final. Epoch 41 is open.")
+    expect(page.locator("#latency .bar")).to_have_count(40)
+    expect(page.locator("#latency")).to_contain_text("300 ms")
+    expect(page.locator("#nodes .up")).to_have_count(3)
+    expect(page.locator(".operator.waits .frontier").first).to_contain_text("(41")
+    expect(page.locator(".edge.feedback").first).to_be_attached()
+
+    expect(search(page, "1017")).to_contain_text("is in ring 1000, of 40 accounts")
+    expect(page.locator(".member")).to_have_count(40)
+    page.screenshot(path=TOOLS / "console.png", full_page=True)
+    expect(search(page, "18446744073709551615")).to_contain_text("18446744073709551615 has no links")
+    expect(search(page, "<b>x")).to_contain_text("<b>x")
+
+
+def test_it_says_what_is_wrong_as_nodes_fail(start_cluster, page):
+    cluster = start_cluster(epoch_every="200ms")
+    page.goto(f"http://{cluster.addresses[0]}/")
+    expect(page.locator("#latency .bar").first).to_be_attached()
+
+    cluster.kill(2)
+    expect(page.locator("#nodes .down")).to_contain_text("node 2: down")
+    expect(page.locator("#verdict.trouble")).to_contain_text("1 of 3 nodes is down")
+    page.screenshot(path=TOOLS / "console-node-down.png", full_page=True)
+    cluster.kill(1)
+    expect(page.get_by_role("status")).to_contain_text("no current view")
+    cluster.kill(0)
+    expect(page.get_by_role("status")).to_contain_text("does not answer")
+
+
+def test_it_names_what_holds_an_epoch_back(start_cluster, page):
+    """A real stall is over too soon to catch for certain, so this edits a real status."""
+    cluster = start_cluster()
+    status = cluster.client().status()
+    status["holding_back"] = {"epoch": 7, "reason": "node 2 is silent", "nodes": [2]}
+    page.route("**/v1/status", lambda route: route.fulfill(json=status))
+    page.goto(f"http://{cluster.addresses[0]}/")
+    expect(page.locator("#verdict.trouble")).to_contain_text("Epoch 7 is held back: node 2 is silent")
+    expect(page.locator("#nodes .holding")).to_contain_text("node 2")
+
+
+def test_a_secure_cluster_shows_nothing_without_a_token(start_cluster, page):
+    cluster = start_cluster(secure=True)
+    page.goto(f"https://{cluster.addresses[0]}/")
+    expect(page.get_by_label("Token")).to_be_visible()
+    expect(page.locator("#nodes li")).to_have_count(0)
+
+    page.get_by_label("Token").fill(cluster.token("read"))
+    page.get_by_role("button", name="Sign in").click()
+    expect(page.locator("#nodes .up")).to_have_count(3)
+    expect(page.get_by_label("Token")).to_be_hidden()
