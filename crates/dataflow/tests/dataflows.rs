@@ -197,3 +197,18 @@ fn a_stuck_epoch_is_explained_by_operator_time_and_node() {
 fn an_unreadable_batch_stalls_its_epoch_instead_of_being_lost() {
     run_one_record(|scope| drop(scope.input::<u64>("bytes")));
 }
+
+#[test]
+#[should_panic(expected = "stuck: `hoard` is still at work at (0, 0)")]
+fn a_stuck_loop_is_blamed_before_the_output_that_waits_for_it() {
+    let hoarding = |scope: &Scope| {
+        let mut hoard = Vec::new();
+        let result = scope.input::<(u8, i64)>("rows").iterate("loop", |rows| {
+            rows.unary("hoard", Watch::Nothing, move |input, _, _| hoard.extend(input))
+        });
+        result.concat(&scope.input("more rows")).output();
+    };
+    let mut run = Rehearsal::new(hoarding, 1, 1, 0).unwrap();
+    ["rows", "more rows"].into_iter().for_each(|input| run.feed(input, &[(1u8, 1i64)]));
+    run.finish_epoch();
+}

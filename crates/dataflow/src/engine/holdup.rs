@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::fmt;
 
-use tidewater_progress::{Holds, Outstanding, Seat, Time};
+use tidewater_progress::{Epoch, Holds, Outstanding, Seat, Time};
 
 use super::Engine;
 
@@ -24,7 +24,7 @@ pub struct Holdup {
 }
 
 impl Engine {
-    /// What the oldest unfinished epoch is waiting for, earliest time first. Only seat 0 has the
+    /// What the oldest unfinished epoch is waiting for, likeliest cause first. Only seat 0 has the
     /// complete sum, so on any other seat this is empty.
     pub fn holdups(&self) -> Vec<Holdup> {
         let (graph, overdue) = (&self.shape.graph, self.overdue_seats());
@@ -40,6 +40,7 @@ impl Engine {
                 holdups.push(Holdup { operator, time: pointstamp.time, holds, count, seats });
             }
         }
+        holdups.sort_by_cached_key(Holdup::turn);
         holdups
     }
 
@@ -53,6 +54,19 @@ impl Engine {
     /// How many local workers are running, or waiting for a thread.
     pub fn busy_workers(&self) -> usize {
         self.schedule.lock().busy()
+    }
+}
+
+impl Holdup {
+    /// Records are work, while a capability may only be waiting for it. And whatever is outside a
+    /// loop is most often waiting for that loop, so it comes after all the loop's iterations.
+    fn turn(&self) -> (u8, Epoch, Vec<u32>) {
+        let kind = match self.holds {
+            Holds::Input => 0,
+            Holds::Records => 1,
+            Holds::Capabilities => 2,
+        };
+        (kind, self.time.epoch(), [self.time.iterations(), &[u32::MAX]].concat())
     }
 }
 
