@@ -45,6 +45,7 @@ mod rehearsal;
 mod scope;
 mod state;
 mod step_log;
+mod sums;
 mod worker;
 
 use std::sync::Arc;
@@ -62,6 +63,7 @@ pub use port::{Input, Output};
 pub use rehearsal::Rehearsal;
 pub use scope::{Scope, Stream};
 pub use state::{Keyed, State};
+pub use sums::Sums;
 pub use tidewater_progress::{
     Antichain, Completion, Epoch, Generation, Holds, Seat, Time, WorkerId,
 };

@@ -10,6 +10,7 @@
 //!
 //! Queues are unbounded, so a feedback edge never blocks and a loop cannot deadlock.
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use tidewater_progress::{ScopeId, Summary};
@@ -88,5 +89,19 @@ impl<T: Clone + Send + 'static> Stream<T> {
         let produced = body(&self.enter(&inner).concat(&again));
         feedback.connect(&produced);
         produced.leave()
+    }
+
+    /// Like [`iterate`](Self::iterate), but `body` says of each record whether it goes round again
+    /// (`Continue`) or is part of the result (`Break`).
+    pub fn repeat<U: Clone + Send + 'static>(
+        &self,
+        name: &str,
+        body: impl FnOnce(&Stream<T>) -> Stream<ControlFlow<U, T>>,
+    ) -> Stream<U> {
+        let inner = self.scope.new_loop(name);
+        let (feedback, again) = inner.feedback();
+        let produced = body(&self.enter(&inner).concat(&again));
+        feedback.connect(&produced.flat_map(ControlFlow::continue_value));
+        produced.flat_map(ControlFlow::break_value).leave()
     }
 }

@@ -1,5 +1,6 @@
 //! The operators that come with the engine, as methods of `Stream` and `Scope`.
 
+mod by_key;
 mod custom;
 mod exchange;
 mod input;
@@ -7,6 +8,7 @@ mod loops;
 mod output;
 mod transform;
 mod waiting;
+mod whole;
 
 pub use loops::Feedback;
 pub use output::{FEED, FEED_EPOCHS, digest_of_change};

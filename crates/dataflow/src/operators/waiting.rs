@@ -49,6 +49,14 @@ impl<S> Waiting<S> {
         self.by_time.remove(&time)
     }
 
+    /// Takes the earliest time, once nothing can still arrive that sorts before it. In a loop that
+    /// is stricter than [`next_passed`](Self::next_passed): an epoch's first iteration waits for the
+    /// last of the epoch before. An operator that changes keyed state usually needs that.
+    pub fn next_in_order(&mut self, frontier: &Antichain) -> Option<(Capability, S)> {
+        let first = self.by_time.first_entry()?;
+        frontier.times().iter().all(|pending| pending > first.key()).then(|| first.remove())
+    }
+
     /// Whether nothing is waiting.
     pub fn is_empty(&self) -> bool {
         self.by_time.is_empty()
