@@ -5,19 +5,9 @@
 //! feed of changes.
 //!
 //! ```no_run
-//! use borsh::{BorshDeserialize, BorshSerialize};
-//! use tidewater::{Fields, Invalid, Job, Row, Scope};
+//! use tidewater::{Job, Scope};
 //!
-//! #[derive(Clone, BorshSerialize, BorshDeserialize)]
-//! struct Payment { payer: u64, cents: u64 }
-//!
-//! impl Row for Payment {
-//!     const COLUMNS: &[&str] = &["payer", "cents"];
-//!
-//!     fn read(row: &mut impl Fields) -> Result<Payment, Invalid> {
-//!         Ok(Payment { payer: row.u64()?, cents: row.u64()? })
-//!     }
-//! }
+//! tidewater::row! { struct Payment { payer: u64, cents: u64 } }
 //!
 //! fn large_payments(scope: &Scope) {
 //!     let payments = scope.input::<Payment>("payments");
@@ -32,11 +22,15 @@
 //!
 //! A job has one duty: **an epoch's output must not depend on the order in which its records
 //! arrive.** That is what lets Tidewater compute it again after a fault and get the same answer.
+//! [`testing`] checks that it does, and `docs/guide.md` builds a job with a loop, step by step.
 
 mod cli;
 pub mod local;
+mod row;
+pub mod testing;
 
 pub use cli::{Command, Target, exit, main};
+pub use row::Column;
 pub use tidewater_dataflow::*;
 pub use tidewater_server::{
     Fields, Invalid, Job, Path, Problem, Query, Row, Snapshot, Workers, compute,

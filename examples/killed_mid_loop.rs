@@ -1,0 +1,81 @@
+//! Shared by the examples' tests: runs a job on three node processes, and kills one inside a loop.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::time::Duration;
+
+use serde_json::Value;
+use tidewater::client::{Batch, Client};
+use tidewater::local::{LocalCluster, Plan};
+
+/// One epoch: a body of CSV for each input, and the rows that the output should then hold.
+pub struct Epoch {
+    pub bodies: Vec<(&'static str, String)>,
+    pub expected: Vec<(u64, u64)>,
+}
+
+/// Every epoch's folded feed must be as expected. The kill comes in the first epoch after 0 that
+/// is seen at work `loops` deep. The node stays dead for that epoch, and is back for the next.
+pub fn check(program: &str, loops: usize, epochs: impl Iterator<Item = Epoch>) {
+    let plan = Plan { workers: Some(6), ..Plan::nodes(3) };
+    let mut cluster = LocalCluster::processes(Path::new(program), &plan).unwrap();
+    let client = Client::new(cluster.addresses()).unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let (mut announcements, mut output) = (client.announcements(Some(0)), BTreeMap::new());
+        let mut killed_in = None;
+        for (number, Epoch { bodies, expected }) in (0..).zip(epochs) {
+            for (input, body) in bodies {
+                let producer = client.producer(input, input);
+                producer.send(number, Some(number), &Batch::csv(body)).await.unwrap();
+            }
+            client.close(number).await.unwrap();
+            let kill =
+                number > 0 && killed_in.is_none() && is_seen_in_loop(&client, number, loops).await;
+            if kill {
+                cluster.kill(1);
+                // Workers move only after a longer silence, so an epoch that needs them must stall.
+                tokio::time::sleep(Duration::from_millis(300)).await;
+                let stalled = client.status().await.unwrap().announced_epoch < Some(number);
+                killed_in = stalled.then_some(number);
+            }
+            assert_eq!(announcements.next().await.unwrap().epoch, number);
+            fold(&client.changes(number).await.unwrap(), &mut output);
+            assert!(output.values().all(|&sum| sum == 1), "epoch {number} repeats a row");
+            assert!(output.keys().eq(&expected), "the output of epoch {number} is wrong");
+            if kill {
+                cluster.start(1).unwrap();
+                cluster.wait_until_ready().unwrap();
+            }
+            if killed_in.is_some_and(|killed| number == killed + 2) {
+                return;
+            }
+        }
+        panic!("no kill landed inside a loop with two epochs to spare");
+    });
+}
+
+/// Follows the nodes' own accounts of what holds `epoch` back, until it is a time that is `loops`
+/// deep and has been round the innermost, such as `(3, 0, 17)`. False if it is announced first.
+async fn is_seen_in_loop(client: &Client, epoch: u64, loops: usize) -> bool {
+    for node in (0..client.node_count()).cycle() {
+        let status: Value = client.shifted(node).get_json("/v1/status").await.unwrap();
+        let reason = status["holding_back"]["reason"].as_str().unwrap_or_default();
+        let time = reason.split_once(&format!("at ({epoch}, ")).and_then(|it| it.1.split_once(')'));
+        let iterations = Vec::from_iter(time.into_iter().flat_map(|it| it.0.split(", ")));
+        if iterations.len() == loops && iterations[loops - 1] != "0" {
+            return true;
+        } else if status["announced_epoch"] == epoch {
+            break;
+        }
+    }
+    false
+}
+
+fn fold(feed: &[u8], output: &mut BTreeMap<(u64, u64), i64>) {
+    for line in str::from_utf8(feed).unwrap().lines().skip(1) {
+        let [account, value, delta] = Vec::from_iter(line.split(',')).try_into().unwrap();
+        let row = (account.parse().unwrap(), value.parse().unwrap());
+        *output.entry(row).or_default() += delta.parse::<i64>().unwrap();
+    }
+    output.retain(|_, sum| *sum != 0);
+}
