@@ -120,9 +120,25 @@ impl Survey {
         self.replicas.iter().flat_map(|it| &it.members).any(|&seated| Some(seated) == member)
     }
 
-    /// A small set of nodes without which all the rest can talk: a greedy vertex cover. A node
-    /// without a seat goes first, so that it never displaces one that is working.
+    fn is_there(&self, node: NodeId) -> bool {
+        matches!(self.vitals(node).presence, Presence::Present | Presence::Quiet)
+    }
+
+    /// How many more nodes are there than a majority, unless they are fewer.
+    fn to_spare(&self) -> Option<usize> {
+        self.ids().filter(|&node| self.is_there(node)).count().checked_sub(self.nodes.len() / 2 + 1)
+    }
+
+    /// A small set of nodes without which all the rest can talk. A node without a seat goes first,
+    /// so that it never displaces one that is working; but not if that leaves less than a majority,
+    /// for then the seats that were spared may be unable to read the ledger's fragments.
     fn severed(&self) -> BTreeSet<NodeId> {
+        let sparing_seats = self.cover(|node| self.is_seated(node));
+        if Some(sparing_seats.len()) <= self.to_spare() { sparing_seats } else { self.cover(|_| false) }
+    }
+
+    /// A greedy vertex cover of the broken links.
+    fn cover(&self, is_spared: impl Fn(NodeId) -> bool) -> BTreeSet<NodeId> {
         let (mut links, mut severed) = (self.broken_links.clone(), BTreeSet::new());
         loop {
             let mut degrees = BTreeMap::<NodeId, usize>::new();
@@ -130,7 +146,7 @@ impl Survey {
                 *degrees.entry(node).or_default() += 1;
             }
             let Some((worst, _)) = degrees.into_iter().max_by_key(|&(node, degree)| {
-                (node != self.leader, !self.is_seated(node), degree, self.vitals(node).strikes)
+                (node != self.leader, !is_spared(node), degree, self.vitals(node).strikes)
             }) else {
                 return severed;
             };
@@ -168,20 +184,19 @@ impl Survey {
         severed: &BTreeSet<NodeId>,
         first_is_sound: bool,
     ) -> Option<Vec<BTreeSet<NodeId>>> {
-        let is_fit = |node: &NodeId| {
-            matches!(self.vitals(*node).presence, Presence::Present | Presence::Quiet)
-                && !severed.contains(node)
-        };
+        let is_fit = |node: &NodeId| self.is_there(*node) && !severed.contains(node);
         let (mut trusted, mut doubted): (Vec<_>, Vec<_>) = (self.ids().filter(is_fit))
             .partition(|&node| !self.vitals(node).on_probation || self.is_seated(node));
         if let Some(homes) = self.homes(&trusted, first_is_sound) {
             return Some(homes);
         }
-        // The state is only promised to fit on a majority, so probation gives way to reach one.
+        // The state is only promised to fit on a majority, so probation gives way to reach one. If a
+        // majority is there but cannot all talk, fewer must try: waiting would not help.
+        self.to_spare()?;
         let shortfall = (self.nodes.len() / 2 + 1).saturating_sub(trusted.len());
-        if shortfall > 0 {
+        if let Some(last) = shortfall.min(doubted.len()).checked_sub(1) {
             doubted.sort_by_key(|&node| self.vitals(node).strikes);
-            let tolerated = self.vitals(*doubted.get(shortfall - 1)?).strikes;
+            let tolerated = self.vitals(doubted[last]).strikes;
             trusted.extend(doubted.iter().filter(|&&node| self.vitals(node).strikes <= tolerated));
         }
         let mut layout = vec![BTreeSet::new(); self.replicas.len()];

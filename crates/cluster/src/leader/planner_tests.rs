@@ -57,6 +57,17 @@ fn a_partial_partition_costs_only_the_node_at_its_centre() {
 }
 
 #[test]
+fn a_seat_gives_way_to_the_nodes_it_cannot_reach_when_a_majority_needs_them() {
+    let mut survey = settled(5, 1);
+    set(&mut survey, &[3, 4], Presence::Gone);
+    settle(&mut survey);
+    set(&mut survey, &[3, 4], Presence::Present);
+    set(&mut survey, &[2], Presence::Gone);
+    survey.broken_links = [(NodeId(1), NodeId(3)), (NodeId(1), NodeId(4))].into();
+    assert_eq!(settle(&mut survey), [(0, vec![0, 3, 4])]);
+}
+
+#[test]
 fn probation_keeps_a_node_out_unless_a_majority_needs_it() {
     let mut survey = settled(3, 1);
     set(&mut survey, &[2], Presence::Gone);

@@ -63,9 +63,11 @@ impl Attempt {
 
     /// The reachable nodes that have neither confirmed nor refused.
     pub fn awaited(&self, context: &Context) -> Vec<NodeId> {
-        let is_awaited =
-            |&node: &NodeId| !self.is_held_by(node, context) && !self.refusers.contains(node);
-        context.reachable.iter().filter(is_awaited).collect()
+        self.silent_among(context.reachable.iter(), context)
+    }
+
+    fn silent_among(&self, nodes: impl Iterator<Item = NodeId>, context: &Context) -> Vec<NodeId> {
+        nodes.filter(|&node| !self.is_held_by(node, context) && !self.refusers.contains(node)).collect()
     }
 
     /// Whether it would succeed if all of `usable` that are awaited were to confirm.
@@ -79,12 +81,13 @@ impl Attempt {
     }
 
     /// Asks those who are late whether they got their fragment. That is cheaper than resending it,
-    /// when the likeliest reason for the delay is that the network is busy.
+    /// when the likeliest reason for the delay is that the network is busy. Nodes that the leader
+    /// cannot reach are asked too: this node may reach them, and the rest may be full.
     pub fn enquire(&mut self, context: &mut Context) {
         if context.now >= self.next_enquiry {
             let waited = (context.now - self.since).min(context.config.election_timeout);
             self.next_enquiry = context.now + context.patience_for(self.coding.len) + waited / 2;
-            for node in self.awaited(context) {
+            for node in self.silent_among(context.config.everyone(), context) {
                 let enquiry = FragmentMessage::Enquire { blob: self.blob };
                 context.out.send_as(self.urgency, node, enquiry);
             }

@@ -38,6 +38,9 @@ impl Ledger {
             Standing::NoMajority
         } else if self.incarnation().is_none() || self.rights().is_stalled {
             Standing::CatchingUp
+        } else if !self.consensus.reachable().contains(self.config.node) {
+            // It hears the leader but is not heard, so whatever it proposed would only time out.
+            Standing::NoMajority
         } else {
             Standing::Ready
         }

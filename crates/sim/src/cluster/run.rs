@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_cluster::NodeId;
+use tidewater_cluster::{NodeId, Status};
 use tidewater_dataflow::Epoch;
 
 use super::dice::{millis, seconds};
@@ -134,8 +134,15 @@ impl World {
 
     fn tell_how_things_stand(&self) {
         for (id, node) in self.scenario.nodes().filter_map(|id| Some((id, self.awake(id)?))) {
-            let status = tidewater_cluster::Status { nodes: Vec::new(), ..node.status() };
-            self.tell(format_args!("node {id}: {status:?} {:?}", node.ledger().statistics()));
+            let Status { doubt, door, open_epoch, leader, holding_back, .. } = node.status();
+            let (next, figures) = (node.announcements().unannounced(), node.ledger().statistics());
+            self.tell(format_args!(
+                "node {id}: leader {leader:?}, entry {}, lacks {}, open {open_epoch}, next {next}, \
+                 {doubt:?}, {door:?}, {:?}",
+                figures.applied,
+                figures.missing_fragments,
+                holding_back.map(|holdup| (holdup.reason, holdup.nodes)),
+            ));
         }
     }
 }
