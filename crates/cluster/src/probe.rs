@@ -1,7 +1,7 @@
 //! Finds the pairs of nodes that cannot talk, though both can reach the leader.
 //!
 //! Pinging every node is expensive, so a node does it only while it has cause: its epoch is
-//! stalled, or it has no seat and must show that it deserves one.
+//! stalled, the disks are full, or it has no seat and must show that it deserves one.
 
 use std::time::Duration;
 
@@ -41,6 +41,13 @@ impl Prober {
         if let Some(unanswered) = self.unanswered.get_mut(node.0 as usize) {
             *unanswered = 0;
         }
+    }
+
+    /// Whether a node that the leader cannot reach has answered the latest ping.
+    pub fn hears_more_than_the_leader(&self, cx: &Context) -> bool {
+        let reachable = if self.unanswered.is_empty() { Vec::new() } else { cx.ledger.reachable() };
+        let mut nodes = (0..).map(NodeId).zip(&self.unanswered);
+        nodes.any(|(node, &count)| count == 0 && reachable.binary_search(&node).is_err())
     }
 
     pub fn unreachable(&self) -> Vec<NodeId> {

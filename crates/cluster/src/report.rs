@@ -19,6 +19,8 @@ pub(crate) struct Report {
     pub seat: Option<SeatReport>,
     /// The nodes that have stopped answering this node's pings.
     pub unreachable: Vec<NodeId>,
+    /// Whether some node answers them that the leader cannot reach.
+    pub hears_more: bool,
     pub free_disk: u64,
     /// An epoch for which this node has seen two different digests.
     pub mismatch: Option<Epoch>,

@@ -44,6 +44,7 @@ pub(crate) struct Leader {
     next_checkpoint_at: Duration,
     /// The part of each bulletin that is the same for every node.
     door: Option<Backpressure>,
+    had_room_at: Duration,
 }
 
 /// A change that the planner has been asking for.
@@ -64,6 +65,7 @@ impl Leader {
             pending_cut: None,
             next_checkpoint_at: cx.now,
             door: None,
+            had_room_at: cx.now,
         }
     }
 
@@ -90,6 +92,9 @@ impl Leader {
     pub fn tick(&mut self, cx: &mut Context, announcer: &Announcer, reputation: &Reputation) {
         self.roster.tick(cx);
         self.door = self.decide_door(cx);
+        if self.is_in_the_way(cx) {
+            return cx.ledger.resign();
+        }
         if self.proposing {
             return;
         }
@@ -102,9 +107,17 @@ impl Leader {
         }
     }
 
+    /// Too few of the nodes that this leader reaches have room, and another may reach more.
+    fn is_in_the_way(&mut self, cx: &Context) -> bool {
+        if self.door != Some(Backpressure::Disk) {
+            self.had_room_at = cx.now;
+        }
+        cx.now >= self.had_room_at + cx.config.evict_after && self.roster.is_incomplete()
+    }
+
     /// A congested replica does not shut the door while another keeps up.
     fn decide_door(&self, cx: &Context) -> Option<Backpressure> {
-        if self.roster.free_disk_of(cx.config.majority()) < MIN_FREE_DISK {
+        if self.roster.free_disk_of(cx, cx.config.majority()) < MIN_FREE_DISK {
             return Some(Backpressure::Disk);
         }
         let congested = cx.generations().map(|record| self.roster.congested_in(record.generation));

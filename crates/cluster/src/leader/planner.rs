@@ -134,7 +134,11 @@ impl Survey {
     /// for then the seats that were spared may be unable to read the ledger's fragments.
     fn severed(&self) -> BTreeSet<NodeId> {
         let sparing_seats = self.cover(|node| self.is_seated(node));
-        if Some(sparing_seats.len()) <= self.to_spare() { sparing_seats } else { self.cover(|_| false) }
+        if Some(sparing_seats.len()) <= self.to_spare() {
+            sparing_seats
+        } else {
+            self.cover(|_| false)
+        }
     }
 
     /// A greedy vertex cover of the broken links.

@@ -94,6 +94,11 @@ impl Roster {
         self.reports().count()
     }
 
+    /// Whether some node is in touch with one that the leader is not.
+    pub fn is_incomplete(&self) -> bool {
+        self.reports().any(|(_, report)| report.hears_more)
+    }
+
     pub fn mismatch(&self) -> Option<Epoch> {
         self.reports().find_map(|(_, report)| report.mismatch)
     }
@@ -113,8 +118,10 @@ impl Roster {
     }
 
     /// The free space that at least `count` nodes have, or all that have reported if fewer.
-    pub fn free_disk_of(&self, count: usize) -> u64 {
-        let mut free: Vec<u64> = self.reports().map(|(_, report)| report.free_disk).collect();
+    /// Room on a disk that hangs is no room.
+    pub fn free_disk_of(&self, cx: &Context, count: usize) -> u64 {
+        let working = self.reports().filter(|(node, _)| !self.entries[node.index()].is_stuck(cx));
+        let mut free: Vec<u64> = working.map(|(_, report)| report.free_disk).collect();
         free.sort_unstable();
         free.get(free.len().saturating_sub(count)).copied().unwrap_or(u64::MAX)
     }

@@ -54,5 +54,5 @@ fn room(cx: &Context, roster: &Roster) -> u64 {
     let nodes = cx.config.ledger.nodes as usize;
     let minority = nodes - cx.config.majority();
     let k = roster.present().saturating_sub(minority).clamp(1, (nodes / 4).max(1));
-    roster.free_disk_of(k + minority).saturating_mul(k as u64)
+    roster.free_disk_of(cx, k + minority).saturating_mul(k as u64)
 }

@@ -6,12 +6,12 @@ use tidewater_ledger::Member;
 use tidewater_progress::Seat;
 
 use super::Node;
-use crate::Effect;
 use crate::leader::Leader;
 use crate::message::Body;
 use crate::report::{Position, Report};
 use crate::seat::Tenure;
 use crate::task::Work;
+use crate::{Backpressure, Effect};
 
 /// How many times in each report interval the timers are looked at.
 const TICKS_PER_REPORT: u32 = 4;
@@ -117,6 +117,7 @@ impl Node {
                 unannounced: self.announcer.retained().unannounced(),
                 seat: self.tenure.as_ref().map(|tenure| tenure.report(cx)),
                 unreachable: self.prober.unreachable(),
+                hears_more: self.prober.hears_more_than_the_leader(cx),
                 free_disk: self.free_disk,
                 mismatch: self.announcer.mismatch,
             };
@@ -130,7 +131,8 @@ impl Node {
             return;
         }
         self.next_tick = cx.now + cx.config.report_every / TICKS_PER_REPORT;
-        let is_uneasy = self.tenure.as_ref().is_none_or(|tenure| tenure.is_stalled(cx));
+        let is_uneasy = self.tenure.as_ref().is_none_or(|tenure| tenure.is_stalled(cx))
+            || self.door.bulletin().door == Some(Backpressure::Disk);
         // Only a leader can act on what the pings find.
         self.prober.tick(cx, is_uneasy && cx.ledger.leader().is_some());
         self.door.tick(cx.now);

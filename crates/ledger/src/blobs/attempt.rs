@@ -67,7 +67,9 @@ impl Attempt {
     }
 
     fn silent_among(&self, nodes: impl Iterator<Item = NodeId>, context: &Context) -> Vec<NodeId> {
-        nodes.filter(|&node| !self.is_held_by(node, context) && !self.refusers.contains(node)).collect()
+        nodes
+            .filter(|&node| !self.is_held_by(node, context) && !self.refusers.contains(node))
+            .collect()
     }
 
     /// Whether it would succeed if all of `usable` that are awaited were to confirm.

@@ -187,6 +187,15 @@ impl Consensus {
         }
     }
 
+    /// Leaves office, and lets the others stand first.
+    pub fn resign(&mut self, now: Duration, out: &mut Outbox) {
+        if self.leading.is_some() {
+            self.replica.stand_down(0);
+            self.notice_role(now, out);
+            self.timer.arm(now + 2 * self.config.election_timeout);
+        }
+    }
+
     /// The work of each heartbeat.
     pub fn tend(&mut self, rights: Rights, now: Duration, out: &mut Outbox) {
         let Some(leader) = &mut self.leading else { return };

@@ -153,6 +153,11 @@ impl Ledger {
         mem::take(&mut self.out.effects)
     }
 
+    /// Makes way for another leader, if this node leads.
+    pub fn resign(&mut self) {
+        self.consensus.resign(self.now, &mut self.out);
+    }
+
     /// When to poll again if nothing else happens.
     pub fn wake_at(&self) -> Duration {
         self.next_heartbeat.min(self.consensus.wake_at()).min(self.admission.wake_at(&self.writer))

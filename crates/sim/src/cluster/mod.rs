@@ -49,6 +49,9 @@ pub struct Arguments {
     /// End every run in this way [default: each seed chooses]
     #[arg(long, value_name = "HOW")]
     pub ending: Option<Ending>,
+    /// Leave out the faults that were added after this edition of the simulator
+    #[arg(long, value_name = "N")]
+    pub edition: Option<u32>,
     /// Tell the story of a run on standard error
     #[arg(long, value_name = "DETAIL", num_args = 0..=1, default_missing_value = "story")]
     pub trace: Option<Trace>,
@@ -58,7 +61,9 @@ impl Arguments {
     /// What `seed` stands for, under these flags.
     pub fn scenario(&self, seed: u64, bug: Option<Bug>) -> Scenario {
         let drawn = Scenario::stormy(seed, self.options.machines, self.options.workers);
-        Scenario { bug, trace: self.trace, ending: self.ending.unwrap_or(drawn.ending), ..drawn }
+        let (ending, edition) =
+            (self.ending.unwrap_or(drawn.ending), self.edition.unwrap_or(drawn.edition));
+        Scenario { bug, trace: self.trace, ending, edition, ..drawn }
     }
 }
 
@@ -96,7 +101,11 @@ pub fn simulate(arguments: &Arguments) -> Result<bool, String> {
         progress_bytes_per_epoch: traffic.progress_bytes,
         more,
     };
-    let ending = arguments.ending.map_or(String::new(), |ending| format!(" --ending {ending}"));
-    summary.print(&format!("cluster{ending}"), options, &failures);
+    let flags = [
+        arguments.ending.map(|ending| format!(" --ending {ending}")),
+        arguments.edition.map(|edition| format!(" --edition {edition}")),
+    ];
+    let flags: String = flags.into_iter().flatten().collect();
+    summary.print(&format!("cluster{flags}"), options, &failures);
     Ok(failures.is_empty())
 }

@@ -20,6 +20,9 @@ use super::{Bug, Trace};
 pub struct Scenario {
     /// Decides all that is left to chance.
     pub seed: u64,
+    /// Faults that were added to the simulator after this edition are left out, so that a seed
+    /// which once failed still stands for the storm that it failed in.
+    pub edition: u32,
     /// A bug to plant.
     pub bug: Option<Bug>,
     /// How much of the run to tell.
@@ -84,6 +87,9 @@ pub(super) struct Storm {
 }
 
 impl Scenario {
+    /// The edition with every fault that there is.
+    pub const LATEST_EDITION: u32 = 2;
+
     /// The run with faults that `seed` stands for.
     pub fn stormy(seed: u64, machines: Option<u32>, workers: Option<u32>) -> Scenario {
         let mut dice = Dice::new(seed, "scenario");
@@ -95,6 +101,7 @@ impl Scenario {
         let load = Load::draw(&mut dice);
         Scenario {
             seed,
+            edition: Scenario::LATEST_EDITION,
             bug: None,
             trace: None,
             ending: dice.pick(Ending::value_variants()),
@@ -130,7 +137,17 @@ impl Scenario {
             disk_time: millis(2),
         };
         let (ending, storm) = (Ending::Destroyed, Storm::default());
-        Scenario { seed: 0, bug: None, trace: None, ending, config, load, hardware, storm }
+        Scenario {
+            seed: 0,
+            edition: Scenario::LATEST_EDITION,
+            bug: None,
+            trace: None,
+            ending,
+            config,
+            load,
+            hardware,
+            storm,
+        }
     }
 
     /// How many machines there are.

@@ -89,11 +89,32 @@ impl World {
                 machine.disk.back_up();
             }
         }
-        if self.nemesis.dice.one_in(3) {
+        if self.scenario.edition >= 2 && self.nemesis.dice.one_in(8) {
+            self.plot_handover();
+        } else if self.nemesis.dice.one_in(3) {
             self.nemesis.ambush = Some(self.nemesis.dice.pick(&MOMENTS));
         } else {
             let leader = self.leader().filter(|_| self.nemesis.dice.one_in(3));
             self.aim_at(leader, Duration::ZERO);
+        }
+    }
+
+    /// Passes the cluster from one majority to another with as little in common as can be, and
+    /// harms a node that they share. Chance alone seldom lines up the three faults that this takes.
+    fn plot_handover(&mut self) {
+        let (dice, minority) = (&mut self.nemesis.dice, self.scenario.minority());
+        let Some(&harm) = dice.choice(&self.nemesis.kinds) else { return };
+        let mut nodes: Vec<NodeId> = self.scenario.nodes().collect();
+        dice.shuffle(&mut nodes);
+        let (late, early) = (nodes[..minority].to_vec(), nodes.split_off(nodes.len() - minority));
+        let switch = dice.up_to(seconds(4));
+        let plan = [
+            (Duration::ZERO, Kind::Partition, late, switch),
+            (switch, dice.pick(&[Kind::Partition, Kind::Crash]), early, dice.up_to(seconds(12))),
+            (switch, harm, vec![nodes[minority]], dice.up_to(seconds(1))),
+        ];
+        for (delay, kind, victims, lasts) in plan {
+            self.agenda.after(delay, Event::Strike(Fault { kind, victims, lasts }.into()));
         }
     }
 
@@ -132,8 +153,7 @@ impl World {
 
     pub(super) fn strike(&mut self, fault: Fault) -> Verdict {
         let until = (self.now() + fault.lasts).min(self.nemesis.curfew);
-        if !self.nemesis.kinds.contains(&fault.kind) || until <= self.now() || !self.allows(&fault)
-        {
+        if until <= self.now() || !self.allows(&fault) {
             return Ok(());
         }
         let Fault { kind, victims, lasts } = fault;

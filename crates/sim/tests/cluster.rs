@@ -1,0 +1,129 @@
+//! The cluster simulator's share of the test command. `cargo xtask sim cluster --seeds 10000` is
+//! the whole of it.
+
+use rayon::prelude::*;
+use tidewater_sim::Options;
+use tidewater_sim::cluster::{Arguments, Ending, Scenario, explore, measure_traffic, run};
+
+/// Every seed that ever failed: the simulator's edition, the ending if one was asked for, and the
+/// seeds. `journal/bugs-found-by-the-simulator.md` tells what each found.
+const ONCE_FAILED: &[(u32, Option<Ending>, &[u64])] = &[
+    (1, None, &[25, 98, 695, 880, 978, 986, 1171, 1227]),
+    (1, Some(Ending::Lingering), &[1027, 2254, 2471, 2958]),
+];
+
+fn first_seeds(count: u64) -> Arguments {
+    Arguments {
+        options: Options { seeds: Some(count), ..Options::default() },
+        ..Arguments::default()
+    }
+}
+
+#[test]
+fn every_promise_holds_through_storms_that_exercise_every_kind_of_recovery() {
+    let (failures, coverage) = explore(&first_seeds(400), None);
+    assert_eq!(failures, []);
+    for what in [
+        "checkpoints dropped",
+        "checkpoints sealed",
+        "clusters of 128 or more",
+        "disks rebuilt",
+        "endings without the leader",
+        "fault blackout",
+        "fault rolled-back disk",
+        "fault wiped disk",
+        "fragments repaired",
+        "generations beside another replica",
+        "look-ups",
+        "refusals",
+        "seats after a restart",
+        "seats restored",
+        "stops on a failed sync",
+        "torn writes",
+        "unknown outcomes",
+    ] {
+        assert!(coverage.runs_with(what) > 0, "no run had any {what}");
+    }
+}
+
+#[test]
+fn seeds_that_once_failed_pass() {
+    for &(edition, ending, seeds) in ONCE_FAILED {
+        let arguments = Arguments { edition: Some(edition), ending, ..Arguments::default() };
+        seeds.par_iter().for_each(|&seed| {
+            assert_eq!(run(arguments.scenario(seed, None)).violation, None, "seed {seed}");
+        });
+    }
+}
+
+#[test]
+fn a_seed_gives_the_same_run_every_time_and_on_any_thread() {
+    let report = |seed| run(Scenario::stormy(seed, None, None));
+    let side_by_side: Vec<_> = (0..16).into_par_iter().map(report).collect();
+    assert_eq!((0..16).map(report).collect::<Vec<_>>(), side_by_side);
+    assert!(side_by_side.windows(2).all(|pair| pair[0].fingerprint != pair[1].fingerprint));
+}
+
+#[test]
+fn clusters_of_one_and_two_keep_the_promises_too() {
+    for machines in [1, 2] {
+        let mut arguments = first_seeds(40);
+        arguments.options.machines = Some(machines);
+        assert_eq!(explore(&arguments, None).0, []);
+    }
+}
+
+#[test]
+fn without_faults_forty_iterations_take_at_least_forty_rounds_of_progress() {
+    let traffic = measure_traffic(Scenario::calm(4, 16)).unwrap();
+    assert!(traffic.progress_messages >= 80.0 && traffic.data_messages >= 40.0, "{traffic:?}");
+}
+
+#[cfg(feature = "planted-bugs")]
+mod planted {
+    use std::panic::catch_unwind;
+
+    use tidewater_sim::cluster::{Bug, Promise};
+
+    use super::*;
+
+    /// Whether some seed shows `bug` to break `promise`. A panic does not count.
+    fn is_caught(bug: Bug, promise: Promise) -> bool {
+        let arguments = Arguments::default();
+        let scenarios = (0..2000).map(|seed| arguments.scenario(seed, Some(bug)));
+        scenarios.filter(|scenario| scenario.machines() <= 7).par_bridge().any(|scenario| {
+            let violation = catch_unwind(|| run(scenario).violation).unwrap_or_default();
+            violation.is_some_and(|violation| violation.promise == promise)
+        })
+    }
+
+    #[test]
+    fn acknowledging_before_the_sync_is_caught() {
+        assert!(is_caught(Bug::AckBeforeSync, Promise::Durability));
+    }
+
+    #[test]
+    fn too_few_fragments_are_caught() {
+        assert!(is_caught(Bug::TooFewFragments, Promise::Durability));
+    }
+
+    #[test]
+    fn a_wiped_node_that_votes_is_caught() {
+        assert!(is_caught(Bug::WipedNodeVotes, Promise::Durability));
+    }
+
+    #[test]
+    fn a_descriptor_that_commits_after_its_fragments_were_swept_is_caught() {
+        assert!(is_caught(Bug::CommitAfterSweep, Promise::Durability));
+    }
+
+    #[test]
+    fn a_stale_generation_that_is_accepted_is_caught() {
+        assert!(is_caught(Bug::StaleGeneration, Promise::Correctness));
+    }
+
+    #[test]
+    fn a_checkpoint_that_omits_loop_state_is_caught() {
+        assert!(is_caught(Bug::UnsavedLoopState, Promise::Correctness));
+    }
+}
