@@ -201,8 +201,8 @@ fn seeds_that_once_failed_still_pass() {
 fn every_planted_bug_is_caught() {
     use PlantedBug::*;
     for bug in [AckBeforeSync, TooFewFragments, WipedNodeVotes, CommitAfterSweep] {
-        let failures = failing_seeds(0..300, move |config| config.planted = Some(bug)).len();
-        println!("{bug:?} fails {failures} seeds of 300");
-        assert!(failures > 0, "{bug:?} went unnoticed");
+        let fails =
+            |seed| !failing_seeds(seed..=seed, |config| config.planted = Some(bug)).is_empty();
+        assert!((0..300).any(fails), "{bug:?} went unnoticed");
     }
 }
