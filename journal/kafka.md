@@ -35,3 +35,6 @@ aborted transactions, so the connector refuses topics whose offsets have gaps.
 `acceptance/test_kafka.py` runs a real broker. One test kills one of two competing connectors twenty times, and a node
 once, while 12,000 records arrive; the ring's size shows that none is missing, and the announcements' counts that none
 came twice. Others plant a round that was never sent, and restart after the cluster has forgotten the last batch.
+
+We checked that these tests can fail. Treating every write to the log as a success, trusting a misplaced round, and
+stopping at `410` were each caught by the test meant for it.
