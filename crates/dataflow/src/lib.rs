@@ -55,6 +55,7 @@ pub use borsh::{self, BorshDeserialize, BorshSerialize};
 pub use capability::Capability;
 pub use engine::{
     AskError, Engine, Flush, Holdup, Pacing, RestoreError, Saved, Scratch, Setup, Traffic, Wake,
+    Wire,
 };
 pub use hash::{Router, SecretHasher};
 pub use operator::{OperatorBuilder, Step, Watch};

@@ -5,6 +5,7 @@
 
 pub mod cluster;
 mod options;
+pub mod progress;
 mod seeds;
 
 pub use options::Options;

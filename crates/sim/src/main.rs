@@ -3,18 +3,21 @@
 use std::process::ExitCode;
 
 use clap::Parser;
-use tidewater_sim::cluster;
+use tidewater_sim::{Options, cluster, progress};
 
 /// Runs the shipping code in a deterministic simulation, and checks its promises.
 #[derive(Parser)]
 #[command(bin_name = "cargo xtask sim")]
 enum Simulator {
+    /// Random dataflows, whose frontiers must never be early, backwards or stuck.
+    Progress(Options),
     /// Whole nodes, on machines that crash, pause, split and lose their disks.
     Cluster(cluster::Arguments),
 }
 
 fn main() -> ExitCode {
     let outcome = match Simulator::parse() {
+        Simulator::Progress(options) => progress::simulate(&options),
         Simulator::Cluster(arguments) => cluster::simulate(&arguments),
     };
     match outcome {

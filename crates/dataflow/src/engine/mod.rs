@@ -34,6 +34,7 @@ pub use flush::{Flush, Traffic};
 pub use holdup::Holdup;
 pub use pacing::Pacing;
 use parking_lot::Mutex;
+pub use receive::Wire;
 pub use scratch::Scratch;
 use tidewater_progress::{Epoch, Generation, Graph, Paths, Report, Seat, Time, WorkerId};
 

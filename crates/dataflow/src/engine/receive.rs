@@ -12,10 +12,12 @@ use super::post::Bundles;
 use super::{Engine, Scratch};
 use crate::parcel::{Garbled, Parcel};
 
-/// What one engine sends to another.
+/// What one engine sends to another. A transport need not look inside; a simulator does.
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(super) enum Wire {
+pub enum Wire {
+    /// A report, an advance, or the repair of a lost one.
     Progress(Message),
+    /// Records, for the receiver's workers or for it to relay.
     Parcels(Generation, Packet<Bundles>),
 }
 

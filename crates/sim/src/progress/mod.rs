@@ -1,0 +1,165 @@
+//! `cargo xtask sim progress`: are frontiers ever early, backwards or stuck?
+//!
+//! Each seed makes a random dataflow and runs it on real [`Engine`]s, over a network that delays,
+//! reorders, repeats and drops, with slow and paused machines and workers, and with stray packets
+//! of other generations. After every event, what the engine says is held against what is true.
+//!
+//! ```text
+//!  seed ─▶ Scenario ─▶ World: engines ◀─▶ network ◀─ Saboteur (only with --plant)
+//!             │           │      │
+//!            Plan ─▶ operators   └─ frontiers, completions ─▶ Referee
+//!                         └─ what they take, hold and send ─▶ Truth ──┘
+//! ```
+//!
+//! [`Engine`]: tidewater_dataflow::Engine
+
+mod agenda;
+mod bugs;
+mod job;
+mod plan;
+mod referee;
+mod saboteur;
+mod scenario;
+mod traffic;
+mod truth;
+mod weather;
+mod world;
+
+use std::sync::Arc;
+
+pub use bugs::Bug;
+use fastrand::Rng;
+use parking_lot::Mutex;
+pub use scenario::Size;
+use serde_json::{Map, Value, json};
+use tidewater_dataflow::{Epoch, Generation, Pacing};
+pub use traffic::{Load, OVERLAPPING, Traffic, Volume};
+
+use self::agenda::{Event, Letter};
+use self::saboteur::Saboteur;
+use self::scenario::{EPOCHS, ITERATIONS, LARGE, Scenario};
+use self::weather::up_to;
+use self::world::World;
+use crate::{Failure, Options, Summary, run_seeds};
+
+/// The generation that is checked. Stray packets come from those on either side.
+const GENERATION: Generation = Generation(5);
+
+/// The size of the fault-free phase, unless one is given.
+const MEASURED: Size = Size { machines: 16, workers: 64 };
+
+/// How far a seed that kept every promise reached.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Reach {
+    /// The cluster that it ran on.
+    pub size: Size,
+    /// How deeply its loops were nested.
+    pub depth: usize,
+    /// The most epochs that it had in flight at once.
+    pub in_flight: u64,
+    /// The fewest iterations that any of its epochs took.
+    pub iterations: u64,
+    /// How many times the outstanding work changed.
+    pub changes: u64,
+}
+
+impl Reach {
+    /// Whether it had 1,000 workers, and 20 epochs of 40 iterations in flight.
+    pub fn is_large(&self) -> bool {
+        self.size.workers >= LARGE
+            && self.in_flight >= EPOCHS
+            && self.iterations >= ITERATIONS.into()
+    }
+}
+
+/// Runs the seeds and the fault-free phase, and prints what came of them. Returns whether every
+/// promise was kept, or what is wrong with `options`.
+pub fn simulate(options: &Options) -> Result<bool, String> {
+    if options.plant.as_deref() == Some("list") {
+        let names = Bug::NAMED.map(|(name, _)| name);
+        match options.json {
+            true => println!("{}", json!({ "bugs": names })),
+            false => println!("{}", names.join("\n")),
+        }
+        return Ok(true);
+    }
+    let bug = options.plant.as_deref().map(bug_named).transpose()?;
+    let (size, seeds) = (Size::given(options.machines, options.workers), options.seed_range());
+    let reached = Mutex::new(Vec::new());
+    let run = |seed| run_seed(seed, size, bug).map(|reach| reached.lock().push(reach));
+    let measured = size.unwrap_or(MEASURED);
+    let (mut failures, traffic) = rayon::join(
+        || run_seeds(seeds.clone(), run),
+        || Traffic::measure(measured, Pacing::for_seats(measured.machines), OVERLAPPING),
+    );
+    let busiest = traffic.map(|traffic| traffic.busiest(|load| load.progress));
+    let busiest = busiest.unwrap_or_else(|violation| {
+        failures
+            .push(Failure { seed: seeds.start, violation: format!("with no faults, {violation}") });
+        Volume::default()
+    });
+    let summary = Summary {
+        seeds: seeds.end - seeds.start,
+        violations: failures.len(),
+        progress_messages_per_epoch: busiest.messages.round(),
+        progress_bytes_per_epoch: busiest.bytes.round(),
+        more: coverage(&reached.into_inner()),
+    };
+    summary.print("progress", options, &failures);
+    Ok(failures.is_empty())
+}
+
+/// Runs one seed, on a cluster of its own choosing unless `size` is given.
+pub fn run_seed(seed: u64, size: Option<Size>, bug: Option<Bug>) -> Result<Reach, String> {
+    let mut random = Rng::with_seed(seed);
+    let size = size.unwrap_or_else(|| Size::of_seed(seed, &mut random));
+    let scenario = Arc::new(Scenario::random(size, &mut random));
+    let strays = if random.bool() { strays(&scenario, &mut random) } else { Vec::new() };
+
+    let shared = World::new(&scenario, GENERATION, random.fork());
+    let mut world = shared.lock();
+    for stray in strays {
+        let at = up_to(scenario.weather.latency * (1 << random.u8(..8)), &mut random);
+        world.agenda.at(at, Event::Arrive(stray));
+    }
+    world.saboteur = bug.map(|bug| Saboteur::new(bug, &scenario, random));
+    drop(world);
+    World::run(&shared)?;
+
+    let world = shared.lock();
+    let truth = &world.referee.truth;
+    let iterations = scenario.epochs.clone().map(|epoch| truth.totals(Epoch(epoch)).iterations);
+    Ok(Reach {
+        size,
+        depth: scenario.plan.operators.iter().map(|operator| operator.depth).max().unwrap_or(0),
+        in_flight: world.most_in_flight,
+        iterations: iterations.min().unwrap_or(0),
+        changes: truth.changes(),
+    })
+}
+
+/// The packets of a short life of the same cluster in the generation before, or the one after.
+fn strays(scenario: &Arc<Scenario>, random: &mut Rng) -> Vec<Letter> {
+    let generation = if random.bool() { GENERATION.next() } else { Generation(GENERATION.0 - 1) };
+    let world = World::new(scenario, generation, random.fork());
+    let (sender, heard) = std::sync::mpsc::channel();
+    world.lock().listener = Some(Box::new(move |letter| _ = sender.send(letter.clone())));
+    (0..1000).all(|_| World::turn(&world));
+    heard.try_iter().collect()
+}
+
+fn bug_named(name: &str) -> Result<Bug, String> {
+    let bug = Bug::NAMED.into_iter().find_map(|(known, bug)| (known == name).then_some(bug));
+    bug.ok_or_else(|| format!("there is no bug called `{name}`: `--plant list` names them"))
+}
+
+fn coverage(reached: &[Reach]) -> Map<String, Value> {
+    let count =
+        |test: fn(&Reach) -> bool| reached.iter().filter(|reach| test(reach)).count() as u64;
+    let figures = [
+        ("large_seeds", count(Reach::is_large)),
+        ("seeds_three_loops_deep", count(|reach| reach.depth >= 3)),
+        ("changes_to_outstanding_work", reached.iter().map(|reach| reach.changes).sum()),
+    ];
+    figures.into_iter().map(|(name, figure)| (name.to_owned(), figure.into())).collect()
+}

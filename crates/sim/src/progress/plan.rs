@@ -1,0 +1,221 @@
+//! Random dataflows, described in plain data so that they can be both built and reasoned about.
+//!
+//! A plan has a *spine*: a chain of operators that goes in and out of loops, each loop closed by a
+//! feedback edge. Random edges then add short cuts, inner cycles, side entrances and early exits.
+//!
+//! ```text
+//!              ┌───────────────────────────────┐
+//!              │        ┌───────────┐          │
+//!  input ─▶ ●──┼─▶ ● ───┼─▶ ● ─▶ ● ─┼─▶ ● ─────┼─▶ ●
+//!           │  │   ▲    │   ▲─+1─┘  │   │      │   ▲
+//!           │  │   │    └───────────┘   │      │   │
+//!           │  │   └────────── +1 ──────┘      │   │
+//!           │  └───────────────────────────────┘   │
+//!           └──────────────────────────────────────┘
+//! ```
+
+use fastrand::Rng;
+use tidewater_dataflow::Watch;
+
+const DEEPEST: usize = 3;
+
+/// Operators and the edges between them. Everything is named by its index.
+#[derive(Debug)]
+pub struct Plan {
+    /// The parent of each scope. Scope 0 is the top, and stands as its own.
+    pub parents: Vec<usize>,
+    pub operators: Vec<Operator>,
+    pub edges: Vec<Edge>,
+}
+
+#[derive(Debug)]
+pub struct Operator {
+    pub scope: usize,
+    pub depth: usize,
+    pub habit: Habit,
+    pub watch: Watch,
+    /// The edges that leave it.
+    pub outputs: Vec<usize>,
+}
+
+/// What an operator does with a batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Habit {
+    /// Sends it on at once.
+    Hasty,
+    /// Keeps the capability for some steps, and sends a little at each.
+    Dawdling,
+    /// Sends nothing until its frontiers have passed the batch's time.
+    Patient,
+    /// Keeps the capability as long as a patient operator does, but sends a little at each run.
+    Leaky,
+}
+
+#[derive(Debug)]
+pub struct Edge {
+    pub from: Source,
+    pub to: usize,
+    pub passage: Passage,
+    pub route: Route,
+    /// Whether it is part of the chain, or closes one of the chain's loops.
+    pub on_spine: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Source {
+    /// The dataflow's input.
+    Input,
+    /// One record on every worker as each epoch closes.
+    Clock,
+    /// An operator with no inputs, which can never send.
+    Silence,
+    Operator(usize),
+}
+
+/// What an edge does to a record's time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Passage {
+    Stay,
+    Feedback(u32),
+    Enter,
+    Leave,
+}
+
+/// Which workers an edge takes a record to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Route {
+    Local,
+    Exchange,
+    Broadcast,
+}
+
+impl Plan {
+    /// The edges from [`Source::Input`] and [`Source::Clock`].
+    pub const INPUT: usize = 0;
+    pub const CLOCK: usize = 1;
+
+    /// A random plan with at least one loop. Only a small cluster can afford to `broadcast`.
+    pub fn random(random: &mut Rng, broadcast: bool) -> Self {
+        let mut plan = Self::beginning();
+        plan.extend_spine(0, true, random);
+        for _ in 0..random.usize(..2 * plan.operators.len()) {
+            plan.add_random_edge(random);
+        }
+        if random.u8(..8) == 0 {
+            let to = random.usize(..plan.operators.len());
+            plan.connect(Source::Silence, to, Passage::Stay, false);
+        }
+        for edge in &mut plan.edges {
+            edge.route = if random.u8(..3) == 0 { Route::Local } else { Route::Exchange };
+        }
+        if let Some(edge) = plan.edges.iter_mut().find(|edge| broadcast && !edge.on_spine) {
+            edge.route = Route::Broadcast;
+        }
+        plan.operators.iter_mut().for_each(|operator| operator.choose_habit(random));
+        plan
+    }
+
+    /// One loop in which every iteration is an exchange and then a barrier across all workers.
+    /// Nothing asks more of progress tracking.
+    pub fn lock_step() -> Self {
+        let mut plan = Self::beginning();
+        plan.parents.push(0);
+        let body = plan.add_to_spine(1);
+        plan.connect(Source::Operator(body), body, Passage::Feedback(1), true).route =
+            Route::Exchange;
+        (plan.operators[body].habit, plan.operators[body].watch) = (Habit::Patient, Watch::Exact);
+        plan.add_to_spine(0);
+        plan
+    }
+
+    /// The edges whose frontier is watched, in the order in which their watches are made.
+    pub fn watched_edges(&self) -> Vec<usize> {
+        let watched = |edge: &usize| self.operators[self.edges[*edge].to].watch != Watch::Nothing;
+        (0..self.edges.len()).filter(watched).collect()
+    }
+
+    fn beginning() -> Self {
+        let mut plan = Self { parents: vec![0], operators: Vec::new(), edges: Vec::new() };
+        let first = plan.add_operator(0);
+        plan.connect(Source::Input, first, Passage::Stay, true);
+        plan.connect(Source::Clock, first, Passage::Stay, true);
+        plan
+    }
+
+    /// Carries on from the last operator, which is in `scope`, and ends in `scope` again.
+    fn extend_spine(&mut self, scope: usize, mut must_loop: bool, random: &mut Rng) {
+        for _ in 0..random.usize(usize::from(must_loop)..=2) {
+            if self.depth(scope) < DEEPEST && (std::mem::take(&mut must_loop) || random.bool()) {
+                self.parents.push(scope);
+                let inner = self.parents.len() - 1;
+                let first = self.add_to_spine(inner);
+                self.extend_spine(inner, false, random);
+                let last = Source::Operator(self.operators.len() - 1);
+                self.connect(last, first, Passage::Feedback(1), true);
+            }
+            self.add_to_spine(scope);
+        }
+    }
+
+    fn add_to_spine(&mut self, scope: usize) -> usize {
+        let new = self.add_operator(scope);
+        let passage = self.passage(new - 1, new).expect("the spine crosses one loop at a time");
+        self.connect(Source::Operator(new - 1), new, passage, true);
+        new
+    }
+
+    /// Only feedback edges lead backwards, so every cycle advances time.
+    fn add_random_edge(&mut self, random: &mut Rng) {
+        let [from, to] = [(); 2].map(|()| random.usize(..self.operators.len()));
+        let in_loop = self.operators[from].depth > 0;
+        let passage = match self.passage(from, to) {
+            Some(Passage::Stay) if in_loop && (to <= from || random.u8(..4) == 0) => {
+                Passage::Feedback(random.u32(1..=3))
+            }
+            Some(passage) if from < to => passage,
+            _ => return,
+        };
+        self.connect(Source::Operator(from), to, passage, false);
+    }
+
+    fn passage(&self, from: usize, to: usize) -> Option<Passage> {
+        match (self.operators[from].scope, self.operators[to].scope) {
+            (from, to) if from == to => Some(Passage::Stay),
+            (from, to) if self.parents[to] == from => Some(Passage::Enter),
+            (from, to) if self.parents[from] == to => Some(Passage::Leave),
+            _ => None,
+        }
+    }
+
+    fn add_operator(&mut self, scope: usize) -> usize {
+        let (depth, habit, watch) = (self.depth(scope), Habit::Hasty, Watch::Nothing);
+        self.operators.push(Operator { scope, depth, habit, watch, outputs: Vec::new() });
+        self.operators.len() - 1
+    }
+
+    fn connect(&mut self, from: Source, to: usize, passage: Passage, on_spine: bool) -> &mut Edge {
+        if let Source::Operator(from) = from {
+            self.operators[from].outputs.push(self.edges.len());
+        }
+        self.edges.push_mut(Edge { from, to, passage, route: Route::Local, on_spine })
+    }
+
+    fn depth(&self, scope: usize) -> usize {
+        if scope == 0 { 0 } else { 1 + self.depth(self.parents[scope]) }
+    }
+}
+
+impl Operator {
+    fn choose_habit(&mut self, random: &mut Rng) {
+        use Habit::{Dawdling, Hasty, Leaky, Patient};
+        self.habit = [Hasty, Hasty, Dawdling, Dawdling, Patient, Leaky][random.usize(..6)];
+        // Inside a loop, an operator that waited for its own epoch would wait for itself.
+        let waits = matches!(self.habit, Patient | Leaky);
+        let coarsest = if waits { self.depth.min(1) } else { 0 };
+        self.watch = match random.u8(..3) {
+            0 if !waits => Watch::Nothing,
+            1 => Watch::Depth(random.usize(coarsest..=self.depth)),
+            _ => Watch::Exact,
+        };
+    }
+}

@@ -1,0 +1,192 @@
+//! Plants a [`Bug`] in a running cluster from outside, by tapping each seat's link to its parent.
+//!
+//! ```text
+//!   seat ◀── near link ──▶ tap: cut, hold, release ◀── far link, over the network ──▶ parent
+//! ```
+//!
+//! A tap ends the link on both sides, so it can split and hold back what passes without losing
+//! any of it. Whatever then goes wrong is the doing of the bug, and not of a broken link.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use borsh::BorshDeserialize;
+use fastrand::Rng;
+use tidewater_dataflow::Wire;
+use tidewater_progress::link::{Link, Packet};
+use tidewater_progress::{Body, Deltas, Generation, Message, Report, Seat, Tree};
+
+use super::agenda::{Agenda, Event, Letter};
+use super::bugs::{Bug, Piece};
+use super::weather::up_to;
+use super::{GENERATION, Scenario};
+
+pub struct Saboteur {
+    bug: Bug,
+    random: Rng,
+    longest_delay: Duration,
+    tick: Duration,
+    /// At every seat but the root.
+    taps: BTreeMap<Seat, Tap>,
+    /// What is to go over the network.
+    posted: Vec<Letter>,
+}
+
+#[derive(Default)]
+struct Tap {
+    parent: Seat,
+    near: Link<Body>,
+    far: Link<Body>,
+    repair_is_due: bool,
+    /// When the last piece in each lane is to be released.
+    lanes: BTreeMap<u64, Duration>,
+    /// The seat whose link carries this one's reports: itself, unless it has been given another.
+    via: Seat,
+    /// The sum of the reports that have passed.
+    running: Deltas,
+}
+
+impl Saboteur {
+    pub fn new(bug: Bug, scenario: &Scenario, random: Rng) -> Self {
+        let seats = scenario.machines.len() as u32;
+        let tree = Tree::with_max_fan_in(seats, scenario.pacing.fan_in);
+        let tap =
+            |seat| Some((seat, Tap { parent: tree.parent(seat)?, via: seat, ..Tap::default() }));
+        Self {
+            taps: (0..seats).map(Seat).filter_map(tap).collect(),
+            longest_delay: 10 * scenario.weather.latency + 2 * scenario.pacing.report_gap,
+            tick: scenario.pacing.tick,
+            posted: Vec::new(),
+            bug,
+            random,
+        }
+    }
+
+    /// Takes a packet that an engine has sent. Returns what goes over the network.
+    pub fn leaving(&mut self, letter: Letter, agenda: &mut Agenda) -> Vec<Letter> {
+        let Some(packet) = self.tapped(letter.from, letter.to, &letter) else {
+            return vec![letter];
+        };
+        let (seat, tap) = (letter.from, self.tap(letter.from));
+        let received = tap.near.receive(packet);
+        agenda.hand_over(wrap(tap.parent, seat, tap.near.acknowledge()));
+        received.delivered.into_iter().for_each(|body| self.tamper(seat, body, agenda));
+        Vec::new()
+    }
+
+    /// Takes an event on the wire. Returns what goes over the network.
+    pub fn handle(&mut self, event: Event, agenda: &mut Agenda) -> Vec<Letter> {
+        match event {
+            Event::Arrive(letter) => self.arriving(letter, agenda),
+            Event::Release(seat, body @ Body::Advance(_)) => {
+                let tap = self.tap(seat);
+                agenda.hand_over(wrap(tap.parent, seat, tap.near.send(body)));
+            }
+            Event::Release(seat, body) => {
+                let packet = self.tap(seat).far.send(body);
+                self.post(seat, [packet], agenda);
+            }
+            Event::Repair(seat) => {
+                self.tap(seat).repair_is_due = false;
+                let packet = self.tap(seat).far.tick();
+                self.post(seat, packet, agenda);
+            }
+            Event::On(..) => unreachable!("machines act for themselves"),
+        }
+        std::mem::take(&mut self.posted)
+    }
+
+    fn arriving(&mut self, mut letter: Letter, agenda: &mut Agenda) {
+        if self.bug == Bug::NoFence {
+            relabel(&mut letter, GENERATION);
+        }
+        let Some(packet) = self.tapped(letter.to, letter.from, &letter) else {
+            return agenda.hand_over(letter);
+        };
+        let received = self.tap(letter.to).far.receive(packet);
+        self.post(letter.to, received.replies, agenda);
+        received.delivered.into_iter().for_each(|body| self.tamper(letter.to, body, agenda));
+    }
+
+    fn tamper(&mut self, seat: Seat, body: Body, agenda: &mut Agenda) {
+        let (via, pieces) = match body {
+            Body::Advance(advance) => (seat, self.bug.cut_advance(advance, &mut self.random)),
+            Body::Report(Report { deltas, totals }) => {
+                // Totals go ahead, which is safe, so that a bug is caught by its effect on counts.
+                let totals = Report { totals, ..Report::default() };
+                let via = self.route(seat);
+                agenda.after(Duration::ZERO, Event::Release(via, Body::Report(totals)));
+                let deltas = self.clamp(seat, deltas);
+                (via, self.bug.cut_deltas(deltas, &mut self.random))
+            }
+        };
+        for Piece { body, lane, late } in pieces {
+            let mut due = agenda.now() + up_to(self.longest_delay * late.into(), &mut self.random);
+            if let Some(lane) = lane {
+                let last = self.tap(seat).lanes.entry(lane).or_default();
+                due = due.max(*last);
+                *last = due;
+            }
+            agenda.at(due, Event::Release(via, body));
+        }
+    }
+
+    fn route(&mut self, seat: Seat) -> Seat {
+        if self.bug == Bug::Reparent && self.random.u8(..5) == 0 {
+            self.tap(seat).via = Seat(self.random.u32(1..=self.taps.len() as u32));
+        }
+        self.tap(seat).via
+    }
+
+    fn clamp(&mut self, seat: Seat, deltas: Deltas) -> Deltas {
+        if self.bug != Bug::ClampNegatives {
+            return deltas;
+        }
+        let (running, mut clamped) = (&mut self.tap(seat).running, Deltas::default());
+        for (at, delta) in deltas {
+            // Inputs start above zero, and are outside every loop.
+            let floor = if at.time.depth() == 0 { i64::MIN } else { -running.get(&at) };
+            clamped.add(at.location, at.time, delta.max(floor));
+        }
+        running.merge(clamped.clone());
+        clamped
+    }
+
+    fn post(
+        &mut self,
+        seat: Seat,
+        packets: impl IntoIterator<Item = Packet<Body>>,
+        agenda: &mut Agenda,
+    ) {
+        let tap = self.taps.get_mut(&seat).expect("the seat is tapped");
+        self.posted.extend(packets.into_iter().map(|packet| wrap(seat, tap.parent, packet)));
+        if !tap.far.is_quiet() && !std::mem::replace(&mut tap.repair_is_due, true) {
+            agenda.after(self.tick, Event::Repair(seat));
+        }
+    }
+
+    /// The link's packet in `letter`, if that is progress between `child` and its `parent`.
+    fn tapped(&self, child: Seat, parent: Seat, letter: &Letter) -> Option<Packet<Body>> {
+        self.taps.get(&child).filter(|tap| tap.parent == parent)?;
+        match Wire::try_from_slice(&letter.packet) {
+            Ok(Wire::Progress(Message { generation: GENERATION, packet })) => Some(packet),
+            _ => None,
+        }
+    }
+
+    fn tap(&mut self, seat: Seat) -> &mut Tap {
+        self.taps.get_mut(&seat).expect("the seat is tapped")
+    }
+}
+
+fn wrap(from: Seat, to: Seat, packet: Packet<Body>) -> Letter {
+    let wire = Wire::Progress(Message { generation: GENERATION, packet });
+    Letter { from, to, packet: borsh::to_vec(&wire).expect("memory takes any bytes").into() }
+}
+
+fn relabel(letter: &mut Letter, as_from: Generation) {
+    let mut wire = Wire::try_from_slice(&letter.packet).expect("an engine wrote this");
+    let (Wire::Progress(Message { generation, .. }) | Wire::Parcels(generation, _)) = &mut wire;
+    *generation = as_from;
+    letter.packet = borsh::to_vec(&wire).expect("memory takes any bytes").into();
+}

@@ -1,0 +1,189 @@
+//! Everything that a seed decides before the run begins.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use fastrand::Rng;
+use tidewater_dataflow::{Epoch, Pacing, Seat};
+
+use super::job::{Gait, Token};
+use super::plan::Plan;
+use super::weather::{Weather, up_to};
+
+/// How many epochs a large run has in flight, and how many iterations each takes.
+pub const EPOCHS: u64 = 20;
+pub const ITERATIONS: u8 = 40;
+
+/// A run with this many workers is large. One seed in [`LARGE_EVERY`] chooses to be.
+pub const LARGE: u32 = 1000;
+const LARGE_EVERY: u64 = 200;
+
+/// How many machines, and how many workers in all.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Size {
+    /// Each is one seat.
+    pub machines: u32,
+    /// Spread over the machines.
+    pub workers: u32,
+}
+
+pub struct Scenario {
+    pub plan: Arc<Plan>,
+    pub machines: Vec<Machine>,
+    pub placement: Vec<Seat>,
+    pub pacing: Pacing,
+    pub weather: Weather,
+    pub epochs: Range<u64>,
+    pub checkpoints: Vec<Epoch>,
+    /// What each worker makes of the close of each epoch.
+    pub clock_token: Token,
+}
+
+#[derive(Clone)]
+pub struct Machine {
+    pub threads: usize,
+    /// The longest that a thread takes to get round to a step.
+    pub step: Duration,
+    /// When it does nothing at all.
+    pub pauses: Vec<Range<Duration>>,
+    /// What the outside world has it do, in order of time.
+    pub script: Vec<(Duration, Cue)>,
+}
+
+#[derive(Clone)]
+pub enum Cue {
+    Start,
+    Feed(Epoch, Vec<Token>),
+    Close(Epoch),
+}
+
+impl Size {
+    /// Fills in whichever number is missing at 4 workers to a machine.
+    pub fn given(machines: Option<u32>, workers: Option<u32>) -> Option<Self> {
+        let machines = machines.or(workers.map(|workers| workers.div_ceil(4)))?;
+        Some(Self { machines, workers: workers.unwrap_or(4 * machines) })
+    }
+
+    /// Most seeds are small, since a small cluster finds a race sooner.
+    pub(super) fn of_seed(seed: u64, random: &mut Rng) -> Self {
+        if seed % LARGE_EVERY == LARGE_EVERY - 1 {
+            return Self { machines: [32, 64, 125, 250][random.usize(..4)], workers: LARGE };
+        }
+        let machines = if random.u8(..10) == 0 { random.u32(1..=40) } else { random.u32(2..=8) };
+        Self { machines, workers: random.u32(1..=4 * machines) }
+    }
+}
+
+impl Scenario {
+    /// A random dataflow, on a cluster with random settings, in foul weather.
+    pub fn random(size: Size, random: &mut Rng) -> Self {
+        let (large, weather) = (size.workers >= LARGE, Weather::foul(random));
+        let first = [0, 0, 7, 1 << 40][random.usize(..4)];
+        let epochs = first..first + if large { EPOCHS } else { random.u64(1..=6) };
+        // A checkpoint lets no later epoch in, and a large run is to have them all in flight.
+        let checkpoints = epochs.clone().filter(|_| !large && random.u8(..6) == 0).map(Epoch);
+        let mut scenario = Self {
+            checkpoints: checkpoints.collect(),
+            plan: Arc::new(Plan::random(random, size.workers <= 32)),
+            machines: (0..size.machines).map(|_| Machine::random(&weather, random)).collect(),
+            placement: (0..size.workers).map(|_| Seat(random.u32(..size.machines))).collect(),
+            pacing: random_pacing(size, random),
+            clock_token: Token { gait: Gait::Child, laps: u8::from(!large), key: 0 },
+            weather,
+            epochs,
+        };
+        let gap = up_to(scenario.weather.latency * if large { 1 } else { 40 }, random);
+        scenario.write_scripts(gap, gap, random);
+        scenario.add_batches(large, random);
+        scenario
+    }
+
+    /// [`Plan::lock_step`] with one record for each worker, in fair weather, with an epoch closing
+    /// every `gap`.
+    pub fn lock_step(size: Size, pacing: Pacing, gap: Duration) -> Self {
+        let (threads, step) = (4, Duration::from_micros(40));
+        let machine = Machine { threads, step, pauses: Vec::new(), script: Vec::new() };
+        let mut scenario = Self {
+            plan: Arc::new(Plan::lock_step()),
+            machines: vec![machine; size.machines as usize],
+            placement: (0..size.workers).map(|worker| Seat(worker % size.machines)).collect(),
+            weather: Weather::FAIR,
+            epochs: 0..EPOCHS,
+            checkpoints: Vec::new(),
+            clock_token: Token { gait: Gait::Runner, laps: ITERATIONS, key: 0 },
+            pacing,
+        };
+        scenario.write_scripts(gap, Duration::ZERO, &mut Rng::with_seed(0));
+        scenario
+    }
+
+    /// Each machine starts, and closes an epoch every `gap`, up to `skew` late.
+    fn write_scripts(&mut self, gap: Duration, skew: Duration, random: &mut Rng) {
+        for Machine { script, .. } in &mut self.machines {
+            script.push((up_to(2 * skew, random), Cue::Start));
+            for (number, epoch) in (1..).zip(self.epochs.clone()) {
+                script.push((gap * number + up_to(skew, random), Cue::Close(Epoch(epoch))));
+            }
+            script.sort_by_key(|(at, _)| *at);
+        }
+    }
+
+    /// A batch may be fed at any time before its epoch closes, even while earlier ones are open.
+    fn add_batches(&mut self, large: bool, random: &mut Rng) {
+        for epoch in self.epochs.clone().map(Epoch) {
+            for _ in 0..if large { 10 } else { random.u8(..4) } {
+                let mut tokens: Vec<_> =
+                    (0..random.u8(1..6)).map(|_| random_token(random)).collect();
+                tokens.extend(large.then_some(Token {
+                    gait: Gait::Runner,
+                    laps: ITERATIONS,
+                    key: 0,
+                }));
+                let seat = random.usize(..self.machines.len());
+                let script = &mut self.machines[seat].script;
+                let close =
+                    script.iter().position(|cue| matches!(cue.1, Cue::Close(e) if e == epoch));
+                let place = random.usize(..=close.expect("every machine closes every epoch"));
+                script.insert(place, (script[place].0, Cue::Feed(epoch, tokens)));
+            }
+        }
+    }
+}
+
+impl Machine {
+    fn random(weather: &Weather, random: &mut Rng) -> Self {
+        let slowness = [1, 1, 1, 10, 100][random.usize(..5)];
+        let pause = |random: &mut Rng| {
+            let [start, length] =
+                [(); 2].map(|()| up_to(weather.calm / (1 << random.u8(1..10)), random));
+            start..start + length
+        };
+        Self {
+            threads: random.usize(1..=4),
+            step: Duration::from_micros(20) * slowness,
+            pauses: (0..random.u8(..6).saturating_sub(3)).map(|_| pause(random)).collect(),
+            script: Vec::new(),
+        }
+    }
+}
+
+fn random_token(random: &mut Rng) -> Token {
+    let gait = if random.u8(..4) == 0 { Gait::Runner } else { Gait::Wanderer };
+    Token { gait, laps: random.u8(..8), key: random.u32(..) }
+}
+
+/// Pacing must never affect safety, so anything goes: from a chain to a star, eager or idle.
+fn random_pacing(size: Size, random: &mut Rng) -> Pacing {
+    let mut pacing = Pacing::for_seats(size.machines);
+    if random.u8(..4) > 0 {
+        let narrowest = if size.machines <= 8 { 1 } else { 2 };
+        pacing.fan_in = [narrowest, 2, 3, size.machines][random.usize(..4)];
+        pacing.relay = random.bool();
+        pacing.tick = Duration::from_millis([2, 20, 200][random.usize(..3)]);
+        for wait in [&mut pacing.longest_rest, &mut pacing.report_gap, &mut pacing.longest_hold] {
+            *wait = if random.bool() { Duration::ZERO } else { up_to(2 * *wait, random) };
+        }
+    }
+    pacing
+}

@@ -1,0 +1,295 @@
+//! The machines and the network between them, moved on one event at a time.
+//!
+//! An engine is called only when it has asked to be, so a lost wake-up shows as a stuck run.
+
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use fastrand::Rng;
+use parking_lot::{Mutex, MutexGuard};
+use tidewater_dataflow::{
+    Dataflow, Engine, Epoch, Generation, Scratch, Seat, Setup, Wake, encode_batch,
+};
+
+use super::agenda::{Act, Agenda, Event, Letter};
+use super::job;
+use super::plan::Plan;
+use super::referee::Referee;
+use super::saboteur::Saboteur;
+use super::scenario::{Cue, Scenario};
+use super::truth::Place;
+use super::weather::up_to;
+use crate::Outcome;
+
+/// Once the weather is calm, a run that gets nothing done for this long is stuck.
+const PATIENCE: Duration = Duration::from_secs(30);
+
+/// How many workers can be paused in mid-step at once. Each keeps its frames on our stack.
+const MOST_PAUSED: usize = 4;
+
+/// Shown every packet that an engine sends.
+pub type Listener = Box<dyn FnMut(&Letter) + Send>;
+
+pub struct World {
+    pub random: Rng,
+    pub referee: Referee,
+    pub agenda: Agenda,
+    pub saboteur: Option<Saboteur>,
+    pub listener: Option<Listener>,
+    /// The most epochs that were closed and still had work, at any one time.
+    pub most_in_flight: u64,
+    /// When the truth last changed.
+    pub last_work: Duration,
+    changes_seen: u64,
+    scenario: Arc<Scenario>,
+    nodes: Vec<Node>,
+    paused_workers: usize,
+}
+
+/// An engine, and what a server would keep around it.
+struct Node {
+    engine: Arc<Engine>,
+    calls: Arc<Calls>,
+    /// Threads that are looking for work or doing it.
+    awake: usize,
+    scratches: Vec<Scratch>,
+    alarm: Option<Duration>,
+    cues_followed: usize,
+}
+
+/// What an engine has asked for since the world last looked.
+#[derive(Default)]
+struct Calls {
+    work: AtomicUsize,
+    flush: AtomicBool,
+    completed: AtomicBool,
+}
+
+impl Wake for Calls {
+    fn work(&self) {
+        self.work.fetch_add(1, Relaxed);
+    }
+
+    fn flush(&self) {
+        self.flush.store(true, Relaxed);
+    }
+
+    fn completed(&self) {
+        self.completed.store(true, Relaxed);
+    }
+}
+
+impl World {
+    /// The world is behind a lock only so that operators can reach it from inside a step.
+    pub fn new(scenario: &Arc<Scenario>, generation: Generation, random: Rng) -> Arc<Mutex<Self>> {
+        Arc::new_cyclic(|this| {
+            let mut agenda = Agenda::default();
+            for (seat, machine) in (0..).map(Seat).zip(&scenario.machines) {
+                machine.script.iter().for_each(|cue| agenda.at(cue.0, Event::On(seat, Act::Cue)));
+            }
+            Mutex::new(Self {
+                nodes: nodes(scenario, generation, this),
+                referee: Referee::new(scenario),
+                scenario: scenario.clone(),
+                saboteur: None,
+                listener: None,
+                most_in_flight: 0,
+                last_work: Duration::ZERO,
+                changes_seen: 0,
+                paused_workers: 0,
+                agenda,
+                random,
+            })
+        })
+    }
+
+    /// Runs until nothing more happens, or a promise is broken.
+    pub fn run(shared: &Mutex<Self>) -> Outcome {
+        while Self::turn(shared) {}
+        let mut world = shared.lock();
+        let open = Epoch(world.scenario.epochs.end);
+        let backlog = world.nodes.iter().position(|node| node.engine.backlog_bytes() > 0);
+        if let Err(why) = world.referee.check_end(open) {
+            world.give_up(&why);
+        } else if let Some(seat) = backlog {
+            world.give_up(&format!("seat {seat} has a backlog that it will never clear"));
+        }
+        world.referee.violation().cloned().map_or(Ok(()), Err)
+    }
+
+    /// Makes the next thing happen. Returns false if the run is over.
+    pub fn turn(shared: &Mutex<Self>) -> bool {
+        let mut world = shared.lock();
+        match world.next_event() {
+            None => return false,
+            Some(Event::On(seat, act)) => match world.paused_until(seat) {
+                Some(end) => world.agenda.at(end, Event::On(seat, act)),
+                None => Self::act(&mut world, seat, act),
+            },
+            Some(event) => world.on_the_wire(event),
+        }
+        true
+    }
+
+    /// Called from inside a step: sometimes lets other things happen before the step ends, on
+    /// this machine's other threads too. That is how one thread finds the races of many.
+    pub fn perhaps_pause_worker(shared: &Mutex<Self>) {
+        let mut world = shared.lock();
+        if world.paused_workers < MOST_PAUSED
+            && world.random.u8(..100) < world.scenario.weather.pausing
+        {
+            let turns = 1 << world.random.u8(..8);
+            world.paused_workers += 1;
+            MutexGuard::unlocked(&mut world, || (0..turns).all(|_| Self::turn(shared)));
+            world.paused_workers -= 1;
+        }
+    }
+
+    fn next_event(&mut self) -> Option<Event> {
+        let (now, changes) = (self.agenda.now(), self.referee.truth.changes());
+        if std::mem::replace(&mut self.changes_seen, changes) != changes {
+            self.last_work = now;
+        } else if now > self.last_work.max(self.scenario.weather.calm) + PATIENCE {
+            self.give_up("the engines are still busy, but nothing gets done");
+        }
+        if self.referee.violation().is_some() { None } else { self.agenda.pop() }
+    }
+
+    fn give_up(&mut self, why: &str) {
+        let holdup = self.nodes[0].engine.holdups().first().map(|holdup| format!("; {holdup}"));
+        self.referee.object(format!("stuck: {why}{}", holdup.unwrap_or_default()));
+    }
+
+    fn paused_until(&self, seat: Seat) -> Option<Duration> {
+        let pauses = &self.scenario.machines[seat.index()].pauses;
+        pauses.iter().find(|pause| pause.contains(&self.agenda.now())).map(|pause| pause.end)
+    }
+
+    fn act(world: &mut MutexGuard<Self>, seat: Seat, act: Act) {
+        let now = world.agenda.now();
+        let node = &mut world.nodes[seat.index()];
+        match act {
+            Act::Cue => world.follow_cue(seat),
+            Act::Work => Self::work(world, seat),
+            Act::Alarm if node.alarm.take_if(|alarm| *alarm <= now).is_none() => return,
+            Act::Flush | Act::Alarm => world.flush(seat),
+            Act::Receive(from, packet) => node.engine.receive(from, packet),
+        }
+        world.answer_calls(seat);
+    }
+
+    fn follow_cue(&mut self, seat: Seat) {
+        let (node, truth) = (&mut self.nodes[seat.index()], &mut self.referee.truth);
+        node.cues_followed += 1;
+        match &self.scenario.machines[seat.index()].script[node.cues_followed - 1].1 {
+            Cue::Start => node.engine.start(),
+            Cue::Feed(epoch, tokens) => {
+                truth.create(Place::Edge(Plan::INPUT), &(*epoch).into(), tokens.len());
+                node.engine.feed(job::INPUT, *epoch, encode_batch(tokens));
+            }
+            &Cue::Close(epoch) => {
+                let workers = self.scenario.placement.iter().filter(|at| **at == seat).count();
+                truth.create(Place::Edge(Plan::CLOCK), &epoch.into(), workers);
+                for source in [Plan::INPUT, Plan::CLOCK].map(Place::Edge) {
+                    truth.create(source, &epoch.next().into(), 1);
+                    truth.retire(source, &epoch.into(), 1);
+                }
+                let in_flight = epoch.next().0 - truth.oldest().0.epoch().0;
+                self.most_in_flight = self.most_in_flight.max(in_flight);
+                node.engine.close(epoch, self.scenario.checkpoints.contains(&epoch));
+            }
+        }
+    }
+
+    fn work(world: &mut MutexGuard<Self>, seat: Seat) {
+        let node = &mut world.nodes[seat.index()];
+        let (engine, mut scratch) = (node.engine.clone(), node.scratches.pop().unwrap_or_default());
+        let worked = MutexGuard::unlocked(world, || engine.work(&mut scratch));
+        world.nodes[seat.index()].scratches.push(scratch);
+        match worked {
+            true => world.soon(seat, Act::Work),
+            false => world.nodes[seat.index()].awake -= 1,
+        }
+    }
+
+    fn flush(&mut self, seat: Seat) {
+        let node = &mut self.nodes[seat.index()];
+        let flush = node.engine.flush(self.agenda.now());
+        if std::mem::replace(&mut node.alarm, flush.again) != flush.again
+            && let Some(again) = flush.again
+        {
+            self.agenda.at(again, Event::On(seat, Act::Alarm));
+        }
+        for (to, packet) in flush.packets {
+            let letter = Letter { from: seat, to, packet };
+            self.listener.iter_mut().for_each(|listen| listen(&letter));
+            match &mut self.saboteur {
+                Some(saboteur) => {
+                    let letters = saboteur.leaving(letter, &mut self.agenda);
+                    letters.into_iter().for_each(|letter| self.post(letter));
+                }
+                None => self.post(letter),
+            }
+        }
+    }
+
+    fn post(&mut self, letter: Letter) {
+        for delay in self.scenario.weather.delays(self.agenda.now(), &mut self.random) {
+            self.agenda.after(delay, Event::Arrive(letter.clone()));
+        }
+    }
+
+    fn on_the_wire(&mut self, event: Event) {
+        match (&mut self.saboteur, event) {
+            (Some(saboteur), event) => {
+                let letters = saboteur.handle(event, &mut self.agenda);
+                letters.into_iter().for_each(|letter| self.post(letter));
+            }
+            (None, Event::Arrive(letter)) => self.agenda.hand_over(letter),
+            (None, _) => unreachable!("only the saboteur adds such events"),
+        }
+    }
+
+    /// Does what the engine asked for while it was being called, and checks what it now says.
+    fn answer_calls(&mut self, seat: Seat) {
+        let Node { engine, calls, awake, .. } = &mut self.nodes[seat.index()];
+        self.referee.check_seat(seat, engine);
+        if calls.completed.swap(false, Relaxed) {
+            let completed = engine.take_completed().into_iter();
+            completed.for_each(|completion| self.referee.check_completion(seat, completion));
+        }
+        let asleep = self.scenario.machines[seat.index()].threads - *awake;
+        let woken = calls.work.swap(0, Relaxed).min(asleep);
+        *awake += woken;
+        if calls.flush.swap(false, Relaxed) {
+            self.soon(seat, Act::Flush);
+        }
+        (0..woken).for_each(|_| self.soon(seat, Act::Work));
+    }
+
+    fn soon(&mut self, seat: Seat, act: Act) {
+        let delay = up_to(self.scenario.machines[seat.index()].step, &mut self.random);
+        self.agenda.after(delay, Event::On(seat, act));
+    }
+}
+
+fn nodes(
+    scenario: &Arc<Scenario>,
+    generation: Generation,
+    world: &Weak<Mutex<World>>,
+) -> Vec<Node> {
+    let dataflow: Dataflow = {
+        let (scenario, world) = (scenario.clone(), world.clone());
+        Arc::new(move |scope| job::build(scope, &scenario, &world))
+    };
+    let (seats, first_epoch) = (scenario.machines.len() as u32, Epoch(scenario.epochs.start));
+    let node = |seat| {
+        let (placement, calls) = (scenario.placement.clone(), Arc::new(Calls::default()));
+        let setup = Setup { generation, seats, seat, placement, secret: 1, first_epoch };
+        let engine = Engine::with_pacing(&dataflow, setup, scenario.pacing, calls.clone());
+        let engine = Arc::new(engine.expect("every cycle of a plan advances time"));
+        Node { engine, calls, awake: 0, scratches: Vec::new(), alarm: None, cues_followed: 0 }
+    };
+    (0..seats).map(Seat).map(node).collect()
+}
