@@ -84,7 +84,10 @@ impl Protocol {
             for_children,
             outgoing,
         };
-        protocol.conclude();
+        if let Role::Root(root) = &mut protocol.role {
+            let opening = root.opening();
+            protocol.pass_down(opening);
+        }
         protocol
     }
 

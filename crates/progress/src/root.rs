@@ -68,6 +68,15 @@ impl Root {
         }
     }
 
+    /// Every frontier as the generation begins. One that no input can reach is empty from the
+    /// start and never moves, so this is the only time that anyone hears of it.
+    pub fn opening(&mut self) -> Advance {
+        self.tracker.propagate();
+        let watches = self.paths.graph().watches();
+        let frontiers = watches.map(|(watch, ..)| (watch, self.tracker.frontier(watch).clone()));
+        Advance { frontiers: frontiers.collect(), completions: Vec::new() }
+    }
+
     /// What follows from the reports applied since the last call.
     pub fn conclude(&mut self) -> Advance {
         let moved = self.tracker.propagate().into_iter();
