@@ -11,8 +11,10 @@ use tidewater_progress::{Advance, Body, Deltas, Pointstamp, Report};
 /// A way to tamper with the protocol.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Bug {
-    /// Reports are applied in any order.
+    /// A seat's deltas are applied one by one, in any order.
     Reorder,
+    /// Reports are applied whole, but in any order. Most schedules forgive this.
+    ReorderReports,
     /// A report is split in two, and its retirements go first.
     NegativesFirst,
     /// A report is sometimes applied twice, as a retry would be if it had no number.
@@ -46,8 +48,9 @@ pub(super) struct Piece {
 
 impl Bug {
     /// Every real bug, by its name on the command line.
-    pub const NAMED: [(&str, Self); 9] = [
+    pub const NAMED: [(&str, Self); 10] = [
         ("reorder", Self::Reorder),
+        ("reorder-reports", Self::ReorderReports),
         ("negatives-first", Self::NegativesFirst),
         ("apply-twice", Self::ApplyTwice),
         ("channel-per-location", Self::ChannelPerLocation),
@@ -67,7 +70,10 @@ impl Bug {
         };
         let in_turn = |(key, part)| piece(part, Some(0), key > 0);
         match self {
-            Self::Reorder => vec![piece(deltas, None, random.bool())],
+            Self::Reorder => split(deltas, |_, _| random.u64(..))
+                .map(|(key, delta)| piece(delta, None, key % 2 == 0))
+                .collect(),
+            Self::ReorderReports => vec![piece(deltas, None, random.bool())],
             Self::Delay => vec![piece(deltas, Some(0), random.bool())],
             Self::NegativesFirst => split(deltas, |_, n| (n > 0).into()).map(in_turn).collect(),
             Self::PositivesFirst => split(deltas, |_, n| (n < 0).into()).map(in_turn).collect(),
@@ -98,9 +104,9 @@ impl Bug {
 }
 
 /// Parts of `deltas`, in the order of their keys.
-fn split<K: Fn(&Pointstamp, i64) -> u64>(
+fn split<K: FnMut(&Pointstamp, i64) -> u64>(
     deltas: Deltas,
-    key: K,
+    mut key: K,
 ) -> impl Iterator<Item = (u64, Deltas)> {
     let mut parts = BTreeMap::<u64, Deltas>::new();
     for (at, delta) in deltas {

@@ -35,6 +35,8 @@ pub enum Gait {
     Wanderer,
     /// Takes any edge.
     Child,
+    /// Takes none.
+    Still,
 }
 
 /// One worker's instance of one operator of the plan.
@@ -58,7 +60,7 @@ struct Kept {
 }
 
 enum Until {
-    Steps(u8),
+    Steps(u32),
     Passed(Time),
 }
 
@@ -165,7 +167,7 @@ impl Actor {
             (Habit::Dawdling, _) if random.u8(..8) == 0 => {
                 (capability.next_iteration(), Until::Steps(1))
             }
-            (Habit::Dawdling, _) => (capability, Until::Steps(random.u8(..12))),
+            (Habit::Dawdling, _) => (capability, Until::Steps(random.u32(..self.scenario.dawdle))),
             // To wait for a whole outer iteration, it must not itself hold that iteration up.
             (_, Watch::Depth(outer)) if outer < depth => {
                 let mut later = time.iterations().to_vec();
@@ -195,7 +197,9 @@ impl Actor {
                 self.inputs.iter().all(|(_, input, _)| input.frontier().has_passed(time))
             }
         };
-        let leaks = !done && self.role().habit != Habit::Patient && world.random.bool();
+        // A dawdler spreads its records over its steps, so that some go long before the capability.
+        let one_in = if let Until::Steps(left) = batch.until { 1 + left / 3 } else { 2 };
+        let leaks = !done && self.role().habit != Habit::Patient && world.random.u32(..one_in) == 0;
         let keep = if done { 0 } else { batch.tokens.len().saturating_sub(leaks.into()) };
         for token in batch.tokens.drain(keep..) {
             if token.gait == Gait::Wanderer && world.random.u8(..8) == 0 {
@@ -240,6 +244,7 @@ impl Token {
         match self.gait {
             Gait::Runner => open.filter(|output| edge(output).on_spine).max_by_key(loops),
             Gait::Wanderer | Gait::Child => random.choice(open.collect::<Vec<_>>()),
+            Gait::Still => None,
         }
     }
 }

@@ -18,13 +18,14 @@ use tidewater_progress::{Body, Deltas, Generation, Message, Report, Seat, Tree};
 
 use super::agenda::{Agenda, Event, Letter};
 use super::bugs::{Bug, Piece};
-use super::weather::up_to;
+
 use super::{GENERATION, Scenario};
 
 pub struct Saboteur {
     bug: Bug,
     random: Rng,
-    longest_delay: Duration,
+    /// A late piece is held for between one of these and a hundred or so.
+    delay: Duration,
     tick: Duration,
     /// At every seat but the root.
     taps: BTreeMap<Seat, Tap>,
@@ -54,7 +55,7 @@ impl Saboteur {
             |seat| Some((seat, Tap { parent: tree.parent(seat)?, via: seat, ..Tap::default() }));
         Self {
             taps: (0..seats).map(Seat).filter_map(tap).collect(),
-            longest_delay: 10 * scenario.weather.latency + 2 * scenario.pacing.report_gap,
+            delay: scenario.weather.latency + scenario.pacing.report_gap,
             tick: scenario.pacing.tick,
             posted: Vec::new(),
             bug,
@@ -121,7 +122,7 @@ impl Saboteur {
             }
         };
         for Piece { body, lane, late } in pieces {
-            let mut due = agenda.now() + up_to(self.longest_delay * late.into(), &mut self.random);
+            let mut due = agenda.now() + self.delay * (u32::from(late) << self.random.u8(..8));
             if let Some(lane) = lane {
                 let last = self.tap(seat).lanes.entry(lane).or_default();
                 due = due.max(*last);

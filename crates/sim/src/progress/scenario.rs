@@ -38,6 +38,8 @@ pub struct Scenario {
     pub checkpoints: Vec<Epoch>,
     /// What each worker makes of the close of each epoch.
     pub clock_token: Token,
+    /// The most steps for which an operator dawdles over a batch.
+    pub dawdle: u32,
 }
 
 #[derive(Clone)]
@@ -83,13 +85,17 @@ impl Scenario {
         let epochs = first..first + if large { EPOCHS } else { random.u64(1..=6) };
         // A checkpoint lets no later epoch in, and a large run is to have them all in flight.
         let checkpoints = epochs.clone().filter(|_| !large && random.u8(..6) == 0).map(Epoch);
+        let checkpoints = checkpoints.collect();
+        // Most runs are sparse: in a crowd, one record's count hides the lack of another's.
+        let gait = if large || random.u8(..4) == 0 { Gait::Child } else { Gait::Still };
         let mut scenario = Self {
-            checkpoints: checkpoints.collect(),
+            checkpoints,
             plan: Arc::new(Plan::random(random, size.workers <= 32)),
             machines: (0..size.machines).map(|_| Machine::random(&weather, random)).collect(),
             placement: (0..size.workers).map(|_| Seat(random.u32(..size.machines))).collect(),
             pacing: random_pacing(size, random),
-            clock_token: Token { gait: Gait::Child, laps: u8::from(!large), key: 0 },
+            clock_token: Token { gait, laps: u8::from(!large), key: 0 },
+            dawdle: if large { 12 } else { [4, 30, 200][random.usize(..3)] },
             weather,
             epochs,
         };
@@ -112,6 +118,7 @@ impl Scenario {
             epochs: 0..EPOCHS,
             checkpoints: Vec::new(),
             clock_token: Token { gait: Gait::Runner, laps: ITERATIONS, key: 0 },
+            dawdle: 1,
             pacing,
         };
         scenario.write_scripts(gap, Duration::ZERO, &mut Rng::with_seed(0));

@@ -235,7 +235,9 @@ impl World {
     }
 
     fn post(&mut self, letter: Letter) {
-        for delay in self.scenario.weather.delays(self.agenda.now(), &mut self.random) {
+        for delay in
+            self.scenario.weather.delays(&letter.packet, self.agenda.now(), &mut self.random)
+        {
             self.agenda.after(delay, Event::Arrive(letter.clone()));
         }
     }
