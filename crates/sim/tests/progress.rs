@@ -38,7 +38,8 @@ fn every_planted_bug_is_caught_for_the_harm_that_it_does() {
         };
         let caught = |seed| run_seed(seed, None, Some(bug)).is_err_and(|why| why.starts_with(harm));
         let caught = |seed| std::panic::catch_unwind(|| caught(seed)).unwrap_or(false);
-        assert!((0..100).any(caught), "no seed found `{name}` to be {harm}");
+        // The subtlest show in about 3% of seeds, and any change to the engine deals them afresh.
+        assert!((0..1000).any(caught), "no seed found `{name}` to be {harm}");
     }
 }
 

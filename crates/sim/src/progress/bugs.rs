@@ -73,7 +73,7 @@ impl Bug {
             Self::Reorder => split(deltas, |_, _| random.u64(..))
                 .map(|(key, delta)| piece(delta, None, key % 2 == 0))
                 .collect(),
-            Self::ReorderReports => vec![piece(deltas, None, random.bool())],
+
             Self::Delay => vec![piece(deltas, Some(0), random.bool())],
             Self::NegativesFirst => split(deltas, |_, n| (n > 0).into()).map(in_turn).collect(),
             Self::PositivesFirst => split(deltas, |_, n| (n < 0).into()).map(in_turn).collect(),

@@ -39,8 +39,8 @@ struct Tap {
     near: Link<Body>,
     far: Link<Body>,
     repair_is_due: bool,
-    /// When the last piece in each lane is to be released.
-    lanes: BTreeMap<u64, Duration>,
+    /// When the last piece in each lane of each route is to be released.
+    lanes: BTreeMap<(Seat, u64), Duration>,
     /// The seat whose link carries this one's reports: itself, unless it has been given another.
     via: Seat,
     /// The sum of the reports that have passed.
@@ -112,19 +112,24 @@ impl Saboteur {
     fn tamper(&mut self, seat: Seat, body: Body, agenda: &mut Agenda) {
         let (via, pieces) = match body {
             Body::Advance(advance) => (seat, self.bug.cut_advance(advance, &mut self.random)),
+            Body::Report(report) if matches!(self.bug, Bug::ReorderReports | Bug::Reparent) => {
+                let lane = (self.bug == Bug::Reparent).then_some(0);
+                let whole = Piece { body: Body::Report(report), lane, late: self.random.bool() };
+                (self.route(seat), vec![whole])
+            }
             Body::Report(Report { deltas, totals }) => {
                 // Totals go ahead, which is safe, so that a bug is caught by its effect on counts.
                 let totals = Report { totals, ..Report::default() };
-                let via = self.route(seat);
-                agenda.after(Duration::ZERO, Event::Release(via, Body::Report(totals)));
+                agenda.after(Duration::ZERO, Event::Release(seat, Body::Report(totals)));
+
                 let deltas = self.clamp(seat, deltas);
-                (via, self.bug.cut_deltas(deltas, &mut self.random))
+                (seat, self.bug.cut_deltas(deltas, &mut self.random))
             }
         };
         for Piece { body, lane, late } in pieces {
             let mut due = agenda.now() + self.delay * (u32::from(late) << self.random.u8(..8));
             if let Some(lane) = lane {
-                let last = self.tap(seat).lanes.entry(lane).or_default();
+                let last = self.tap(seat).lanes.entry((via, lane)).or_default();
                 due = due.max(*last);
                 *last = due;
             }
@@ -133,7 +138,7 @@ impl Saboteur {
     }
 
     fn route(&mut self, seat: Seat) -> Seat {
-        if self.bug == Bug::Reparent && self.random.u8(..5) == 0 {
+        if self.bug == Bug::Reparent && self.random.bool() {
             self.tap(seat).via = Seat(self.random.u32(1..=self.taps.len() as u32));
         }
         self.tap(seat).via

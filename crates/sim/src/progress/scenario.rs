@@ -86,8 +86,7 @@ impl Scenario {
         // A checkpoint lets no later epoch in, and a large run is to have them all in flight.
         let checkpoints = epochs.clone().filter(|_| !large && random.u8(..6) == 0).map(Epoch);
         let checkpoints = checkpoints.collect();
-        // Most runs are sparse: in a crowd, one record's count hides the lack of another's.
-        let gait = if large || random.u8(..4) == 0 { Gait::Child } else { Gait::Still };
+        let gait = if large || random.bool() { Gait::Child } else { Gait::Still };
         let mut scenario = Self {
             checkpoints,
             plan: Arc::new(Plan::random(random, size.workers <= 32)),
@@ -101,8 +100,23 @@ impl Scenario {
         };
         let gap = up_to(scenario.weather.latency * if large { 1 } else { 40 }, random);
         scenario.write_scripts(gap, gap, random);
-        scenario.add_batches(large, random);
+        if !large && random.u8(..3) == 0 {
+            scenario.expose_lone_records(random);
+        } else {
+            scenario.add_batches(large, random);
+        }
         scenario
+    }
+
+    /// In a crowd, one record's count hides the lack of another's, and a sum that is held hides the
+    /// order of its steps. So here each epoch has one slow record, and each step is reported at once.
+    fn expose_lone_records(&mut self, random: &mut Rng) {
+        self.clock_token.gait = Gait::Still;
+        (self.dawdle, self.weather.congestion) = (30, 25);
+        (self.pacing.longest_hold, self.pacing.report_gap) = (Duration::ZERO, Duration::ZERO);
+        for epoch in self.epochs.clone().map(Epoch) {
+            self.add_batch(epoch, vec![random_token(random)], random);
+        }
     }
 
     /// [`Plan::lock_step`] with one record for each worker, in fair weather, with an epoch closing
@@ -136,7 +150,6 @@ impl Scenario {
         }
     }
 
-    /// A batch may be fed at any time before its epoch closes, even while earlier ones are open.
     fn add_batches(&mut self, large: bool, random: &mut Rng) {
         for epoch in self.epochs.clone().map(Epoch) {
             for _ in 0..if large { 10 } else { random.u8(..4) } {
@@ -147,14 +160,18 @@ impl Scenario {
                     laps: ITERATIONS,
                     key: 0,
                 }));
-                let seat = random.usize(..self.machines.len());
-                let script = &mut self.machines[seat].script;
-                let close =
-                    script.iter().position(|cue| matches!(cue.1, Cue::Close(e) if e == epoch));
-                let place = random.usize(..=close.expect("every machine closes every epoch"));
-                script.insert(place, (script[place].0, Cue::Feed(epoch, tokens)));
+                self.add_batch(epoch, tokens, random);
             }
         }
+    }
+
+    /// A batch may be fed at any time before its epoch closes, even while earlier ones are open.
+    fn add_batch(&mut self, epoch: Epoch, tokens: Vec<Token>, random: &mut Rng) {
+        let seat = random.usize(..self.machines.len());
+        let script = &mut self.machines[seat].script;
+        let close = script.iter().position(|cue| matches!(cue.1, Cue::Close(e) if e == epoch));
+        let place = random.usize(..=close.expect("every machine closes every epoch"));
+        script.insert(place, (script[place].0, Cue::Feed(epoch, tokens)));
     }
 }
 
@@ -186,7 +203,7 @@ fn random_pacing(size: Size, random: &mut Rng) -> Pacing {
     if random.u8(..4) > 0 {
         let narrowest = if size.machines <= 8 { 1 } else { 2 };
         pacing.fan_in = [narrowest, 2, 3, size.machines][random.usize(..4)];
-        pacing.relay = random.bool();
+        pacing.most_direct = [0, random.u32(..=size.machines), size.machines][random.usize(..3)];
         pacing.tick = Duration::from_millis([2, 20, 200][random.usize(..3)]);
         for wait in [&mut pacing.longest_rest, &mut pacing.report_gap, &mut pacing.longest_hold] {
             *wait = if random.bool() { Duration::ZERO } else { up_to(2 * *wait, random) };

@@ -19,7 +19,7 @@ pub struct Weather {
     jitter: Duration,
     /// How many times longer records take than progress, as when they queue behind bulk data. An
     /// early frontier needs a record that is still on its way after the news has gone round.
-    congestion: u32,
+    pub congestion: u32,
     loss: u8,
     repetition: u8,
     /// The chance that a packet takes up to a hundred times as long.
