@@ -13,6 +13,7 @@ use tidewater_progress::{Epoch, Generation};
 
 use crate::announcements::summary_of;
 use crate::context::Context;
+use crate::lull::Lull;
 use crate::plan::first_epoch;
 use crate::{Announcement, Announcements, Effect};
 
@@ -39,6 +40,7 @@ pub(crate) struct Announcer {
     /// What each epoch since the checkpoint took, not counting its wait for the one before.
     costs: BTreeMap<Epoch, Duration>,
     last_announced_at: Duration,
+    pub lull: Lull,
     /// An epoch for which this node has seen two digests.
     pub mismatch: Option<Epoch>,
     /// The same, seen by another node.
@@ -53,6 +55,7 @@ impl Announcer {
     pub fn closed(&mut self, epoch: Epoch, now: Duration) {
         if epoch >= self.retained.unannounced() {
             self.clocks.insert(epoch, (now, None));
+            self.lull.closed(now);
         }
     }
 
@@ -113,6 +116,9 @@ impl Announcer {
         if !self.last_announced_at.is_zero() || clock.is_some() {
             self.costs.insert(announcement.epoch, cx.now - began_at.max(self.last_announced_at));
         }
+        if announcement.epoch.next() >= cx.state().open_epoch() {
+            self.lull.all_announced();
+        }
         self.last_announced_at = cx.now;
         self.retained.push(announcement);
         cx.effects.push(Effect::Announce { announcement, timing });
@@ -121,6 +127,12 @@ impl Announcer {
     /// The first epoch that a generation has not completed, as far as this node has heard.
     pub fn unfinished_in(&self, record: &GenerationRecord) -> Epoch {
         self.unfinished.get(&record.generation).copied().unwrap_or(first_epoch(record))
+    }
+
+    /// Whether a generation has been heard to complete an epoch, and is at most one behind.
+    pub fn keeps_up(&self, cx: &Context, record: &GenerationRecord) -> bool {
+        let unfinished = self.unfinished.get(&record.generation);
+        unfinished.is_some_and(|unfinished| unfinished.next() >= cx.state().open_epoch())
     }
 
     /// What the epochs since the last checkpoint took, and so about what a replay would.

@@ -30,6 +30,7 @@ mod door;
 mod effect;
 mod leader;
 mod lookup;
+mod lull;
 mod message;
 mod node;
 mod plan;

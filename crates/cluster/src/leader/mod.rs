@@ -16,7 +16,6 @@ use tidewater_ledger::{Cut, NewGeneration, NodeId};
 use self::planner::{Change, Survey};
 pub(crate) use self::reputation::Reputation;
 use self::roster::Roster;
-pub(crate) use self::schedule::expected_checkpoint_bytes;
 use crate::Backpressure;
 use crate::announcer::Announcer;
 use crate::context::{Context, Waiter};
@@ -146,7 +145,10 @@ impl Leader {
         let is_saving = state.pending_checkpoint().is_some_and(|pending| {
             pending.cut().epoch < state.open_epoch() && waited < 2 * MAX_WAIT_FOR_CHECKPOINT
         });
-        let keeps_up = announcer.retained().unannounced().next() >= state.open_epoch();
+        // Neither add to a backlog, nor restart one replica while another is still catching up.
+        let keeps_up = announcer.retained().unannounced().next() >= state.open_epoch()
+            && (cx.generations().filter(|other| other.replica != wish.replica))
+                .all(|other| announcer.unfinished_in(other).next() >= state.open_epoch());
         let is_cheap = replay <= SHORT_REPLAY
             || state.checkpoint().map(|sealed| sealed.cut()) != wish.checkpoint
             || (waited >= MAX_WAIT_FOR_CHECKPOINT && replay <= cx.config.checkpoints.replay_budget);

@@ -43,7 +43,7 @@ pub(super) fn replay_time(cx: &Context, announcer: &Announcer) -> Duration {
 }
 
 /// A guess at the next checkpoint's size: the last one's, or more if much input has come since.
-pub(crate) fn expected_checkpoint_bytes(state: &State) -> u64 {
+fn expected_checkpoint_bytes(state: &State) -> u64 {
     let last_bytes = state.checkpoint().map_or(0, |sealed| sealed.bytes());
     (last_bytes + last_bytes / 8).max(state.retained_batch_bytes())
 }

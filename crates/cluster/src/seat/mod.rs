@@ -43,9 +43,7 @@ pub(crate) struct Tenure {
     unfinished: Epoch,
     /// The output's digest before that epoch.
     digest: u64,
-    /// The last time that this seat had nothing to wait for.
-    idle_at: Duration,
-    /// The last time that it was idle or completed an epoch.
+    /// The last time that this seat had nothing to wait for, or completed an epoch.
     progressed_at: Duration,
     /// Another replica's checkpoint trimmed something that this seat still needed.
     overtaken: bool,
@@ -81,7 +79,6 @@ impl Tenure {
             closed: VecDeque::new(),
             unfinished: first_epoch,
             digest: sealed.and_then(|base| summary_of(base).pop()).map_or(0, |last| last.digest),
-            idle_at: cx.now,
             progressed_at: cx.now,
             overtaken: sealed.map(|base| base.cut()) != record.base,
             workers,
@@ -95,7 +92,7 @@ impl Tenure {
             return;
         }
         self.overtaken = self.feeder.read_ahead(cx).is_err();
-        if self.restore(cx) {
+        if self.restore(cx, announcer) {
             self.announce_completed(cx, announcer);
             self.save(cx, announcer);
             self.feed(cx, announcer, congested);
@@ -103,9 +100,9 @@ impl Tenure {
     }
 
     /// Returns whether the engine has started.
-    fn restore(&mut self, cx: &mut Context) -> bool {
+    fn restore(&mut self, cx: &mut Context, announcer: &Announcer) -> bool {
         if let Some(restorer) = &mut self.restorer
-            && restorer.advance(cx, &self.seated)
+            && restorer.advance(cx, &self.seated, announcer)
         {
             self.restorer = None;
             self.seated.engine.start();
@@ -115,7 +112,7 @@ impl Tenure {
 
     fn announce_completed(&mut self, cx: &mut Context, announcer: &mut Announcer) {
         if self.closed.is_empty() {
-            (self.idle_at, self.progressed_at) = (cx.now, cx.now);
+            self.progressed_at = cx.now;
             return;
         }
         let mut list = Vec::new();
@@ -148,8 +145,9 @@ impl Tenure {
             self.seated.engine.abandon_checkpoint();
             self.saver = None;
         } else if self.unfinished > saver.cut.epoch {
-            let busy_for = (!self.closed.is_empty()).then(|| cx.now - self.idle_at);
-            saver.advance(cx, &self.seated, busy_for);
+            if announcer.lull.is_now(cx.now) {
+                saver.advance(cx, &self.seated);
+            }
             if self.seat == Seat(0) {
                 saver.summarize(cx, announcer);
             }

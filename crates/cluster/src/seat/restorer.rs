@@ -7,11 +7,14 @@ use tidewater_ledger::{BlobId, Checkpoint, Ticket};
 use tidewater_progress::WorkerId;
 
 use crate::Seated;
+use crate::announcer::Announcer;
 use crate::context::{Context, Waiter};
 use crate::task::Work;
 
 /// The chunks being read or loaded at once: enough to fill the network and every core.
 const MAX_IN_FLIGHT: usize = 16;
+/// The same while another replica is serving clients, over the network that we read from.
+const MAX_IN_FLIGHT_GENTLY: usize = 4;
 
 pub(super) struct Restorer {
     unread: VecDeque<(WorkerId, BlobId)>,
@@ -33,8 +36,15 @@ impl Restorer {
     }
 
     /// Starts more reads, and returns whether every chunk is loaded.
-    pub fn advance(&mut self, cx: &mut Context, seated: &Seated) -> bool {
-        while self.reading.len() + self.loading < MAX_IN_FLIGHT
+    pub fn advance(&mut self, cx: &mut Context, seated: &Seated, announcer: &Announcer) -> bool {
+        let is_covered = (cx.generations())
+            .any(|other| other.generation != seated.generation && announcer.keeps_up(cx, other));
+        let limit = match (is_covered, announcer.lull.is_now(cx.now)) {
+            (false, _) => MAX_IN_FLIGHT,
+            (true, true) => MAX_IN_FLIGHT_GENTLY,
+            (true, false) => 0,
+        };
+        while self.reading.len() + self.loading < limit
             && let Some((worker, blob)) = self.unread.pop_front()
         {
             let waiter = Waiter::Seat(seated.generation);

@@ -1,7 +1,7 @@
 //! Writes a seat's share of one checkpoint, while the job runs on.
 //!
 //! Saving competes with the job for locks, cores and the network. So it goes at a steady pace,
-//! and starts no chunk between an epoch's close and its announcement, when a client is waiting.
+//! and only in a [lull](crate::lull).
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -13,15 +13,16 @@ use tidewater_progress::WorkerId;
 use crate::Seated;
 use crate::announcer::Announcer;
 use crate::context::{Context, Waiter};
+use crate::lull::MAX_COURTESY;
 use crate::task::Work;
 
 /// The chunks' worth of bytes, and the number of chunks however small, being stored at once.
 const MAX_STORING_CHUNKS_WORTH: usize = 3;
 const MAX_STORING: usize = 16;
-/// The longest that saving waits for the job to fall idle. An overloaded job needs checkpoints too.
-const MAX_COURTESY: Duration = Duration::from_millis(500);
 /// A large state is saved fast enough to end in about this time, since the replay grows meanwhile.
-const TARGET_SECONDS: u64 = 20;
+const TARGET_SECONDS: u64 = 30;
+/// The state that a byte of input is assumed to make, until a checkpoint has shown better.
+const STATE_PER_INPUT_BYTE: u64 = 4;
 const RETRY_AFTER: Duration = Duration::from_millis(200);
 /// How long sealing, which trims the ledger, waits for a replica that is behind.
 const MAX_WAIT_FOR_REPLICAS: Duration = Duration::from_secs(60);
@@ -51,7 +52,9 @@ enum Summary {
 
 impl Saver {
     pub fn new(cx: &Context, cut: Cut, workers: &[WorkerId], seats: usize) -> Saver {
-        let share = crate::leader::expected_checkpoint_bytes(cx.state()) / seats as u64;
+        let last_bytes = cx.state().checkpoint().map_or(0, |sealed| sealed.bytes());
+        let new_bytes = STATE_PER_INPUT_BYTE * cx.state().retained_batch_bytes();
+        let share = last_bytes.max(new_bytes) / seats as u64;
         Saver {
             cut,
             began_at: cx.now,
@@ -66,9 +69,9 @@ impl Saver {
         }
     }
 
-    /// Takes the next chunk if it is time. `busy_for` says how long a client has been waiting.
-    pub fn advance(&mut self, cx: &mut Context, seated: &Seated, busy_for: Option<Duration>) {
-        if cx.now < self.not_before || busy_for.is_some_and(|time| time < MAX_COURTESY) {
+    /// Takes the next chunk if it is time.
+    pub fn advance(&mut self, cx: &mut Context, seated: &Seated) {
+        if cx.now < self.not_before {
             return;
         }
         let (cut, max_bytes) = (self.cut, cx.config.checkpoints.chunk_bytes);
