@@ -17,6 +17,8 @@ pub struct Config {
     pub report_every: Duration,
     /// How long a node may be silent before its workers move.
     pub evict_after: Duration,
+    /// While epochs take longer than this, a node that is much slower than the rest loses its seat.
+    pub slow_epoch: Duration,
     /// How long a look-up waits for its epoch, or for a recovery.
     pub ask_timeout: Duration,
     /// The work queued in one node's engine at which input is refused.
@@ -36,6 +38,7 @@ impl Config {
             replicas: 1,
             report_every: Duration::from_millis(200),
             evict_after: Duration::from_millis(2500),
+            slow_epoch: Duration::from_millis(300),
             ask_timeout: Duration::from_secs(5),
             max_backlog_bytes: 256 << 20,
             max_unannounced_epochs: 20,

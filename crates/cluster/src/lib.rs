@@ -33,6 +33,7 @@ mod lookup;
 mod lull;
 mod message;
 mod node;
+mod pace;
 mod plan;
 mod probe;
 mod report;

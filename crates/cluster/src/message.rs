@@ -23,8 +23,13 @@ pub(crate) enum Body {
     Ledger(ledger::Message),
     Report(Report),
     Bulletin(Bulletin),
-    Ping,
-    Pong,
+    /// The time, if the sender wants to measure the round trip, is only echoed.
+    Ping {
+        sent_micros: Option<u64>,
+    },
+    Pong {
+        sent_micros: Option<u64>,
+    },
     /// From a seat to a node outside its generation: we have just completed these epochs.
     Completed(Generation, Vec<Announcement>),
     /// Announcements that the receiver was found to lack.
@@ -44,7 +49,7 @@ impl Body {
     fn size(&self) -> usize {
         match self {
             Body::Ledger(message) => message.size(),
-            Body::Ping | Body::Pong => 1,
+            Body::Ping { .. } | Body::Pong { .. } => 10,
             Body::Report(_) | Body::Bulletin(_) => 64,
             Body::Completed(_, list) | Body::Missed(list) => 16 + size_of_val(list.as_slice()),
             Body::Question(question) => 64 + question.ask.question.len(),

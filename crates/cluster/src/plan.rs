@@ -12,9 +12,22 @@ pub(crate) struct Plan {
     /// The epoch that was open when the generation was proposed. Earlier ones are replayed.
     pub live_from: Epoch,
     /// The nodes whose fault it was. Every node counts these, so that a new leader knows too.
-    pub blamed: Vec<NodeId>,
+    pub blamed: Vec<(NodeId, Offence)>,
     /// Why the generation was started, for people.
     pub reason: String,
+}
+
+/// How a node can cost the cluster a generation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Offence {
+    #[error("restarted")]
+    Restarted,
+    #[error("stopped answering")]
+    Silent,
+    #[error("cannot reach every other node")]
+    Severed,
+    #[error("is much slower than the rest")]
+    Slow,
 }
 
 impl Plan {

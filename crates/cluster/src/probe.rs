@@ -32,7 +32,7 @@ impl Prober {
             self.unanswered.resize(cx.config.ledger.nodes as usize, 0);
             for (node, unanswered) in cx.config.nodes().zip(&mut self.unanswered) {
                 *unanswered += 1;
-                cx.send(node, Body::Ping);
+                cx.send(node, Body::Ping { sent_micros: None });
             }
         }
     }

@@ -7,6 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_ledger::{Incarnation, NodeId, State};
 use tidewater_progress::{Epoch, Generation};
 
+use crate::pace::Pace;
 use crate::{Backpressure, Holdup};
 
 /// How one node is doing.
@@ -21,6 +22,7 @@ pub(crate) struct Report {
     pub unreachable: Vec<NodeId>,
     /// Whether some node answers them that the leader cannot reach.
     pub hears_more: bool,
+    pub pace: Pace,
     pub free_disk: u64,
     /// An epoch for which this node has seen two different digests.
     pub mismatch: Option<Epoch>,
@@ -33,6 +35,8 @@ pub(crate) struct SeatReport {
     pub congested: bool,
     /// What it still had to read was trimmed, so its generation can never catch up.
     pub overtaken: bool,
+    /// How many epochs in a row have been slow.
+    pub slow_epochs: u32,
     /// From the root alone, while an epoch is stalled.
     pub holdup: Option<Holdup>,
 }

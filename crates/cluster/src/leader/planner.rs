@@ -8,6 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_ledger::{Incarnation, Member, NodeId};
 
+use crate::plan::Offence;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Presence {
     Present,
@@ -40,6 +42,8 @@ pub(super) struct Survey {
     pub nodes: Vec<Vitals>,
     /// Pairs of present nodes that cannot talk, the lower id first.
     pub broken_links: BTreeSet<(NodeId, NodeId)>,
+    /// A seated node that is holding every epoch back.
+    pub straggler: Option<NodeId>,
     pub replicas: Vec<Running>,
 }
 
@@ -51,13 +55,13 @@ pub(super) struct Change {
     pub members: Vec<Member>,
     /// Whether the replica is getting nowhere as it is.
     pub is_urgent: bool,
-    pub blamed: Vec<NodeId>,
+    pub blamed: Vec<(NodeId, Offence)>,
     pub reason: String,
 }
 
 /// Why a generation cannot go on.
 struct Fault {
-    blamed: Vec<NodeId>,
+    blamed: Vec<(NodeId, Offence)>,
     reason: String,
 }
 
@@ -159,19 +163,37 @@ impl Survey {
         }
     }
 
+    /// Whether the node is here, and can reach the others.
+    fn is_fit(&self, node: NodeId, severed: &BTreeSet<NodeId>) -> bool {
+self.is_there(node) && !severed.contains(&node)
+    }
+
+    /// The straggler, if it can be spared. When several nodes seem slow in turn, the fault is not
+    /// theirs, so only about one in eight may be out.
+    fn relieved(&self, severed: &BTreeSet<NodeId>) -> Option<NodeId> {
+        let straggler = self.straggler?;
+        let fit = self.ids().filter(|&node| self.is_fit(node, severed));
+        let (seated, out): (Vec<_>, Vec<_>) = fit.partition(|&node| self.is_seated(node));
+        let can_spare =
+            seated.len() > self.nodes.len() / 2 + 1 && out.len() < self.nodes.len().div_ceil(8);
+        can_spare.then_some(straggler)
+    }
+
     fn fault(&self, running: &Running, severed: &BTreeSet<NodeId>) -> Option<Fault> {
-        let mut reasons = Vec::new();
+        let mut blamed = Vec::new();
         for &member in &running.members {
             let node = member.node;
             if self.member(node) != Some(member) {
-                reasons.push((node, "restarted"));
+                blamed.push((node, Offence::Restarted));
             } else if self.vitals(node).presence == Presence::Gone {
-                reasons.push((node, "stopped answering"));
+                blamed.push((node, Offence::Silent));
             } else if severed.contains(&node) {
-                reasons.push((node, "cannot reach every other node"));
+                blamed.push((node, Offence::Severed));
+            } else if self.relieved(severed) == Some(node) {
+                blamed.push((node, Offence::Slow));
             }
         }
-        let reason = match reasons.as_slice() {
+        let reason = match blamed.as_slice() {
             [] if running.overtaken => "it fell behind another replica's checkpoint".to_owned(),
             [] => return None,
             [(node, why)] => format!("node {node} {why}"),
@@ -179,7 +201,7 @@ impl Survey {
                 format!("node {node} {why}, and {} more failed", rest.len())
             }
         };
-        Some(Fault { blamed: reasons.into_iter().map(|(node, _)| node).collect(), reason })
+        Some(Fault { blamed, reason })
     }
 
     /// The nodes that each replica should have, or `None` if too few are fit for any.
@@ -188,7 +210,8 @@ impl Survey {
         severed: &BTreeSet<NodeId>,
         first_is_sound: bool,
     ) -> Option<Vec<BTreeSet<NodeId>>> {
-        let is_fit = |node: &NodeId| self.is_there(*node) && !severed.contains(node);
+        let relieved = self.relieved(severed);
+        let is_fit = |&node: &NodeId| self.is_fit(node, severed) && Some(node) != relieved;
         let (mut trusted, mut doubted): (Vec<_>, Vec<_>) = (self.ids().filter(is_fit))
             .partition(|&node| !self.vitals(node).on_probation || self.is_seated(node));
         if let Some(homes) = self.homes(&trusted, first_is_sound) {

@@ -12,6 +12,7 @@ fn settled(nodes: usize, replicas: usize) -> Survey {
         leader: NodeId(0),
         nodes: vec![vitals; nodes],
         broken_links: BTreeSet::new(),
+        straggler: None,
         replicas: vec![Running::default(); replicas],
     };
     assert_eq!(settle(&mut survey).len(), replicas);
@@ -77,6 +78,16 @@ fn probation_keeps_a_node_out_unless_a_majority_needs_it() {
     assert_eq!(settle(&mut survey), []);
     set(&mut survey, &[1], Presence::Gone);
     assert_eq!(settle(&mut survey), [(0, vec![0, 2])]);
+}
+
+#[test]
+fn a_straggler_is_relieved_but_not_a_second_one() {
+    let mut survey = settled(5, 1);
+    survey.straggler = Some(NodeId(3));
+    survey.nodes[3].on_probation = true;
+    assert_eq!(settle(&mut survey), [(0, vec![0, 1, 2, 4])]);
+    survey.straggler = Some(NodeId(1));
+    assert_eq!(settle(&mut survey), []);
 }
 
 #[test]

@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use tidewater_ledger::NodeId;
 
+use crate::plan::Offence;
+
 const MAX_PROBATION: Duration = Duration::from_secs(300);
 /// Longer than any probation, or a node would be forgiven for merely having been kept out.
 const FORGIVEN_AFTER: Duration = Duration::from_secs(900);
@@ -16,8 +18,10 @@ const FORGIVEN_AFTER: Duration = Duration::from_secs(900);
 pub(crate) struct Reputation(BTreeMap<NodeId, (u32, Duration)>);
 
 impl Reputation {
-    pub fn blame(&mut self, node: NodeId, now: Duration) {
-        self.0.insert(node, (self.strikes(node, now) + 1, now));
+    pub fn blame(&mut self, node: NodeId, offence: Offence, now: Duration) {
+        // Without workers a slow machine looks well, so only trying it again can tell. Wait longer.
+        let strikes = if offence == Offence::Slow { 5 } else { 1 };
+        self.0.insert(node, (self.strikes(node, now) + strikes, now));
     }
 
     pub fn strikes(&self, node: NodeId, now: Duration) -> u32 {

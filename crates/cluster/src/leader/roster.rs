@@ -3,14 +3,19 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tidewater_ledger::{Member, NodeId};
+use tidewater_ledger::{GenerationRecord, Member, NodeId};
 use tidewater_progress::{Epoch, Generation};
 
 use super::Reputation;
 use super::planner::{Presence, Running, Survey, Vitals};
+use super::schedule::bulk_replay_time;
 use crate::Holdup;
 use crate::context::Context;
+use crate::pace::Pace;
 use crate::report::{Position, Report};
+
+/// The slow epochs in a row after which a straggler is looked for.
+const SLOW_EPOCHS: u32 = 3;
 
 pub(super) struct Roster {
     /// By node.
@@ -25,6 +30,9 @@ struct Entry {
     heard_at: Duration,
     /// Since when the node has reported without a break.
     present_since: Duration,
+    /// Since when it has also kept pace with the others, and since when it has not.
+    sound_since: Duration,
+    lagging_since: Option<Duration>,
     /// Where the leader was in the ledger, and when. The node has yet to say that it got there.
     owed: (Position, Duration),
     /// Whether the last bulletin to this node had any news.
@@ -40,6 +48,8 @@ impl Roster {
                 report: None,
                 heard_at: cx.now.saturating_sub(head_start),
                 present_since: cx.now,
+                sound_since: cx.now,
+                lagging_since: None,
                 owed: (position(cx), cx.now),
                 was_told: false,
             }
@@ -67,6 +77,7 @@ impl Roster {
         // If the leader itself was held up, reports may be queued behind this tick.
         let gap = cx.now - std::mem::replace(&mut self.ticked_at, cx.now);
         let excused = if gap > cx.config.report_every { gap } else { Duration::ZERO };
+        let typical = Pace::typical(self.reports().map(|(_, report)| report.pace));
         for (node, entry) in cx.config.nodes().zip(&mut self.entries) {
             entry.heard_at = (entry.heard_at + excused).min(cx.now);
             entry.owed.1 = (entry.owed.1 + excused).min(cx.now);
@@ -76,6 +87,9 @@ impl Roster {
             if entry.is_stuck(cx) {
                 entry.present_since = cx.now;
             }
+            let lags = entry.report.as_ref().is_some_and(|report| report.pace.lags(typical));
+            entry.lagging_since = lags.then(|| entry.lagging_since.unwrap_or(cx.now));
+            entry.sound_since = if lags { cx.now } else { entry.sound_since };
         }
     }
 
@@ -131,15 +145,35 @@ impl Roster {
             incarnation: cx.state().incarnation(node),
             presence: entry.presence(cx),
             strikes: reputation.strikes(node, cx.now),
-            on_probation: cx.now - entry.present_since
+            on_probation: cx.now - entry.present_since.max(entry.sound_since)
                 < reputation.probation(node, cx.now, cx.config.evict_after),
         };
         Survey {
             leader: cx.node(),
             nodes: cx.config.nodes().zip(&self.entries).map(vitals).collect(),
             broken_links: self.broken_links(cx),
+            straggler: self.straggler(cx),
             replicas: (0..cx.config.replicas).map(|replica| self.running(cx, replica)).collect(),
         }
+    }
+
+    /// A node that has lagged for a while, in a generation whose epochs have been slow meanwhile.
+    /// While a bulk load has no checkpoint behind it, starting again would cost more than it saves.
+    fn straggler(&self, cx: &Context) -> Option<NodeId> {
+        let members = |record: &GenerationRecord| -> Vec<(NodeId, &Entry)> {
+            record.members.iter().map(|it| (it.node, &self.entries[it.node.0 as usize])).collect()
+        };
+        if bulk_replay_time(cx) > cx.config.checkpoints.replay_budget {
+            return None;
+        }
+        cx.generations().find_map(|record| {
+            let members = members(record);
+            let mut seats = members.iter().filter_map(|(_, it)| it.report.as_ref()?.seat.as_ref());
+            seats.find(|it| it.generation == record.generation && it.slow_epochs >= SLOW_EPOCHS)?;
+            let lagging = members.iter().filter_map(|(node, it)| Some((it.lagging_since?, *node)));
+            let (since, node) = lagging.min()?;
+            (cx.now - since >= cx.config.evict_after * 3 / 4).then_some(node)
+        })
     }
 
     fn running(&self, cx: &Context, replica: u32) -> Running {

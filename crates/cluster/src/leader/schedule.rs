@@ -37,9 +37,13 @@ pub(super) fn should_checkpoint(
 
 /// About how long a new generation would take to catch up, after restoring.
 pub(super) fn replay_time(cx: &Context, announcer: &Announcer) -> Duration {
+    announcer.cost_since_checkpoint().max(bulk_replay_time(cx))
+}
+
+/// The same, judged by the amount of input alone.
+pub(super) fn bulk_replay_time(cx: &Context) -> Duration {
     let per_node = cx.state().retained_batch_bytes() as f64 / f64::from(cx.config.ledger.nodes);
-    let by_bytes = Duration::from_secs_f64(per_node / REPLAY_BYTES_PER_SECOND);
-    announcer.cost_since_checkpoint().max(by_bytes)
+    Duration::from_secs_f64(per_node / REPLAY_BYTES_PER_SECOND)
 }
 
 /// A guess at the next checkpoint's size: the last one's, or more if much input has come since.

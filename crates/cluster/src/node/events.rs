@@ -56,8 +56,9 @@ impl Node {
         let cx = &mut self.cx;
         match body {
             Body::Ledger(message) => cx.ledger.receive(from, message, cx.now),
-            Body::Ping => cx.send(from, Body::Pong),
-            Body::Pong => self.prober.answered(from),
+            Body::Ping { sent_micros } => cx.send(from, Body::Pong { sent_micros }),
+            Body::Pong { sent_micros: None } => self.prober.answered(from),
+            Body::Pong { sent_micros: Some(sent) } => self.stopwatch.answered(sent, cx.now),
             // A node that has not caught up takes no part in anything else.
             _ if self.open_at_start.is_none() => {}
             Body::Report(report) => {
@@ -102,8 +103,8 @@ impl Node {
             _ if self.open_at_start.is_none() => {}
             Fact::Closed(epoch) => self.announcer.closed(epoch, self.cx.now),
             Fact::Generation(record) => {
-                for node in Plan::of(&record).blamed {
-                    self.reputation.blame(node, self.cx.now);
+                for (node, offence) in Plan::of(&record).blamed {
+                    self.reputation.blame(node, offence, self.cx.now);
                 }
             }
             _ => {}

@@ -13,6 +13,7 @@ use crate::context::{Context, Waiter};
 use crate::door::Door;
 use crate::leader::{Leader, Reputation};
 use crate::lookup::{Answerer, Asker};
+use crate::pace::Stopwatch;
 use crate::probe::Prober;
 use crate::seat::Tenure;
 use crate::{
@@ -32,6 +33,7 @@ pub struct Node {
     asker: Asker,
     answerer: Answerer,
     prober: Prober,
+    stopwatch: Stopwatch,
     door: Door,
     reputation: Reputation,
     /// Present while this node holds a seat.
@@ -70,6 +72,7 @@ impl Node {
             asker: Asker::new(seed.wrapping_mul(0x9E37_79B9_7F4A_7C15)),
             answerer: Answerer::default(),
             prober: Prober::default(),
+            stopwatch: Stopwatch::default(),
             door: Door::default(),
             reputation: Reputation::default(),
             tenure: None,

@@ -118,10 +118,12 @@ impl Node {
                 seat: self.tenure.as_ref().map(|tenure| tenure.report(cx)),
                 unreachable: self.prober.unreachable(),
                 hears_more: self.prober.hears_more_than_the_leader(cx),
+                pace: self.stopwatch.pace(),
                 free_disk: self.free_disk,
                 mismatch: self.announcer.mismatch,
             };
             cx.send(leader, Body::Report(report));
+            self.stopwatch.ping(cx);
         }
     }
 
@@ -135,6 +137,8 @@ impl Node {
             || self.door.bulletin().door == Some(Backpressure::Disk);
         // Only a leader can act on what the pings find.
         self.prober.tick(cx, is_uneasy && cx.ledger.leader().is_some());
+        let (busy_workers, workers) = self.tenure.as_ref().map_or((0, 0), Tenure::load);
+        self.stopwatch.sample_load(busy_workers, workers);
         self.door.tick(cx.now);
         self.asker.tick(cx, &self.announcer);
         self.answerer.tick(cx);

@@ -35,6 +35,8 @@ pub(super) struct Closed {
     pub changes: u64,
     /// Whether this generation takes a checkpoint here.
     pub is_cut: bool,
+    /// When this seat learned of the close, unless the epoch is being replayed.
+    pub live_at: Option<Duration>,
 }
 
 /// The ledger no longer has the batches that come next.
@@ -90,6 +92,7 @@ impl Feeder {
                     batches: index as u64,
                     changes: record.rows,
                     is_cut: record.cut_for == Some(self.generation),
+                    live_at: (epoch >= self.live_from).then_some(cx.now),
                 }));
                 self.cursor = (epoch.next(), 0);
             } else {

@@ -45,6 +45,8 @@ pub(crate) struct Tenure {
     digest: u64,
     /// The last time that this seat had nothing to wait for, or completed an epoch.
     progressed_at: Duration,
+    /// How many epochs in a row have been slow.
+    slow_epochs: u32,
     /// Another replica's checkpoint trimmed something that this seat still needed.
     overtaken: bool,
 }
@@ -80,6 +82,7 @@ impl Tenure {
             unfinished: first_epoch,
             digest: sealed.and_then(|base| summary_of(base).pop()).map_or(0, |last| last.digest),
             progressed_at: cx.now,
+            slow_epochs: 0,
             overtaken: sealed.map(|base| base.cut()) != record.base,
             workers,
             seat,
@@ -118,7 +121,7 @@ impl Tenure {
         let mut list = Vec::new();
         for completion in self.seated.engine.take_completed() {
             let closed = self.closed.pop_front().filter(|closed| closed.epoch == completion.epoch);
-            let Closed { epoch, batches, changes, is_cut } =
+            let Closed { epoch, batches, changes, is_cut, live_at } =
                 closed.expect("epochs complete in order, and only once every seat has closed them");
             if is_cut && self.saver.is_none() {
                 // The engine has only now made a cut that was dropped while it was on its way.
@@ -127,6 +130,8 @@ impl Tenure {
             self.digest = self.digest.wrapping_add(completion.digest_change);
             self.unfinished = epoch.next();
             self.progressed_at = cx.now;
+            let was_slow = live_at.is_some_and(|at| cx.now - at > cx.config.slow_epoch);
+            self.slow_epochs = if was_slow { self.slow_epochs + 1 } else { 0 };
             let (digest, iterations) = (self.digest, completion.iterations);
             list.push(Announcement { epoch, digest, batches, changes, iterations });
         }
@@ -212,6 +217,11 @@ impl Tenure {
         cx.now - self.progressed_at > cx.config.evict_after / 5
     }
 
+    /// How many workers are busy, and of how many.
+    pub fn load(&self) -> (usize, usize) {
+        (self.seated.engine.busy_workers(), self.workers.len())
+    }
+
     pub fn is_congested(&self, cx: &Context) -> bool {
         self.seated.engine.backlog_bytes() as u64 > cx.config.max_backlog_bytes
     }
@@ -221,6 +231,7 @@ impl Tenure {
             generation: self.seated.generation,
             congested: self.is_congested(cx),
             overtaken: self.overtaken,
+            slow_epochs: self.slow_epochs,
             holdup: (self.seat == Seat(0) && self.is_stalled(cx)).then(|| self.holdup()),
         }
     }

@@ -10,8 +10,9 @@ const KEYS: u64 = 20;
 pub const ROWS_PER_EPOCH: u64 = BATCHES_PER_EPOCH * KEYS;
 
 /// Counts the rows of each key. The digest is the sum of the squares of the counts.
-pub fn dataflow() -> Dataflow {
-    Arc::new(|scope: &Scope| {
+/// The right `stride` is 1.
+pub fn counting_by(stride: u64) -> Dataflow {
+    Arc::new(move |scope: &Scope| {
         let counts = scope.keyed::<u64, u64>("counts");
         let rows_by_epoch = scope.keyed::<Epoch, u64>("rows");
         let history = rows_by_epoch.clone();
@@ -28,7 +29,7 @@ pub fn dataflow() -> Dataflow {
                     let mut counts = counts.lock();
                     let count = counts.get_or_insert_with(key, || 0);
                     step.add_to_digest(&capability, 2 * *count + 1);
-                    *count += 1;
+                    *count += stride;
                 }
             }
         });

@@ -148,6 +148,50 @@ fn a_flapping_node_is_soon_left_out() {
     assert!(world.generations.len() <= 6, "{:?}", world.generations);
 }
 
+/// Sends an epoch each second for a minute, and returns the nodes that then hold workers.
+fn seated_after_a_minute(world: &mut World, client: u32) -> Vec<u32> {
+    for _ in 0..60 {
+        let next = world.now + seconds(1);
+        world.send_epoch(client);
+        world.run_until(|world| world.now >= next);
+    }
+    world.seated(client)
+}
+
+#[test]
+fn a_node_with_a_slow_network_is_relieved_until_it_is_well() {
+    let mut world = World::new(3, |config| config.slow_epoch = Duration::from_millis(50));
+    let leader = world.leader(0);
+    world.slow_down((leader + 1) % 3, 1, 47);
+    assert!(!seated_after_a_minute(&mut world, leader).contains(&((leader + 1) % 3)));
+    assert_eq!(world.generations.len(), 2);
+    world.slow_down((leader + 1) % 3, 1, 1);
+    assert_eq!(seated_after_a_minute(&mut world, leader).len(), 3);
+}
+
+#[test]
+fn a_node_with_slow_workers_is_relieved_and_seldom_tried_again() {
+    let mut world = World::new(3, |_| {});
+    world.slow_down(2, 700, 1);
+    seated_after_a_minute(&mut world, 0);
+    assert_eq!(seated_after_a_minute(&mut world, 0), [0, 1]);
+    assert!(world.generations.len() <= 4, "{:?}", world.generations);
+}
+
+#[test]
+fn a_job_that_gives_two_digests_for_one_epoch_stops_the_announcements() {
+    let mut world = World::new(4, |config| config.replicas = 2);
+    world.finish_epochs(0, 2);
+    world.kill(3);
+    world.start_running(3, job::counting_by(2));
+    world.run_until(|world| {
+        (0..4).all(|node| world.node(node).vouches() == Err(Doubt::Mismatch(Epoch(0))))
+    });
+    world.send_epoch(0);
+    world.run_for(seconds(5));
+    assert_eq!(world.node(0).announcements().unannounced(), Epoch(2));
+}
+
 #[test]
 fn the_door_shuts_while_announcements_are_far_behind() {
     let mut world = World::new(3, |config| config.max_unannounced_epochs = 2);

@@ -7,13 +7,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidewater_cluster::*;
-use tidewater_dataflow::{Engine, Scratch, Wake};
+use tidewater_dataflow::{Dataflow, Engine, Scratch, Wake};
 use tidewater_progress::{Epoch, Generation};
 
 use crate::job;
 
 const STEP: Duration = Duration::from_millis(2);
-pub const WORKERS: u32 = 7;
+pub const WORKERS: u32 = 10;
 
 struct Polled;
 
@@ -36,6 +36,9 @@ struct Machine {
     inbox: VecDeque<(NodeId, Packet)>,
     answers: BTreeMap<Ticket, Result<Reply, Failure>>,
     paused: bool,
+    /// See [`World::slow_down`].
+    computes_every: u64,
+    listens_every: u64,
 }
 
 pub struct World {
@@ -68,11 +71,15 @@ impl World {
     }
 
     pub fn start(&mut self, node: u32) {
+        self.start_running(node, job::counting_by(1));
+    }
+
+    pub fn start_running(&mut self, node: u32, dataflow: Dataflow) {
         let mut config = Config::new(NodeId(node), self.machines.len() as u32, WORKERS);
         config.checkpoints.chunk_bytes = 256;
         (self.tune)(&mut config);
-        let build: BuildEngine = Box::new(|setup| {
-            Engine::new(&job::dataflow(), setup, Arc::new(Polled)).map_err(|it| it.to_string())
+        let build: BuildEngine = Box::new(move |setup| {
+            Engine::new(&dataflow, setup, Arc::new(Polled)).map_err(|it| it.to_string())
         });
         self.starts += 1;
         let machine = &mut self.machines[node as usize];
@@ -87,6 +94,12 @@ impl World {
 
     pub fn pause(&mut self, node: u32, paused: bool) {
         self.machines[node as usize].paused = paused;
+    }
+
+    /// Has a node's workers run, and its packets arrive, only once in so many steps.
+    pub fn slow_down(&mut self, node: u32, computes_every: u64, listens_every: u64) {
+        let machine = &mut self.machines[node as usize];
+        (machine.computes_every, machine.listens_every) = (computes_every, listens_every);
     }
 
     pub fn node(&self, node: u32) -> &Node {
@@ -178,7 +191,10 @@ impl Machine {
     fn step(&mut self, now: Duration, expected: &[u64]) -> Vec<(NodeId, Packet)> {
         let mut sent = Vec::new();
         let Some(node) = self.node.as_mut().filter(|_| !self.paused) else { return sent };
-        for (from, packet) in self.inbox.drain(..) {
+        let is_turn =
+            |every: u64| ((now.as_millis() / STEP.as_millis()) as u64).is_multiple_of(every.max(1));
+        let arrived = if is_turn(self.listens_every) { self.inbox.len() } else { 0 };
+        for (from, packet) in self.inbox.drain(..arrived) {
             match (packet, &self.seated) {
                 (Packet::Control(message), _) => node.receive(from, message, now),
                 (Packet::Dataflow(bytes), Some(seated)) => {
@@ -190,7 +206,7 @@ impl Machine {
             }
         }
         if let Some(seated) = &self.seated {
-            while seated.engine.work(&mut Scratch::default()) {}
+            while is_turn(self.computes_every) && seated.engine.work(&mut Scratch::default()) {}
             for (seat, bytes) in seated.engine.flush(now).packets {
                 sent.push((seated.node_of(seat), Packet::Dataflow(bytes)));
             }
