@@ -118,6 +118,9 @@ impl World {
             self.coverage.count("generations");
             let running = self.process(id).node.status().generations;
             self.coverage.add("generations beside another replica", u64::from(running.len() > 1));
+            let newest = running.iter().max_by_key(|it| it.generation);
+            let relieves = newest.is_some_and(|it| it.reason.contains("slower"));
+            self.coverage.add("generations that relieve a slow node", u64::from(relieves));
             self.tell(format_args!("generations: {running:?}"));
         }
         if after.sealed != before.sealed {
