@@ -47,6 +47,13 @@ fn every_promise_holds_through_storms_that_exercise_every_kind_of_recovery() {
 }
 
 #[test]
+fn every_promise_holds_while_a_straggler_is_being_relieved() {
+    let (failures, coverage) = explore(&Arguments { straggler: true, ..first_seeds(100) }, None);
+    assert_eq!(failures, []);
+    assert!(coverage.runs_with("generations that relieve a slow node") > 0);
+}
+
+#[test]
 fn seeds_that_once_failed_pass() {
     for &(edition, ending, seeds) in ONCE_FAILED {
         let arguments = Arguments { edition: Some(edition), ending, ..Arguments::default() };

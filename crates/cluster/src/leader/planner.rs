@@ -165,7 +165,7 @@ impl Survey {
 
     /// Whether the node is here, and can reach the others.
     fn is_fit(&self, node: NodeId, severed: &BTreeSet<NodeId>) -> bool {
-self.is_there(node) && !severed.contains(&node)
+        self.is_there(node) && !severed.contains(&node)
     }
 
     /// The straggler, if it can be spared. When several nodes seem slow in turn, the fault is not

@@ -52,6 +52,9 @@ pub struct Arguments {
     /// Leave out the faults that were added after this edition of the simulator
     #[arg(long, value_name = "N")]
     pub edition: Option<u32>,
+    /// Make one machine of each run slow from start to finish
+    #[arg(long)]
+    pub straggler: bool,
     /// Tell the story of a run on standard error
     #[arg(long, value_name = "DETAIL", num_args = 0..=1, default_missing_value = "story")]
     pub trace: Option<Trace>,
@@ -60,7 +63,8 @@ pub struct Arguments {
 impl Arguments {
     /// What `seed` stands for, under these flags.
     pub fn scenario(&self, seed: u64, bug: Option<Bug>) -> Scenario {
-        let drawn = Scenario::stormy(seed, self.options.machines, self.options.workers);
+        let mut drawn = Scenario::stormy(seed, self.options.machines, self.options.workers);
+        drawn.hardware.straggler = drawn.nodes().last().filter(|_| self.straggler);
         let (ending, edition) =
             (self.ending.unwrap_or(drawn.ending), self.edition.unwrap_or(drawn.edition));
         Scenario { bug, trace: self.trace, ending, edition, ..drawn }
@@ -104,6 +108,7 @@ pub fn simulate(arguments: &Arguments) -> Result<bool, String> {
     let flags = [
         arguments.ending.map(|ending| format!(" --ending {ending}")),
         arguments.edition.map(|edition| format!(" --edition {edition}")),
+        arguments.straggler.then(|| " --straggler".to_owned()),
     ];
     let flags: String = flags.into_iter().flatten().collect();
     summary.print(&format!("cluster{flags}"), options, &failures);

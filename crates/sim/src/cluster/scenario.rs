@@ -74,6 +74,8 @@ pub(super) struct Hardware {
     /// The longest that a step, and a use of the disk, normally take.
     pub step_time: Duration,
     pub disk_time: Duration,
+    /// A machine whose packets are always late, even once the faults have stopped.
+    pub straggler: Option<NodeId>,
 }
 
 /// The faults that strike.
@@ -135,6 +137,7 @@ impl Scenario {
             echo: 0.0,
             step_time: micros(100),
             disk_time: millis(2),
+            straggler: None,
         };
         let (ending, storm) = (Ending::Destroyed, Storm::default());
         Scenario {
@@ -226,6 +229,7 @@ impl Hardware {
             echo: dice.pick(&[0.0, 0.0, 0.001, 0.02]),
             step_time: dice.spread(micros(20), millis(2)),
             disk_time: dice.spread(micros(200), millis(50)),
+            straggler: None,
         }
     }
 }

@@ -9,6 +9,9 @@ use tidewater_cluster::NodeId;
 use crate::cluster::dice::{Dice, millis, seconds};
 use crate::cluster::scenario::{Hardware, Scenario};
 
+/// Enough to make every epoch slow, and too little to look like a failure.
+const STRAGGLER_LAG: Duration = Duration::from_millis(150);
+
 /// One direction between two machines.
 #[derive(Clone, Default)]
 pub struct Link {
@@ -51,7 +54,8 @@ impl Network {
             return None;
         }
         let delay = self.hardware.latency + self.dice.up_to(self.hardware.jitter);
-        let mut arrival = now.max(link.stalled_until) + delay;
+        let lag = STRAGGLER_LAG * u32::from(self.hardware.straggler == Some(from));
+        let mut arrival = now.max(link.stalled_until) + delay + lag;
         if self.hardware.is_ordered {
             arrival = arrival.max(link.last_arrival);
             link.last_arrival = arrival;
