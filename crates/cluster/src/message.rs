@@ -21,7 +21,7 @@ pub struct Message(pub(crate) Body);
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Body {
     Ledger(ledger::Message),
-    Report(Report),
+    Report(Box<Report>),
     Bulletin(Bulletin),
     /// The time, if the sender wants to measure the round trip, is only echoed.
     Ping {

@@ -63,7 +63,7 @@ impl Node {
             _ if self.open_at_start.is_none() => {}
             Body::Report(report) => {
                 if let Some(leader) = &mut self.leader {
-                    leader.receive(cx, from, report, &self.announcer);
+                    leader.receive(cx, from, *report, &self.announcer);
                 }
             }
             Body::Bulletin(bulletin) => self.on_bulletin(from, bulletin),

@@ -122,7 +122,7 @@ impl Node {
                 free_disk: self.free_disk,
                 mismatch: self.announcer.mismatch,
             };
-            cx.send(leader, Body::Report(report));
+            cx.send(leader, Body::Report(Box::new(report)));
             self.stopwatch.ping(cx);
         }
     }
