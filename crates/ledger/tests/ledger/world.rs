@@ -35,6 +35,8 @@ pub fn acknowledged(epoch: u64) -> Answer {
 pub struct Asked(usize, u64, Ticket);
 
 enum Event {
+    /// A message that has reached a machine, and one that the machine has had time to take in.
+    Packet(NodeId, Vec<u8>),
     Message(NodeId, Vec<u8>),
     Disk(u64, DiskId, DiskRequest),
     Task(u64, Task),
@@ -50,6 +52,7 @@ pub struct Machine {
     pub stopped: Option<String>,
     pub paused_until: Duration,
     pub packets_sent: u64,
+    busy_until: Duration,
     run: u64,
     wake_at: Option<Duration>,
 }
@@ -64,6 +67,9 @@ pub struct World {
     /// The chance that a message is lost. Others are repeated, or held for seconds, less often.
     pub loss: f64,
     pub slowest_sync: Duration,
+    pub hop: Duration,
+    /// How long a machine is busy with each packet that it sends or receives.
+    pub packet_cost: Duration,
     pub answers: BTreeMap<Asked, Answer>,
     events: BTreeMap<(Duration, u64), (usize, Event)>,
     scheduled: u64,
@@ -92,6 +98,8 @@ impl World {
             cuts: BTreeSet::new(),
             loss: 0.0,
             slowest_sync: millis(2),
+            hop: millis(1),
+            packet_cost: Duration::ZERO,
             answers: BTreeMap::new(),
             events: BTreeMap::new(),
             scheduled: 0,
@@ -239,7 +247,12 @@ impl World {
             return true;
         }
         match event {
-            Event::Message(from, bytes) => {
+            Event::Packet(from, bytes) if !self.packet_cost.is_zero() => {
+                let delay = self.occupy(node);
+                self.schedule(delay, node, Event::Message(from, bytes));
+                return true;
+            }
+            Event::Packet(from, bytes) | Event::Message(from, bytes) => {
                 ledger.receive(from, borsh::from_slice(&bytes).unwrap(), now);
             }
             Event::Disk(run, id, request) if run == machine.run => {
@@ -293,14 +306,21 @@ impl World {
         if self.cuts.contains(&(from, to)) || self.rng.gen_bool(self.loss) {
             return;
         }
-        let event = || Event::Message(NodeId(from as u32), borsh::to_vec(message).unwrap());
+        let event = || Event::Packet(NodeId(from as u32), borsh::to_vec(message).unwrap());
         let jitter = if self.loss > 0.0 { millis(5) } else { Duration::ZERO };
-        let delay = millis(1) + self.rng.gen_range(Duration::ZERO..=jitter);
+        let delay = self.occupy(from) + self.hop + self.rng.gen_range(Duration::ZERO..=jitter);
         self.schedule(delay, to, event());
         if self.rng.gen_bool(self.loss / 2.0) {
             let delay = self.rng.gen_range(Duration::ZERO..seconds(8));
             self.schedule(delay, to, event());
         }
+    }
+
+    /// Charges a machine for a packet, and says how long it will be until that is dealt with.
+    fn occupy(&mut self, node: usize) -> Duration {
+        let busy_until = &mut self.machines[node].busy_until;
+        *busy_until = self.now.max(*busy_until) + self.packet_cost;
+        *busy_until - self.now
     }
 
     fn schedule(&mut self, delay: Duration, node: usize, event: Event) {
