@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::NodeId;
+use crate::{NodeId, Urgency};
 
 /// How one node's ledger is set up.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -100,25 +100,31 @@ impl Config {
 
     /// How many nodes must hold a fragment so that every majority has the `needed` that decode.
     /// Never fewer than a majority, which gives a cluster of two a second copy.
-    pub(crate) fn holders_required(&self, needed: u32) -> u32 {
+    pub fn holders_required(&self, needed: u32) -> u32 {
         if planted!(self, TooFewFragments) {
             return needed;
         }
         (needed + self.minority()).max(self.majority())
     }
 
-    /// How many fragments should be needed to decode a blob that `usable` nodes can store.
+    /// How many fragments are needed to decode a blob that is written while `usable` nodes can
+    /// store it. Each node stores that fraction of it. `None` if they are not a majority.
     ///
-    /// More means smaller fragments but more holders to wait for. We spend half of the margin on
-    /// each, which in a healthy cluster means a quarter of the nodes may be slow.
-    pub(crate) fn fragments_needed(&self, usable: u32) -> Option<u32> {
+    /// More means smaller fragments but more holders to wait for. In a healthy cluster a batch
+    /// leaves a quarter of the nodes free to be slow. Nobody waits for a checkpoint's chunks, so
+    /// they leave only a sixteenth.
+    pub fn fragments_needed(&self, usable: u32, urgency: Urgency) -> Option<u32> {
         if usable < self.majority() {
             return None;
         }
         let margin = usable - self.minority();
         // The log waits for a majority anyway, so whatever a majority can hold costs no waiting.
         let free = if self.nodes > 2 { self.majority() - self.minority() } else { 1 };
-        Some(margin.div_ceil(2).max(free))
+        let spare = match urgency {
+            Urgency::Urgent => margin / 2,
+            Urgency::Bulk => (self.nodes / 16).max(1).min(margin / 2),
+        };
+        Some((margin - spare).max(free))
     }
 }
 
@@ -128,11 +134,11 @@ mod tests {
 
     #[test]
     fn every_majority_can_decode_and_the_usable_nodes_are_enough_to_write() {
-        for nodes in 1..=200 {
+        for (nodes, urgency) in (1..=200).flat_map(|n| [(n, Urgency::Urgent), (n, Urgency::Bulk)]) {
             let config = Config::new(NodeId(0), nodes);
-            assert_eq!(config.fragments_needed(config.majority() - 1), None);
+            assert_eq!(config.fragments_needed(config.majority() - 1, urgency), None);
             for usable in config.majority()..=nodes {
-                let needed = config.fragments_needed(usable).unwrap();
+                let needed = config.fragments_needed(usable, urgency).unwrap();
                 let holders = config.holders_required(needed);
                 assert!(holders <= usable, "{usable} of {nodes}");
                 assert!(holders - config.minority() >= needed, "{usable} of {nodes}");

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use tidewater_ledger::State;
+use tidewater_ledger::{State, Urgency};
 
 use super::roster::Roster;
 use crate::announcer::Announcer;
@@ -55,8 +55,7 @@ fn expected_checkpoint_bytes(state: &State) -> u64 {
 /// How much more data the cluster can store. With `k` fragments to decode, each holder stores
 /// one `k`th, and `k` more holders are needed than there are nodes in a minority.
 fn room(cx: &Context, roster: &Roster) -> u64 {
-    let nodes = cx.config.ledger.nodes as usize;
-    let minority = nodes - cx.config.majority();
-    let k = roster.present().saturating_sub(minority).clamp(1, (nodes / 4).max(1));
-    roster.free_disk_of(cx, k + minority).saturating_mul(k as u64)
+    let ledger = &cx.config.ledger;
+    let k = ledger.fragments_needed(roster.present() as u32, Urgency::Bulk).unwrap_or(1);
+    roster.free_disk_of(cx, ledger.holders_required(k) as usize).saturating_mul(k.into())
 }

@@ -121,11 +121,13 @@ impl Writer {
             return;
         }
         let Some(incarnation) = context.incarnation else { return };
-        let needed = context.config.fragments_needed(self.usable(context).len());
-        // With too few nodes to count on, try them all anyway: some may have recovered.
-        let last_resort = (context.reachable.len() >= context.config.majority()).then_some(1);
-        let Some(needed) = needed.or(last_resort) else { return };
+        if context.reachable.len() < context.config.majority() {
+            return;
+        }
+        let usable = self.usable(context).len();
         while let Some((content, deadline)) = self.unplaced.pop_front() {
+            // With too few nodes to count on, try them all anyway: some may have recovered.
+            let needed = context.config.fragments_needed(usable, content.urgency()).unwrap_or(1);
             self.encode(content, deadline, (incarnation, needed), context);
         }
     }
@@ -232,11 +234,13 @@ impl Writer {
     /// Ends an attempt that is overdue or hopeless, and begins another if one could do better.
     fn review(&mut self, blob: BlobId, context: &mut Context) {
         let usable = self.usable(context);
-        let Some(Write { coding, deadline, attempt: Some(attempt), .. }) = self.writes.get(&blob)
+        let Some(Write { content, coding, deadline, attempt: Some(attempt) }) =
+            self.writes.get(&blob)
         else {
             return;
         };
-        let sturdier = context.config.fragments_needed(usable.len()).unwrap_or(1) < coding.needed;
+        let needed_now = context.config.fragments_needed(usable.len(), content.urgency());
+        let sturdier = needed_now.unwrap_or(1) < coding.needed;
         let is_overdue = context.now >= *deadline;
         let should_retry = !is_overdue && sturdier && !attempt.can_succeed(&usable, context);
         let everyone = context.config.everyone().collect();

@@ -1,15 +1,14 @@
 //! What only the leader does: gather commands into entries, spread the commit index, keep the
 //! clock and the epoch timer, and notice who is there.
 //!
-//! An entry costs the leader a packet to and from every node, however little it holds. So commands
-//! wait while one entry is in flight and then share the next, which also carries the news that
-//! the first has committed. When there is no next entry, that news goes at once to those who wait
-//! for it: everyone for a close, but only its origin for a batch.
+//! News of a commit rides on the next entry if one is leaving. If not, it goes at once to the nodes
+//! that wait for it, and to the rest with the next heartbeat.
 
 use std::collections::BTreeMap;
-use std::mem;
+
 use std::time::Duration;
 
+use super::group_commit::GroupCommit;
 use super::replica::Replica;
 use super::wire::{Kind, RaftMessage};
 use crate::effect::Outbox;
@@ -21,22 +20,19 @@ use crate::{Config, NodeId};
 /// How often the ledger's clock advances.
 const TICK: Duration = Duration::from_secs(1);
 
-/// Commands beyond this are dropped, and their senders try again.
-const MAX_WAITING: usize = 16_384;
-
 pub(super) struct Leader {
     pub term: u64,
     since: Duration,
     /// Until when each node counts as reachable.
     leases: Vec<Duration>,
     pub reachable: NodeSet,
-    waiting: Vec<Command>,
+    pub waiting: GroupCommit,
     /// The commit index that has been sent to all who wait for it.
     spread: u64,
     /// The entries in flight that only some nodes wait for, and those nodes.
     audiences: BTreeMap<u64, NodeSet>,
     next_tick: Duration,
-    pub next_close: Option<Duration>,
+    next_close: Option<Duration>,
     snapshots_sent: BTreeMap<NodeId, Duration>,
 }
 
@@ -50,7 +46,7 @@ impl Leader {
             since: now,
             leases: config.everyone().map(lease).collect(),
             reachable: NodeSet::default(),
-            waiting: Vec::new(),
+            waiting: GroupCommit::default(),
             spread: 0,
             audiences: BTreeMap::new(),
             next_tick: now + TICK,
@@ -64,10 +60,9 @@ impl Leader {
         self.reachable.insert(follower);
     }
 
-    pub fn enqueue(&mut self, commands: Vec<Command>) {
-        if self.waiting.len() < MAX_WAITING {
-            self.waiting.extend(commands);
-        }
+    pub fn wake_at(&self, replica: &Replica) -> Duration {
+        let timers = self.waiting.due(replica.in_flight()).into_iter().chain(self.next_close);
+        timers.min().unwrap_or(Duration::MAX)
     }
 
     pub fn has_lost_majority(&self, config: &Config, now: Duration) -> bool {
@@ -93,7 +88,7 @@ impl Leader {
         }
         if now >= self.next_tick {
             self.next_tick = now + TICK;
-            self.waiting.push(Command::Tick);
+            self.waiting.add(Command::Tick, config, now);
         }
         self.resend_lost_snapshots(replica, config, now);
     }
@@ -119,15 +114,14 @@ impl Leader {
         if let (Some(due), Some(every)) = (self.next_close, config.epoch_every)
             && now >= due
         {
-            self.waiting.push(Command::CloseOpenEpoch);
+            self.waiting.add(Command::CloseOpenEpoch, config, now);
             // Keep to the beat, but do not make up for a pause with a burst of empty epochs.
             self.next_close = Some(if now < due + every { due + every } else { now + every });
         }
         let commit = replica.commit();
-        let in_flight = replica.last().index - commit.index;
-        let may_overlap = || in_flight == 1 && self.waiting.iter().any(Command::closes_an_epoch);
-        if !self.waiting.is_empty() && (in_flight == 0 || may_overlap()) {
-            self.propose(replica);
+        if let Some(group) = self.waiting.take_if_due(replica.in_flight(), now) {
+            replica.propose(encode(&group.commands));
+            self.audiences.extend(group.audience.map(|nodes| (replica.last().index, nodes)));
         } else if commit.index > self.spread {
             let is_waiting =
                 |&node: &NodeId| node != config.node && self.waits_for(node, commit.index);
@@ -137,15 +131,6 @@ impl Leader {
         }
         self.spread = commit.index;
         self.audiences.retain(|&index, _| index > commit.index);
-    }
-
-    fn propose(&mut self, replica: &mut Replica) {
-        let commands = mem::take(&mut self.waiting);
-        replica.propose(encode(&commands));
-        if commands.iter().all(Command::is_private) {
-            let origins = commands.iter().filter_map(Command::origin).collect();
-            self.audiences.insert(replica.last().index, origins);
-        }
     }
 
     fn waits_for(&self, node: NodeId, commit: u64) -> bool {

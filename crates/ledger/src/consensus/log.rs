@@ -141,9 +141,9 @@ impl Log {
 
     /// Whether a snapshot at `applied` is worth writing. Waiting until the entries outweigh the
     /// last one keeps the cost of a large state in proportion to the traffic.
-    pub(super) fn wants_snapshot(&self, applied: u64, every: u64) -> bool {
-        applied >= self.snapshot.at.index + every.max(1)
-            && self.bytes_since_snapshot >= self.snapshot.state.len()
+    pub(super) fn wants_snapshot(&self, applied: u64, every: u64, stagger: f64) -> bool {
+        (applied - self.snapshot.at.index) as f64 >= every.max(1) as f64 * stagger
+            && self.bytes_since_snapshot as f64 >= self.snapshot.state.len() as f64 * stagger
     }
 
     /// Replaces the stored entries through `index` with the state that they led to.

@@ -4,6 +4,7 @@
 //! give up on a leader, and when a leader gives up on itself.
 
 mod election_timer;
+mod group_commit;
 mod leader;
 mod log;
 mod replica;
@@ -98,7 +99,7 @@ impl Consensus {
 
     pub fn wake_at(&self) -> Duration {
         match &self.leading {
-            Some(leader) => leader.next_close.unwrap_or(Duration::MAX),
+            Some(leader) => leader.wake_at(&self.replica),
             None => self.timer.due,
         }
     }
@@ -113,9 +114,9 @@ impl Consensus {
     }
 
     /// Takes commands for the log, if this node leads.
-    pub fn enqueue(&mut self, commands: Vec<Command>) {
+    pub fn enqueue(&mut self, commands: Vec<Command>, now: Duration) {
         if let Some(leader) = &mut self.leading {
-            leader.enqueue(commands);
+            commands.into_iter().for_each(|command| leader.waiting.add(command, &self.config, now));
         }
     }
 
@@ -235,7 +236,9 @@ impl Consensus {
     /// Trims the log behind `state`, if it has grown long enough.
     pub fn compact(&mut self, state: &State, writer: &mut LogWriter) {
         let (log, every) = (self.replica.log(), self.config.snapshot_every);
-        if log.wants_snapshot(state.applied(), every) {
+        // Were all nodes to write a snapshot at once, the next commit would wait for it.
+        let stagger = 1.0 + f64::from(self.config.node.0) / f64::from(4 * self.config.nodes);
+        if log.wants_snapshot(state.applied(), every, stagger) {
             self.replica.compact(state.applied(), encode(state).into(), every / 2, writer);
         }
     }

@@ -70,6 +70,11 @@ impl Replica {
         Position { term, index }
     }
 
+    /// How many entries are not known to have committed.
+    pub fn in_flight(&self) -> u64 {
+        self.last().index - self.commit().index
+    }
+
     pub fn log(&self) -> &Log {
         self.raft.store()
     }

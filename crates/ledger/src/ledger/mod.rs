@@ -104,7 +104,7 @@ impl Ledger {
             Body::Raft(message) => {
                 self.consensus.receive(from, message, self.rights(), self.now, &mut self.out);
             }
-            Body::Propose(commands) => self.consensus.enqueue(commands),
+            Body::Propose(commands) => self.consensus.enqueue(commands, self.now),
             Body::Fragment(message) => {
                 let (blobs, mut context) = self.blobs();
                 blobs.receive(from, message, &mut context);

@@ -20,26 +20,6 @@ pub(crate) enum Command {
     Request { origin: Member, serial: u64, floor: u64, action: Action },
 }
 
-impl Command {
-    /// Whether only its origin is waiting for it. Others can hear of it with the next entry.
-    pub fn is_private(&self) -> bool {
-        use Action::*;
-        matches!(
-            self,
-            Self::Tick | Self::Request { action: Nothing | Batches { .. } | Chunk { .. }, .. }
-        )
-    }
-
-    pub fn origin(&self) -> Option<NodeId> {
-        if let Self::Request { origin, .. } = self { Some(origin.node) } else { None }
-    }
-
-    /// Whether an announcement may be waiting for it.
-    pub fn closes_an_epoch(&self) -> bool {
-        matches!(self, Self::CloseOpenEpoch | Self::Request { action: Action::Close { .. }, .. })
-    }
-}
-
 /// Settings that steer the state. The first node to start sets them for good, so that nodes whose
 /// configurations differ cannot drift apart.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
