@@ -1,0 +1,153 @@
+//! What a worker knows about one of its accounts.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_dataflow::WorkerId;
+
+use super::id_set::IdSet;
+use crate::mix;
+
+/// An account with no record is [`Place::Alone`], and has no links.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct Account {
+    pub place: Place,
+    pub links: IdSet,
+}
+
+/// Where an account stands. Between epochs it is `Alone`, `Small`, or `Held` and at rest.
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub enum Place {
+    /// It is a ring by itself.
+    #[default]
+    Alone,
+    /// It is in the small ring of this name.
+    Small(u64),
+    /// It is in the tree of a large ring.
+    Held(Hold),
+    /// It fell out of its tree in this epoch, and has been gathered into this piece.
+    Lost(Piece),
+    /// It is in a region too large to gather, and will take its label from a flood.
+    Adrift,
+    /// It is in the initial graph, and nothing has reached it yet.
+    Dormant,
+}
+
+/// An account's position in the tree of a large ring.
+///
+/// Every account but the anchor has a link to its parent, which is in the same ring and has a
+/// lower rank. So parents lead to the anchor, and that is the proof that the ring is connected.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Hold {
+    pub ring: Handle,
+    /// The anchor is its own parent.
+    pub parent: u64,
+    /// Never rises while the account stays held in one ring, so old news of it is safe to use.
+    pub rank: u32,
+    pub phase: Phase,
+}
+
+/// What a held account has been through in this epoch.
+#[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub enum Phase {
+    /// It is in the ring that it began the epoch in.
+    AtRest,
+    /// Its parent has gone, and it is looking for another.
+    Orphaned,
+    /// A solved piece put it in a ring of this weight.
+    Placed(Weight),
+    /// It has a label of this weight, which all of its neighbours have heard or are about to.
+    Flooding(Weight),
+}
+
+/// Identifies a large ring whatever its members, so that a new name need not reach them.
+/// No handle is ever used twice.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
+pub struct Handle(pub u64);
+
+/// A large ring's size on a logarithmic scale. When two rings meet, the heavier keeps its label.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+)]
+pub struct Weight(u8);
+
+/// Which ring an account is in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Label {
+    /// The name of a small ring, or the account's own id if it is alone.
+    Name(u64),
+    /// The handle of a large ring.
+    Handle(Handle),
+}
+
+/// Loose accounts that are to be solved together, on the worker of the account `id`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Piece {
+    pub origin: Origin,
+    pub id: u64,
+}
+
+/// What a piece starts from. When two pieces unite, the kind with less to send goes to the other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Origin {
+    /// An account that was alone.
+    Alone,
+    /// The account at which a loss began.
+    Loss,
+    /// The small ring of that name.
+    SmallRing,
+}
+
+impl Place {
+    /// The label of the account `id`, unless it is between rings.
+    pub fn label(&self, id: u64) -> Option<Label> {
+        match *self {
+            Self::Alone | Self::Dormant => Some(Label::Name(id)),
+            Self::Small(name) => Some(Label::Name(name)),
+            Self::Held(hold) => Some(Label::Handle(hold.ring)),
+            Self::Lost(_) | Self::Adrift => None,
+        }
+    }
+
+    /// The piece that the account `id` belongs to, if it is loose.
+    pub fn piece(&self, id: u64) -> Option<Piece> {
+        match *self {
+            Self::Alone => Some(Piece { origin: Origin::Alone, id }),
+            Self::Small(name) => Some(Piece { origin: Origin::SmallRing, id: name }),
+            Self::Lost(piece) => Some(piece),
+            Self::Held(_) | Self::Adrift | Self::Dormant => None,
+        }
+    }
+
+    /// Whether the account has been loose since the epoch began.
+    pub fn is_small(&self) -> bool {
+        matches!(self, Self::Alone | Self::Small(_))
+    }
+}
+
+impl Handle {
+    /// The worker that made this handle, and keeps its ring's name and size.
+    pub fn home(self, workers: u32) -> WorkerId {
+        WorkerId((self.0 % u64::from(workers)) as u32)
+    }
+
+    /// A total order on large rings. Ties between weights are broken as if at random, so that a
+    /// flood relabels an account only a logarithmic number of times, even along a chain.
+    pub fn priority(self, weight: Weight) -> (Weight, u64) {
+        (weight, mix(self.0))
+    }
+}
+
+impl Weight {
+    /// Two steps for each doubling.
+    pub fn of(size: u64) -> Self {
+        Self(u128::from(size.max(1)).pow(2).ilog2() as u8)
+    }
+
+    /// This weight, or that of `size` if it is well out. The slack keeps a ring that hovers at a
+    /// boundary from telling every worker in every epoch.
+    pub fn revised(self, size: u64) -> Self {
+        let exact = Self::of(size);
+        if exact.0.abs_diff(self.0) > 1 { exact } else { self }
+    }
+}

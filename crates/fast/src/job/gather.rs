@@ -1,0 +1,114 @@
+//! Brings each connected region of loose accounts together on one worker.
+//!
+//! This is union-find by post. Of two pieces that touch, the one that comes first in a fixed,
+//! seemingly random order sends all it has to the other, and forwards whatever comes later. A new
+//! chain of `n` accounts is therefore gathered in about `log n` hops, not `n`.
+//!
+//! Gathering too much is harmless, since the solver looks at which links really exist. So nothing
+//! is ever undone, and all of it can happen before the epoch closes.
+
+use std::hash::BuildHasher;
+
+use super::account::{Origin, Piece};
+use super::message::{Fact, Message};
+use super::worker::Worker;
+
+/// A piece, on its own worker.
+pub struct Gathering {
+    pub origin: Origin,
+    /// The size of all the facts that have come here, whether kept or forwarded.
+    size: usize,
+    pub fate: Fate,
+}
+
+/// What a piece does with its facts.
+pub enum Fate {
+    /// Keeps them, to be solved here. The ring or lone account that it starts from is left out.
+    Keeps(Vec<Fact>),
+    /// Sends them to a later piece.
+    Forwards(Piece),
+    /// Sets their accounts adrift.
+    Spills,
+}
+
+impl Worker<'_> {
+    pub(super) fn gather(&mut self, piece: Piece, fact: Fact) {
+        let limit = self.limits.piece;
+        let gathering = self.gathering(piece);
+        gathering.size += fact.size();
+        // Forwarders count too, so that a region of any size sends little to any one worker.
+        let overflows = gathering.size > limit;
+        match &mut gathering.fate {
+            Fate::Keeps(facts) => facts.push(fact),
+            &mut Fate::Forwards(piece) => self.send(Message::Gather { piece, fact }),
+            Fate::Spills => return self.release(&fact),
+        }
+        if overflows {
+            self.spill(piece);
+        }
+    }
+
+    /// Sees to it that two pieces end up as one.
+    pub(super) fn unite(&mut self, one: Piece, other: Piece) {
+        if one != other {
+            let order = |piece: Piece| (piece.origin, self.hasher.hash_one(piece.id), piece.id);
+            let (low, high) = if order(one) < order(other) { (one, other) } else { (other, one) };
+            self.send(Message::Unite { low, high });
+        }
+    }
+
+    pub(super) fn give_way(&mut self, low: Piece, high: Piece) {
+        let gathering = self.gathering(low);
+        match &mut gathering.fate {
+            Fate::Keeps(facts) => {
+                let facts = std::mem::take(facts);
+                gathering.fate = Fate::Forwards(high);
+                for fact in self.first_fact(low).into_iter().chain(facts) {
+                    self.send(Message::Gather { piece: high, fact });
+                }
+            }
+            &mut Fate::Forwards(next) => self.unite(next, high),
+            // Its accounts will tell their neighbours that they are adrift.
+            Fate::Spills => {}
+        }
+    }
+
+    pub(super) fn spill(&mut self, piece: Piece) {
+        match std::mem::replace(&mut self.gathering(piece).fate, Fate::Spills) {
+            Fate::Keeps(facts) => {
+                self.first_fact(piece)
+                    .into_iter()
+                    .chain(facts)
+                    .for_each(|fact| self.release(&fact));
+            }
+            Fate::Forwards(piece) => self.send(Message::Spill { piece }),
+            Fate::Spills => {}
+        }
+    }
+
+    /// The ring or lone account that a piece starts from.
+    pub(super) fn first_fact(&self, piece: Piece) -> Option<Fact> {
+        match piece.origin {
+            Origin::Alone => Some(Fact::Alone(piece.id)),
+            Origin::Loss => None,
+            Origin::SmallRing => {
+                let ring = self.tables.small_rings.get(&piece.id);
+                Some(Fact::SmallRing(ring.expect("a ring is kept where its name is").clone()))
+            }
+        }
+    }
+
+    fn release(&mut self, fact: &Fact) {
+        if let Fact::SmallRing(ring) = fact {
+            self.send(Message::Keep { name: ring.members[0], ring: None });
+        }
+        for &to in fact.members() {
+            self.send(Message::Release { to });
+        }
+    }
+
+    fn gathering(&mut self, piece: Piece) -> &mut Gathering {
+        let fresh = || Gathering { origin: piece.origin, size: 0, fate: Fate::Keeps(Vec::new()) };
+        self.work.gatherings.entry(piece.id).or_insert_with(fresh)
+    }
+}

@@ -1,0 +1,38 @@
+//! The sizes at which the job changes its approach. No answer depends on them, only its cost, so
+//! the tests shrink them until graphs of a dozen accounts take every path.
+
+/// Thresholds for the job. The defaults suit any number of workers.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// The most members of a small ring: at least 2, and at most 256.
+    pub small_ring: usize,
+    /// The most accounts, links and offers that are gathered in one place before a piece spills.
+    pub piece: usize,
+    /// How wide a loss may fan out from its origin and still be gathered there.
+    pub spread: u32,
+    /// The most ids under one key of the state: at least 2.
+    pub page: usize,
+    /// How many neighbours an orphan asks at first. Each later try asks this many times more.
+    pub first_asked: usize,
+    /// How many messages all workers together may broadcast before waiting for them to arrive.
+    pub in_flight: usize,
+    /// How many accounts of the initial graph all workers together wake in one pass.
+    pub woken: usize,
+    /// Roughly how many messages a worker handles before it gives its thread back.
+    pub step: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            small_ring: 256,
+            piece: 1 << 16,
+            spread: 1 << 18,
+            page: 96,
+            first_asked: 32,
+            in_flight: 1 << 24,
+            woken: 1 << 20,
+            step: 1 << 13,
+        }
+    }
+}

@@ -1,0 +1,111 @@
+//! Applies changes to links, as their batches arrive.
+//!
+//! One end of each link, its keeper, holds the sum of its deltas. The other end hears only when
+//! the link comes or goes, so a repeated pair costs one message and any other change two.
+//!
+//! A link may come and go several times in one epoch, and the other end may hear of that in any
+//! order. It adds up what it hears, so both ends agree once the stage is over.
+
+use super::account::{Account, Place};
+use super::message::{Fact, Message, Standing};
+use super::worker::Worker;
+use crate::{Change, mix};
+
+/// The message that starts a change on its way, unless it links an account to itself.
+pub fn first_message(change: Change) -> Option<Message> {
+    let (low, high) = (change.from.min(change.to), change.from.max(change.to));
+    let (to, from) = if mix(low ^ high) & 1 == 0 { (low, high) } else { (high, low) };
+    (low != high).then_some(Message::Change { to, from, delta: change.delta })
+}
+
+impl Worker<'_> {
+    /// At the keeper.
+    pub(super) fn change(&mut self, id: u64, neighbour: u64, delta: i8) {
+        let (place, came_or_went) = self.add_to_sum(id, neighbour, delta);
+        if !came_or_went {
+            return;
+        }
+        self.report_link(id, place, neighbour, delta);
+        if delta > 0 {
+            let standing = self.standing(id, place);
+            self.send(Message::Linked { to: neighbour, from: id, standing });
+        } else {
+            self.send(Message::Unlinked { to: neighbour, from: id, small: place.is_small() });
+            self.lose_link(id, place, neighbour);
+        }
+    }
+
+    /// At the other end, when the link has come.
+    pub(super) fn linked(&mut self, id: u64, keeper: u64, theirs: Standing) {
+        let (place, came) = self.add_to_sum(id, keeper, 1);
+        if came && !(place.is_small() && matches!(theirs, Standing::Small(_))) {
+            self.report_link(id, place, keeper, 1);
+        }
+        if let Standing::Held { ring, rank, .. } = theirs {
+            let keeper_should_hear = match place {
+                // It must not lean on an account that is not held.
+                Place::Lost(_) | Place::Adrift => true,
+                Place::Held(hold) => hold.ring == ring && hold.is_well_above(rank),
+                Place::Alone | Place::Small(_) | Place::Dormant => false,
+            };
+            if keeper_should_hear {
+                let standing = self.standing(id, place);
+                self.send(Message::Meet { to: keeper, from: id, standing });
+            }
+        }
+        self.meet(id, place, keeper, theirs);
+    }
+
+    /// At the other end, when the link has gone.
+    pub(super) fn unlinked(&mut self, id: u64, keeper: u64, keeper_is_small: bool) {
+        let (place, went) = self.add_to_sum(id, keeper, -1);
+        if went && !(place.is_small() && keeper_is_small) {
+            self.report_link(id, place, keeper, -1);
+        }
+        if went {
+            self.lose_link(id, place, keeper);
+        }
+    }
+
+    /// A loose account tells its piece of each link that comes or goes. Between two small
+    /// accounts the keeper speaks for both, which matches their ring's one record of each link.
+    fn report_link(&mut self, id: u64, place: Place, neighbour: u64, delta: i8) {
+        if let Some(piece) = place.piece(id) {
+            let fact = Fact::Link { account: id, neighbour, delta };
+            self.send(Message::Gather { piece, fact });
+        }
+    }
+
+    fn lose_link(&mut self, id: u64, place: Place, neighbour: u64) {
+        if matches!(place, Place::Held(hold) if hold.parent == neighbour) {
+            self.orphan(id, None);
+        }
+    }
+
+    /// Returns the account's place, and whether the link came or went.
+    fn add_to_sum(&mut self, id: u64, neighbour: u64, delta: i8) -> (Place, bool) {
+        let tables = &mut self.tables;
+        let place = if self.epoch.0 == 0 { Place::Dormant } else { Place::Alone };
+        let account =
+            tables.accounts.get_or_insert_with(id, || Account { place, ..Account::default() });
+        let mut came_or_went = false;
+        account.links.update(id, &mut tables.link_pages, self.limits.page, neighbour, |count| {
+            // A byte holds nearly every sum. One at its limit keeps the remainder elsewhere.
+            let full = count == i8::MIN || count == i8::MAX;
+            let excess = if full { tables.excess.remove(&(id, neighbour)) } else { None };
+            let old = i64::from(count) + excess.unwrap_or(0);
+            let new = old + i64::from(delta);
+            came_or_went = (old > 0) != (new > 0);
+            let count = new.clamp(i8::MIN.into(), i8::MAX.into());
+            if count != new {
+                tables.excess.insert((id, neighbour), new - count);
+            }
+            count as i8
+        });
+        let place = account.place;
+        if account.links.is_empty() && matches!(place, Place::Alone) {
+            tables.accounts.remove(&id);
+        }
+        (place, came_or_went)
+    }
+}

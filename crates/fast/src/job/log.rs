@@ -1,0 +1,51 @@
+//! Rows filed by epoch, in keyed state, a few kilobytes to a key.
+
+use tidewater_dataflow::{Epoch, Keyed, Record};
+
+const ROWS_A_CHUNK: usize = 1024;
+
+/// Each epoch's chunks are numbered from 0, without gaps.
+pub type Chunks<T> = Keyed<(Epoch, u32), Vec<T>>;
+
+/// A log that is being added to. Only the newest epoch grows.
+pub struct Log<'a, T> {
+    chunks: &'a mut Chunks<T>,
+    /// The chunk that last took a row, which saves looking for it.
+    last: Option<(Epoch, u32)>,
+}
+
+impl<'a, T: Record> Log<'a, T> {
+    pub fn new(chunks: &'a mut Chunks<T>) -> Self {
+        Self { chunks, last: None }
+    }
+
+    pub fn push(&mut self, epoch: Epoch, row: T) {
+        let last = self.last.filter(|last| last.0 == epoch);
+        let mut key = last.unwrap_or_else(|| (epoch, self.last_chunk(epoch)));
+        loop {
+            let chunk = self.chunks.get_or_insert_with(key, Vec::new);
+            if chunk.len() < ROWS_A_CHUNK {
+                self.last = Some(key);
+                return chunk.push(row);
+            }
+            key.1 += 1;
+        }
+    }
+
+    /// The rows of one epoch, in the order in which they were added.
+    pub fn rows(&self, epoch: Epoch) -> impl Iterator<Item = &T> {
+        (0..).map_while(move |number| self.chunks.get(&(epoch, number))).flatten()
+    }
+
+    /// Drops the rows of one epoch.
+    pub fn forget(&mut self, epoch: Epoch) {
+        let mut number = 0;
+        while self.chunks.remove(&(epoch, number)).is_some() {
+            number += 1;
+        }
+    }
+
+    fn last_chunk(&self, epoch: Epoch) -> u32 {
+        (1..).take_while(|&number| self.chunks.get(&(epoch, number)).is_some()).last().unwrap_or(0)
+    }
+}

@@ -1,0 +1,201 @@
+//! Everything that goes round the loop. Within a stage, messages may arrive in any order.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_dataflow::{Router, WorkerId};
+
+use super::account::{Handle, Piece, Place, Weight};
+use super::small_ring::SmallRing;
+
+/// A message. `to` and `from` are accounts.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Message {
+    // Loosening.
+    /// The epoch has closed. It makes sure that every worker begins every epoch.
+    Close,
+    /// A change from the input, for the end that keeps the link's sum.
+    Change { to: u64, from: u64, delta: i8 },
+    /// The keeper's word that the link has come to exist.
+    Linked { to: u64, from: u64, standing: Standing },
+    /// The keeper's word that the link has ceased to exist, and whether the keeper is small.
+    Unlinked { to: u64, from: u64, small: bool },
+    /// News of a neighbour.
+    Meet { to: u64, from: u64, standing: Standing },
+    /// An orphan's question: what is your rank?
+    Ask { to: u64, from: u64 },
+    /// The reply to that.
+    Answer { to: u64, from: u64, position: Option<(Handle, u32)> },
+    /// The ring that this account anchors has shrunk, and should become a small one.
+    Dissolve { to: u64 },
+    /// Something that a piece needs to know.
+    Gather { piece: Piece, fact: Fact },
+    /// Two pieces touch. `low` comes before `high`, and is the one to give way.
+    Unite { low: Piece, high: Piece },
+    /// This piece is part of a region too large to gather.
+    Spill { piece: Piece },
+    /// The account's piece has spilled.
+    Release { to: u64 },
+
+    // Solving.
+    /// The account's new place.
+    Settle { to: u64, place: Place },
+    /// What the small ring of this name now is, if it still exists.
+    Keep { name: u64, ring: Option<SmallRing> },
+
+    // Flooding.
+    /// A neighbour's label.
+    Label { to: u64, from: u64, ring: Handle, weight: Weight, rank: u32 },
+
+    // Counting and naming.
+    /// How one worker's share of a large ring has changed.
+    Tally(Box<Tally>),
+    /// A large ring's name and weight at the end of the epoch.
+    Named { worker: WorkerId, ring: Handle, name: u64, weight: Weight },
+}
+
+/// What an account tells its neighbours about itself. In one epoch it only ever moves down this
+/// list, which is why stale news is harmless.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Standing {
+    Dormant,
+    Held {
+        ring: Handle,
+        weight: Weight,
+        rank: u32,
+    },
+    /// Alone or in a small ring.
+    Small(Piece),
+    /// `spread` estimates how many accounts the loss reaches at this distance from its origin.
+    Lost {
+        piece: Piece,
+        spread: u32,
+    },
+    Adrift,
+}
+
+/// A part of a piece.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Fact {
+    /// A member that was alone.
+    Alone(u64),
+    /// Members, and the links that they had when the epoch began.
+    SmallRing(SmallRing),
+    /// A member, and the links that it had when it was lost.
+    Lost { account: u64, links: Box<[u64]> },
+    /// A link of a member has since come (1) or gone (-1).
+    Link { account: u64, neighbour: u64, delta: i8 },
+    /// A member's neighbour was held.
+    Offer(Offer),
+}
+
+/// A place in a large ring, good as long as the link lasts and `parent` is not lost too.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Offer {
+    pub account: u64,
+    pub parent: u64,
+    pub ring: Handle,
+    pub weight: Weight,
+    /// The parent's rank.
+    pub rank: u32,
+}
+
+/// The change in one worker's share of a large ring.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Tally {
+    pub ring: Handle,
+    pub worker: WorkerId,
+    pub weight: Weight,
+    pub size_change: i64,
+    /// Of the wrapping sum of the members' mixed ids.
+    pub sum_change: u64,
+    /// The smallest member left on this worker.
+    pub smallest: Option<u64>,
+    /// The anchor, if the ring is new and this worker has it.
+    pub anchor: Option<u64>,
+    /// Whether the worker needs the ring's name, for its part of the feed.
+    pub has_arrivals: bool,
+}
+
+impl Message {
+    /// The worker that must handle this message.
+    pub fn worker(&self, router: &Router) -> WorkerId {
+        match self {
+            Self::Gather { piece, .. } | Self::Unite { low: piece, .. } | Self::Spill { piece } => {
+                router.worker_for(&piece.id)
+            }
+            Self::Keep { name, .. } => router.worker_for(name),
+            Self::Tally(tally) => tally.ring.home(router.workers()),
+            Self::Named { worker, .. } => *worker,
+            _ => router.worker_for(&self.account().expect("the rest are sent to accounts")),
+        }
+    }
+
+    /// The account that this message is for, if it is for one.
+    pub fn account(&self) -> Option<u64> {
+        match *self {
+            Self::Change { to, .. }
+            | Self::Linked { to, .. }
+            | Self::Unlinked { to, .. }
+            | Self::Meet { to, .. }
+            | Self::Ask { to, .. }
+            | Self::Answer { to, .. }
+            | Self::Dissolve { to }
+            | Self::Release { to }
+            | Self::Settle { to, .. }
+            | Self::Label { to, .. } => Some(to),
+            Self::Close
+            | Self::Gather { .. }
+            | Self::Unite { .. }
+            | Self::Spill { .. }
+            | Self::Keep { .. }
+            | Self::Tally(_)
+            | Self::Named { .. } => None,
+        }
+    }
+}
+
+impl Standing {
+    /// The piece that the account belongs to, if it is loose.
+    pub fn piece(&self) -> Option<Piece> {
+        match *self {
+            Self::Small(piece) | Self::Lost { piece, .. } => Some(piece),
+            Self::Dormant | Self::Held { .. } | Self::Adrift => None,
+        }
+    }
+}
+
+impl Tally {
+    /// No change yet.
+    pub fn none(ring: Handle, worker: WorkerId) -> Self {
+        let (weight, smallest, anchor) = (Weight::default(), None, None);
+        Self {
+            ring,
+            worker,
+            weight,
+            size_change: 0,
+            sum_change: 0,
+            smallest,
+            anchor,
+            has_arrivals: false,
+        }
+    }
+}
+
+impl Fact {
+    /// How much this counts towards the limit on a piece.
+    pub fn size(&self) -> usize {
+        match self {
+            Self::SmallRing(ring) => ring.members.len() + ring.links.len(),
+            Self::Lost { links, .. } => 1 + links.len(),
+            Self::Alone(_) | Self::Link { .. } | Self::Offer(_) => 1,
+        }
+    }
+
+    /// The accounts that this brings into its piece.
+    pub fn members(&self) -> &[u64] {
+        match self {
+            Self::SmallRing(ring) => &ring.members,
+            Self::Alone(account) | Self::Lost { account, .. } => std::slice::from_ref(account),
+            Self::Link { .. } | Self::Offer(_) => &[],
+        }
+    }
+}

@@ -1,0 +1,67 @@
+//! The dataflow that finds rings. `docs/rings.md` explains it, and argues that it is right.
+//!
+//! ```text
+//!            ┌─ stages ─ rounds ─ hops ──────────────────────────┐
+//!  links ────┼─▶ concat ─▶ send_to ─▶ concat ─▶ propagate ─┬─────┼─▶ digest
+//!            │     ▲                    ▲           │      │     │
+//!  epochs ───┼─────│────────────────────┘           │      │     │
+//!            │     └─────────── feedback ◀──────────│──────┘     │
+//!            └──────────────────────────────────────│────────────┘
+//!                                                 tables ─▶ look-ups, feed
+//! ```
+//!
+//! | Stage | Files |
+//! |---|---|
+//! | Loosen | `links`, `orphan`, `loosen`, `gather` |
+//! | Solve | `region`, `solve`, `small_ring` |
+//! | Flood | `flood`, `broadcast` |
+//! | Count | `moves` |
+//! | Name | `large_ring` |
+
+mod account;
+mod broadcast;
+mod flood;
+mod gather;
+mod history;
+mod id_set;
+mod large_ring;
+mod limits;
+mod links;
+mod log;
+mod loosen;
+mod message;
+mod moves;
+mod operator;
+mod orphan;
+pub mod questions;
+mod region;
+mod small_ring;
+mod solve;
+mod stage;
+mod tables;
+mod worker;
+
+pub use limits::Limits;
+use tidewater_dataflow::{Scope, Stream};
+
+use self::message::Message;
+use self::tables::Store;
+use crate::Change;
+
+/// Builds one worker's copy of the job.
+pub fn dataflow(scope: &Scope, limits: Limits) {
+    let store = Store::new(scope);
+    questions::answer(scope, &store);
+
+    let stages = scope.new_loop("stages");
+    let rounds = stages.new_loop("rounds");
+    let hops = rounds.new_loop("hops");
+    let enter = |stream: Stream<Message>| stream.enter(&stages).enter(&rounds).enter(&hops);
+    let changes = enter(scope.input::<Change>("links").flat_map(links::first_message));
+    let closes = enter(scope.epochs().map(|()| Message::Close));
+
+    let (feedback, again) = hops.feedback();
+    let router = scope.router();
+    let delivered = changes.concat(&again).send_to(move |message| message.worker(&router));
+    feedback.connect(&operator::propagate(&delivered.concat(&closes), store, limits));
+}

@@ -1,0 +1,177 @@
+//! The operator in the middle of the loop. It decides when a worker may do what, and nothing else.
+//!
+//! A time is `(epoch, stage, round, hop)`. Messages of one stage are handled as they come, whatever
+//! their round or hop, but not before the frontier has passed every earlier stage. Rounds only
+//! ration broadcasts; an ordinary epoch never leaves round 0.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use tidewater_dataflow::{
+    Antichain, Capability, Epoch, Router, SecretHasher, Stream, Time, Watch, WorkerId,
+};
+
+use super::limits::Limits;
+use super::message::Message;
+use super::stage::Stage;
+use super::tables::Store;
+use super::worker::{Work, Worker};
+
+/// An epoch, and the iteration that numbers one of its stages.
+type Turn = (Epoch, u32);
+
+/// What this worker has to do in one stage. It is dropped whenever that is nothing.
+#[derive(Default)]
+struct Pending {
+    /// One capability serves for every batch of a stage, so a step's messages travel together.
+    capability: Option<Capability>,
+    batches: VecDeque<Vec<Message>>,
+    /// A capability for the next round, while the allowance for this one is used up.
+    next_round: Option<Capability>,
+}
+
+struct Agenda {
+    id: WorkerId,
+    router: Router,
+    hasher: SecretHasher,
+    limits: Limits,
+    store: Store,
+    work: Work,
+    pending: BTreeMap<Turn, Pending>,
+    begun: Option<Turn>,
+}
+
+/// What came of one step.
+struct Outcome {
+    capability: Capability,
+    messages: Vec<Message>,
+    digest_change: u64,
+    unfinished: bool,
+}
+
+/// Handles `messages`, which must be at their workers, and returns those that they cause.
+pub fn propagate(messages: &Stream<Message>, store: Store, limits: Limits) -> Stream<Message> {
+    let scope = messages.scope();
+    let (id, router, hasher) = (scope.worker(), scope.router(), scope.hasher());
+    let (work, pending) = (Work::new(hasher), BTreeMap::new());
+    let mut agenda = Agenda { id, router, hasher, limits, store, work, pending, begun: None };
+
+    let mut operator = scope.operator("propagate");
+    let mut input = operator.input(messages, Watch::Depth(2));
+    let (mut output, caused) = operator.output();
+    operator.build(move |step| {
+        for (capability, batch) in &mut input {
+            agenda.book(capability).batches.push_back(batch);
+        }
+        if let Some(outcome) = agenda.step(&input.frontier()) {
+            output.send(&outcome.capability, outcome.messages);
+            step.add_to_digest(&outcome.capability, outcome.digest_change);
+            if outcome.unfinished {
+                step.run_again();
+            }
+        }
+    });
+    caused
+}
+
+impl Agenda {
+    fn book(&mut self, capability: Capability) -> &mut Pending {
+        let turn = (capability.epoch(), capability.time().iterations()[0]);
+        let pending = self.pending.entry(turn).or_default();
+        pending.capability.get_or_insert(capability);
+        pending
+    }
+
+    /// Does some of the earliest stage's work, if its turn has come.
+    fn step(&mut self, frontier: &Antichain) -> Option<Outcome> {
+        let (&turn, pending) = self.pending.iter_mut().next()?;
+        if !before(turn).is_none_or(|time| frontier.has_passed(&time)) {
+            return None;
+        }
+        let renewed = pending.next_round.take_if(|next| frontier.has_passed(&round_before(next)));
+        let renew = renewed.is_some();
+        let capability = renewed.or(pending.capability.take())?;
+        let mut pending = self.pending.remove(&turn).expect("it was just seen");
+
+        let (id, router, hasher, limits) = (self.id, self.router, self.hasher, self.limits);
+        let (begun, stage) = (self.begun.replace(turn), Stage::at(turn.1));
+        let (outcome, next) = self.store.with(|tables| {
+            let (epoch, work, to_self, to_others) = (turn.0, &mut self.work, vec![], vec![]);
+            let mut worker = Worker {
+                id,
+                router,
+                hasher,
+                limits,
+                epoch,
+                tables,
+                work,
+                to_self,
+                to_others,
+                digest: 0,
+            };
+            if begun.is_none_or(|begun| begun.0 != epoch) {
+                worker.begin_epoch();
+            }
+            if begun != Some(turn) {
+                worker.begin_stage(turn.1);
+            } else if renew {
+                worker.renew_allowance();
+            }
+            let unfinished = run(&mut worker, stage, &mut pending.batches);
+            let mut next = None;
+            if unfinished {
+                pending.capability = Some(capability.clone());
+            } else if worker.has_broadcasts(stage) {
+                pending.next_round.get_or_insert_with(|| later(&capability, 0, 1));
+            } else {
+                let mut ahead = 1..=Stage::ALL.len() as u32;
+                next = ahead.find(|ahead| worker.is_due_at(Stage::at(turn.1 + ahead)));
+            }
+            let (messages, digest_change) = (worker.to_others, worker.digest);
+            (Outcome { capability, messages, digest_change, unfinished }, next)
+        });
+        if pending.capability.is_some() || pending.next_round.is_some() {
+            self.pending.insert(turn, pending);
+        }
+        if let Some(ahead) = next {
+            self.book(later(&outcome.capability, ahead, 0));
+        }
+        Some(outcome)
+    }
+}
+
+/// Handles messages, then does chores, up to one step's worth. Returns whether any may be left.
+fn run(worker: &mut Worker<'_>, stage: Stage, batches: &mut VecDeque<Vec<Message>>) -> bool {
+    let mut effort = 0;
+    while effort < worker.limits.step {
+        if let Some(batch) = batches.pop_front() {
+            effort += batch.len();
+            batch.into_iter().for_each(|message| worker.handle(message));
+        } else if !worker.to_self.is_empty() {
+            batches.push_back(std::mem::take(&mut worker.to_self));
+        } else if let Some(more) = worker.do_chore(stage) {
+            effort += more;
+        } else {
+            return false;
+        }
+    }
+    batches.push_back(std::mem::take(&mut worker.to_self));
+    true
+}
+
+/// All that must be over before a stage may start, unless it is the very first.
+fn before((epoch, stage): Turn) -> Option<Time> {
+    match stage.checked_sub(1) {
+        Some(previous) => Some(Time::at(epoch, [previous])),
+        None => epoch.0.checked_sub(1).map(|previous| Time::new(Epoch(previous))),
+    }
+}
+
+fn round_before(next: &Capability) -> Time {
+    let iterations = next.time().iterations();
+    Time::at(next.epoch(), [iterations[0], iterations[1] - 1])
+}
+
+fn later(capability: &Capability, stages: u32, rounds: u32) -> Capability {
+    let iterations = capability.time().iterations().iter().zip([stages, rounds, 0]);
+    capability.delayed(Time::at(capability.epoch(), iterations.map(|(now, more)| now + more)))
+}

@@ -1,0 +1,187 @@
+//! The graph of one gathered piece, and its connected parts. This is plain sequential code.
+
+use super::message::{Fact, Offer};
+
+/// A position in [`Region::members`].
+pub type Member = u32;
+
+/// Where a member was when it was gathered.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Was {
+    Alone,
+    Small(u64),
+    Lost,
+}
+
+/// Its buffers are used again for the next piece: a million are solved in every epoch.
+#[derive(Default)]
+pub struct Region {
+    /// In ascending order of id.
+    pub members: Vec<(u64, Was)>,
+    /// Links between members, lower first, with their sums.
+    links: Vec<((Member, Member), i32)>,
+    /// Links from members to accounts that are held, with their sums.
+    exits: Vec<((Member, u64), i32)>,
+    offers: Vec<(Member, Offer)>,
+    /// For each member, an earlier one in its part: in the end, the first.
+    firsts: Vec<Member>,
+    /// The members, part by part.
+    by_part: Vec<Member>,
+    /// For each member, its position within its part.
+    pub positions: Vec<u32>,
+}
+
+/// A connected part of a region. Its members and links are in ascending order.
+pub struct Part<'a> {
+    pub members: &'a [Member],
+    pub links: &'a [((Member, Member), i32)],
+    /// Only those that are still good.
+    pub offers: &'a [(Member, Offer)],
+}
+
+impl Region {
+    /// Makes this the region that `facts` describe.
+    pub fn read(&mut self, facts: &[Fact]) {
+        self.read_members(facts);
+        self.read_links(facts);
+        self.read_offers(facts);
+        self.find_parts();
+    }
+
+    /// The connected parts, in order of their smallest accounts.
+    pub fn parts(&self) -> impl Iterator<Item = Part<'_>> {
+        let (mut links, mut offers) = (&self.links[..], &self.offers[..]);
+        let first = |member: Member| self.firsts[member as usize];
+        self.by_part.chunk_by(move |&a, &b| first(a) == first(b)).map(move |members| {
+            let (own_links, own_offers);
+            (own_links, links) =
+                links.split_at(links.partition_point(|link| first(link.0.0) == members[0]));
+            (own_offers, offers) =
+                offers.split_at(offers.partition_point(|offer| first(offer.0) == members[0]));
+            Part { members, links: own_links, offers: own_offers }
+        })
+    }
+
+    /// The account id of a member.
+    pub fn id(&self, member: Member) -> u64 {
+        self.members[member as usize].0
+    }
+
+    fn find(&self, id: u64) -> Option<Member> {
+        self.members.binary_search_by_key(&id, |member| member.0).ok().map(|at| at as Member)
+    }
+
+    fn member(&self, id: u64) -> Member {
+        self.find(id).expect("an account is gathered into the piece that it reports to")
+    }
+
+    fn read_members(&mut self, facts: &[Fact]) {
+        self.members.clear();
+        for fact in facts {
+            let was = match fact {
+                Fact::Alone(_) => Was::Alone,
+                Fact::SmallRing(ring) => Was::Small(ring.members[0]),
+                _ => Was::Lost,
+            };
+            self.members.extend(fact.members().iter().map(|&id| (id, was)));
+        }
+        self.members.sort_by_key(|member| member.0);
+    }
+
+    fn read_links(&mut self, facts: &[Fact]) {
+        self.links.clear();
+        self.exits.clear();
+        for fact in facts {
+            match *fact {
+                Fact::SmallRing(ref ring) => {
+                    // Both lists are sorted, so one walk along them finds every member.
+                    let mut all =
+                        (0..).zip(&self.members).skip(self.member(ring.members[0]) as usize);
+                    let few = ring.members.len() * 8 < self.members.len();
+                    let mut positions = std::mem::take(&mut self.positions);
+                    positions.clear();
+                    positions.extend(ring.members.iter().map(|&id| match few {
+                        true => self.member(id),
+                        false => all.find(|(_, member)| member.0 == id).expect("just listed").0,
+                    }));
+                    let at = |position: u8| positions[usize::from(position)];
+                    self.links.extend(ring.links.iter().map(|&(a, b)| ((at(a), at(b)), 1)));
+                    self.positions = positions;
+                }
+                Fact::Lost { account, ref links } => {
+                    let member = self.member(account);
+                    links.iter().for_each(|&neighbour| self.add_link(member, neighbour, 1));
+                }
+                Fact::Link { account, neighbour, delta } => {
+                    self.add_link(self.member(account), neighbour, delta.into());
+                }
+                Fact::Alone(_) | Fact::Offer(_) => {}
+            }
+        }
+        keep_positive_sums(&mut self.links);
+        keep_positive_sums(&mut self.exits);
+    }
+
+    fn add_link(&mut self, member: Member, neighbour: u64, delta: i32) {
+        match self.find(neighbour) {
+            Some(other) => self.links.push(((member.min(other), member.max(other)), delta)),
+            None => self.exits.push(((member, neighbour), delta)),
+        }
+    }
+
+    /// An offer is good if its link is an exit. Had its maker been lost, it would be a member.
+    fn read_offers(&mut self, facts: &[Fact]) {
+        self.offers.clear();
+        for fact in facts {
+            if let Fact::Offer(offer) = *fact {
+                let exit = (self.member(offer.account), offer.parent);
+                if self.exits.binary_search_by_key(&exit, |exit| exit.0).is_ok() {
+                    self.offers.push((exit.0, offer));
+                }
+            }
+        }
+        debug_assert!(self.exits.len() <= self.offers.len(), "every exit has made an offer");
+    }
+
+    fn find_parts(&mut self) {
+        let everyone = 0..self.members.len() as Member;
+        let firsts = &mut self.firsts;
+        firsts.clear();
+        firsts.extend(everyone.clone());
+        for &((a, b), _) in &self.links {
+            let (a, b) = (find_first(firsts, a), find_first(firsts, b));
+            firsts[a.max(b) as usize] = a.min(b);
+        }
+        for member in 0..firsts.len() {
+            firsts[member] = firsts[firsts[member] as usize];
+        }
+
+        self.by_part.clear();
+        self.by_part.extend(everyone);
+        self.by_part.sort_by_key(|&member| firsts[member as usize]);
+        self.links.sort_by_key(|link| firsts[link.0.0 as usize]);
+        self.offers.sort_by_key(|offer| firsts[offer.0 as usize]);
+        self.positions.resize(firsts.len(), 0);
+        for part in self.by_part.chunk_by(|&a, &b| firsts[a as usize] == firsts[b as usize]) {
+            (0..).zip(part).for_each(|(at, &member)| self.positions[member as usize] = at);
+        }
+    }
+}
+
+fn find_first(firsts: &mut [Member], mut member: Member) -> Member {
+    while firsts[member as usize] != member {
+        firsts[member as usize] = firsts[firsts[member as usize] as usize];
+        member = firsts[member as usize];
+    }
+    member
+}
+
+fn keep_positive_sums<K: Copy + Ord>(deltas: &mut Vec<(K, i32)>) {
+    deltas.sort_by_key(|delta| delta.0);
+    deltas.dedup_by(|later, kept| {
+        let same = later.0 == kept.0;
+        kept.1 += if same { later.1 } else { 0 };
+        same
+    });
+    deltas.retain(|sum| sum.1 > 0);
+}

@@ -1,0 +1,103 @@
+//! All that a worker keeps from one epoch to the next. The engine saves and restores it.
+
+use tidewater_dataflow::{Epoch, Keyed, Scope, State};
+
+use super::account::{Account, Handle, Label};
+use super::id_set::{Entry, Pages};
+use super::large_ring::{LargeRing, Summary};
+use super::log::Log;
+use super::moves::Share;
+use super::small_ring::SmallRing;
+
+type Logged<T> = State<(Epoch, u32), Vec<T>>;
+
+/// The tables, while they are locked.
+pub struct Tables<'a> {
+    pub accounts: &'a mut Keyed<u64, Account>,
+    /// The links of accounts that have many.
+    pub link_pages: &'a mut Pages,
+    /// By account and neighbour, the part of a link's sum that does not fit its byte.
+    pub excess: &'a mut Keyed<(u64, u64), i64>,
+    /// By name.
+    pub small_rings: &'a mut Keyed<u64, SmallRing>,
+    pub large_rings: &'a mut Keyed<Handle, LargeRing>,
+    pub shares: &'a mut Keyed<Handle, Share>,
+    /// The members of shares that have many.
+    pub member_pages: &'a mut Pages,
+    /// The anchors of large rings that the next epoch should dissolve.
+    pub shrunken: &'a mut Keyed<u64, ()>,
+    pub handles_made: &'a mut Keyed<(), u64>,
+
+    pub newest_epoch: &'a mut Keyed<(), Epoch>,
+    /// Accounts, and the labels that they had before.
+    pub old_labels: Log<'a, (u64, Label)>,
+    /// Large rings, and the names and sizes that they had before.
+    pub old_summaries: Log<'a, (Handle, Summary)>,
+    /// Small rings, and accounts that joined or left them.
+    pub crossings: Log<'a, (u64, u64)>,
+    pub renames: Log<'a, (u64, u64)>,
+    pub moves: Log<'a, (u64, u64)>,
+}
+
+/// The tables, while they are not locked. Clones share them.
+#[derive(Clone)]
+pub struct Store {
+    accounts: State<u64, Account>,
+    link_pages: State<(u64, u64), Box<[Entry]>>,
+    excess: State<(u64, u64), i64>,
+    small_rings: State<u64, SmallRing>,
+    large_rings: State<Handle, LargeRing>,
+    shares: State<Handle, Share>,
+    member_pages: State<(u64, u64), Box<[Entry]>>,
+    shrunken: State<u64, ()>,
+    handles_made: State<(), u64>,
+    newest_epoch: State<(), Epoch>,
+    old_labels: Logged<(u64, Label)>,
+    old_summaries: Logged<(Handle, Summary)>,
+    crossings: Logged<(u64, u64)>,
+    renames: Logged<(u64, u64)>,
+    moves: Logged<(u64, u64)>,
+}
+
+impl Store {
+    pub fn new(scope: &Scope) -> Self {
+        Self {
+            accounts: scope.keyed("accounts"),
+            link_pages: scope.keyed("link pages"),
+            excess: scope.keyed("excess"),
+            small_rings: scope.keyed("small rings"),
+            large_rings: scope.keyed("large rings"),
+            shares: scope.keyed("shares"),
+            member_pages: scope.keyed("member pages"),
+            shrunken: scope.keyed("shrunken"),
+            handles_made: scope.keyed("handles made"),
+            newest_epoch: scope.keyed("newest epoch"),
+            old_labels: scope.keyed("old labels"),
+            old_summaries: scope.keyed("old summaries"),
+            crossings: scope.keyed("crossings"),
+            renames: scope.keyed("renames"),
+            moves: scope.keyed("moves"),
+        }
+    }
+
+    /// Runs `task` with every table locked, so a look-up never sees one change without the others.
+    pub fn with<R>(&self, task: impl FnOnce(Tables<'_>) -> R) -> R {
+        task(Tables {
+            accounts: &mut self.accounts.lock(),
+            link_pages: &mut self.link_pages.lock(),
+            excess: &mut self.excess.lock(),
+            small_rings: &mut self.small_rings.lock(),
+            large_rings: &mut self.large_rings.lock(),
+            shares: &mut self.shares.lock(),
+            member_pages: &mut self.member_pages.lock(),
+            shrunken: &mut self.shrunken.lock(),
+            handles_made: &mut self.handles_made.lock(),
+            newest_epoch: &mut self.newest_epoch.lock(),
+            old_labels: Log::new(&mut self.old_labels.lock()),
+            old_summaries: Log::new(&mut self.old_summaries.lock()),
+            crossings: Log::new(&mut self.crossings.lock()),
+            renames: Log::new(&mut self.renames.lock()),
+            moves: Log::new(&mut self.moves.lock()),
+        })
+    }
+}

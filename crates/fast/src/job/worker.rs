@@ -1,0 +1,198 @@
+//! One worker during one step. Its methods are spread over the other files, one idea to each.
+
+use hashbrown::{HashMap, HashSet};
+use tidewater_dataflow::{Epoch, Router, SecretHasher, WorkerId};
+
+use super::account::{Handle, Hold, Label, Piece, Place};
+use super::flood::Floods;
+use super::gather::Gathering;
+use super::limits::Limits;
+use super::message::{Fact, Message, Tally};
+use super::orphan::Search;
+use super::region::Region;
+use super::tables::Tables;
+
+/// It has no frontiers or capabilities: it takes messages and chores, and makes messages.
+pub struct Worker<'a> {
+    pub id: WorkerId,
+    pub router: Router,
+    pub hasher: SecretHasher,
+    pub limits: Limits,
+    pub epoch: Epoch,
+    pub tables: Tables<'a>,
+    pub work: &'a mut Work,
+    /// What this step has sent to this same worker.
+    pub to_self: Vec<Message>,
+    /// What this step has sent to the others.
+    pub to_others: Vec<Message>,
+    /// What this step has added to the digest.
+    pub digest: u64,
+}
+
+/// A worker's notes on the epoch under way. None outlasts it.
+pub struct Work {
+    // Loosening.
+    /// Orphans that are asking around.
+    pub searches: HashMap<u64, Search, SecretHasher>,
+    /// Accounts, on any worker, that are known here to be held no longer.
+    pub fallen: HashSet<u64, SecretHasher>,
+    /// By the id of the piece.
+    pub gatherings: HashMap<u64, Gathering, SecretHasher>,
+    /// Accounts that are adrift and have not told their neighbours.
+    pub unannounced: Vec<u64>,
+    /// Accounts of the initial graph that have not been woken, once they have been listed.
+    pub dormant: Option<Vec<u64>>,
+    /// Those that this pass has yet to wake, and how many it chose.
+    pub waking: Vec<u64>,
+    pub last_woken: usize,
+
+    // Solving.
+    pub unsolved: Vec<(Piece, Vec<Fact>)>,
+    pub region: Region,
+    /// Accounts that need a ring of their own to start a flood from.
+    pub adrift: Vec<u64>,
+
+    // Flooding.
+    /// Links that came between two large rings.
+    pub bridges: Vec<(u64, u64)>,
+    pub floods: Floods,
+    /// A hub in mid-broadcast, and the id to go on from.
+    pub half_told: Option<(u64, u64)>,
+    /// How many more messages may be broadcast before waiting.
+    pub allowance: usize,
+    pub neighbours: Vec<u64>,
+
+    // Counting and naming.
+    /// Accounts that may have changed ring, with their old labels.
+    pub moving: Vec<(u64, Label)>,
+    /// The changes in this worker's shares.
+    pub tallies: HashMap<Handle, Tally, SecretHasher>,
+    /// Accounts that have joined a large ring, and wait for its name.
+    pub arrivals: HashMap<Handle, Vec<u64>, SecretHasher>,
+    /// The tallies of the rings whose home this is.
+    pub tallied: Vec<Tally>,
+}
+
+impl Work {
+    pub fn new(hasher: SecretHasher) -> Self {
+        Self {
+            searches: HashMap::with_hasher(hasher),
+            fallen: HashSet::with_hasher(hasher),
+            gatherings: HashMap::with_hasher(hasher),
+            unannounced: Vec::new(),
+            dormant: None,
+            waking: Vec::new(),
+            last_woken: 0,
+            unsolved: Vec::new(),
+            region: Region::default(),
+            adrift: Vec::new(),
+            bridges: Vec::new(),
+            floods: Floods::default(),
+            half_told: None,
+            allowance: 0,
+            neighbours: Vec::new(),
+            moving: Vec::new(),
+            tallies: HashMap::with_hasher(hasher),
+            arrivals: HashMap::with_hasher(hasher),
+            tallied: Vec::new(),
+        }
+    }
+}
+
+impl Worker<'_> {
+    /// Called once the epoch before is complete everywhere, and before anything else in this one.
+    pub fn begin_epoch(&mut self) {
+        *self.work = Work::new(self.hasher);
+        self.tables.advance_history(self.epoch);
+        let anchors: Vec<u64> = self.tables.shrunken.iter().map(|(&anchor, ())| anchor).collect();
+        for to in anchors {
+            self.tables.shrunken.remove(&to);
+            self.send(Message::Dissolve { to });
+        }
+    }
+
+    pub fn handle(&mut self, message: Message) {
+        match message {
+            Message::Close => {}
+            Message::Change { to, from, delta } => self.change(to, from, delta),
+            Message::Linked { to, from, standing } => self.linked(to, from, standing),
+            Message::Unlinked { to, from, small } => self.unlinked(to, from, small),
+            Message::Meet { to, from, standing } => self.meet(to, self.place(to), from, standing),
+            Message::Ask { to, from } => self.answer_orphan(to, from),
+            Message::Answer { to, from, position } => self.hear_answer(to, from, position),
+            Message::Dissolve { to } => self.dissolve(to),
+            Message::Gather { piece, fact } => self.gather(piece, fact),
+            Message::Unite { low, high } => self.give_way(low, high),
+            Message::Spill { piece } => self.spill(piece),
+            Message::Release { to } => self.set_adrift(to),
+            Message::Settle { to, place } => self.settle(to, place),
+            Message::Keep { name, ring } => self.keep(name, ring),
+            Message::Label { to, from, ring, weight, rank } => {
+                self.hear_label(to, from, ring, weight, rank)
+            }
+            Message::Tally(tally) => self.work.tallied.push(*tally),
+            Message::Named { ring, name, weight, .. } => self.hear_name(ring, name, weight),
+        }
+    }
+
+    pub fn renew_allowance(&mut self) {
+        self.work.allowance = self.limits.in_flight.div_ceil(self.router.workers() as usize);
+    }
+
+    pub(super) fn send(&mut self, message: Message) {
+        if message.worker(&self.router) == self.id {
+            self.to_self.push(message);
+        } else {
+            self.to_others.push(message);
+        }
+    }
+
+    pub(super) fn place(&self, id: u64) -> Place {
+        self.tables.accounts.get(&id).map_or(Place::Alone, |account| account.place)
+    }
+
+    pub(super) fn hold_mut(&mut self, id: u64) -> Option<&mut Hold> {
+        match &mut self.tables.accounts.get_mut(&id)?.place {
+            Place::Held(hold) => Some(hold),
+            _ => None,
+        }
+    }
+
+    /// Returns the place that it had.
+    pub(super) fn set_place(&mut self, id: u64, place: Place) -> Place {
+        let account = self.tables.accounts.get_or_insert_with(id, Default::default);
+        let old = std::mem::replace(&mut account.place, place);
+        if account.links.is_empty() && matches!(place, Place::Alone) {
+            self.tables.accounts.remove(&id);
+        }
+        old
+    }
+
+    /// The accounts that `id` has links to, in ascending order from `first`.
+    pub(super) fn neighbours(&self, id: u64, first: u64) -> impl Iterator<Item = u64> {
+        let account = self.tables.accounts.get(&id).into_iter();
+        account
+            .flat_map(move |account| account.links.starting_at(id, self.tables.link_pages, first))
+    }
+
+    pub(super) fn is_linked(&self, id: u64, neighbour: u64) -> bool {
+        let account = self.tables.accounts.get(&id);
+        account.is_some_and(|account| account.links.contains(id, self.tables.link_pages, neighbour))
+    }
+
+    /// Roughly how many links `id` has. Only costs depend on it, never answers.
+    pub(super) fn degree(&self, id: u64) -> usize {
+        self.tables.accounts.get(&id).map_or(0, |account| account.links.rough_len(self.limits.page))
+    }
+
+    pub(super) fn new_handle(&mut self) -> Handle {
+        let made = self.tables.handles_made.get_or_insert_with((), || 0);
+        *made += 1;
+        Handle(*made * u64::from(self.router.workers()) + u64::from(self.id.0))
+    }
+
+    /// Nobody can ask about the time before the initial graph.
+    pub(super) fn keeps_history(&self) -> bool {
+        self.epoch.0 > 0
+    }
+}
