@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 
 use super::account::{Handle, Hold, Phase, Place, Weight};
 use super::message::Message;
+use super::orphan::rank_below;
 use super::worker::Worker;
 
 /// Accounts that have a label to pass on. Heavy labels and low ranks go first, so that little is
@@ -64,19 +65,20 @@ impl Worker<'_> {
         weight: Weight,
         rank: u32,
     ) {
+        let rank = rank_below(rank, self.degree(id));
         let hold = match self.place(id) {
             Place::Held(hold) => hold,
-            Place::Dormant => return self.take_label(id, ring, weight, from, rank + 1),
+            Place::Dormant => return self.take_label(id, ring, weight, from, rank),
             place => unreachable!("account {id} is {place:?}, yet linked to a large ring"),
         };
         let flooding = matches!(hold.phase, Phase::Flooding(_));
         if hold.ring == ring {
             // The first label to arrive need not have come by the shortest way.
-            if flooding && rank + 1 < hold.rank {
-                self.take_label(id, ring, weight, from, rank + 1);
+            if flooding && rank < hold.rank {
+                self.take_label(id, ring, weight, from, rank);
             }
         } else if ring.priority(weight) > hold.ring.priority(self.weight(&hold)) {
-            self.take_label(id, ring, weight, from, rank + 1);
+            self.take_label(id, ring, weight, from, rank);
         } else if !flooding {
             self.send(self.label_message(id, &hold, from));
         }

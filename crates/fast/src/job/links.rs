@@ -8,6 +8,7 @@
 
 use super::account::{Account, Place};
 use super::message::{Fact, Message, Standing};
+use super::orphan::rank_below;
 use super::worker::Worker;
 use crate::{Change, mix};
 
@@ -45,7 +46,7 @@ impl Worker<'_> {
             let keeper_should_hear = match place {
                 // It must not lean on an account that is not held.
                 Place::Lost(_) | Place::Adrift => true,
-                Place::Held(hold) => hold.ring == ring && hold.is_well_above(rank),
+                Place::Held(hold) => hold.ring == ring && rank_below(hold.rank, 0) < rank,
                 Place::Alone | Place::Small(_) | Place::Dormant => false,
             };
             if keeper_should_hear {

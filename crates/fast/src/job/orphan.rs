@@ -18,11 +18,13 @@ pub struct Search {
     awaited: usize,
 }
 
-impl Hold {
-    /// Whether an account of rank `rank` would gain by taking this one as its parent.
-    pub fn is_well_above(&self, rank: u32) -> bool {
-        self.rank.saturating_add(1) < rank
-    }
+/// The rank that an account with so many links takes below a parent of rank `parents`.
+///
+/// A hub stands further down than it must. Many of its neighbours then have lower ranks, so it
+/// soon finds a new parent. One that stood right under its best neighbour could fall with that
+/// single link, and take all of its children along.
+pub fn rank_below(parents: u32, degree: usize) -> u32 {
+    parents.saturating_add(1 + u32::from(degree > 16) + u32::from(degree > 256))
 }
 
 impl Worker<'_> {
@@ -69,13 +71,14 @@ impl Worker<'_> {
     /// Without the second reason ranks would only ever rise, and the tree grow deeper and deeper.
     pub(super) fn consider_parent(&mut self, id: u64, hold: Hold, neighbour: u64, rank: u32) {
         let needed = hold.phase == Phase::Orphaned && rank < hold.rank;
-        let better = Hold { rank, ..hold }.is_well_above(hold.rank);
+        let rank = rank_below(rank, self.degree(id)).min(hold.rank);
+        let better = rank < hold.rank;
         // The news may have been overtaken by that of the neighbour's fall, or of the link's end.
         if (needed || better)
             && !self.work.fallen.contains(&neighbour)
             && self.is_linked(id, neighbour)
         {
-            let adopted = Hold { parent: neighbour, rank: rank + 1, phase: Phase::AtRest, ..hold };
+            let adopted = Hold { parent: neighbour, rank, phase: Phase::AtRest, ..hold };
             self.set_place(id, Place::Held(adopted));
         }
     }

@@ -9,9 +9,26 @@ use std::collections::BinaryHeap;
 
 use super::account::{Handle, Hold, Phase, Piece, Place, Weight};
 use super::message::{Fact, Message};
+use super::orphan::rank_below;
 use super::region::{Part, Region, Was};
 use super::small_ring::SmallRing;
 use super::worker::Worker;
+
+/// A part that is being made into a tree. Its members go by their positions within the part.
+struct Tree {
+    nodes: Vec<Node>,
+    /// Each link in both directions, in ascending order.
+    links: Vec<(u32, u32)>,
+    openings: BinaryHeap<Opening>,
+}
+
+struct Node {
+    id: u64,
+    degree: usize,
+    /// Whether it must pass its label on, to a lighter ring.
+    floods: bool,
+    settled: bool,
+}
 
 /// A place in a tree that is open to the member at `position` of a part. Lowest rank first.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -89,71 +106,71 @@ impl Worker<'_> {
         let offers = part.offers.iter().map(|(_, offer)| offer);
         let best = offers.max_by_key(|offer| offer.ring.priority(offer.weight));
         let (ring, weight) = best.map(|offer| (offer.ring, offer.weight)).expect("it has offers");
-        let mut openings = BinaryHeap::new();
-        // The lighter rings lose their labels, in floods that start from where they touch.
-        let mut floods = Vec::new();
+        let mut tree = Tree::new(region, part);
         for &(member, offer) in part.offers {
             let position = region.positions[member as usize];
             if offer.ring == ring {
-                let rank = Reverse(offer.rank + 1);
-                openings.push(Opening { rank, position, parent: offer.parent });
+                tree.open(position, offer.parent, offer.rank);
             } else {
-                floods.push(position);
+                // The lighter rings lose their labels, in floods that start where they touch.
+                tree.nodes[position as usize].floods = true;
             }
         }
-        floods.sort_unstable();
-        let links = both_ways(region, part);
-        self.grow(region, part, &links, (ring, weight), openings, &floods);
+        self.grow(tree, ring, weight);
     }
 
     /// Starts a large ring, anchored at its best linked member, which is the likeliest to last.
     fn found(&mut self, region: &Region, part: &Part<'_>) {
-        let links = both_ways(region, part);
-        let busiest = links.chunk_by(|a, b| a.0 == b.0).max_by_key(|links| links.len());
-        let position = busiest.expect("a part of several accounts has links")[0].0;
-        let parent = region.id(part.members[position as usize]);
-        let openings = [Opening { rank: Reverse(0), position, parent }].into();
-        let label = (self.new_handle(), Weight::of(part.members.len() as u64));
-        self.grow(region, part, &links, label, openings, &[]);
+        let mut tree = Tree::new(region, part);
+        let busiest = (0..).zip(&tree.nodes).max_by_key(|(_, node)| node.degree);
+        let (position, anchor) = busiest.expect("a part has members");
+        tree.openings.push(Opening { rank: Reverse(0), position, parent: anchor.id });
+        let ring = self.new_handle();
+        self.grow(tree, ring, Weight::of(part.members.len() as u64));
     }
 
-    /// Settles every member of a part, each by a shortest path from one of `openings`.
-    fn grow(
-        &mut self,
-        region: &Region,
-        part: &Part<'_>,
-        links: &[(u32, u32)],
-        (ring, weight): (Handle, Weight),
-        mut openings: BinaryHeap<Opening>,
-        floods: &[u32],
-    ) {
-        let mut settled = vec![false; part.members.len()];
-        while let Some(Opening { rank: Reverse(rank), position, parent }) = openings.pop() {
-            if std::mem::replace(&mut settled[position as usize], true) {
+    /// Settles every member of a part, each at the lowest rank that it can have.
+    fn grow(&mut self, mut tree: Tree, ring: Handle, weight: Weight) {
+        while let Some(Opening { rank: Reverse(rank), position, parent }) = tree.openings.pop() {
+            let node = &mut tree.nodes[position as usize];
+            if std::mem::replace(&mut node.settled, true) {
                 continue;
             }
-            let to = region.id(part.members[position as usize]);
-            let floods = floods.binary_search(&position).is_ok();
-            let phase = if floods { Phase::Flooding(weight) } else { Phase::Placed(weight) };
+            let phase = if node.floods { Phase::Flooding(weight) } else { Phase::Placed(weight) };
+            let to = node.id;
             self.send(Message::Settle {
                 to,
                 place: Place::Held(Hold { ring, parent, rank, phase }),
             });
-            let onward = links[links.partition_point(|link| link.0 < position)..].iter();
-            for &(_, position) in onward.take_while(|link| link.0 == position) {
-                if !settled[position as usize] {
-                    openings.push(Opening { rank: Reverse(rank + 1), position, parent: to });
-                }
+            let mut link = tree.links.partition_point(|link| link.0 < position);
+            while let Some(&(_, child)) = tree.links.get(link).filter(|link| link.0 == position) {
+                tree.open(child, to, rank);
+                link += 1;
             }
         }
     }
 }
 
-/// Each link of a part in both directions, as positions within the part, in ascending order.
-fn both_ways(region: &Region, part: &Part<'_>) -> Vec<(u32, u32)> {
-    let at = |member: u32| region.positions[member as usize];
-    let pairs = part.links.iter().flat_map(|&((a, b), _)| [(at(a), at(b)), (at(b), at(a))]);
-    let mut links: Vec<_> = pairs.collect();
-    links.sort_unstable();
-    links
+impl Tree {
+    fn new(region: &Region, part: &Part<'_>) -> Self {
+        let at = |member: u32| region.positions[member as usize];
+        let pairs = part.links.iter().flat_map(|&((a, b), _)| [(at(a), at(b)), (at(b), at(a))]);
+        let mut links: Vec<_> = pairs.collect();
+        links.sort_unstable();
+        let node =
+            |&member| Node { id: region.id(member), degree: 0, floods: false, settled: false };
+        let mut nodes: Vec<Node> = part.members.iter().map(node).collect();
+        let ends =
+            links.iter().map(|link| link.0).chain(part.offers.iter().map(|offer| at(offer.0)));
+        ends.for_each(|position| nodes[position as usize].degree += 1);
+        Self { nodes, links, openings: BinaryHeap::new() }
+    }
+
+    fn open(&mut self, position: u32, parent: u64, parents_rank: u32) {
+        let node = &self.nodes[position as usize];
+        if !node.settled {
+            let rank = Reverse(rank_below(parents_rank, node.degree));
+            self.openings.push(Opening { rank, position, parent });
+        }
+    }
 }
