@@ -8,7 +8,7 @@ pub struct Limits {
     pub small_ring: usize,
     /// The most accounts, links and offers that are gathered in one place before a piece spills.
     pub piece: usize,
-    /// How wide a loss may fan out from its origin and still be gathered there.
+    /// How wide a loss may fan out and still report straight to its origin.
     pub spread: u32,
     /// The most ids under one key of the state: at least 2.
     pub page: usize,
@@ -30,7 +30,7 @@ impl Default for Limits {
             spread: 1 << 18,
             page: 96,
             first_asked: 32,
-            in_flight: 1 << 24,
+            in_flight: 1 << 25,
             woken: 1 << 20,
             step: 1 << 13,
         }

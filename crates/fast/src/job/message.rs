@@ -24,8 +24,10 @@ pub enum Message {
     Ask { to: u64, from: u64 },
     /// The reply to that.
     Answer { to: u64, from: u64, position: Option<(Handle, u32)> },
-    /// The ring that this account anchors has shrunk, and should become a small one.
+    /// The ring that this account is held in should be gathered whole.
     Dissolve { to: u64 },
+    /// An account higher up the same chain has been lost into this piece.
+    Fall { to: u64, piece: Piece },
     /// Something that a piece needs to know.
     Gather { piece: Piece, fact: Fact },
     /// Two pieces touch. `low` comes before `high`, and is the one to give way.
@@ -38,6 +40,8 @@ pub enum Message {
     // Solving.
     /// The account's new place.
     Settle { to: u64, place: Place },
+    /// The accounts further down this one's chain that should fall when it does.
+    Shortcuts { to: u64, posts: Box<[u64]> },
     /// What the small ring of this name now is, if it still exists.
     Keep { name: u64, ring: Option<SmallRing> },
 
@@ -52,8 +56,8 @@ pub enum Message {
     Named { worker: WorkerId, ring: Handle, name: u64, weight: Weight },
 }
 
-/// What an account tells its neighbours about itself. In one epoch it only ever moves down this
-/// list, which is why stale news is harmless.
+/// What an account tells its neighbours about itself. Within a stage it never goes back up
+/// this list, which is why stale news is harmless.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Standing {
     Dormant,
@@ -68,6 +72,11 @@ pub enum Standing {
     Lost {
         piece: Piece,
         spread: u32,
+    },
+    /// Lost, and so is every other member of `ring`.
+    Dissolved {
+        piece: Piece,
+        ring: Handle,
     },
     Adrift,
 }
@@ -140,6 +149,8 @@ impl Message {
             | Self::Answer { to, .. }
             | Self::Dissolve { to }
             | Self::Release { to }
+            | Self::Fall { to, .. }
+            | Self::Shortcuts { to, .. }
             | Self::Settle { to, .. }
             | Self::Label { to, .. } => Some(to),
             Self::Close
@@ -157,7 +168,9 @@ impl Standing {
     /// The piece that the account belongs to, if it is loose.
     pub fn piece(&self) -> Option<Piece> {
         match *self {
-            Self::Small(piece) | Self::Lost { piece, .. } => Some(piece),
+            Self::Small(piece) | Self::Lost { piece, .. } | Self::Dissolved { piece, .. } => {
+                Some(piece)
+            }
             Self::Dormant | Self::Held { .. } | Self::Adrift => None,
         }
     }

@@ -12,7 +12,7 @@
 //!
 //! | Stage | Files |
 //! |---|---|
-//! | Loosen | `links`, `orphan`, `loosen`, `gather` |
+//! | Loosen | `links`, `orphan`, `loosen`, `loss`, `shortcuts`, `gather` |
 //! | Solve | `region`, `solve`, `small_ring` |
 //! | Flood | `flood`, `broadcast` |
 //! | Count | `moves` |
@@ -29,12 +29,14 @@ mod limits;
 mod links;
 mod log;
 mod loosen;
+mod loss;
 mod message;
 mod moves;
 mod operator;
 mod orphan;
 pub mod questions;
 mod region;
+mod shortcuts;
 mod small_ring;
 mod solve;
 mod stage;

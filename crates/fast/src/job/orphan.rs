@@ -4,14 +4,13 @@
 //! later it says so, and the search starts again. Giving up is always safe, and only costs more.
 
 use super::account::{Handle, Hold, Phase, Place};
-use super::loosen::Loss;
-use super::message::Message;
+use super::message::{Message, Standing};
 use super::worker::Worker;
 
 /// A search for a parent that is under way.
 pub struct Search {
-    /// What to join if it fails.
-    loss: Option<Loss>,
+    /// The standing of the parent, if it was that which fell and not the link.
+    cause: Option<Standing>,
     /// The lowest id that has not been asked, if any is left.
     next: Option<u64>,
     asked: usize,
@@ -29,7 +28,7 @@ pub fn rank_below(parents: u32, degree: usize) -> u32 {
 
 impl Worker<'_> {
     /// The held account `id` has no parent any more.
-    pub(super) fn orphan(&mut self, id: u64, loss: Option<Loss>) {
+    pub(super) fn orphan(&mut self, id: u64, cause: Option<Standing>) {
         let hold = self.hold_mut(id).expect("only a held account has a parent");
         hold.phase = Phase::Orphaned;
         if self.work.searches.contains_key(&id) {
@@ -37,10 +36,10 @@ impl Worker<'_> {
         }
         // With one other link, asking costs as much as being lost, and would slow a loss that is
         // running down a chain from one hop a link to three.
-        if self.degree(id) <= 1 + usize::from(loss.is_some()) {
-            return self.lose(id, loss);
+        if self.degree(id) <= 1 + usize::from(cause.is_some()) {
+            return self.lose(id, cause);
         }
-        self.ask_around(id, Search { loss, next: Some(0), asked: 0, awaited: 0 });
+        self.ask_around(id, Search { cause, next: Some(0), asked: 0, awaited: 0 });
     }
 
     pub(super) fn answer_orphan(&mut self, id: u64, orphan: u64) {
@@ -71,8 +70,19 @@ impl Worker<'_> {
     /// Without the second reason ranks would only ever rise, and the tree grow deeper and deeper.
     pub(super) fn consider_parent(&mut self, id: u64, hold: Hold, neighbour: u64, rank: u32) {
         let needed = hold.phase == Phase::Orphaned && rank < hold.rank;
-        let rank = rank_below(rank, self.degree(id)).min(hold.rank);
-        let better = rank < hold.rank;
+        static K: std::sync::LazyLock<(u32, u32)> = std::sync::LazyLock::new(|| {
+            (
+                std::env::var("GAIN").map_or(1, |v| v.parse().unwrap()),
+                std::env::var("KEEP").map_or(0, |v| v.parse().unwrap()),
+            )
+        });
+        let low = rank_below(rank, self.degree(id));
+        let better = low + K.0 <= hold.rank;
+        let rank = if better || K.1 == 0 {
+            (low + K.1.saturating_sub(1)).min(hold.rank)
+        } else {
+            hold.rank
+        };
         // The news may have been overtaken by that of the neighbour's fall, or of the link's end.
         if (needed || better)
             && !self.work.fallen.contains(&neighbour)
@@ -90,7 +100,7 @@ impl Worker<'_> {
             Some(first) => self.neighbours(id, first).take(wanted).collect(),
             None => Vec::new(),
         };
-        let Some(last) = asked.last() else { return self.lose(id, search.loss) };
+        let Some(last) = asked.last() else { return self.lose(id, search.cause) };
         search.next = last.checked_add(1);
         (search.asked, search.awaited) = (asked.len(), asked.len());
         self.work.searches.insert(id, search);

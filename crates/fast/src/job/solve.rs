@@ -11,6 +11,7 @@ use super::account::{Handle, Hold, Phase, Piece, Place, Weight};
 use super::message::{Fact, Message};
 use super::orphan::rank_below;
 use super::region::{Part, Region, Was};
+use super::shortcuts::Placed;
 use super::small_ring::SmallRing;
 use super::worker::Worker;
 
@@ -36,6 +37,8 @@ struct Opening {
     rank: Reverse<u32>,
     position: u32,
     parent: u64,
+    /// When the parent was placed, if it is in the same part.
+    parents_turn: Option<usize>,
 }
 
 impl Worker<'_> {
@@ -110,7 +113,7 @@ impl Worker<'_> {
         for &(member, offer) in part.offers {
             let position = region.positions[member as usize];
             if offer.ring == ring {
-                tree.open(position, offer.parent, offer.rank);
+                tree.open(position, offer.parent, offer.rank, None);
             } else {
                 // The lighter rings lose their labels, in floods that start where they touch.
                 tree.nodes[position as usize].floods = true;
@@ -124,30 +127,39 @@ impl Worker<'_> {
         let mut tree = Tree::new(region, part);
         let busiest = (0..).zip(&tree.nodes).max_by_key(|(_, node)| node.degree);
         let (position, anchor) = busiest.expect("a part has members");
-        tree.openings.push(Opening { rank: Reverse(0), position, parent: anchor.id });
+        tree.openings.push(Opening {
+            rank: Reverse(0),
+            position,
+            parent: anchor.id,
+            parents_turn: None,
+        });
         let ring = self.new_handle();
         self.grow(tree, ring, Weight::of(part.members.len() as u64));
     }
 
     /// Settles every member of a part, each at the lowest rank that it can have.
     fn grow(&mut self, mut tree: Tree, ring: Handle, weight: Weight) {
-        while let Some(Opening { rank: Reverse(rank), position, parent }) = tree.openings.pop() {
+        let mut placed = Vec::with_capacity(tree.nodes.len());
+        while let Some(opening) = tree.openings.pop() {
+            let Opening { rank: Reverse(rank), position, parent, parents_turn } = opening;
             let node = &mut tree.nodes[position as usize];
             if std::mem::replace(&mut node.settled, true) {
                 continue;
             }
             let phase = if node.floods { Phase::Flooding(weight) } else { Phase::Placed(weight) };
             let to = node.id;
+            placed.push(Placed { id: to, degree: node.degree, rank, parent: parents_turn });
             self.send(Message::Settle {
                 to,
                 place: Place::Held(Hold { ring, parent, rank, phase }),
             });
             let mut link = tree.links.partition_point(|link| link.0 < position);
             while let Some(&(_, child)) = tree.links.get(link).filter(|link| link.0 == position) {
-                tree.open(child, to, rank);
+                tree.open(child, to, rank, Some(placed.len() - 1));
                 link += 1;
             }
         }
+        self.make_shortcuts(&placed);
     }
 }
 
@@ -166,11 +178,11 @@ impl Tree {
         Self { nodes, links, openings: BinaryHeap::new() }
     }
 
-    fn open(&mut self, position: u32, parent: u64, parents_rank: u32) {
+    fn open(&mut self, position: u32, parent: u64, parents_rank: u32, parents_turn: Option<usize>) {
         let node = &self.nodes[position as usize];
         if !node.settled {
             let rank = Reverse(rank_below(parents_rank, node.degree));
-            self.openings.push(Opening { rank, position, parent });
+            self.openings.push(Opening { rank, position, parent, parents_turn });
         }
     }
 }

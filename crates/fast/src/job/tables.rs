@@ -18,6 +18,8 @@ pub struct Tables<'a> {
     pub link_pages: &'a mut Pages,
     /// By account and neighbour, the part of a link's sum that does not fit its byte.
     pub excess: &'a mut Keyed<(u64, u64), i64>,
+    /// By account, those further down its chain.
+    pub shortcuts: &'a mut Keyed<u64, Box<[u64]>>,
     /// By name.
     pub small_rings: &'a mut Keyed<u64, SmallRing>,
     pub large_rings: &'a mut Keyed<Handle, LargeRing>,
@@ -45,6 +47,7 @@ pub struct Store {
     accounts: State<u64, Account>,
     link_pages: State<(u64, u64), Box<[Entry]>>,
     excess: State<(u64, u64), i64>,
+    shortcuts: State<u64, Box<[u64]>>,
     small_rings: State<u64, SmallRing>,
     large_rings: State<Handle, LargeRing>,
     shares: State<Handle, Share>,
@@ -65,6 +68,7 @@ impl Store {
             accounts: scope.keyed("accounts"),
             link_pages: scope.keyed("link pages"),
             excess: scope.keyed("excess"),
+            shortcuts: scope.keyed("shortcuts"),
             small_rings: scope.keyed("small rings"),
             large_rings: scope.keyed("large rings"),
             shares: scope.keyed("shares"),
@@ -86,6 +90,7 @@ impl Store {
             accounts: &mut self.accounts.lock(),
             link_pages: &mut self.link_pages.lock(),
             excess: &mut self.excess.lock(),
+            shortcuts: &mut self.shortcuts.lock(),
             small_rings: &mut self.small_rings.lock(),
             large_rings: &mut self.large_rings.lock(),
             shares: &mut self.shares.lock(),

@@ -124,6 +124,8 @@ impl Worker<'_> {
             Message::Gather { piece, fact } => self.gather(piece, fact),
             Message::Unite { low, high } => self.give_way(low, high),
             Message::Spill { piece } => self.spill(piece),
+            Message::Fall { to, piece } => self.fall(to, piece),
+            Message::Shortcuts { to, posts } => _ = self.tables.shortcuts.insert(to, posts),
             Message::Release { to } => self.set_adrift(to),
             Message::Settle { to, place } => self.settle(to, place),
             Message::Keep { name, ring } => self.keep(name, ring),

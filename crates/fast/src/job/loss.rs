@@ -1,0 +1,65 @@
+//! Takes accounts out of their trees.
+//!
+//! Losing an account is always safe: it is gathered with its links, and placed again. It is only
+//! wasteful when there was no need. So all the rules here are about cost, and none about answers.
+
+use super::account::{Origin, Piece, Place};
+use super::message::{Fact, Message, Standing};
+use super::worker::Worker;
+
+impl Worker<'_> {
+    /// Loses a held or dormant account, and tells its neighbours. `cause` is the standing of the
+    /// neighbour that brought it down, if one did.
+    pub(super) fn lose(&mut self, id: u64, cause: Option<Standing>) {
+        let standing = self.standing_when_lost(id, cause);
+        let Some(piece) = standing.piece() else { return self.set_adrift(id) };
+        self.unsettle(id, Place::Lost(piece));
+        self.take_shortcuts(id, piece);
+        let links: Box<[u64]> = self.neighbours(id, 0).collect();
+        self.work.allowance = self.work.allowance.saturating_sub(links.len());
+        for &to in &links {
+            self.send(Message::Meet { to, from: id, standing });
+        }
+        self.send(Message::Gather { piece, fact: Fact::Lost { account: id, links } });
+    }
+
+    /// Gives up on gathering an account. It tells its neighbours when the pace allows.
+    pub(super) fn set_adrift(&mut self, id: u64) {
+        if !matches!(self.place(id), Place::Adrift) {
+            self.unsettle(id, Place::Adrift);
+            self.tables.shortcuts.remove(&id);
+            self.work.adrift.push(id);
+            self.work.unannounced.push(id);
+        }
+    }
+
+    /// Loses the whole ring that `id` is held in, outwards from there.
+    pub(super) fn dissolve(&mut self, id: u64) {
+        if let Place::Held(hold) = self.place(id) {
+            let piece = Piece { origin: Origin::Loss, id };
+            self.lose(id, Some(Standing::Dissolved { piece, ring: hold.ring }));
+        }
+    }
+
+    /// A lost account joins the piece where its loss began, which takes one hop however deep the
+    /// loss has gone. If the loss may have become wide it starts a piece of its own, to share the
+    /// load. If it is surely too much to gather, the account goes adrift.
+    fn standing_when_lost(&self, id: u64, cause: Option<Standing>) -> Standing {
+        let (degree, loading) = (self.degree(id), self.epoch.0 == 0);
+        if degree >= self.limits.piece || (self.work.allowance == 0 && !loading) {
+            return Standing::Adrift;
+        }
+        let children = degree.max(2) as u32 - 1;
+        let afresh = Standing::Lost { piece: Piece { origin: Origin::Loss, id }, spread: children };
+        match cause {
+            Some(Standing::Lost { piece, spread }) => match spread.saturating_mul(children) {
+                spread if spread <= self.limits.spread => Standing::Lost { piece, spread },
+                // In the initial graph nothing else would stop it short of the whole giant ring.
+                _ if loading => Standing::Adrift,
+                _ => afresh,
+            },
+            Some(same @ (Standing::Dissolved { .. } | Standing::Adrift)) => same,
+            _ => afresh,
+        }
+    }
+}

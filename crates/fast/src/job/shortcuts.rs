@@ -1,0 +1,62 @@
+//! Lets a loss jump down a chain that hangs from a large ring, instead of taking a hop a link.
+//!
+//! The solver that attaches a chain sees all of it. It makes every third account a *post*, and
+//! tells each post which others are below it. A post that is lost brings those down at once.
+//! Shortcuts are never updated: a stale one can only lose an account that need not have been.
+
+use super::account::{Piece, Place};
+use super::message::{Message, Standing};
+use super::worker::Worker;
+
+/// The most links that an account in a chain has.
+const THIN: usize = 2;
+const POST_EVERY: u32 = 3;
+const MOST_POSTS: usize = 16;
+
+/// An account that the solver has placed.
+pub struct Placed {
+    pub id: u64,
+    pub degree: usize,
+    pub rank: u32,
+    /// Where its parent is in the same list, if it is there.
+    pub parent: Option<usize>,
+}
+
+impl Worker<'_> {
+    /// Finds the chains among `placed`, in which parents come before their children.
+    pub(super) fn make_shortcuts(&mut self, placed: &[Placed]) {
+        let mut posts_below = vec![Vec::new(); placed.len()];
+        for (position, account) in placed.iter().enumerate().rev() {
+            let mut posts = std::mem::take(&mut posts_below[position]);
+            if account.degree > THIN {
+                continue;
+            }
+            if account.rank % POST_EVERY == 0 {
+                if posts.len() > 1 {
+                    self.send(Message::Shortcuts { to: account.id, posts: posts[..].into() });
+                }
+                posts.insert(0, account.id);
+                posts.truncate(MOST_POSTS);
+            }
+            if let Some(parent) = account.parent {
+                posts_below[parent] = posts;
+            }
+        }
+    }
+
+    /// The account `id` has been lost into `piece`.
+    pub(super) fn take_shortcuts(&mut self, id: u64, piece: Piece) {
+        for to in self.tables.shortcuts.remove(&id).unwrap_or_default() {
+            self.send(Message::Fall { to, piece });
+        }
+    }
+
+    /// A post above has been lost. An account that is no longer part of a chain stays put.
+    pub(super) fn fall(&mut self, id: u64, piece: Piece) {
+        if matches!(self.place(id), Place::Held(hold) if hold.parent != id)
+            && self.degree(id) <= THIN
+        {
+            self.lose(id, Some(Standing::Lost { piece, spread: 1 }));
+        }
+    }
+}
