@@ -12,7 +12,7 @@ mod look_up;
 mod routes;
 
 pub use change::Change;
-pub use labels::{dataflow, feed, members, ring_of};
+pub use labels::{Limits, dataflow, dataflow_within, feed, members, ring_of};
 pub use look_up::{AsOf, Feed, Ring};
 pub use routes::job;
 

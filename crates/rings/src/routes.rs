@@ -4,13 +4,14 @@ use std::io::Write;
 
 use axum::Json;
 use axum::extract::State;
+use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tidewater::{Epoch, Job, Path, Problem, Query, Record, Router, Snapshot, WorkerId, Workers};
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use crate::{AsOf, Change, LINKS};
+use crate::{AsOf, Change, Feed, LINKS};
 
 const DEFAULT_PAGE: usize = 1000;
 const LARGEST_PAGE: usize = 10_000;
@@ -18,8 +19,7 @@ const LARGEST_PAGE: usize = 10_000;
 /// The whole job, ready for a cluster.
 pub fn job() -> Job {
     let routes = OpenApiRouter::new().routes(routes!(account)).routes(routes!(members));
-    let feed = |snapshot| futures_util::stream::once(changes(snapshot));
-    Job::new("rings", crate::dataflow).input::<Change>(LINKS).feed(feed).routes(routes)
+    Job::new("rings", crate::dataflow).input::<Change>(LINKS).feed(changes).routes(routes)
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -112,19 +112,20 @@ async fn members(
     }))
 }
 
-async fn changes(snapshot: Snapshot) -> Result<Vec<u8>, Problem> {
-    let feed = crate::feed(&snapshot).await?;
+fn changes(snapshot: Snapshot) -> impl Stream<Item = Result<Vec<u8>, Problem>> {
+    let header = stream::once(async { Ok(b"kind,subject,ring\n".to_vec()) });
     // Writing out a large feed would hold up every request that shares this thread.
-    let csv = tokio::task::spawn_blocking(move || {
-        let mut csv = b"kind,subject,ring\n".to_vec();
-        for (kind, rows) in [("rename", feed.renames), ("move", feed.moves)] {
-            for (subject, ring) in rows {
-                writeln!(csv, "{kind},{subject},{ring}").expect("a vector takes any bytes");
-            }
+    header.chain(crate::feed(snapshot).and_then(|part| tidewater::compute(move || Ok(csv(part)))))
+}
+
+fn csv(feed: Feed) -> Vec<u8> {
+    let mut csv = Vec::new();
+    for (kind, rows) in [("rename", feed.renames), ("move", feed.moves)] {
+        for (subject, ring) in rows {
+            writeln!(csv, "{kind},{subject},{ring}").expect("a vector takes any bytes");
         }
-        csv
-    });
-    csv.await.map_err(|_| Problem::unavailable("this node is stopping: ask another"))
+    }
+    csv
 }
 
 impl AsOf for Snapshot {

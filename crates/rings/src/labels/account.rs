@@ -1,161 +1,153 @@
-//! An account, and its half of each of its links.
-//!
-//! A value in keyed state should be small, but one account may have millions of links. So links
-//! are hashed into pages. The first page is in the account itself, and for most that is all.
-
-use std::hash::BuildHasher;
+//! What a worker knows about one of its accounts.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater::{Keyed, SecretHasher};
+use tidewater::WorkerId;
 
-/// The number of pages doubles when they hold more than this on average.
-const LINKS_A_PAGE: u32 = 64;
+use super::id_set::IdSet;
+use crate::change::mix;
 
-/// An account that has a link whose sum is not zero.
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
+/// An account with no record is [`Place::Alone`], and has no links.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct Account {
-    /// Its ring as of the last epoch that this worker published.
-    pub ring: u64,
-    /// The smallest account that it is known to be connected to.
-    pub label: u64,
-    /// 0 while the label is its own id, and otherwise above the rank of some supporter.
-    pub rank: u64,
-    /// How many of its links are marked as supporting it.
-    pub supporters: u32,
-    /// Whether it is new or lost, and has yet to tell its neighbours a label.
-    pub silent: bool,
-    /// Whether it is on the list of accounts to publish.
-    pub listed: bool,
-    links: u32,
-    /// There are two to the power of this many pages.
-    doublings: u8,
-    first_page: Vec<Link>,
+    pub place: Place,
+    pub links: IdSet,
 }
 
-/// Sixteen bytes: there are two of these for every link in the graph.
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub struct Link {
-    pub neighbour: u64,
-    /// Twice the sum of the link's deltas, plus one if the neighbour is a supporter.
-    packed: i64,
+/// Where an account stands. Between epochs it is `Alone`, `Small`, or `Held` and at rest.
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub enum Place {
+    /// It is a ring by itself.
+    #[default]
+    Alone,
+    /// It is in the small ring of this name.
+    Small(u64),
+    /// It is in the tree of a large ring.
+    Held(Hold),
+    /// It fell out of its tree in this epoch, and has been gathered into this piece.
+    Lost(Piece),
+    /// It is in a region too large to gather, and will take its label from a flood.
+    Adrift,
+    /// It is in the initial graph, and nothing has reached it yet.
+    Dormant,
 }
 
-/// Pages after the first, by account and number. Each is sorted by neighbour.
-pub type Pages = Keyed<(u64, u32), Vec<Link>>;
+/// An account's position in the tree of a large ring.
+///
+/// Every account but the anchor has a link to its parent, which is in the same ring and has a
+/// lower rank. So parents lead to the anchor, and that is the proof that the ring is connected.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Hold {
+    pub ring: Handle,
+    /// The anchor is its own parent.
+    pub parent: u64,
+    /// Never rises while the account stays held in one ring, so old news of it is safe to use.
+    pub rank: u32,
+    pub phase: Phase,
+}
 
-/// An account together with the way to all its links.
-pub struct Opened<'a> {
+/// What a held account has been through in this epoch.
+#[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub enum Phase {
+    /// It is in the ring that it began the epoch in.
+    AtRest,
+    /// Its parent has gone, and it is looking for another.
+    Orphaned,
+    /// A solved piece put it in a ring of this weight.
+    Placed(Weight),
+    /// It has a label of this weight, which all of its neighbours have heard or are about to.
+    Flooding(Weight),
+}
+
+/// Identifies a large ring whatever its members, so that a new name need not reach them.
+/// No handle is ever used twice.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
+pub struct Handle(pub u64);
+
+/// A large ring's size on a logarithmic scale. When two rings meet, the heavier keeps its label.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+)]
+pub struct Weight(u8);
+
+/// Which ring an account is in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Label {
+    /// The name of a small ring, or the account's own id if it is alone.
+    Name(u64),
+    /// The handle of a large ring.
+    Handle(Handle),
+}
+
+/// Loose accounts that are to be solved together, on the worker of the account `id`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Piece {
+    pub origin: Origin,
     pub id: u64,
-    pub account: &'a mut Account,
-    pub pages: &'a mut Pages,
-    pub hasher: SecretHasher,
 }
 
-impl Account {
-    pub fn new(id: u64) -> Self {
-        let (supporters, links, doublings, first_page) = Default::default();
-        let (ring, label, rank, silent, listed) = (id, id, 0, true, false);
-        Self { ring, label, rank, supporters, silent, listed, links, doublings, first_page }
+/// What a piece starts from. When two pieces unite, the kind with less to send goes to the other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Origin {
+    /// An account that was alone.
+    Alone,
+    /// The account at which a loss began.
+    Loss,
+    /// The small ring of that name.
+    SmallRing,
+}
+
+impl Place {
+    /// The label of the account `id`, unless it is between rings.
+    pub fn label(&self, id: u64) -> Option<Label> {
+        match *self {
+            Self::Alone | Self::Dormant => Some(Label::Name(id)),
+            Self::Small(name) => Some(Label::Name(name)),
+            Self::Held(hold) => Some(Label::Handle(hold.ring)),
+            Self::Lost(_) | Self::Adrift => None,
+        }
     }
 
-    /// Whether every sum is zero, so that there is nothing to remember.
-    pub fn is_blank(&self) -> bool {
-        self.links == 0
+    /// The piece that the account `id` belongs to, if it is loose.
+    pub fn piece(&self, id: u64) -> Option<Piece> {
+        match *self {
+            Self::Alone => Some(Piece { origin: Origin::Alone, id }),
+            Self::Small(name) => Some(Piece { origin: Origin::SmallRing, id: name }),
+            Self::Lost(piece) => Some(piece),
+            Self::Held(_) | Self::Adrift | Self::Dormant => None,
+        }
+    }
+
+    /// Whether the account has been loose since the epoch began.
+    pub fn is_small(&self) -> bool {
+        matches!(self, Self::Alone | Self::Small(_))
     }
 }
 
-impl Link {
-    pub fn exists(self) -> bool {
-        self.packed >> 1 > 0
+impl Handle {
+    /// The worker that made this handle, and keeps its ring's name and size.
+    pub fn home(self, workers: u32) -> WorkerId {
+        WorkerId((self.0 % u64::from(workers)) as u32)
     }
 
-    pub fn supports(self) -> bool {
-        self.packed & 1 == 1
-    }
-
-    /// Returns whether it did before.
-    pub fn set_supports(&mut self, supports: bool) -> bool {
-        let before = self.supports();
-        self.packed = self.packed & !1 | i64::from(supports);
-        before
+    /// A total order on large rings. Ties between weights are broken as if at random, so that a
+    /// flood relabels an account only a logarithmic number of times, even along a chain.
+    pub fn priority(self, weight: Weight) -> (Weight, u64) {
+        (weight, mix(self.0))
     }
 }
 
-impl Opened<'_> {
-    /// Changes a link's sum, and returns the link as it was and as it is.
-    pub fn add(&mut self, neighbour: u64, delta: i8) -> (Link, Link) {
-        let page = self.page(self.page_of(neighbour));
-        let found = page.binary_search_by_key(&neighbour, |link| link.neighbour);
-        let before = found.map_or(Link { neighbour, packed: 0 }, |place| page[place]);
-        let mut after = Link { neighbour, packed: before.packed + 2 * i64::from(delta) };
-        after.set_supports(before.supports() && after.exists());
-        match found {
-            Ok(place) if after.packed == 0 => {
-                page.remove(place);
-                self.shrink();
-            }
-            Ok(place) => page[place] = after,
-            Err(place) => {
-                if page.len() == page.capacity() {
-                    page.reserve_exact(1 + page.len() / 4);
-                }
-                page.insert(place, after);
-                self.grow();
-            }
-        }
-        (before, after)
+impl Weight {
+    /// Two steps for each doubling.
+    pub fn of(size: u64) -> Self {
+        Self(u128::from(size.max(1)).pow(2).ilog2() as u8)
     }
 
-    /// The link with `neighbour`, if it exists.
-    pub fn link(&mut self, neighbour: u64) -> Option<&mut Link> {
-        let page = self.page(self.page_of(neighbour));
-        let place = page.binary_search_by_key(&neighbour, |link| link.neighbour).ok()?;
-        Some(&mut page[place]).filter(|link| link.exists())
-    }
-
-    /// Visits every link that exists.
-    pub fn for_each_link(&mut self, mut visit: impl FnMut(&mut Link)) {
-        for number in 0..self.page_count() {
-            self.page(number).iter_mut().filter(|link| link.exists()).for_each(&mut visit);
-        }
-    }
-
-    fn page_count(&self) -> u32 {
-        1 << self.account.doublings
-    }
-
-    fn page_of(&self, neighbour: u64) -> u32 {
-        self.hasher.hash_one(neighbour) as u32 & (self.page_count() - 1)
-    }
-
-    fn page(&mut self, number: u32) -> &mut Vec<Link> {
-        match number {
-            0 => &mut self.account.first_page,
-            _ => self.pages.get_or_insert_with((self.id, number), Vec::new),
-        }
-    }
-
-    /// Counts a new link, and splits every page in two if they are full.
-    fn grow(&mut self) {
-        let (count, hasher) = (self.page_count(), self.hasher);
-        self.account.links += 1;
-        if self.account.links / count > LINKS_A_PAGE {
-            self.account.doublings += 1;
-            for number in 0..count {
-                let stays = |link: &Link| hasher.hash_one(link.neighbour) as u32 & count == 0;
-                let (lower, upper) = self.page(number).drain(..).partition(stays);
-                *self.page(number) = lower;
-                *self.page(number + count) = upper;
-            }
-        }
-    }
-
-    /// Counts a link gone, and gives up the pages with the last of them.
-    fn shrink(&mut self) {
-        self.account.links -= 1;
-        if self.account.is_blank() {
-            (1..self.page_count()).for_each(|number| _ = self.pages.remove(&(self.id, number)));
-            self.account.doublings = 0;
-        }
+    /// This weight, or that of `size` if it is well out. The slack keeps a ring that hovers at a
+    /// boundary from telling every worker in every epoch.
+    pub fn revised(self, size: u64) -> Self {
+        let exact = Self::of(size);
+        if exact.0.abs_diff(self.0) > 1 { exact } else { self }
     }
 }

@@ -1,121 +1,127 @@
-//! Publishing an epoch, and working back from the present to an earlier one.
+//! Answers about past epochs, worked out backwards from the present.
 //!
-//! Whatever is published leaves its old value in a log. So a value as of epoch `E` is the first
-//! one logged after `E`, or else the present one.
+//! The state holds only the latest of everything, often in the middle of an epoch. But whatever
+//! changes first leaves its old value in a log. So a value as of epoch `E` is the first one logged
+//! after `E`, or else the present one.
 
-use hashbrown::HashMap;
-use tidewater::{Epoch, FEED_EPOCHS, Record};
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater::{Epoch, Record};
 
-use super::log::{self, Log};
+use super::account::{Handle, Label};
+use super::large_ring::Summary;
+use super::log::Log;
 use super::tables::Tables;
-use crate::change::digest_term;
 
-/// For how many epochs look-ups are kept: the 20 promised, and room for a worker to run ahead.
-const LOOK_UP_EPOCHS: u64 = 64;
+/// For how many epochs look-ups can be answered: 20 are promised, and a worker may run ahead.
+pub const LOOK_UP_EPOCHS: u64 = 40;
+/// For how many epochs the feed is kept: 300 are promised.
+pub const FEED_EPOCHS: u64 = 320;
 
-/// What one worker's part of an epoch means to the others.
-pub struct Published {
-    pub digest_change: u64,
-    /// Rings, and how many followers each gained here.
-    pub resizes: Vec<(u64, i64)>,
+/// Some of one worker's members of a large ring.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct SomeMembers {
+    /// In ascending order.
+    pub members: Vec<u64>,
+    /// None is missing up to and including this id.
+    pub complete_to: u64,
+}
+
+/// Some of one worker's part of an epoch's feed.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct SomeFeed {
+    /// Old and new names.
+    pub renames: Vec<(u64, u64)>,
+    /// Accounts and their new rings.
+    pub moves: Vec<(u64, u64)>,
+    pub has_more: bool,
 }
 
 impl Tables<'_> {
-    /// Ends the current epoch: the labels of the `listed` accounts become their rings.
-    pub fn publish(&mut self, listed: Vec<u64>) -> Published {
-        let (mut moves, mut old_rings, mut digest_change) = (Vec::new(), Vec::new(), 0u64);
-        let mut resizes = HashMap::with_hasher(self.hasher);
-        for id in listed {
-            let account = self.accounts.get_mut(&id).expect("only publishing removes an account");
-            let (old, new) = (account.ring, account.label);
-            (account.ring, account.listed) = (new, false);
-            if account.is_blank() {
-                self.accounts.remove(&id);
+    /// Notes that `epoch` has begun, and drops what has become too old.
+    pub fn advance_history(&mut self, epoch: Epoch) {
+        self.newest_epoch.insert((), epoch);
+        if let Some(old) = epoch.0.checked_sub(LOOK_UP_EPOCHS).map(Epoch) {
+            self.old_labels.forget(old);
+            self.old_summaries.forget(old);
+            self.crossings.forget(old);
+        }
+        if let Some(old) = epoch.0.checked_sub(FEED_EPOCHS + 1).map(Epoch) {
+            self.renames.forget(old);
+            self.moves.forget(old);
+        }
+    }
+
+    /// Whether `epoch` has begun here, and is at most `age` epochs old.
+    pub fn remembers(&self, epoch: Epoch, age: u64) -> bool {
+        self.newest().0.checked_sub(epoch.0).is_some_and(|actual| actual <= age)
+    }
+
+    /// The ring that an account was in.
+    pub fn label_at(&self, epoch: Epoch, id: u64) -> Label {
+        let logged = self.after(&self.old_labels, epoch).find(|row| row.0 == id).map(|row| row.1);
+        logged.unwrap_or_else(|| {
+            let place = self.accounts.get(&id).map(|account| account.place).unwrap_or_default();
+            place.label(id).expect("an account is logged before it leaves its ring")
+        })
+    }
+
+    /// The name and size of a large ring, if it existed.
+    pub fn summary_at(&self, epoch: Epoch, ring: Handle) -> Option<Summary> {
+        let logged = self.after(&self.old_summaries, epoch).find(|row| row.0 == ring);
+        logged.map(|row| row.1).or_else(|| Some(self.large_rings.get(&ring)?.summary))
+    }
+
+    /// The members, in ascending order, of the small or lone ring that was called `name`.
+    pub fn small_ring_at(&self, epoch: Epoch, name: u64) -> Vec<u64> {
+        let mut members =
+            self.small_rings.get(&name).map_or_else(Vec::new, |ring| ring.members.to_vec());
+        for &(_, id) in self.after(&self.crossings, epoch).filter(|row| row.0 == name) {
+            match members.binary_search(&id) {
+                Ok(position) => _ = members.remove(position),
+                Err(position) => members.insert(position, id),
             }
-            if old != new {
-                moves.push((id, new));
-                old_rings.push((id, old));
-                let change = digest_term(id, new).wrapping_sub(digest_term(id, old));
-                digest_change = digest_change.wrapping_add(change);
-                for (ring, gain) in [(old, -1), (new, 1)].into_iter().filter(|it| it.0 != id) {
-                    *resizes.entry(ring).or_insert(0) += gain;
-                }
-            }
         }
-        let epoch = std::mem::replace(self.current, self.current.next());
-        log::append(self.moves, epoch, &moves);
-        log::append(self.old_rings, epoch, &old_rings);
-        log::forget(self.moves, epoch, FEED_EPOCHS);
-        log::forget(self.old_rings, epoch, LOOK_UP_EPOCHS);
-        log::forget(self.resizes, epoch, LOOK_UP_EPOCHS);
-        Published { digest_change, resizes: resizes.into_iter().filter(|it| it.1 != 0).collect() }
+        if members.is_empty() { vec![name] } else { members }
     }
 
-    /// Takes in what other workers published about the rings named for this worker's accounts.
-    pub fn resize(&mut self, epoch: Epoch, resizes: &[(u64, i64)]) {
-        log::append(self.resizes, epoch, resizes);
-        for &(ring, gain) in resizes {
-            let followers = self.followers.get_or_insert_with(ring, || 0);
-            *followers += gain;
-            if *followers == 0 {
-                self.followers.remove(&ring);
-            }
-        }
+    /// About `wanted` of this worker's members of a large ring, from the id `first` upwards.
+    pub fn share_at(&self, epoch: Epoch, ring: Handle, first: u64, wanted: usize) -> SomeMembers {
+        let share = self.shares.get(&ring).into_iter();
+        let present =
+            share.flat_map(|share| share.members.starting_at(ring.0, self.member_pages, first));
+        let present: Vec<u64> = present.take(wanted.max(1)).collect();
+        let complete_to = present.get(wanted.max(1) - 1).copied().unwrap_or(u64::MAX);
+
+        let logged = self.after(&self.old_labels, epoch);
+        let logged = logged.filter(|row| (first..=complete_to).contains(&row.0));
+        let mut verdicts: Vec<(u64, bool)> =
+            logged.map(|&(id, label)| (id, label == Label::Handle(ring))).collect();
+        verdicts.extend(present.into_iter().map(|id| (id, true)));
+        // The sort is stable, so each account keeps its earliest verdict.
+        verdicts.sort_by_key(|verdict| verdict.0);
+        verdicts.dedup_by_key(|verdict| verdict.0);
+        let members =
+            verdicts.into_iter().filter_map(|(id, member)| member.then_some(id)).collect();
+        SomeMembers { members, complete_to }
     }
 
-    /// The ring that an account was in. Like the rest, `None` if `epoch` has been forgotten.
-    pub fn ring_at(&self, epoch: Epoch, id: u64) -> Option<u64> {
-        let logged = self.after(self.old_rings, epoch)?.find(|row| row.0 == id).map(|row| row.1);
-        Some(logged.unwrap_or_else(|| self.accounts.get(&id).map_or(id, |account| account.ring)))
+    /// So many chunks of this worker's moves in an epoch. Its renames go with the first.
+    pub fn feed(&self, epoch: Epoch, first: u32, chunks: u32) -> SomeFeed {
+        let renames = self.renames.rows(epoch).take_while(|_| first == 0).copied().collect();
+        let mut moves = self.moves.chunks(epoch, first);
+        let some = moves.by_ref().take(chunks as usize).flatten().copied().collect();
+        SomeFeed { renames, moves: some, has_more: moves.next().is_some() }
     }
 
-    /// How many members a ring had.
-    pub fn size_at(&self, epoch: Epoch, ring: u64) -> Option<u64> {
-        let later = self.after(self.resizes, epoch)?.filter(|row| row.0 == ring);
-        let gained: i64 = later.map(|row| row.1).sum();
-        Some((1 + self.followers.get(&ring).unwrap_or(&0) - gained) as u64)
+    fn newest(&self) -> Epoch {
+        self.newest_epoch.get(&()).copied().unwrap_or_default()
     }
 
-    /// Up to `limit` of the smallest followers above `after` that a ring had on this worker.
-    /// There is no index, so this reads every account.
-    pub fn followers_at(
-        &self,
-        epoch: Epoch,
-        ring: u64,
-        after: u64,
-        limit: usize,
-    ) -> Option<Vec<u64>> {
-        let mut then = HashMap::with_hasher(self.hasher);
-        for &(id, old) in self.after(self.old_rings, epoch)? {
-            then.entry(id).or_insert(old);
-        }
-        let now = self.accounts.iter().filter(|(_, account)| account.ring == ring);
-        let unmoved = now.map(|(&id, _)| id).filter(|id| !then.contains_key(id));
-        let moved = then.iter().filter(|(_, old)| **old == ring).map(|(&id, _)| id);
-        let mut followers: Vec<u64> = unmoved.chain(moved).filter(|&id| id > after).collect();
-        if followers.len() > limit {
-            followers.select_nth_unstable(limit);
-            followers.truncate(limit);
-        }
-        Some(followers)
-    }
-
-    /// This worker's part of an epoch's feed.
-    pub fn moves_in(&self, epoch: Epoch) -> Option<Vec<(u64, u64)>> {
-        self.remembers(epoch, FEED_EPOCHS).then(|| log::rows(self.moves, epoch).copied().collect())
-    }
-
-    fn remembers(&self, epoch: Epoch, age: u64) -> bool {
-        epoch < *self.current && self.current.0 - epoch.0 <= age
-    }
-
-    /// The rows of later epochs, oldest first. Another worker may have published the current one.
     fn after<'a, T: Record>(
         &self,
-        log: &'a Log<T>,
+        log: &'a Log<'_, T>,
         epoch: Epoch,
-    ) -> Option<impl Iterator<Item = &'a T> + use<'a, T>> {
-        let later = self.remembers(epoch, LOOK_UP_EPOCHS).then(|| epoch.0 + 1..=self.current.0)?;
-        Some(later.flat_map(move |later| log::rows(log, Epoch(later))))
+    ) -> impl Iterator<Item = &'a T> {
+        (epoch.0 + 1..=self.newest().0).flat_map(|later| log.rows(Epoch(later)))
     }
 }

@@ -1,31 +1,56 @@
-//! Rows filed by epoch in keyed state, a page to a key. Pages are numbered from 0 without gaps.
+//! Rows filed by epoch, in keyed state, a few kilobytes to a key.
 
 use tidewater::{Epoch, Keyed, Record};
 
-const ROWS_A_PAGE: usize = 1024;
+const ROWS_A_CHUNK: usize = 1024;
 
-pub type Log<T> = Keyed<(Epoch, u32), Vec<T>>;
+/// Each epoch's chunks are numbered from 0, without gaps.
+pub type Chunks<T> = Keyed<(Epoch, u32), Vec<T>>;
 
-pub fn append<T: Record>(log: &mut Log<T>, epoch: Epoch, mut rows: &[T]) {
-    let mut number = 0;
-    while !rows.is_empty() {
-        let room = ROWS_A_PAGE - log.get(&(epoch, number)).map_or(0, Vec::len);
-        if room > 0 {
-            let (now, later) = rows.split_at(room.min(rows.len()));
-            log.get_or_insert_with((epoch, number), Vec::new).extend_from_slice(now);
-            rows = later;
-        }
-        number += 1;
+/// A log that is being added to. Only the newest epoch grows.
+pub struct Log<'a, T> {
+    chunks: &'a mut Chunks<T>,
+    /// The chunk that last took a row, which saves looking for it.
+    last: Option<(Epoch, u32)>,
+}
+
+impl<'a, T: Record> Log<'a, T> {
+    pub fn new(chunks: &'a mut Chunks<T>) -> Self {
+        Self { chunks, last: None }
     }
-}
 
-pub fn rows<T: Record>(log: &Log<T>, epoch: Epoch) -> impl Iterator<Item = &T> {
-    (0..).map_while(move |number| log.get(&(epoch, number))).flatten()
-}
+    pub fn push(&mut self, epoch: Epoch, row: T) {
+        let last = self.last.filter(|last| last.0 == epoch);
+        let mut key = last.unwrap_or_else(|| (epoch, self.last_chunk(epoch)));
+        loop {
+            let chunk = self.chunks.get_or_insert_with(key, Vec::new);
+            if chunk.len() < ROWS_A_CHUNK {
+                self.last = Some(key);
+                return chunk.push(row);
+            }
+            key.1 += 1;
+        }
+    }
 
-/// Drops the epoch that is `age` before `epoch`.
-pub fn forget<T: Record>(log: &mut Log<T>, epoch: Epoch, age: u64) {
-    if let Some(old) = epoch.0.checked_sub(age) {
-        (0..).map_while(|number| log.remove(&(Epoch(old), number))).for_each(drop);
+    /// The rows of one epoch, in the order in which they were added.
+    pub fn rows(&self, epoch: Epoch) -> impl Iterator<Item = &T> {
+        self.chunks(epoch, 0).flatten()
+    }
+
+    /// The chunks of one epoch, from the one numbered `first`.
+    pub fn chunks(&self, epoch: Epoch, first: u32) -> impl Iterator<Item = &Vec<T>> {
+        (first..).map_while(move |number| self.chunks.get(&(epoch, number)))
+    }
+
+    /// Drops the rows of one epoch.
+    pub fn forget(&mut self, epoch: Epoch) {
+        let mut number = 0;
+        while self.chunks.remove(&(epoch, number)).is_some() {
+            number += 1;
+        }
+    }
+
+    fn last_chunk(&self, epoch: Epoch) -> u32 {
+        self.chunks(epoch, 1).count() as u32
     }
 }

@@ -1,28 +1,36 @@
-//! The questions that workers answer, and the look-ups that are made of them.
+//! Look-ups and the feed: what each worker answers, and how the answers are put together.
+//!
+//! The answers to one look-up must all come from one run of the job, since handles differ from run
+//! to run. A snapshot sees to that.
 
-use tidewater::{FEED, Record, Scope};
+use futures_util::{Stream, stream};
+use tidewater::{Epoch, FEED, Record, Scope, WorkerId};
 
-use super::tables::States;
+use super::account::{Handle, Label};
+use super::history::{FEED_EPOCHS, LOOK_UP_EPOCHS, SomeFeed, SomeMembers};
+use super::large_ring::Summary;
+use super::tables::{Store, Tables};
 use crate::{AsOf, Feed, Ring};
 
-const RING: &str = "ring";
-const SIZE: &str = "size";
-const FOLLOWERS: &str = "followers";
+const LABEL: &str = "label";
+const SMALL_RING: &str = "small ring";
+const LARGE_RING: &str = "large ring";
+const SHARE: &str = "share";
 
-pub(super) fn answer(scope: &Scope, states: &States) {
-    let [rings, sizes, followers, moves] = std::array::from_fn(|_| states.clone());
-    scope.answer(RING, move |epoch, id| rings.with(|tables| tables.ring_at(epoch, id)));
-    scope.answer(SIZE, move |epoch, ring| sizes.with(|tables| tables.size_at(epoch, ring)));
-    scope.answer(FOLLOWERS, move |epoch, (ring, after, limit)| {
-        followers.with(|tables| tables.followers_at(epoch, ring, after, limit))
-    });
-    scope.answer(FEED, move |epoch, (): ()| moves.with(|tables| tables.moves_in(epoch)));
-}
+/// How many chunks of moves all workers together put in one part of a feed: about 2M rows.
+const CHUNKS_A_PART: u32 = 2048;
 
 /// The ring that `account` is in.
 pub async fn ring_of<J: AsOf>(job: &J, account: u64) -> Result<Ring, J::Error> {
-    let id = ask_owner(job, RING, account).await?;
-    Ok(Ring { id, size: ask_owner(job, SIZE, id).await? })
+    let router = job.router();
+    match ask(job, router.worker_for(&account), LABEL, account).await? {
+        Label::Name(id) => Ok(Ring { id, size: small_members(job, id).await?.len() as u64 }),
+        Label::Handle(ring) => {
+            let Summary { name, size } =
+                ask(job, ring.home(router.workers()), LARGE_RING, ring).await?;
+            Ok(Ring { id: name, size })
+        }
+    }
 }
 
 /// The first `limit` members of `ring` that are above `after`, in ascending order.
@@ -32,34 +40,106 @@ pub async fn members<J: AsOf>(
     after: Option<u64>,
     limit: usize,
 ) -> Result<Vec<u64>, J::Error> {
-    let mut members = Vec::from_iter((Some(ring.id) > after).then_some(ring.id));
-    if ring.size > 1 {
-        let after = after.unwrap_or(0).max(ring.id);
-        members.extend(gather::<_, u64>(job, FOLLOWERS, &(ring.id, after, limit)).await?);
-    }
+    let mut members = match ask(job, job.router().worker_for(&ring.id), LABEL, ring.id).await? {
+        Label::Name(name) => small_members(job, name).await?,
+        Label::Handle(handle) => large_members(job, handle, after, limit).await?,
+    };
+    members.retain(|&id| Some(id) > after);
     members.sort_unstable();
     members.truncate(limit);
     Ok(members)
 }
 
-/// The epoch's changes. This algorithm relabels every member of a renamed ring, so all are moves.
-pub async fn feed<J: AsOf>(job: &J) -> Result<Feed, J::Error> {
-    Ok(Feed { renames: Vec::new(), moves: gather(job, FEED, &()).await? })
+/// The epoch's changes, in parts of bounded size. The first part has all the renames.
+pub fn feed<J: AsOf + Clone>(job: J) -> impl Stream<Item = Result<Feed, J::Error>> {
+    let chunks = CHUNKS_A_PART.div_ceil(job.router().workers());
+    stream::try_unfold(Some(0), move |first| {
+        let job = job.clone();
+        async move {
+            let Some(first) = first else { return Ok(None) };
+            let (mut part, mut next) = (Feed::default(), None);
+            for share in ask_all::<J, SomeFeed>(&job, FEED, (first, chunks)).await? {
+                part.renames.extend(share.renames);
+                part.moves.extend(share.moves);
+                next = next.or(share.has_more.then_some(first + chunks));
+            }
+            Ok(Some((part, next)))
+        }
+    })
 }
 
-async fn ask_owner<J: AsOf>(job: &J, name: &str, account: u64) -> Result<u64, J::Error> {
-    let owner = job.router().worker_for(&account);
-    job.ask::<_, Option<u64>>(owner, name, &account).await?.ok_or_else(|| job.forgotten())
+async fn small_members<J: AsOf>(job: &J, name: u64) -> Result<Vec<u64>, J::Error> {
+    ask(job, job.router().worker_for(&name), SMALL_RING, name).await
 }
 
-async fn gather<J: AsOf, T: Record>(
+/// Members are spread evenly, so each worker is asked for little more than its share of a page.
+async fn large_members<J: AsOf>(
+    job: &J,
+    ring: Handle,
+    after: Option<u64>,
+    limit: usize,
+) -> Result<Vec<u64>, J::Error> {
+    let wanted = (2 * limit / job.router().workers() as usize + 16) as u64;
+    let (mut members, mut next) = (Vec::new(), after.map_or(Some(0), |id| id.checked_add(1)));
+    while let Some(first) = next.filter(|_| members.len() < limit) {
+        let shares: Vec<SomeMembers> = ask_all(job, SHARE, (ring, first, wanted)).await?;
+        let complete_to = shares.iter().map(|share| share.complete_to).min().unwrap_or(u64::MAX);
+        let found = shares.into_iter().flat_map(|share| share.members);
+        members.extend(found.filter(|&id| id <= complete_to));
+        next = complete_to.checked_add(1);
+    }
+    Ok(members)
+}
+
+async fn ask<J: AsOf, A: Record>(
+    job: &J,
+    worker: WorkerId,
+    name: &str,
+    question: impl Record + Sync,
+) -> Result<A, J::Error> {
+    job.ask::<_, Option<A>>(worker, name, &question).await?.ok_or_else(|| job.forgotten())
+}
+
+async fn ask_all<J: AsOf, A: Record>(
     job: &J,
     name: &str,
-    question: &(impl Record + Sync),
-) -> Result<Vec<T>, J::Error> {
-    let mut rows = Vec::new();
-    for share in job.ask_all::<_, Option<Vec<T>>>(name, question).await? {
-        rows.extend(share.ok_or_else(|| job.forgotten())?);
+    question: impl Record + Sync,
+) -> Result<Vec<A>, J::Error> {
+    let answers = job.ask_all::<_, Option<A>>(name, &question).await?;
+    answers.into_iter().collect::<Option<_>>().ok_or_else(|| job.forgotten())
+}
+
+/// Makes one worker answer all of these questions.
+pub(super) fn answer(scope: &Scope, store: &Store) {
+    let recent = Answers { scope, store, epochs: LOOK_UP_EPOCHS };
+    recent.add(LABEL, |tables, epoch, account| Some(tables.label_at(epoch, account)));
+    recent.add(SMALL_RING, |tables, epoch, name| Some(tables.small_ring_at(epoch, name)));
+    recent.add(LARGE_RING, |tables, epoch, ring| tables.summary_at(epoch, ring));
+    recent.add(SHARE, |tables, epoch, (ring, first, wanted): (Handle, u64, u64)| {
+        Some(tables.share_at(epoch, ring, first, wanted as usize))
+    });
+    let older = Answers { epochs: FEED_EPOCHS, ..recent };
+    older.add(FEED, |tables, epoch, (first, chunks)| Some(tables.feed(epoch, first, chunks)));
+}
+
+/// Answers that can be given for so many epochs, and are `None` for older ones.
+struct Answers<'a> {
+    scope: &'a Scope,
+    store: &'a Store,
+    epochs: u64,
+}
+
+impl Answers<'_> {
+    fn add<Q: Record, A: Record>(
+        &self,
+        name: &str,
+        answer: fn(&Tables<'_>, Epoch, Q) -> Option<A>,
+    ) {
+        let (store, epochs) = (self.store.clone(), self.epochs);
+        self.scope.answer(name, move |epoch, question| {
+            store.with(|tables| {
+                tables.remembers(epoch, epochs).then(|| answer(&tables, epoch, question))?
+            })
+        });
     }
-    Ok(rows)
 }

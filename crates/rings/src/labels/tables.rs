@@ -1,75 +1,108 @@
-//! All that a worker keeps from one epoch to the next.
+//! All that a worker keeps from one epoch to the next. The engine saves and restores it.
 
-use tidewater::{Epoch, Keyed, Scope, SecretHasher, State};
+use tidewater::{Epoch, Keyed, Scope, State};
 
-use super::account::{Account, Link, Opened, Pages};
+use super::account::{Account, Handle, Label};
+use super::id_set::{Entry, Pages};
+use super::large_ring::{LargeRing, Summary};
 use super::log::Log;
+use super::moves::Share;
+use super::small_ring::SmallRing;
 
-type LogState<T> = State<(Epoch, u32), Vec<T>>;
+type Logged<T> = State<(Epoch, u32), Vec<T>>;
 
-/// Handles on the [`Tables`].
-#[derive(Clone)]
-pub struct States {
-    accounts: State<u64, Account>,
-    pages: State<(u64, u32), Vec<Link>>,
-    followers: State<u64, i64>,
-    moves: LogState<(u64, u64)>,
-    old_rings: LogState<(u64, u64)>,
-    resizes: LogState<(u64, i64)>,
-    current: State<(), Epoch>,
-    hasher: SecretHasher,
-}
-
-/// One worker's keyed state, locked.
+/// The tables, while they are locked.
 pub struct Tables<'a> {
     pub accounts: &'a mut Keyed<u64, Account>,
-    pages: &'a mut Pages,
-    /// By ring, how many members it has besides the one that it is named for.
-    pub followers: &'a mut Keyed<u64, i64>,
-    /// The accounts that changed ring in each epoch, and where they went.
-    pub moves: &'a mut Log<(u64, u64)>,
-    /// The same accounts, and where they came from.
-    pub old_rings: &'a mut Log<(u64, u64)>,
-    /// Each epoch's changes to `followers`.
-    pub resizes: &'a mut Log<(u64, i64)>,
-    /// The first epoch that this worker has not published.
-    pub current: &'a mut Epoch,
-    pub hasher: SecretHasher,
+    /// The links of accounts that have many.
+    pub link_pages: &'a mut Pages,
+    /// By account and neighbour, the part of a link's sum that does not fit its byte.
+    pub excess: &'a mut Keyed<(u64, u64), i64>,
+    /// By account, those further down its chain.
+    pub shortcuts: &'a mut Keyed<u64, Box<[u64]>>,
+    /// By name.
+    pub small_rings: &'a mut Keyed<u64, SmallRing>,
+    pub large_rings: &'a mut Keyed<Handle, LargeRing>,
+    pub shares: &'a mut Keyed<Handle, Share>,
+    /// The members of shares that have many.
+    pub member_pages: &'a mut Pages,
+    /// The anchors of large rings that the next epoch should dissolve.
+    pub shrunken: &'a mut Keyed<u64, ()>,
+    pub handles_made: &'a mut Keyed<(), u64>,
+
+    pub newest_epoch: &'a mut Keyed<(), Epoch>,
+    /// Accounts, and the labels that they had before.
+    pub old_labels: Log<'a, (u64, Label)>,
+    /// Large rings, and the names and sizes that they had before.
+    pub old_summaries: Log<'a, (Handle, Summary)>,
+    /// Small rings, and accounts that joined or left them.
+    pub crossings: Log<'a, (u64, u64)>,
+    pub renames: Log<'a, (u64, u64)>,
+    pub moves: Log<'a, (u64, u64)>,
 }
 
-impl States {
+/// The tables, while they are not locked. Clones share them.
+#[derive(Clone)]
+pub struct Store {
+    accounts: State<u64, Account>,
+    link_pages: State<(u64, u64), Box<[Entry]>>,
+    excess: State<(u64, u64), i64>,
+    shortcuts: State<u64, Box<[u64]>>,
+    small_rings: State<u64, SmallRing>,
+    large_rings: State<Handle, LargeRing>,
+    shares: State<Handle, Share>,
+    member_pages: State<(u64, u64), Box<[Entry]>>,
+    shrunken: State<u64, ()>,
+    handles_made: State<(), u64>,
+    newest_epoch: State<(), Epoch>,
+    old_labels: Logged<(u64, Label)>,
+    old_summaries: Logged<(Handle, Summary)>,
+    crossings: Logged<(u64, u64)>,
+    renames: Logged<(u64, u64)>,
+    moves: Logged<(u64, u64)>,
+}
+
+impl Store {
     pub fn new(scope: &Scope) -> Self {
         Self {
             accounts: scope.keyed("accounts"),
-            pages: scope.keyed("pages"),
-            followers: scope.keyed("followers"),
+            link_pages: scope.keyed("link pages"),
+            excess: scope.keyed("excess"),
+            shortcuts: scope.keyed("shortcuts"),
+            small_rings: scope.keyed("small rings"),
+            large_rings: scope.keyed("large rings"),
+            shares: scope.keyed("shares"),
+            member_pages: scope.keyed("member pages"),
+            shrunken: scope.keyed("shrunken"),
+            handles_made: scope.keyed("handles made"),
+            newest_epoch: scope.keyed("newest epoch"),
+            old_labels: scope.keyed("old labels"),
+            old_summaries: scope.keyed("old summaries"),
+            crossings: scope.keyed("crossings"),
+            renames: scope.keyed("renames"),
             moves: scope.keyed("moves"),
-            old_rings: scope.keyed("old rings"),
-            resizes: scope.keyed("resizes"),
-            current: scope.keyed("current"),
-            hasher: scope.hasher(),
         }
     }
 
-    /// Locks them all, always in one order, so that a look-up sees them in step with each other.
-    pub fn with<R>(&self, work: impl FnOnce(&mut Tables) -> R) -> R {
-        work(&mut Tables {
+    /// Runs `task` with every table locked, so a look-up never sees one change without the others.
+    pub fn with<R>(&self, task: impl FnOnce(Tables<'_>) -> R) -> R {
+        task(Tables {
             accounts: &mut self.accounts.lock(),
-            pages: &mut self.pages.lock(),
-            followers: &mut self.followers.lock(),
-            moves: &mut self.moves.lock(),
-            old_rings: &mut self.old_rings.lock(),
-            resizes: &mut self.resizes.lock(),
-            current: self.current.lock().get_or_insert_with((), Epoch::default),
-            hasher: self.hasher,
+            link_pages: &mut self.link_pages.lock(),
+            excess: &mut self.excess.lock(),
+            shortcuts: &mut self.shortcuts.lock(),
+            small_rings: &mut self.small_rings.lock(),
+            large_rings: &mut self.large_rings.lock(),
+            shares: &mut self.shares.lock(),
+            member_pages: &mut self.member_pages.lock(),
+            shrunken: &mut self.shrunken.lock(),
+            handles_made: &mut self.handles_made.lock(),
+            newest_epoch: &mut self.newest_epoch.lock(),
+            old_labels: Log::new(&mut self.old_labels.lock()),
+            old_summaries: Log::new(&mut self.old_summaries.lock()),
+            crossings: Log::new(&mut self.crossings.lock()),
+            renames: Log::new(&mut self.renames.lock()),
+            moves: Log::new(&mut self.moves.lock()),
         })
-    }
-}
-
-impl Tables<'_> {
-    /// The account `id`, which is made if it is new.
-    pub fn open(&mut self, id: u64) -> Opened<'_> {
-        let account = self.accounts.get_or_insert_with(id, || Account::new(id));
-        Opened { id, account, pages: self.pages, hasher: self.hasher }
     }
 }

@@ -1,5 +1,6 @@
-//! The job against the oracle, under shuffled schedules. Nothing here knows the algorithm.
+//! The job against the oracle, under shuffled schedules.
 
+mod any_graph;
 mod trial;
 
 use proptest::prelude::*;

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use futures_util::FutureExt;
+use futures_util::{FutureExt, TryStreamExt};
 use tidewater::{Epoch, Record, Rehearsal, Router, WorkerId};
-use tidewater_rings::{AsOf, LINKS, Ring};
+use tidewater_rings::{AsOf, LINKS, Limits, Ring};
 use tidewater_workload::Change;
 use tidewater_workload::oracle::{Graph, Rings};
 
@@ -29,11 +29,17 @@ pub struct Trial {
 #[derive(Debug)]
 pub struct Forgotten;
 
+#[derive(Clone)]
 struct Rehearsed<'a>(&'a Rehearsal, Epoch);
 
 impl Trial {
     pub fn new(seats: u32, workers: u32, seed: u64) -> Self {
-        let run = Rehearsal::new(tidewater_rings::dataflow, seats, workers, seed).unwrap();
+        Self::within(Limits::default(), seats, workers, seed)
+    }
+
+    pub fn within(limits: Limits, seats: u32, workers: u32, seed: u64) -> Self {
+        let job = move |scope: &_| tidewater_rings::dataflow_within(scope, limits);
+        let run = Rehearsal::new(job, seats, workers, seed).unwrap();
         Self { run, graph: Graph::default(), expected: Vec::new(), unchecked: 0 }
     }
 
@@ -42,9 +48,10 @@ impl Trial {
         let rows = rows.map(|(from, to, delta)| tidewater_rings::Change { from, to, delta });
         self.run.feed(LINKS, &rows.collect::<Vec<_>>());
         let epoch = self.expected.len() as u64;
-        if self.unchecked == epoch && epoch > 0 {
-            // The next epoch's changes have been taken in, and must not show.
-            self.look_ups_are_right(epoch - 1).unwrap();
+        // Later epochs are at work, and must not show in the last that is complete or one before.
+        for past in [1, 1 + epoch % 9].into_iter().filter_map(|age| self.unchecked.checked_sub(age))
+        {
+            self.look_ups_are_right(past).unwrap();
         }
         self.graph.apply(changes.iter().copied());
         let touched = changes.iter().take(4).flat_map(|change| [change.from, change.to]);
@@ -65,19 +72,27 @@ impl Trial {
         }
     }
 
+    /// The links that exist, in order.
+    pub fn links(&self) -> Vec<(u64, u64)> {
+        let mut links: Vec<_> = self.graph.links().collect();
+        links.sort_unstable();
+        links
+    }
+
     pub fn digest(&self, epoch: u64) -> u64 {
         self.run.digest(Epoch(epoch))
     }
 
     /// Panics if the feed is wrong.
     pub fn feed_is_right(&self, epoch: u64) -> Result<(), Forgotten> {
-        let feed = ready(tidewater_rings::feed(&Rehearsed(&self.run, Epoch(epoch))))?;
+        let parts = tidewater_rings::feed(Rehearsed(&self.run, Epoch(epoch)));
+        let parts: Vec<_> = ready(parts.try_collect())?;
         let before = epoch.checked_sub(1).into_iter().flat_map(|last| self.rings(last).iter());
         let mut folded: BTreeMap<u64, u64> = before.collect();
-        let renames: BTreeMap<u64, u64> = feed.renames.into_iter().collect();
+        let renames: BTreeMap<u64, u64> = parts[0].renames.iter().copied().collect();
         renames.keys().for_each(|&old| _ = folded.entry(old).or_insert(old));
         folded.values_mut().for_each(|ring| *ring = *renames.get(ring).unwrap_or(ring));
-        folded.extend(feed.moves);
+        folded.extend(parts.into_iter().flat_map(|part| part.moves));
         folded.retain(|account, ring| account != ring);
         assert!(folded == self.rings(epoch).iter().collect(), "the feed of epoch {epoch} is wrong");
         Ok(())

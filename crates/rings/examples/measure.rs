@@ -9,14 +9,10 @@ use std::error::Error;
 use std::time::{Duration, Instant};
 use std::{env, fs, thread};
 
-use tidewater_dataflow::Epoch;
-use tidewater_fast::Change;
-use tidewater_fast::job::{Limits, dataflow};
+use tidewater::dataflow::Epoch;
 use tidewater_pool::Standalone;
+use tidewater_rings::{Change, LINKS, dataflow};
 use tidewater_workload::{Part, Recipe, Workload, oracle};
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const MOMENTS: u32 = 20;
 const BACKLOG_BYTES: usize = 256 << 20;
@@ -28,8 +24,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     };
     let seed = seed.first().map_or(Ok(1), |seed| seed.parse())?;
     let workload = Workload::new(Recipe::new(shape.parse()?, scale.parse()?, seed))?;
-    let job = |scope: &_| dataflow(scope, Limits::default());
-    let run = Standalone::start(job, workers.parse()?, threads.parse()?)?;
+    let run = Standalone::start(dataflow, workers.parse()?, threads.parse()?)?;
 
     let mut digests = vec![load(&run, &workload)];
     let (mut latencies, mut costs) = (Vec::new(), Vec::new());
@@ -63,7 +58,7 @@ fn load(run: &Standalone, workload: &Workload) -> u64 {
                     while run.engine().backlog_bytes() > BACKLOG_BYTES {
                         thread::sleep(Duration::from_millis(1));
                     }
-                    run.feed("links", Epoch(0), &convert(workload.changes(0, piece)));
+                    run.feed(LINKS, Epoch(0), &convert(workload.changes(0, piece)));
                 }
             });
         }
@@ -80,7 +75,7 @@ fn feed(run: &Standalone, epoch: Epoch, changes: &[Change], length: Duration) ->
     let started = Instant::now();
     for (moment, due) in (1..).zip(changes.chunks(changes.len().div_ceil(MOMENTS as usize))) {
         thread::sleep((length * moment / MOMENTS).saturating_sub(started.elapsed()));
-        due.chunks(8192).for_each(|batch| run.feed("links", epoch, batch));
+        due.chunks(8192).for_each(|batch| run.feed(LINKS, epoch, batch));
     }
     run.engine().close(epoch, false);
     started + length

@@ -15,7 +15,10 @@ use super::worker::Worker;
 /// Accounts that have a label to pass on. Heavy labels and low ranks go first, so that little is
 /// sent that will be overruled.
 #[derive(Default)]
-pub struct Floods(BTreeMap<(Reverse<Weight>, u32), Vec<(u64, Handle)>>);
+pub struct Floods(BTreeMap<Urgency, Vec<(u64, Handle)>>);
+
+/// A weight and a rank.
+type Urgency = (Reverse<Weight>, u32);
 
 impl Floods {
     pub fn push(&mut self, id: u64, hold: Hold, weight: Weight) {

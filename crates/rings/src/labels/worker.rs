@@ -1,7 +1,7 @@
 //! One worker during one step. Its methods are spread over the other files, one idea to each.
 
 use hashbrown::{HashMap, HashSet};
-use tidewater_dataflow::{Epoch, Router, SecretHasher, WorkerId};
+use tidewater::{Epoch, Router, SecretHasher, WorkerId};
 
 use super::account::{Handle, Hold, Label, Piece, Place};
 use super::flood::Floods;

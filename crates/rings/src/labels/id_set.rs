@@ -5,7 +5,7 @@
 //! moves less than a kilobyte, and a checkpoint under way has to copy no more than that.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_dataflow::Keyed;
+use tidewater::Keyed;
 
 /// An id and its count, in nine bytes. There are two for every link, so padding would be dear.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]

@@ -7,7 +7,7 @@ use super::account::{Handle, Hold, Label, Phase, Place, Weight};
 use super::id_set::IdSet;
 use super::message::{Message, Tally};
 use super::worker::Worker;
-use crate::mix;
+use crate::change::{digest_term, mix};
 
 /// The members of one large ring that live on one worker.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -15,11 +15,6 @@ pub struct Share {
     /// The same in every share of the ring.
     pub weight: Weight,
     pub members: IdSet,
-}
-
-/// What one account adds to the digest.
-pub fn digest_term(account: u64, name: u64) -> u64 {
-    if account == name { 0 } else { mix(account).wrapping_mul(mix(name) | 1) }
 }
 
 impl Worker<'_> {

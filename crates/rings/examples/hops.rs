@@ -11,13 +11,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rayon::prelude::*;
-use tidewater_dataflow::*;
-use tidewater_fast::Change;
-use tidewater_fast::job::{Limits, dataflow};
+use tidewater::dataflow::*;
+use tidewater_rings::{Change, LINKS, dataflow};
 use tidewater_workload::{Hot, Part, Recipe, Workload, oracle};
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 struct Polled;
 
@@ -76,7 +72,7 @@ fn main() -> Result<(), Box<dyn Error>> {
 
 impl Network {
     fn new(seats: u32) -> Result<Self, BuildError> {
-        let job: Dataflow = Arc::new(|scope| dataflow(scope, Limits::default()));
+        let job: Dataflow = Arc::new(dataflow);
         let engines = (0..seats).map(Seat).map(|seat| {
             let (generation, placement) = (Generation(0), (0..seats).map(Seat).collect());
             let setup =
@@ -93,7 +89,7 @@ impl Network {
         let batches = changes.chunks(changes.len().div_ceil(self.engines.len()).max(1));
         for (engine, batch) in self.engines.iter().zip(batches) {
             let batch = batch.iter().map(|it| Change { from: it.from, to: it.to, delta: it.delta });
-            engine.feed("links", epoch, encode_batch(&batch.collect::<Vec<_>>()));
+            engine.feed(LINKS, epoch, encode_batch(&batch.collect::<Vec<_>>()));
         }
     }
 

@@ -10,7 +10,7 @@ use super::account::{Account, Place};
 use super::message::{Fact, Message, Standing};
 use super::orphan::rank_below;
 use super::worker::Worker;
-use crate::{Change, mix};
+use crate::change::{Change, mix};
 
 /// The message that starts a change on its way, unless it links an account to itself.
 pub fn first_message(change: Change) -> Option<Message> {
@@ -90,7 +90,7 @@ impl Worker<'_> {
         let account =
             tables.accounts.get_or_insert_with(id, || Account { place, ..Account::default() });
         let mut came_or_went = false;
-        account.links.update(id, &mut tables.link_pages, self.limits.page, neighbour, |count| {
+        account.links.update(id, tables.link_pages, self.limits.page, neighbour, |count| {
             // A byte holds nearly every sum. One at its limit keeps the remainder elsewhere.
             let full = count == i8::MIN || count == i8::MAX;
             let excess = if full { tables.excess.remove(&(id, neighbour)) } else { None };

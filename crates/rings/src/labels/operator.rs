@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use tidewater_dataflow::{
+use tidewater::{
     Antichain, Capability, Epoch, Router, SecretHasher, Stream, Time, Watch, WorkerId,
 };
 

@@ -4,12 +4,12 @@
 //! leaves, the cost is one `rename` row and two multiplications.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_dataflow::WorkerId;
+use tidewater::WorkerId;
 
 use super::account::{Handle, Weight};
 use super::message::{Message, Tally};
 use super::worker::Worker;
-use crate::mix;
+use crate::change::mix;
 
 /// A large ring, at its home.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]

@@ -1,7 +1,7 @@
 //! Everything that goes round the loop. Within a stage, messages may arrive in any order.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_dataflow::{Router, WorkerId};
+use tidewater::{Router, WorkerId};
 
 use super::account::{Handle, Piece, Place, Weight};
 use super::small_ring::SmallRing;

@@ -70,19 +70,8 @@ impl Worker<'_> {
     /// Without the second reason ranks would only ever rise, and the tree grow deeper and deeper.
     pub(super) fn consider_parent(&mut self, id: u64, hold: Hold, neighbour: u64, rank: u32) {
         let needed = hold.phase == Phase::Orphaned && rank < hold.rank;
-        static K: std::sync::LazyLock<(u32, u32)> = std::sync::LazyLock::new(|| {
-            (
-                std::env::var("GAIN").map_or(1, |v| v.parse().unwrap()),
-                std::env::var("KEEP").map_or(0, |v| v.parse().unwrap()),
-            )
-        });
-        let low = rank_below(rank, self.degree(id));
-        let better = low + K.0 <= hold.rank;
-        let rank = if better || K.1 == 0 {
-            (low + K.1.saturating_sub(1)).min(hold.rank)
-        } else {
-            hold.rank
-        };
+        let rank = rank_below(rank, self.degree(id)).min(hold.rank);
+        let better = rank < hold.rank;
         // The news may have been overtaken by that of the neighbour's fall, or of the link's end.
         if (needed || better)
             && !self.work.fallen.contains(&neighbour)
