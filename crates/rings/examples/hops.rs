@@ -77,7 +77,7 @@ impl Network {
             let (generation, placement) = (Generation(0), (0..seats).map(Seat).collect());
             let setup =
                 Setup { generation, seats, seat, placement, secret: 1, first_epoch: Epoch(0) };
-            let pacing = Pacing { relay: false, ..Pacing::for_seats(seats) };
+            let pacing = Pacing { most_direct: seats, ..Pacing::for_seats(seats) };
             Engine::with_pacing(&job, setup, pacing, Arc::new(Polled))
         });
         let engines: Vec<Engine> = engines.collect::<Result<_, _>>()?;
