@@ -26,11 +26,18 @@ pub enum Backpressure {
 pub(crate) struct Door {
     bulletin: Bulletin,
     lapses_at: Duration,
+    /// Until when this node's last failure to store a batch counts as recent.
+    pub failing_until: Duration,
 }
 
 impl Door {
     pub fn post(&mut self, bulletin: Bulletin, lapses_at: Duration) {
-        *self = Door { bulletin, lapses_at };
+        (self.bulletin, self.lapses_at) = (bulletin, lapses_at);
+    }
+
+    /// Whether input is being refused for want of disks to put it on.
+    pub fn cannot_store(&self, now: Duration) -> bool {
+        self.bulletin.door == Some(Backpressure::Disk) || now < self.failing_until
     }
 
     pub fn tick(&mut self, now: Duration) {

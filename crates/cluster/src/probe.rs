@@ -1,7 +1,7 @@
 //! Finds the pairs of nodes that cannot talk, though both can reach the leader.
 //!
 //! Pinging every node is expensive, so a node does it only while it has cause: its epoch is
-//! stalled, the disks are full, or it has no seat and must show that it deserves one.
+//! stalled, it cannot store input, or it has no seat and must show that it deserves one.
 
 use std::time::Duration;
 
@@ -19,6 +19,7 @@ pub(crate) struct Prober {
     next_round: Duration,
     /// By node; empty while there is no cause.
     unanswered: Vec<u32>,
+    pub hears_more_than_the_leader: bool,
 }
 
 impl Prober {
@@ -26,9 +27,11 @@ impl Prober {
         let interval = cx.config.evict_after / 5;
         if !has_cause {
             self.unanswered.clear();
+            self.hears_more_than_the_leader = false;
             self.next_round = cx.now + interval;
         } else if cx.now >= self.next_round {
             self.next_round = cx.now + interval;
+            self.hears_more_than_the_leader = self.compare_with_the_leader(cx);
             self.unanswered.resize(cx.config.ledger.nodes as usize, 0);
             for (node, unanswered) in cx.config.nodes().zip(&mut self.unanswered) {
                 *unanswered += 1;
@@ -43,11 +46,14 @@ impl Prober {
         }
     }
 
-    /// Whether a node that the leader cannot reach has answered the latest ping.
-    pub fn hears_more_than_the_leader(&self, cx: &Context) -> bool {
-        let reachable = if self.unanswered.is_empty() { Vec::new() } else { cx.ledger.reachable() };
-        let mut nodes = (0..).map(NodeId).zip(&self.unanswered);
-        nodes.any(|(node, &count)| count == 0 && reachable.binary_search(&node).is_err())
+    /// Whether a majority answered the last round, and among them a node that the leader cannot
+    /// reach.
+    fn compare_with_the_leader(&self, cx: &Context) -> bool {
+        let nodes = cx.config.nodes().zip(&self.unanswered);
+        let heard: Vec<NodeId> = nodes.filter(|&(_, &count)| count == 0).map(|it| it.0).collect();
+        let reachable = cx.ledger.reachable();
+        heard.len() >= cx.config.majority()
+            && heard.iter().any(|node| reachable.binary_search(node).is_err())
     }
 
     pub fn unreachable(&self) -> Vec<NodeId> {

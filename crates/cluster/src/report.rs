@@ -20,8 +20,8 @@ pub(crate) struct Report {
     pub seat: Option<SeatReport>,
     /// The nodes that have stopped answering this node's pings.
     pub unreachable: Vec<NodeId>,
-    /// Whether some node answers them that the leader cannot reach.
-    pub hears_more: bool,
+    /// This node cannot store input, though it is in touch with nodes that the leader is not.
+    pub wants_another_leader: bool,
     pub pace: Pace,
     pub free_disk: u64,
     /// An epoch for which this node has seen two different digests.

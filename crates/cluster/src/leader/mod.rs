@@ -43,7 +43,7 @@ pub(crate) struct Leader {
     next_checkpoint_at: Duration,
     /// The part of each bulletin that is the same for every node.
     door: Option<Backpressure>,
-    had_room_at: Duration,
+    unopposed_at: Duration,
 }
 
 /// A change that the planner has been asking for.
@@ -64,7 +64,7 @@ impl Leader {
             pending_cut: None,
             next_checkpoint_at: cx.now,
             door: None,
-            had_room_at: cx.now,
+            unopposed_at: cx.now,
         }
     }
 
@@ -106,12 +106,13 @@ impl Leader {
         }
     }
 
-    /// Too few of the nodes that this leader reaches have room, and another may reach more.
+    /// A majority is enough to lead, but not to store input if some of it is full or split.
+    /// Another leader may reach more.
     fn is_in_the_way(&mut self, cx: &Context) -> bool {
-        if self.door != Some(Backpressure::Disk) {
-            self.had_room_at = cx.now;
+        if !self.roster.wants_another_leader() {
+            self.unopposed_at = cx.now;
         }
-        cx.now >= self.had_room_at + cx.config.evict_after && self.roster.is_incomplete()
+        cx.now >= self.unopposed_at + cx.config.evict_after / 2
     }
 
     /// A congested replica does not shut the door while another keeps up.

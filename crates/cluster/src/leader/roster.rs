@@ -108,9 +108,8 @@ impl Roster {
         self.reports().count()
     }
 
-    /// Whether some node is in touch with one that the leader is not.
-    pub fn is_incomplete(&self) -> bool {
-        self.reports().any(|(_, report)| report.hears_more)
+    pub fn wants_another_leader(&self) -> bool {
+        self.reports().any(|(_, report)| report.wants_another_leader)
     }
 
     pub fn mismatch(&self) -> Option<Epoch> {

@@ -115,6 +115,9 @@ impl Node {
         let cx = &mut self.cx;
         match cx.waiters.remove(&ticket).expect("the ledger answers each request once") {
             Waiter::Submit(client) => {
+                if let Err(ledger::Failure::NotStored { .. }) = result {
+                    self.door.failing_until = cx.now + cx.config.evict_after;
+                }
                 let result = result.map(|reply| match reply {
                     ledger::Reply::Acknowledged(epoch) => Reply::Acknowledged(epoch),
                     other => unreachable!("a batch was answered with {other:?}"),

@@ -6,12 +6,12 @@ use tidewater_ledger::Member;
 use tidewater_progress::Seat;
 
 use super::Node;
+use crate::Effect;
 use crate::leader::Leader;
 use crate::message::Body;
 use crate::report::{Position, Report};
 use crate::seat::Tenure;
 use crate::task::Work;
-use crate::{Backpressure, Effect};
 
 /// How many times in each report interval the timers are looked at.
 const TICKS_PER_REPORT: u32 = 4;
@@ -117,7 +117,8 @@ impl Node {
                 unannounced: self.announcer.retained().unannounced(),
                 seat: self.tenure.as_ref().map(|tenure| tenure.report(cx)),
                 unreachable: self.prober.unreachable(),
-                hears_more: self.prober.hears_more_than_the_leader(cx),
+                wants_another_leader: self.door.cannot_store(cx.now)
+                    && self.prober.hears_more_than_the_leader,
                 pace: self.stopwatch.pace(),
                 free_disk: self.free_disk,
                 mismatch: self.announcer.mismatch,
@@ -134,7 +135,7 @@ impl Node {
         }
         self.next_tick = cx.now + cx.config.report_every / TICKS_PER_REPORT;
         let is_uneasy = self.tenure.as_ref().is_none_or(|tenure| tenure.is_stalled(cx))
-            || self.door.bulletin().door == Some(Backpressure::Disk);
+            || self.door.cannot_store(cx.now);
         // Only a leader can act on what the pings find.
         self.prober.tick(cx, is_uneasy && cx.ledger.leader().is_some());
         let (busy_workers, workers) = self.tenure.as_ref().map_or((0, 0), Tenure::load);
