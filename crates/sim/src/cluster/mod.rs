@@ -55,6 +55,9 @@ pub struct Arguments {
     /// Make one machine of each run slow from start to finish
     #[arg(long)]
     pub straggler: bool,
+    /// Skip the run without faults in which traffic is measured
+    #[arg(long)]
+    pub unmeasured: bool,
     /// Tell the story of a run on standard error
     #[arg(long, value_name = "DETAIL", num_args = 0..=1, default_missing_value = "story")]
     pub trace: Option<Trace>,
@@ -82,6 +85,12 @@ pub fn explore(arguments: &Arguments, bug: Option<Bug>) -> (Vec<Failure>, Covera
     (failures, total.into_inner().expect("adding counts cannot panic"))
 }
 
+fn measure(options: &Options) -> Result<Traffic, String> {
+    let machines = options.machines.unwrap_or(MEASURED_MACHINES);
+    let calm = Scenario::calm(machines, options.workers.unwrap_or(4 * machines));
+    measure_traffic(calm).map_err(|violation| format!("with no faults at all: {violation}"))
+}
+
 /// Does what the command line asks, and says whether every promise was kept.
 pub fn simulate(arguments: &Arguments) -> Result<bool, String> {
     let options = &arguments.options;
@@ -92,17 +101,15 @@ pub fn simulate(arguments: &Arguments) -> Result<bool, String> {
     let bug = options.plant.as_deref().map(Bug::named).transpose()?;
     let (failures, coverage) = explore(arguments, bug);
 
-    let machines = options.machines.unwrap_or(MEASURED_MACHINES);
-    let calm = Scenario::calm(machines, options.workers.unwrap_or(4 * machines));
-    let traffic = measure_traffic(calm).map_err(|it| format!("with no faults at all: {it}"))?;
     let mut more = Map::new();
     coverage.describe(&mut more);
-    traffic.describe(&mut more);
+    let traffic = (!arguments.unmeasured).then(|| measure(options)).transpose()?;
+    traffic.iter().for_each(|traffic| traffic.describe(&mut more));
     let summary = Summary {
         seeds: options.seed_range().count() as u64,
         violations: failures.len(),
-        progress_messages_per_epoch: traffic.progress_messages,
-        progress_bytes_per_epoch: traffic.progress_bytes,
+        progress_messages_per_epoch: traffic.as_ref().map_or(f64::NAN, |it| it.progress_messages),
+        progress_bytes_per_epoch: traffic.as_ref().map_or(f64::NAN, |it| it.progress_bytes),
         more,
     };
     let flags = [

@@ -114,11 +114,12 @@ impl Scenario {
         }
     }
 
-    /// A run without faults, on the default settings, in which every epoch keeps every worker
+    /// A run without faults or checkpoints, in which every epoch keeps every worker
     /// busy for 40 iterations.
     pub fn calm(machines: u32, workers: u32) -> Scenario {
         let mut config = Config::new(NodeId(0), machines, workers);
         config.ledger.epoch_every = Some(seconds(1));
+        config.checkpoints.replay_budget = seconds(3600);
         let rows = workers.div_ceil(16);
         let load = Load {
             producers: 4,
