@@ -11,17 +11,22 @@ use rand::rngs::StdRng;
 
 use crate::Config;
 
+/// How many times running a node puts off its own turn for another's trial.
+const MAX_COURTESIES: u32 = 2;
+
 pub(super) struct ElectionTimer {
     rng: StdRng,
     timeout: Duration,
     steepness: f64,
+    courtesies: u32,
     pub due: Duration,
 }
 
 impl ElectionTimer {
     pub fn new(config: &Config, rng: StdRng, now: Duration) -> Self {
         let steepness = f64::from(config.nodes).ln() + 1.0;
-        let mut timer = Self { rng, timeout: config.election_timeout, steepness, due: now };
+        let mut timer =
+            Self { rng, timeout: config.election_timeout, steepness, courtesies: 0, due: now };
         timer.arm_soon(now);
         timer
     }
@@ -29,6 +34,17 @@ impl ElectionTimer {
     /// Waits until the voters have given up on the leader, and then for this node's turn.
     pub fn arm(&mut self, now: Duration) {
         self.due = now + self.timeout.mul_f64(1.02 + self.turn());
+        self.courtesies = 0;
+    }
+
+    /// Lets another node try first, but not for ever: two that are cut off from the rest could take
+    /// it in turns, and the one node that could win would never stand.
+    pub fn make_way(&mut self, now: Duration) {
+        let courtesies = self.courtesies + 1;
+        if courtesies <= MAX_COURTESIES {
+            self.arm(now);
+            self.courtesies = courtesies;
+        }
     }
 
     /// For when there is no leader to give up on.

@@ -145,14 +145,14 @@ impl Consensus {
                     leader.hear(from, &self.config, now);
                 }
             }
-            Kind::AskVote { last, .. } => {
+            Kind::AskVote { last, trial } => {
                 // A node that alone has lost touch with the leader must not be able to depose it.
                 if self.leader(now).is_some() || !rights.may_elect(*last) {
                     return;
                 }
                 // Make way only for a candidate that could win this node's vote.
                 if term > self.term() && *last >= self.last() {
-                    self.timer.arm(now);
+                    if *trial { self.timer.make_way(now) } else { self.timer.arm(now) }
                 }
             }
             _ => {}
