@@ -16,6 +16,7 @@ const STEPS: &[Step] = &[
     ("tests", tests),
     ("prometheus", crate::prometheus::check),
     ("acceptance", acceptance),
+    ("black-box", black_box),
 ];
 
 /// Runs the named steps, or all of them if none is named, and stops at the first that fails.
@@ -58,4 +59,9 @@ fn tests() -> Outcome {
 /// The Python client, the Kafka connector and the console, each against the real thing.
 fn acceptance() -> Outcome {
     run(&mut Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../acceptance/run")))
+}
+
+/// Real processes under faults, judged by a checker that shares no code with them.
+fn black_box() -> Outcome {
+    run(&mut Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../checker/test")))
 }

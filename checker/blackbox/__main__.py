@@ -1,0 +1,110 @@
+"""The command line: `local`, `record` and `verify`."""
+
+import argparse
+import random
+import shutil
+import signal
+import sys
+import tempfile
+import threading
+from itertools import chain
+from pathlib import Path
+
+from . import record
+from .clients.connection import Target
+from .clients.crowd import crowd
+from .local.cluster import Cluster
+from .local.faults import FAULTS, Nemesis
+from .verify import verdict
+from .verify.history import History
+
+
+def local(options: argparse.Namespace) -> bool:
+    """Runs a cluster on this machine through faults, and checks what its clients saw."""
+    folder = options.out or Path(tempfile.mkdtemp(prefix="tidewater-checker-"))
+    flags = ["--workers", str(options.nodes + 2), "--replicas", str(options.replicas)]
+    flags += ["--epoch-every", f"{round(options.period * 1000)}ms" if options.timer else "manual"]
+    cluster = Cluster(options.program, folder, options.nodes, options.tls, flags)
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    try:
+        cluster.start(cluster.nodes)
+        run = _run(options, options.nodes)
+        with crowd(run, cluster.target, folder, options.program, options.load) as session:
+            Nemesis(cluster, session).run(options.faults * options.rounds)
+    finally:
+        cluster.kill(cluster.nodes)
+    for crash in cluster.crashes:
+        session.recorder.note(record.Trouble(record.now(), crash))
+    if not _verify([folder / "record.jsonl"], options.program):
+        print(f"the record, logs and data are in {folder}")
+        return False
+    if options.out:
+        cluster.delete_data()
+    else:
+        shutil.rmtree(folder)
+    return True
+
+
+def remote(options: argparse.Namespace) -> bool:
+    """Records a new cluster that something else is breaking, until SIGTERM or Ctrl-C."""
+    options.out.mkdir(parents=True, exist_ok=True)
+    target = Target(options.to.split(","), options.credentials)
+    run = _run(options, len(target.addresses))
+    with crowd(run, target, options.out, options.program, options.load):
+        stop = threading.Event()
+        for number in (signal.SIGTERM, signal.SIGINT):
+            signal.signal(number, lambda *_: stop.set())
+        print("epoch 0 is announced: start the faults", flush=True)
+        stop.wait(options.seconds)
+    return True
+
+
+def verify(options: argparse.Namespace) -> bool:
+    """Checks a record, along with any files that list its faults."""
+    return _verify(options.files, options.program)
+
+
+def _run(options: argparse.Namespace, nodes: int) -> record.Run:
+    return record.Run(nodes, options.seed, None if options.timer else options.period)
+
+
+def _verify(files: list[Path], program: Path) -> bool:
+    history = History(chain.from_iterable(map(record.read, files)))
+    found = verdict.violations(history, program)
+    print(verdict.report(history, found))
+    return not found
+
+
+def _parser() -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(prog="checker/run", description=__doc__)
+    commands = parser.add_subparsers(required=True)
+    here, there, check = (
+        commands.add_parser(name, help=action.__doc__, description=action.__doc__)
+        for name, action in [("local", local), ("record", remote), ("verify", verify)]
+    )
+    for command, action in [(here, local), (there, remote), (check, verify)]:
+        command.set_defaults(action=action)
+        command.add_argument("--program", type=Path, default="target/release/tidewater")
+    for command in (here, there):
+        add = command.add_argument
+        add("--seed", type=int, default=random.randrange(10**6), help="random by default")
+        add("--period", type=float, default=1 if command is there else 0.2, help="of an epoch")
+        add("--out", type=Path, required=command is there, help="a new folder for the record")
+        closer = command.add_mutually_exclusive_group().add_argument
+        closer("--timer", action="store_true", help="the cluster closes epochs on its own timer")
+        closer("--load", type=str.split, default=[], help="`tidewater bench`'s workload flags")
+    here.add_argument("--nodes", type=int, default=5)
+    here.add_argument("--replicas", type=int, default=1)
+    here.add_argument("--tls", action="store_true", help="with TLS and tokens")
+    here.add_argument("--faults", nargs="*", choices=FAULTS, default=list(FAULTS))
+    here.add_argument("--rounds", type=int, default=1, help="how often to inflict each fault")
+    there.add_argument("--to", required=True, help="every node's HOST:PORT, in order of id")
+    there.add_argument("--credentials", type=Path, help="the folder that `tidewater init` wrote")
+    there.add_argument("--seconds", type=float, default=3600, help="stop after this long")
+    check.add_argument("files", type=Path, nargs="+")
+    return parser
+
+
+if __name__ == "__main__":
+    arguments = _parser().parse_args()
+    sys.exit(0 if arguments.action(arguments) else 1)

@@ -1,0 +1,87 @@
+"""Node processes on loopback, each of which reaches the others through the proxy."""
+
+import random
+import re
+import shutil
+import signal
+import socket
+import subprocess
+from collections.abc import Iterable
+from pathlib import Path
+
+from ..clients.connection import Target
+from .network import Network
+
+
+class Cluster:
+    def __init__(
+        self, program: Path, folder: Path, nodes: int, tls: bool, flags: list[str]
+    ) -> None:
+        """`flags` go to `tidewater init`."""
+        self.nodes = list(range(nodes))
+        self.network = Network()
+        #: Nodes that exited without being told to.
+        self.crashes: list[str] = []
+        self._program, self._folder = program, folder
+        self._processes: dict[int, subprocess.Popen[bytes]] = {}
+        ports = _free_ports(2 * nodes)
+        addresses = [f"127.0.0.1:{port}" for port in (ports[::2] if tls else ports[:nodes])]
+        place = ["--nodes", str(nodes), "--port", str(ports[0])]
+        place = ["--hosts", ",".join(addresses)] if tls else place
+        init = [str(program), "init", str(folder), *place, *flags]
+        subprocess.run(init, check=True, stdout=subprocess.DEVNULL)
+        self.target = Target(addresses, folder if tls else None)
+        for node in self.nodes:
+            self._write_configuration(node)
+
+    def _write_configuration(self, node: int) -> None:
+        peers = iter(self.nodes)
+
+        def through_proxy(line: re.Match[str]) -> str:
+            peer, port = next(peers), int(line[1])
+            port = port if peer == node else self.network.route(node, peer, port)
+            return f'peer = "127.0.0.1:{port}"'
+
+        shared = (self._folder / "cluster.toml").read_text()
+        own = re.sub(r'peer = "127.0.0.1:(\d+)"', through_proxy, shared)
+        (self._folder / f"cluster-{node}.toml").write_text(own)
+
+    def data(self, node: int) -> Path:
+        return self._folder / f"data-{node}"
+
+    def start(self, nodes: Iterable[int]) -> None:
+        for node in nodes:
+            command = [str(self._program), "node", "--id", str(node), "--threads", "2"]
+            command += ["--config", str(self._folder / f"cluster-{node}.toml")]
+            command += ["--data", str(self.data(node))]
+            with (self._folder / f"node-{node}.log").open("a") as log:
+                self._processes[node] = subprocess.Popen(command, stdout=log, stderr=log)
+
+    def send(self, number: signal.Signals, nodes: Iterable[int]) -> None:
+        for node in nodes:
+            self._processes[node].send_signal(number)
+
+    def kill(self, nodes: Iterable[int]) -> None:
+        doomed = {node: self._processes.pop(node) for node in nodes if node in self._processes}
+        for node, process in doomed.items():
+            if process.poll() is not None:
+                self.crashes.append(f"node {node} exited by itself with {process.returncode}")
+            process.kill()
+        for process in doomed.values():
+            process.wait()
+
+    def delete_data(self) -> None:
+        for folder in self._folder.glob("data-*"):
+            shutil.rmtree(folder)
+
+
+def _free_ports(count: int) -> range:
+    """Below the ephemeral range, where nobody can take a killed node's port by chance."""
+    while True:
+        first = random.randrange(9000, 10000 - count)
+        try:
+            for port in range(first, first + count):
+                socket.create_server(("127.0.0.1", port)).close()
+            return range(first, first + count)
+        except OSError:
+            continue

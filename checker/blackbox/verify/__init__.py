@@ -1,0 +1,1 @@
+"""Holds a record against each promise. `verdict` lists the checks."""
