@@ -19,7 +19,7 @@ timely's tracker, and that the simulator finds no early frontier; [docs/progress
 | A type for each depth, `Product<Outer, u32>`, as in timely | Mixing up scopes does not compile | Every layer becomes generic, the wire and the tree included. Each scope needs its own channel for progress, and the order between those channels is where conditions get subtle. |
 | **One `Time`: an epoch and a short list of iterations** | One report carries a whole step, across all scopes, so it is atomic by construction | Mixing up scopes is found when the dataflow is built, not when it is compiled. A time is 32 bytes. |
 
-Times are copied once for a batch, not for a record, so their size has not shown in any profile.
+Times are copied once for a batch, not for a record, so their size matters little.
 
 ## Summaries are one number
 

@@ -25,4 +25,8 @@ when the machine falls idle, or after 5 ms, so that a long step in one epoch doe
 **An operator is woken by a frontier only while it holds a capability.** So a frontier's move costs nothing on workers that have no stake in it, and
 "no capability and no record is left" really does mean that no operator will run for that epoch again. A sink cannot change state behind an announcement.
 
+**A small step is not worth a thread.** At first each waiting worker woke a thread. An empty loop barrier then took 13 µs a round with 4 workers and 74 µs with 8,
+against timely's 5 and 10, nearly all of it in the kernel. Now an idle thread joins in only when no step has begun for 4 µs, and wakes others for what is left. One
+thread then runs all the tiny steps by itself, and a round took 3.8 and 6.3 µs (on a busy machine, as were the first figures).
+
 **Idle threads listen for 30 µs and then sleep.** On 16 small machines whose network uses the same cores, spinning doubled the cost of a barrier.

@@ -54,8 +54,8 @@ pub use blueprint::BuildError;
 pub use borsh::{self, BorshDeserialize, BorshSerialize};
 pub use capability::Capability;
 pub use engine::{
-    AskError, Engine, Flush, Holdup, Pacing, RestoreError, Saved, Scratch, Setup, Traffic, Wake,
-    Wire,
+    AskError, Engine, Flush, Holdup, Milestone, Pacing, RestoreError, Saved, Scratch, Setup,
+    Traffic, Wake, Wire,
 };
 pub use hash::{Router, SecretHasher};
 pub use operator::{OperatorBuilder, Step, Watch};

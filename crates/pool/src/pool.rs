@@ -27,7 +27,7 @@ impl Pool {
     /// Starts `threads` threads, with nothing to run yet.
     pub fn new(threads: usize) -> Self {
         let (engine, replacements, stopping) = Default::default();
-        let shared = Arc::new(Shared { bell: Bell::new(threads), engine, replacements, stopping });
+        let shared = Arc::new(Shared { bell: Bell::new(), engine, replacements, stopping });
         let spawn = |number| {
             let shared = shared.clone();
             let thread = thread::Builder::new().name(format!("pool-{number}"));
@@ -52,16 +52,28 @@ impl Pool {
 impl Shared {
     fn serve(&self) {
         let mut scratch = Scratch::default();
-        while !self.stopping.load(Ordering::SeqCst) {
-            let seen = self.replacements.load(Ordering::SeqCst);
-            let current = || self.replacements.load(Ordering::SeqCst) == seen;
-            // Not kept while asleep: an old engine may hold most of the machine's memory.
-            let engine = self.engine.lock().clone();
-            if let Some(engine) = engine {
-                while current() && Bell::during(|| engine.work(&mut scratch)) {}
+        loop {
+            self.bell.wait();
+            if self.stopping.load(Ordering::SeqCst) {
+                return;
             }
-            if current() && !self.stopping.load(Ordering::SeqCst) {
-                self.bell.wait();
+            self.work(&mut scratch);
+        }
+    }
+
+    /// Looks for work once for the ring just taken, and once for each further ring. Rings may be
+    /// for an engine that is not being run yet, so it does not stop before a look finds nothing.
+    fn work(&self, scratch: &mut Scratch) {
+        let seen = self.replacements.load(Ordering::SeqCst);
+        // Not kept while asleep: an old engine may hold most of the machine's memory.
+        let Some(engine) = self.engine.lock().clone() else { return };
+        loop {
+            let worked = engine.work(scratch);
+            if self.replacements.load(Ordering::SeqCst) != seen {
+                return self.bell.ring();
+            }
+            if !self.bell.answer() && !worked {
+                return;
             }
         }
     }

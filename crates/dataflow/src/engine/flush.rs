@@ -73,6 +73,7 @@ impl Engine {
         let parcels_due = self.flush_parcels(&mut timers, now);
         let report_due = self.flush_sum(&mut timers, now);
         self.wanted.0.fetch_and(!(Reason::Now as u8 | Reason::Tick as u8), Ordering::SeqCst);
+        self.progress.lock().timeline.date(now);
         let tick_due = self.tick_links(&mut timers, now);
         let again = [parcels_due, report_due, tick_due].into_iter().flatten().min();
         Flush { packets: self.take_packets(&mut timers.traffic), again }

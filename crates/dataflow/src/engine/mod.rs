@@ -24,6 +24,7 @@ mod receive;
 mod routes;
 mod schedule;
 mod scratch;
+mod timeline;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
@@ -37,6 +38,7 @@ use parking_lot::Mutex;
 pub use receive::Wire;
 pub use scratch::Scratch;
 use tidewater_progress::{Epoch, Generation, Graph, Paths, Report, Seat, Time, WorkerId};
+pub use timeline::Milestone;
 
 use self::flush::{Reason, Timers, Wanted};
 use self::mailbox::Mailbox;

@@ -13,6 +13,7 @@ use tidewater_progress::{
 };
 
 use super::flush::Reason;
+use super::timeline::{Milestone, Timeline};
 use super::{Engine, Pacing, Setup};
 use crate::blueprint::Door;
 use crate::worker::Interest;
@@ -25,6 +26,7 @@ pub(super) struct Progress {
     pub unfinished: Epoch,
     /// Closed epochs that are to be checkpoints and are not complete yet.
     pub cuts_ahead: VecDeque<Epoch>,
+    pub timeline: Timeline,
     completed: Vec<Completion>,
 }
 
@@ -36,6 +38,7 @@ impl Progress {
             open: first,
             unfinished: first,
             cuts_ahead: VecDeque::new(),
+            timeline: Timeline::default(),
             completed: Vec::new(),
         }
     }
@@ -59,6 +62,7 @@ impl Engine {
         let mut progress = self.progress.lock();
         assert_eq!(epoch, progress.open, "epochs are closed in order");
         progress.open = epoch.next();
+        progress.timeline.note(epoch, Milestone::Closed);
         progress.cuts_ahead.extend(checkpoint.then_some(epoch));
         self.schedule.lock().sum.merge(report);
         self.pass_on_advance(&mut progress);
@@ -115,10 +119,15 @@ impl Engine {
 
     /// Acts on whatever the protocol has learned.
     pub(super) fn pass_on_advance(&self, progress: &mut Progress) {
-        if progress.protocol.has_messages() {
+        let advance = progress.protocol.take_advance();
+        let earliest = advance.frontiers.values().filter_map(|frontier| frontier.times().first());
+        earliest.for_each(|time| progress.timeline.note_frontier(time));
+        for completion in &advance.completions {
+            progress.timeline.note(completion.epoch, Milestone::Complete);
+        }
+        if progress.protocol.has_messages() || progress.timeline.needs_dating() {
             self.want_flush(Reason::Now);
         }
-        let advance = progress.protocol.take_advance();
         if let Some(last) = advance.completions.last() {
             progress.unfinished = last.epoch.next();
             while let Some(cut) = progress.cuts_ahead.pop_front_if(|cut| *cut <= last.epoch) {

@@ -1,13 +1,14 @@
 //! The console's page, and the two readings that it shows besides the status.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
 use axum::http::header;
 use axum::response::{Html, IntoResponse};
 use serde::Serialize;
-use tidewater_dataflow::Engine;
+use tidewater_dataflow::{Engine, Milestone};
 use tidewater_progress::{Graph, Holds, Location, Summary};
 use utoipa::ToSchema;
 
@@ -30,7 +31,7 @@ const PAGE: &str = concat!(
 );
 const POLICY: &str = "default-src 'none'; connect-src 'self'; img-src data:; \
     script-src 'unsafe-inline'; style-src 'unsafe-inline'; frame-ancestors 'none'";
-const TIMED_EPOCHS: usize = 120;
+const TIMED_EPOCHS: usize = 300;
 
 /// How long a recent epoch took.
 #[derive(Serialize, ToSchema)]
@@ -39,6 +40,17 @@ pub(super) struct Timing {
     changes: u64,
     /// From when this node learned of the close until it announced. A client waits a little longer.
     latency_ms: f64,
+    /// Where that time went. Empty if this node ran none of the epoch's workers.
+    steps: Vec<Reached>,
+}
+
+/// When the job's outermost loop reached an iteration.
+#[derive(Serialize, ToSchema)]
+pub(super) struct Reached {
+    /// Null for the completion of the epoch.
+    iteration: Option<u32>,
+    /// From when this node had fed all of the epoch to its workers.
+    ms: f64,
 }
 
 /// One step of the job's dataflow.
@@ -66,10 +78,17 @@ pub(super) async fn page() -> impl IntoResponse {
     responses((status = 200, body = Vec<Timing>)),
 )]
 pub(super) async fn timings(State(Workers(api)): State<Workers>) -> Json<Vec<Timing>> {
-    let view = api.view.borrow();
-    let timings = view.recent(TIMED_EPOCHS).filter_map(|(announcement, latency)| {
-        let latency_ms = latency?.as_micros() as f64 / 1000.0;
-        Some(Timing { epoch: announcement.epoch.0, changes: announcement.changes, latency_ms })
+    let engine = api.events.engine().await;
+    let ms = |time: Duration| time.as_micros() as f64 / 1000.0;
+    let recent: Vec<_> = api.view.borrow().recent(TIMED_EPOCHS).collect();
+    let timings = recent.into_iter().filter_map(|(announcement, latency)| {
+        let timeline = engine.iter().flat_map(|engine| engine.timeline(announcement.epoch));
+        let steps = timeline.map(|(milestone, at)| match milestone {
+            Milestone::Reached(iteration) => Reached { iteration: Some(iteration), ms: ms(at) },
+            Milestone::Closed | Milestone::Complete => Reached { iteration: None, ms: ms(at) },
+        });
+        let (epoch, changes) = (announcement.epoch.0, announcement.changes);
+        Some(Timing { epoch, changes, latency_ms: ms(latency?), steps: steps.collect() })
     });
     Json(timings.collect())
 }
