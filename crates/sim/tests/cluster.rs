@@ -28,6 +28,7 @@ fn every_promise_holds_through_storms_that_exercise_every_kind_of_recovery() {
         "checkpoints dropped",
         "checkpoints sealed",
         "clusters of 128 or more",
+        "clusters made whole again",
         "disks rebuilt",
         "endings without the leader",
         "fault blackout",
@@ -66,7 +67,7 @@ fn seeds_that_once_failed_pass() {
 
 #[test]
 fn a_seed_gives_the_same_run_every_time_and_on_any_thread() {
-    let report = |seed| run(Scenario::stormy(seed, None, None));
+    let report = |seed| run(Arguments::default().scenario(seed, None));
     let side_by_side: Vec<_> = (0..16).into_par_iter().map(report).collect();
     assert_eq!((0..16).map(report).collect::<Vec<_>>(), side_by_side);
     assert!(side_by_side.windows(2).all(|pair| pair[0].fingerprint != pair[1].fingerprint));

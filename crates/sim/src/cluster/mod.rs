@@ -11,6 +11,7 @@
 //! work; and then only a bare majority of the machines is healed, which must finish everything
 //! within 30 seconds. All that the clients were told is checked against a plain model of the job.
 
+mod aftermath;
 mod agenda;
 mod bugs;
 mod clients;
@@ -66,11 +67,11 @@ pub struct Arguments {
 impl Arguments {
     /// What `seed` stands for, under these flags.
     pub fn scenario(&self, seed: u64, bug: Option<Bug>) -> Scenario {
-        let mut drawn = Scenario::stormy(seed, self.options.machines, self.options.workers);
+        let edition = self.edition.unwrap_or(Scenario::LATEST_EDITION);
+        let mut drawn =
+            Scenario::stormy(seed, edition, self.options.machines, self.options.workers);
         drawn.hardware.straggler = drawn.nodes().last().filter(|_| self.straggler);
-        let (ending, edition) =
-            (self.ending.unwrap_or(drawn.ending), self.edition.unwrap_or(drawn.edition));
-        Scenario { bug, trace: self.trace, ending, edition, ..drawn }
+        Scenario { bug, trace: self.trace, ending: self.ending.unwrap_or(drawn.ending), ..drawn }
     }
 }
 

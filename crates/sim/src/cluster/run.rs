@@ -34,7 +34,7 @@ pub struct Report {
 pub fn run(scenario: Scenario) -> Report {
     let mut world = World::new(scenario);
     world.tell(format_args!("{:?}", world.scenario));
-    let played = world.form().and_then(|()| world.storm()).and_then(|()| world.recover());
+    let played = world.play();
     // A wrong answer matters more than a stall, and may be its cause.
     let violation = check_outputs(&world.history, world.scenario.load.cells).and(played).err();
     if violation.is_some() {
@@ -64,6 +64,13 @@ pub fn measure_traffic(scenario: Scenario) -> Result<Traffic, Violation> {
 }
 
 impl World {
+    fn play(&mut self) -> Verdict {
+        self.form()?;
+        self.storm()?;
+        self.recover()?;
+        if self.scenario.storm.has_aftermath { self.become_whole() } else { Ok(()) }
+    }
+
     /// Forming needs every node, so the faults that strike meanwhile all pass.
     fn form(&mut self) -> Verdict {
         if self.scenario.storm.strikes_while_forming {
@@ -113,11 +120,11 @@ impl World {
             && self.awake(id).is_some_and(|it| it.announcements().unannounced() > epoch)
     }
 
-    fn wait(&mut self, what: &str, is_done: impl Fn(&World) -> bool) -> Verdict {
+    pub(super) fn wait(&mut self, what: &str, is_done: impl Fn(&World) -> bool) -> Verdict {
         self.wait_until(self.now() + DEADLINE, what, is_done)
     }
 
-    fn wait_until(
+    pub(super) fn wait_until(
         &mut self,
         deadline: Duration,
         what: &str,

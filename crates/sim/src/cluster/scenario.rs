@@ -86,31 +86,44 @@ pub(super) struct Storm {
     pub longest_gap: Duration,
     pub longest_fault: Duration,
     pub strikes_while_forming: bool,
+    pub has_aftermath: bool,
 }
 
 impl Scenario {
     /// The edition with every fault that there is.
-    pub const LATEST_EDITION: u32 = 2;
+    pub const LATEST_EDITION: u32 = 3;
 
     /// The run with faults that `seed` stands for.
-    pub fn stormy(seed: u64, machines: Option<u32>, workers: Option<u32>) -> Scenario {
+    pub fn stormy(
+        seed: u64,
+        edition: u32,
+        machines: Option<u32>,
+        workers: Option<u32>,
+    ) -> Scenario {
         let mut dice = Dice::new(seed, "scenario");
         let drawn = draw_machines(&mut dice);
         let workers = workers.or(machines.map(|machines| 4 * machines));
         let machines = machines.unwrap_or(drawn);
         let workers =
             workers.unwrap_or_else(|| dice.u32(1..=(2 * machines).min(machines / 4 + 12)));
-        let load = Load::draw(&mut dice);
+        let mut load = Load::draw(&mut dice);
+        let mut extras = Dice::new(seed, "extras");
+        let is_small = edition >= 3 && machines <= 16;
+        let has_aftermath = is_small && extras.one_in(6);
+        if is_small && !has_aftermath && extras.one_in(25) {
+            // Enough state for a worker to be saved in several chunks, while it changes.
+            (load.rows, load.cells) = (0..=300, 5000);
+        }
         Scenario {
             seed,
-            edition: Scenario::LATEST_EDITION,
+            edition,
             bug: None,
             trace: None,
             ending: dice.pick(Ending::value_variants()),
             config: draw_config(&mut dice, machines, workers, &load),
             load,
             hardware: Hardware::draw(&mut dice),
-            storm: Storm::draw(&mut dice, machines),
+            storm: Storm { has_aftermath, ..Storm::draw(&mut dice, machines) },
         }
     }
 
@@ -252,6 +265,7 @@ impl Storm {
                 dice.pick(&[seconds(3), seconds(15)])
             },
             strikes_while_forming: dice.one_in(8),
+            has_aftermath: false,
         }
     }
 }

@@ -7,7 +7,7 @@ use tidewater_cluster::NodeId;
 use super::Kind;
 use crate::cluster::Ending;
 use crate::cluster::dice::{millis, seconds};
-use crate::cluster::world::{Event, TRUE_RATE, World};
+use crate::cluster::world::{Event, Link, TRUE_RATE, World};
 
 /// Later than any run ends.
 const FOR_GOOD: Duration = seconds(1_000_000);
@@ -38,6 +38,22 @@ impl World {
             if is_healed[node.index()] { self.heal(node) } else { self.doom(node) }
         }
         healed
+    }
+
+    /// Mends the network and every machine. One that was destroyed is replaced by an empty one.
+    pub fn bring_everyone_back(&mut self) {
+        self.tell(format_args!("EVERYONE IS BACK"));
+        for node in self.scenario.nodes() {
+            let machine = &mut self.machines[node.index()];
+            if machine.process.is_none() && self.scenario.ending != Ending::Lingering {
+                machine.disk.wipe(&mut self.nemesis.dice);
+            }
+            self.heal(node);
+            self.steady(node);
+            for other in self.scenario.nodes() {
+                *self.network.link(node, other) = Link::default();
+            }
+        }
     }
 
     fn choose_survivors(&mut self) -> Vec<NodeId> {

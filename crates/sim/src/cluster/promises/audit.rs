@@ -36,6 +36,15 @@ pub(in crate::cluster) struct Audit {
 }
 
 impl Audit {
+    pub fn refers_to(&self, blob: BlobId) -> bool {
+        self.blobs.contains_key(&blob)
+    }
+
+    /// The first epoch that is not trimmed.
+    pub fn first_epoch(&self) -> Epoch {
+        self.latest().sealed.map_or(Epoch(0), |cut| cut.epoch.next())
+    }
+
     fn entries(&self) -> u64 {
         self.outlines.last_key_value().map_or(0, |(&index, _)| index)
     }

@@ -50,6 +50,10 @@ impl Disk {
         self.image.stores.stored()
     }
 
+    pub fn fragments(&self) -> impl Iterator<Item = BlobId> {
+        self.image.stores.fragments.keys().copied()
+    }
+
     pub fn holds(&self, blob: BlobId) -> bool {
         self.image.stores.fragments.contains_key(&blob) && !self.image.spoiled.contains(&blob)
     }

@@ -40,6 +40,14 @@ impl World {
         if let Some(process) = machine.process.take() {
             self.coverage.add("fragments repaired", process.node.ledger().statistics().repaired);
             self.coverage.add("torn writes", machine.disk.crash(&mut self.dice));
+            // What it had just sent may never have left the machine.
+            let (now, hardware) = (self.agenda.now(), &self.scenario.hardware);
+            for peer in
+                self.scenario.nodes().filter(|_| self.scenario.edition >= 3 && self.dice.bool())
+            {
+                let cut_until = &mut self.network.link(id, peer).cut_until;
+                *cut_until = (now + hardware.latency + hardware.jitter).max(*cut_until);
+            }
         }
         (machine.down_until, machine.paused_until) =
             (until.max(machine.down_until), Duration::ZERO);

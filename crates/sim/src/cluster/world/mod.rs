@@ -10,7 +10,7 @@ mod network;
 use std::fmt;
 use std::time::Duration;
 
-use tidewater_cluster::{Node, NodeId};
+use tidewater_cluster::{Node, NodeId, Seated};
 
 pub(super) use self::clock::TRUE_RATE;
 pub(super) use self::disk::Damage;
@@ -113,6 +113,10 @@ impl World {
     pub fn awake(&self, id: NodeId) -> Option<&Node> {
         let machine = &self.machines[id.index()];
         machine.process.as_ref().filter(|_| self.now() >= machine.paused_until).map(|it| &it.node)
+    }
+
+    pub fn seated(&self, id: NodeId) -> Option<&Seated> {
+        self.machines[id.index()].process.as_ref()?.seated.as_ref()
     }
 
     pub fn vouches(&self, id: NodeId) -> bool {
