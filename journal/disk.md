@@ -41,3 +41,6 @@ chose for that. Smaller segments made no difference that we could see through th
   written without a megabyte to spare, and an 8 MiB ballast file is given up if something else takes that room.
 - The file that says whose folder it is has a checksum. Without one, a flipped bit would read as "another node's folder" and need an
   operator, when it is only a lost disk. A test damages every file of a folder in nine ways and opens it.
+
+We tried a full disk by hand, on a small `tmpfs` under one node of two. Filled once, it refused a batch with `429` and still closed
+an epoch. Filled again after the ballast had gone, closes timed out. Emptied, the cluster carried on with no restart.

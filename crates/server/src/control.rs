@@ -231,7 +231,8 @@ impl Control {
         self.view.send_modify(|view| view.health = health);
         match health.doubt {
             doubt if doubt == before.doubt => {}
-            Some(doubt) => warn!(why = %doubt, "not ready"),
+            Some(doubt) if before.doubt.is_none() => warn!(why = %doubt, "no longer ready"),
+            Some(doubt) => info!(why = %doubt, "not ready"),
             None => info!(cluster = health.cluster.map(tracing::field::display), "ready"),
         }
         match (before.door, health.door) {

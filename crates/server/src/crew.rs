@@ -6,16 +6,9 @@ use std::thread::{self, JoinHandle};
 
 use parking_lot::{Condvar, Mutex};
 
-type Chore = Box<dyn FnOnce() + Send>;
+use crate::priority::Priority;
 
-/// How threads rank against the dataflow's when there are too few cores.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Priority {
-    Normal,
-    /// A third of the weight. Any less would starve checkpoints on a busy node, and stall workers
-    /// behind a lock held by a thread that never runs.
-    Background,
-}
+type Chore = Box<dyn FnOnce() + Send>;
 
 /// Dropping a crew discards the chores that have not begun, and waits for those that have.
 pub(crate) struct Crew {
@@ -75,10 +68,7 @@ pub(crate) fn spawn<T: Send + 'static>(
     body: impl FnOnce() -> T + Send + 'static,
 ) -> JoinHandle<T> {
     let body = move || {
-        // Only Linux gives each thread a niceness of its own.
-        if priority == Priority::Background && cfg!(target_os = "linux") {
-            rustix::process::nice(5).ok();
-        }
+        priority.adopt();
         body()
     };
     thread::Builder::new().name(name.to_owned()).spawn(body).expect("a thread can be started")

@@ -26,8 +26,9 @@ use self::folder::Folder;
 pub(crate) use self::folder::Owner;
 use self::fragments::{Fragments, Tail};
 use self::log::Log;
-use crate::crew::{self, Crew, Priority};
+use crate::crew::{self, Crew};
 use crate::metrics::Syncs;
+use crate::priority::Priority;
 
 /// Fragments are refused when they would leave less than this free, so that the log has room.
 const RESERVE_BYTES: u64 = 128 << 20;
@@ -76,7 +77,7 @@ impl Disk {
         let (log_writes, writes) = mpsc::channel();
         let (report, timer) = (store.report.clone(), syncs.log.clone());
         let body = move || write_log(log, &writes, &report, &timer);
-        let mut writers = vec![crew::spawn("disk-log", Priority::Normal, body)];
+        let mut writers = vec![crew::spawn("disk-log", Priority::Prompt, body)];
         let mut fragment_writer = |name, priority, timer: &Histogram| {
             let ((sender, writes), store, timer) = (mpsc::channel(), store.clone(), timer.clone());
             writers.push(crew::spawn(name, priority, move || store.write_all(&writes, &timer)));
@@ -84,10 +85,10 @@ impl Disk {
         };
         let disk = Disk {
             log: log_writes,
-            urgent: fragment_writer("disk-urgent", Priority::Normal, &syncs.urgent),
+            urgent: fragment_writer("disk-urgent", Priority::Prompt, &syncs.urgent),
             bulk: fragment_writer("disk-bulk", Priority::Background, &syncs.bulk),
             _writers: Writers(writers),
-            readers: Crew::spawn("disk-read", READERS, Priority::Normal),
+            readers: Crew::spawn("disk-read", READERS, Priority::Prompt),
             store,
         };
         Ok((disk, stored))

@@ -10,6 +10,7 @@ use serde::Serialize;
 use tidewater_dataflow::{Dataflow, FEED, Scope};
 use utoipa_axum::router::OpenApiRouter;
 
+use crate::priority::Priority;
 use crate::rows::{self, Format, Malformed, Records, Row};
 use crate::{Problem, Snapshot, Workers};
 
@@ -111,5 +112,9 @@ where
 pub async fn compute<T: Send + 'static>(
     work: impl FnOnce() -> Result<T, Problem> + Send + 'static,
 ) -> Result<T, Problem> {
+    let work = || {
+        Priority::Normal.adopt();
+        work()
+    };
     tokio::task::spawn_blocking(work).await.map_err(|_| Problem::stopping())?
 }

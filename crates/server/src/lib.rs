@@ -22,6 +22,7 @@ mod http;
 mod job;
 mod listen;
 mod metrics;
+mod priority;
 mod rows;
 mod seat;
 mod security;

@@ -15,7 +15,8 @@ use tidewater_dataflow::{Engine, Wake};
 use tidewater_pool::{Bell, Pool};
 
 use crate::control::{Event, Events};
-use crate::crew::{self, Priority};
+use crate::crew;
+use crate::priority::Priority;
 use crate::transport::{Inbox, Lane, Transport};
 
 /// Runs whichever engine the node has been given, if any.
@@ -46,11 +47,12 @@ struct Flags {
 
 impl Seat {
     pub(crate) fn spawn(threads: usize, transport: Arc<Transport>, events: Events) -> Seat {
-        let (pool, (flags, raised)) = (Pool::new(threads), Default::default());
+        let pool = crew::spawn("pool", Priority::Normal, move || Pool::new(threads)).join();
+        let (pool, (flags, raised)) = (pool.expect("a pool starts"), Default::default());
         let signals = Arc::new(Signals { bell: pool.bell(), events, flags, raised });
         let current = Arc::new(Current { seated: RwLock::default(), signals });
         let flushed = current.clone();
-        let flusher = crew::spawn("flush", Priority::Normal, move || flushed.flush_all(&transport));
+        let flusher = crew::spawn("flush", Priority::Prompt, move || flushed.flush_all(&transport));
         Seat { current, pool, flusher: Some(flusher) }
     }
 

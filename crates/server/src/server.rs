@@ -14,10 +14,11 @@ use tokio::runtime::{self, Runtime};
 use tokio::sync::watch;
 
 use crate::control::{Control, Event, Events};
-use crate::crew::{self, Crew, Priority};
+use crate::crew::{self, Crew};
 use crate::disk::{Disk, Owner};
 use crate::http::{self, Api};
 use crate::metrics::Metrics;
+use crate::priority::Priority;
 use crate::seat::Seat;
 use crate::security::{Tls, random_bytes};
 use crate::transport::{Identity, Transport};
@@ -57,7 +58,7 @@ impl Server {
         let (started, outcome) = mpsc::channel();
         // The control thread builds and drops the runtimes, which the caller could not do in one.
         let handles = stopper.clone();
-        let thread = crew::spawn("control", Priority::Normal, move || {
+        let thread = crew::spawn("control", Priority::Prompt, move || {
             let mut parts = Parts::assemble(job, config, &options, handles)?;
             started.send(()).ok();
             parts.control.run(&queue)
@@ -138,7 +139,7 @@ impl Parts {
             transport: transport.clone(),
             seat,
             // Look-ups wait for workers' locks, and must not take every thread while they do.
-            urgent: Crew::spawn("urgent", threads.min(16) + 2, Priority::Normal),
+            urgent: Crew::spawn("urgent", threads.min(16) + 2, Priority::Prompt),
             background: Crew::spawn("background", threads, Priority::Background),
             disk,
             view: view.clone(),

@@ -1,7 +1,7 @@
 //! Rows from an Arrow IPC stream with flat columns of numbers or text.
 //!
 //! Arrow's library verifies each message's metadata. The buffers are read here, in place and with
-//! every offset checked, because the library's reader trusts lengths and panics on some bad ones.
+//! every offset checked, because the library's reader does not promise never to panic.
 
 use arrow_ipc::{Endianness, Field, Message, Precision, RecordBatch, Type};
 
