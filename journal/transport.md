@@ -20,13 +20,13 @@ Here the sender tries one non-blocking write itself, through TLS too, and the ta
 Frames are copied into one buffer rather than written as a vector, since TLS wants whole records anyway. In a profile of three nodes
 under load, all copying by the flushing thread was 0.35% of the samples.
 
-**Drop rather than queue.** Everything above the transport resends, so a message for a peer that is down is dropped at once.
+**Drop rather than queue.** Everything above the transport resends, so messages wait for one attempt to connect and are then dropped.
 A dead minority then costs no memory, and a healed link does not begin with a backlog of stale messages.
 
 **Give up early.** TCP doubles its retransmission timer, so after a long partition a connection can sit idle for about as long again.
 Each side pings when it has nothing to say, and drops a connection after two seconds of silence beyond the ping period. The dialler
-starts a fresh attempt every 250 ms, rather than waiting on one SYN's backoff. With two nodes in a network namespace and packets
-dropped by `nftables`, one run each:
+starts a fresh attempt each ping period (250 ms in a small cluster), rather than waiting on one SYN's backoff. With two nodes in a network namespace and packets
+dropped by `nftables`, one run each, before the back-off below was added:
 
 | Partition | 1 s | 2 s | 4 s | 20 s |
 |---|--:|--:|--:|--:|
@@ -40,3 +40,16 @@ Frames first had no checksum, on the grounds that TCP has one and fragments have
 a damaged record usually still decodes, so no decoder can catch it, and it would become a wrong answer. Frames now carry a CRC-32
 (0.29% of the same profile, on the receiving side). The test relays two real nodes through a proxy that flips bits, and checks every
 epoch's feed.
+
+**That test then found a bug in the checksum's own design.** One sum covered header and body together, so it could be checked only
+once the body had arrived. A flipped bit in a *length* left the receiver waiting for up to 32 KiB that was not coming, while the pings
+that it swallowed as body kept the connection looking alive. Of eight runs, two stalled for over a minute and one gave up after two.
+The header now has a checksum of its own, and 32 runs showed no stall.
+
+**Redialling every 100 ms was fine for 3 nodes and a flood for 128.** A node whose 127 peers were all down caused 2,473 packets a
+second on loopback, a fifth of a core at 80 µs each. Attempts now back off, to at most 6 s at that size, which gives 55. Backing off
+alone would slow recovery, so two things cut the wait short. A node that starts *knocks* on the peers that should dial it. And reaching
+any one peer again makes a node retry all the others, because that is how a healed partition shows.
+
+Above 256 nodes, a connection is made only when there is a message for it, and closed after a minute or two unused. That is tested
+on two transports, not on a cluster of that size.

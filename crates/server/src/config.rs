@@ -15,7 +15,7 @@ use crate::security::TokenHashes;
 
 /// The version of `cluster.toml` that this build reads and writes.
 pub const CONFIG_FORMAT: u32 = 1;
-const MAX_NODES: usize = 1024;
+pub(crate) const MAX_NODES: usize = 1024;
 const MAX_WORKERS: u32 = 16_384;
 
 /// The contents of `cluster.toml`.
@@ -236,8 +236,10 @@ impl Config {
     /// A cluster with manual epochs, on ports that were free a moment ago.
     pub(crate) fn for_tests(nodes: usize, dir: &Path) -> Config {
         let free = || {
-            let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-            listener.local_addr().unwrap().to_string().parse().unwrap()
+            // Below the ports that the system hands out, or one could be taken before it is used.
+            let mut ports = std::iter::repeat_with(|| fastrand::u16(16_384..30_000));
+            let port = ports.find(|&port| std::net::TcpListener::bind(("127.0.0.1", port)).is_ok());
+            Address { host: "127.0.0.1".into(), port: port.unwrap() }
         };
         Config {
             format: CONFIG_FORMAT,

@@ -1,7 +1,7 @@
 //! Messages between nodes, over one TCP connection for each pair.
 //!
 //! The transport promises little, because everything above it resends: a message arrives whole, from
-//! the peer that it claims to be from, or not at all. It is dropped if its connection is down, breaks,
+//! the peer that it claims to be from, or not at all. It is dropped if its connection cannot be made, breaks,
 //! or has too much queued. Sending never blocks.
 
 mod connect;
@@ -9,10 +9,12 @@ mod frame;
 #[cfg(test)]
 mod fuzz;
 mod handshake;
+mod keeper;
 mod link;
 #[cfg(test)]
 mod tests;
 
+use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,17 +22,21 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidewater_ledger::NodeId;
 use tokio::net::TcpListener;
-use tokio::sync::{Semaphore, mpsc};
-use tokio::time::{Instant, sleep};
-use tracing::{debug, info, warn};
+use tokio::sync::Notify;
+use tokio::task::JoinSet;
+use tokio::time::Instant;
+use tracing::{debug, warn};
 
 pub(crate) use self::connect::Identity;
 pub(crate) use self::frame::Lane;
-use self::link::{Connection, Link};
-use crate::Address;
+use self::keeper::Keeper;
+use self::link::Link;
+use crate::config::MAX_NODES;
 use crate::metrics::Traffic;
+use crate::{Address, listen};
 
-const REDIAL_AFTER: Duration = Duration::from_millis(100);
+/// Up to here, every pair stays connected, so that no message ever waits for a handshake.
+const FULL_MESH_NODES: usize = 256;
 const COMPLAIN_EVERY: Duration = Duration::from_secs(30);
 const MAX_HANDSHAKES: usize = 256;
 
@@ -44,15 +50,20 @@ pub(crate) trait Inbox: Send + Sync + 'static {
 pub(crate) struct Transport {
     identity: Identity,
     addresses: Vec<Address>,
+    /// One for every possible id, since a node that is not listed may call.
     links: Vec<Link>,
     traffic: Traffic,
+    pace: Pace,
+    /// Raised when a peer is reached after failures.
+    peer_returned: Notify,
 }
 
 impl Transport {
     /// `addresses` has an entry for every node, this one included.
     pub(crate) fn new(identity: Identity, addresses: Vec<Address>, traffic: Traffic) -> Transport {
-        let links = addresses.iter().map(|_| Link::default()).collect();
-        Transport { identity, addresses, links, traffic }
+        let links = (0..MAX_NODES).map(|_| Link::default()).collect();
+        let (pace, peer_returned) = (Pace::for_nodes(addresses.len()), Notify::new());
+        Transport { identity, addresses, links, traffic, pace, peer_returned }
     }
 
     /// Queues a message, so that it can share a packet with others. Call [`Transport::flush`] next.
@@ -80,104 +91,53 @@ impl Transport {
         self.links.iter().filter(|link| link.is_up()).count() as u64
     }
 
-    /// Keeps a connection to every peer, for as long as the runtime lives.
+    /// Makes and takes connections, for as long as the runtime lives.
     pub(crate) async fn run(self: Arc<Self>, listener: TcpListener, inbox: Arc<dyn Inbox>) {
-        let mut diallers = Vec::new();
-        for peer in (0..self.links.len() as u32).map(NodeId) {
-            let (transport, inbox) = (self.clone(), inbox.clone());
-            if peer < self.identity.node {
-                let (accepted, connections) = mpsc::channel(1);
-                diallers.push(accepted);
-                tokio::spawn(transport.keep_accepted(peer, connections, inbox));
-            } else if peer > self.identity.node {
-                tokio::spawn(transport.keep_dialled(peer, inbox));
-            }
-        }
-        self.accept(listener, diallers.into()).await;
-    }
-
-    async fn keep_dialled(self: Arc<Self>, peer: NodeId, inbox: Arc<dyn Inbox>) {
-        let address = &self.addresses[peer.0 as usize];
-        let mut complain_at = Instant::now();
+        let spawn = |peer| Keeper::spawn(self.clone(), inbox.clone(), peer);
+        let is_peer = |peer: &NodeId| *peer != self.identity.node && (peer.0 as usize) < MAX_NODES;
+        let listed = (0..self.addresses.len() as u32).map(NodeId).filter(is_peer);
+        let mut keepers: HashMap<_, _> = listed.map(|peer| (peer, spawn(peer))).collect();
+        let (mut handshakes, mut complain_at) = (JoinSet::new(), Instant::now());
         loop {
-            match self.identity.dial(peer, address).await {
-                Ok(connection) => {
-                    let error = self.serve(peer, connection, &*inbox).await;
-                    self.hang_up(peer, &error);
+            tokio::select! {
+                (socket, address) = listen::accept(&listener), if handshakes.len() < MAX_HANDSHAKES => {
+                    let transport = self.clone();
+                    handshakes.spawn(async move { (address, transport.identity.accept(socket).await) });
                 }
-                Err(error) if is_refusal(&error) && complain_at <= Instant::now() => {
-                    complain_at = Instant::now() + COMPLAIN_EVERY;
-                    warn!(peer = peer.0, %address, %error, "cannot talk to a peer");
-                }
-                Err(error) => debug!(peer = peer.0, %address, %error, "cannot reach a peer"),
-            }
-            sleep(REDIAL_AFTER).await;
-        }
-    }
-
-    /// A peer dials again only when it has given up its last connection, so the newest one wins.
-    async fn keep_accepted(
-        self: Arc<Self>,
-        peer: NodeId,
-        mut connections: mpsc::Receiver<Connection>,
-        inbox: Arc<dyn Inbox>,
-    ) {
-        let mut next = connections.recv().await;
-        while let Some(connection) = next {
-            next = tokio::select! {
-                error = self.serve(peer, connection, &*inbox) => {
-                    self.hang_up(peer, &error);
-                    connections.recv().await
-                }
-                newer = connections.recv() => newer,
-            };
-        }
-    }
-
-    async fn accept(self: Arc<Self>, listener: TcpListener, to: Arc<[mpsc::Sender<Connection>]>) {
-        let handshakes = Arc::new(Semaphore::new(MAX_HANDSHAKES));
-        let complain_at = Arc::new(parking_lot::Mutex::new(Instant::now()));
-        while let Ok(permit) = handshakes.clone().acquire_owned().await {
-            let (socket, address) = crate::listen::accept(&listener).await;
-            let (transport, to, complain_at) = (self.clone(), to.clone(), complain_at.clone());
-            tokio::spawn(async move {
-                match transport.identity.accept(socket).await {
-                    Ok((peer, connection)) => {
-                        if let Some(keeper) = to.get(peer.0 as usize) {
-                            keeper.send(connection).await.ok();
-                        }
+                Some(Ok((address, outcome))) = handshakes.join_next() => match outcome {
+                    Ok((peer, connection)) if is_peer(&peer) => {
+                        // If the keeper is busy, the peer will call again.
+                        keepers.entry(peer).or_insert_with(|| spawn(peer)).try_send(connection).ok();
                     }
-                    Err(error) if is_refusal(&error) && *complain_at.lock() <= Instant::now() => {
-                        *complain_at.lock() = Instant::now() + COMPLAIN_EVERY;
+                    Err(error) if is_refusal(&error) && complain_at <= Instant::now() => {
+                        complain_at = Instant::now() + COMPLAIN_EVERY;
                         warn!(%address, %error, "turned a peer away");
                     }
-                    Err(error) => debug!(%address, %error, "a handshake failed"),
+                    other => debug!(%address, error = ?other.err(), "a handshake failed"),
                 }
-                drop(permit);
-            });
+            }
         }
     }
+}
 
-    async fn serve(&self, peer: NodeId, connection: Connection, inbox: &dyn Inbox) -> io::Error {
-        let link = &self.links[peer.0 as usize];
-        link.open(connection.writer).await;
-        debug!(peer = peer.0, "connected");
-        let deliver = |lane, message: Bytes| {
-            self.traffic.received(lane, message.len());
-            inbox.receive(peer, lane, message)
-        };
-        link.serve(connection.reader, self.ping_every(), deliver).await
-    }
+/// How eagerly connections are kept. Packets are dear, so a node with many peers spends fewer on each.
+#[derive(Clone, Copy)]
+struct Pace {
+    ping_every: Duration,
+    /// The longest wait between two attempts to reach a peer.
+    longest_pause: Duration,
+    /// If set, a connection is made only when there is a message for it, and closed when unused.
+    close_idle_after: Option<Duration>,
+}
 
-    fn hang_up(&self, peer: NodeId, error: &io::Error) {
-        self.links[peer.0 as usize].close();
-        self.traffic.disconnected();
-        info!(peer = peer.0, %error, "lost a connection");
-    }
-
-    /// Packets are dear, so a node with many peers pings each less often.
-    fn ping_every(&self) -> Duration {
-        Duration::from_millis((10 * self.links.len() as u64).clamp(250, 2000))
+impl Pace {
+    fn for_nodes(nodes: usize) -> Pace {
+        let per_node = |ms: u64, most| Duration::from_millis((ms * nodes as u64).clamp(250, most));
+        Pace {
+            ping_every: per_node(10, 2000),
+            longest_pause: per_node(50, 6000),
+            close_idle_after: (nodes > FULL_MESH_NODES).then_some(Duration::from_secs(60)),
+        }
     }
 }
 

@@ -1,4 +1,4 @@
-//! Making connections. Of each pair, the node with the lower id dials and the other accepts.
+//! Dialling and accepting one connection.
 
 use std::io;
 use std::net::SocketAddr;
@@ -16,10 +16,7 @@ use crate::Address;
 use crate::security::{Stream, Tls};
 
 /// The time allowed for reaching a peer, and again for the handshake.
-const PATIENCE: Duration = Duration::from_secs(3);
-/// While nothing answers, a fresh attempt joins the earlier ones this often. Left to itself, TCP
-/// would repeat a lost SYN only after one second, then after longer.
-const ATTEMPT_EVERY: Duration = Duration::from_millis(250);
+pub(super) const PATIENCE: Duration = Duration::from_secs(3);
 
 /// What a node proves about itself to its peers, and demands of them.
 pub(crate) struct Identity {
@@ -29,8 +26,13 @@ pub(crate) struct Identity {
 }
 
 impl Identity {
-    pub(super) async fn dial(&self, peer: NodeId, address: &Address) -> io::Result<Connection> {
-        let socket = timeout(PATIENCE, reach(address)).await??;
+    pub(super) async fn dial(
+        &self,
+        peer: NodeId,
+        address: &Address,
+        again: Duration,
+    ) -> io::Result<Connection> {
+        let socket = timeout(PATIENCE, reach(address, again)).await??;
         tune(&socket)?;
         let handshake = async {
             match &self.tls {
@@ -74,9 +76,11 @@ impl Identity {
     }
 }
 
-async fn reach(address: &Address) -> io::Result<TcpStream> {
+/// While nothing answers, a fresh attempt joins the earlier ones each `again`. Left to itself, TCP
+/// would repeat a lost SYN only after one second, then after longer.
+async fn reach(address: &Address, again: Duration) -> io::Result<TcpStream> {
     let found: Vec<SocketAddr> = lookup_host((&*address.host, address.port)).await?.collect();
-    let (mut attempts, mut tick) = (FuturesUnordered::new(), interval(ATTEMPT_EVERY));
+    let (mut attempts, mut tick) = (FuturesUnordered::new(), interval(again));
     loop {
         tokio::select! {
             _ = tick.tick() => attempts.push(TcpStream::connect(&found[..])),

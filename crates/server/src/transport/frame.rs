@@ -1,12 +1,14 @@
 //! Messages as frames, so that a small urgent message can pass a large one on the same connection.
 //!
 //! ```text
-//! | checksum: u32 | lane: u8 | remaining: u32 | min(remaining, FRAME_BYTES) bytes of the message |
+//! | lane: u8 | remaining: u32 | body's checksum: u32 | header's checksum: u32 | body |
 //! ```
 //!
-//! `remaining` counts what is left of the lane's current message, this frame included. Within a
-//! lane, messages keep their order. The checksum covers the rest of the frame: TCP's own misses one
-//! fault in 65,536, and a damaged record would become a wrong answer.
+//! `remaining` counts what is left of the lane's current message, and the body is as much of that as
+//! fits a frame. Within a lane, messages keep their order.
+//!
+//! TCP's own checksum misses one fault in 65,536, and a damaged record would become a wrong answer.
+//! The header is checked apart, or a damaged length would leave us waiting for a body for ever.
 
 use std::collections::VecDeque;
 use std::io;
@@ -17,7 +19,7 @@ use bytes::{Buf, Bytes};
 const FRAME_BYTES: usize = 32 << 10;
 /// No message is longer, and no lane queues more.
 pub(super) const MAX_LANE_BYTES: usize = 256 << 20;
-const HEADER_BYTES: usize = 9;
+const HEADER_BYTES: usize = 13;
 /// In place of a lane, marks a frame that only shows the connection to be alive.
 const PING: u8 = 0xFF;
 
@@ -93,13 +95,13 @@ impl Framer {
 
 /// Appends a frame with the start of `message`, and returns how much of that it holds.
 fn write_frame(out: &mut Vec<u8>, lane: u8, message: &[u8]) -> usize {
-    let (start, len) = (out.len(), message.len().min(FRAME_BYTES));
-    out.extend([0, 0, 0, 0, lane]);
+    let (start, body) = (out.len(), &message[..message.len().min(FRAME_BYTES)]);
+    out.push(lane);
     out.extend((message.len() as u32).to_le_bytes());
-    out.extend_from_slice(&message[..len]);
-    let (checksum, covered) = out[start..].split_at_mut(4);
-    checksum.copy_from_slice(&crc32fast::hash(covered).to_le_bytes());
-    len
+    out.extend(crc32fast::hash(body).to_le_bytes());
+    out.extend(crc32fast::hash(&out[start..]).to_le_bytes());
+    out.extend_from_slice(body);
+    body.len()
 }
 
 /// Puts the frames of one connection back together.
@@ -122,21 +124,21 @@ impl Deframer {
         mut deliver: impl FnMut(Lane, Bytes) -> io::Result<()>,
     ) -> io::Result<usize> {
         let mut rest = input;
-        while let Some(&[a, b, c, d, lane, ref remaining @ ..]) = rest.first_chunk::<HEADER_BYTES>()
-        {
-            let remaining = u32::from_le_bytes(*remaining) as usize;
-            let Some(frame) = rest.split_off(..HEADER_BYTES + remaining.min(FRAME_BYTES)) else {
+        while let Some((header, after)) = rest.split_first_chunk::<HEADER_BYTES>() {
+            let (lane, remaining, body_sum, header_sum): (u8, u32, u32, u32) =
+                borsh::from_slice(header)?;
+            verify(&header[..HEADER_BYTES - 4], header_sum)?;
+            let remaining = remaining as usize;
+            let Some((body, after)) = after.split_at_checked(remaining.min(FRAME_BYTES)) else {
                 break;
             };
-            if crc32fast::hash(&frame[4..]).to_le_bytes() != [a, b, c, d] {
-                return Err(bad("a wrong checksum"));
-            } else if lane == PING {
+            verify(body, body_sum)?;
+            rest = after;
+            if lane == PING {
                 continue;
             }
             let lane = *Lane::ALL.get(usize::from(lane)).ok_or_else(|| bad("an unknown lane"))?;
-            if let Some(message) =
-                self.lanes[lane as usize].add(remaining, &frame[HEADER_BYTES..])?
-            {
+            if let Some(message) = self.lanes[lane as usize].add(remaining, body)? {
                 deliver(lane, message)?;
             }
         }
@@ -157,6 +159,10 @@ impl Partial {
         self.remaining = remaining - frame.len();
         Ok((self.remaining == 0).then(|| std::mem::take(&mut self.bytes).into()))
     }
+}
+
+fn verify(bytes: &[u8], checksum: u32) -> io::Result<()> {
+    if crc32fast::hash(bytes) == checksum { Ok(()) } else { Err(bad("a wrong checksum")) }
 }
 
 fn bad(what: &str) -> io::Error {
@@ -227,7 +233,7 @@ mod tests {
         }
 
         #[test]
-        fn a_damaged_stream_delivers_only_what_was_sent(
+        fn damage_is_noticed_at_once_and_never_delivered(
             messages in vec(vec(any::<u8>(), 0..30), 1..9),
             at: usize,
             flip in 1..=255u8,
@@ -237,10 +243,11 @@ mod tests {
             let at = at % wire.len();
             wire[at] ^= flip;
             let mut received = Vec::new();
-            let _ = Deframer::default().read(&wire, |_, message| {
+            let outcome = Deframer::default().read(&wire, |_, message| {
                 received.push(message.to_vec());
                 Ok(())
             });
+            prop_assert!(outcome.is_err());
             prop_assert!(received.len() < messages.len() && messages.starts_with(&received));
         }
 

@@ -102,10 +102,10 @@ fn bad_bytes_between_nodes_cause_no_crash_and_no_wrong_answer() {
         let options = Options { id, data: dir.path().join(id.to_string()), threads: Some(1) };
         Server::start(&job, config, &options).unwrap()
     };
-    let second = start(&config, 1);
-    let (relay, address) = Relay::spawn(config.nodes[1].peer.to_string().parse().unwrap());
-    config.nodes[1].peer.port = address.port();
     let first = start(&config, 0);
+    let (relay, address) = Relay::spawn(config.nodes[0].peer.to_string().parse().unwrap());
+    config.nodes[0].peer.port = address.port();
+    let second = start(&config, 1);
 
     for epoch in 0..12 {
         insist(&config, &format!("PUT /v1/inputs/n/batches/a/{epoch}?epoch={epoch}"), ROWS);

@@ -1,4 +1,4 @@
-//! One established connection to one peer.
+//! The way to one peer.
 //!
 //! A sender writes to the socket from its own thread, so a message usually leaves with no hand-off.
 //! Only what the socket will not take at once is left to the connection's task.
@@ -6,12 +6,14 @@
 use std::future::poll_fn;
 use std::io;
 use std::pin::Pin;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
 use super::frame::{Deframer, Framer, Lane};
@@ -32,7 +34,31 @@ pub(super) struct Connection {
 /// The way to one peer, through whichever connection is up.
 #[derive(Default)]
 pub(super) struct Link {
-    outbox: Mutex<Option<Outbox>>,
+    state: Mutex<State>,
+    /// Raised when there is something to send and no connection.
+    pub(super) wanted: Notify,
+    /// Set by every message in either direction.
+    used: AtomicBool,
+}
+
+enum State {
+    /// Messages wait, because a connection may be a moment away.
+    Hoping(Framer),
+    /// The last attempt to connect failed, so messages are dropped.
+    Down,
+    Up(Outbox),
+}
+
+impl Default for State {
+    fn default() -> State {
+        State::Hoping(Framer::default())
+    }
+}
+
+impl State {
+    fn outbox(&mut self) -> Option<&mut Outbox> {
+        if let State::Up(outbox) = self { Some(outbox) } else { None }
+    }
 }
 
 struct Outbox {
@@ -51,13 +77,20 @@ struct Outbox {
 impl Link {
     /// Returns false, dropping the message, if the link is down or the lane is full.
     pub(super) fn queue(&self, lane: Lane, message: Bytes) -> bool {
-        self.outbox.lock().as_mut().is_some_and(|outbox| outbox.framer.push(lane, message))
+        self.used.store(true, Relaxed);
+        let queued = match &mut *self.state.lock() {
+            State::Up(outbox) => return outbox.framer.push(lane, message),
+            State::Hoping(framer) => framer.push(lane, message),
+            State::Down => false,
+        };
+        self.wanted.notify_one();
+        queued
     }
 
     /// Makes one write that never blocks, and leaves the rest to the connection's task.
     pub(super) fn flush(&self) {
-        let mut outbox = self.outbox.lock();
-        let Some(outbox) = outbox.as_mut().filter(|outbox| !outbox.delegated) else { return };
+        let mut state = self.state.lock();
+        let Some(outbox) = state.outbox().filter(|outbox| !outbox.delegated) else { return };
         let waker = outbox.waker.clone();
         match outbox.poll_write(&mut Context::from_waker(&waker)) {
             Poll::Ready(Ok(true)) => return,
@@ -72,19 +105,24 @@ impl Link {
     }
 
     pub(super) fn is_up(&self) -> bool {
-        self.outbox.lock().is_some()
+        self.state.lock().outbox().is_some()
     }
 
     /// Starts to take messages for `writer`. Call it from the task that will [`Link::serve`].
     pub(super) async fn open(&self, writer: Box<dyn AsyncWrite + Send + Unpin>) {
         let waker = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
-        *self.outbox.lock() = Some(Outbox {
+        let mut state = self.state.lock();
+        let framer = match &mut *state {
+            State::Hoping(framer) => std::mem::take(framer),
+            State::Down | State::Up(_) => Framer::default(),
+        };
+        *state = State::Up(Outbox {
             writer,
             waker,
-            framer: Framer::default(),
+            framer,
             gathered: Vec::new(),
             written: 0,
-            delegated: false,
+            delegated: true,
             wrote_at: Instant::now(),
             failure: None,
         });
@@ -92,7 +130,20 @@ impl Link {
 
     /// Drops the connection, and whatever was queued for it.
     pub(super) fn close(&self) {
-        self.outbox.lock().take();
+        *self.state.lock() = State::default();
+    }
+
+    /// Drops what was waiting for a connection, and takes no more until there is one.
+    pub(super) fn give_up(&self) {
+        *self.state.lock() = State::Down;
+    }
+
+    /// Returns once a whole `period` has passed with no message in either direction.
+    pub(super) async fn idle_for(&self, period: Duration) {
+        self.used.store(true, Relaxed);
+        while self.used.swap(false, Relaxed) {
+            sleep(period).await;
+        }
     }
 
     /// Moves bytes both ways until the connection breaks, and says why it did.
@@ -100,8 +151,12 @@ impl Link {
         &self,
         reader: impl AsyncRead + Unpin,
         ping_every: Duration,
-        deliver: impl FnMut(Lane, Bytes) -> io::Result<()>,
+        mut deliver: impl FnMut(Lane, Bytes) -> io::Result<()>,
     ) -> io::Error {
+        let deliver = |lane, message| {
+            self.used.store(true, Relaxed);
+            deliver(lane, message)
+        };
         tokio::select! {
             biased;
             error = poll_fn(|context| self.poll_backlog(context)) => error,
@@ -112,8 +167,8 @@ impl Link {
 
     /// Makes one write if senders have left any. Ready only when the connection has failed.
     fn poll_backlog(&self, context: &mut Context<'_>) -> Poll<io::Error> {
-        let mut outbox = self.outbox.lock();
-        let outbox = outbox.as_mut().expect("a link is opened before it is served");
+        let mut state = self.state.lock();
+        let outbox = state.outbox().expect("a link is opened before it is served");
         if let Some(error) = outbox.failure.take() {
             return Poll::Ready(error);
         }
@@ -130,7 +185,7 @@ impl Link {
     /// Never lets the peer go longer than `period` without hearing from us.
     async fn ping(&self, period: Duration) -> std::convert::Infallible {
         loop {
-            let quiet = self.outbox.lock().as_mut().map_or(Duration::ZERO, |outbox| {
+            let quiet = self.state.lock().outbox().map_or(Duration::ZERO, |outbox| {
                 let quiet = outbox.wrote_at.elapsed();
                 if quiet >= period {
                     outbox.framer.ping();

@@ -7,11 +7,14 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use tempfile::TempDir;
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
-use tokio::time::timeout;
+use tokio::sync::mpsc;
+use tokio::time::{sleep, timeout};
 
 use super::*;
 use crate::Config;
 use crate::security::Tls;
+
+const MOMENT: Duration = Duration::from_millis(100);
 
 type Received = mpsc::UnboundedReceiver<(NodeId, Lane, Bytes)>;
 
@@ -23,6 +26,10 @@ impl Inbox for mpsc::UnboundedSender<(NodeId, Lane, Bytes)> {
 
 fn address(socket: SocketAddr) -> Address {
     socket.to_string().parse().unwrap()
+}
+
+fn nowhere() -> SocketAddr {
+    "127.0.0.1:1".parse().unwrap()
 }
 
 async fn listen() -> (TcpListener, SocketAddr) {
@@ -46,14 +53,17 @@ fn authority() -> TempDir {
     dir
 }
 
-/// Starts a node of a pair, which looks for node 1 at `acceptor`.
+/// Starts a node of a pair, which looks for the other at `other`.
 fn start(
     identity: Identity,
     listener: TcpListener,
-    acceptor: SocketAddr,
+    other: SocketAddr,
 ) -> (Arc<Transport>, Received) {
-    let transport =
-        Arc::new(Transport::new(identity, vec![address(acceptor); 2], Traffic::default()));
+    run(Transport::new(identity, vec![address(other); 2], Traffic::default()), listener)
+}
+
+fn run(transport: Transport, listener: TcpListener) -> (Arc<Transport>, Received) {
+    let transport = Arc::new(transport);
     let (inbox, received) = mpsc::unbounded_channel();
     tokio::spawn(transport.clone().run(listener, Arc::new(inbox)));
     (transport, received)
@@ -79,7 +89,7 @@ async fn shake_hands(dialler: Identity, acceptor: Identity) -> (io::Result<()>, 
     let (listener, socket) = listen().await;
     let (accept, address) =
         (async { acceptor.accept(listener.accept().await?.0).await }, address(socket));
-    let (dialled, accepted) = tokio::join!(dialler.dial(NodeId(1), &address), accept);
+    let (dialled, accepted) = tokio::join!(dialler.dial(NodeId(1), &address, MOMENT), accept);
     (dialled.map(drop), accepted.map(drop))
 }
 
@@ -89,8 +99,8 @@ async fn a_flood_arrives_whole_and_an_urgent_message_overtakes_it() {
     let secured = [certified(dir.path(), 0, 0), certified(dir.path(), 1, 1)];
     for [first, second] in [[plain(0), plain(1)], secured] {
         let (listener, socket) = listen().await;
-        let (_receiver, mut received) = start(second, listener, socket);
-        let (sender, _replies) = start(first, listen().await.0, socket);
+        let (sender, _replies) = start(first, listener, nowhere());
+        let (_receiver, mut received) = start(second, listen().await.0, socket);
         get_through(&sender, 1, &mut received, "hello").await;
 
         let block: Bytes = (0..16_000_001u32).map(|at| (at % 251) as u8).collect();
@@ -119,22 +129,22 @@ async fn a_connection_that_goes_silent_is_replaced() {
             tokio::spawn(async move {
                 tokio::select! {
                     _ = tokio::io::copy_bidirectional(&mut near, &mut far) => return,
-                    () = async { while !swallow.swap(false, SeqCst) { sleep(REDIAL_AFTER).await } } => {}
+                    () = async { while !swallow.swap(false, SeqCst) { sleep(MOMENT).await } } => {}
                 }
                 // Both sockets stay open, so neither node is told.
                 std::future::pending::<()>().await;
             });
         }
     });
-    let (second, mut at_second) = start(plain(1), listener, socket);
-    let (first, mut at_first) = start(plain(0), listen().await.0, proxied);
-    get_through(&first, 1, &mut at_second, "before").await;
+    let (first, mut at_first) = start(plain(0), listener, nowhere());
+    let (second, mut at_second) = start(plain(1), listen().await.0, proxied);
+    get_through(&second, 0, &mut at_first, "before").await;
 
     swallow.store(true, SeqCst);
     while swallow.load(SeqCst) {
-        sleep(REDIAL_AFTER).await;
+        sleep(MOMENT).await;
     }
-    get_through(&second, 0, &mut at_first, "after").await;
+    get_through(&first, 1, &mut at_second, "after").await;
 }
 
 #[tokio::test]
@@ -170,10 +180,42 @@ async fn a_node_without_its_own_certificate_is_turned_away() {
 #[tokio::test]
 async fn a_stranger_does_not_disturb_a_connection() {
     let (listener, socket) = listen().await;
-    let (_second, mut received) = start(plain(1), listener, socket);
-    let (first, _replies) = start(plain(0), listen().await.0, socket);
+    let (first, _replies) = start(plain(0), listener, nowhere());
+    let (_second, mut received) = start(plain(1), listen().await.0, socket);
     get_through(&first, 1, &mut received, "before").await;
     TcpStream::connect(socket).await.unwrap().write_all(&[0xAB; 99]).await.unwrap();
-    plain(9).dial(NodeId(1), &address(socket)).await.ok();
+    plain(9999).dial(NodeId(0), &address(socket), MOMENT).await.ok();
     get_through(&first, 1, &mut received, "after").await;
+}
+
+#[tokio::test]
+async fn a_node_that_is_not_listed_can_call_and_be_answered() {
+    let (listener, socket) = listen().await;
+    let (old, _replies) = start(plain(0), listener, nowhere());
+    let addresses = [socket, nowhere(), nowhere()].map(address).to_vec();
+    let new = Transport::new(plain(2), addresses, Traffic::default());
+    let (_new, mut received) = run(new, listen().await.0);
+    get_through(&old, 2, &mut received, "welcome").await;
+}
+
+#[tokio::test]
+async fn in_a_large_cluster_either_end_connects_on_demand_and_keeps_its_first_message() {
+    for (from, to) in [(0, 1), (1, 0)] {
+        let ((first, at_first), (second, at_second)) = (listen().await, listen().await);
+        let mut nodes = [(0, first), (1, second)].map(|(id, listener)| {
+            let addresses = vec![address(at_first), address(at_second)];
+            let pace = Pace { close_idle_after: Some(10 * MOMENT), ..Pace::for_nodes(1000) };
+            let transport = Transport::new(plain(id), addresses, Traffic::default());
+            run(Transport { pace, ..transport }, listener)
+        });
+        sleep(MOMENT).await;
+        for text in ["first", "after closing"] {
+            assert!(nodes.iter().all(|(transport, _)| transport.connected_peers() == 0));
+            nodes[from].0.send(NodeId(to as u32), Lane::Control, text.into());
+            assert_eq!(timeout(300 * MOMENT, nodes[to].1.recv()).await.unwrap().unwrap().2, text);
+            while nodes.iter().any(|(transport, _)| transport.connected_peers() > 0) {
+                sleep(MOMENT).await;
+            }
+        }
+    }
 }

@@ -1,0 +1,150 @@
+//! Keeping one peer connected.
+//!
+//! Of each pair, only the node with the higher id makes the connection, so the two never race, and a
+//! new node can join those that do not know its address. The other node *knocks*: it dials, greets
+//! and hangs up, which makes the higher one dial back at once.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::future::OptionFuture;
+use tidewater_ledger::NodeId;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep};
+use tracing::{debug, info, warn};
+
+use super::connect::PATIENCE;
+use super::link::{Connection, Link};
+use super::{COMPLAIN_EVERY, Inbox, Transport, is_refusal};
+use crate::security::random_bytes;
+
+const SHORTEST_PAUSE: Duration = Duration::from_millis(50);
+
+pub(super) struct Keeper {
+    transport: Arc<Transport>,
+    inbox: Arc<dyn Inbox>,
+    peer: NodeId,
+    /// How long to wait before the next attempt. It doubles with each.
+    pause: Duration,
+    complain_at: Instant,
+}
+
+impl Keeper {
+    /// Returns where to send the connections that `peer` makes to this node.
+    pub(super) fn spawn(
+        transport: Arc<Transport>,
+        inbox: Arc<dyn Inbox>,
+        peer: NodeId,
+    ) -> mpsc::Sender<Connection> {
+        let (accepted, arrivals) = mpsc::channel(4);
+        let (pause, complain_at) = (Duration::ZERO, Instant::now());
+        let keeper = Keeper { transport, inbox, peer, pause, complain_at };
+        match peer < keeper.transport.identity.node {
+            true => tokio::spawn(keeper.keep_dialling(arrivals)),
+            false => tokio::spawn(keeper.keep_accepting(arrivals)),
+        };
+        accepted
+    }
+
+    async fn keep_dialling(mut self, mut knocks: mpsc::Receiver<Connection>) {
+        loop {
+            tokio::select! {
+                () = self.next_attempt() => {}
+                Some(_) = knocks.recv() => {}
+            }
+            if let Some(connection) = self.dial().await {
+                // Knocks that crossed our own call.
+                let ignore_knocks = async { while knocks.recv().await.is_some() {} };
+                tokio::select! {
+                    () = self.serve(connection) => {}
+                    () = ignore_knocks => return,
+                }
+            }
+        }
+    }
+
+    /// The peer dials again only when it has given up its last connection, so the newest one wins.
+    async fn keep_accepting(mut self, mut connections: mpsc::Receiver<Connection>) {
+        let mut current = None;
+        loop {
+            current = tokio::select! {
+                () = self.serve_or_knock(current) => None,
+                Some(newer) = connections.recv() => Some(newer),
+            };
+        }
+    }
+
+    async fn serve_or_knock(&mut self, connection: Option<Connection>) {
+        if let Some(connection) = connection {
+            return self.serve(connection).await;
+        }
+        self.next_attempt().await;
+        if self.dial().await.map(drop).is_some() {
+            // The peer's call interrupts this wait.
+            sleep(PATIENCE).await;
+            self.link().give_up();
+        }
+    }
+
+    /// Backs off, so that dead peers cost few packets. Any other peer coming back cuts the wait
+    /// short, since that is how the healing of a partition shows.
+    async fn next_attempt(&self) {
+        let pace = self.transport.pace;
+        let pause = self.pause.mul_f32(0.5 + f32::from(random_bytes::<1>()[0]) / 512.0);
+        let news = self.transport.peer_returned.notified();
+        sleep(pause.min(pace.ping_every)).await;
+        if let Some(rest) = pause.checked_sub(pace.ping_every) {
+            tokio::time::timeout(rest, news).await.ok();
+        }
+        if pace.close_idle_after.is_some() {
+            self.link().wanted.notified().await;
+        }
+    }
+
+    async fn dial(&mut self) -> Option<Connection> {
+        let Transport { identity, addresses, pace, .. } = &*self.transport;
+        self.pause = (2 * self.pause).clamp(SHORTEST_PAUSE, pace.longest_pause);
+        let (peer, address) = (self.peer.0, addresses.get(self.peer.0 as usize));
+        match OptionFuture::from(address.map(|it| identity.dial(self.peer, it, pace.ping_every)))
+            .await
+        {
+            Some(Ok(connection)) => return Some(connection),
+            Some(Err(error)) if is_refusal(&error) && self.complain_at <= Instant::now() => {
+                self.complain_at = Instant::now() + COMPLAIN_EVERY;
+                warn!(peer, %error, "cannot talk to a peer");
+            }
+            Some(Err(error)) => debug!(peer, %error, "cannot reach a peer"),
+            None => {}
+        }
+        self.link().give_up();
+        None
+    }
+
+    /// Returns when the connection has broken, or is no longer needed.
+    async fn serve(&mut self, connection: Connection) {
+        if std::mem::replace(&mut self.pause, SHORTEST_PAUSE) > SHORTEST_PAUSE {
+            self.transport.peer_returned.notify_waiters();
+        }
+        let (Transport { traffic, pace, .. }, link) = (&*self.transport, self.link());
+        link.open(connection.writer).await;
+        let deliver = |lane, message: Bytes| -> io::Result<()> {
+            traffic.received(lane, message.len());
+            self.inbox.receive(self.peer, lane, message)
+        };
+        let idle = OptionFuture::from(pace.close_idle_after.map(|period| link.idle_for(period)));
+        tokio::select! {
+            error = link.serve(connection.reader, pace.ping_every, deliver) => {
+                traffic.disconnected();
+                info!(peer = self.peer.0, %error, "lost a connection");
+            }
+            Some(()) = idle => {}
+        }
+        link.close();
+    }
+
+    fn link(&self) -> &Link {
+        &self.transport.links[self.peer.0 as usize]
+    }
+}
