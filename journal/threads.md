@@ -28,3 +28,10 @@ They cost the crate's one `unsafe` call, and do nothing before Linux 6.12.
 This measures the scheduler alone. We have not isolated its effect on an epoch's latency.
 
 Checkpoint threads run at nice 5, not 19: saving state holds a worker's lock, and a thread that never ran would stall that worker.
+
+## A race that the black-box checker found
+
+HTTP handlers read a view that the control thread publishes. We published a step's readiness first and its announcements after, one
+by one. A look-up of "the latest epoch" that was waiting for a restarted node woke in between, and answered as of epoch 170 on a node
+that had announced 201 before its crash. The answer was right for the epoch that it named, but it went back in time. The simulator
+could not see this, since it lies outside the state machine. A step is now published in one piece.

@@ -142,7 +142,7 @@ impl Control {
 
     fn step(&mut self) -> Result<()> {
         let effects = self.node.poll(self.now());
-        self.publish_health();
+        self.publish(&effects);
         let mut peers = BTreeSet::new();
         for effect in effects {
             match effect {
@@ -156,8 +156,6 @@ impl Control {
                     self.waiting.remove(&ticket).map(|reply| reply.send(result));
                 }
                 Effect::Announce { announcement, timing } => {
-                    let latency = timing.map(|it| it.announced_at.saturating_sub(it.closed_at));
-                    self.view.send_modify(|view| view.announce(announcement, latency));
                     if let Some(timing) = timing {
                         debug!(epoch = announcement.epoch.0, ?timing, "announced");
                         self.metrics.announced(&announcement, &timing);
@@ -216,7 +214,9 @@ impl Control {
         self.background.add(move || drop(old));
     }
 
-    fn publish_health(&self) {
+    /// Shows a step's health and its announcements together. A handler that saw the node ready, but
+    /// not yet the announcements that made it so, would take an old epoch for the latest.
+    fn publish(&self, effects: &[Effect]) {
         let ledger = self.node.ledger();
         let health = Health {
             cluster: ledger.cluster(),
@@ -225,10 +225,17 @@ impl Control {
             door: self.node.door().err(),
         };
         let before = self.view.borrow().health;
-        if health == before {
-            return;
-        }
-        self.view.send_modify(|view| view.health = health);
+        self.view.send_if_modified(|view| {
+            let mut changed = std::mem::replace(&mut view.health, health) != health;
+            for effect in effects {
+                if let Effect::Announce { announcement, timing } = effect {
+                    let latency = timing.map(|it| it.announced_at.saturating_sub(it.closed_at));
+                    view.announce(*announcement, latency);
+                    changed = true;
+                }
+            }
+            changed
+        });
         match health.doubt {
             doubt if doubt == before.doubt => {}
             Some(doubt) if before.doubt.is_none() => warn!(why = %doubt, "no longer ready"),
