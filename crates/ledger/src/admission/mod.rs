@@ -42,6 +42,9 @@ const WAIT_FOR_BEST_LOG: u32 = 8;
 /// After how many a log write that has not finished means that the disk is stalled.
 const WAIT_FOR_DISK: u32 = 3;
 
+/// How many nodes one that belongs to no cluster calls at a time. Each answer names every folder.
+const MAX_BLANK_CALLS: usize = 8;
+
 /// The parts of the ledger that admission works with.
 pub(crate) struct Context<'a> {
     pub now: Duration,
@@ -69,6 +72,9 @@ pub(crate) struct Admission {
     /// This node's latest start that anyone has reported.
     recorded: Option<Start>,
     next_call: Duration,
+    /// Those who have called lately, and when to call them back.
+    to_call_back: Option<(Duration, BTreeSet<NodeId>)>,
+    blank_calls: usize,
     last_asked: Option<(NodeId, Duration)>,
     confirmed_by: Option<Mark>,
     incarnation: Option<Incarnation>,
@@ -101,6 +107,8 @@ impl Admission {
             majority_since: None,
             recorded: None,
             next_call: Duration::ZERO,
+            to_call_back: None,
+            blank_calls: 0,
             last_asked: None,
             confirmed_by: None,
             incarnation: None,
@@ -159,7 +167,8 @@ impl Admission {
                 let is_news = cluster.is_some() || !self.blank.contains_key(&from);
                 let is_known = self.sound.contains_key(&from) || self.strangers.contains(&from);
                 if self.incarnation.is_none() && is_news && !is_known {
-                    self.next_call = self.next_call.min(context.now + self.config.heartbeat / 10);
+                    let due = context.now + self.config.heartbeat / 10;
+                    self.to_call_back.get_or_insert((due, BTreeSet::new())).1.insert(from);
                 }
             }
             RollCall::Answer { nonce, answer } => {
@@ -245,12 +254,7 @@ impl Admission {
             return;
         }
         context.out.cluster = self.identity.cluster();
-        if context.now >= self.next_call {
-            self.next_call = context.now + 2 * self.config.heartbeat;
-            for peer in self.config.peers().filter(|peer| !self.sound.contains_key(peer)) {
-                context.out.send(peer, RollCall::Call { nonce: self.nonce });
-            }
-        }
+        self.call_the_roll(context);
         if self.identity.founding.is_none() {
             return self.found_if_all_are_blank(context);
         }
@@ -277,6 +281,31 @@ impl Admission {
             context.writer.mark()
         });
         self.incarnation = context.writer.is_durable(mark).then_some(incarnation);
+    }
+
+    /// Calls those who have not answered. When hundreds of nodes start at once, each hears from a
+    /// new one all the time: if that made it call them all again, the network would do nothing else.
+    fn call_the_roll(&mut self, context: &mut Context) {
+        let callers = self.to_call_back.take_if(|(due, _)| context.now >= *due);
+        let mut peers: Vec<NodeId> = callers.into_iter().flat_map(|(_, callers)| callers).collect();
+        if context.now >= self.next_call {
+            self.next_call = context.now + 2 * self.config.heartbeat;
+            peers = self.config.peers().collect();
+        }
+        peers.retain(|peer| !self.sound.contains_key(peer));
+        // Only the founder must hear from all. Any one member can tell another node how to join.
+        if self.identity.founding.is_none()
+            && self.config.node != NodeId(0)
+            && peers.len() > MAX_BLANK_CALLS
+        {
+            let first = (self.config.node.index() + self.blank_calls) % peers.len();
+            self.blank_calls += MAX_BLANK_CALLS;
+            peers.rotate_left(first);
+            peers.truncate(MAX_BLANK_CALLS);
+        }
+        for peer in peers {
+            context.out.send(peer, RollCall::Call { nonce: self.nonce });
+        }
     }
 
     /// Only node 0 founds, so that there is one founding even if it takes several starts.
@@ -315,6 +344,7 @@ impl Admission {
     /// When [`Admission::advance`] next has something to do, if before the next heartbeat.
     pub fn wake_at(&self, writer: &LogWriter) -> Duration {
         let is_calling = self.incarnation.is_none() && writer.is_durable(self.silent_until);
-        if is_calling { self.next_call } else { Duration::MAX }
+        let call_back_at = self.to_call_back.as_ref().map_or(Duration::MAX, |(due, _)| *due);
+        if is_calling { self.next_call.min(call_back_at) } else { Duration::MAX }
     }
 }

@@ -7,7 +7,7 @@ use tidewater_cluster::NodeId;
 use super::Kind;
 use crate::cluster::Ending;
 use crate::cluster::dice::{millis, seconds};
-use crate::cluster::world::{Event, Link, TRUE_RATE, World};
+use crate::cluster::world::{Event, TRUE_RATE, World};
 
 /// Later than any run ends.
 const FOR_GOOD: Duration = seconds(1_000_000);
@@ -50,10 +50,8 @@ impl World {
             }
             self.heal(node);
             self.steady(node);
-            for other in self.scenario.nodes() {
-                *self.network.link(node, other) = Link::default();
-            }
         }
+        self.network.mend();
     }
 
     fn choose_survivors(&mut self) -> Vec<NodeId> {

@@ -68,6 +68,12 @@ impl Network {
         self.dice.chance(self.hardware.echo).then(|| self.dice.spread(millis(1), seconds(10)))
     }
 
+    /// Makes every link as good as new, a straggler's too.
+    pub fn mend(&mut self) {
+        self.links.fill(Link::default());
+        self.hardware.straggler = None;
+    }
+
     /// Ends the losses that are not any one fault's.
     pub fn stop_losing(&mut self) {
         self.hardware.loss = 0.0;
