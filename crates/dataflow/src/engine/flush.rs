@@ -42,6 +42,8 @@ pub(super) enum Reason {
     /// There is a sum, and no local worker is going to add to it.
     Idle = 8,
     Tick = 16,
+    /// An epoch has closed, or the engine has started, so what was held may now be urgent.
+    Closed = 32,
 }
 
 /// The reasons that a coming flush will already deal with, so that they need not wake anyone.
@@ -50,7 +52,8 @@ pub(super) struct Wanted(AtomicU8);
 
 #[derive(Default)]
 pub(super) struct Timers {
-    parcels_due: Duration,
+    parcels_sent_at: Duration,
+    rest: Duration,
     report_due: Duration,
     sum_held_since: Option<Duration>,
     tick_due: Option<Duration>,
@@ -91,21 +94,30 @@ impl Engine {
     }
 
     fn flush_parcels(&self, timers: &mut Timers, now: Duration) -> Option<Duration> {
+        let slowdown = if self.progress.lock().is_awaited() { 1 } else { self.pacing.leisure };
         let mut post = self.post.lock();
         if !post.has_parcels() {
             return None;
         }
-        if now < timers.parcels_due {
+        let due = timers.parcels_sent_at + timers.rest * slowdown;
+        if now < due {
             self.wanted.add(Reason::Parcels);
-            return Some(timers.parcels_due);
+            return Some(due);
         }
-        let rest = self.pacing.rest_per_packet * post.send_parcels();
-        timers.parcels_due = now + rest.min(self.pacing.longest_rest);
+        let rest = self.pacing.rest_per_packet * post.send_parcels(self.pacing.most_direct);
+        (timers.parcels_sent_at, timers.rest) = (now, rest.min(self.pacing.longest_rest));
         None
     }
 
     fn flush_sum(&self, timers: &mut Timers, now: Duration) -> Option<Duration> {
         let mut progress = self.progress.lock();
+        if !progress.is_awaited() {
+            // This seat's own open inputs pin every frontier, so no sum could move one.
+            self.wanted.add(Reason::Sum);
+            self.wanted.add(Reason::Idle);
+            timers.sum_held_since = None;
+            return None;
+        }
         let schedule = self.schedule.lock();
         let (has_sum, idle) = (schedule.has_sum(), schedule.is_idle());
         drop(schedule);

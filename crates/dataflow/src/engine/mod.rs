@@ -149,7 +149,7 @@ impl Engine {
         Ok(Self {
             schedule: Mutex::new(Schedule::new(slots.len(), &shape.graph, setup.first_epoch)),
             progress: Mutex::new(Progress::new(paths, &setup, &pacing)),
-            post: Mutex::new(Post::new(&setup, &pacing)),
+            post: Mutex::new(Post::new(&setup)),
             timers: Mutex::default(),
             wanted: Wanted::default(),
             unopened: AtomicUsize::new(0),
@@ -169,7 +169,7 @@ impl Engine {
     pub fn start(&self) {
         let waiting = self.schedule.lock().start();
         self.wake_threads(waiting);
-        self.want_flush(Reason::Idle);
+        self.want_flush(Reason::Closed);
     }
 
     /// Gives the input called `input` a batch of records, encoded end to end. Exactly one seat

@@ -17,6 +17,9 @@ pub struct Pacing {
     pub rest_per_packet: Duration,
     /// The longest such rest.
     pub longest_rest: Duration,
+    /// How many times longer those rests are while no closed epoch is unfinished. Early work then
+    /// takes fewer packets, and leaves the network to the ledger.
+    pub leisure: u32,
     /// The least time between two reports, so that a parent can keep up with all its children.
     pub report_gap: Duration,
     /// The longest that a sum is held because local workers are still busy.
@@ -38,6 +41,7 @@ impl Pacing {
             fan_in: Tree::MAX_FAN_IN,
             rest_per_packet: Duration::from_micros(60),
             longest_rest: Duration::from_millis(2),
+            leisure: 4,
             report_gap: Duration::from_micros(40) * siblings,
             longest_hold: Duration::from_millis(5),
             tick: Duration::from_millis(200),

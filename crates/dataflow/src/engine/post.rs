@@ -7,7 +7,7 @@ use tidewater_progress::Seat;
 use tidewater_progress::link::{Link, Packet};
 
 use super::mailbox::Mailbox;
-use super::{Pacing, Setup, grid};
+use super::{Setup, grid};
 
 /// A peer that has sent this much is acknowledged at once, since it counts as that peer's backlog.
 const ACKNOWLEDGE_BYTES: usize = 1 << 20;
@@ -28,7 +28,6 @@ struct Peer {
 pub(super) struct Post {
     seat: Seat,
     seats: u32,
-    most_direct: u32,
     /// By the seat that they are finally for.
     waiting: BTreeMap<Seat, Mailbox>,
     peers: BTreeMap<Seat, Peer>,
@@ -41,10 +40,9 @@ fn size(bundles: &Bundles) -> usize {
 }
 
 impl Post {
-    pub fn new(setup: &Setup, pacing: &Pacing) -> Self {
+    pub fn new(setup: &Setup) -> Self {
         let (waiting, peers, waiting_bytes, outgoing) = Default::default();
-        let (&Setup { seat, seats, .. }, most_direct) = (setup, pacing.most_direct);
-        Self { seat, seats, most_direct, waiting, peers, waiting_bytes, outgoing }
+        Self { seat: setup.seat, seats: setup.seats, waiting, peers, waiting_bytes, outgoing }
     }
 
     pub fn put(&mut self, to: Seat, parcels: &mut Vec<u8>) {
@@ -57,10 +55,10 @@ impl Post {
     }
 
     /// Turns every waiting parcel into packets. Returns how many peers they are for.
-    pub fn send_parcels(&mut self) -> u32 {
+    pub fn send_parcels(&mut self, most_direct: u32) -> u32 {
         let mut waiting = std::mem::take(&mut self.waiting);
         let thin = self.waiting_bytes < FULL_PACKET_BYTES * waiting.len();
-        if self.most_direct == 0 || thin && waiting.len() > self.most_direct as usize {
+        if most_direct == 0 || thin && waiting.len() > most_direct as usize {
             for (to, parcels) in std::mem::take(&mut waiting) {
                 let hop = grid::next_hop(self.seats, self.seat, to);
                 waiting.entry(hop).or_default().append(parcels);

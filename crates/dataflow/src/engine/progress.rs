@@ -42,6 +42,11 @@ impl Progress {
             completed: Vec::new(),
         }
     }
+
+    /// Whether this seat has closed an epoch that is not complete, so that someone is waiting.
+    pub fn is_awaited(&self) -> bool {
+        self.unfinished < self.open
+    }
 }
 
 impl Engine {
@@ -72,6 +77,7 @@ impl Engine {
             self.post_from_outside(clock, epoch, slots.iter().map(|slot| slot.id), &[]);
         }
         self.add_to_sum(Report::default());
+        self.want_flush(Reason::Closed);
     }
 
     /// The epochs that have become complete, in order. Every seat learns of every one.
