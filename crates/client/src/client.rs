@@ -151,7 +151,7 @@ impl Client {
         parse(&self.get(path).await?)
     }
 
-    async fn fetch(&self, call: Call) -> Result<Bytes, Error> {
+    pub(crate) async fn fetch(&self, call: Call) -> Result<Bytes, Error> {
         self.call(&call, reqwest::Response::bytes).await.map_err(|failure| failure.error)
     }
 

@@ -5,13 +5,15 @@ use serde::Deserialize;
 
 use crate::client::parse;
 use crate::failover::{Call, Failure};
-use crate::{Batch, Client, SendError};
+use crate::{Batch, Client, Error, SendError};
 
 /// A named source of batches for one input.
 #[derive(Clone)]
 pub struct Producer {
     client: Client,
     path: String,
+    /// `INPUT/NAME`.
+    id: String,
 }
 
 #[derive(Deserialize)]
@@ -25,7 +27,23 @@ impl Producer {
         let mut segments = url.path_segments_mut().expect("an HTTP address has a path");
         segments.clear().extend(["v1", "inputs", input, "batches", name]);
         drop(segments);
-        Self { path: url.path().to_owned(), client }
+        Self { path: url.path().to_owned(), id: format!("{input}/{name}"), client }
+    }
+
+    /// Like [`Client::close_part`], but counts only once `epoch` holds so many `batches` from this
+    /// producer. Calling it while the last are still being sent closes the epoch a commit sooner.
+    pub async fn close_after(
+        &self,
+        batches: u32,
+        epoch: u64,
+        part: u64,
+        parts: u64,
+    ) -> Result<(), Error> {
+        let mut url = self.client.nodes[0].clone();
+        url.query_pairs_mut().append_pair("after", &format!("{}/{batches}", self.id));
+        let path =
+            format!("/v1/epochs/{epoch}/close?part={part}/{parts}&{}", url.query().unwrap_or(""));
+        self.client.fetch(Call::new(Method::POST, path)).await.map(drop)
     }
 
     /// Sends a batch until it is acknowledged, and returns the epoch that holds it.

@@ -2,7 +2,7 @@
 //! leader, on a simulated network where packets are dear: `cargo bench -p tidewater-ledger`.
 //!
 //! Sixteen producers each send ten batches a second, while every node saves checkpoint chunks. A
-//! hop takes 1.2 ms, a packet takes 40 µs at each end, and a sync 0.5 to 2 ms. Payloads are tiny and
+//! hop takes 1.2 ms, a packet takes 60 µs at each end, and a sync 0.5 to 2 ms. Payloads are tiny and
 //! bandwidth is not modelled, so this counts hops and packets only.
 
 #[allow(dead_code)]
@@ -18,10 +18,10 @@ use tidewater_progress::{Epoch, Generation, WorkerId};
 use world::*;
 
 const PRODUCERS: usize = 16;
-const EPOCHS: u64 = 30;
+const EPOCHS: u64 = 10;
 
 /// About what a node manages with chunks of 4 MiB.
-const CHUNKS_PER_SECOND: f64 = 5.0;
+const CHUNKS_PER_SECOND: f64 = 4.0;
 
 struct Run {
     world: World,
@@ -30,9 +30,12 @@ struct Run {
 }
 
 impl Run {
-    fn new(nodes: usize, is_saving: bool) -> Self {
-        let mut world = World::with(nodes, 1, |config| config.snapshot_every = 4096);
-        (world.hop, world.packet_cost) = (Duration::from_micros(1200), Duration::from_micros(40));
+    fn new(nodes: usize, is_saving: bool, relays: bool) -> Self {
+        let mut world = World::with(nodes, 1, |config| {
+            config.snapshot_every = 4096;
+            config.relay_from = if relays { 16 } else { u32::MAX };
+        });
+        (world.hop, world.packet_cost) = (Duration::from_micros(1200), Duration::from_micros(60));
         let new = NewGeneration { replica: 0, replaces: None, members: vec![], plan: Bytes::new() };
         let cut = Cut { generation: Generation(1), epoch: Epoch(0) };
         world.call(0, |ledger, now| ledger.start_generation(new, now)).unwrap();
@@ -62,55 +65,63 @@ impl Run {
     fn send_batches(&mut self) -> Vec<(usize, Asked)> {
         let send = |producer| {
             self.serial += 1;
-            let (node, batch) = (self.node_of(producer), batch(self.serial, None));
+            let (node, batch) = (
+                self.node_of(producer),
+                NewBatch { producer: producer.to_string(), ..batch(self.serial, None) },
+            );
             (producer, self.world.ask(node, |ledger, now| ledger.submit(batch, now)))
         };
         (0..PRODUCERS).map(send).collect()
     }
 
-    /// The milliseconds until the last batches are acknowledged, and until all know of the close.
-    fn epoch(&mut self, epoch: Epoch) -> (u32, u32) {
+    fn vote(&mut self, epoch: Epoch, producer: usize) {
+        let after = Some(After::new("links", &producer.to_string(), 10));
+        let part = Some(Part { index: producer as u32, of: PRODUCERS as u32, after });
+        self.world.ask(self.node_of(producer), |ledger, now| ledger.close(epoch, part, now));
+    }
+
+    /// The milliseconds from the last batches until every node knows of the close.
+    fn epoch(&mut self, epoch: Epoch, votes_early: bool) -> u32 {
         for _ in 0..9 {
             self.send_batches();
             (0..100).for_each(|_| self.idle());
         }
-        let (mut waiting, mut acknowledged, mut closed) = (self.send_batches(), 0, 0);
+        let (mut waiting, mut closed) = (self.send_batches(), 0);
         let is_open = |it: &Machine| it.ledger.as_ref().unwrap().state().open_epoch() == epoch;
         while self.world.machines.iter().any(is_open) {
+            let may_vote = |(_, batch): &mut (usize, Asked)| votes_early || !self.world.owes(batch);
+            for (producer, _) in waiting.extract_if(.., may_vote).collect::<Vec<_>>() {
+                self.vote(epoch, producer);
+            }
             self.idle();
             closed += 1;
-            let done: Vec<_> = waiting.extract_if(.., |(_, it)| !self.world.owes(it)).collect();
-            for (producer, _) in done {
-                acknowledged = closed;
-                let part = Some(Part { index: producer as u32, of: PRODUCERS as u32 });
-                self.world
-                    .ask(self.node_of(producer), |ledger, now| ledger.close(epoch, part, now));
-            }
         }
         (closed..100).for_each(|_| self.idle());
-        (acknowledged, closed)
+        closed
     }
 }
 
-fn main() {
+fn measure(nodes: usize, is_saving: bool, relays: bool, votes_early: bool) {
+    let mut run = Run::new(nodes, is_saving, relays);
+    let leader = run.world.leader_first()[0];
+    let count =
+        |it: &World| (it.ledger(leader).state().applied(), it.machines[leader].packets_sent);
+    let before = count(&run.world);
+    let mut times: Vec<_> = (1..=EPOCHS).map(|it| run.epoch(Epoch(it), votes_early)).collect();
+    let after = count(&run.world);
+    times.sort_unstable();
+    let (median, worst) = (times[times.len() / 2], times[times.len() - 1]);
+    let (entries, packets) = ((after.0 - before.0) / EPOCHS, (after.1 - before.1) / EPOCHS);
     println!(
-        "nodes  saving  acknowledged ms (p50, max)  closed everywhere ms (p50, max)  entries/s  leader's packets/s"
+        "{nodes:5}  {is_saving:6}  {relays:6}  {votes_early:11}  {median:6}  {worst:6}  {entries:9}  {packets:18}"
     );
-    for (nodes, is_saving) in [16, 64, 128].into_iter().flat_map(|n| [(n, false), (n, true)]) {
-        let mut run = Run::new(nodes, is_saving);
-        let leader = run.world.leader_first()[0];
-        let count =
-            |it: &World| (it.ledger(leader).state().applied(), it.machines[leader].packets_sent);
-        let before = count(&run.world);
-        let (mut acks, mut closes): (Vec<_>, Vec<_>) =
-            (1..=EPOCHS).map(|it| run.epoch(Epoch(it))).unzip();
-        let after = count(&run.world);
-        let summary = |times: &mut [u32]| {
-            times.sort_unstable();
-            format!("{}, {}", times[times.len() / 2], times[times.len() - 1])
-        };
-        let (acks, closes) = (summary(&mut acks), summary(&mut closes));
-        let (entries, packets) = ((after.0 - before.0) / EPOCHS, (after.1 - before.1) / EPOCHS);
-        println!("{nodes:5}  {is_saving:6}  {acks:>26}  {closes:>31}  {entries:9}  {packets:18}");
+}
+
+fn main() {
+    println!("nodes  saving  relays  early votes  p50 ms  max ms  entries/s  leader's packets/s");
+    for (nodes, is_saving) in [(32, false), (64, false), (128, false), (128, true), (256, false)] {
+        for (relays, votes_early) in [(false, false), (false, true), (true, false), (true, true)] {
+            measure(nodes, is_saving, relays, votes_early);
+        }
     }
 }

@@ -29,6 +29,8 @@ pub struct Config {
     pub max_pending_bytes: usize,
     /// The fewest log entries between two snapshots.
     pub snapshot_every: u64,
+    /// The fewest nodes to which one message is worth sending through relays.
+    pub relay_from: u32,
     /// A bug for the simulator to find.
     #[cfg(feature = "planted-bugs")]
     pub planted: Option<PlantedBug>,
@@ -75,6 +77,7 @@ impl Config {
             request_timeout: Duration::from_secs(5),
             max_pending_bytes: 256 << 20,
             snapshot_every: 4096,
+            relay_from: 48,
             #[cfg(feature = "planted-bugs")]
             planted: None,
         }

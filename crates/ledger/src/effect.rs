@@ -5,7 +5,10 @@ use std::collections::VecDeque;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::message::Body;
-use crate::{ClusterId, DiskId, DiskRequest, Fact, Failure, Message, NodeId, Reply, Task, Ticket};
+use crate::relay::Relays;
+use crate::{
+    ClusterId, Config, DiskId, DiskRequest, Fact, Failure, Message, NodeId, Reply, Task, Ticket,
+};
 
 /// Something for the ledger's host to do.
 #[derive(Debug)]
@@ -52,19 +55,21 @@ pub enum Urgency {
 
 /// Gathers effects until the next poll.
 pub(crate) struct Outbox {
-    node: NodeId,
+    pub node: NodeId,
     /// Stamped on every message.
     pub cluster: Option<ClusterId>,
     pub effects: Vec<Effect>,
     /// Messages to this node, so that its own disk is a holder like any other.
     pub loopback: VecDeque<Body>,
+    pub relays: Relays,
     disk_requests: u64,
 }
 
 impl Outbox {
-    pub fn new(node: NodeId) -> Self {
+    pub fn new(config: &Config) -> Self {
+        let (node, relays) = (config.node, Relays::new(config.relay_from));
         let (effects, loopback) = Default::default();
-        Self { node, cluster: None, effects, loopback, disk_requests: 0 }
+        Self { node, cluster: None, effects, loopback, relays, disk_requests: 0 }
     }
 
     pub fn send(&mut self, to: NodeId, body: impl Into<Body>) {

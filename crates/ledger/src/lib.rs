@@ -28,6 +28,7 @@ mod log_store;
 mod message;
 mod node_set;
 mod proposals;
+mod relay;
 mod request;
 mod state;
 
@@ -41,7 +42,8 @@ pub use effect::{Effect, Urgency};
 pub use ids::{BlobId, ClusterId, Incarnation, Member, NodeId, Ticket};
 pub use ledger::{Ledger, Statistics};
 pub use message::Message;
-pub use request::{Failure, NewBatch, NewChunk, NewGeneration, Part, Reply, Standing};
+pub use request::{Failure, NewBatch, NewChunk, NewGeneration, Reply, Standing};
 pub use state::{
-    Batch, Checkpoint, Cut, EpochRecord, Fact, GenerationRecord, MAX_EPOCHS_AHEAD, State,
+    After, Batch, Checkpoint, Cut, EpochRecord, Fact, GenerationRecord, MAX_EPOCHS_AHEAD, Part,
+    State,
 };

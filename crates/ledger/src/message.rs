@@ -6,6 +6,7 @@ use crate::ClusterId;
 use crate::admission::RollCall;
 use crate::blobs::FragmentMessage;
 use crate::consensus::RaftMessage;
+use crate::relay::{Letter, RelayMessage};
 use crate::state::Command;
 
 /// A message between ledgers. Cloning one copies no payload.
@@ -25,10 +26,10 @@ impl Message {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Body {
     RollCall(RollCall),
-    Raft(RaftMessage),
+    Letter(Letter),
+    Relay(RelayMessage),
     /// Commands for the leader to put in the log.
     Propose(Vec<Command>),
-    Fragment(FragmentMessage),
 }
 
 impl From<RollCall> for Body {
@@ -39,12 +40,12 @@ impl From<RollCall> for Body {
 
 impl From<RaftMessage> for Body {
     fn from(message: RaftMessage) -> Self {
-        Self::Raft(message)
+        Self::Letter(Letter::Raft(message))
     }
 }
 
 impl From<FragmentMessage> for Body {
     fn from(message: FragmentMessage) -> Self {
-        Self::Fragment(message)
+        Self::Letter(Letter::Fragment(message))
     }
 }

@@ -23,15 +23,6 @@ pub struct NewBatch {
     pub payload: Bytes,
 }
 
-/// One of several producers that must all ask for an epoch to close.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Part {
-    /// Which producer, from 0.
-    pub index: u32,
-    /// How many there are.
-    pub of: u32,
-}
-
 /// A proposal to replace one replica's generation.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct NewGeneration {

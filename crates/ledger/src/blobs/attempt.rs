@@ -9,8 +9,12 @@ use std::time::Duration;
 use super::task::Encoded;
 use super::{Coding, Context, FragmentMessage};
 use crate::node_set::NodeSet;
+use crate::relay::Letter;
 use crate::state::Descriptor;
 use crate::{BlobId, Incarnation, NodeId, Urgency};
+
+/// A larger fragment goes directly: its bytes would cost a relay more than its packet saves.
+const MAX_RELAYED_BYTES: usize = 16 << 10;
 
 pub(super) struct Attempt {
     blob: BlobId,
@@ -28,23 +32,33 @@ impl Attempt {
     pub fn begin(
         (blob, coding, urgency): (BlobId, Coding, Urgency),
         encoded: Encoded,
-        backlog_bytes: u64,
+        (usable, backlog_bytes): (&NodeSet, u64),
         context: &mut Context,
     ) -> Self {
         let (since, (holders, refusers)) = (context.now, Default::default());
         let next_enquiry = since + context.patience_for(coding.len.max(backlog_bytes));
         let attempt =
             Self { blob, coding, urgency, encoded, since, next_enquiry, holders, refusers };
-        for node in coding.holders_in_order(blob).filter(|&node| context.reachable.contains(node)) {
-            attempt.send_fragment(node, context);
+        let holders =
+            coding.holders_in_order(blob).filter(|&node| context.reachable.contains(node));
+        if urgency == Urgency::Urgent && attempt.encoded.fragments[0].len() <= MAX_RELAYED_BYTES {
+            let letters = holders.map(|node| (node, Letter::Fragment(attempt.offer(node))));
+            context.out.spread(letters.collect(), usable);
+        } else {
+            holders.for_each(|node| attempt.send_fragment(node, context));
         }
         attempt
     }
 
-    pub fn send_fragment(&self, to: NodeId, context: &mut Context) {
-        let (blob, urgency) = (self.blob, self.urgency);
+    fn offer(&self, to: NodeId) -> FragmentMessage {
         let fragment = self.encoded.fragments[to.index()].clone();
-        context.out.send_as(urgency, to, FragmentMessage::Store { blob, fragment, urgency });
+        FragmentMessage::Store { blob: self.blob, fragment, urgency: self.urgency }
+    }
+
+    pub fn send_fragment(&self, to: NodeId, context: &mut Context) {
+        if to.0 < self.coding.nodes {
+            context.out.send_as(self.urgency, to, self.offer(to));
+        }
     }
 
     pub fn confirm(&mut self, holder: NodeId, incarnation: Incarnation) {

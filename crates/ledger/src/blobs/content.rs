@@ -1,9 +1,7 @@
 //! What goes into one blob, and how it is described to the log once it is stored.
 
 use bytes::Bytes;
-use xxhash_rust::xxh3::xxh3_128;
 
-use crate::log_store::encode;
 use crate::state::{Action, BatchHeader, BatchId, ChunkHeader, Descriptor};
 use crate::{NewBatch, NewChunk, Ticket, Urgency};
 
@@ -51,6 +49,6 @@ impl Content {
 
 fn header(batch: NewBatch, content_hash: u64) -> BatchHeader {
     let NewBatch { input, producer, sequence, epoch, rows, payload } = batch;
-    let id = BatchId { producer: xxh3_128(&encode(&(&input, producer))), sequence };
+    let id = BatchId::new(&input, &producer, sequence);
     BatchHeader { input, id, epoch, rows, len: payload.len() as u64, content_hash }
 }

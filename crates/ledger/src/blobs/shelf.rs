@@ -12,6 +12,7 @@ use bytes::Bytes;
 use super::task::Work;
 use super::{Context, FragmentMessage, Task};
 use crate::config::planted;
+use crate::relay::Letter;
 use crate::{BlobId, DiskError, DiskId, DiskRequest, DiskResult, NodeId, State, Urgency};
 
 /// What the disk is doing with a blob's fragment.
@@ -264,7 +265,9 @@ impl Shelf {
 
 fn confirm(blob: BlobId, context: &mut Context) {
     if let Some(incarnation) = context.incarnation {
-        context.out.send(blob.node, FragmentMessage::Stored { blob, incarnation });
+        context
+            .out
+            .reply(blob.node, Letter::Fragment(FragmentMessage::Stored { blob, incarnation }));
     }
 }
 

@@ -175,10 +175,10 @@ impl Writer {
 
     pub fn encoded(&mut self, blob: BlobId, encoded: Encoded, context: &mut Context) {
         let urgent = self.writes.values().filter(|it| it.content.urgency() == Urgency::Urgent);
-        let backlog_bytes = urgent.map(|write| write.coding.len).sum();
+        let traffic = (&self.usable(context), urgent.map(|write| write.coding.len).sum());
         if let Some(write) = self.writes.get_mut(&blob) {
             let what = (blob, write.coding, write.content.urgency());
-            write.attempt = Some(Attempt::begin(what, encoded, backlog_bytes, context));
+            write.attempt = Some(Attempt::begin(what, encoded, traffic, context));
         }
     }
 

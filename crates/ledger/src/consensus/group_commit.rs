@@ -1,7 +1,6 @@
-//! Which commands share the next log entry, when it leaves, and who must hear at once that it has
-//! committed.
+//! Which commands share the next log entry, and when it leaves.
 //!
-//! An entry costs the leader a packet to and from every node, however little it holds, and a
+//! An entry costs every node two packets and a sync, however little it holds, and a
 //! command that just misses one waits a whole round for the next. So the larger the cluster, the
 //! longer a command waits for company, unless it is the one that closes an epoch.
 
@@ -10,23 +9,24 @@ use std::time::Duration;
 
 use tidewater_progress::Epoch;
 
-use crate::node_set::NodeSet;
 use crate::state::{Action, Command};
 use crate::{Config, Part};
 
-/// For each node in the cluster: how long a command waits if a client is waiting for it, which is
-/// about what a packet costs; and how long if no epoch is.
+/// How long a command waits if a client is waiting for it. That is about the time over which
+/// batches that were sent together arrive, which grows with the packets that their nodes send: for
+/// each node, or where there are relays, for each node on a side of the grid.
 const LINGER_PER_NODE: Duration = Duration::from_micros(40);
+const LINGER_PER_SIDE: Duration = Duration::from_micros(360);
+
+/// For each node in the cluster: how long a command waits if no epoch is waiting for it.
 const LEISURE_PER_NODE: Duration = Duration::from_millis(2);
 
 /// Commands beyond this are dropped, and their senders try again.
 const MAX_COMMANDS: usize = 16_384;
 
 /// The commands for one entry.
-pub(super) struct Group {
-    pub commands: Vec<Command>,
-    /// The only nodes that wait for it, or `None` if all do.
-    pub audience: Option<NodeSet>,
+struct Group {
+    commands: Vec<Command>,
     due: Duration,
     closes_an_epoch: bool,
 }
@@ -40,38 +40,27 @@ pub(super) struct GroupCommit {
 
 impl GroupCommit {
     pub fn add(&mut self, command: Command, config: &Config, now: Duration) {
-        let linger = LINGER_PER_NODE * config.nodes;
-        let leisure = (LEISURE_PER_NODE * config.nodes).min(config.heartbeat);
-        let (wait, is_for_all) = match &command {
-            Command::Tick => (leisure, false),
-            Command::CloseOpenEpoch => (Duration::ZERO, true),
-            Command::Start { .. } => (linger, true),
-            Command::Request { action, .. } => match *action {
-                Action::Nothing | Action::Batches { .. } => (linger, false),
-                Action::Chunk { .. } => (leisure, false),
-                Action::Close { epoch, part } if self.is_last(epoch, part) => {
-                    (Duration::ZERO, true)
-                }
-                Action::Close { .. } => (leisure, false),
-                _ => (linger, true),
-            },
+        let linger = match config.nodes > config.relay_from {
+            true => LINGER_PER_SIDE * config.nodes.isqrt(),
+            false => LINGER_PER_NODE * config.nodes,
         };
-        let group = self.waiting.get_or_insert_with(|| Group {
-            commands: Vec::new(),
-            audience: Some(NodeSet::default()),
-            due: Duration::MAX,
-            closes_an_epoch: false,
-        });
+        let leisure = (LEISURE_PER_NODE * config.nodes).min(config.heartbeat);
+        let wait = match &command {
+            Command::Tick => leisure,
+            Command::CloseOpenEpoch => Duration::ZERO,
+            Command::Request { action: Action::Chunk { .. }, .. } => leisure,
+            &Command::Request { action: Action::Close { epoch, part }, .. } => {
+                if self.is_last(epoch, part) { Duration::ZERO } else { leisure }
+            }
+            _ => linger,
+        };
+        let empty = || Group { commands: Vec::new(), due: Duration::MAX, closes_an_epoch: false };
+        let group = self.waiting.get_or_insert_with(empty);
         if group.commands.len() >= MAX_COMMANDS {
             return;
         }
         group.due = group.due.min(now + wait);
         group.closes_an_epoch |= wait.is_zero();
-        match (&mut group.audience, &command) {
-            (audience, _) if is_for_all => *audience = None,
-            (Some(audience), Command::Request { origin, .. }) => audience.insert(origin.node),
-            _ => {}
-        }
         group.commands.push(command);
     }
 
@@ -91,7 +80,8 @@ impl GroupCommit {
         self.waiting.as_ref().filter(may_leave).map(|group| group.due)
     }
 
-    pub fn take_if_due(&mut self, in_flight: u64, now: Duration) -> Option<Group> {
-        self.due(in_flight).filter(|&due| due <= now).and_then(|_| self.waiting.take())
+    pub fn take_if_due(&mut self, in_flight: u64, now: Duration) -> Option<Vec<Command>> {
+        self.due(in_flight).filter(|&due| due <= now)?;
+        self.waiting.take().map(|group| group.commands)
     }
 }

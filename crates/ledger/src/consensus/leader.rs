@@ -5,7 +5,7 @@
 //! that wait for it, and to the rest with the next heartbeat.
 
 use std::collections::BTreeMap;
-
+use std::mem;
 use std::time::Duration;
 
 use super::group_commit::GroupCommit;
@@ -14,8 +14,9 @@ use super::wire::{Kind, RaftMessage};
 use crate::effect::Outbox;
 use crate::log_store::encode;
 use crate::node_set::NodeSet;
-use crate::state::Command;
-use crate::{Config, NodeId};
+use crate::relay::Letter;
+use crate::state::{Changes, Command};
+use crate::{Config, Fact, NodeId};
 
 /// How often the ledger's clock advances.
 const TICK: Duration = Duration::from_secs(1);
@@ -27,10 +28,10 @@ pub(super) struct Leader {
     leases: Vec<Duration>,
     pub reachable: NodeSet,
     pub waiting: GroupCommit,
-    /// The commit index that has been sent to all who wait for it.
-    spread: u64,
-    /// The entries in flight that only some nodes wait for, and those nodes.
-    audiences: BTreeMap<u64, NodeSet>,
+    /// Those of them that answered the last heartbeats, and so can be reached through relays.
+    lively: NodeSet,
+    /// The nodes that wait to hear of what has been applied.
+    audience: NodeSet,
     next_tick: Duration,
     next_close: Option<Duration>,
     snapshots_sent: BTreeMap<NodeId, Duration>,
@@ -47,8 +48,8 @@ impl Leader {
             leases: config.everyone().map(lease).collect(),
             reachable: NodeSet::default(),
             waiting: GroupCommit::default(),
-            spread: 0,
-            audiences: BTreeMap::new(),
+            lively: NodeSet::default(),
+            audience: NodeSet::default(),
             next_tick: now + TICK,
             next_close: config.epoch_every.map(|every| now + every),
             snapshots_sent: BTreeMap::new(),
@@ -78,13 +79,12 @@ impl Leader {
     ) {
         let is_there = |&node: &NodeId| node == config.node || now < self.leases[node.index()];
         self.reachable = config.everyone().filter(is_there).collect();
-        for peer in config.peers() {
-            let reachable = self.reachable.clone();
-            let kind = Kind::Heartbeat { commit: replica.commit(), reachable };
-            out.send(peer, RaftMessage { term: self.term, kind });
-            if !self.reachable.contains(peer) {
-                replica.report_unreachable(peer);
-            }
+        let recent = now + config.election_timeout.saturating_sub(5 * config.heartbeat / 2);
+        self.lively = config.peers().filter(|node| self.leases[node.index()] >= recent).collect();
+        let kind = Kind::Heartbeat { commit: replica.commit(), reachable: self.reachable.clone() };
+        self.tell(config.peers(), kind, out);
+        for peer in config.peers().filter(|&peer| !self.reachable.contains(peer)) {
+            replica.report_unreachable(peer);
         }
         if now >= self.next_tick {
             self.next_tick = now + TICK;
@@ -118,23 +118,25 @@ impl Leader {
             // Keep to the beat, but do not make up for a pause with a burst of empty epochs.
             self.next_close = Some(if now < due + every { due + every } else { now + every });
         }
-        let commit = replica.commit();
-        if let Some(group) = self.waiting.take_if_due(replica.in_flight(), now) {
-            replica.propose(encode(&group.commands));
-            self.audiences.extend(group.audience.map(|nodes| (replica.last().index, nodes)));
-        } else if commit.index > self.spread {
-            let is_waiting =
-                |&node: &NodeId| node != config.node && self.waits_for(node, commit.index);
-            for follower in self.reachable.iter().filter(is_waiting) {
-                out.send(follower, RaftMessage { term: self.term, kind: Kind::Commit(commit) });
-            }
+        let audience = mem::take(&mut self.audience);
+        if let Some(commands) = self.waiting.take_if_due(replica.in_flight(), now) {
+            out.spread(replica.propose(encode(&commands)), &self.lively);
+        } else if audience.len() > 0 {
+            let followers = audience.iter().filter(|&node| node != config.node);
+            self.tell(followers, Kind::Commit(replica.commit()), out);
         }
-        self.spread = commit.index;
-        self.audiences.retain(|&index, _| index > commit.index);
     }
 
-    fn waits_for(&self, node: NodeId, commit: u64) -> bool {
-        let concerns = |index| self.audiences.get(&index).is_none_or(|it| it.contains(node));
-        (self.spread + 1..=commit).any(concerns)
+    /// A batch matters at once only to the node that took it. Any other fact matters to all.
+    pub fn note_applied(&mut self, changes: &Changes) {
+        if changes.facts.iter().any(|fact| !matches!(fact, Fact::Batch(_))) {
+            self.audience = self.reachable.clone();
+        }
+        changes.outcomes.iter().for_each(|(origin, ..)| self.audience.insert(origin.node));
+    }
+
+    fn tell(&self, nodes: impl Iterator<Item = NodeId>, kind: Kind, out: &mut Outbox) {
+        let letter = Letter::Raft(RaftMessage { term: self.term, kind });
+        out.spread(nodes.map(|node| (node, letter.clone())).collect(), &self.lively);
     }
 }

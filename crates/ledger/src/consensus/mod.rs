@@ -24,7 +24,8 @@ pub(crate) use self::wire::RaftMessage;
 use crate::effect::Outbox;
 use crate::log_store::{LogWriter, encode};
 use crate::node_set::NodeSet;
-use crate::state::Command;
+use crate::relay::Letter;
+use crate::state::{Changes, Command};
 use crate::{Config, NodeId, State};
 
 /// How far this node may take part, given what is known about its disk.
@@ -134,7 +135,7 @@ impl Consensus {
                 self.hear_leader(from, term, now);
                 self.heard.reachable = reachable.clone();
                 if rights.follows && !rights.is_stalled {
-                    out.send(from, RaftMessage { term, kind: Kind::HeartbeatReply });
+                    out.reply(from, Letter::Raft(RaftMessage { term, kind: Kind::HeartbeatReply }));
                 }
             }
             Kind::Append { .. } | Kind::Snapshot(_) if is_current => {
@@ -208,15 +209,20 @@ impl Consensus {
         }
     }
 
-    /// Does all that is due, and returns what has newly committed.
-    pub fn drive(
-        &mut self,
-        rights: Rights,
-        writer: &mut LogWriter,
-        now: Duration,
-        out: &mut Outbox,
-    ) -> Vec<Committed> {
-        let mut committed = self.replica.drive(writer, out);
+    /// Stores and sends what Raft has ready, and returns what has newly committed.
+    pub fn drive(&mut self, writer: &mut LogWriter, out: &mut Outbox) -> Vec<Committed> {
+        self.replica.drive(writer, out)
+    }
+
+    /// Lets a leader know who is waiting to hear of what it has just applied.
+    pub fn note_applied(&mut self, changes: &Changes) {
+        if let Some(leader) = &mut self.leading {
+            leader.note_applied(changes);
+        }
+    }
+
+    /// Stands for election, or leads, as is due. All that has committed must have been applied.
+    pub fn act(&mut self, rights: Rights, writer: &LogWriter, now: Duration, out: &mut Outbox) {
         if self.leading.is_none() && now >= self.timer.due {
             if rights.may_elect(self.last()) && writer.is_idle() {
                 self.timer.arm(now);
@@ -229,8 +235,6 @@ impl Consensus {
         if let Some(leader) = &mut self.leading {
             leader.advance(&mut self.replica, &self.config, now, out);
         }
-        committed.extend(self.replica.drive(writer, out));
-        committed
     }
 
     /// Trims the log behind `state`, if it has grown long enough.

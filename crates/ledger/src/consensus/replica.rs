@@ -4,13 +4,14 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use raft::eraftpb::Message;
+use raft::eraftpb::{Message, MessageType};
 use raft::{RawNode, Ready, SnapshotStatus, StateRole};
 
 use super::log::{Log, Position, StoredSnapshot};
 use super::wire::{Kind, RaftMessage, node_id, raft_id};
 use crate::effect::Outbox;
 use crate::log_store::{LogWriter, Mark};
+use crate::relay::Letter;
 use crate::{Config, NodeId};
 
 /// Something for the state to apply.
@@ -107,8 +108,15 @@ impl Replica {
         }
     }
 
-    pub fn propose(&mut self, entry: Vec<u8>) {
+    /// Appends an entry, and returns the letters that carry it to the followers.
+    pub fn propose(&mut self, entry: Vec<u8>) -> Vec<(NodeId, Letter)> {
         self.raft.propose(Vec::new(), entry).expect("a leader takes every proposal");
+        let is_append = |message: &mut Message| message.msg_type == MessageType::MsgAppend;
+        let appends = self.raft.raft.msgs.extract_if(.., is_append);
+        let letter = |message: Message| {
+            Some((node_id(message.to), Letter::Raft(RaftMessage::from_raft(message)?)))
+        };
+        appends.filter_map(letter).collect()
     }
 
     pub fn step(&mut self, from: NodeId, message: RaftMessage, config: &Config) {
@@ -216,8 +224,12 @@ impl Replica {
 fn send(messages: Vec<Message>, out: &mut Outbox) {
     for message in messages {
         let to = node_id(message.to);
-        if let Some(message) = RaftMessage::from_raft(message) {
-            out.send_as(message.urgency(), to, message);
+        match RaftMessage::from_raft(message) {
+            Some(message @ RaftMessage { kind: Kind::Appended { .. }, .. }) => {
+                out.reply(to, Letter::Raft(message))
+            }
+            Some(message) => out.send_as(message.urgency(), to, message),
+            None => {}
         }
     }
 }

@@ -60,6 +60,10 @@ pub(super) enum Kind {
 }
 
 impl RaftMessage {
+    pub fn is_commit(&self) -> bool {
+        matches!(self.kind, Kind::Commit(_))
+    }
+
     pub(super) fn urgency(&self) -> Urgency {
         if matches!(self.kind, Kind::Snapshot(_)) { Urgency::Bulk } else { Urgency::Urgent }
     }

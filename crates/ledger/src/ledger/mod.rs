@@ -19,6 +19,7 @@ use crate::effect::Outbox;
 use crate::log_store::{Corrupt, LogWriter, load};
 use crate::message::Body;
 use crate::proposals::Proposals;
+use crate::relay::Letter;
 use crate::state::Changes;
 use crate::{
     Config, DiskId, DiskResult, Effect, Fact, LogKey, Member, Message, NodeId, StartError, State,
@@ -76,7 +77,7 @@ impl Ledger {
             blobs: Blobs::new(&config, stored.fragments, &state, rng.r#gen()),
             consensus: Consensus::new(&config, log, rng, now),
             proposals: Proposals::default(),
-            out: Outbox::new(config.node),
+            out: Outbox::new(&config),
             state,
             writer,
             config,
@@ -86,7 +87,7 @@ impl Ledger {
     /// Takes a message from another node.
     pub fn receive(&mut self, from: NodeId, message: Message, now: Duration) {
         self.set_time(now);
-        if from.0 >= self.config.nodes || from == self.config.node {
+        if !self.is_peer(from) {
             return;
         }
         let Message { cluster, body } = message;
@@ -101,11 +102,31 @@ impl Ledger {
     fn deliver(&mut self, from: NodeId, body: Body) {
         match body {
             Body::RollCall(_) => {}
-            Body::Raft(message) => {
+            Body::Propose(commands) => self.consensus.enqueue(commands, self.now),
+            Body::Letter(letter) => {
+                self.out.relays.heard_directly(from, letter.topic());
+                self.read_letter(from, letter);
+            }
+            Body::Relay(message) => {
+                for (sender, letter) in self.out.relay(from, message, self.now) {
+                    if self.is_peer(sender) {
+                        self.read_letter(sender, letter);
+                    }
+                }
+            }
+        }
+    }
+
+    fn is_peer(&self, node: NodeId) -> bool {
+        node.0 < self.config.nodes && node != self.config.node
+    }
+
+    fn read_letter(&mut self, from: NodeId, letter: Letter) {
+        match letter {
+            Letter::Raft(message) => {
                 self.consensus.receive(from, message, self.rights(), self.now, &mut self.out);
             }
-            Body::Propose(commands) => self.consensus.enqueue(commands, self.now),
-            Body::Fragment(message) => {
+            Letter::Fragment(message) => {
                 let (blobs, mut context) = self.blobs();
                 blobs.receive(from, message, &mut context);
             }
@@ -149,6 +170,7 @@ impl Ledger {
                 break;
             }
         }
+        self.out.flush_replies(self.now);
         self.writer.flush(self.now, &mut self.out);
         mem::take(&mut self.out.effects)
     }
@@ -160,7 +182,12 @@ impl Ledger {
 
     /// When to poll again if nothing else happens.
     pub fn wake_at(&self) -> Duration {
-        self.next_heartbeat.min(self.consensus.wake_at()).min(self.admission.wake_at(&self.writer))
+        let timers = [
+            self.consensus.wake_at(),
+            self.admission.wake_at(&self.writer),
+            self.out.relays.wake_at(),
+        ];
+        timers.into_iter().fold(self.next_heartbeat, Duration::min)
     }
 
     fn set_time(&mut self, now: Duration) {
@@ -176,13 +203,18 @@ impl Ledger {
     }
 
     fn replicate(&mut self) {
-        let rights = self.rights();
-        for committed in self.consensus.drive(rights, &mut self.writer, self.now, &mut self.out) {
+        self.apply_committed();
+        self.consensus.act(self.rights(), &self.writer, self.now, &mut self.out);
+        self.apply_committed();
+        self.consensus.compact(&self.state, &mut self.writer);
+    }
+
+    fn apply_committed(&mut self) {
+        for committed in self.consensus.drive(&mut self.writer, &mut self.out) {
             if let Err(error) = self.apply(committed) {
                 panic!("a committed entry cannot be read; do all nodes run one version? {error}");
             }
         }
-        self.consensus.compact(&self.state, &mut self.writer);
     }
 
     fn apply(&mut self, committed: Committed) -> std::io::Result<()> {
@@ -200,6 +232,7 @@ impl Ledger {
             }
         }
         self.blobs.follow(&changes);
+        self.consensus.note_applied(&changes);
         for fact in changes.facts {
             if let Fact::Started(member) = fact {
                 self.welcome(member.node);

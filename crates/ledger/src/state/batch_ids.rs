@@ -57,6 +57,12 @@ impl BatchIds {
         self.remembered += 1;
     }
 
+    /// How many of `producer`'s batches are in an epoch that has not closed.
+    pub fn count(&self, epoch: Epoch, producer: u128) -> u32 {
+        self.by_epoch.get(&epoch).into_iter().flatten().filter(|id| id.producer == producer).count()
+            as u32
+    }
+
     pub fn forget_before(&mut self, epoch: Epoch) {
         while self.forget_oldest_before(epoch) {}
     }

@@ -3,8 +3,10 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tidewater_progress::{Epoch, Generation, WorkerId};
+use xxhash_rust::xxh3::xxh3_128;
 
 use crate::blobs::Coding;
+use crate::log_store::encode;
 use crate::node_set::NodeSet;
 use crate::{BlobId, Cut, Incarnation, Member, NewGeneration, NodeId, Part};
 
@@ -84,6 +86,12 @@ pub(crate) struct BatchId {
     /// A hash of the input's and the producer's names, so that long names cost nothing to keep.
     pub producer: u128,
     pub sequence: u64,
+}
+
+impl BatchId {
+    pub fn new(input: &str, producer: &str, sequence: u64) -> Self {
+        Self { producer: xxh3_128(&encode(&(input, producer))), sequence }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

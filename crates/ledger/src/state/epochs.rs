@@ -1,13 +1,11 @@
 //! What each epoch holds. An epoch's contents never change once it has closed.
 
-use std::collections::BTreeSet;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_progress::{Epoch, Generation};
 
 use super::command::{BatchHeader, Descriptor};
 use super::{Changes, Fact, Outcome, State};
-use crate::{BlobId, Failure, Part, Reply};
+use crate::{BlobId, Failure, Reply};
 
 /// How far beyond the open epoch a batch may be pinned.
 pub const MAX_EPOCHS_AHEAD: u64 = 20;
@@ -45,13 +43,6 @@ pub struct EpochRecord {
     pub cut_for: Option<Generation>,
 }
 
-/// The producers that have asked for the open epoch to close.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(super) struct Votes {
-    of: u32,
-    cast: BTreeSet<u32>,
-}
-
 impl State {
     pub(super) fn add_batches(
         &mut self,
@@ -67,6 +58,7 @@ impl State {
             results.push(epoch.map(Reply::Acknowledged));
             offset += len;
         }
+        self.close_if_voted(changes);
         Outcome::Each(results)
     }
 
@@ -92,6 +84,9 @@ impl State {
         self.batch_ids.make_room(id, self.charter.max_remembered_batches, open)?;
 
         self.batch_ids.remember(id, epoch, content_hash);
+        if let Some(votes) = self.votes.as_mut().filter(|_| epoch == open) {
+            votes.count_batch(id);
+        }
         self.refer_to(descriptor, changes);
         let record = self.epochs.entry(epoch).or_default();
         let index = record.batches.len() as u32;
@@ -102,41 +97,6 @@ impl State {
         self.batch_bytes += len;
         changes.facts.push(Fact::Batch(batch));
         Ok(epoch)
-    }
-
-    pub(super) fn close(
-        &mut self,
-        epoch: Epoch,
-        part: Option<Part>,
-        changes: &mut Changes,
-    ) -> Result<(), Failure> {
-        if epoch > self.open {
-            return Err(Failure::EpochNotOpen { epoch, open: self.open });
-        }
-        if epoch == self.open && part.map_or(Ok(true), |part| self.vote(part))? {
-            self.close_open_epoch(changes);
-        }
-        Ok(())
-    }
-
-    /// Counts a vote, and says whether all are in.
-    fn vote(&mut self, part: Part) -> Result<bool, Failure> {
-        let of = self.votes.as_ref().map_or(part.of, |votes| votes.of);
-        if part.of != of || part.index >= of {
-            return Err(Failure::PartsDisagree { of });
-        }
-        let votes = self.votes.get_or_insert(Votes { of, cast: BTreeSet::new() });
-        votes.cast.insert(part.index);
-        Ok(votes.cast.len() == of as usize)
-    }
-
-    pub(super) fn close_open_epoch(&mut self, changes: &mut Changes) {
-        changes.facts.push(Fact::Closed(self.open));
-        self.open = self.open.next();
-        self.epochs.entry(self.open).or_default();
-        self.votes = None;
-        let oldest_retained = self.open.0.saturating_sub(self.charter.retained_epochs);
-        self.batch_ids.forget_before(Epoch(oldest_retained));
     }
 
     /// Lets go of the batches of `epoch` and of all before it.

@@ -4,6 +4,7 @@
 
 mod batch_ids;
 mod checkpoints;
+mod closing;
 mod command;
 mod epochs;
 mod generations;
@@ -16,10 +17,11 @@ use tidewater_progress::Epoch;
 
 use self::batch_ids::BatchIds;
 pub use self::checkpoints::{Checkpoint, Cut};
+use self::closing::Votes;
+pub use self::closing::{After, Part};
 pub(crate) use self::command::{
     Action, BatchHeader, BatchId, Charter, ChunkHeader, Command, Descriptor,
 };
-use self::epochs::Votes;
 pub use self::epochs::{Batch, EpochRecord, MAX_EPOCHS_AHEAD};
 pub use self::generations::GenerationRecord;
 use self::runs::Run;

@@ -76,7 +76,7 @@ fn remembered_ids_and_waiting_input_are_bounded() {
 fn an_epoch_closes_at_its_last_part() {
     let mut world = World::new(3);
     let mut vote = |epoch, index, of| {
-        let part = Some(Part { index, of });
+        let part = Some(Part { index, of, after: None });
         let answer = world.call(0, |ledger, now| ledger.close(Epoch(epoch), part, now));
         answer.map(|_| world.ledger(0).state().open_epoch().0)
     };
@@ -131,4 +131,37 @@ fn a_burst_of_batches_shares_its_blobs_and_commits() {
     assert!(world.ledger(nodes[0]).statistics().blobs <= 12);
     assert!(world.machines[nodes[0]].packets_sent - before <= 6 * 16);
     assert_eq!(world.read_everything(nodes[9]).len(), 400);
+}
+
+#[test]
+fn a_vote_that_names_batches_closes_nothing_until_they_are_in() {
+    let mut world = World::new(3);
+    world.submit(0, batch(1, Some(0))).unwrap();
+    let part = Some(Part { index: 0, of: 1, after: Some(After::new("links", "test", 2)) });
+    world.call(1, |ledger, now| ledger.close(Epoch(0), part, now)).unwrap();
+    let stranger = NewBatch { producer: "other".into(), ..batch(2, Some(0)) };
+    for does_not_count in [batch(1, Some(0)), batch(3, Some(1)), stranger] {
+        world.submit(2, does_not_count).unwrap();
+        assert_eq!(world.ledger(2).state().open_epoch(), Epoch(0));
+    }
+    assert_eq!(world.submit(2, batch(4, Some(0))), acknowledged(0));
+    world.run_for(millis(2));
+    assert!((0..3).all(|node| world.ledger(node).state().open_epoch() == Epoch(1)));
+}
+
+#[test]
+fn the_busiest_nodes_packets_grow_with_the_square_root_of_the_cluster() {
+    let busiest = |nodes| {
+        let mut world = World::with(nodes, 0, |config| config.snapshot_every = 4096);
+        world.run_for(seconds(1));
+        world.machines.iter_mut().for_each(|machine| machine.packets_sent = 0);
+        for epoch in 0..10 {
+            world.submit(1, batch(epoch, None)).unwrap();
+            world.close(1, epoch).unwrap();
+            world.run_for(millis(100));
+        }
+        world.machines.iter().map(|machine| machine.packets_sent).max().unwrap()
+    };
+    let (small, large) = (busiest(65), busiest(260));
+    assert!(large <= small * 5 / 2, "{small} packets grew to {large}");
 }

@@ -103,3 +103,16 @@ fn a_leader_that_cannot_hear_or_cannot_write_makes_way() {
         assert!(!world.ledger(nodes[1]).reachable().contains(&NodeId(nodes[0] as u32)));
     }
 }
+
+#[test]
+fn a_leader_whose_followers_cannot_reach_each_other_does_without_relays() {
+    let mut world = World::with(16, 0, |config| config.relay_from = 2);
+    let nodes = world.leader_first();
+    for &follower in &nodes[1..] {
+        world.cuts.extend(nodes[1..].iter().map(|&other| (follower, other)));
+    }
+    for sequence in 0..20 {
+        assert_eq!(world.submit(nodes[0], batch(sequence, None)), acknowledged(0));
+        assert_eq!(world.ledger(nodes[0]).reachable().len(), 16);
+    }
+}

@@ -27,7 +27,10 @@ struct Trial {
 impl Trial {
     fn new(seed: u64, configure: impl FnOnce(&mut Config)) -> Self {
         let nodes = [3, 3, 3, 4, 5, 5, 7, 8, 12][seed as usize % 9];
-        let mut world = World::with(nodes, seed, configure);
+        let mut world = World::with(nodes, seed, |config| {
+            config.relay_from = if seed.is_multiple_of(4) { 2 } else { config.relay_from };
+            configure(config);
+        });
         let mut backups = BTreeMap::new();
         for node in 0..nodes / 2 {
             backups.insert(node, world.machines[node].disk.clone());

@@ -8,6 +8,7 @@ use axum::response::IntoResponse;
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
+use tidewater_cluster::ledger::After;
 use tidewater_cluster::{Part, Reply};
 use tidewater_progress::Epoch;
 use tokio::sync::OwnedSemaphorePermit;
@@ -28,13 +29,16 @@ const WHOLE_FEED_BYTES: usize = 32 << 20;
 pub(super) struct Vote {
     /// `I/K`: producer `I`, from 0, is done. The epoch closes when all `K` are.
     part: Option<String>,
+    /// `INPUT/PRODUCER/N`: the request counts only once the epoch holds `N` of that producer's
+    /// batches. So it may be sent along with the last of them, not after its acknowledgement.
+    after: Option<String>,
 }
 
 /// The close, or the vote for it, is saved.
 #[derive(Serialize, ToSchema)]
 pub(super) struct Closing {
     epoch: u64,
-    /// False while the votes of other parts are missing.
+    /// False while other votes, or the batches named by `after`, are missing.
     closed: bool,
 }
 
@@ -52,18 +56,32 @@ pub(super) struct Closing {
 pub(super) async fn close(
     State(Workers(api)): State<Workers>,
     Path(epoch): Path<u64>,
-    Query(Vote { part }): Query<Vote>,
+    Query(Vote { part, after }): Query<Vote>,
 ) -> Result<Json<Closing>, Problem> {
     let part = part.as_deref().map(parse_part).transpose()?;
+    let part = match after.as_deref().map(parse_after).transpose()? {
+        None => part,
+        after => Some(Part { after, ..part.unwrap_or(Part { index: 0, of: 1, after }) }),
+    };
     match api.request(move |node, now| node.close(Epoch(epoch), part, now)).await? {
         Reply::Closed(closed) => Ok(Json(Closing { epoch, closed })),
         other => unreachable!("a close was answered with {other:?}"),
     }
 }
 
+fn parse_after(text: &str) -> Result<After, Problem> {
+    let parse = || {
+        let (input, rest) = text.split_once('/')?;
+        let (producer, batches) = rest.rsplit_once('/')?;
+        Some(After::new(input, producer, batches.parse().ok()?))
+    };
+    parse().ok_or_else(|| Problem::bad_request("`after` must be INPUT/PRODUCER/N, for N batches"))
+}
+
 fn parse_part(text: &str) -> Result<Part, Problem> {
-    let parse =
-        |(index, of): (&str, &str)| Some(Part { index: index.parse().ok()?, of: of.parse().ok()? });
+    let parse = |(index, of): (&str, &str)| {
+        Some(Part { index: index.parse().ok()?, of: of.parse().ok()?, after: None })
+    };
     let part = text.split_once('/').and_then(parse);
     part.filter(|part| part.index < part.of && part.of <= MAX_PARTS).ok_or_else(|| {
         Problem::bad_request(format!("`part` must be I/K, with 0 <= I < K <= {MAX_PARTS}"))

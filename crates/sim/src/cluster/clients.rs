@@ -249,7 +249,7 @@ impl World {
         let (history, of) = (&mut self.history, self.scenario.load.closers);
         let epoch = Epoch(history.open.0.saturating_sub(self.clients.dice.one_in(10).into()));
         history.votes.entry(epoch).or_default().insert(index);
-        Request::Close(epoch, (of > 1).then_some(Part { index, of }))
+        Request::Close(epoch, (of > 1).then_some(Part { index, of, after: None }))
     }
 
     /// As of a recent epoch, and often one that is not announced yet.

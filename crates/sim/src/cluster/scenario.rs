@@ -216,6 +216,8 @@ fn draw_config(dice: &mut Dice, machines: u32, workers: u32, load: &Load) -> Con
     config.ledger.epoch_every = (load.closers == 0).then_some(load.epoch_every);
     config.ledger.retained_epochs = dice.pick(&[12, 300, 300]);
     config.ledger.snapshot_every = dice.pick(&[4, 64, 4096]);
+    config.ledger.relay_from =
+        if config.ledger.snapshot_every == 64 { 2 } else { config.ledger.relay_from };
     config
 }
 

@@ -39,7 +39,7 @@ pub struct Timing {
     pub announcement: Announcement,
     /// Until this producer's last batch was acknowledged.
     pub acknowledged: Duration,
-    /// Until its request to close was acknowledged.
+    /// Until its request to close, which leaves with the last batch, was acknowledged too.
     pub closed: Duration,
     /// Until the announcement arrived.
     pub latency: Duration,
@@ -146,9 +146,9 @@ impl Feeder {
     }
 
     async fn close(&self, mut sent: Sent) -> Result<Closed> {
-        sent.in_flight.drain_to(0).await?;
-        let acknowledged = sent.due.elapsed();
-        lanes::close(&self.client, sent.epoch, self.part).await?;
+        let vote = lanes::close(&self.client, sent.epoch, self.part, sent.in_flight.started);
+        let drain = async { sent.in_flight.drain_to(0).await.map(|()| sent.due.elapsed()) };
+        let (acknowledged, ()) = tokio::try_join!(drain, vote)?;
         Ok(Closed { due: sent.due, acknowledged, closed: sent.due.elapsed() })
     }
 }

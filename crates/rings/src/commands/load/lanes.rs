@@ -17,7 +17,11 @@ const AHEAD_PAUSE: Duration = Duration::from_millis(5);
 
 /// Batches that are on their way.
 #[derive(Default)]
-pub(super) struct InFlight(JoinSet<Result<()>>);
+pub(super) struct InFlight {
+    unacknowledged: JoinSet<Result<()>>,
+    /// How many have been started in all.
+    pub started: u32,
+}
 
 pub(super) struct Lanes {
     producers: Vec<Producer>,
@@ -28,9 +32,7 @@ impl Lanes {
     /// The producer's name and sequences depend only on its part and its rows. So a second run of
     /// the same command applies nothing twice, and a different one is told of the conflict.
     pub fn new(client: &Client, part: Part) -> Self {
-        let name = format!("load-{}-of-{}", part.index(), part.count());
-        let producers =
-            (0..LANES).map(|lane| client.shifted(lane).producer("links", &name)).collect();
+        let producers = (0..LANES).map(|lane| producer(&client.shifted(lane), part)).collect();
         Self { producers, next_sequence: 0 }
     }
 
@@ -47,7 +49,8 @@ impl Lanes {
         }
         let (producer, sequence) = (self.producers[lane % LANES].clone(), self.next_sequence);
         self.next_sequence += 1;
-        in_flight.0.spawn(async move {
+        in_flight.started += 1;
+        in_flight.unacknowledged.spawn(async move {
             let batch = encode(&changes)?;
             loop {
                 match producer.send(sequence, Some(epoch), &batch).await {
@@ -66,21 +69,22 @@ impl Lanes {
 impl InFlight {
     /// Waits until at most `remaining` batches are unacknowledged.
     pub async fn drain_to(&mut self, remaining: usize) -> Result<()> {
-        while self.0.len() > remaining {
-            self.0.join_next().await.expect("the set is not empty")??;
+        while self.unacknowledged.len() > remaining {
+            self.unacknowledged.join_next().await.expect("the set is not empty")??;
         }
         Ok(())
     }
 }
 
-/// Says that this producer has sent all of `epoch`.
-pub(super) async fn close(client: &Client, epoch: u64, part: Part) -> Result<()> {
+fn producer(client: &Client, part: Part) -> Producer {
+    client.producer("links", &format!("load-{}-of-{}", part.index(), part.count()))
+}
+
+/// Says that this producer is done with `epoch` once so many of its `batches` are in.
+pub(super) async fn close(client: &Client, epoch: u64, part: Part, batches: u32) -> Result<()> {
+    let producer = producer(client, part);
     loop {
-        let outcome = match part {
-            Part::WHOLE => client.close(epoch).await,
-            _ => client.close_part(epoch, part.index(), part.count()).await,
-        };
-        match outcome {
+        match producer.close_after(batches, epoch, part.index(), part.count()).await {
             Err(error) if error.code() == Some("epoch-ahead") => sleep(AHEAD_PAUSE).await,
             outcome => return outcome.with_context(|| format!("cannot close epoch {epoch}")),
         }

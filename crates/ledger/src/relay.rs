@@ -1,0 +1,195 @@
+//! Talking to every node with about √n packets.
+//!
+//! ```text
+//!  origin ──Spread──▶ one relay in each group ──Passed──▶ the rest of its group
+//!  origin ◀─Gathered─ the same relay ◀───────────Reply─── each of them
+//! ```
+//!
+//! Relays carry only first attempts. Whatever is resent goes directly and is answered directly, so
+//! a dead or cut-off relay costs time and nothing else.
+//!
+//! Nodes are grouped by their ids modulo a power of two. Two or four replicas divide the nodes in
+//! the same way, so a paused relay holds up only the replica that it is holding up already.
+
+use std::collections::BTreeMap;
+use std::mem;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::NodeId;
+use crate::blobs::FragmentMessage;
+use crate::consensus::RaftMessage;
+use crate::effect::Outbox;
+use crate::message::Body;
+use crate::node_set::NodeSet;
+
+/// How long the first reply waits at a relay for the rest of its group.
+const GATHER_FOR: Duration = Duration::from_millis(2);
+
+/// A message that may be relayed.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Letter {
+    Raft(RaftMessage),
+    Fragment(FragmentMessage),
+}
+
+/// Keeps apart the replies that one origin gets as leader and as writer, which sync separately.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Topic {
+    Raft,
+    Fragment,
+}
+
+impl Letter {
+    pub fn topic(&self) -> Topic {
+        match self {
+            Self::Raft(_) => Topic::Raft,
+            Self::Fragment(_) => Topic::Fragment,
+        }
+    }
+
+    fn expects_reply(&self) -> bool {
+        !matches!(self, Self::Raft(message) if message.is_commit())
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum RelayMessage {
+    /// Letters, each with the nodes that are to get it.
+    Spread(Vec<(Vec<NodeId>, Letter)>),
+    Passed {
+        origin: NodeId,
+        letter: Letter,
+    },
+    Reply {
+        origin: NodeId,
+        letter: Letter,
+    },
+    Gathered(Vec<(NodeId, Letter)>),
+}
+
+/// The replies that a relay holds for one origin.
+#[derive(Default)]
+struct Gathering {
+    awaited: Vec<NodeId>,
+    replies: Vec<(NodeId, Letter)>,
+    due: Option<Duration>,
+}
+
+#[derive(Default)]
+pub(crate) struct Relays {
+    /// The fewest nodes that are worth relaying to.
+    threshold: usize,
+    /// The relay that brought an origin's last letter, if one did. Replies go back the same way.
+    routes: BTreeMap<(NodeId, Topic), NodeId>,
+    gatherings: BTreeMap<(NodeId, Topic), Gathering>,
+}
+
+impl Relays {
+    pub fn new(threshold: u32) -> Self {
+        Self { threshold: threshold as usize, ..Self::default() }
+    }
+
+    pub fn heard_directly(&mut self, from: NodeId, topic: Topic) {
+        self.routes.remove(&(from, topic));
+    }
+
+    pub fn wake_at(&self) -> Duration {
+        self.gatherings.values().filter_map(|it| it.due).min().unwrap_or(Duration::MAX)
+    }
+}
+
+impl Outbox {
+    /// Sends many letters at once. Those for nodes that are not `lively` go directly.
+    pub fn spread(&mut self, letters: Vec<(NodeId, Letter)>, lively: &NodeSet) {
+        let is_worthwhile = letters.len() >= self.relays.threshold;
+        let count = (lively.len() as usize).isqrt().next_power_of_two();
+        let mut groups = vec![Vec::new(); count];
+        for (to, letter) in letters {
+            if is_worthwhile && to != self.node && lively.contains(to) {
+                groups[to.index() % count].push((to, letter));
+            } else {
+                self.send(to, letter);
+            }
+        }
+        for mut group in groups.into_iter().filter(|group| !group.is_empty()) {
+            // Always the same relay for one origin, and different ones for different origins.
+            group.sort_by_key(|&(to, _)| to);
+            let relay = group[(self.node.index() + self.node.index() / count) % group.len()].0;
+            let alike = group.chunk_by(|(_, one), (_, other)| one == other);
+            let once =
+                |run: &[(NodeId, Letter)]| (run.iter().map(|it| it.0).collect(), run[0].1.clone());
+            self.send(relay, RelayMessage::Spread(alike.map(once).collect()));
+        }
+    }
+
+    /// Answers `origin` by the way that its letter came.
+    pub fn reply(&mut self, origin: NodeId, letter: Letter) {
+        match self.relays.routes.get(&(origin, letter.topic())) {
+            Some(&relay) => self.send(relay, RelayMessage::Reply { origin, letter }),
+            None => self.send(origin, letter),
+        }
+    }
+
+    /// Does a relay's part, and returns the letters that are for this node, with their senders.
+    pub fn relay(
+        &mut self,
+        from: NodeId,
+        message: RelayMessage,
+        now: Duration,
+    ) -> Vec<(NodeId, Letter)> {
+        match message {
+            RelayMessage::Spread(letters) => self.pass_on(from, letters),
+            RelayMessage::Passed { origin, letter } => {
+                self.relays.routes.insert((origin, letter.topic()), from);
+                return vec![(origin, letter)];
+            }
+            RelayMessage::Reply { origin, letter } => {
+                let gathering = self.relays.gatherings.entry((origin, letter.topic())).or_default();
+                gathering.awaited.retain(|&node| node != from);
+                gathering.replies.push((from, letter));
+                let due = gathering.due.get_or_insert(now + GATHER_FOR);
+                *due = if gathering.awaited.is_empty() { now } else { *due };
+            }
+            RelayMessage::Gathered(replies) => return replies,
+        }
+        Vec::new()
+    }
+
+    fn pass_on(&mut self, origin: NodeId, letters: Vec<(Vec<NodeId>, Letter)>) {
+        if let Some((_, first)) = letters.first().filter(|(_, letter)| letter.expects_reply()) {
+            let gathering = self.relays.gatherings.entry((origin, first.topic())).or_default();
+            gathering.awaited = letters.iter().flat_map(|(nodes, _)| nodes).copied().collect();
+        }
+        for (nodes, letter) in letters {
+            for node in nodes {
+                self.send(node, RelayMessage::Passed { origin, letter: letter.clone() });
+            }
+        }
+    }
+
+    /// Sends on the replies that are complete, or have waited long enough.
+    pub fn flush_replies(&mut self, now: Duration) {
+        let mut gatherings = mem::take(&mut self.relays.gatherings);
+        gatherings.retain(|&(origin, _), gathering| {
+            if gathering.due.take_if(|due| *due <= now).is_some() {
+                self.send(origin, RelayMessage::Gathered(mem::take(&mut gathering.replies)));
+            }
+            gathering.due.is_some() || !gathering.awaited.is_empty()
+        });
+        self.relays.gatherings = gatherings;
+    }
+}
+
+impl From<Letter> for Body {
+    fn from(letter: Letter) -> Self {
+        Self::Letter(letter)
+    }
+}
+
+impl From<RelayMessage> for Body {
+    fn from(message: RelayMessage) -> Self {
+        Self::Relay(message)
+    }
+}
