@@ -5,6 +5,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_ledger::NodeId;
 
+use crate::context::Context;
 use crate::report::Bulletin;
 
 /// Why the cluster is taking no input for now.
@@ -31,8 +32,8 @@ pub(crate) struct Door {
 }
 
 impl Door {
-    pub fn post(&mut self, bulletin: Bulletin, lapses_at: Duration) {
-        (self.bulletin, self.lapses_at) = (bulletin, lapses_at);
+    pub fn post(&mut self, cx: &Context, bulletin: Bulletin) {
+        (self.bulletin, self.lapses_at) = (bulletin, cx.now + 5 * cx.config.report_every);
     }
 
     /// Whether input is being refused for want of disks to put it on.

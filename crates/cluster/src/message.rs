@@ -4,8 +4,8 @@
 //! (reports, pings, questions) or repaired by one that is (announcements).
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_ledger::{self as ledger, Urgency};
-use tidewater_progress::Generation;
+use tidewater_ledger::{self as ledger, NodeId, Urgency};
+use tidewater_progress::{Epoch, Generation};
 
 use crate::Announcement;
 use crate::lookup::{Answer, Question};
@@ -21,8 +21,14 @@ pub struct Message(pub(crate) Body);
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Body {
     Ledger(ledger::Message),
-    Report(Box<Report>),
+    /// To a relay, and from there or direct to the leader.
+    ReportToCarry(Box<Report>),
+    Reports(Vec<(NodeId, Report)>),
+    /// The leader's answer to those, and a relay's copy for each node whose report it carried.
     Bulletin(Bulletin),
+    CarriedBulletin(Bulletin),
+    /// From the leader: your reports are not getting through.
+    ReportDirectly,
     /// The time, if the sender wants to measure the round trip, is only echoed.
     Ping {
         sent_micros: Option<u64>,
@@ -34,6 +40,8 @@ pub(crate) enum Body {
     Completed(Generation, Vec<Announcement>),
     /// Announcements that the receiver was found to lack.
     Missed(Vec<Announcement>),
+    /// From the leader, which lacks the announcements from this epoch on.
+    Wanted(Epoch),
     Question(Question),
     Answer(Answer),
 }
@@ -49,8 +57,9 @@ impl Body {
     fn size(&self) -> usize {
         match self {
             Body::Ledger(message) => message.size(),
-            Body::Ping { .. } | Body::Pong { .. } => 10,
-            Body::Report(_) | Body::Bulletin(_) => 64,
+            Body::Ping { .. } | Body::Pong { .. } | Body::ReportDirectly | Body::Wanted(_) => 10,
+            Body::ReportToCarry(_) | Body::Bulletin(_) | Body::CarriedBulletin(_) => 80,
+            Body::Reports(reports) => 80 * reports.len(),
             Body::Completed(_, list) | Body::Missed(list) => 16 + size_of_val(list.as_slice()),
             Body::Question(question) => 64 + question.ask.question.len(),
             Body::Answer(answer) => 32 + answer.size(),

@@ -7,10 +7,10 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_ledger::NodeId;
 
 use crate::context::Context;
 use crate::message::Body;
+use crate::neighbourhood::Neighbourhood;
 
 const ROUND_TRIPS_KEPT: usize = 8;
 /// The weight of one tick in the running average of the load: about three seconds are remembered.
@@ -30,18 +30,18 @@ pub(crate) struct Pace {
 #[derive(Default)]
 pub(crate) struct Stopwatch {
     round_trips: VecDeque<Duration>,
-    turn: u32,
+    turn: usize,
     load: f64,
 }
 
 impl Stopwatch {
-    /// Pings one node, a different one each time, so that a slow peer spoils few samples.
+    /// Pings one neighbour, a different one each time, so that a slow peer spoils few samples.
     pub fn ping(&mut self, cx: &mut Context) {
-        let nodes = cx.config.ledger.nodes;
-        if nodes > 1 {
-            self.turn = self.turn % (nodes - 1) + 1;
+        let neighbours = Neighbourhood::of(cx).neighbours();
+        self.turn += 1;
+        if let Some(index) = (self.turn + cx.node().index()).checked_rem(neighbours.len()) {
             let sent_micros = Some(cx.now.as_micros() as u64);
-            cx.send(NodeId((cx.node().0 + self.turn) % nodes), Body::Ping { sent_micros });
+            cx.send(neighbours[index], Body::Ping { sent_micros });
         }
     }
 

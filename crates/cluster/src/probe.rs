@@ -1,14 +1,17 @@
 //! Finds the pairs of nodes that cannot talk, though both can reach the leader.
 //!
-//! Pinging every node is expensive, so a node does it only while it has cause: its epoch is
-//! stalled, it cannot store input, or it has no seat and must show that it deserves one.
+//! A node pings only while it has cause: its epoch is stalled, it cannot store input, or it has no
+//! seat and must show that it deserves one. It then pings its neighbours, and any other node that
+//! it may be waiting for. Only if one of those fails to answer does it ping everyone.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidewater_ledger::NodeId;
 
 use crate::context::Context;
 use crate::message::Body;
+use crate::neighbourhood::Neighbourhood;
 
 /// The unanswered pings in a row that make a node unreachable. Pings are counted, not seconds,
 /// so that a pause of the sender's own accuses nobody.
@@ -17,47 +20,54 @@ const PINGS_TO_GIVE_UP: u32 = 7;
 #[derive(Default)]
 pub(crate) struct Prober {
     next_round: Duration,
-    /// By node; empty while there is no cause.
-    unanswered: Vec<u32>,
+    /// For each node in the last round; empty while there is no cause.
+    unanswered: BTreeMap<NodeId, u32>,
+    /// This node lost its seat over a broken link, which only the other end may have noticed.
+    pub was_severed: bool,
     pub hears_more_than_the_leader: bool,
 }
 
 impl Prober {
-    pub fn tick(&mut self, cx: &mut Context, has_cause: bool) {
-        let interval = cx.config.evict_after / 5;
-        if !has_cause {
-            self.unanswered.clear();
-            self.hears_more_than_the_leader = false;
-            self.next_round = cx.now + interval;
-        } else if cx.now >= self.next_round {
-            self.next_round = cx.now + interval;
-            self.hears_more_than_the_leader = self.compare_with_the_leader(cx);
-            self.unanswered.resize(cx.config.ledger.nodes as usize, 0);
-            for (node, unanswered) in cx.config.nodes().zip(&mut self.unanswered) {
-                *unanswered += 1;
-                cx.send(node, Body::Ping { sent_micros: None });
-            }
+    /// There is no cause to ping: forget everything.
+    pub fn rest(&mut self, cx: &Context) {
+        *self = Prober { next_round: cx.now + interval(cx), ..Prober::default() };
+    }
+
+    /// Sends a round of pings, if one is due.
+    pub fn probe(&mut self, cx: &mut Context, awaited: impl FnOnce(&Context) -> Vec<NodeId>) {
+        if cx.now < self.next_round {
+            return;
         }
+        self.next_round = cx.now + interval(cx);
+        let (before, reachable) = (std::mem::take(&mut self.unanswered), cx.ledger.reachable());
+        let is_there = |node: &NodeId| reachable.binary_search(node).is_ok();
+        let (heard, missed): (Vec<_>, Vec<_>) = before.keys().partition(|node| before[node] == 0);
+        self.hears_more_than_the_leader =
+            heard.len() + 1 >= cx.config.majority() && !heard.iter().all(is_there);
+
+        let mut targets = Neighbourhood::of(cx).neighbours();
+        targets.extend(awaited(cx));
+        // One broken link seldom comes alone, and finding the rest one by one would cost a
+        // generation each.
+        if self.was_severed || missed.iter().any(is_there) {
+            targets.extend(&reachable);
+        }
+        for node in targets.into_iter().filter(|&node| node != cx.node()) {
+            self.unanswered.insert(node, before.get(&node).map_or(1, |count| count + 1));
+        }
+        self.unanswered.keys().for_each(|&node| cx.send(node, Body::Ping { sent_micros: None }));
     }
 
     pub fn answered(&mut self, node: NodeId) {
-        if let Some(unanswered) = self.unanswered.get_mut(node.0 as usize) {
-            *unanswered = 0;
-        }
-    }
-
-    /// Whether a majority answered the last round, and among them a node that the leader cannot
-    /// reach.
-    fn compare_with_the_leader(&self, cx: &Context) -> bool {
-        let nodes = cx.config.nodes().zip(&self.unanswered);
-        let heard: Vec<NodeId> = nodes.filter(|&(_, &count)| count == 0).map(|it| it.0).collect();
-        let reachable = cx.ledger.reachable();
-        heard.len() >= cx.config.majority()
-            && heard.iter().any(|node| reachable.binary_search(node).is_err())
+        self.unanswered.entry(node).and_modify(|count| *count = 0);
     }
 
     pub fn unreachable(&self) -> Vec<NodeId> {
-        let nodes = (0..).map(NodeId).zip(&self.unanswered);
-        nodes.filter(|&(_, &count)| count >= PINGS_TO_GIVE_UP).map(|(node, _)| node).collect()
+        let given_up = self.unanswered.iter().filter(|&(_, &count)| count >= PINGS_TO_GIVE_UP);
+        given_up.map(|(&node, _)| node).collect()
     }
+}
+
+fn interval(cx: &Context) -> Duration {
+    cx.config.evict_after / 5
 }

@@ -1,7 +1,7 @@
 //! The heartbeat: each node reports to the leader, and the leader answers if it has news.
 //!
-//! A node reports only while it hears the leader, so a report proves that the path works both
-//! ways. That is one message a node each interval, never one for each pair.
+//! A node reports only while it hears the leader, and counts only if the leader hears it, so a
+//! report proves that the path works both ways.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_ledger::{Incarnation, NodeId, State};
@@ -63,12 +63,10 @@ impl Position {
 pub(crate) struct Bulletin {
     /// Refuse input.
     pub door: Option<Backpressure>,
-    /// A seat of the receiver's generation is congested: feed it gently.
-    pub congested: bool,
+    /// The generations with a congested seat, which are to be fed gently.
+    pub congested: Vec<Generation>,
     /// Some node has seen two digests for this epoch: announce no more.
     pub mismatch: Option<Epoch>,
-    /// The receiver is ahead of the leader, which lacks the announcements from this epoch on.
-    pub wanted: Option<Epoch>,
     /// What the root says of a stalled epoch.
     pub holdup: Option<Holdup>,
 }

@@ -65,6 +65,17 @@ fn seeds_that_once_failed_pass() {
     }
 }
 
+/// These found links that stayed broken because neither end was the other's neighbour.
+#[test]
+fn seeds_that_once_failed_with_relays_pass() {
+    let options = Options { machines: Some(36), workers: Some(40), ..Options::default() };
+    let ending = Some(Ending::Lingering);
+    let arguments = Arguments { options, edition: Some(2), ending, ..Arguments::default() };
+    [7, 114, 129, 181, 196, 290].par_iter().for_each(|&seed| {
+        assert_eq!(run(arguments.scenario(seed, None)).violation, None, "seed {seed}");
+    });
+}
+
 #[test]
 fn a_seed_gives_the_same_run_every_time_and_on_any_thread() {
     let report = |seed| run(Arguments::default().scenario(seed, None));

@@ -4,6 +4,7 @@
 //! Nothing here is needed for safety. Every decision is a compare-and-swap in the ledger, so two
 //! leaders at once, or a leader with a wrong idea of who is alive, can only cost time.
 
+mod gossip;
 mod planner;
 mod reputation;
 mod roster;
@@ -13,15 +14,17 @@ use std::time::Duration;
 
 use tidewater_ledger::{Cut, NewGeneration, NodeId};
 
+use self::gossip::Gossip;
 use self::planner::{Change, Survey};
 pub(crate) use self::reputation::Reputation;
 use self::roster::Roster;
-use crate::Backpressure;
 use crate::announcer::Announcer;
 use crate::context::{Context, Waiter};
 use crate::message::Body;
+use crate::neighbourhood::Neighbourhood;
 use crate::plan::Plan;
 use crate::report::{Bulletin, Report};
+use crate::{Announcements, Backpressure};
 
 /// Input is refused once a majority's disks have less room than this.
 const MIN_FREE_DISK: u64 = 1 << 20;
@@ -35,14 +38,15 @@ const MAX_WAIT_FOR_CHECKPOINT: Duration = Duration::from_secs(60);
 /// One node's term as leader.
 pub(crate) struct Leader {
     roster: Roster,
+    gossip: Gossip,
     /// Whether a proposal is on its way. The next is decided only once its outcome is known.
     pub proposing: bool,
     wish: Option<Wish>,
     /// The checkpoint last seen under way, and when another may be tried if that one failed.
     pending_cut: Option<Cut>,
     next_checkpoint_at: Duration,
-    /// The part of each bulletin that is the same for every node.
-    door: Option<Backpressure>,
+    bulletin: Bulletin,
+    next_chase_at: Duration,
     unopposed_at: Duration,
 }
 
@@ -59,38 +63,44 @@ impl Leader {
     pub fn new(cx: &Context, predecessor: Option<NodeId>) -> Leader {
         Leader {
             roster: Roster::new(cx, predecessor),
+            gossip: Gossip::default(),
             proposing: false,
             wish: None,
             pending_cut: None,
             next_checkpoint_at: cx.now,
-            door: None,
+            bulletin: Bulletin::default(),
+            next_chase_at: cx.now,
             unopposed_at: cx.now,
         }
     }
 
-    /// Takes a report, and answers it if the node needs to know something.
-    pub fn receive(&mut self, cx: &mut Context, from: NodeId, report: Report, ours: &Announcer) {
-        let (announced, theirs) = (ours.retained(), report.unannounced);
-        if announced.get(theirs).is_some() {
-            cx.send(from, Body::Missed(announced.since(theirs)));
+    /// Takes the reports that `from` has brought, and answers if there is news.
+    pub fn receive(
+        &mut self,
+        cx: &mut Context,
+        from: NodeId,
+        reports: Vec<(NodeId, Report)>,
+        announced: &Announcements,
+    ) {
+        let reachable = cx.ledger.reachable();
+        for (node, report) in reports {
+            // A node that only a relay can hear could never save a checkpoint.
+            if node == from || reachable.binary_search(&node).is_ok() {
+                let theirs = report.unannounced;
+                let is_back = self.roster.heard(cx, node, report);
+                self.gossip.compare(cx, node, theirs, is_back, announced);
+            }
         }
-        let generation = report.seat.as_ref().map(|seat| seat.generation);
-        self.roster.heard(cx, from, report);
-        let bulletin = Bulletin {
-            door: self.door,
-            congested: generation.is_some_and(|it| self.roster.congested_in(it).is_some()),
-            mismatch: self.roster.mismatch(),
-            wanted: Some(announced.unannounced()).filter(|&wanted| wanted < theirs),
-            holdup: self.roster.holdup(cx),
-        };
-        if self.roster.needs_telling(from, bulletin != Bulletin::default()) {
-            cx.send(from, Body::Bulletin(bulletin));
+        if self.roster.needs_telling(from, self.bulletin != Bulletin::default()) {
+            cx.send(from, Body::Bulletin(self.bulletin.clone()));
         }
     }
 
     pub fn tick(&mut self, cx: &mut Context, announcer: &Announcer, reputation: &Reputation) {
         self.roster.tick(cx);
-        self.door = self.decide_door(cx);
+        self.gossip.tick(cx, announcer.retained());
+        self.chase_reports(cx);
+        self.bulletin = self.write_bulletin(cx);
         if self.is_in_the_way(cx) {
             return cx.ledger.resign();
         }
@@ -115,13 +125,35 @@ impl Leader {
         cx.now >= self.unopposed_at + cx.config.evict_after / 2
     }
 
-    /// A congested replica does not shut the door while another keeps up.
-    fn decide_door(&self, cx: &Context) -> Option<Backpressure> {
-        if self.roster.free_disk_of(cx, cx.config.majority()) < MIN_FREE_DISK {
-            return Some(Backpressure::Disk);
+    /// A node that the ledger hears but we do not may have a bad relay.
+    fn chase_reports(&mut self, cx: &mut Context) {
+        if cx.now >= self.next_chase_at && Neighbourhood::of(cx).has_relays() {
+            self.next_chase_at = cx.now + cx.config.report_every;
+            for node in cx.ledger.reachable() {
+                if self.roster.is_late(cx, node) {
+                    cx.send(node, Body::ReportDirectly);
+                }
+            }
         }
-        let congested = cx.generations().map(|record| self.roster.congested_in(record.generation));
-        congested.min().flatten().map(Backpressure::Backlog)
+    }
+
+    fn write_bulletin(&self, cx: &Context) -> Bulletin {
+        let generations = cx.generations().map(|record| record.generation);
+        let (congested, nodes): (Vec<_>, Vec<_>) =
+            generations.filter_map(|it| Some((it, self.roster.congested_in(it)?))).unzip();
+        let door = if self.roster.free_disk_of(cx, cx.config.majority()) < MIN_FREE_DISK {
+            Some(Backpressure::Disk)
+        } else {
+            // A congested replica does not shut the door while another keeps up.
+            let is_everywhere = congested.len() == cx.generations().count();
+            nodes.first().filter(|_| is_everywhere).copied().map(Backpressure::Backlog)
+        };
+        Bulletin {
+            door,
+            congested,
+            mismatch: self.roster.mismatch(),
+            holdup: self.roster.holdup(cx),
+        }
     }
 
     fn note_wish(&mut self, cx: &Context, change: Option<&Change>) {

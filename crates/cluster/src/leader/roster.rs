@@ -57,10 +57,11 @@ impl Roster {
         Roster { entries: cx.config.nodes().map(entry).collect(), ticked_at: cx.now }
     }
 
-    pub fn heard(&mut self, cx: &Context, node: NodeId, report: Report) {
-        let Some(entry) = self.entries.get_mut(node.0 as usize) else { return };
+    /// Returns whether this is the node's first report after an absence.
+    pub fn heard(&mut self, cx: &Context, node: NodeId, report: Report) -> bool {
+        let Some(entry) = self.entries.get_mut(node.0 as usize) else { return false };
         if cx.state().incarnation(node) != Some(report.incarnation) {
-            return;
+            return false;
         }
         let is_back = entry.report.as_ref().is_none_or(|it| it.incarnation != report.incarnation);
         if is_back {
@@ -71,6 +72,7 @@ impl Roster {
         }
         entry.heard_at = cx.now;
         entry.report = Some(report);
+        is_back
     }
 
     pub fn tick(&mut self, cx: &Context) {
@@ -97,6 +99,10 @@ impl Roster {
     pub fn needs_telling(&mut self, node: NodeId, has_news: bool) -> bool {
         let entry = self.entries.get_mut(node.0 as usize);
         entry.is_some_and(|entry| std::mem::replace(&mut entry.was_told, has_news) || has_news)
+    }
+
+    pub fn is_late(&self, cx: &Context, node: NodeId) -> bool {
+        self.entries.get(node.index()).is_some_and(|entry| entry.is_late(cx))
     }
 
     fn reports(&self) -> impl Iterator<Item = (NodeId, &Report)> {
@@ -208,13 +214,16 @@ impl Entry {
         self.report.is_some() && cx.now - self.owed.1 >= 2 * cx.config.evict_after
     }
 
+    fn is_late(&self, cx: &Context) -> bool {
+        cx.now - self.heard_at > 3 * cx.config.report_every
+    }
+
     fn presence(&self, cx: &Context) -> Presence {
-        let silence = cx.now - self.heard_at;
-        if silence >= cx.config.evict_after || self.is_stuck(cx) {
+        if cx.now - self.heard_at >= cx.config.evict_after || self.is_stuck(cx) {
             Presence::Gone
         } else if self.report.is_none() {
             Presence::Expected
-        } else if silence > 3 * cx.config.report_every {
+        } else if self.is_late(cx) {
             Presence::Quiet
         } else {
             Presence::Present

@@ -8,8 +8,7 @@ use tidewater_progress::Generation;
 use super::Node;
 use crate::context::Waiter;
 use crate::message::Body;
-use crate::plan::Plan;
-use crate::report::Bulletin;
+use crate::plan::{Offence, Plan};
 use crate::seat::Tenure;
 use crate::task::{Outcome, Work};
 use crate::{Effect, Failure, Message, Reply, TaskDone};
@@ -61,25 +60,29 @@ impl Node {
             Body::Pong { sent_micros: Some(sent) } => self.stopwatch.answered(sent, cx.now),
             // A node that has not caught up takes no part in anything else.
             _ if self.open_at_start.is_none() => {}
-            Body::Report(report) => {
+            Body::ReportToCarry(report) => self.courier.gather(from, *report),
+            Body::Reports(reports) => {
                 if let Some(leader) = &mut self.leader {
-                    leader.receive(cx, from, *report, &self.announcer);
+                    leader.receive(cx, from, reports, self.announcer.retained());
                 }
             }
-            Body::Bulletin(bulletin) => self.on_bulletin(from, bulletin),
+            Body::Bulletin(bulletin) => {
+                self.courier.pass_on(cx, &bulletin);
+                self.door.post(cx, bulletin);
+            }
+            Body::CarriedBulletin(bulletin) => self.door.post(cx, bulletin),
+            Body::ReportDirectly => {
+                self.courier.go_direct(cx.now);
+                self.next_report = cx.now;
+            }
+            Body::Wanted(epoch) => {
+                cx.send(from, Body::Missed(self.announcer.retained().since(epoch)));
+            }
             Body::Completed(generation, list) => self.announcer.completed(cx, generation, &list),
             Body::Missed(list) => self.announcer.learn(cx, &list),
             Body::Question(question) => self.answerer.receive(from, question, cx.now),
             Body::Answer(answer) => self.asker.receive(cx, from, answer),
         }
-    }
-
-    fn on_bulletin(&mut self, leader: NodeId, bulletin: Bulletin) {
-        let retained = self.announcer.retained();
-        if let Some(wanted) = bulletin.wanted.filter(|&wanted| retained.get(wanted).is_some()) {
-            self.cx.send(leader, Body::Missed(retained.since(wanted)));
-        }
-        self.door.post(bulletin, self.cx.now + 5 * self.cx.config.report_every);
     }
 
     pub(super) fn on_ledger_effect(&mut self, effect: ledger::Effect) {
@@ -105,6 +108,8 @@ impl Node {
             Fact::Generation(record) => {
                 for (node, offence) in Plan::of(&record).blamed {
                     self.reputation.blame(node, offence, self.cx.now);
+                    self.prober.was_severed |=
+                        (node, offence) == (self.cx.node(), Offence::Severed);
                 }
             }
             _ => {}

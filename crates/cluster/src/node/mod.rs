@@ -10,6 +10,7 @@ use tidewater_progress::{Epoch, Generation};
 
 use crate::announcer::Announcer;
 use crate::context::{Context, Waiter};
+use crate::courier::Courier;
 use crate::door::Door;
 use crate::leader::{Leader, Reputation};
 use crate::lookup::{Answerer, Asker};
@@ -34,6 +35,7 @@ pub struct Node {
     answerer: Answerer,
     prober: Prober,
     stopwatch: Stopwatch,
+    courier: Courier,
     door: Door,
     reputation: Reputation,
     /// Present while this node holds a seat.
@@ -73,6 +75,7 @@ impl Node {
             answerer: Answerer::default(),
             prober: Prober::default(),
             stopwatch: Stopwatch::default(),
+            courier: Courier::default(),
             door: Door::default(),
             reputation: Reputation::default(),
             tenure: None,

@@ -8,7 +8,6 @@ use tidewater_progress::Seat;
 use super::Node;
 use crate::Effect;
 use crate::leader::Leader;
-use crate::message::Body;
 use crate::report::{Position, Report};
 use crate::seat::Tenure;
 use crate::task::Work;
@@ -100,7 +99,8 @@ impl Node {
         let bulletin = self.door.bulletin();
         self.announcer.mismatch_elsewhere = bulletin.mismatch;
         if let Some(tenure) = &mut self.tenure {
-            tenure.advance(&mut self.cx, &mut self.announcer, bulletin.congested);
+            let congested = bulletin.congested.contains(&tenure.seated.generation);
+            tenure.advance(&mut self.cx, &mut self.announcer, congested);
             self.answerer.advance(&mut self.cx, tenure);
         }
     }
@@ -123,21 +123,32 @@ impl Node {
                 free_disk: self.free_disk,
                 mismatch: self.announcer.mismatch,
             };
-            cx.send(leader, Body::Report(Box::new(report)));
+            self.courier.send(cx, leader, report);
             self.stopwatch.ping(cx);
         }
     }
 
+    fn probe(&mut self) {
+        let (cx, tenure) = (&mut self.cx, self.tenure.as_ref());
+        // Only a leader can act on what the pings find.
+        if cx.ledger.leader().is_none() {
+            self.prober.rest(cx);
+        } else if self.door.cannot_store(cx.now) {
+            self.prober.probe(cx, |cx| cx.config.nodes().collect());
+        } else if tenure.is_none_or(|tenure| tenure.is_stalled(cx)) {
+            self.prober.probe(cx, |cx| tenure.map(|it| it.awaited_nodes(cx)).unwrap_or_default());
+        } else {
+            self.prober.rest(cx);
+        }
+    }
+
     fn tick(&mut self) {
-        let cx = &mut self.cx;
-        if cx.now < self.next_tick {
+        if self.cx.now < self.next_tick {
             return;
         }
+        self.probe();
+        let cx = &mut self.cx;
         self.next_tick = cx.now + cx.config.report_every / TICKS_PER_REPORT;
-        let is_uneasy = self.tenure.as_ref().is_none_or(|tenure| tenure.is_stalled(cx))
-            || self.door.cannot_store(cx.now);
-        // Only a leader can act on what the pings find.
-        self.prober.tick(cx, is_uneasy && cx.ledger.leader().is_some());
         let (busy_workers, workers) = self.tenure.as_ref().map_or((0, 0), Tenure::load);
         self.stopwatch.sample_load(busy_workers, workers);
         self.door.tick(cx.now);

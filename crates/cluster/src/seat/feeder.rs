@@ -120,6 +120,11 @@ impl Feeder {
         }
     }
 
+    /// Whether the next batch has yet to be read.
+    pub fn is_reading(&self) -> bool {
+        matches!(self.queue.front(), Some(Step::Feed { payload: None, .. }))
+    }
+
     /// Feeds what is ready, as far as the next close, which it returns.
     pub fn feed(
         &mut self,

@@ -45,6 +45,8 @@ pub(crate) struct Tenure {
     digest: u64,
     /// The last time that this seat had nothing to wait for, or completed an epoch.
     progressed_at: Duration,
+    /// The last time that a read succeeded.
+    read_at: Duration,
     /// How many epochs in a row have been slow.
     slow_epochs: u32,
     /// Another replica's checkpoint trimmed something that this seat still needed.
@@ -82,6 +84,7 @@ impl Tenure {
             unfinished: first_epoch,
             digest: sealed.and_then(|base| summary_of(base).pop()).map_or(0, |last| last.digest),
             progressed_at: cx.now,
+            read_at: cx.now,
             slow_epochs: 0,
             overtaken: sealed.map(|base| base.cut()) != record.base,
             workers,
@@ -183,6 +186,7 @@ impl Tenure {
     ) {
         match result {
             Ok(ledger::Reply::Bytes(bytes)) => {
+                self.read_at = cx.now;
                 if let Some(restorer) = &mut self.restorer {
                     restorer.read(cx, &self.seated, ticket, &bytes);
                 }
@@ -215,6 +219,17 @@ impl Tenure {
     /// Whether an epoch is taking long enough to make it worth checking on the other seats.
     pub fn is_stalled(&self, cx: &Context) -> bool {
         cx.now - self.progressed_at > cx.config.evict_after / 5
+    }
+
+    /// The nodes that this seat may be waiting for: those late in acknowledging its packets, or,
+    /// if its reads are getting nowhere, every holder of fragments.
+    pub fn awaited_nodes(&self, cx: &Context) -> Vec<NodeId> {
+        let is_reading = self.restorer.is_some() || self.feeder.is_reading();
+        if is_reading && cx.now - self.read_at > cx.config.evict_after / 5 {
+            return cx.ledger.reachable();
+        }
+        let seats = self.seated.engine.overdue_seats();
+        seats.into_iter().map(|seat| self.seated.node_of(seat)).collect()
     }
 
     /// How many workers are busy, and of how many.
