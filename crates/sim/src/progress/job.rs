@@ -80,7 +80,7 @@ pub fn build(top: &Scope, scenario: &Arc<Scenario>, world: &Weak<Mutex<World>>) 
     let mut operators: Vec<_> = plan.operators.iter().enumerate().map(begin).collect();
 
     for (index, edge) in plan.edges.iter().enumerate() {
-        let Operator { scope, watch, .. } = plan.operators[edge.to];
+        let scope = plan.operators[edge.to].scope;
         let stream = match edge.from {
             Source::Input => top.input(INPUT),
             Source::Clock => {
@@ -95,7 +95,7 @@ pub fn build(top: &Scope, scenario: &Arc<Scenario>, world: &Weak<Mutex<World>>) 
             }
         };
         let (builder, actor) = &mut operators[edge.to];
-        let input = builder.input(&along(edge, stream, &scopes[scope]), watch);
+        let input = builder.input(&along(edge, stream, &scopes[scope]), plan.watch(index));
         actor.inputs.push((index, input, None));
     }
     for (builder, mut actor) in operators {
@@ -151,8 +151,8 @@ impl Actor {
     }
 
     fn check_frontiers(&mut self, world: &mut World) {
-        if self.role().watch != Watch::Nothing {
-            for (edge, input, last) in &mut self.inputs {
+        for (edge, input, last) in &mut self.inputs {
+            if self.scenario.plan.watch(*edge) != Watch::Nothing {
                 let who = format_args!("worker {}", self.worker);
                 world.referee.check_frontier(who, *edge, last, &input.frontier());
             }
@@ -193,9 +193,11 @@ impl Actor {
                 step.run_again();
                 false
             }
-            Until::Passed(time) => {
-                self.inputs.iter().all(|(_, input, _)| input.frontier().has_passed(time))
-            }
+            Until::Passed(time) => self
+                .inputs
+                .iter()
+                .flat_map(|input| &input.2)
+                .all(|frontier| frontier.has_passed(time)),
         };
         // A dawdler spreads its records over its steps, so that some go long before the capability.
         let one_in = if let Until::Steps(left) = batch.until { 1 + left / 3 } else { 2 };

@@ -59,6 +59,8 @@ pub struct Edge {
     pub route: Route,
     /// Whether it is part of the chain, or closes one of the chain's loops.
     pub on_spine: bool,
+    /// Whether its frontier is of no interest, even to an operator that watches its other inputs.
+    ignored: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -107,6 +109,7 @@ impl Plan {
         }
         for edge in &mut plan.edges {
             edge.route = if random.u8(..3) == 0 { Route::Local } else { Route::Exchange };
+            edge.ignored = random.u8(..4) == 0;
         }
         if let Some(edge) = plan.edges.iter_mut().find(|edge| broadcast && !edge.on_spine) {
             edge.route = Route::Broadcast;
@@ -130,8 +133,13 @@ impl Plan {
 
     /// The edges whose frontier is watched, in the order in which their watches are made.
     pub fn watched_edges(&self) -> Vec<usize> {
-        let watched = |edge: &usize| self.operators[self.edges[*edge].to].watch != Watch::Nothing;
-        (0..self.edges.len()).filter(watched).collect()
+        (0..self.edges.len()).filter(|edge| self.watch(*edge) != Watch::Nothing).collect()
+    }
+
+    /// How the operator at the end of `edge` watches it.
+    pub fn watch(&self, edge: usize) -> Watch {
+        let Edge { to, ignored, .. } = self.edges[edge];
+        if ignored { Watch::Nothing } else { self.operators[to].watch }
     }
 
     fn beginning() -> Self {
@@ -197,7 +205,14 @@ impl Plan {
         if let Source::Operator(from) = from {
             self.operators[from].outputs.push(self.edges.len());
         }
-        self.edges.push_mut(Edge { from, to, passage, route: Route::Local, on_spine })
+        self.edges.push_mut(Edge {
+            from,
+            to,
+            passage,
+            route: Route::Local,
+            on_spine,
+            ignored: false,
+        })
     }
 
     fn depth(&self, scope: usize) -> usize {
