@@ -130,6 +130,21 @@ impl Protocol {
         }
     }
 
+    /// Whether an advance is waiting for [`Protocol::send_down`].
+    pub fn has_advance(&self) -> bool {
+        !self.for_children.is_empty()
+    }
+
+    /// Sends each child the advances that have piled up since last time, as one.
+    pub fn send_down(&mut self) {
+        let advance = std::mem::take(&mut self.for_children);
+        if !advance.is_empty() {
+            for child in self.tree.children(self.seat) {
+                self.send(child, Body::Advance(advance.clone()));
+            }
+        }
+    }
+
     /// To be called at a steady pace while the protocol is not quiet, to repair lost messages.
     pub fn tick(&mut self) {
         for (neighbour, link) in &mut self.links {
@@ -147,19 +162,13 @@ impl Protocol {
         self.links.iter().filter(|(_, link)| link.is_overdue()).map(|(seat, _)| *seat)
     }
 
-    /// Whether [`Protocol::take_messages`] has anything to give.
+    /// Whether there is an advance to send down, or a message to take.
     pub fn has_messages(&self) -> bool {
-        !self.outgoing.is_empty() || !self.for_children.is_empty()
+        !self.outgoing.is_empty() || self.has_advance()
     }
 
-    /// The messages to send. Advances that piled up since last time go to each child as one.
+    /// The messages to send.
     pub fn take_messages(&mut self) -> Vec<(Seat, Message)> {
-        let advance = std::mem::take(&mut self.for_children);
-        if !advance.is_empty() {
-            for child in self.tree.children(self.seat) {
-                self.send(child, Body::Advance(advance.clone()));
-            }
-        }
         let generation = self.generation;
         self.outgoing.drain(..).map(|(to, packet)| (to, Message { generation, packet })).collect()
     }

@@ -137,6 +137,7 @@ impl State {
     fn on(&mut self, seat: usize, act: impl FnOnce(&mut Protocol)) {
         let protocol = &mut self.seats[seat];
         act(protocol);
+        protocol.send_down();
         for (to, message) in protocol.take_messages() {
             self.network.insert((seat, to.index(), borsh::to_vec(&message).unwrap()));
         }

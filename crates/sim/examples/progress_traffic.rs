@@ -63,7 +63,12 @@ fn row(size: Size, traffic: &str, [all, busiest]: [Volume; 2]) -> Row {
 /// The traffic in all, and at an average machine, if each of `reporters` told all the others.
 fn broadcast(size: Size, reporters: u32, gap: Duration) -> Result<[Volume; 2], String> {
     let report_gap = Pacing::for_seats(size.machines).report_gap;
-    let pacing = Pacing { fan_in: reporters, report_gap, ..Pacing::for_seats(reporters) };
+    let pacing = Pacing {
+        fan_in: reporters,
+        report_gap,
+        advance_gap: report_gap,
+        ..Pacing::for_seats(reporters)
+    };
     let traffic = Traffic::measure(Size { machines: reporters, ..size }, pacing, gap)?;
     let (reporters, machines) = (f64::from(reporters), f64::from(size.machines));
     // The root's own reports are not seen on the wire, so it is taken to be like the others.

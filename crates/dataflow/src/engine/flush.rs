@@ -55,6 +55,7 @@ pub(super) struct Timers {
     parcels_sent_at: Duration,
     rest: Duration,
     report_due: Duration,
+    advance_due: Duration,
     sum_held_since: Option<Duration>,
     tick_due: Option<Duration>,
     traffic: Traffic,
@@ -77,8 +78,9 @@ impl Engine {
         let report_due = self.flush_sum(&mut timers, now);
         self.wanted.0.fetch_and(!(Reason::Now as u8 | Reason::Tick as u8), Ordering::SeqCst);
         self.progress.lock().timeline.date(now);
+        let advance_due = self.flush_advance(&mut timers, now);
         let tick_due = self.tick_links(&mut timers, now);
-        let again = [parcels_due, report_due, tick_due].into_iter().flatten().min();
+        let again = [parcels_due, report_due, advance_due, tick_due].into_iter().flatten().min();
         Flush { packets: self.take_packets(&mut timers.traffic), again }
     }
 
@@ -140,6 +142,16 @@ impl Engine {
         timers.sum_held_since = None;
         timers.report_due = if self.is_root() { now } else { now + self.pacing.report_gap };
         None
+    }
+
+    /// Only the root waits: a branch is sent advances no faster than it may pass them on.
+    fn flush_advance(&self, timers: &mut Timers, now: Duration) -> Option<Duration> {
+        let protocol = &mut self.progress.lock().protocol;
+        if protocol.has_advance() && now >= timers.advance_due {
+            protocol.send_down();
+            timers.advance_due = if self.is_root() { now + self.pacing.advance_gap } else { now };
+        }
+        protocol.has_advance().then_some(timers.advance_due)
     }
 
     fn tick_links(&self, timers: &mut Timers, now: Duration) -> Option<Duration> {

@@ -22,6 +22,9 @@ pub struct Pacing {
     pub leisure: u32,
     /// The least time between two reports, so that a parent can keep up with all its children.
     pub report_gap: Duration,
+    /// The least time between two advances, so that a seat's work in passing them down does not
+    /// grow with the number of its children. One that follows a lull goes at once.
+    pub advance_gap: Duration,
     /// The longest that a sum is held because local workers are still busy.
     pub longest_hold: Duration,
     /// How often links acknowledge, and look for lost packets.
@@ -43,6 +46,8 @@ impl Pacing {
             longest_rest: Duration::from_millis(2),
             leisure: 4,
             report_gap: Duration::from_micros(40) * siblings,
+            advance_gap: Duration::from_micros(if siblings + 1 < seats { 40 } else { 0 })
+                * siblings,
             longest_hold: Duration::from_millis(5),
             tick: Duration::from_millis(200),
         }

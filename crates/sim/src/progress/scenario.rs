@@ -205,7 +205,13 @@ fn random_pacing(size: Size, random: &mut Rng) -> Pacing {
         pacing.fan_in = [narrowest, 2, 3, size.machines][random.usize(..4)];
         pacing.most_direct = [0, random.u32(..=size.machines), size.machines][random.usize(..3)];
         pacing.tick = Duration::from_millis([2, 20, 200][random.usize(..3)]);
-        for wait in [&mut pacing.longest_rest, &mut pacing.report_gap, &mut pacing.longest_hold] {
+        pacing.advance_gap = pacing.report_gap;
+        for wait in [
+            &mut pacing.advance_gap,
+            &mut pacing.longest_rest,
+            &mut pacing.report_gap,
+            &mut pacing.longest_hold,
+        ] {
             *wait = if random.bool() { Duration::ZERO } else { up_to(2 * *wait, random) };
         }
     }
