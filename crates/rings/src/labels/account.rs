@@ -3,17 +3,26 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater::WorkerId;
 
-use super::id_set::IdSet;
+use super::id_map::IdMap;
 use crate::change::mix;
 
 /// An account with no record is [`Place::Alone`], and has no links.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct Account {
     pub place: Place,
-    pub links: IdSet,
+    pub links: IdMap<Link>,
 }
 
-/// Where an account stands. Between epochs it is `Alone`, `Small`, or `Held` and at rest.
+/// One end of a link.
+#[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Link {
+    /// The sum of its deltas, as far as that fits.
+    pub sum: i8,
+    /// One more than the neighbour's rank, or 0 if that is unknown or does not fit.
+    rank: u8,
+}
+
+/// Where an account stands. Between epochs it is `Alone`, `Small`, or `Held` and not flooding.
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub enum Place {
     /// It is a ring by itself.
@@ -23,8 +32,8 @@ pub enum Place {
     Small(u64),
     /// It is in the tree of a large ring.
     Held(Hold),
-    /// It fell out of its tree in this epoch, and has been gathered into this piece.
-    Lost(Piece),
+    /// It fell out of `ring`, or was woken, and has been gathered into `piece`.
+    Lost { piece: Piece, ring: Option<Handle> },
     /// It is in a region too large to gather, and will take its label from a flood.
     Adrift,
     /// It is in the initial graph, and nothing has reached it yet.
@@ -40,22 +49,9 @@ pub struct Hold {
     pub ring: Handle,
     /// The anchor is its own parent.
     pub parent: u64,
-    /// Never rises while the account stays held in one ring, so old news of it is safe to use.
     pub rank: u32,
-    pub phase: Phase,
-}
-
-/// What a held account has been through in this epoch.
-#[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
-pub enum Phase {
-    /// It is in the ring that it began the epoch in.
-    AtRest,
-    /// Its parent has gone, and it is looking for another.
-    Orphaned,
-    /// A solved piece put it in a ring of this weight.
-    Placed(Weight),
-    /// It has a label of this weight, which all of its neighbours have heard or are about to.
-    Flooding(Weight),
+    /// The ring's weight, from when the account takes its label in a flood until it is counted.
+    pub flooding: Option<Weight>,
 }
 
 /// Identifies a large ring whatever its members, so that a new name need not reach them.
@@ -98,6 +94,29 @@ pub enum Origin {
     SmallRing,
 }
 
+impl Link {
+    /// A link with no rank noted.
+    pub fn new(sum: i8) -> Self {
+        Self { sum, rank: 0 }
+    }
+
+    pub fn exists(self) -> bool {
+        self.sum > 0
+    }
+
+    pub fn rank(self) -> Option<u32> {
+        u32::from(self.rank).checked_sub(1)
+    }
+
+    pub fn with_sum(self, sum: i8) -> Self {
+        Self { sum, ..self }
+    }
+
+    pub fn with_rank(self, rank: u32) -> Self {
+        Self { rank: u8::try_from(u64::from(rank) + 1).unwrap_or(0), ..self }
+    }
+}
+
 impl Place {
     /// The label of the account `id`, unless it is between rings.
     pub fn label(&self, id: u64) -> Option<Label> {
@@ -105,7 +124,7 @@ impl Place {
             Self::Alone | Self::Dormant => Some(Label::Name(id)),
             Self::Small(name) => Some(Label::Name(name)),
             Self::Held(hold) => Some(Label::Handle(hold.ring)),
-            Self::Lost(_) | Self::Adrift => None,
+            Self::Lost { .. } | Self::Adrift => None,
         }
     }
 
@@ -114,7 +133,7 @@ impl Place {
         match *self {
             Self::Alone => Some(Piece { origin: Origin::Alone, id }),
             Self::Small(name) => Some(Piece { origin: Origin::SmallRing, id: name }),
-            Self::Lost(piece) => Some(piece),
+            Self::Lost { piece, .. } => Some(piece),
             Self::Held(_) | Self::Adrift | Self::Dormant => None,
         }
     }

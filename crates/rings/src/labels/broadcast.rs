@@ -44,7 +44,6 @@ impl Worker<'_> {
         let place = self.place(id);
         for to in neighbours.drain(..) {
             match place {
-                Place::Held(hold) if hold.parent == to => {}
                 Place::Held(hold) => self.send(self.label_message(id, &hold, to)),
                 _ => self.send(Message::Meet { to, from: id, standing: Standing::Adrift }),
             }

@@ -7,9 +7,9 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use super::account::{Handle, Hold, Phase, Place, Weight};
+use super::account::{Handle, Hold, Place, Weight};
 use super::message::Message;
-use super::orphan::rank_below;
+use super::ranks::rank_below;
 use super::worker::Worker;
 
 /// Accounts that have a label to pass on. Heavy labels and low ranks go first, so that little is
@@ -45,7 +45,7 @@ impl Worker<'_> {
     /// linked account of a region ends up as its anchor.
     pub(super) fn seed(&mut self, id: u64) {
         if self.neighbours(id, 0).next().is_none() {
-            return self.settle_small(id, Place::Alone);
+            return self.settle(id, None);
         }
         let (ring, weight) = (self.new_handle(), Weight::of(self.degree(id) as u64));
         self.take_label(id, ring, weight, id, 0);
@@ -54,7 +54,7 @@ impl Worker<'_> {
     /// Tests a link that came between two large rings.
     pub(super) fn cross_bridge(&mut self, id: u64, neighbour: u64) {
         if let Place::Held(hold) = self.place(id)
-            && self.is_linked(id, neighbour)
+            && self.neighbours(id, neighbour).next() == Some(neighbour)
         {
             self.send(self.label_message(id, &hold, neighbour));
         }
@@ -68,22 +68,21 @@ impl Worker<'_> {
         weight: Weight,
         rank: u32,
     ) {
-        let rank = rank_below(rank, self.degree(id));
-        let hold = match self.place(id) {
-            Place::Held(hold) => hold,
-            Place::Dormant => return self.take_label(id, ring, weight, from, rank),
+        let below = rank_below(rank, self.degree(id));
+        let is_better = match self.place(id) {
+            Place::Dormant => true,
+            // The first label to arrive need not have come by the shortest way.
+            Place::Held(hold) if hold.ring == ring => hold.flooding.is_some() && below < hold.rank,
+            Place::Held(hold) if hold.ring.priority(self.weight(&hold)) < ring.priority(weight) => {
+                true
+            }
+            Place::Held(Hold { flooding: Some(_), .. }) => return,
+            Place::Held(hold) => return self.send(self.label_message(id, &hold, from)),
             place => unreachable!("account {id} is {place:?}, yet linked to a large ring"),
         };
-        let flooding = matches!(hold.phase, Phase::Flooding(_));
-        if hold.ring == ring {
-            // The first label to arrive need not have come by the shortest way.
-            if flooding && rank < hold.rank {
-                self.take_label(id, ring, weight, from, rank);
-            }
-        } else if ring.priority(weight) > hold.ring.priority(self.weight(&hold)) {
-            self.take_label(id, ring, weight, from, rank);
-        } else if !flooding {
-            self.send(self.label_message(id, &hold, from));
+        self.note_rank(id, from, rank);
+        if is_better {
+            self.take_label(id, ring, weight, from, below);
         }
     }
 
@@ -91,8 +90,15 @@ impl Worker<'_> {
         Message::Label { to, from, ring: hold.ring, weight: self.weight(hold), rank: hold.rank }
     }
 
-    fn take_label(&mut self, id: u64, ring: Handle, weight: Weight, parent: u64, rank: u32) {
-        let hold = Hold { ring, parent, rank, phase: Phase::Flooding(weight) };
+    pub(super) fn take_label(
+        &mut self,
+        id: u64,
+        ring: Handle,
+        weight: Weight,
+        parent: u64,
+        rank: u32,
+    ) {
+        let hold = Hold { ring, parent, rank, flooding: Some(weight) };
         self.unsettle(id, Place::Held(hold));
         self.work.floods.push(id, hold, weight);
     }

@@ -26,16 +26,6 @@ pub struct SomeMembers {
     pub complete_to: u64,
 }
 
-/// Some of one worker's part of an epoch's feed.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct SomeFeed {
-    /// Old and new names.
-    pub renames: Vec<(u64, u64)>,
-    /// Accounts and their new rings.
-    pub moves: Vec<(u64, u64)>,
-    pub has_more: bool,
-}
-
 impl Tables<'_> {
     /// Notes that `epoch` has begun, and drops what has become too old.
     pub fn advance_history(&mut self, epoch: Epoch) {
@@ -47,7 +37,9 @@ impl Tables<'_> {
         }
         if let Some(old) = epoch.0.checked_sub(FEED_EPOCHS + 1).map(Epoch) {
             self.renames.forget(old);
+            self.names.forget(old);
             self.moves.forget(old);
+            self.arrivals.forget(old);
         }
     }
 
@@ -89,7 +81,7 @@ impl Tables<'_> {
         let share = self.shares.get(&ring).into_iter();
         let present =
             share.flat_map(|share| share.members.starting_at(ring.0, self.member_pages, first));
-        let present: Vec<u64> = present.take(wanted.max(1)).collect();
+        let present: Vec<u64> = present.map(|member| member.0).take(wanted.max(1)).collect();
         let complete_to = present.get(wanted.max(1) - 1).copied().unwrap_or(u64::MAX);
 
         let logged = self.after(&self.old_labels, epoch);
@@ -103,14 +95,6 @@ impl Tables<'_> {
         let members =
             verdicts.into_iter().filter_map(|(id, member)| member.then_some(id)).collect();
         SomeMembers { members, complete_to }
-    }
-
-    /// So many chunks of this worker's moves in an epoch. Its renames go with the first.
-    pub fn feed(&self, epoch: Epoch, first: u32, chunks: u32) -> SomeFeed {
-        let renames = self.renames.rows(epoch).take_while(|_| first == 0).copied().collect();
-        let mut moves = self.moves.chunks(epoch, first);
-        let some = moves.by_ref().take(chunks as usize).flatten().copied().collect();
-        SomeFeed { renames, moves: some, has_more: moves.next().is_some() }
     }
 
     fn newest(&self) -> Epoch {

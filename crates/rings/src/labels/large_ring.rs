@@ -65,11 +65,10 @@ impl Worker<'_> {
         self.digest = self.digest.wrapping_add(ring.digest()).wrapping_sub(old_digest);
 
         let (new, weight) = (ring.summary, ring.weight.revised(ring.summary.size));
-        let listeners: Vec<WorkerId> = if weight == std::mem::replace(&mut ring.weight, weight) {
-            tallies.iter().filter(|tally| tally.has_arrivals).map(|tally| tally.worker).collect()
-        } else {
-            ring.smallest.iter().map(|share| share.0).collect()
-        };
+        let mut listeners = Vec::new();
+        if weight != std::mem::replace(&mut ring.weight, weight) {
+            listeners.extend(ring.smallest.iter().map(|share| share.0));
+        }
         // Half the limit, so that a ring near it does not change its kind in every epoch.
         if new.size == 0 {
             self.tables.large_rings.remove(&handle);
@@ -82,8 +81,11 @@ impl Worker<'_> {
         if old.size > 0 && new.size > 0 && old.name != new.name {
             self.tables.renames.push(self.epoch, (old.name, new.name));
         }
+        if new.size > 0 && tallies.iter().any(|tally| tally.has_arrivals) {
+            self.tables.names.push(self.epoch, (handle, new.name));
+        }
         for worker in listeners {
-            self.send(Message::Named { worker, ring: handle, name: new.name, weight });
+            self.send(Message::Reweigh { worker, ring: handle, weight });
         }
     }
 }

@@ -12,8 +12,6 @@ pub struct Limits {
     pub spread: u32,
     /// The most ids under one key of the state: at least 2.
     pub page: usize,
-    /// How many neighbours an orphan asks at first. Each later try asks this many times more.
-    pub first_asked: usize,
     /// How many messages all workers together may broadcast before waiting for them to arrive.
     pub in_flight: usize,
     /// How many accounts of the initial graph all workers together wake in one pass.
@@ -26,10 +24,9 @@ impl Default for Limits {
     fn default() -> Self {
         Self {
             small_ring: 256,
-            piece: 1 << 16,
+            piece: 1 << 19,
             spread: 1 << 18,
             page: 96,
-            first_asked: 32,
             in_flight: 1 << 25,
             woken: 1 << 20,
             step: 1 << 13,

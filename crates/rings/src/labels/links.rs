@@ -6,9 +6,8 @@
 //! A link may come and go several times in one epoch, and the other end may hear of that in any
 //! order. It adds up what it hears, so both ends agree once the stage is over.
 
-use super::account::{Account, Place};
+use super::account::{Account, Link, Place};
 use super::message::{Fact, Message, Standing};
-use super::orphan::rank_below;
 use super::worker::Worker;
 use crate::change::{Change, mix};
 
@@ -22,7 +21,7 @@ pub fn first_message(change: Change) -> Option<Message> {
 impl Worker<'_> {
     /// At the keeper.
     pub(super) fn change(&mut self, id: u64, neighbour: u64, delta: i8) {
-        let (place, came_or_went) = self.add_to_sum(id, neighbour, delta);
+        let (place, came_or_went) = self.add_to_sum(id, neighbour, delta, |_| None);
         if !came_or_went {
             return;
         }
@@ -38,28 +37,36 @@ impl Worker<'_> {
 
     /// At the other end, when the link has come.
     pub(super) fn linked(&mut self, id: u64, keeper: u64, theirs: Standing) {
-        let (place, came) = self.add_to_sum(id, keeper, 1);
+        let rank = |place| match (place, theirs) {
+            // A rank in another ring says nothing about who is whose descendant.
+            (Place::Held(hold), Standing::Held { ring, .. }) if ring != hold.ring => None,
+            (_, Standing::Held { rank, .. }) => Some(rank),
+            _ => None,
+        };
+        let (place, came) = self.add_to_sum(id, keeper, 1, rank);
         if came && !(place.is_small() && matches!(theirs, Standing::Small(_))) {
             self.report_link(id, place, keeper, 1);
         }
-        if let Standing::Held { ring, rank, .. } = theirs {
-            let keeper_should_hear = match place {
-                // It must not lean on an account that is not held.
-                Place::Lost(_) | Place::Adrift => true,
-                Place::Held(hold) => hold.ring == ring && rank_below(hold.rank, 0) < rank,
-                Place::Alone | Place::Small(_) | Place::Dormant => false,
-            };
-            if keeper_should_hear {
+        match (place, theirs) {
+            (Place::Held(hold), Standing::Held { ring, .. }) if ring != hold.ring => {}
+            (Place::Held(hold), Standing::Held { rank, .. })
+                if hold.rank >= rank.saturating_add(*SLACK) => {}
+            (Place::Held(hold), _) => {
+                self.send(Message::Rank { to: keeper, from: id, rank: hold.rank })
+            }
+            // The keeper may have noted this account's rank, and missed its fall.
+            (Place::Lost { .. } | Place::Adrift, Standing::Held { .. }) => {
                 let standing = self.standing(id, place);
                 self.send(Message::Meet { to: keeper, from: id, standing });
             }
+            _ => {}
         }
         self.meet(id, place, keeper, theirs);
     }
 
     /// At the other end, when the link has gone.
     pub(super) fn unlinked(&mut self, id: u64, keeper: u64, keeper_is_small: bool) {
-        let (place, went) = self.add_to_sum(id, keeper, -1);
+        let (place, went) = self.add_to_sum(id, keeper, -1, |_| None);
         if went && !(place.is_small() && keeper_is_small) {
             self.report_link(id, place, keeper, -1);
         }
@@ -78,35 +85,51 @@ impl Worker<'_> {
     }
 
     fn lose_link(&mut self, id: u64, place: Place, neighbour: u64) {
-        if matches!(place, Place::Held(hold) if hold.parent == neighbour) {
-            self.orphan(id, None);
+        if let Place::Held(hold) = place
+            && hold.parent == neighbour
+        {
+            self.orphan(id, hold, None);
         }
     }
 
-    /// Returns the account's place, and whether the link came or went.
-    fn add_to_sum(&mut self, id: u64, neighbour: u64, delta: i8) -> (Place, bool) {
+    /// Returns the account's place, and whether the link came or went. If it came, the neighbour's
+    /// rank is noted, as `rank` gives it for that place.
+    fn add_to_sum(
+        &mut self,
+        id: u64,
+        neighbour: u64,
+        delta: i8,
+        rank: impl FnOnce(Place) -> Option<u32>,
+    ) -> (Place, bool) {
         let tables = &mut self.tables;
         let place = if self.epoch.0 == 0 { Place::Dormant } else { Place::Alone };
         let account =
             tables.accounts.get_or_insert_with(id, || Account { place, ..Account::default() });
-        let mut came_or_went = false;
-        account.links.update(id, tables.link_pages, self.limits.page, neighbour, |count| {
+        let (place, mut came_or_went) = (account.place, false);
+        account.links.update(id, tables.link_pages, self.limits.page, neighbour, |link| {
             // A byte holds nearly every sum. One at its limit keeps the remainder elsewhere.
-            let full = count == i8::MIN || count == i8::MAX;
+            let full = link.sum == i8::MIN || link.sum == i8::MAX;
             let excess = if full { tables.excess.remove(&(id, neighbour)) } else { None };
-            let old = i64::from(count) + excess.unwrap_or(0);
+            let old = i64::from(link.sum) + excess.unwrap_or(0);
             let new = old + i64::from(delta);
             came_or_went = (old > 0) != (new > 0);
-            let count = new.clamp(i8::MIN.into(), i8::MAX.into());
-            if count != new {
-                tables.excess.insert((id, neighbour), new - count);
+            let sum = new.clamp(i8::MIN.into(), i8::MAX.into()) as i8;
+            if new != i64::from(sum) {
+                tables.excess.insert((id, neighbour), new - i64::from(sum));
             }
-            count as i8
+            match (old > 0, new > 0) {
+                (true, true) => link.with_sum(sum),
+                (false, true) => {
+                    rank(place).map_or(Link::new(sum), |rank| Link::new(sum).with_rank(rank))
+                }
+                (_, false) => Link::new(sum),
+            }
         });
-        let place = account.place;
         if account.links.is_empty() && matches!(place, Place::Alone) {
             tables.accounts.remove(&id);
         }
         (place, came_or_went)
     }
 }
+static SLACK: std::sync::LazyLock<u32> =
+    std::sync::LazyLock::new(|| std::env::var("SLACK").map_or(1000, |v| v.parse().unwrap()));

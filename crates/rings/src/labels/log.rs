@@ -20,16 +20,17 @@ impl<'a, T: Record> Log<'a, T> {
     }
 
     pub fn push(&mut self, epoch: Epoch, row: T) {
+        self.room_for(epoch, 1).push(row);
+    }
+
+    /// A chunk to add so many rows to, which must stay together.
+    pub fn room_for(&mut self, epoch: Epoch, rows: usize) -> &mut Vec<T> {
         let last = self.last.filter(|last| last.0 == epoch);
         let mut key = last.unwrap_or_else(|| (epoch, self.last_chunk(epoch)));
-        loop {
-            let chunk = self.chunks.get_or_insert_with(key, Vec::new);
-            if chunk.len() < ROWS_A_CHUNK {
-                self.last = Some(key);
-                return chunk.push(row);
-            }
-            key.1 += 1;
-        }
+        key.1 +=
+            u32::from(self.chunks.get(&key).is_some_and(|chunk| chunk.len() + rows > ROWS_A_CHUNK));
+        self.last = Some(key);
+        self.chunks.get_or_insert_with(key, Vec::new)
     }
 
     /// The rows of one epoch, in the order in which they were added.

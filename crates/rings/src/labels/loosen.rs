@@ -24,7 +24,7 @@ impl Worker<'_> {
             Place::Held(hold) => {
                 Standing::Held { ring: hold.ring, weight: self.weight(&hold), rank: hold.rank }
             }
-            Place::Lost(piece) => Standing::Lost { piece, spread: 1 },
+            Place::Lost { piece, .. } => Standing::Lost { piece, spread: 1 },
             Place::Adrift => Standing::Adrift,
             Place::Dormant => Standing::Dormant,
         }
@@ -50,9 +50,7 @@ impl Worker<'_> {
 
     fn meet_while_held(&mut self, id: u64, hold: Hold, neighbour: u64, theirs: Standing) {
         match theirs {
-            Standing::Held { ring, rank, .. } if ring == hold.ring => {
-                self.consider_parent(id, hold, neighbour, rank);
-            }
+            Standing::Held { ring, .. } if ring == hold.ring => {}
             Standing::Held { ring, weight, .. } => self.bridge(id, hold, neighbour, ring, weight),
             Standing::Dissolved { ring, .. } if ring == hold.ring => self.lose(id, Some(theirs)),
             _ => {
@@ -63,7 +61,7 @@ impl Worker<'_> {
                     self.work.fallen.insert(neighbour);
                 }
                 if hold.parent == neighbour {
-                    self.orphan(id, Some(theirs));
+                    self.orphan(id, hold, Some(theirs));
                 }
             }
         }
@@ -73,7 +71,7 @@ impl Worker<'_> {
     /// flood would have to wait for the close, so a ring that fits in a piece is gathered instead.
     fn bridge(&mut self, id: u64, hold: Hold, neighbour: u64, ring: Handle, weight: Weight) {
         let (mine, theirs) = (hold.ring.priority(self.weight(&hold)), ring.priority(weight));
-        if mine.min(theirs).0 < Weight::of(self.limits.piece as u64 / 8) {
+        if mine.min(theirs).0 < Weight::of(self.limits.piece as u64 / 4) {
             self.send(Message::Dissolve { to: if mine < theirs { id } else { neighbour } });
         } else {
             self.work.bridges.push((id, neighbour));

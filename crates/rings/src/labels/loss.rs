@@ -13,7 +13,11 @@ impl Worker<'_> {
     pub(super) fn lose(&mut self, id: u64, cause: Option<Standing>) {
         let standing = self.standing_when_lost(id, cause);
         let Some(piece) = standing.piece() else { return self.set_adrift(id) };
-        self.unsettle(id, Place::Lost(piece));
+        let ring = match self.place(id) {
+            Place::Held(hold) => Some(hold.ring),
+            _ => None,
+        };
+        self.leave_place(id, Place::Lost { piece, ring });
         self.take_shortcuts(id, piece);
         let links: Box<[u64]> = self.neighbours(id, 0).collect();
         self.work.allowance = self.work.allowance.saturating_sub(links.len());
@@ -50,16 +54,18 @@ impl Worker<'_> {
             return Standing::Adrift;
         }
         let children = degree.max(2) as u32 - 1;
-        let afresh = Standing::Lost { piece: Piece { origin: Origin::Loss, id }, spread: children };
-        match cause {
-            Some(Standing::Lost { piece, spread }) => match spread.saturating_mul(children) {
-                spread if spread <= self.limits.spread => Standing::Lost { piece, spread },
-                // In the initial graph nothing else would stop it short of the whole giant ring.
-                _ if loading => Standing::Adrift,
-                _ => afresh,
-            },
-            Some(same @ (Standing::Dissolved { .. } | Standing::Adrift)) => same,
-            _ => afresh,
+        // In the initial graph nothing else would stop a loss short of the whole giant ring.
+        let most = if loading { self.limits.spread / 16 } else { self.limits.spread };
+        let own = Piece { origin: Origin::Loss, id };
+        let (piece, spread) = match cause {
+            Some(same @ (Standing::Dissolved { .. } | Standing::Adrift)) => return same,
+            Some(Standing::Lost { piece, spread }) => (piece, spread.saturating_mul(children)),
+            _ => (own, children),
+        };
+        match spread {
+            spread if spread <= most => Standing::Lost { piece, spread },
+            _ if loading => Standing::Adrift,
+            _ => Standing::Lost { piece: own, spread: children },
         }
     }
 }

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater::{Router, WorkerId};
 
-use super::account::{Handle, Piece, Place, Weight};
+use super::account::{Handle, Piece, Weight};
 use super::small_ring::SmallRing;
 
 /// A message. `to` and `from` are accounts.
@@ -20,10 +20,8 @@ pub enum Message {
     Unlinked { to: u64, from: u64, small: bool },
     /// News of a neighbour.
     Meet { to: u64, from: u64, standing: Standing },
-    /// An orphan's question: what is your rank?
-    Ask { to: u64, from: u64 },
-    /// The reply to that.
-    Answer { to: u64, from: u64, position: Option<(Handle, u32)> },
+    /// A neighbour's rank, after a new link or in the next stage after a new place.
+    Rank { to: u64, from: u64, rank: u32 },
     /// The ring that this account is held in should be gathered whole.
     Dissolve { to: u64 },
     /// An account higher up the same chain has been lost into this piece.
@@ -38,8 +36,10 @@ pub enum Message {
     Release { to: u64 },
 
     // Solving.
-    /// The account's new place.
-    Settle { to: u64, place: Place },
+    /// The account's small ring, or none if it is now alone.
+    Settle { to: u64, name: Option<u64> },
+    /// The account's place in a large ring, and whether it must pass that ring's label on.
+    Attach { to: u64, ring: Handle, weight: Weight, parent: u64, rank: u32, floods: bool },
     /// The accounts further down this one's chain that should fall when it does.
     Shortcuts { to: u64, posts: Box<[u64]> },
     /// What the small ring of this name now is, if it still exists.
@@ -52,8 +52,8 @@ pub enum Message {
     // Counting and naming.
     /// How one worker's share of a large ring has changed.
     Tally(Box<Tally>),
-    /// A large ring's name and weight at the end of the epoch.
-    Named { worker: WorkerId, ring: Handle, name: u64, weight: Weight },
+    /// A large ring's weight has changed.
+    Reweigh { worker: WorkerId, ring: Handle, weight: Weight },
 }
 
 /// What an account tells its neighbours about itself. Within a stage it never goes back up
@@ -112,6 +112,8 @@ pub struct Offer {
 pub struct Tally {
     pub ring: Handle,
     pub worker: WorkerId,
+    /// Puts the tallies of one worker in order.
+    pub sequence: u32,
     pub weight: Weight,
     pub size_change: i64,
     /// Of the wrapping sum of the members' mixed ids.
@@ -120,7 +122,7 @@ pub struct Tally {
     pub smallest: Option<u64>,
     /// The anchor, if the ring is new and this worker has it.
     pub anchor: Option<u64>,
-    /// Whether the worker needs the ring's name, for its part of the feed.
+    /// Whether the feed will need the ring's name.
     pub has_arrivals: bool,
 }
 
@@ -133,7 +135,7 @@ impl Message {
             }
             Self::Keep { name, .. } => router.worker_for(name),
             Self::Tally(tally) => tally.ring.home(router.workers()),
-            Self::Named { worker, .. } => *worker,
+            Self::Reweigh { worker, .. } => *worker,
             _ => router.worker_for(&self.account().expect("the rest are sent to accounts")),
         }
     }
@@ -145,13 +147,13 @@ impl Message {
             | Self::Linked { to, .. }
             | Self::Unlinked { to, .. }
             | Self::Meet { to, .. }
-            | Self::Ask { to, .. }
-            | Self::Answer { to, .. }
+            | Self::Rank { to, .. }
             | Self::Dissolve { to }
             | Self::Release { to }
             | Self::Fall { to, .. }
             | Self::Shortcuts { to, .. }
             | Self::Settle { to, .. }
+            | Self::Attach { to, .. }
             | Self::Label { to, .. } => Some(to),
             Self::Close
             | Self::Gather { .. }
@@ -159,7 +161,7 @@ impl Message {
             | Self::Spill { .. }
             | Self::Keep { .. }
             | Self::Tally(_)
-            | Self::Named { .. } => None,
+            | Self::Reweigh { .. } => None,
         }
     }
 }
@@ -184,6 +186,7 @@ impl Tally {
             ring,
             worker,
             weight,
+            sequence: 0,
             size_change: 0,
             sum_change: 0,
             smallest,

@@ -12,7 +12,7 @@
 //!
 //! | Stage | Files |
 //! |---|---|
-//! | Loosen | `links`, `orphan`, `loosen`, `loss`, `shortcuts`, `gather` |
+//! | Loosen | `links`, `ranks`, `loosen`, `loss`, `shortcuts`, `gather` |
 //! | Solve | `region`, `solve`, `small_ring` |
 //! | Flood | `flood`, `broadcast` |
 //! | Count | `moves` |
@@ -20,10 +20,11 @@
 
 mod account;
 mod broadcast;
+mod feed;
 mod flood;
 mod gather;
 mod history;
-mod id_set;
+mod id_map;
 mod large_ring;
 mod limits;
 mod links;
@@ -33,8 +34,8 @@ mod loss;
 mod message;
 mod moves;
 mod operator;
-mod orphan;
 mod questions;
+mod ranks;
 mod region;
 mod shortcuts;
 mod small_ring;

@@ -3,8 +3,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::account::{Handle, Hold, Label, Phase, Place, Weight};
-use super::id_set::IdSet;
+use super::account::{Handle, Hold, Label, Place, Weight};
+use super::id_map::IdMap;
 use super::message::{Message, Tally};
 use super::worker::Worker;
 use crate::change::{digest_term, mix};
@@ -14,71 +14,18 @@ use crate::change::{digest_term, mix};
 pub struct Share {
     /// The same in every share of the ring.
     pub weight: Weight,
-    pub members: IdSet,
+    pub members: IdMap<bool>,
 }
 
 impl Worker<'_> {
-    /// Gives an account a place that may not be its last in this epoch.
-    pub(super) fn unsettle(&mut self, id: u64, place: Place) {
-        if let Some(label) = self.leave_place(id, place) {
-            self.work.moving.push((id, label));
-        }
-    }
-
-    /// Makes an account small or alone, which it will stay for the rest of the epoch.
-    pub(super) fn settle_small(&mut self, id: u64, place: Place) {
-        if let Some(old) = self.leave_place(id, place) {
-            self.record_move(id, old, place);
-        }
-    }
-
-    /// Closes the books on an account that was unsettled, now that every label is final.
-    pub(super) fn count(&mut self, id: u64, old: Label) {
-        let place = self.place(id);
-        self.record_move(id, old, place);
-        if let Some(hold) = self.hold_mut(id) {
-            hold.phase = Phase::AtRest;
-        }
-    }
-
-    /// Tells each large ring's home how this worker's share has changed.
-    pub(super) fn send_tallies(&mut self) {
-        for (ring, mut tally) in self.work.tallies.drain().collect::<Vec<_>>() {
-            let share = self.tables.shares.get(&ring).expect("only a share is tallied");
-            tally.weight = share.weight;
-            tally.smallest = share.members.starting_at(ring.0, self.tables.member_pages, 0).next();
-            if tally.smallest.is_none() {
-                self.tables.shares.remove(&ring);
-            }
-            self.send(Message::Tally(Box::new(tally)));
-        }
-    }
-
-    /// The ring's home has its name, so this worker's arrivals can go into the feed.
-    pub(super) fn hear_name(&mut self, ring: Handle, name: u64, weight: Weight) {
-        if let Some(share) = self.tables.shares.get_mut(&ring) {
-            share.weight = weight;
-        }
-        for account in self.work.arrivals.remove(&ring).unwrap_or_default() {
-            self.tables.moves.push(self.epoch, (account, name));
-        }
-    }
-
-    /// The weight of the ring that an account is held in.
-    pub(super) fn weight(&self, hold: &Hold) -> Weight {
-        match hold.phase {
-            Phase::Placed(weight) | Phase::Flooding(weight) => weight,
-            Phase::AtRest | Phase::Orphaned => {
-                self.tables.shares.get(&hold.ring).expect("a member is in its share").weight
-            }
-        }
-    }
-
-    /// Moves an account. If that is for the first time in this epoch, returns its old label, which
-    /// is by then in the history: so no look-up ever sees unfinished work.
-    fn leave_place(&mut self, id: u64, place: Place) -> Option<Label> {
+    /// Changes an account's place, and returns the label under which it is on the books, unless it
+    /// was already in the middle of a move.
+    ///
+    /// The old label goes into the history first, so no look-up ever sees unfinished work.
+    pub(super) fn leave_place(&mut self, id: u64, place: Place) -> Option<Label> {
         let label = match self.set_place(id, place) {
-            Place::Held(Hold { phase: Phase::Placed(_) | Phase::Flooding(_), .. }) => None,
+            Place::Lost { ring, .. } => return Some(ring.map_or(Label::Name(id), Label::Handle)),
+            Place::Held(Hold { flooding: Some(_), .. }) => None,
             old => old.label(id),
         }?;
         if self.keeps_history() {
@@ -87,8 +34,28 @@ impl Worker<'_> {
         Some(label)
     }
 
-    fn record_move(&mut self, id: u64, old: Label, place: Place) {
-        let new = place.label(id).expect("every account has been settled");
+    /// Gives an account a place that a flood may change many times. It is counted after that.
+    pub(super) fn unsettle(&mut self, id: u64, place: Place) {
+        match self.leave_place(id, place) {
+            Some(Label::Name(name)) if name == id => self.work.moving_in.push(id),
+            Some(label) => self.work.moving.push((id, label)),
+            None => {}
+        }
+    }
+
+    /// Closes the books on an account that was unsettled, now that every label is final.
+    pub(super) fn count(&mut self, id: u64, old: Label) {
+        let Place::Held(hold) = self.place(id) else {
+            return self.record_move(id, old, Place::Alone, Weight::default());
+        };
+        let place = Place::Held(Hold { flooding: None, ..hold });
+        self.set_place(id, place);
+        self.record_move(id, old, place, self.weight(&hold));
+    }
+
+    /// `weight` is that of the new ring, if it is a large one.
+    pub(super) fn record_move(&mut self, id: u64, old: Label, place: Place, weight: Weight) {
+        let new = place.label(id).expect("a move ends in a ring");
         if new == old {
             return;
         }
@@ -97,28 +64,54 @@ impl Worker<'_> {
             Label::Handle(ring) => _ = self.change_share(ring, id, false),
         }
         if let Place::Held(hold) = place {
-            let share = || Share { weight: Weight::default(), members: IdSet::default() };
-            let weight = self.weight(&hold);
-            self.tables.shares.get_or_insert_with(hold.ring, share).weight = weight;
-            let tally = self.change_share(hold.ring, id, true);
+            let share = || Share { weight, members: IdMap::default() };
+            self.tables.shares.get_or_insert_with(hold.ring, share);
+            let (tally, arrivals) = self.change_share(hold.ring, id, true);
             tally.anchor = tally.anchor.or((hold.parent == id).then_some(id));
-            self.work.arrivals.entry(hold.ring).or_default().push(id);
+            arrivals.push(id);
         } else if let Label::Name(name) = new {
             self.digest = self.digest.wrapping_add(digest_term(id, name));
             self.tables.moves.push(self.epoch, (id, name));
         }
     }
 
-    fn change_share(&mut self, ring: Handle, id: u64, joins: bool) -> &mut Tally {
+    /// Tells each large ring's home how this worker's share has changed, if any has.
+    pub(super) fn send_tallies(&mut self) -> Option<usize> {
+        let tallies: Vec<_> = self.work.tallies.drain().collect();
+        let effort = Some(tallies.len()).filter(|&count| count > 0)?;
+        self.work.times_tallied += 1;
+        for (ring, (mut tally, arrivals)) in tallies {
+            let share = self.tables.shares.get(&ring).expect("only a share is tallied");
+            let smallest = share.members.starting_at(ring.0, self.tables.member_pages, 0).next();
+            (tally.weight, tally.smallest) = (share.weight, smallest.map(|member| member.0));
+            (tally.sequence, tally.has_arrivals) = (self.work.times_tallied, !arrivals.is_empty());
+            if tally.smallest.is_none() {
+                self.tables.shares.remove(&ring);
+            }
+            self.tables.log_arrivals(self.epoch, ring, &arrivals);
+            self.send(Message::Tally(Box::new(tally)));
+        }
+        Some(effort)
+    }
+
+    pub(super) fn reweigh(&mut self, ring: Handle, weight: Weight) {
+        self.tables.shares.get_mut(&ring).expect("only a share is told").weight = weight;
+    }
+
+    /// The weight of the ring that an account is held in.
+    pub(super) fn weight(&self, hold: &Hold) -> Weight {
+        let share = || self.tables.shares.get(&hold.ring).expect("a member is in its share");
+        hold.flooding.unwrap_or_else(|| share().weight)
+    }
+
+    fn change_share(&mut self, ring: Handle, id: u64, joins: bool) -> &mut (Tally, Vec<u64>) {
         let share = self.tables.shares.get_mut(&ring).expect("a member is in its share");
-        share
-            .members
-            .update(ring.0, self.tables.member_pages, self.limits.page, id, |_| joins.into());
-        let tally = self.work.tallies.entry(ring).or_insert_with(|| Tally::none(ring, self.id));
+        share.members.update(ring.0, self.tables.member_pages, self.limits.page, id, |_| joins);
+        let fresh = || (Tally::none(ring, self.id), Vec::new());
+        let changes = self.work.tallies.entry(ring).or_insert_with(fresh);
         let sign: i64 = if joins { 1 } else { -1 };
-        tally.has_arrivals |= joins;
-        tally.size_change += sign;
-        tally.sum_change = tally.sum_change.wrapping_add(mix(id).wrapping_mul(sign as u64));
-        tally
+        changes.0.size_change += sign;
+        changes.0.sum_change = changes.0.sum_change.wrapping_add(mix(id).wrapping_mul(sign as u64));
+        changes
     }
 }

@@ -3,11 +3,13 @@
 //! The answers to one look-up must all come from one run of the job, since handles differ from run
 //! to run. A snapshot sees to that.
 
-use futures_util::{Stream, stream};
-use tidewater::{Epoch, FEED, Record, Scope, WorkerId};
+use futures_util::{Stream, StreamExt, TryStreamExt, stream};
+use hashbrown::HashMap;
+use tidewater::{Epoch, Record, Scope, WorkerId};
 
 use super::account::{Handle, Label};
-use super::history::{FEED_EPOCHS, LOOK_UP_EPOCHS, SomeFeed, SomeMembers};
+use super::feed::{Names, SomeMoves};
+use super::history::{FEED_EPOCHS, LOOK_UP_EPOCHS, SomeMembers};
 use super::large_ring::Summary;
 use super::tables::{Store, Tables};
 use crate::{AsOf, Feed, Ring};
@@ -16,6 +18,8 @@ const LABEL: &str = "label";
 const SMALL_RING: &str = "small ring";
 const LARGE_RING: &str = "large ring";
 const SHARE: &str = "share";
+const NAMES: &str = "names";
+const MOVES: &str = "moves";
 
 /// How many chunks of moves all workers together put in one part of a feed: about 2M rows.
 const CHUNKS_A_PART: u32 = 2048;
@@ -52,20 +56,31 @@ pub async fn members<J: AsOf>(
 
 /// The epoch's changes, in parts of bounded size. The first part has all the renames.
 pub fn feed<J: AsOf + Clone>(job: J) -> impl Stream<Item = Result<Feed, J::Error>> {
-    let chunks = CHUNKS_A_PART.div_ceil(job.router().workers());
-    stream::try_unfold(Some(0), move |first| {
-        let job = job.clone();
-        async move {
-            let Some(first) = first else { return Ok(None) };
-            let (mut part, mut next) = (Feed::default(), None);
-            for share in ask_all::<J, SomeFeed>(&job, FEED, (first, chunks)).await? {
-                part.renames.extend(share.renames);
-                part.moves.extend(share.moves);
-                next = next.or(share.has_more.then_some(first + chunks));
-            }
-            Ok(Some((part, next)))
+    let with_names = async move {
+        let (mut renames, mut names) = (Vec::new(), HashMap::new());
+        for share in ask_all::<J, Names>(&job, NAMES, ()).await? {
+            renames.extend(share.renames);
+            names.extend(share.names);
         }
-    })
+        let first = stream::once(async { Ok(Feed { renames, moves: Vec::new() }) });
+        Ok(first.chain(stream::try_unfold(Some((job, names, 0)), more_moves)))
+    };
+    stream::once(with_names).try_flatten()
+}
+
+/// The workers, the names of large rings, and the next chunk of moves to read, if there is one.
+type Bookmark<J> = Option<(J, HashMap<Handle, u64>, u32)>;
+
+async fn more_moves<J: AsOf>(
+    bookmark: Bookmark<J>,
+) -> Result<Option<(Feed, Bookmark<J>)>, J::Error> {
+    let Some((job, names, first)) = bookmark else { return Ok(None) };
+    let chunks = CHUNKS_A_PART.div_ceil(job.router().workers());
+    let shares: Vec<SomeMoves> = ask_all(&job, MOVES, (first, chunks)).await?;
+    let mut part = Feed::default();
+    shares.iter().for_each(|share| share.add_to(&mut part.moves, &names));
+    let has_more = shares.iter().any(|share| share.has_more);
+    Ok(Some((part, has_more.then_some((job, names, first + chunks)))))
 }
 
 async fn small_members<J: AsOf>(job: &J, name: u64) -> Result<Vec<u64>, J::Error> {
@@ -119,7 +134,8 @@ pub(super) fn answer(scope: &Scope, store: &Store) {
         Some(tables.share_at(epoch, ring, first, wanted as usize))
     });
     let older = Answers { epochs: FEED_EPOCHS, ..recent };
-    older.add(FEED, |tables, epoch, (first, chunks)| Some(tables.feed(epoch, first, chunks)));
+    older.add(NAMES, |tables, epoch, ()| Some(tables.names_in(epoch)));
+    older.add(MOVES, |tables, epoch, (first, chunks)| Some(tables.moves_in(epoch, first, chunks)));
 }
 
 /// Answers that can be given for so many epochs, and are `None` for older ones.

@@ -7,9 +7,9 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use super::account::{Handle, Hold, Phase, Piece, Place, Weight};
+use super::account::{Handle, Hold, Piece, Place, Weight};
 use super::message::{Fact, Message};
-use super::orphan::rank_below;
+use super::ranks::rank_below;
 use super::region::{Part, Region, Was};
 use super::shortcuts::Placed;
 use super::small_ring::SmallRing;
@@ -59,7 +59,7 @@ impl Worker<'_> {
             } else if part.members.len() > 1 {
                 self.found(&region, &part);
             } else if was != Was::Alone {
-                self.send(Message::Settle { to: first, place: Place::Alone });
+                self.send(Message::Settle { to: first, name: None });
             }
             // A name lives on only as the first member of a small ring.
             let kept = usize::from(part.offers.is_empty() && small);
@@ -76,17 +76,28 @@ impl Worker<'_> {
         effort
     }
 
-    /// An account takes the place that its piece has found for it.
-    pub(super) fn settle(&mut self, id: u64, place: Place) {
-        match place {
-            Place::Held(hold) => {
-                self.unsettle(id, place);
-                if let Phase::Flooding(weight) = hold.phase {
-                    self.work.floods.push(id, hold, weight);
-                }
-            }
-            _ => self.settle_small(id, place),
+    /// An account is now in the small ring `name`, or alone.
+    pub(super) fn settle(&mut self, id: u64, name: Option<u64>) {
+        let place = name.map_or(Place::Alone, Place::Small);
+        if let Some(old) = self.leave_place(id, place) {
+            self.record_move(id, old, place, Weight::default());
         }
+    }
+
+    /// An account takes the place that its piece has found for it in a large ring.
+    pub(super) fn take_hold(&mut self, id: u64, hold: Hold, weight: Weight, floods: bool) {
+        let old =
+            self.leave_place(id, Place::Held(hold)).expect("a gathered account is not adrift");
+        self.record_move(id, old, Place::Held(hold), weight);
+        if floods {
+            return self.take_label(id, hold.ring, weight, hold.parent, hold.rank);
+        }
+        let mut neighbours = std::mem::take(&mut self.work.neighbours);
+        neighbours.extend(self.neighbours(id, 0));
+        for to in neighbours.drain(..) {
+            self.send(Message::Rank { to, from: id, rank: hold.rank });
+        }
+        self.work.neighbours = neighbours;
     }
 
     fn keep_small(&mut self, region: &Region, part: &Part<'_>) {
@@ -100,7 +111,7 @@ impl Worker<'_> {
         for &member in part.members {
             let (to, was) = region.members[member as usize];
             if was != Was::Small(name) {
-                self.send(Message::Settle { to, place: Place::Small(name) });
+                self.send(Message::Settle { to, name: Some(name) });
             }
         }
     }
@@ -146,13 +157,9 @@ impl Worker<'_> {
             if std::mem::replace(&mut node.settled, true) {
                 continue;
             }
-            let phase = if node.floods { Phase::Flooding(weight) } else { Phase::Placed(weight) };
-            let to = node.id;
+            let (to, floods) = (node.id, node.floods);
             placed.push(Placed { id: to, degree: node.degree, rank, parent: parents_turn });
-            self.send(Message::Settle {
-                to,
-                place: Place::Held(Hold { ring, parent, rank, phase }),
-            });
+            self.send(Message::Attach { to, ring, weight, parent, rank, floods });
             let mut link = tree.links.partition_point(|link| link.0 < position);
             while let Some(&(_, child)) = tree.links.get(link).filter(|link| link.0 == position) {
                 tree.open(child, to, rank, Some(placed.len() - 1));

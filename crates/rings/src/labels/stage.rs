@@ -4,7 +4,7 @@
 //! over on every worker, and one in which no worker has anything to do is skipped. An ordinary
 //! epoch takes one pass through the stages. The initial graph takes many, a part at a time.
 
-use super::account::{Piece, Place};
+use super::account::{Label, Piece, Place};
 use super::gather::Fate;
 use super::worker::Worker;
 
@@ -13,11 +13,11 @@ use super::worker::Worker;
 pub enum Stage {
     /// Links change, trees are mended, and what cannot be mended is gathered or set adrift.
     Loosen,
-    /// Each piece is solved, and its accounts are settled.
+    /// Each piece is solved, and its accounts are settled and put on the books.
     Solve,
     /// Labels spread where large rings touch.
     Flood,
-    /// Each worker tallies its share of each large ring.
+    /// The accounts that a flood reached are put on the books.
     Count,
     /// Large rings get their names and sizes.
     Name,
@@ -41,7 +41,7 @@ impl Worker<'_> {
             }
             Stage::Solve => !work.gatherings.is_empty() || !work.adrift.is_empty(),
             Stage::Flood => !work.bridges.is_empty() || !work.floods.is_empty(),
-            Stage::Count => !work.moving.is_empty() || !work.tallies.is_empty(),
+            Stage::Count => !work.moving.is_empty() || !work.moving_in.is_empty(),
             Stage::Name => !work.tallied.is_empty(),
         }
     }
@@ -59,7 +59,7 @@ impl Worker<'_> {
                     });
                 self.work.unsolved.extend(kept);
             }
-            Stage::Name => self.work.tallied.sort_by_key(|tally| tally.ring),
+            Stage::Name => self.work.tallied.sort_by_key(|tally| (tally.ring, tally.sequence)),
             Stage::Loosen | Stage::Flood | Stage::Count => {}
         }
     }
@@ -72,9 +72,10 @@ impl Worker<'_> {
                 Some(_) => {}
                 None => return self.broadcast(stage),
             },
-            Stage::Solve => match self.work.unsolved.pop() {
-                Some((piece, facts)) => return Some(self.solve(piece, facts)),
-                None => self.work.adrift.pop().map(|id| self.seed(id))?,
+            Stage::Solve => match (self.work.unsolved.pop(), self.work.adrift.last()) {
+                (Some((piece, facts)), _) => return Some(self.solve(piece, facts)),
+                (None, Some(_)) => self.work.adrift.pop().map(|id| self.seed(id))?,
+                (None, None) => return self.send_tallies(),
             },
             Stage::Flood => match self.work.bridges.pop() {
                 Some((id, neighbour)) => self.cross_bridge(id, neighbour),
@@ -82,8 +83,10 @@ impl Worker<'_> {
             },
             Stage::Count => match self.work.moving.pop() {
                 Some((id, old)) => self.count(id, old),
-                None if self.work.tallies.is_empty() => return None,
-                None => self.send_tallies(),
+                None => match self.work.moving_in.pop() {
+                    Some(id) => self.count(id, Label::Name(id)),
+                    None => return self.send_tallies(),
+                },
             },
             Stage::Name => {
                 let ring = self.work.tallied.last()?.ring;

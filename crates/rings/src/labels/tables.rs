@@ -2,8 +2,8 @@
 
 use tidewater::{Epoch, Keyed, Scope, State};
 
-use super::account::{Account, Handle, Label};
-use super::id_set::{Entry, Pages};
+use super::account::{Account, Handle, Label, Link};
+use super::id_map::{Page, Pages};
 use super::large_ring::{LargeRing, Summary};
 use super::log::Log;
 use super::moves::Share;
@@ -15,7 +15,7 @@ type Logged<T> = State<(Epoch, u32), Vec<T>>;
 pub struct Tables<'a> {
     pub accounts: &'a mut Keyed<u64, Account>,
     /// The links of accounts that have many.
-    pub link_pages: &'a mut Pages,
+    pub link_pages: &'a mut Pages<Link>,
     /// By account and neighbour, the part of a link's sum that does not fit its byte.
     pub excess: &'a mut Keyed<(u64, u64), i64>,
     /// By account, those further down its chain.
@@ -25,7 +25,7 @@ pub struct Tables<'a> {
     pub large_rings: &'a mut Keyed<Handle, LargeRing>,
     pub shares: &'a mut Keyed<Handle, Share>,
     /// The members of shares that have many.
-    pub member_pages: &'a mut Pages,
+    pub member_pages: &'a mut Pages<bool>,
     /// The anchors of large rings that the next epoch should dissolve.
     pub shrunken: &'a mut Keyed<u64, ()>,
     pub handles_made: &'a mut Keyed<(), u64>,
@@ -37,21 +37,24 @@ pub struct Tables<'a> {
     pub old_summaries: Log<'a, (Handle, Summary)>,
     /// Small rings, and accounts that joined or left them.
     pub crossings: Log<'a, (u64, u64)>,
+    /// These four make up the feed.
     pub renames: Log<'a, (u64, u64)>,
+    pub names: Log<'a, (Handle, u64)>,
     pub moves: Log<'a, (u64, u64)>,
+    pub arrivals: Log<'a, u64>,
 }
 
 /// The tables, while they are not locked. Clones share them.
 #[derive(Clone)]
 pub struct Store {
     accounts: State<u64, Account>,
-    link_pages: State<(u64, u64), Box<[Entry]>>,
+    link_pages: State<(u64, u64), Page<Link>>,
     excess: State<(u64, u64), i64>,
     shortcuts: State<u64, Box<[u64]>>,
     small_rings: State<u64, SmallRing>,
     large_rings: State<Handle, LargeRing>,
     shares: State<Handle, Share>,
-    member_pages: State<(u64, u64), Box<[Entry]>>,
+    member_pages: State<(u64, u64), Page<bool>>,
     shrunken: State<u64, ()>,
     handles_made: State<(), u64>,
     newest_epoch: State<(), Epoch>,
@@ -59,7 +62,9 @@ pub struct Store {
     old_summaries: Logged<(Handle, Summary)>,
     crossings: Logged<(u64, u64)>,
     renames: Logged<(u64, u64)>,
+    names: Logged<(Handle, u64)>,
     moves: Logged<(u64, u64)>,
+    arrivals: Logged<u64>,
 }
 
 impl Store {
@@ -80,7 +85,9 @@ impl Store {
             old_summaries: scope.keyed("old summaries"),
             crossings: scope.keyed("crossings"),
             renames: scope.keyed("renames"),
+            names: scope.keyed("names"),
             moves: scope.keyed("moves"),
+            arrivals: scope.keyed("arrivals"),
         }
     }
 
@@ -102,7 +109,9 @@ impl Store {
             old_summaries: Log::new(&mut self.old_summaries.lock()),
             crossings: Log::new(&mut self.crossings.lock()),
             renames: Log::new(&mut self.renames.lock()),
+            names: Log::new(&mut self.names.lock()),
             moves: Log::new(&mut self.moves.lock()),
+            arrivals: Log::new(&mut self.arrivals.lock()),
         })
     }
 }

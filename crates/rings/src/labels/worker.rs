@@ -3,12 +3,11 @@
 use hashbrown::{HashMap, HashSet};
 use tidewater::{Epoch, Router, SecretHasher, WorkerId};
 
-use super::account::{Handle, Hold, Label, Piece, Place};
+use super::account::{Handle, Hold, Label, Link, Piece, Place};
 use super::flood::Floods;
 use super::gather::Gathering;
 use super::limits::Limits;
 use super::message::{Fact, Message, Tally};
-use super::orphan::Search;
 use super::region::Region;
 use super::tables::Tables;
 
@@ -32,8 +31,6 @@ pub struct Worker<'a> {
 /// A worker's notes on the epoch under way. None outlasts it.
 pub struct Work {
     // Loosening.
-    /// Orphans that are asking around.
-    pub searches: HashMap<u64, Search, SecretHasher>,
     /// Accounts, on any worker, that are known here to be held no longer.
     pub fallen: HashSet<u64, SecretHasher>,
     /// By the id of the piece.
@@ -65,10 +62,11 @@ pub struct Work {
     // Counting and naming.
     /// Accounts that may have changed ring, with their old labels.
     pub moving: Vec<(u64, Label)>,
-    /// The changes in this worker's shares.
-    pub tallies: HashMap<Handle, Tally, SecretHasher>,
-    /// Accounts that have joined a large ring, and wait for its name.
-    pub arrivals: HashMap<Handle, Vec<u64>, SecretHasher>,
+    /// The same, for those whose old label was their own id. That is all of the initial graph.
+    pub moving_in: Vec<u64>,
+    /// The changes in this worker's shares that it has not yet sent, and the accounts that arrived.
+    pub tallies: HashMap<Handle, (Tally, Vec<u64>), SecretHasher>,
+    pub times_tallied: u32,
     /// The tallies of the rings whose home this is.
     pub tallied: Vec<Tally>,
 }
@@ -76,7 +74,6 @@ pub struct Work {
 impl Work {
     pub fn new(hasher: SecretHasher) -> Self {
         Self {
-            searches: HashMap::with_hasher(hasher),
             fallen: HashSet::with_hasher(hasher),
             gatherings: HashMap::with_hasher(hasher),
             unannounced: Vec::new(),
@@ -93,7 +90,8 @@ impl Work {
             neighbours: Vec::new(),
             moving: Vec::new(),
             tallies: HashMap::with_hasher(hasher),
-            arrivals: HashMap::with_hasher(hasher),
+            moving_in: Vec::new(),
+            times_tallied: 0,
             tallied: Vec::new(),
         }
     }
@@ -118,8 +116,7 @@ impl Worker<'_> {
             Message::Linked { to, from, standing } => self.linked(to, from, standing),
             Message::Unlinked { to, from, small } => self.unlinked(to, from, small),
             Message::Meet { to, from, standing } => self.meet(to, self.place(to), from, standing),
-            Message::Ask { to, from } => self.answer_orphan(to, from),
-            Message::Answer { to, from, position } => self.hear_answer(to, from, position),
+            Message::Rank { to, from, rank } => self.note_rank(to, from, rank),
             Message::Dissolve { to } => self.dissolve(to),
             Message::Gather { piece, fact } => self.gather(piece, fact),
             Message::Unite { low, high } => self.give_way(low, high),
@@ -127,13 +124,16 @@ impl Worker<'_> {
             Message::Fall { to, piece } => self.fall(to, piece),
             Message::Shortcuts { to, posts } => _ = self.tables.shortcuts.insert(to, posts),
             Message::Release { to } => self.set_adrift(to),
-            Message::Settle { to, place } => self.settle(to, place),
+            Message::Settle { to, name } => self.settle(to, name),
+            Message::Attach { to, ring, weight, parent, rank, floods } => {
+                self.take_hold(to, Hold { ring, parent, rank, flooding: None }, weight, floods);
+            }
             Message::Keep { name, ring } => self.keep(name, ring),
             Message::Label { to, from, ring, weight, rank } => {
                 self.hear_label(to, from, ring, weight, rank)
             }
             Message::Tally(tally) => self.work.tallied.push(*tally),
-            Message::Named { ring, name, weight, .. } => self.hear_name(ring, name, weight),
+            Message::Reweigh { ring, weight, .. } => self.reweigh(ring, weight),
         }
     }
 
@@ -153,13 +153,6 @@ impl Worker<'_> {
         self.tables.accounts.get(&id).map_or(Place::Alone, |account| account.place)
     }
 
-    pub(super) fn hold_mut(&mut self, id: u64) -> Option<&mut Hold> {
-        match &mut self.tables.accounts.get_mut(&id)?.place {
-            Place::Held(hold) => Some(hold),
-            _ => None,
-        }
-    }
-
     /// Returns the place that it had.
     pub(super) fn set_place(&mut self, id: u64, place: Place) -> Place {
         let account = self.tables.accounts.get_or_insert_with(id, Default::default);
@@ -170,16 +163,16 @@ impl Worker<'_> {
         old
     }
 
-    /// The accounts that `id` has links to, in ascending order from `first`.
-    pub(super) fn neighbours(&self, id: u64, first: u64) -> impl Iterator<Item = u64> {
+    /// The links of `id` that exist, in ascending order of neighbour from `first`.
+    pub(super) fn links(&self, id: u64, first: u64) -> impl Iterator<Item = (u64, Link)> {
         let account = self.tables.accounts.get(&id).into_iter();
-        account
-            .flat_map(move |account| account.links.starting_at(id, self.tables.link_pages, first))
+        let links = account
+            .flat_map(move |account| account.links.starting_at(id, self.tables.link_pages, first));
+        links.filter(|(_, link)| link.exists())
     }
 
-    pub(super) fn is_linked(&self, id: u64, neighbour: u64) -> bool {
-        let account = self.tables.accounts.get(&id);
-        account.is_some_and(|account| account.links.contains(id, self.tables.link_pages, neighbour))
+    pub(super) fn neighbours(&self, id: u64, first: u64) -> impl Iterator<Item = u64> {
+        self.links(id, first).map(|(neighbour, _)| neighbour)
     }
 
     /// Roughly how many links `id` has. Only costs depend on it, never answers.

@@ -62,7 +62,6 @@ fn tiny_limits(random: &mut Rng) -> Limits {
         piece: one_of(&[1, 8, 30, 100, 10_000]),
         spread: one_of(&[1, 6, 10_000, 10_000]) as u32,
         page: one_of(&[2, 5, 96]),
-        first_asked: one_of(&[1, 2, 32]),
         in_flight: one_of(&[1, 50, 10_000, 10_000]),
         woken: one_of(&[1, 1000]),
         step: one_of(&[1, 7, 1000]),

@@ -1,30 +1,38 @@
-//! A sorted set of ids, each with a small count, that never puts much under one key.
+//! A sorted map from ids to a byte or two, that never puts much under one key of the state.
 //!
-//! Most sets hold a handful of ids and live inside their owner. One that outgrows a page becomes a
+//! Most maps hold a handful of ids and live inside their owner. One that outgrows a page becomes a
 //! directory of pages, each under a key of its own. So changing one of a hub's five million links
 //! moves less than a kilobyte, and a checkpoint under way has to copy no more than that.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater::Keyed;
+use tidewater::{Keyed, Record};
 
-/// An id and its count, in nine bytes. There are two for every link, so padding would be dear.
+/// A value of an [`IdMap`]. The default stands for no entry, and takes no room.
+pub trait Value: Record + Copy + Default + PartialEq {}
+
+impl<V: Record + Copy + Default + PartialEq> Value for V {}
+
+/// An id and its value. There are two for every link, so the id is in bytes to avoid padding.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
-pub struct Entry {
+pub struct Entry<V> {
     id: [u8; 8],
-    /// Never zero, except in a directory, where `id` is the lowest that a page may hold.
-    count: i8,
+    /// The default only in a directory, where `id` is the lowest that a page may hold.
+    value: V,
 }
 
-/// The pages of many sets, by the set's owner and the lowest id that the page may hold.
-pub type Pages = Keyed<(u64, u64), Box<[Entry]>>;
+/// Entries in ascending order.
+pub type Page<V> = Box<[Entry<V>]>;
+
+/// The pages of many maps, by the map's owner and the lowest id that the page may hold.
+pub type Pages<V> = Keyed<(u64, u64), Page<V>>;
 
 /// Either the entries themselves, or a directory whose first page starts at id 0.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
-pub struct IdSet(Box<[Entry]>);
+pub struct IdMap<V: Clone>(Page<V>);
 
-impl Entry {
-    fn new(id: u64, count: i8) -> Self {
-        Self { id: id.to_le_bytes(), count }
+impl<V: Value> Entry<V> {
+    fn new(id: u64, value: V) -> Self {
+        Self { id: id.to_le_bytes(), value }
     }
 
     fn id(&self) -> u64 {
@@ -32,29 +40,23 @@ impl Entry {
     }
 }
 
-impl IdSet {
-    /// Whether every id's count is zero.
+impl<V: Value> IdMap<V> {
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
 
-    /// How many ids have a count: exact within one page, and a guess beyond.
+    /// How many entries there are: exact within one page, and a guess beyond.
     pub fn rough_len(&self, page_size: usize) -> usize {
         if self.is_paged() { self.0.len() * (page_size * 3 / 4) } else { self.0.len() }
     }
 
-    /// Whether the count of `id` is above zero.
-    pub fn contains(&self, owner: u64, pages: &Pages, id: u64) -> bool {
-        self.starting_at(owner, pages, id).next() == Some(id)
-    }
-
-    /// The ids whose counts are above zero, in ascending order from `first`.
+    /// The entries in ascending order, from the id `first`.
     pub fn starting_at<'a>(
         &'a self,
         owner: u64,
-        pages: &'a Pages,
+        pages: &'a Pages<V>,
         first: u64,
-    ) -> impl Iterator<Item = u64> + 'a {
+    ) -> impl Iterator<Item = (u64, V)> + 'a {
         let (inline, directory) = if self.is_paged() {
             (&[][..], &self.0[self.page_of(first)..])
         } else {
@@ -63,23 +65,24 @@ impl IdSet {
         let paged = directory.iter().flat_map(move |bound| {
             pages.get(&(owner, bound.id())).expect("a directory lists only pages that exist")
         });
-        let entries = inline.iter().chain(paged);
-        entries.filter(move |entry| entry.count > 0 && entry.id() >= first).map(Entry::id)
+        let entries = inline.iter().chain(paged).map(|entry| (entry.id(), entry.value));
+        entries.filter(move |entry| entry.0 >= first)
     }
 
-    /// Replaces the count of `id` with what `change` makes of it.
+    /// Replaces the value of `id` with what `change` makes of it.
     pub fn update(
         &mut self,
         owner: u64,
-        pages: &mut Pages,
+        pages: &mut Pages<V>,
         page_size: usize,
         id: u64,
-        change: impl FnOnce(i8) -> i8,
+        change: impl FnOnce(V) -> V,
     ) {
         if !self.is_paged() {
             update_page(&mut self.0, id, change);
             if self.0.len() > page_size {
-                pages.insert((owner, 0), std::mem::replace(&mut self.0, [Entry::new(0, 0)].into()));
+                let directory = [Entry::new(0, V::default())].into();
+                pages.insert((owner, 0), std::mem::replace(&mut self.0, directory));
                 self.split_page(owner, pages, 0);
             }
             return;
@@ -100,45 +103,46 @@ impl IdSet {
     }
 
     fn is_paged(&self) -> bool {
-        self.0.first().is_some_and(|entry| entry.count == 0)
+        self.0.first().is_some_and(|entry| entry.value == V::default())
     }
 
     fn page_of(&self, id: u64) -> usize {
         self.0.partition_point(|bound| bound.id() <= id) - 1
     }
 
-    fn split_page(&mut self, owner: u64, pages: &mut Pages, position: usize) {
+    fn split_page(&mut self, owner: u64, pages: &mut Pages<V>, position: usize) {
         let key = (owner, self.0[position].id());
         let page = pages.get_mut(&key).expect("a directory lists only pages that exist");
         let (lower, upper) = page.split_at(page.len() / 2);
-        let (lower, upper): (Box<[Entry]>, Box<[Entry]>) = (lower.into(), upper.into());
+        let (lower, upper): (Page<V>, Page<V>) = (lower.into(), upper.into());
         *page = lower;
-        insert_at(&mut self.0, position + 1, Entry::new(upper[0].id(), 0));
+        insert_at(&mut self.0, position + 1, Entry::new(upper[0].id(), V::default()));
         pages.insert((owner, upper[0].id()), upper);
     }
 }
 
-fn update_page(page: &mut Box<[Entry]>, id: u64, change: impl FnOnce(i8) -> i8) {
+fn update_page<V: Value>(page: &mut Page<V>, id: u64, change: impl FnOnce(V) -> V) {
     // A scan beats a binary search here: its cache misses overlap instead of following each other.
     let position = page.iter().position(|entry| entry.id() >= id).unwrap_or(page.len());
-    let old = page.get(position).filter(|entry| entry.id() == id).map_or(0, |entry| entry.count);
-    match (old, change(old)) {
-        (0, 0) => {}
-        (0, count) => insert_at(page, position, Entry::new(id, count)),
-        (_, 0) => remove_at(page, position),
-        (_, count) => page[position].count = count,
+    let old = page.get(position).filter(|entry| entry.id() == id).map(|entry| entry.value);
+    let new = change(old.unwrap_or_default());
+    match (old.is_some(), new != V::default()) {
+        (false, false) => {}
+        (false, true) => insert_at(page, position, Entry::new(id, new)),
+        (true, false) => remove_at(page, position),
+        (true, true) => page[position].value = new,
     }
 }
 
-fn insert_at(entries: &mut Box<[Entry]>, position: usize, entry: Entry) {
-    let mut grown = std::mem::take(entries).into_vec();
+fn insert_at<V>(page: &mut Page<V>, position: usize, entry: Entry<V>) {
+    let mut grown = std::mem::take(page).into_vec();
     grown.reserve_exact(1);
     grown.insert(position, entry);
-    *entries = grown.into();
+    *page = grown.into();
 }
 
-fn remove_at(entries: &mut Box<[Entry]>, position: usize) {
-    let mut shrunk = std::mem::take(entries).into_vec();
+fn remove_at<V>(page: &mut Page<V>, position: usize) {
+    let mut shrunk = std::mem::take(page).into_vec();
     shrunk.remove(position);
-    *entries = shrunk.into();
+    *page = shrunk.into();
 }
