@@ -7,9 +7,10 @@
 use std::hash::{BuildHasher, Hash};
 use std::io;
 
-use hashbrown::{HashSet, HashTable};
+use hashbrown::HashSet;
 use tidewater_progress::Epoch;
 
+use super::segment::Segment;
 use crate::{Record, SecretHasher, encode};
 
 const SEGMENTS: usize = 256;
@@ -21,7 +22,7 @@ const SAVE_BYTES: usize = 64 << 10;
 /// copied whole when it changes during a checkpoint.
 pub struct Keyed<K, V> {
     hasher: SecretHasher,
-    segments: Vec<HashTable<(K, V)>>,
+    segments: Vec<Segment<K, V>>,
     len: usize,
     saving: Option<Saving<K>>,
 }
@@ -47,7 +48,12 @@ fn segment_of(hash: u64) -> usize {
 
 impl<K: Record + Hash + Eq, V: Record> Keyed<K, V> {
     pub(crate) fn new(hasher: SecretHasher) -> Self {
-        Self { hasher, segments: vec![HashTable::new(); SEGMENTS], len: 0, saving: None }
+        Self {
+            hasher,
+            segments: (0..SEGMENTS).map(|_| Segment::new()).collect(),
+            len: 0,
+            saving: None,
+        }
     }
 
     /// How many keys there are.
@@ -64,7 +70,8 @@ impl<K: Record + Hash + Eq, V: Record> Keyed<K, V> {
     #[inline]
     pub fn get(&self, key: &K) -> Option<&V> {
         let hash = self.hasher.hash_one(key);
-        self.segments[segment_of(hash)].find(hash, |entry| entry.0 == *key).map(|entry| &entry.1)
+        let segment = &self.segments[segment_of(hash)];
+        segment.find(hash, key).map(|position| &segment.entries()[position].1)
     }
 
     /// Whether `key` has a value.
@@ -76,8 +83,8 @@ impl<K: Record + Hash + Eq, V: Record> Keyed<K, V> {
     #[inline]
     pub fn get_mut(&mut self, key: &K) -> Option<&mut V> {
         let hash = self.before_change(key);
-        let entry = self.segments[segment_of(hash)].find_mut(hash, |entry| entry.0 == *key);
-        entry.map(|entry| &mut entry.1)
+        let segment = &mut self.segments[segment_of(hash)];
+        segment.find(hash, key).map(|position| segment.value_mut(position))
     }
 
     /// The value of `key`, to change, made by `default` if it has none.
@@ -85,12 +92,11 @@ impl<K: Record + Hash + Eq, V: Record> Keyed<K, V> {
     pub fn get_or_insert_with(&mut self, key: K, default: impl FnOnce() -> V) -> &mut V {
         let (hash, hasher) = (self.before_change(&key), self.hasher);
         let segment = &mut self.segments[segment_of(hash)];
-        let entry = segment.entry(hash, |entry| entry.0 == key, |entry| hasher.hash_one(&entry.0));
-        let entry = entry.or_insert_with(|| {
+        let position = segment.find(hash, &key).unwrap_or_else(|| {
             self.len += 1;
-            (key, default())
+            segment.push(hash, (key, default()), |key| hasher.hash_one(key))
         });
-        &mut entry.into_mut().1
+        segment.value_mut(position)
     }
 
     /// Gives `key` a value, and returns the one that it had.
@@ -102,16 +108,16 @@ impl<K: Record + Hash + Eq, V: Record> Keyed<K, V> {
 
     /// Takes away the value of `key`.
     pub fn remove(&mut self, key: &K) -> Option<V> {
-        let hash = self.before_change(key);
-        let entry =
-            self.segments[segment_of(hash)].find_entry(hash, |entry| entry.0 == *key).ok()?;
+        let (hash, hasher) = (self.before_change(key), self.hasher);
+        let value =
+            self.segments[segment_of(hash)].remove(hash, key, |key| hasher.hash_one(key))?;
         self.len -= 1;
-        Some(entry.remove().0.1)
+        Some(value)
     }
 
     /// Every entry, in an order that means nothing and may differ after a restore.
     pub fn iter(&self) -> impl Iterator<Item = (&K, &V)> {
-        self.segments.iter().flatten().map(|(key, value)| (key, value))
+        self.segments.iter().flat_map(Segment::entries).map(|(key, value)| (key, value))
     }
 
     /// Sets aside the entry of `key` if the checkpoint still needs it. Returns the key's hash.
@@ -122,9 +128,9 @@ impl<K: Record + Hash + Eq, V: Record> Keyed<K, V> {
         if let Some(saving) = &mut self.saving
             && segment >= saving.next
             && saving.changed[segment].insert(key.clone())
-            && let Some(entry) = self.segments[segment].find(hash, |entry| entry.0 == *key)
+            && let Some(position) = self.segments[segment].find(hash, key)
         {
-            encode(entry, &mut saving.set_aside);
+            encode(&self.segments[segment].entries()[position], &mut saving.set_aside);
         }
         hash
     }
@@ -144,8 +150,10 @@ impl<K: Record + Hash + Eq, V: Record> Keyed<K, V> {
         while saving.next < SEGMENTS && entries.len() < enough {
             let none = HashSet::with_hasher(self.hasher);
             let changed = std::mem::replace(&mut saving.changed[saving.next], none);
-            let unchanged =
-                self.segments[saving.next].iter().filter(|(key, _)| !changed.contains(key));
+            let unchanged = self.segments[saving.next]
+                .entries()
+                .iter()
+                .filter(|(key, _)| !changed.contains(key));
             unchanged.for_each(|entry| encode(entry, entries));
             saving.next += 1;
         }

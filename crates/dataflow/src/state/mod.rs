@@ -5,6 +5,7 @@
 //! on keeps the old value of any key that changes before it has been saved. The job never waits.
 
 mod keyed;
+mod segment;
 
 use std::hash::Hash;
 use std::io;

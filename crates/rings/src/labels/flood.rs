@@ -35,6 +35,11 @@ impl Floods {
         Some((id, ring, rank))
     }
 
+    /// The accounts that will be popped first.
+    pub fn upcoming(&self) -> impl Iterator<Item = u64> {
+        self.0.values().flat_map(|queued| queued.iter().rev().map(|queued| queued.0))
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

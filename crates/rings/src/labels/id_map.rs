@@ -102,6 +102,16 @@ impl<V: Value> IdMap<V> {
         }
     }
 
+    /// Brings the entries into the cache, unless they are a long directory.
+    pub fn touch(&self) {
+        touch(&self.0[..self.0.len().min(48)]);
+    }
+
+    /// The key of the page that would hold `id`, if there are pages.
+    pub fn page_key(&self, owner: u64, id: u64) -> Option<(u64, u64)> {
+        self.is_paged().then(|| (owner, self.0[self.page_of(id)].id()))
+    }
+
     fn is_paged(&self) -> bool {
         self.0.first().is_some_and(|entry| entry.value == V::default())
     }
@@ -119,6 +129,12 @@ impl<V: Value> IdMap<V> {
         insert_at(&mut self.0, position + 1, Entry::new(upper[0].id(), V::default()));
         pages.insert((owner, upper[0].id()), upper);
     }
+}
+
+/// Reads one byte from each cache line.
+pub fn touch<V>(entries: &[Entry<V>]) {
+    let lines = entries.iter().step_by(64 / size_of::<Entry<V>>()).chain(entries.last());
+    std::hint::black_box(lines.fold(0, |sum, entry| sum ^ entry.id[7]));
 }
 
 fn update_page<V: Value>(page: &mut Page<V>, id: u64, change: impl FnOnce(V) -> V) {

@@ -140,6 +140,19 @@ impl Message {
         }
     }
 
+    /// A neighbour whose link the account will probably look at, if it will look at any.
+    pub fn neighbour(&self) -> Option<u64> {
+        match *self {
+            Self::Change { from, .. }
+            | Self::Linked { from, .. }
+            | Self::Unlinked { from, .. }
+            | Self::Rank { from, .. }
+            | Self::Label { from, .. } => Some(from),
+            Self::Attach { parent, .. } => Some(parent),
+            _ => None,
+        }
+    }
+
     /// The account that this message is for, if it is for one.
     pub fn account(&self) -> Option<u64> {
         match *self {

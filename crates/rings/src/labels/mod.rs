@@ -42,6 +42,7 @@ mod small_ring;
 mod solve;
 mod stage;
 mod tables;
+mod warm;
 mod worker;
 
 pub use limits::Limits;

@@ -14,6 +14,7 @@ use super::limits::Limits;
 use super::message::Message;
 use super::stage::Stage;
 use super::tables::Store;
+use super::warm::TOGETHER;
 use super::worker::{Work, Worker};
 
 /// An epoch, and the iteration that numbers one of its stages.
@@ -145,10 +146,14 @@ fn run(worker: &mut Worker<'_>, stage: Stage, batches: &mut VecDeque<Vec<Message
     while effort < worker.limits.step {
         if let Some(batch) = batches.pop_front() {
             effort += batch.len();
-            batch.into_iter().for_each(|message| worker.handle(message));
+            let mut messages = batch.into_iter();
+            while messages.len() > 0 {
+                worker.warm_messages(&messages.as_slice()[..messages.len().min(TOGETHER)]);
+                messages.by_ref().take(TOGETHER).for_each(|message| worker.handle(message));
+            }
         } else if !worker.to_self.is_empty() {
             batches.push_back(std::mem::take(&mut worker.to_self));
-        } else if let Some(more) = worker.do_chore(stage) {
+        } else if let Some(more) = worker.do_chores(stage) {
             effort += more;
         } else {
             return false;

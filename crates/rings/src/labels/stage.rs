@@ -4,8 +4,9 @@
 //! over on every worker, and one in which no worker has anything to do is skipped. An ordinary
 //! epoch takes one pass through the stages. The initial graph takes many, a part at a time.
 
-use super::account::{Label, Piece, Place};
+use super::account::{Label, Origin, Piece, Place};
 use super::gather::Fate;
+use super::warm::TOGETHER;
 use super::worker::Worker;
 
 /// The outermost loop's iteration counts stages, pass after pass.
@@ -64,8 +65,40 @@ impl Worker<'_> {
         }
     }
 
-    /// Does one chore and returns how much work it was, unless there is none that can be done now.
-    pub fn do_chore(&mut self, stage: Stage) -> Option<usize> {
+    /// Does a few chores and returns how much work they were, unless none can be done now.
+    pub fn do_chores(&mut self, stage: Stage) -> Option<usize> {
+        let work = &self.work;
+        match stage {
+            Stage::Solve => {
+                let pieces = work.unsolved.iter().rev().take(TOGETHER).map(|(piece, _)| piece);
+                self.warm_small_rings(
+                    pieces.filter(|piece| piece.origin == Origin::SmallRing).map(|piece| piece.id),
+                );
+            }
+            Stage::Flood => self.warm_accounts(work.floods.upcoming().map(|id| (id, Some(0)))),
+            Stage::Count => {
+                let ids = work
+                    .moving
+                    .iter()
+                    .rev()
+                    .map(|moving| moving.0)
+                    .chain(work.moving_in.iter().rev().copied());
+                self.warm_accounts(ids.map(|id| (id, None)));
+            }
+            Stage::Loosen | Stage::Name => {}
+        }
+        let mut effort = self.do_chore(stage)?;
+        for _ in 1..TOGETHER {
+            let Some(more) = (effort < self.limits.step).then(|| self.do_chore(stage)).flatten()
+            else {
+                break;
+            };
+            effort += more;
+        }
+        Some(effort)
+    }
+
+    fn do_chore(&mut self, stage: Stage) -> Option<usize> {
         match stage {
             Stage::Loosen => match self.work.waking.pop() {
                 Some(id) if matches!(self.place(id), Place::Dormant) => self.lose(id, None),

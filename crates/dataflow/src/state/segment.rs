@@ -1,0 +1,62 @@
+//! One small part of a keyed state: its entries end to end, and a hash table of their positions.
+//!
+//! A hash table is on average over a third empty. Here what stands empty is four-byte positions
+//! and not whole entries, which at 400 million accounts saves about 8 GB.
+
+use hashbrown::HashTable;
+
+pub(super) struct Segment<K, V> {
+    positions: HashTable<u32>,
+    entries: Vec<(K, V)>,
+}
+
+impl<K: Eq, V> Segment<K, V> {
+    pub fn new() -> Self {
+        Self { positions: HashTable::new(), entries: Vec::new() }
+    }
+
+    pub fn entries(&self) -> &[(K, V)] {
+        &self.entries
+    }
+
+    #[inline]
+    pub fn find(&self, hash: u64, key: &K) -> Option<usize> {
+        let position = self.positions.find(hash, |&at| self.entries[at as usize].0 == *key)?;
+        Some(*position as usize)
+    }
+
+    #[inline]
+    pub fn value_mut(&mut self, position: usize) -> &mut V {
+        &mut self.entries[position].1
+    }
+
+    /// Adds a key that is not here, and returns its position.
+    pub fn push(&mut self, hash: u64, entry: (K, V), hash_of: impl Fn(&K) -> u64) -> usize {
+        let position = self.entries.len();
+        if position == self.entries.capacity() {
+            // Doubling would waste what the layout saves. A segment is small, so copying is brief.
+            self.entries.reserve_exact(1 + position / 8);
+        }
+        self.entries.push(entry);
+        let short = u32::try_from(position).expect("a worker holds fewer than 2^40 keys");
+        self.positions.insert_unique(hash, short, |&at| hash_of(&self.entries[at as usize].0));
+        position
+    }
+
+    /// Removes a key. The last entry takes its place.
+    pub fn remove(&mut self, hash: u64, key: &K, hash_of: impl Fn(&K) -> u64) -> Option<V> {
+        let found = self.positions.find_entry(hash, |&at| self.entries[at as usize].0 == *key);
+        let (position, _) = found.ok()?.remove();
+        let (_, value) = self.entries.swap_remove(position as usize);
+        let last = self.entries.len();
+        if let Some((moved, _)) = self.entries.get(position as usize) {
+            let stale = self.positions.find_mut(hash_of(moved), |&at| at as usize == last);
+            *stale.expect("every entry has a position") = position;
+        }
+        if last * 4 + 16 < self.entries.capacity() {
+            self.entries.shrink_to(last * 2);
+            self.positions.shrink_to(last * 2, |&at| hash_of(&self.entries[at as usize].0));
+        }
+        Some(value)
+    }
+}
