@@ -95,9 +95,11 @@ pub enum Origin {
 }
 
 impl Link {
-    /// A link with no rank noted.
-    pub fn new(sum: i8) -> Self {
-        Self { sum, rank: 0 }
+    /// A rank is noted only on a link that exists.
+    pub fn new(sum: i8, rank: Option<u32>) -> Self {
+        let rank =
+            rank.filter(|_| sum > 0).and_then(|rank| u8::try_from(rank).ok()?.checked_add(1));
+        Self { sum, rank: rank.unwrap_or(0) }
     }
 
     pub fn exists(self) -> bool {
@@ -106,14 +108,6 @@ impl Link {
 
     pub fn rank(self) -> Option<u32> {
         u32::from(self.rank).checked_sub(1)
-    }
-
-    pub fn with_sum(self, sum: i8) -> Self {
-        Self { sum, ..self }
-    }
-
-    pub fn with_rank(self, rank: u32) -> Self {
-        Self { rank: u8::try_from(u64::from(rank) + 1).unwrap_or(0), ..self }
     }
 }
 

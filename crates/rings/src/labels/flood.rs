@@ -85,7 +85,7 @@ impl Worker<'_> {
             Place::Held(hold) => return self.send(self.label_message(id, &hold, from)),
             place => unreachable!("account {id} is {place:?}, yet linked to a large ring"),
         };
-        self.note_rank(id, from, rank);
+        self.note_rank(id, from, Some(rank));
         if is_better {
             self.take_label(id, ring, weight, from, below);
         }

@@ -57,7 +57,6 @@ impl LargeRing {
 impl Worker<'_> {
     /// Applies all of one epoch's tallies to a ring.
     pub(super) fn name(&mut self, handle: Handle, tallies: &[Tally]) {
-        let keeps_history = self.keeps_history();
         let ring = self.tables.large_rings.get_or_insert_with(handle, LargeRing::default);
         let (old, old_digest) = (ring.summary, ring.digest());
         tallies.iter().for_each(|tally| ring.add(tally));
@@ -75,7 +74,7 @@ impl Worker<'_> {
         } else if new.size <= (self.limits.small_ring / 2) as u64 {
             self.tables.shrunken.insert(ring.anchor, ());
         }
-        if old.size > 0 && keeps_history {
+        if old.size > 0 {
             self.tables.old_summaries.push(self.epoch, (handle, old));
         }
         if old.size > 0 && new.size > 0 && old.name != new.name {

@@ -37,10 +37,11 @@ impl Worker<'_> {
 
     /// At the other end, when the link has come.
     pub(super) fn linked(&mut self, id: u64, keeper: u64, theirs: Standing) {
+        let has_fallen = self.work.fallen.contains(&keeper);
         let rank = |place| match (place, theirs) {
             // A rank in another ring says nothing about who is whose descendant.
             (Place::Held(hold), Standing::Held { ring, .. }) if ring != hold.ring => None,
-            (_, Standing::Held { rank, .. }) => Some(rank),
+            (_, Standing::Held { rank, .. }) if !has_fallen => Some(rank),
             _ => None,
         };
         let (place, came) = self.add_to_sum(id, keeper, 1, rank);
@@ -48,14 +49,14 @@ impl Worker<'_> {
             self.report_link(id, place, keeper, 1);
         }
         match (place, theirs) {
-            (Place::Held(hold), Standing::Held { ring, .. }) if ring != hold.ring => {}
-            (Place::Held(hold), Standing::Held { rank, .. })
-                if hold.rank >= rank.saturating_add(*SLACK) => {}
+            // Only a lower rank is of use to a keeper that is held, and only in its own ring.
+            (Place::Held(hold), Standing::Held { ring, rank, .. })
+                if ring != hold.ring || rank <= hold.rank => {}
             (Place::Held(hold), _) => {
                 self.send(Message::Rank { to: keeper, from: id, rank: hold.rank })
             }
             // The keeper may have noted this account's rank, and missed its fall.
-            (Place::Lost { .. } | Place::Adrift, Standing::Held { .. }) => {
+            (Place::Lost { .. } | Place::Adrift, _) => {
                 let standing = self.standing(id, place);
                 self.send(Message::Meet { to: keeper, from: id, standing });
             }
@@ -101,8 +102,8 @@ impl Worker<'_> {
         delta: i8,
         rank: impl FnOnce(Place) -> Option<u32>,
     ) -> (Place, bool) {
-        let tables = &mut self.tables;
-        let place = if self.epoch.0 == 0 { Place::Dormant } else { Place::Alone };
+        let (loading, tables) = (self.is_loading(), &mut self.tables);
+        let place = if loading { Place::Dormant } else { Place::Alone };
         let account =
             tables.accounts.get_or_insert_with(id, || Account { place, ..Account::default() });
         let (place, mut came_or_went) = (account.place, false);
@@ -117,13 +118,7 @@ impl Worker<'_> {
             if new != i64::from(sum) {
                 tables.excess.insert((id, neighbour), new - i64::from(sum));
             }
-            match (old > 0, new > 0) {
-                (true, true) => link.with_sum(sum),
-                (false, true) => {
-                    rank(place).map_or(Link::new(sum), |rank| Link::new(sum).with_rank(rank))
-                }
-                (_, false) => Link::new(sum),
-            }
+            Link::new(sum, if old > 0 { link.rank() } else { rank(place) })
         });
         if account.links.is_empty() && matches!(place, Place::Alone) {
             tables.accounts.remove(&id);
@@ -131,5 +126,3 @@ impl Worker<'_> {
         (place, came_or_went)
     }
 }
-static SLACK: std::sync::LazyLock<u32> =
-    std::sync::LazyLock::new(|| std::env::var("SLACK").map_or(1000, |v| v.parse().unwrap()));

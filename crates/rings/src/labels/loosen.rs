@@ -32,6 +32,9 @@ impl Worker<'_> {
 
     /// The account `id`, which is at `place`, hears where a neighbour stands.
     pub(super) fn meet(&mut self, id: u64, place: Place, neighbour: u64, theirs: Standing) {
+        if theirs.has_fallen() && !self.is_loading() {
+            self.hear_of_fall(id, neighbour);
+        }
         if let Some(mine) = place.piece(id) {
             return match (theirs, theirs.piece()) {
                 (_, Some(piece)) => self.unite(mine, piece),
@@ -50,15 +53,14 @@ impl Worker<'_> {
 
     fn meet_while_held(&mut self, id: u64, hold: Hold, neighbour: u64, theirs: Standing) {
         match theirs {
-            Standing::Held { ring, .. } if ring == hold.ring => {}
+            Standing::Held { ring, rank, .. } if ring == hold.ring => {
+                self.climb(id, hold, neighbour, rank, super::ranks::K.1)
+            }
             Standing::Held { ring, weight, .. } => self.bridge(id, hold, neighbour, ring, weight),
             Standing::Dissolved { ring, .. } if ring == hold.ring => self.lose(id, Some(theirs)),
             _ => {
                 if let Some(piece) = theirs.piece() {
                     self.offer(piece, neighbour, id, self.standing(id, Place::Held(hold)));
-                }
-                if !matches!(theirs, Standing::Small(_)) {
-                    self.work.fallen.insert(neighbour);
                 }
                 if hold.parent == neighbour {
                     self.orphan(id, hold, Some(theirs));

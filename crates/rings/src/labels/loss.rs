@@ -49,7 +49,7 @@ impl Worker<'_> {
     /// loss has gone. If the loss may have become wide it starts a piece of its own, to share the
     /// load. If it is surely too much to gather, the account goes adrift.
     fn standing_when_lost(&self, id: u64, cause: Option<Standing>) -> Standing {
-        let (degree, loading) = (self.degree(id), self.epoch.0 == 0);
+        let (degree, loading) = (self.degree(id), self.is_loading());
         if degree >= self.limits.piece || (self.work.allowance == 0 && !loading) {
             return Standing::Adrift;
         }

@@ -20,7 +20,7 @@ pub enum Message {
     Unlinked { to: u64, from: u64, small: bool },
     /// News of a neighbour.
     Meet { to: u64, from: u64, standing: Standing },
-    /// A neighbour's rank, after a new link or in the next stage after a new place.
+    /// A neighbour's rank, after a new link or a new place.
     Rank { to: u64, from: u64, rank: u32 },
     /// The ring that this account is held in should be gathered whole.
     Dissolve { to: u64 },
@@ -147,8 +147,8 @@ impl Message {
             | Self::Linked { from, .. }
             | Self::Unlinked { from, .. }
             | Self::Rank { from, .. }
+            | Self::Meet { from, .. }
             | Self::Label { from, .. } => Some(from),
-            Self::Attach { parent, .. } => Some(parent),
             _ => None,
         }
     }
@@ -180,6 +180,11 @@ impl Message {
 }
 
 impl Standing {
+    /// Whether the account has stopped being held in this epoch, or may have.
+    pub fn has_fallen(&self) -> bool {
+        matches!(self, Self::Lost { .. } | Self::Dissolved { .. } | Self::Adrift)
+    }
+
     /// The piece that the account belongs to, if it is loose.
     pub fn piece(&self) -> Option<Piece> {
         match *self {

@@ -28,7 +28,7 @@ impl Worker<'_> {
             Place::Held(Hold { flooding: Some(_), .. }) => None,
             old => old.label(id),
         }?;
-        if self.keeps_history() {
+        if !self.is_loading() {
             self.tables.old_labels.push(self.epoch, (id, label));
         }
         Some(label)

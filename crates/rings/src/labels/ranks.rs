@@ -4,12 +4,13 @@
 //! its neighbours' ranks on its links. If the one that it picks has just been lost, word of that is
 //! on its way, and it picks again.
 //!
-//! The invariant: a noted rank is never below the neighbour's real one, unless that neighbour has
-//! fallen in this epoch. It holds because a rank is set only when an account is placed or takes a
-//! label, and then every neighbour is told.
+//! The invariant: between epochs, no noted rank is below the neighbour's real one. A rank changes
+//! only when its account falls, which makes every neighbour drop its note, or takes a label, which
+//! makes every neighbour replace it. A missing note is safe, so an account that has been placed
+//! does not hold up its epoch to tell its neighbours: it greets them at the start of the next.
 
 use super::account::{Hold, Link, Place};
-use super::message::Standing;
+use super::message::{Message, Standing};
 use super::worker::Worker;
 
 /// How many of a hub's links are compared after the first that would do.
@@ -28,21 +29,86 @@ impl Worker<'_> {
     /// The held account `id` has no parent any more. `cause` is the parent's standing, if it was
     /// the parent that fell and not the link.
     pub(super) fn orphan(&mut self, id: u64, hold: Hold, cause: Option<Standing>) {
-        let lower = self.links(id, 0).filter_map(|(neighbour, link)| {
-            let rank = link.rank().filter(|&rank| rank < hold.rank)?;
-            (!self.work.fallen.contains(&neighbour)).then_some((rank, neighbour))
-        });
+        let ranks =
+            self.links(id, 0).filter_map(|(neighbour, link)| Some((link.rank()?, neighbour)));
+        let lower = ranks.filter(|&(rank, _)| rank < hold.rank);
         match lower.take(SECOND_THOUGHTS).min() {
-            Some((_, parent)) => _ = self.set_place(id, Place::Held(Hold { parent, ..hold })),
+            Some((rank, parent)) => {
+                let low = rank_below(rank, self.degree(id));
+                let rank = if low + K.0 <= hold.rank {
+                    if K.3 > 0 {
+                        self.greet_later(id);
+                    }
+                    low
+                } else {
+                    hold.rank
+                };
+                self.set_place(id, Place::Held(Hold { parent, rank, ..hold }));
+            }
             None => self.lose(id, cause),
         }
     }
 
+    /// An account has been placed, and owes its neighbours its rank.
+    pub(super) fn greet_later(&mut self, id: u64) {
+        // The initial graph has later passes, and would leave too much for epoch 1.
+        if self.is_loading() {
+            self.work.greeting.push(id);
+        } else {
+            self.tables.placed.push(self.epoch, id);
+        }
+    }
+
+    /// Tells an account's neighbours its rank. Returns how much work that was.
+    pub(super) fn greet(&mut self, id: u64) -> usize {
+        let Place::Held(Hold { rank, .. }) = self.place(id) else { return 1 };
+        let mut neighbours = std::mem::take(&mut self.work.neighbours);
+        neighbours.extend(self.neighbours(id, 0));
+        let effort = 1 + neighbours.len();
+        neighbours.drain(..).for_each(|to| self.send(Message::Rank { to, from: id, rank }));
+        self.work.neighbours = neighbours;
+        effort
+    }
+
+    /// A rank may have been overtaken on its way by the news of its account's fall.
+    pub(super) fn hear_rank(&mut self, id: u64, neighbour: u64, rank: u32) {
+        if !self.work.fallen.contains(&neighbour) {
+            self.note_rank(id, neighbour, Some(rank));
+            if let Place::Held(hold) = self.place(id) {
+                self.climb(id, hold, neighbour, rank, K.2);
+            }
+        }
+    }
+
+    pub(super) fn climb(&mut self, id: u64, hold: Hold, parent: u64, rank: u32, gain: u32) {
+        if rank + gain >= hold.rank {
+            return;
+        }
+        let rank = rank_below(rank, self.degree(id));
+        if rank + gain <= hold.rank
+            && self.links(id, parent).next().is_some_and(|l| l.0 == parent && l.1.rank().is_some())
+        {
+            self.set_place(id, Place::Held(Hold { parent, rank, ..hold }));
+            if K.3 > 0 {
+                self.greet_later(id);
+            }
+        }
+    }
+
+    pub(super) fn hear_of_fall(&mut self, id: u64, neighbour: u64) {
+        self.work.fallen.insert(neighbour);
+        self.note_rank(id, neighbour, None);
+    }
+
     /// Notes a neighbour's rank, if the link exists.
-    pub(super) fn note_rank(&mut self, id: u64, neighbour: u64, rank: u32) {
+    pub(super) fn note_rank(&mut self, id: u64, neighbour: u64, rank: Option<u32>) {
         if let Some(account) = self.tables.accounts.get_mut(&id) {
-            let note = |link: Link| if link.exists() { link.with_rank(rank) } else { link };
+            let note = |link: Link| Link::new(link.sum, rank);
             account.links.update(id, self.tables.link_pages, self.limits.page, neighbour, note);
         }
     }
 }
+pub static K: std::sync::LazyLock<(u32, u32, u32, u32)> = std::sync::LazyLock::new(|| {
+    let v: Vec<u32> = std::env::var("K").unwrap().split(",").map(|v| v.parse().unwrap()).collect();
+    (v[0], v[1], v[2], v[3])
+});

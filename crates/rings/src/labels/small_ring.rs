@@ -19,7 +19,7 @@ impl Worker<'_> {
     pub(super) fn keep(&mut self, name: u64, ring: Option<SmallRing>) {
         let now: &[u64] = ring.as_ref().map_or(&[], |ring| &ring.members);
         let before: &[u64] = self.tables.small_rings.get(&name).map_or(&[], |ring| &ring.members);
-        if self.keeps_history() && now != before {
+        if !self.is_loading() && now != before {
             let mut crossed = |these: &[u64], but_not: &[u64]| {
                 for &account in these.iter().filter(|id| but_not.binary_search(id).is_err()) {
                     self.tables.crossings.push(self.epoch, (name, account));

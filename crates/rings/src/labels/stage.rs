@@ -38,7 +38,8 @@ impl Worker<'_> {
         let work = &self.work;
         match stage {
             Stage::Loosen => {
-                self.epoch.0 == 0 && work.dormant.as_ref().is_none_or(|ids| !ids.is_empty())
+                let any_dormant = work.dormant.as_ref().is_none_or(|ids| !ids.is_empty());
+                !work.greeting.is_empty() || (self.is_loading() && any_dormant)
             }
             Stage::Solve => !work.gatherings.is_empty() || !work.adrift.is_empty(),
             Stage::Flood => !work.bridges.is_empty() || !work.floods.is_empty(),
@@ -85,7 +86,10 @@ impl Worker<'_> {
                     .chain(work.moving_in.iter().rev().copied());
                 self.warm_accounts(ids.map(|id| (id, None)));
             }
-            Stage::Loosen | Stage::Name => {}
+            Stage::Loosen => {
+                self.warm_accounts(work.greeting.iter().rev().map(|&id| (id, Some(0))))
+            }
+            Stage::Name => {}
         }
         let mut effort = self.do_chore(stage)?;
         for _ in 1..TOGETHER {
@@ -103,7 +107,14 @@ impl Worker<'_> {
             Stage::Loosen => match self.work.waking.pop() {
                 Some(id) if matches!(self.place(id), Place::Dormant) => self.lose(id, None),
                 Some(_) => {}
-                None => return self.broadcast(stage),
+                None => {
+                    return self
+                        .work
+                        .greeting
+                        .pop()
+                        .map(|id| self.greet(id))
+                        .or_else(|| self.broadcast(stage));
+                }
             },
             Stage::Solve => match (self.work.unsolved.pop(), self.work.adrift.last()) {
                 (Some((piece, facts)), _) => return Some(self.solve(piece, facts)),
@@ -151,6 +162,5 @@ impl Worker<'_> {
         }
         dormant.shrink_to_fit();
         self.work.dormant = Some(dormant);
-        self.work.fallen.clear();
     }
 }

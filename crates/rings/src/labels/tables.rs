@@ -28,6 +28,8 @@ pub struct Tables<'a> {
     pub member_pages: &'a mut Pages<bool>,
     /// The anchors of large rings that the next epoch should dissolve.
     pub shrunken: &'a mut Keyed<u64, ()>,
+    /// Accounts that the next epoch should have greet their neighbours.
+    pub placed: Log<'a, u64>,
     pub handles_made: &'a mut Keyed<(), u64>,
 
     pub newest_epoch: &'a mut Keyed<(), Epoch>,
@@ -56,6 +58,7 @@ pub struct Store {
     shares: State<Handle, Share>,
     member_pages: State<(u64, u64), Page<bool>>,
     shrunken: State<u64, ()>,
+    placed: Logged<u64>,
     handles_made: State<(), u64>,
     newest_epoch: State<(), Epoch>,
     old_labels: Logged<(u64, Label)>,
@@ -79,6 +82,7 @@ impl Store {
             shares: scope.keyed("shares"),
             member_pages: scope.keyed("member pages"),
             shrunken: scope.keyed("shrunken"),
+            placed: scope.keyed("placed"),
             handles_made: scope.keyed("handles made"),
             newest_epoch: scope.keyed("newest epoch"),
             old_labels: scope.keyed("old labels"),
@@ -103,6 +107,7 @@ impl Store {
             shares: &mut self.shares.lock(),
             member_pages: &mut self.member_pages.lock(),
             shrunken: &mut self.shrunken.lock(),
+            placed: Log::new(&mut self.placed.lock()),
             handles_made: &mut self.handles_made.lock(),
             newest_epoch: &mut self.newest_epoch.lock(),
             old_labels: Log::new(&mut self.old_labels.lock()),

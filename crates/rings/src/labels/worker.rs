@@ -31,6 +31,8 @@ pub struct Worker<'a> {
 /// A worker's notes on the epoch under way. None outlasts it.
 pub struct Work {
     // Loosening.
+    /// Accounts that have yet to tell their neighbours their ranks.
+    pub greeting: Vec<u64>,
     /// Accounts, on any worker, that are known here to be held no longer.
     pub fallen: HashSet<u64, SecretHasher>,
     /// By the id of the piece.
@@ -74,6 +76,7 @@ pub struct Work {
 impl Work {
     pub fn new(hasher: SecretHasher) -> Self {
         Self {
+            greeting: Vec::new(),
             fallen: HashSet::with_hasher(hasher),
             gatherings: HashMap::with_hasher(hasher),
             unannounced: Vec::new(),
@@ -102,6 +105,10 @@ impl Worker<'_> {
     pub fn begin_epoch(&mut self) {
         *self.work = Work::new(self.hasher);
         self.tables.advance_history(self.epoch);
+        if let Some(last) = self.epoch.0.checked_sub(1).map(Epoch) {
+            self.work.greeting.extend(self.tables.placed.rows(last));
+            self.tables.placed.forget(last);
+        }
         let anchors: Vec<u64> = self.tables.shrunken.iter().map(|(&anchor, ())| anchor).collect();
         for to in anchors {
             self.tables.shrunken.remove(&to);
@@ -116,7 +123,7 @@ impl Worker<'_> {
             Message::Linked { to, from, standing } => self.linked(to, from, standing),
             Message::Unlinked { to, from, small } => self.unlinked(to, from, small),
             Message::Meet { to, from, standing } => self.meet(to, self.place(to), from, standing),
-            Message::Rank { to, from, rank } => self.note_rank(to, from, rank),
+            Message::Rank { to, from, rank } => self.hear_rank(to, from, rank),
             Message::Dissolve { to } => self.dissolve(to),
             Message::Gather { piece, fact } => self.gather(piece, fact),
             Message::Unite { low, high } => self.give_way(low, high),
@@ -186,8 +193,8 @@ impl Worker<'_> {
         Handle(*made * u64::from(self.router.workers()) + u64::from(self.id.0))
     }
 
-    /// Nobody can ask about the time before the initial graph.
-    pub(super) fn keeps_history(&self) -> bool {
-        self.epoch.0 > 0
+    /// Whether this is the initial graph. Nothing came before it, so it needs no history.
+    pub(super) fn is_loading(&self) -> bool {
+        self.epoch.0 == 0
     }
 }
