@@ -53,9 +53,7 @@ impl Worker<'_> {
 
     fn meet_while_held(&mut self, id: u64, hold: Hold, neighbour: u64, theirs: Standing) {
         match theirs {
-            Standing::Held { ring, rank, .. } if ring == hold.ring => {
-                self.climb(id, hold, neighbour, rank, super::ranks::K.1)
-            }
+            Standing::Held { ring, .. } if ring == hold.ring => {}
             Standing::Held { ring, weight, .. } => self.bridge(id, hold, neighbour, ring, weight),
             Standing::Dissolved { ring, .. } if ring == hold.ring => self.lose(id, Some(theirs)),
             _ => {

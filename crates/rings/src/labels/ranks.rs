@@ -4,7 +4,7 @@
 //! its neighbours' ranks on its links. If the one that it picks has just been lost, word of that is
 //! on its way, and it picks again.
 //!
-//! The invariant: between epochs, no noted rank is below the neighbour's real one. A rank changes
+//! The invariant: between epochs, no noted rank is below the neighbour's real one. A rank rises
 //! only when its account falls, which makes every neighbour drop its note, or takes a label, which
 //! makes every neighbour replace it. A missing note is safe, so an account that has been placed
 //! does not hold up its epoch to tell its neighbours: it greets them at the start of the next.
@@ -32,24 +32,18 @@ impl Worker<'_> {
         let ranks =
             self.links(id, 0).filter_map(|(neighbour, link)| Some((link.rank()?, neighbour)));
         let lower = ranks.filter(|&(rank, _)| rank < hold.rank);
-        match lower.take(SECOND_THOUGHTS).min() {
-            Some((rank, parent)) => {
-                let low = rank_below(rank, self.degree(id));
-                let rank = if low + K.0 <= hold.rank {
-                    if K.3 > 0 {
-                        self.greet_later(id);
-                    }
-                    low
-                } else {
-                    hold.rank
-                };
-                self.set_place(id, Place::Held(Hold { parent, rank, ..hold }));
-            }
-            None => self.lose(id, cause),
+        let Some((rank, parent)) = lower.take(SECOND_THOUGHTS).min() else {
+            return self.lose(id, cause);
+        };
+        // If ranks only ever rose, hubs would in time be left with no neighbour of lower rank.
+        let rank = rank_below(rank, self.degree(id)).min(hold.rank);
+        self.set_place(id, Place::Held(Hold { parent, rank, ..hold }));
+        if rank < hold.rank {
+            self.greet_later(id);
         }
     }
 
-    /// An account has been placed, and owes its neighbours its rank.
+    /// An account has a new rank, which its neighbours would like to know.
     pub(super) fn greet_later(&mut self, id: u64) {
         // The initial graph has later passes, and would leave too much for epoch 1.
         if self.is_loading() {
@@ -74,24 +68,6 @@ impl Worker<'_> {
     pub(super) fn hear_rank(&mut self, id: u64, neighbour: u64, rank: u32) {
         if !self.work.fallen.contains(&neighbour) {
             self.note_rank(id, neighbour, Some(rank));
-            if let Place::Held(hold) = self.place(id) {
-                self.climb(id, hold, neighbour, rank, K.2);
-            }
-        }
-    }
-
-    pub(super) fn climb(&mut self, id: u64, hold: Hold, parent: u64, rank: u32, gain: u32) {
-        if rank + gain >= hold.rank {
-            return;
-        }
-        let rank = rank_below(rank, self.degree(id));
-        if rank + gain <= hold.rank
-            && self.links(id, parent).next().is_some_and(|l| l.0 == parent && l.1.rank().is_some())
-        {
-            self.set_place(id, Place::Held(Hold { parent, rank, ..hold }));
-            if K.3 > 0 {
-                self.greet_later(id);
-            }
         }
     }
 
@@ -108,7 +84,3 @@ impl Worker<'_> {
         }
     }
 }
-pub static K: std::sync::LazyLock<(u32, u32, u32, u32)> = std::sync::LazyLock::new(|| {
-    let v: Vec<u32> = std::env::var("K").unwrap().split(",").map(|v| v.parse().unwrap()).collect();
-    (v[0], v[1], v[2], v[3])
-});

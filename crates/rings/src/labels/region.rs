@@ -160,7 +160,7 @@ impl Region {
         self.by_part.extend(everyone);
         self.by_part.sort_by_key(|&member| firsts[member as usize]);
         self.links.sort_by_key(|link| firsts[link.0.0 as usize]);
-        self.offers.sort_by_key(|offer| (firsts[offer.0 as usize], offer.0));
+        self.offers.sort_by_key(|offer| firsts[offer.0 as usize]);
         self.positions.resize(firsts.len(), 0);
         for part in self.by_part.chunk_by(|&a, &b| firsts[a as usize] == firsts[b as usize]) {
             (0..).zip(part).for_each(|(at, &member)| self.positions[member as usize] = at);

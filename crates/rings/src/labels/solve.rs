@@ -29,7 +29,6 @@ struct Node {
     /// Whether it must pass its label on, to a lighter ring.
     floods: bool,
     settled: bool,
-    floor: u32,
 }
 
 /// A place in a tree that is open to the member at `position` of a part. Lowest rank first.
@@ -118,22 +117,6 @@ impl Worker<'_> {
         let best = offers.max_by_key(|offer| offer.ring.priority(offer.weight));
         let (ring, weight) = best.map(|offer| (offer.ring, offer.weight)).expect("it has offers");
         let mut tree = Tree::new(region, part);
-        static K: std::sync::LazyLock<(usize, u32)> = std::sync::LazyLock::new(|| {
-            (
-                std::env::var("MINOFFERS").map_or(1000000, |v| v.parse().unwrap()),
-                std::env::var("MOST").map_or(0, |v| v.parse().unwrap()),
-            )
-        });
-        for own in part.offers.chunk_by(|a, b| a.0 == b.0).filter(|own| own.len() >= K.0) {
-            let mut ranks: Vec<_> =
-                own.iter().filter(|o| o.1.ring == ring).map(|o| (o.1.rank, o.1.parent)).collect();
-            ranks.sort();
-            ranks.dedup();
-            if ranks.len() >= K.0 {
-                tree.nodes[region.positions[own[0].0 as usize] as usize].floor =
-                    ranks[1].0.min(ranks[0].0 + K.1) + 1;
-            }
-        }
         for &(member, offer) in part.offers {
             let position = region.positions[member as usize];
             if offer.ring == ring {
@@ -189,13 +172,8 @@ impl Tree {
         let pairs = part.links.iter().flat_map(|&((a, b), _)| [(at(a), at(b)), (at(b), at(a))]);
         let mut links: Vec<_> = pairs.collect();
         links.sort_unstable();
-        let node = |&member| Node {
-            id: region.id(member),
-            degree: 0,
-            floods: false,
-            settled: false,
-            floor: 0,
-        };
+        let node =
+            |&member| Node { id: region.id(member), degree: 0, floods: false, settled: false };
         let mut nodes: Vec<Node> = part.members.iter().map(node).collect();
         let ends =
             links.iter().map(|link| link.0).chain(part.offers.iter().map(|offer| at(offer.0)));
@@ -206,7 +184,7 @@ impl Tree {
     fn open(&mut self, position: u32, parent: u64, parents_rank: u32, parents_turn: Option<usize>) {
         let node = &self.nodes[position as usize];
         if !node.settled {
-            let rank = Reverse(rank_below(parents_rank, node.degree).max(node.floor));
+            let rank = Reverse(rank_below(parents_rank, node.degree));
             self.openings.push(Opening { rank, position, parent, parents_turn });
         }
     }
