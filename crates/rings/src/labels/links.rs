@@ -21,7 +21,7 @@ pub fn first_message(change: Change) -> Option<Message> {
 impl Worker<'_> {
     /// At the keeper.
     pub(super) fn change(&mut self, id: u64, neighbour: u64, delta: i8) {
-        let (place, came_or_went) = self.add_to_sum(id, neighbour, delta, |_| None);
+        let (place, came_or_went) = self.add_to_sum(id, neighbour, delta);
         if !came_or_went {
             return;
         }
@@ -37,14 +37,10 @@ impl Worker<'_> {
 
     /// At the other end, when the link has come.
     pub(super) fn linked(&mut self, id: u64, keeper: u64, theirs: Standing) {
-        let has_fallen = self.work.fallen.contains(&keeper);
-        let rank = |place| match (place, theirs) {
-            // A rank in another ring says nothing about who is whose descendant.
-            (Place::Held(hold), Standing::Held { ring, .. }) if ring != hold.ring => None,
-            (_, Standing::Held { rank, .. }) if !has_fallen => Some(rank),
-            _ => None,
-        };
-        let (place, came) = self.add_to_sum(id, keeper, 1, rank);
+        let (place, came) = self.add_to_sum(id, keeper, 1);
+        if let Standing::Held { ring, rank, .. } = theirs {
+            self.hear_rank(id, keeper, ring, rank);
+        }
         if came && !(place.is_small() && matches!(theirs, Standing::Small(_))) {
             self.report_link(id, place, keeper, 1);
         }
@@ -53,7 +49,7 @@ impl Worker<'_> {
             (Place::Held(hold), Standing::Held { ring, rank, .. })
                 if ring != hold.ring || rank <= hold.rank => {}
             (Place::Held(hold), _) => {
-                self.send(Message::Rank { to: keeper, from: id, rank: hold.rank })
+                self.send(Message::Rank { to: keeper, from: id, ring: hold.ring, rank: hold.rank })
             }
             // The keeper may have noted this account's rank, and missed its fall.
             (Place::Lost { .. } | Place::Adrift, _) => {
@@ -67,7 +63,7 @@ impl Worker<'_> {
 
     /// At the other end, when the link has gone.
     pub(super) fn unlinked(&mut self, id: u64, keeper: u64, keeper_is_small: bool) {
-        let (place, went) = self.add_to_sum(id, keeper, -1, |_| None);
+        let (place, went) = self.add_to_sum(id, keeper, -1);
         if went && !(place.is_small() && keeper_is_small) {
             self.report_link(id, place, keeper, -1);
         }
@@ -93,15 +89,8 @@ impl Worker<'_> {
         }
     }
 
-    /// Returns the account's place, and whether the link came or went. If it came, the neighbour's
-    /// rank is noted, as `rank` gives it for that place.
-    fn add_to_sum(
-        &mut self,
-        id: u64,
-        neighbour: u64,
-        delta: i8,
-        rank: impl FnOnce(Place) -> Option<u32>,
-    ) -> (Place, bool) {
+    /// Returns the account's place, and whether the link came or went.
+    fn add_to_sum(&mut self, id: u64, neighbour: u64, delta: i8) -> (Place, bool) {
         let (loading, tables) = (self.is_loading(), &mut self.tables);
         let place = if loading { Place::Dormant } else { Place::Alone };
         let account =
@@ -118,7 +107,7 @@ impl Worker<'_> {
             if new != i64::from(sum) {
                 tables.excess.insert((id, neighbour), new - i64::from(sum));
             }
-            Link::new(sum, if old > 0 { link.rank() } else { rank(place) })
+            Link::new(sum, link.rank())
         });
         if account.links.is_empty() && matches!(place, Place::Alone) {
             tables.accounts.remove(&id);

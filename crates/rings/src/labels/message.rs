@@ -21,7 +21,7 @@ pub enum Message {
     /// News of a neighbour.
     Meet { to: u64, from: u64, standing: Standing },
     /// A neighbour's rank, after a new link or a new place.
-    Rank { to: u64, from: u64, rank: u32 },
+    Rank { to: u64, from: u64, ring: Handle, rank: u32 },
     /// The ring that this account is held in should be gathered whole.
     Dissolve { to: u64 },
     /// An account higher up the same chain has been lost into this piece.

@@ -9,7 +9,7 @@
 //! makes every neighbour replace it. A missing note is safe, so an account that has been placed
 //! does not hold up its epoch to tell its neighbours: it greets them at the start of the next.
 
-use super::account::{Hold, Link, Place};
+use super::account::{Handle, Hold, Link, Place};
 use super::message::{Message, Standing};
 use super::worker::Worker;
 
@@ -55,18 +55,20 @@ impl Worker<'_> {
 
     /// Tells an account's neighbours its rank. Returns how much work that was.
     pub(super) fn greet(&mut self, id: u64) -> usize {
-        let Place::Held(Hold { rank, .. }) = self.place(id) else { return 1 };
+        let Place::Held(Hold { ring, rank, .. }) = self.place(id) else { return 1 };
         let mut neighbours = std::mem::take(&mut self.work.neighbours);
         neighbours.extend(self.neighbours(id, 0));
         let effort = 1 + neighbours.len();
-        neighbours.drain(..).for_each(|to| self.send(Message::Rank { to, from: id, rank }));
+        neighbours.drain(..).for_each(|to| self.send(Message::Rank { to, from: id, ring, rank }));
         self.work.neighbours = neighbours;
         effort
     }
 
-    /// A rank may have been overtaken on its way by the news of its account's fall.
-    pub(super) fn hear_rank(&mut self, id: u64, neighbour: u64, rank: u32) {
-        if !self.work.fallen.contains(&neighbour) {
+    /// A rank may have been overtaken on its way by the news of its account's fall. And a rank in
+    /// another ring, heard over a new link, says nothing about who is whose descendant.
+    pub(super) fn hear_rank(&mut self, id: u64, neighbour: u64, ring: Handle, rank: u32) {
+        let is_foreign = matches!(self.place(id), Place::Held(hold) if hold.ring != ring);
+        if !is_foreign && !self.work.fallen.contains(&neighbour) {
             self.note_rank(id, neighbour, Some(rank));
         }
     }

@@ -123,7 +123,7 @@ impl Worker<'_> {
             Message::Linked { to, from, standing } => self.linked(to, from, standing),
             Message::Unlinked { to, from, small } => self.unlinked(to, from, small),
             Message::Meet { to, from, standing } => self.meet(to, self.place(to), from, standing),
-            Message::Rank { to, from, rank } => self.hear_rank(to, from, rank),
+            Message::Rank { to, from, ring, rank } => self.hear_rank(to, from, ring, rank),
             Message::Dissolve { to } => self.dissolve(to),
             Message::Gather { piece, fact } => self.gather(piece, fact),
             Message::Unite { low, high } => self.give_way(low, high),

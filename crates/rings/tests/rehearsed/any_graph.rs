@@ -70,7 +70,7 @@ fn tiny_limits(random: &mut Rng) -> Limits {
 
 /// `RINGS_SEEDS`, or a few hundred, divided by how slow the test is.
 fn seeds(slowness: u64) -> std::ops::Range<u64> {
-    let seeds = std::env::var("RINGS_SEEDS").map_or(400, |seeds| seeds.parse().unwrap());
+    let seeds = std::env::var("RINGS_SEEDS").map_or(600, |seeds| seeds.parse().unwrap());
     0..(seeds / slowness).max(1)
 }
 
