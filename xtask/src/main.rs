@@ -1,6 +1,7 @@
 //! The project's chores, run as `cargo xtask CHORE`.
 
 mod command;
+mod documents;
 mod prometheus;
 mod test;
 

@@ -15,6 +15,7 @@ const STEPS: &[Step] = &[
     ("lints", lints),
     ("tests", tests),
     ("prometheus", crate::prometheus::check),
+    ("documents", crate::documents::check),
     ("acceptance", acceptance),
     ("black-box", black_box),
 ];
