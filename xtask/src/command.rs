@@ -10,6 +10,12 @@ pub type Outcome<T = ()> = Result<T, String>;
 pub fn command(program: &str, arguments: &[&str]) -> Command {
     let mut command = Command::new(program);
     command.args(arguments).current_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join(".."));
+    // Cargo describes this package to us in the environment. Some build scripts watch those
+    // variables, so passing them on would rebuild what a plain `cargo build` has just built.
+    let ours = |name: &str| name.starts_with("CARGO_PKG_") || name.starts_with("CARGO_MANIFEST_");
+    for (name, _) in std::env::vars_os().filter(|(name, _)| name.to_str().is_some_and(ours)) {
+        command.env_remove(name);
+    }
     command
 }
 
