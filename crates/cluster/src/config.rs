@@ -76,7 +76,7 @@ impl Default for CheckpointPolicy {
         CheckpointPolicy {
             every_epochs: 120,
             every_bytes_per_node: 8 << 20,
-            replay_budget: Duration::from_secs(6),
+            replay_budget: Duration::from_secs(3),
             chunk_bytes: 4 << 20,
             bytes_per_second: 16 << 20,
         }

@@ -184,7 +184,7 @@ impl Leader {
                 .all(|other| announcer.unfinished_in(other).next() >= state.open_epoch());
         let is_cheap = replay <= SHORT_REPLAY
             || state.checkpoint().map(|sealed| sealed.cut()) != wish.checkpoint
-            || (waited >= MAX_WAIT_FOR_CHECKPOINT && replay <= cx.config.checkpoints.replay_budget);
+            || (waited >= MAX_WAIT_FOR_CHECKPOINT && replay <= schedule::LONG_REPLAY);
         waited >= cx.config.evict_after && keeps_up && is_cheap && !is_saving
     }
 

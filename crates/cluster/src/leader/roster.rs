@@ -8,7 +8,7 @@ use tidewater_progress::{Epoch, Generation};
 
 use super::Reputation;
 use super::planner::{Presence, Running, Survey, Vitals};
-use super::schedule::bulk_replay_time;
+use super::schedule::{LONG_REPLAY, bulk_replay_time};
 use crate::Holdup;
 use crate::context::Context;
 use crate::pace::Pace;
@@ -168,7 +168,7 @@ impl Roster {
         let members = |record: &GenerationRecord| -> Vec<(NodeId, &Entry)> {
             record.members.iter().map(|it| (it.node, &self.entries[it.node.0 as usize])).collect()
         };
-        if bulk_replay_time(cx) > cx.config.checkpoints.replay_budget {
+        if bulk_replay_time(cx) > LONG_REPLAY {
             return None;
         }
         cx.generations().find_map(|record| {

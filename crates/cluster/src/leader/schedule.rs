@@ -11,6 +11,8 @@ use super::roster::Roster;
 use crate::announcer::Announcer;
 use crate::context::Context;
 
+/// No generation is started by choice if it would have more than this to replay.
+pub(super) const LONG_REPLAY: Duration = Duration::from_secs(8);
 /// How fast one node is assumed to replay input that has not been timed.
 const REPLAY_BYTES_PER_SECOND: f64 = 10e6;
 
