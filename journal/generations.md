@@ -69,6 +69,10 @@ the first version's job at scale 0.005 and a checkpoint of 311 MB, all 90 epochs
 | It returns, and is seated just after a checkpoint | 726, 31 |
 | The leader is paused for 5 s | 3232, 2268, 1296, 331, 40 |
 
+Taking a node back is optional, so at first it waited until the cluster had no backlog. Rereading
+that rule, we saw that a cluster overloaded *for want of that node* would never take it. A test
+confirmed it. The wait is now 30 s at most.
+
 ## Keeping it to √N
 
 At first every node reported straight to the leader, and a stalled seat pinged everyone: 5,000

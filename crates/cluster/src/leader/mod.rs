@@ -34,6 +34,8 @@ const RETRY_CHECKPOINT_AFTER: Duration = Duration::from_secs(5);
 const SHORT_REPLAY: Duration = Duration::from_secs(1);
 /// How long an optional change waits for a checkpoint before it settles for a longer replay.
 const MAX_WAIT_FOR_CHECKPOINT: Duration = Duration::from_secs(60);
+/// How long it waits for a backlog to clear. One that lasts longer needs the nodes on offer.
+const MAX_WAIT_FOR_BACKLOG: Duration = Duration::from_secs(30);
 
 /// One node's term as leader.
 pub(crate) struct Leader {
@@ -185,7 +187,8 @@ impl Leader {
         let is_cheap = replay <= SHORT_REPLAY
             || state.checkpoint().map(|sealed| sealed.cut()) != wish.checkpoint
             || (waited >= MAX_WAIT_FOR_CHECKPOINT && replay <= schedule::LONG_REPLAY);
-        waited >= cx.config.evict_after && keeps_up && is_cheap && !is_saving
+        let may_disturb = keeps_up || waited >= MAX_WAIT_FOR_BACKLOG;
+        waited >= cx.config.evict_after && may_disturb && is_cheap && !is_saving
     }
 
     fn propose(&mut self, cx: &mut Context, change: Change) {

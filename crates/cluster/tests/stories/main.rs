@@ -179,6 +179,17 @@ fn a_node_with_slow_workers_is_relieved_and_seldom_tried_again() {
 }
 
 #[test]
+fn a_node_is_taken_back_even_if_the_others_cannot_keep_up_without_it() {
+    let mut world = World::new(3, frequent_checkpoints);
+    world.kill(2);
+    world.finish_epochs(0, 1);
+    (0..2).for_each(|node| world.slow_down(node, 700, 1));
+    seated_after_a_minute(&mut world, 0);
+    world.start(2);
+    assert_eq!(seated_after_a_minute(&mut world, 0), [0, 1, 2]);
+}
+
+#[test]
 fn a_job_that_gives_two_digests_for_one_epoch_stops_the_announcements() {
     let mut world = World::new(4, |config| config.replicas = 2);
     world.finish_epochs(0, 2);
