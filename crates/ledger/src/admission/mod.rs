@@ -66,6 +66,8 @@ pub(crate) struct Admission {
     /// The tokens of nodes that belong to no cluster.
     blank: BTreeMap<NodeId, u64>,
     strangers: BTreeSet<NodeId>,
+    /// Those that answered with a lost disk. Two such would call each other back for ever.
+    abstainers: BTreeSet<NodeId>,
     /// Where the log ends on each node that answered and has no reason to doubt its disk.
     sound: BTreeMap<NodeId, Position>,
     majority_since: Option<Duration>,
@@ -103,6 +105,7 @@ impl Admission {
             fresh_id: ClusterId(rng.r#gen()),
             blank: BTreeMap::new(),
             strangers: BTreeSet::new(),
+            abstainers: BTreeSet::new(),
             sound: BTreeMap::new(),
             majority_since: None,
             recorded: None,
@@ -165,7 +168,9 @@ impl Admission {
                 // The caller has come up or moved on, so there may be more to hear from it. Only
                 // one side calls back at a time, or two blank nodes would never stop.
                 let is_news = cluster.is_some() || !self.blank.contains_key(&from);
-                let is_known = self.sound.contains_key(&from) || self.strangers.contains(&from);
+                let is_known = self.sound.contains_key(&from)
+                    || self.strangers.contains(&from)
+                    || self.abstainers.contains(&from);
                 if self.incarnation.is_none() && is_news && !is_known {
                     let due = context.now + self.config.heartbeat / 10;
                     self.to_call_back.get_or_insert((due, BTreeSet::new())).1.insert(from);
@@ -217,7 +222,9 @@ impl Admission {
 
     fn hear_peer(&mut self, from: NodeId, answer: &Answer, context: &mut Context) {
         context.consensus.learn_term(answer.term);
-        if !answer.abstains {
+        if answer.abstains {
+            self.abstainers.insert(from);
+        } else {
             self.sound.insert(from, answer.last);
         }
         self.recorded = self.recorded.max(answer.callers_start);

@@ -10,8 +10,8 @@ use serde_json::{Map, Value, json};
 pub struct Coverage {
     /// How many times each thing happened, and in how many runs.
     counts: BTreeMap<&'static str, (u64, u64)>,
-    /// For each run, the time from the healing until everything was finished.
-    recoveries: Vec<Duration>,
+    /// For each run, the time from the healing until everything was finished, and its seed.
+    recoveries: Vec<(Duration, u64)>,
 }
 
 impl Coverage {
@@ -30,8 +30,8 @@ impl Coverage {
         }
     }
 
-    pub(super) fn recovered_in(&mut self, time: Duration) {
-        self.recoveries.push(time);
+    pub(super) fn recovered_in(&mut self, time: Duration, seed: u64) {
+        self.recoveries.push((time, seed));
     }
 
     pub(super) fn add_run(&mut self, run: &Coverage) {
@@ -49,9 +49,11 @@ impl Coverage {
         let mut times = self.recoveries.clone();
         times.sort();
         if let Some(last) = times.len().checked_sub(1) {
-            let at = |percent: usize| times[last * percent / 100].as_millis() as u64;
+            let at = |percent: usize| times[last * percent / 100].0.as_millis() as u64;
             let figures = json!({ "p50": at(50), "p99": at(99), "max": at(100) });
             summary.insert("recovery_ms".to_owned(), figures);
+            let slowest: Vec<u64> = times.iter().rev().take(5).map(|&(_, seed)| seed).collect();
+            summary.insert("slowest_seeds".to_owned(), json!(slowest));
         }
     }
 }

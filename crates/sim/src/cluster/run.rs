@@ -111,7 +111,7 @@ impl World {
             let has_looked = world.history.sights.iter().any(|&(epoch, _)| epoch >= last);
             has_looked && world.clients.subscribed_from > last
         })?;
-        self.coverage.recovered_in(self.now() - healed_at);
+        self.coverage.recovered_in(self.now() - healed_at, self.scenario.seed);
         self.check_disks()
     }
 

@@ -1,0 +1,82 @@
+# Bugs found by the cluster simulator
+
+Every bug that `cargo xtask sim cluster` has found in the shipping code, with its seed, its cause and its fix.
+
+Each seed is kept in `crates/sim/tests/cluster.rs`. To see one fail, check out the parent of its fix and run it with
+`--trace`. A later change to the node moves every packet, so a kept seed still has the same settings but may no longer
+reach the same corner.
+
+We expected the first run to find lost data or wrong digests. It found neither. **The bugs were stalls, and they needed a
+machine that was half there**: alive, but in touch with only some of the others, or with a disk that was full or hung.
+Runs that simply destroyed the minority passed from the start.
+
+## 1. The planner cut off healthy nodes until too few were left
+
+Edition 1, seeds 25, 98, 695, 978, 986, 1171 and 1227: 7 of the first 1,500. Epochs stalled for good.
+
+When two nodes cannot talk, one must go without a seat. The planner preferred to leave out a node that had none, so as not
+to disturb one that was working. With one badly connected node seated, that meant leaving out every healthy node that it
+could not reach. Fewer than a majority remained, the planner saw no layout, and so it changed nothing, not even to evict a
+seat whose disk had hung. With replicas it did find a layout, but the spared seat could not reach enough fragments to read
+a batch.
+
+Seats are now spared only if a majority remains; otherwise the node with the most broken links goes first. If a majority
+is there but no majority can all talk, fewer try, since waiting would not help.
+
+## 2. A writer ignored holders that only the leader could not reach
+
+Edition 1, seed 880. Input was refused for good, though a healthy majority had room.
+
+Fragments went only to the nodes that the *leader* reached. Those were a bare majority, and one had a full disk. A fifth
+node had room and could talk to the writer, but the leader could not hear it. A late write now asks every node.
+
+## 3. A node that the leader could not hear said that it was ready
+
+Seen in the same seed. It heard heartbeats, so it passed its readiness probe and drew clients, whose requests all timed
+out with an unknown outcome. Heartbeats already say whom the leader hears. A node that is not among them now refuses at
+once, and says why.
+
+## 4. A leader with a majority that was no use kept its office
+
+Edition 1 with `--ending lingering`, seeds 1027, 2254, 2471 and 2958 (4 of 3,000); edition 2, seed 2763. Epochs completed,
+but input was refused for good.
+
+A majority is enough to lead, but not to store a batch if one of it is full. The nodes that would have made up the number
+were cut off from the leader alone, and Raft rightly keeps such nodes from deposing it.
+
+It took three tries. We first had the leader resign when it had shut the door for full disks, and a follower could ping a
+node that it could not. Seed 2471 still failed: the leader counted the free space on a hung disk, so the door stayed open.
+Then seed 2763 failed with the door rightly open, because the leader's majority had room but could not all reach the
+*writer*. The rule now starts from the symptom. A node that cannot store input, but hears a majority that includes someone
+the leader does not, asks for another leader.
+
+We did not simply resign whenever input is refused. With a minority dead and one disk full, that would hold elections for
+ever.
+
+## 5. Two hopeless candidates kept the only electable node from standing
+
+Edition 2, seeds 38 and 4894: 2 of 10,000. There was no leader for 30 seconds.
+
+To avoid split votes among hundreds of nodes, a node restarts its election timer when another with as good a log asks for
+a trial vote. Here one healthy node had the best log, and two more with that log could reach it but not a majority. Between
+them they asked more often than its timer ran out. A node now makes way at most twice running.
+
+## 6. The roll call flooded the network when hundreds of nodes started at once
+
+Edition 2, seed 1 with `--machines 1000 --workers 100`. No promise broke; the simulator simply got through less than a
+second in five minutes, and a profile showed why.
+
+A starting node that heard from a new node called *every* node that had not answered, within 10 ms. When hundreds start
+together that is always, so each could send up to 100,000 messages a second. And each answer to a node with an empty disk
+named all 1,000 folders. A node now calls back only the caller, and one with an empty disk calls eight at a time.
+
+The same seed then crawled again. Its 499 nodes with lost disks never count each other as sound, so each pair kept calling
+back, every 10 ms. A node that has answered at all is no longer called back.
+
+## Mistakes in the simulator itself
+
+- **A planted bug went unnoticed.** With a wiped node allowed to vote, 200 seeds passed. It takes three faults in a row:
+  cut off one minority, commit, and then swap it for the other minority while wiping the node that the two majorities
+  share. Edition 2 plots that handover on purpose, and 8 of 400 seeds then caught it.
+- **The check that every returning machine gets a seat** failed with `--straggler`, whose slow machine is meant to stay
+  out, and takes its replica with it. Exempting it would have been weaker, so the straggler is now mended with the rest.
