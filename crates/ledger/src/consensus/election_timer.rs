@@ -14,11 +14,15 @@ use crate::Config;
 /// How many times running a node puts off its own turn for another's trial.
 const MAX_COURTESIES: u32 = 2;
 
+/// For how many timeouts a leader that resigned keeps out: long enough for two more to be tried.
+const RETIREMENT: u32 = 10;
+
 pub(super) struct ElectionTimer {
     rng: StdRng,
     timeout: Duration,
     steepness: f64,
     courtesies: u32,
+    retired_until: Duration,
     pub due: Duration,
 }
 
@@ -26,15 +30,21 @@ impl ElectionTimer {
     pub fn new(config: &Config, rng: StdRng, now: Duration) -> Self {
         let steepness = f64::from(config.nodes).ln() + 1.0;
         let mut timer =
-            Self { rng, timeout: config.election_timeout, steepness, courtesies: 0, due: now };
+            Self { rng, timeout: config.election_timeout, steepness, courtesies: 0, retired_until: now, due: now };
         timer.arm_soon(now);
         timer
     }
 
     /// Waits until the voters have given up on the leader, and then for this node's turn.
     pub fn arm(&mut self, now: Duration) {
-        self.due = now + self.timeout.mul_f64(1.02 + self.turn());
+        self.due = now.max(self.retired_until) + self.timeout.mul_f64(1.02 + self.turn());
         self.courtesies = 0;
+    }
+
+    /// Keeps out of the next few elections.
+    pub fn stand_aside(&mut self, now: Duration) {
+        self.retired_until = now + RETIREMENT * self.timeout;
+        self.arm(now);
     }
 
     /// Lets another node try first, but not for ever: two that are cut off from the rest could take

@@ -194,7 +194,7 @@ impl Consensus {
         if self.leading.is_some() {
             self.replica.stand_down(0);
             self.notice_role(now, out);
-            self.timer.arm(now + 2 * self.config.election_timeout);
+            self.timer.stand_aside(now);
         }
     }
 

@@ -5,16 +5,16 @@
 
 use std::time::Duration;
 
-use borsh::BorshDeserialize;
-use bytes::Bytes;
-use tidewater_cluster::{Ask, Failure, NewBatch, Node, NodeId, Part, Reply, Ticket};
-use tidewater_dataflow::{Epoch, FEED, Router, encode_batch};
+use tidewater_cluster::ledger::After;
+use tidewater_cluster::{Failure, NodeId, Part, Reply};
+use tidewater_dataflow::Epoch;
 
 use super::Scenario;
+use super::call::{Call, Request};
 use super::dice::{Dice, millis, seconds};
 use super::faults::Moment;
-use super::history::{History, Sent, Sight};
-use super::job::{self, Row, Slot, Token};
+use super::history::Sent;
+use super::job::{self, Token};
 use super::promises::Verdict;
 use super::world::{Event, Input, Trace, World};
 
@@ -24,29 +24,12 @@ const MAX_ABANDONED: u32 = 3;
 /// For how many epochs look-ups are promised.
 const LOOKUP_EPOCHS: u64 = 20;
 
-#[derive(Clone, Copy, Debug)]
-pub(super) enum Request {
-    Submit(usize),
-    Close(Epoch, Option<Part>),
-    Feed(Epoch),
-    Total(Epoch, Slot),
-}
-
-/// One attempt at a request.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Call {
-    client: usize,
-    turn: u64,
-    pub request: Request,
-    /// What clients knew to be open, or past, when it was sent.
-    pub open: Epoch,
-}
-
 #[derive(Clone, Copy)]
 enum Role {
     /// With the batch that it is trying to settle.
     Producer(Option<usize>),
-    Closer(u32),
+    /// With its part, and the last batch that it sent along with a vote.
+    Closer(u32, Option<usize>),
     Reader,
     Subscriber,
 }
@@ -67,7 +50,7 @@ pub(super) struct Clients {
 impl Clients {
     pub fn new(scenario: &Scenario) -> Clients {
         let producers = (0..scenario.load.producers).map(|_| Role::Producer(None));
-        let closers = (0..scenario.load.closers).map(Role::Closer);
+        let closers = (0..scenario.load.closers).map(|part| Role::Closer(part, None));
         let roles = producers.chain(closers).chain([Role::Reader, Role::Subscriber]);
         Clients {
             each: roles.map(|role| (role, 0)).collect(),
@@ -81,65 +64,6 @@ impl Clients {
 
     pub fn are_settled(&self) -> bool {
         !self.each.iter().any(|(role, _)| matches!(role, Role::Producer(Some(_))))
-    }
-}
-
-impl Call {
-    pub fn put_to(
-        &self,
-        node: &mut Node,
-        history: &History,
-        scenario: &Scenario,
-        now: Duration,
-    ) -> Ticket {
-        let ask = |worker, name: &str, epoch, question| Ask {
-            worker,
-            name: name.to_owned(),
-            epoch,
-            question,
-            generation: None,
-        };
-        match self.request {
-            Request::Submit(sequence) => {
-                let sent = &history.batches[sequence];
-                let batch = NewBatch {
-                    input: job::INPUT.to_owned(),
-                    producer: sent.producer.to_string(),
-                    sequence: sequence as u64,
-                    epoch: sent.pinned,
-                    rows: sent.tokens.len() as u64,
-                    payload: encode_batch(&sent.tokens),
-                };
-                node.submit(batch, now)
-            }
-            Request::Close(epoch, part) => node.close(epoch, part, now),
-            Request::Feed(epoch) => node.ask(ask(None, FEED, epoch, Bytes::new()), now),
-            Request::Total(epoch, slot) => {
-                let router = Router::new(node.ledger().state().secret(), scenario.config.workers);
-                let worker = node.ledger().incarnation().map(|_| router.worker_for(&slot.0));
-                node.ask(ask(worker, job::TOTAL, epoch, encode_batch(&[slot])), now)
-            }
-        }
-    }
-
-    /// What the answers to this look-up show, and as of which epoch.
-    pub fn sight(&self, answers: &[Bytes]) -> (Epoch, Sight) {
-        fn each<T: BorshDeserialize>(answers: &[Bytes]) -> impl Iterator<Item = T> {
-            answers.iter().map(|bytes| T::try_from_slice(bytes).expect("the job's own answer"))
-        }
-        match self.request {
-            Request::Total(epoch, slot) => {
-                (epoch, Sight::Total(slot, each(answers).fold(0, u64::wrapping_add)))
-            }
-            Request::Feed(epoch) => {
-                let shares: Option<Vec<Vec<(Row, i64)>>> = each::<Option<_>>(answers).collect();
-                let copies = |(row, delta): (Row, i64)| vec![row; delta as usize];
-                let mut rows = shares.map(|it| it.into_iter().flatten().flat_map(copies).collect());
-                rows.iter_mut().for_each(|rows: &mut Vec<Row>| rows.sort_unstable());
-                (epoch, Sight::Feed(rows))
-            }
-            other => panic!("{other:?} was answered as a look-up"),
-        }
     }
 }
 
@@ -166,7 +90,10 @@ impl World {
         };
         let request = match role {
             Role::Producer(unsettled) => self.choose_batch(client, unsettled).map(Request::Submit),
-            Role::Closer(part) => Some(self.choose_close(part)),
+            Role::Closer(part, last) if self.scenario.load.votes_early => {
+                Some(self.choose_batch_or_vote(client, part, last))
+            }
+            Role::Closer(part, _) => Some(self.choose_close(part, None)),
             Role::Reader => Some(self.choose_lookup()),
             Role::Subscriber => self.resume_subscription(node).map(|()| None)?,
         };
@@ -198,7 +125,10 @@ impl World {
         let sequence = match unsettled {
             Some(sequence) => sequence,
             None if self.clients.is_winding_down => return None,
-            None => self.settled_batch_to_repeat().unwrap_or_else(|| self.new_batch(client)),
+            None => self.settled_batch_to_repeat().unwrap_or_else(|| {
+                self.clients.each[client].0 = Role::Producer(Some(self.history.batches.len()));
+                self.new_batch(client)
+            }),
         };
         self.history.batches[sequence].attempts_in_doubt += 1;
         Some(sequence)
@@ -237,19 +167,34 @@ impl World {
             tokens: tokens.collect(),
             pinned: dice.one_in(4).then(|| Epoch(open.0 + dice.u64(..3))),
             not_before: open,
+            is_awaited: false,
             attempts_in_doubt: 0,
             fate: None,
         });
-        self.clients.each[producer].0 = Role::Producer(Some(sequence));
         sequence
     }
 
+    /// Each epoch gets one batch from this closer, and a vote that may well get there first.
+    fn choose_batch_or_vote(&mut self, client: usize, part: u32, last: Option<usize>) -> Request {
+        let open = Some(self.history.open);
+        let current = last.filter(|&sequence| self.history.batches[sequence].pinned == open);
+        let sequence = current.unwrap_or_else(|| self.new_batch(client));
+        self.clients.each[client].0 = Role::Closer(part, Some(sequence));
+        let sent = &mut self.history.batches[sequence];
+        (sent.pinned, sent.is_awaited) = (open, true);
+        if sent.fate.is_none() && self.clients.dice.bool() {
+            sent.attempts_in_doubt += 1;
+            return Request::Submit(sequence);
+        }
+        self.choose_close(part, Some(After::new(job::INPUT, &client.to_string(), 1)))
+    }
+
     /// Usually the open epoch, and now and then the one before it again.
-    fn choose_close(&mut self, index: u32) -> Request {
+    fn choose_close(&mut self, index: u32, after: Option<After>) -> Request {
         let (history, of) = (&mut self.history, self.scenario.load.closers);
         let epoch = Epoch(history.open.0.saturating_sub(self.clients.dice.one_in(10).into()));
         history.votes.entry(epoch).or_default().insert(index);
-        Request::Close(epoch, (of > 1).then_some(Part { index, of, after: None }))
+        Request::Close(epoch, (of > 1 || after.is_some()).then_some(Part { index, of, after }))
     }
 
     /// As of a recent epoch, and often one that is not announced yet.
@@ -284,7 +229,9 @@ impl World {
         self.trace(Trace::Clients, format_args!("node {node} answers {request:?}: {result:?}"));
         self.history.record_answer(&call, &result)?;
         let load = &self.scenario.load;
+        let is_closer = matches!(self.clients.each[call.client].0, Role::Closer(..));
         let (what, rest) = match &result {
+            Ok(Reply::Acknowledged(_)) if is_closer => ("batches sent with a vote", millis(1)),
             Ok(Reply::Acknowledged(_)) => ("acknowledgements", self.clients.dice.up_to(load.rest)),
             Ok(Reply::Closed(true)) => ("closes", load.epoch_every),
             Ok(Reply::Closed(false)) => ("votes to close", millis(100)),

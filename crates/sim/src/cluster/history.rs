@@ -16,6 +16,8 @@ pub(super) struct Sent {
     pub pinned: Option<Epoch>,
     /// The epoch that clients knew to be open, or past, when it was first sent.
     pub not_before: Epoch,
+    /// Whether a vote has said that its epoch must not close without it.
+    pub is_awaited: bool,
     /// Its attempts that were not refused, and so may yet apply.
     pub attempts_in_doubt: u32,
     pub fate: Option<Fate>,
@@ -78,6 +80,11 @@ impl Sent {
             Some(Fate::Acknowledged(epoch)) => Some(epoch),
             _ => None,
         }
+    }
+
+    /// The epoch that must hold it, if that is ever announced.
+    pub fn due_in(&self) -> Option<Epoch> {
+        self.epoch().or(self.pinned.filter(|_| self.is_awaited))
     }
 
     /// Whether nothing that the clients were told rules out its being in `epoch`, or says so.

@@ -14,6 +14,7 @@
 mod aftermath;
 mod agenda;
 mod bugs;
+mod call;
 mod clients;
 mod coverage;
 mod dice;

@@ -58,6 +58,8 @@ pub(super) struct Load {
     pub cells: u32,
     /// How many clients must vote to close an epoch. None if the leader closes them on a timer.
     pub closers: u32,
+    /// Whether each of them votes along with a batch that the epoch must wait for.
+    pub votes_early: bool,
     pub epoch_every: Duration,
 }
 
@@ -91,7 +93,7 @@ pub(super) struct Storm {
 
 impl Scenario {
     /// The edition with every fault that there is.
-    pub const LATEST_EDITION: u32 = 3;
+    pub const LATEST_EDITION: u32 = 4;
 
     /// The run with faults that `seed` stands for.
     pub fn stormy(
@@ -114,6 +116,7 @@ impl Scenario {
             // Enough state for a worker to be saved in several chunks, while it changes.
             (load.rows, load.cells) = (0..=300, 5000);
         }
+        load.votes_early = edition >= 4 && extras.one_in(3);
         Scenario {
             seed,
             edition,
@@ -141,6 +144,7 @@ impl Scenario {
             hops: 40..=40,
             cells: 16 * workers,
             closers: 0,
+            votes_early: false,
             epoch_every: seconds(1),
         };
         let hardware = Hardware {
@@ -230,6 +234,7 @@ impl Load {
             hops: 1..=dice.pick(&[2, 4, 8]),
             cells: dice.u32(2..=24),
             closers: dice.pick(&[0, 0, 1, 1, 2]),
+            votes_early: false,
             epoch_every: dice.pick(&[millis(300), seconds(1), seconds(1)]),
         }
     }

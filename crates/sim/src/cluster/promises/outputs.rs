@@ -14,9 +14,9 @@ use crate::cluster::model::Model;
 pub(in crate::cluster) fn check_outputs(history: &History, cells: u32) -> Verdict {
     let mut model = Model::new(cells);
     let mut in_doubt: Vec<&Sent> =
-        history.batches.iter().filter(|it| it.epoch().is_none()).collect();
+        history.batches.iter().filter(|it| it.due_in().is_none()).collect();
     for announcement in &history.announcements {
-        let is_here = |sent: &&Sent| sent.epoch() == Some(announcement.epoch);
+        let is_here = |sent: &&Sent| sent.due_in() == Some(announcement.epoch);
         let acknowledged: Vec<&Sent> = history.batches.iter().filter(is_here).collect();
         let applied = explain(announcement, &acknowledged, &in_doubt, &mut model)?;
         in_doubt.retain(|&sent| !applied.iter().any(|&it| std::ptr::eq(it, sent)));

@@ -5,7 +5,7 @@ use tidewater_dataflow::Epoch;
 
 use super::Promise::{Consistency, Correctness, Durability, Finality};
 use super::Verdict;
-use crate::cluster::clients::{Call, Request};
+use crate::cluster::call::{Call, Request};
 use crate::cluster::faults::Moment;
 use crate::cluster::history::{Fate, History};
 use crate::cluster::world::World;

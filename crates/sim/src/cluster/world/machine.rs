@@ -13,7 +13,7 @@ use tidewater_dataflow::{Engine, Epoch, Generation, Scratch, Seat, Wake};
 
 use super::clock::Clock;
 use super::disk::Disk;
-use crate::cluster::clients::Call;
+use crate::cluster::call::Call;
 use crate::cluster::dice::{Dice, seconds};
 use crate::cluster::{Bug, Scenario, job};
 
