@@ -50,6 +50,9 @@ Then seed 2763 failed with the door rightly open, because the leader's majority 
 *writer*. The rule now starts from the symptom. A node that cannot store input, but hears a majority that includes someone
 the leader does not, asks for another leader.
 
+Two such leaders then took turns for 19 seconds (edition 3, seed 15408, in time but the slowest of 6,000), so one that
+resigns now keeps out for ten seconds.
+
 We did not simply resign whenever input is refused. With a minority dead and one disk full, that would hold elections for
 ever.
 
@@ -72,6 +75,20 @@ named all 1,000 folders. A node now calls back only the caller, and one with an 
 
 The same seed then crawled again. Its 499 nodes with lost disks never count each other as sound, so each pair kept calling
 back, every 10 ms. A node that has answered at all is no longer called back.
+
+## 7. Relays made a leader look better connected than it was
+
+Edition 4, seeds 4544, 8457 and 8514: 3 of the first 10,000 after the ledger began to relay heartbeats. A third of all
+runs relay however small they are, which is how clusters of 7 and 13 found it.
+
+Until then, "the leader reaches this node" meant that the two could talk directly, and much had come to rest on that.
+
+- **4544, on 128 machines: nothing committed again.** Relayed heartbeats kept the leader in office, but missed entries are
+  resent directly, and it had no direct majority. A follower that stays behind now gets its heartbeats directly too.
+- **8514: no new generation.** The leader had a majority in Raft, but too few of them could report to it. It now resigns
+  if that lasts 2.5 seconds.
+- **8457: a ready node fell ever further behind on announcements.** Neither its seat nor the leader could reach it. A node
+  that is kept waiting now asks the others in turn.
 
 ## Mistakes in the simulator itself
 

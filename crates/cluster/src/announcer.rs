@@ -14,6 +14,7 @@ use tidewater_progress::{Epoch, Generation};
 use crate::announcements::summary_of;
 use crate::context::Context;
 use crate::lull::Lull;
+use crate::message::Body;
 use crate::plan::first_epoch;
 use crate::{Announcement, Announcements, Effect};
 
@@ -40,6 +41,9 @@ pub(crate) struct Announcer {
     /// What each epoch since the checkpoint took, not counting its wait for the one before.
     costs: BTreeMap<Epoch, Duration>,
     last_announced_at: Duration,
+    /// When to ask another node for the next announcement, and how many have been asked.
+    ask_around_at: Duration,
+    asked_around: usize,
     pub lull: Lull,
     /// An epoch for which this node has seen two digests.
     pub mismatch: Option<Epoch>,
@@ -122,6 +126,22 @@ impl Announcer {
         self.last_announced_at = cx.now;
         self.retained.push(announcement);
         cx.effects.push(Effect::Announce { announcement, timing });
+    }
+
+    /// Asks the other nodes in turn for an announcement that is long overdue. The seat and the
+    /// leader that should send it may both be unable to reach this node.
+    pub fn ask_around(&mut self, cx: &mut Context) {
+        let (next, patience) = (self.retained.unannounced(), cx.config.evict_after);
+        if next >= cx.state().open_epoch() {
+            self.ask_around_at = cx.now + patience;
+        } else if cx.now >= self.ask_around_at.max(self.last_announced_at + patience) {
+            self.ask_around_at = cx.now + patience / 5;
+            self.asked_around += 1;
+            let nodes = cx.ledger.reachable();
+            if let Some(turn) = (cx.node().index() + self.asked_around).checked_rem(nodes.len()) {
+                cx.send(nodes[turn], Body::Wanted(next));
+            }
+        }
     }
 
     /// The first epoch that a generation has not completed, as far as this node has heard.

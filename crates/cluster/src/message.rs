@@ -40,7 +40,7 @@ pub(crate) enum Body {
     Completed(Generation, Vec<Announcement>),
     /// Announcements that the receiver was found to lack.
     Missed(Vec<Announcement>),
-    /// From the leader, which lacks the announcements from this epoch on.
+    /// The sender lacks the announcements from this epoch on.
     Wanted(Epoch),
     Question(Question),
     Answer(Answer),

@@ -11,6 +11,7 @@ const ONCE_FAILED: &[(u32, Option<Ending>, &[u64])] = &[
     (1, None, &[25, 98, 695, 880, 978, 986, 1171, 1227]),
     (1, Some(Ending::Lingering), &[1027, 2254, 2471, 2958]),
     (2, None, &[38, 2763, 4894]),
+    (4, None, &[4544, 8457, 8514]),
 ];
 
 fn first_seeds(count: u64) -> Arguments {

@@ -50,6 +50,7 @@ pub(crate) struct Leader {
     bulletin: Bulletin,
     next_chase_at: Duration,
     unopposed_at: Duration,
+    had_majority_at: Duration,
 }
 
 /// A change that the planner has been asking for.
@@ -73,6 +74,7 @@ impl Leader {
             bulletin: Bulletin::default(),
             next_chase_at: cx.now,
             unopposed_at: cx.now,
+            had_majority_at: cx.now,
         }
     }
 
@@ -103,13 +105,13 @@ impl Leader {
         self.gossip.tick(cx, announcer.retained());
         self.chase_reports(cx);
         self.bulletin = self.write_bulletin(cx);
-        if self.is_in_the_way(cx) {
+        let survey = self.roster.survey(cx, reputation);
+        if self.is_in_the_way(cx, &survey) {
             return cx.ledger.resign();
         }
         if self.proposing {
             return;
         }
-        let survey = self.roster.survey(cx, reputation);
         let change = planner::next_change(&survey);
         self.note_wish(cx, change.as_ref());
         match change {
@@ -118,13 +120,18 @@ impl Leader {
         }
     }
 
-    /// A majority is enough to lead, but not to store input if some of it is full or split.
-    /// Another leader may reach more.
-    fn is_in_the_way(&mut self, cx: &Context) -> bool {
+    /// Whether another leader, which may reach more, should have a try. A majority is enough to
+    /// lead, but not to store input if some of it is full or split, nor to start a generation if
+    /// some of it is heard only through the ledger's relays.
+    fn is_in_the_way(&mut self, cx: &Context, survey: &Survey) -> bool {
         if !self.roster.wants_another_leader() {
             self.unopposed_at = cx.now;
         }
+        if survey.to_spare().is_some() {
+            self.had_majority_at = cx.now;
+        }
         cx.now >= self.unopposed_at + cx.config.evict_after / 2
+            || cx.now >= self.had_majority_at + cx.config.evict_after
     }
 
     /// A node that the ledger hears but we do not may have a bad relay.

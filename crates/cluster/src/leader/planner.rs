@@ -129,7 +129,7 @@ impl Survey {
     }
 
     /// How many more nodes are there than a majority, unless they are fewer.
-    fn to_spare(&self) -> Option<usize> {
+    pub fn to_spare(&self) -> Option<usize> {
         self.ids().filter(|&node| self.is_there(node)).count().checked_sub(self.nodes.len() / 2 + 1)
     }
 

@@ -152,6 +152,7 @@ impl Node {
         let (busy_workers, workers) = self.tenure.as_ref().map_or((0, 0), Tenure::load);
         self.stopwatch.sample_load(busy_workers, workers);
         self.door.tick(cx.now);
+        self.announcer.ask_around(cx);
         self.asker.tick(cx, &self.announcer);
         self.answerer.tick(cx);
         if let Some(leader) = &mut self.leader {

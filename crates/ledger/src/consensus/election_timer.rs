@@ -29,8 +29,14 @@ pub(super) struct ElectionTimer {
 impl ElectionTimer {
     pub fn new(config: &Config, rng: StdRng, now: Duration) -> Self {
         let steepness = f64::from(config.nodes).ln() + 1.0;
-        let mut timer =
-            Self { rng, timeout: config.election_timeout, steepness, courtesies: 0, retired_until: now, due: now };
+        let mut timer = Self {
+            rng,
+            timeout: config.election_timeout,
+            steepness,
+            courtesies: 0,
+            retired_until: now,
+            due: now,
+        };
         timer.arm_soon(now);
         timer
     }

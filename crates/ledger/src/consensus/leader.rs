@@ -33,6 +33,8 @@ pub(super) struct Leader {
     /// The nodes that wait to hear of what has been applied.
     audience: NodeSet,
     next_tick: Duration,
+    /// Where the log ended at the last two ticks, the earlier first.
+    ends: [u64; 2],
     next_close: Option<Duration>,
     snapshots_sent: BTreeMap<NodeId, Duration>,
 }
@@ -51,6 +53,7 @@ impl Leader {
             lively: NodeSet::default(),
             audience: NodeSet::default(),
             next_tick: now + TICK,
+            ends: [0; 2],
             next_close: config.epoch_every.map(|every| now + every),
             snapshots_sent: BTreeMap::new(),
         }
@@ -80,7 +83,11 @@ impl Leader {
         let is_there = |&node: &NodeId| node == config.node || now < self.leases[node.index()];
         self.reachable = config.everyone().filter(is_there).collect();
         let recent = now + config.election_timeout.saturating_sub(5 * config.heartbeat / 2);
-        self.lively = config.peers().filter(|node| self.leases[node.index()] >= recent).collect();
+        // Missed entries are resent directly. One that stays behind must show that it can be reached
+        // that way, or relayed heartbeats would keep in office a leader that can commit nothing.
+        let keeps_up = |&node: &NodeId| replica.matched(node) >= self.ends[0];
+        let answers = config.peers().filter(|node| self.leases[node.index()] >= recent);
+        self.lively = answers.filter(keeps_up).collect();
         let kind = Kind::Heartbeat { commit: replica.commit(), reachable: self.reachable.clone() };
         self.tell(config.peers(), kind, out);
         for peer in config.peers().filter(|&peer| !self.reachable.contains(peer)) {
@@ -88,6 +95,7 @@ impl Leader {
         }
         if now >= self.next_tick {
             self.next_tick = now + TICK;
+            self.ends = [self.ends[1], replica.last().index];
             self.waiting.add(Command::Tick, config, now);
         }
         self.resend_lost_snapshots(replica, config, now);

@@ -152,6 +152,11 @@ impl Replica {
         }
     }
 
+    /// How much of the log a follower has confirmed.
+    pub fn matched(&self, follower: NodeId) -> u64 {
+        self.raft.raft.prs().get(raft_id(follower)).map_or(0, |progress| progress.matched)
+    }
+
     /// The followers that have been sent a snapshot and have not confirmed it.
     pub fn awaiting_snapshot(&self) -> impl Iterator<Item = NodeId> {
         let followers = self.raft.raft.prs().iter();
