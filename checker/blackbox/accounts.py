@@ -6,17 +6,17 @@ lacks both links, and a half-applied one lacks one. A later batch takes the two 
 so a batch that was applied twice is left with them.
 """
 
+import re
+
 from .record import Row
 
 POOL = range(10**12, 10**12 + 600)
 _WITNESSES = range(POOL.stop, 2 * 10**12)
 #: Ours too, to try the edges of the type.
 EXTREMES = (2**63, 2**64 - 1)
-
-
-def is_ours(account: int) -> bool:
-    """The generated workloads use none of these, so their digest and ours simply add up."""
-    return POOL.start <= account < _WITNESSES.stop or account in EXTREMES
+#: Finds any of ours in a CSV row. The generated workloads use none of these accounts, so their
+#: digest and ours simply add up.
+OURS = re.compile(rb",(?:1\d{12}|%d|%d)\b" % EXTREMES)
 
 
 def witness_rows(batch: int, delta: int) -> tuple[Row, Row]:

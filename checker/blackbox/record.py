@@ -14,6 +14,8 @@ from typing import Any
 
 Row = tuple[int, int, int]
 NO_REPLY = 0
+#: The producer whose batches a close with `after` waits for.
+AWAITED = "checker-awaited"
 
 _CLOCK_OFFSET = time.time() - time.monotonic()
 

@@ -4,7 +4,7 @@ import unittest
 from pathlib import Path
 
 from blackbox import accounts
-from blackbox.record import NO_REPLY, Announcement, Batch, Exchange, Fault
+from blackbox.record import AWAITED, NO_REPLY, Announcement, Batch, Exchange, Fault
 from blackbox.verify import rings, verdict
 from blackbox.verify.history import History
 
@@ -76,6 +76,14 @@ class Verdicts(unittest.TestCase):
         story = Story()
         story.read("put", 3).sent = 3.35
         self.assertEqual(kinds(story), {"joined-closed-epoch"})
+
+    def test_a_close_that_does_not_wait_for_its_batches_fails(self) -> None:
+        story = Story()
+        story.events.append(Batch(9, AWAITED, 9, 2, rows_of(9)))
+        story.exchange(
+            "put", 2.35, {"batch": 9}, {"outcome": "refused", "code": "epoch-closed"}, 409
+        )
+        self.assertEqual(kinds(story), {"closed-too-soon"})
 
     def test_an_unknown_that_is_never_settled_fails(self) -> None:
         story = Story()

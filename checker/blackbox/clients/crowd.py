@@ -8,7 +8,7 @@ from functools import partial
 from pathlib import Path
 
 from ..record import Recorder, Run, Trouble, now
-from .closer import close_needlessly, close_on_schedule
+from .closer import Closer, close_needlessly
 from .connection import Target
 from .load import run_load
 from .producer import Producer
@@ -37,7 +37,7 @@ def crowd(
     if load:
         others.append(partial(run_load, session, program, load, folder / "load.jsonl"))
     elif run.period:
-        others.append(partial(close_on_schedule, session, run.period))
+        others.append(Closer(session, run.period).run)
     producers = [_start(session, Producer(session, node).run) for node in nodes]
     threads = [_start(session, client) for client in others]
     try:

@@ -49,10 +49,10 @@ class Producer:
     def _settle(self, batch: Batch) -> Exchange:
         """A batch whose only attempt was refused is dropped, so it must never turn up."""
         racing = self._random.random() < 0.1
-        race = threading.Thread(target=_put, args=(self._racer, self._any_node(), batch))
+        race = threading.Thread(target=put, args=(self._racer, self._any_node(), batch))
         if racing:
             race.start()
-        last = _put(self._caller, self._usual_node(), batch)
+        last = put(self._caller, self._usual_node(), batch)
         if racing:
             race.join()
         elif last.field("outcome") == "refused":
@@ -60,13 +60,13 @@ class Producer:
         deadline = now() + 3 * PATIENCE
         while last.status != 200 and last.field("code") != "epoch-closed" and now() < deadline:
             time.sleep(0.1)
-            last = _put(self._caller, self._any_node(), batch)
+            last = put(self._caller, self._any_node(), batch)
         return last
 
     def _resend(self) -> None:
         if self._settled:
             batches = self._random.choice([self._settled, self._settled[-5:]])
-            _put(self._caller, self._any_node(), self._random.choice(batches))
+            put(self._caller, self._any_node(), self._random.choice(batches))
 
     def _send_flawed(self) -> None:
         batch = self._new_batch([], None)
@@ -81,7 +81,7 @@ class Producer:
         elif batch.flaw == "read-token" and not self._session.target.credentials:
             return
         self._session.recorder.note(batch)
-        _put(self._caller, self._usual_node(), batch)
+        put(self._caller, self._usual_node(), batch)
 
     def _new_batch(self, rows: list[Row], pin: int | None) -> Batch:
         number = next(self._session.numbers)
@@ -131,7 +131,8 @@ def _shuffled(place: int) -> int:
     return accounts.POOL[place * 277 % len(accounts.POOL)]
 
 
-def _put(caller: Caller, node: int, batch: Batch) -> Exchange:
+def put(caller: Caller, node: int, batch: Batch) -> Exchange:
+    """One attempt, which acts out the batch's flaw if it has one."""
     path = f"/v1/inputs/links/batches/{batch.producer}/{batch.sequence}"
     path += "" if batch.pin is None else f"?epoch={batch.pin}"
     lines = ["from,to,delta\n", *(f"{a},{b},{delta}\n" for a, b, delta in batch.rows)]

@@ -87,6 +87,5 @@ def _feed(epoch: int) -> Request:
 
 def _our_rows(body: bytes) -> list[list[str]]:
     """The header, and every row that names one of our accounts."""
-    header, *rows = (line.split(",") for line in body.decode().splitlines())
-    ours = accounts.is_ours
-    return [header, *(row for row in rows if ours(int(row[1])) or ours(int(row[2])))]
+    header, *rows = body.splitlines()
+    return [row.decode().split(",") for row in [header, *filter(accounts.OURS.search, rows)]]

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 
-from ..record import NO_REPLY, Batch, Exchange
+from ..record import AWAITED, NO_REPLY, Batch, Exchange
 from .history import Highest, History, Violation
 
 _IDS_KEPT = 300
@@ -20,6 +20,8 @@ def batches_have_one_fate(history: History) -> Iterator[Violation]:
             yield Violation("bad-batch-accepted", f"{name(batch)} has the flaw {batch.flaw}")
         if epochs and shut_out:
             yield Violation("refusal-contradicted", f"{name(batch)} got both 200 and epoch-closed")
+        if shut_out and batch.producer == AWAITED:
+            yield Violation("closed-too-soon", f"epoch {batch.pin} did not wait for {name(batch)}")
         if batch.pin is not None and epochs - {batch.pin}:
             yield Violation("wrong-epoch", f"{name(batch)} asked for {batch.pin} and got {epochs}")
         if not (epochs or shut_out or refused or batch.flaw):
