@@ -5,6 +5,8 @@ use std::collections::VecDeque;
 /// Small deliveries are copied together up to this size; larger ones are moved as they are.
 const BUNDLE_BYTES: usize = 64 << 10;
 
+const FIRST_BUNDLE_BYTES: usize = 512;
+
 /// About how much mail is taken at once. It bounds the length of a step, and the size of a packet.
 const TAKE_BYTES: usize = 256 << 10;
 
@@ -16,13 +18,19 @@ pub(super) struct Mailbox {
 impl Mailbox {
     /// Adds whole parcels. It may take the buffer, or leave it to be used again.
     pub fn put(&mut self, parcels: &mut Vec<u8>) {
-        match self.bundles.back_mut() {
-            Some(last) if last.len() + parcels.len() <= BUNDLE_BYTES => {
-                last.extend_from_slice(parcels)
-            }
-            _ if parcels.len() <= BUNDLE_BYTES / 4 => self.bundles.push_back(parcels.clone()),
-            _ => self.bundles.push_back(std::mem::take(parcels)),
+        if parcels.len() > BUNDLE_BYTES / 4 {
+            return self.bundles.push_back(std::mem::take(parcels));
         }
+        // A bundle is never grown, since that would copy it while the mailbox is locked.
+        let (room, size) = self
+            .bundles
+            .back()
+            .map_or((0, 0), |last| (last.capacity() - last.len(), last.capacity()));
+        if parcels.len() > room {
+            let size = (4 * size).clamp(FIRST_BUNDLE_BYTES, BUNDLE_BYTES).max(parcels.len());
+            self.bundles.push_back(Vec::with_capacity(size));
+        }
+        self.bundles.back_mut().into_iter().for_each(|last| last.extend_from_slice(parcels));
     }
 
     pub fn append(&mut self, mut other: Self) {

@@ -14,6 +14,10 @@ mod exchange;
 
 use std::time::Duration;
 
+/// The allocator that a node runs with. Both sides get it.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const RUNS: usize = 5;
 
 struct Benchmark {
