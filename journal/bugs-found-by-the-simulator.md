@@ -90,6 +90,23 @@ Until then, "the leader reaches this node" meant that the two could talk directl
 - **8457: a ready node fell ever further behind on announcements.** Neither its seat nor the leader could reach it. A node
   that is kept waiting now asks the others in turn.
 
+## 8. Broken links were found one generation at a time
+
+Edition 4 with `--machines 52 --workers 20 --ending lingering`, seeds 296 and 354: 2 of 600. Recovery took over 30 seconds,
+through as many as 13 generations.
+
+A link is declared broken after seven missed pings, and a node pinged only while stalled. Each new generation ended the
+stall for a moment, so every node forgot what it had found, and the next bad link took another four seconds. Hung disks
+added to it: such a node went on applying entries from memory, and was noticed up to 11 seconds late.
+
+A node now keeps pinging whoever does not answer, stalled or not. When any node loses its seat over a link, all nodes
+ping everyone once. And a node that stops answering the ledger is gone 1.5 seconds later, whatever its reports say.
+
+| Same 600 seeds | Failed | Median | 99th percentile | Slowest that passed |
+|---|---:|---:|---:|---:|
+| Before | 2 | 11.7 s | 23.8 s | 26.7 s |
+| After | 0 | 7.5 s | 13.9 s | 15.0 s |
+
 ## Mistakes in the simulator itself
 
 - **A planted bug went unnoticed.** With a wiped node allowed to vote, 200 seeds passed. It takes three faults in a row:

@@ -2,7 +2,9 @@
 //!
 //! A node pings only while it has cause: its epoch is stalled, it cannot store input, or it has no
 //! seat and must show that it deserves one. It then pings its neighbours, and any other node that
-//! it may be waiting for. Only if one of those fails to answer does it ping everyone.
+//! it may be waiting for. One broken link seldom comes alone, and finding the rest one by one would
+//! cost a generation each. So at the first sign of one, a node pings everyone once; and it goes on
+//! pinging whoever does not answer, cause or no cause, so that what was found is not forgotten.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -17,40 +19,49 @@ use crate::neighbourhood::Neighbourhood;
 /// so that a pause of the sender's own accuses nobody.
 const PINGS_TO_GIVE_UP: u32 = 7;
 
+/// The number that is a sign of a broken link. It is more than a dead node misses before the leader
+/// stops reaching it, so that an ordinary failure does not set everyone pinging everyone.
+const PINGS_TO_SUSPECT: u32 = 3;
+
 #[derive(Default)]
 pub(crate) struct Prober {
     next_round: Duration,
-    /// For each node in the last round; empty while there is no cause.
+    /// For each node in the last round.
     unanswered: BTreeMap<NodeId, u32>,
-    /// This node lost its seat over a broken link, which only the other end may have noticed.
-    pub was_severed: bool,
+    /// Whether the next round is to go to everyone.
+    pub must_sweep: bool,
     pub hears_more_than_the_leader: bool,
 }
 
 impl Prober {
-    /// There is no cause to ping: forget everything.
-    pub fn rest(&mut self, cx: &Context) {
-        *self = Prober { next_round: cx.now + interval(cx), ..Prober::default() };
-    }
-
-    /// Sends a round of pings, if one is due.
-    pub fn probe(&mut self, cx: &mut Context, awaited: impl FnOnce(&Context) -> Vec<NodeId>) {
+    /// Sends a round of pings, if one is due. `awaited` is `None` if there is no cause.
+    pub fn probe(
+        &mut self,
+        cx: &mut Context,
+        awaited: impl FnOnce(&Context) -> Option<Vec<NodeId>>,
+    ) {
         if cx.now < self.next_round {
             return;
         }
-        self.next_round = cx.now + interval(cx);
+        let awaited = awaited(cx);
+        if awaited.is_none() && self.unanswered.is_empty() && !self.must_sweep {
+            self.hears_more_than_the_leader = false;
+            return;
+        }
+        self.next_round = cx.now + cx.config.evict_after / 5;
         let (before, reachable) = (std::mem::take(&mut self.unanswered), cx.ledger.reachable());
         let is_there = |node: &NodeId| reachable.binary_search(node).is_ok();
         let (heard, missed): (Vec<_>, Vec<_>) = before.keys().partition(|node| before[node] == 0);
         self.hears_more_than_the_leader =
             heard.len() + 1 >= cx.config.majority() && !heard.iter().all(is_there);
 
-        let mut targets = Neighbourhood::of(cx).neighbours();
-        targets.extend(awaited(cx));
-        // One broken link seldom comes alone, and finding the rest one by one would cost a
-        // generation each.
-        if self.was_severed || missed.iter().any(is_there) {
+        let mut targets: Vec<NodeId> = missed.into_iter().filter(is_there).collect();
+        let has_new_suspect = targets.iter().any(|node| before[node] == PINGS_TO_SUSPECT);
+        if std::mem::take(&mut self.must_sweep) || has_new_suspect {
             targets.extend(&reachable);
+        }
+        if let Some(awaited) = awaited {
+            targets.extend(Neighbourhood::of(cx).neighbours().into_iter().chain(awaited));
         }
         for node in targets.into_iter().filter(|&node| node != cx.node()) {
             self.unanswered.insert(node, before.get(&node).map_or(1, |count| count + 1));
@@ -66,8 +77,4 @@ impl Prober {
         let given_up = self.unanswered.iter().filter(|&(_, &count)| count >= PINGS_TO_GIVE_UP);
         given_up.map(|(&node, _)| node).collect()
     }
-}
-
-fn interval(cx: &Context) -> Duration {
-    cx.config.evict_after / 5
 }

@@ -78,6 +78,16 @@ fn seeds_that_once_failed_with_relays_pass() {
 }
 
 #[test]
+fn seeds_that_once_failed_with_many_links_broken_pass() {
+    let options = Options { machines: Some(52), workers: Some(20), ..Options::default() };
+    let (edition, ending) = (Some(4), Some(Ending::Lingering));
+    let arguments = Arguments { options, edition, ending, ..Arguments::default() };
+    [296, 354].par_iter().for_each(|&seed| {
+        assert_eq!(run(arguments.scenario(seed, None)).violation, None, "seed {seed}");
+    });
+}
+
+#[test]
 fn a_seed_gives_the_same_run_every_time_and_on_any_thread() {
     let report = |seed| run(Arguments::default().scenario(seed, None));
     let side_by_side: Vec<_> = (0..16).into_par_iter().map(report).collect();

@@ -35,6 +35,8 @@ struct Entry {
     lagging_since: Option<Duration>,
     /// Where the leader was in the ledger, and when. The node has yet to say that it got there.
     owed: (Position, Duration),
+    /// When it last answered the ledger, which it stops doing if its disk hangs.
+    reached_at: Duration,
     /// Whether the last bulletin to this node had any news.
     was_told: bool,
 }
@@ -51,6 +53,7 @@ impl Roster {
                 sound_since: cx.now,
                 lagging_since: None,
                 owed: (position(cx), cx.now),
+                reached_at: cx.now,
                 was_told: false,
             }
         };
@@ -80,7 +83,10 @@ impl Roster {
         let gap = cx.now - std::mem::replace(&mut self.ticked_at, cx.now);
         let excused = if gap > cx.config.report_every { gap } else { Duration::ZERO };
         let typical = Pace::typical(self.reports().map(|(_, report)| report.pace));
+        let reachable = cx.ledger.reachable();
         for (node, entry) in cx.config.nodes().zip(&mut self.entries) {
+            let is_reached = reachable.binary_search(&node).is_ok() || entry.report.is_none();
+            entry.reached_at = if is_reached { cx.now } else { entry.reached_at + excused };
             entry.heard_at = (entry.heard_at + excused).min(cx.now);
             entry.owed.1 = (entry.owed.1 + excused).min(cx.now);
             let is_silent = cx.now - entry.heard_at >= cx.config.evict_after;
@@ -211,7 +217,10 @@ impl Roster {
 impl Entry {
     /// A node whose disk hangs still reports, but reads no further in the ledger.
     fn is_stuck(&self, cx: &Context) -> bool {
-        self.report.is_some() && cx.now - self.owed.1 >= 2 * cx.config.evict_after
+        let patience = cx.config.evict_after;
+        self.report.is_some()
+            && (cx.now - self.owed.1 >= 2 * patience
+                || cx.now >= self.reached_at + patience * 3 / 5)
     }
 
     fn is_late(&self, cx: &Context) -> bool {

@@ -108,8 +108,7 @@ impl Node {
             Fact::Generation(record) => {
                 for (node, offence) in Plan::of(&record).blamed {
                     self.reputation.blame(node, offence, self.cx.now);
-                    self.prober.was_severed |=
-                        (node, offence) == (self.cx.node(), Offence::Severed);
+                    self.prober.must_sweep |= offence == Offence::Severed;
                 }
             }
             _ => {}

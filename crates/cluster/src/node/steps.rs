@@ -131,14 +131,12 @@ impl Node {
     fn probe(&mut self) {
         let (cx, tenure) = (&mut self.cx, self.tenure.as_ref());
         // Only a leader can act on what the pings find.
-        if cx.ledger.leader().is_none() {
-            self.prober.rest(cx);
-        } else if self.door.cannot_store(cx.now) {
-            self.prober.probe(cx, |cx| cx.config.nodes().collect());
-        } else if tenure.is_none_or(|tenure| tenure.is_stalled(cx)) {
-            self.prober.probe(cx, |cx| tenure.map(|it| it.awaited_nodes(cx)).unwrap_or_default());
-        } else {
-            self.prober.rest(cx);
+        if cx.ledger.leader().is_some() {
+            self.prober.probe(cx, |cx| match tenure {
+                _ if self.door.cannot_store(cx.now) => Some(cx.config.nodes().collect()),
+                Some(tenure) => tenure.is_stalled(cx).then(|| tenure.awaited_nodes(cx)),
+                None => Some(Vec::new()),
+            });
         }
     }
 
