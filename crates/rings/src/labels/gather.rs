@@ -9,9 +9,14 @@
 
 use std::hash::BuildHasher;
 
+use smallvec::SmallVec;
+
 use super::account::{Origin, Piece};
 use super::message::{Fact, Message};
 use super::worker::Worker;
+
+/// Most pieces are one small ring with one changed link.
+pub type Facts = SmallVec<[Fact; 1]>;
 
 /// A piece, on its own worker.
 pub struct Gathering {
@@ -24,7 +29,7 @@ pub struct Gathering {
 /// What a piece does with its facts.
 pub enum Fate {
     /// Keeps them, to be solved here. The ring or lone account that it starts from is left out.
-    Keeps(Vec<Fact>),
+    Keeps(Facts),
     /// Sends them to a later piece.
     Forwards(Piece),
     /// Sets their accounts adrift.
@@ -108,7 +113,7 @@ impl Worker<'_> {
     }
 
     fn gathering(&mut self, piece: Piece) -> &mut Gathering {
-        let fresh = || Gathering { origin: piece.origin, size: 0, fate: Fate::Keeps(Vec::new()) };
+        let fresh = || Gathering { origin: piece.origin, size: 0, fate: Fate::Keeps(Facts::new()) };
         self.work.gatherings.entry(piece.id).or_insert_with(fresh)
     }
 }

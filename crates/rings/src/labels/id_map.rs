@@ -13,7 +13,7 @@ pub trait Value: Record + Copy + Default + PartialEq {}
 impl<V: Record + Copy + Default + PartialEq> Value for V {}
 
 /// An id and its value. There are two for every link, so the id is in bytes to avoid padding.
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct Entry<V> {
     id: [u8; 8],
     /// The default only in a directory, where `id` is the lowest that a page may hold.
@@ -21,14 +21,14 @@ pub struct Entry<V> {
 }
 
 /// Entries in ascending order.
-pub type Page<V> = Box<[Entry<V>]>;
+pub type Page<V> = super::page::Page<Entry<V>>;
 
 /// The pages of many maps, by the map's owner and the lowest id that the page may hold.
 pub type Pages<V> = Keyed<(u64, u64), Page<V>>;
 
 /// Either the entries themselves, or a directory whose first page starts at id 0.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
-pub struct IdMap<V: Clone>(Page<V>);
+pub struct IdMap<V: Copy + Default>(Page<V>);
 
 impl<V: Value> Entry<V> {
     fn new(id: u64, value: V) -> Self {
@@ -63,7 +63,7 @@ impl<V: Value> IdMap<V> {
             (&*self.0, &[][..])
         };
         let paged = directory.iter().flat_map(move |bound| {
-            pages.get(&(owner, bound.id())).expect("a directory lists only pages that exist")
+            pages.get(&(owner, bound.id())).expect("a directory lists only pages that exist").iter()
         });
         let entries = inline.iter().chain(paged).map(|entry| (entry.id(), entry.value));
         entries.filter(move |entry| entry.0 >= first)
@@ -81,7 +81,7 @@ impl<V: Value> IdMap<V> {
         if !self.is_paged() {
             update_page(&mut self.0, id, change);
             if self.0.len() > page_size {
-                let directory = [Entry::new(0, V::default())].into();
+                let directory = [Entry::new(0, V::default())][..].into();
                 pages.insert((owner, 0), std::mem::replace(&mut self.0, directory));
                 self.split_page(owner, pages, 0);
             }
@@ -95,7 +95,7 @@ impl<V: Value> IdMap<V> {
             self.split_page(owner, pages, position);
         } else if page.is_empty() && position > 0 {
             pages.remove(&key);
-            remove_at(&mut self.0, position);
+            self.0.remove(position);
             if self.0.len() == 1 {
                 self.0 = pages.remove(&(owner, 0)).expect("the first page stays to the last");
             }
@@ -123,10 +123,8 @@ impl<V: Value> IdMap<V> {
     fn split_page(&mut self, owner: u64, pages: &mut Pages<V>, position: usize) {
         let key = (owner, self.0[position].id());
         let page = pages.get_mut(&key).expect("a directory lists only pages that exist");
-        let (lower, upper) = page.split_at(page.len() / 2);
-        let (lower, upper): (Page<V>, Page<V>) = (lower.into(), upper.into());
-        *page = lower;
-        insert_at(&mut self.0, position + 1, Entry::new(upper[0].id(), V::default()));
+        let upper = page.split_off(page.len() / 2);
+        self.0.insert(position + 1, Entry::new(upper[0].id(), V::default()));
         pages.insert((owner, upper[0].id()), upper);
     }
 }
@@ -144,21 +142,46 @@ fn update_page<V: Value>(page: &mut Page<V>, id: u64, change: impl FnOnce(V) -> 
     let new = change(old.unwrap_or_default());
     match (old.is_some(), new != V::default()) {
         (false, false) => {}
-        (false, true) => insert_at(page, position, Entry::new(id, new)),
-        (true, false) => remove_at(page, position),
+        (false, true) => page.insert(position, Entry::new(id, new)),
+        (true, false) => page.remove(position),
         (true, true) => page[position].value = new,
     }
 }
 
-fn insert_at<V>(page: &mut Page<V>, position: usize, entry: Entry<V>) {
-    let mut grown = std::mem::take(page).into_vec();
-    grown.reserve_exact(1);
-    grown.insert(position, entry);
-    *page = grown.into();
-}
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
 
-fn remove_at<V>(page: &mut Page<V>, position: usize) {
-    let mut shrunk = std::mem::take(page).into_vec();
-    shrunk.remove(position);
-    *page = shrunk.into();
+    use proptest::prelude::*;
+    use tidewater::Rehearsal;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn a_map_holds_what_a_plain_one_does_as_it_splits_and_shrinks(
+            page_size in 2..40usize,
+            changes in prop::collection::vec((0..150u64, 0..3u8), 0..600),
+        ) {
+            // Keyed state exists only inside a dataflow.
+            let check = move |scope: &tidewater::Scope| {
+                let pages = scope.keyed("pages");
+                let (pages, mut map) = (&mut *pages.lock(), IdMap::default());
+                let mut model = BTreeMap::new();
+                let clear = changes.iter().map(|&(id, _)| (id, 0));
+                for (id, value) in changes.iter().copied().chain(clear) {
+                    let id = id.wrapping_sub(5);
+                    let old = if value == 0 { model.remove(&id) } else { model.insert(id, value) };
+                    map.update(7, pages, page_size, id, |seen| {
+                        assert_eq!(seen, old.unwrap_or(0));
+                        value
+                    });
+                    let expected = model.range(id / 2..).map(|(&id, &value)| (id, value));
+                    assert!(map.starting_at(7, pages, id / 2).eq(expected));
+                }
+                assert!(map.is_empty() && pages.is_empty());
+            };
+            Rehearsal::new(check, 1, 1, 0).unwrap();
+        }
+    }
 }

@@ -26,7 +26,7 @@ impl Default for Limits {
             small_ring: 256,
             piece: 1 << 19,
             spread: 1 << 18,
-            page: 96,
+            page: 64,
             in_flight: 1 << 25,
             woken: 1 << 20,
             step: 1 << 13,

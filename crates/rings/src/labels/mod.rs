@@ -34,6 +34,7 @@ mod loss;
 mod message;
 mod moves;
 mod operator;
+mod page;
 mod questions;
 mod ranks;
 mod region;

@@ -1,6 +1,7 @@
 //! The graph of one gathered piece, and its connected parts. This is plain sequential code.
 
 use super::message::{Fact, Offer};
+use super::small_ring::SmallRing;
 
 /// A position in [`Region::members`].
 pub type Member = u32;
@@ -40,10 +41,21 @@ pub struct Part<'a> {
 }
 
 impl Region {
-    /// Makes this the region that `facts` describe.
-    pub fn read(&mut self, facts: &[Fact]) {
-        self.read_members(facts);
-        self.read_links(facts);
+    /// Makes this the region of the ring `here`, if its piece started from one, and of `facts`.
+    pub fn read<'a>(
+        &mut self,
+        here: Option<&'a SmallRing>,
+        facts: impl Iterator<Item = &'a Fact> + Clone,
+    ) {
+        let sent = facts.clone().filter_map(|fact| match fact {
+            Fact::SmallRing(ring) => Some(ring),
+            _ => None,
+        });
+        let rings = here.into_iter().chain(sent);
+        self.read_members(rings.clone(), facts.clone());
+        self.links.clear();
+        rings.for_each(|ring| self.read_ring_links(ring));
+        self.read_other_links(facts.clone());
         self.read_offers(facts);
         self.find_parts();
     }
@@ -75,47 +87,48 @@ impl Region {
         self.find(id).expect("an account is gathered into the piece that it reports to")
     }
 
-    fn read_members(&mut self, facts: &[Fact]) {
+    fn read_members<'a>(
+        &mut self,
+        rings: impl Iterator<Item = &'a SmallRing>,
+        facts: impl Iterator<Item = &'a Fact>,
+    ) {
         self.members.clear();
-        for fact in facts {
-            let was = match fact {
-                Fact::Alone(_) => Was::Alone,
-                Fact::SmallRing(ring) => Was::Small(ring.members[0]),
-                _ => Was::Lost,
-            };
-            self.members.extend(fact.members().iter().map(|&id| (id, was)));
+        for ring in rings {
+            self.members.extend(ring.members.iter().map(|&id| (id, Was::Small(ring.members[0]))));
         }
+        self.members.extend(facts.filter_map(|fact| match *fact {
+            Fact::Alone(id) => Some((id, Was::Alone)),
+            Fact::Lost { account, .. } => Some((account, Was::Lost)),
+            _ => None,
+        }));
         self.members.sort_by_key(|member| member.0);
     }
 
-    fn read_links(&mut self, facts: &[Fact]) {
-        self.links.clear();
+    fn read_ring_links(&mut self, ring: &SmallRing) {
+        self.positions.clear();
+        let mut next = 0;
+        for &id in &ring.members {
+            // Both lists are sorted, and most regions are little more than one ring.
+            let member = if self.id(next) == id { next } else { self.member(id) };
+            self.positions.push(member);
+            next = member + 1;
+        }
+        let at = |position: u8| self.positions[usize::from(position)];
+        self.links.extend(ring.links.iter().map(|&(a, b)| ((at(a), at(b)), 1)));
+    }
+
+    fn read_other_links<'a>(&mut self, facts: impl Iterator<Item = &'a Fact>) {
         self.exits.clear();
         for fact in facts {
             match *fact {
-                Fact::SmallRing(ref ring) => {
-                    // Both lists are sorted, so one walk along them finds every member.
-                    let mut all =
-                        (0..).zip(&self.members).skip(self.member(ring.members[0]) as usize);
-                    let few = ring.members.len() * 8 < self.members.len();
-                    let mut positions = std::mem::take(&mut self.positions);
-                    positions.clear();
-                    positions.extend(ring.members.iter().map(|&id| match few {
-                        true => self.member(id),
-                        false => all.find(|(_, member)| member.0 == id).expect("just listed").0,
-                    }));
-                    let at = |position: u8| positions[usize::from(position)];
-                    self.links.extend(ring.links.iter().map(|&(a, b)| ((at(a), at(b)), 1)));
-                    self.positions = positions;
-                }
                 Fact::Lost { account, ref links } => {
                     let member = self.member(account);
                     links.iter().for_each(|&neighbour| self.add_link(member, neighbour, 1));
                 }
                 Fact::Link { account, neighbour, delta } => {
-                    self.add_link(self.member(account), neighbour, delta.into());
+                    self.add_link(self.member(account), neighbour, delta.into())
                 }
-                Fact::Alone(_) | Fact::Offer(_) => {}
+                Fact::Alone(_) | Fact::SmallRing(_) | Fact::Offer(_) => {}
             }
         }
         keep_positive_sums(&mut self.links);
@@ -130,7 +143,7 @@ impl Region {
     }
 
     /// An offer is good if its link is an exit. Had its maker been lost, it would be a member.
-    fn read_offers(&mut self, facts: &[Fact]) {
+    fn read_offers<'a>(&mut self, facts: impl Iterator<Item = &'a Fact>) {
         self.offers.clear();
         for fact in facts {
             if let Fact::Offer(offer) = *fact {

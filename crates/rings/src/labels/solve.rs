@@ -7,7 +7,7 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use super::account::{Handle, Hold, Piece, Place, Weight};
+use super::account::{Handle, Hold, Origin, Piece, Place, Weight};
 use super::message::{Fact, Message};
 use super::ranks::rank_below;
 use super::region::{Part, Region, Was};
@@ -43,12 +43,12 @@ struct Opening {
 
 impl Worker<'_> {
     /// Solves one piece. Returns how much work that was.
-    pub(super) fn solve(&mut self, piece: Piece, mut facts: Vec<Fact>) -> usize {
-        facts.extend(self.first_fact(piece));
-        // The ring that was here has the most links, already in order, so it goes first.
-        facts.reverse();
+    pub(super) fn solve(&mut self, piece: Piece, facts: &[Fact]) -> usize {
         let mut region = std::mem::take(&mut self.work.region);
-        region.read(&facts);
+        match piece.origin {
+            Origin::SmallRing => region.read(self.tables.small_rings.get(&piece.id), facts.iter()),
+            _ => region.read(None, self.first_fact(piece).iter().chain(facts)),
+        }
         for part in region.parts() {
             let small = (2..=self.limits.small_ring).contains(&part.members.len());
             let (first, was) = region.members[part.members[0] as usize];

@@ -117,7 +117,7 @@ impl Worker<'_> {
                 }
             },
             Stage::Solve => match (self.work.unsolved.pop(), self.work.adrift.last()) {
-                (Some((piece, facts)), _) => return Some(self.solve(piece, facts)),
+                (Some((piece, facts)), _) => return Some(self.solve(piece, &facts)),
                 (None, Some(_)) => self.work.adrift.pop().map(|id| self.seed(id))?,
                 (None, None) => return self.send_tallies(),
             },

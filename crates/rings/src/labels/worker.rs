@@ -5,9 +5,9 @@ use tidewater::{Epoch, Router, SecretHasher, WorkerId};
 
 use super::account::{Handle, Hold, Label, Link, Piece, Place};
 use super::flood::Floods;
-use super::gather::Gathering;
+use super::gather::{Facts, Gathering};
 use super::limits::Limits;
-use super::message::{Fact, Message, Tally};
+use super::message::{Message, Tally};
 use super::region::Region;
 use super::tables::Tables;
 
@@ -46,7 +46,7 @@ pub struct Work {
     pub last_woken: usize,
 
     // Solving.
-    pub unsolved: Vec<(Piece, Vec<Fact>)>,
+    pub unsolved: Vec<(Piece, Facts)>,
     pub region: Region,
     /// Accounts that need a ring of their own to start a flood from.
     pub adrift: Vec<u64>,
