@@ -70,7 +70,8 @@ impl<K: Record + Hash + Eq, V: Record> Keyed<K, V> {
     #[inline]
     pub fn get(&self, key: &K) -> Option<&V> {
         let hash = self.hasher.hash_one(key);
-        self.segments[segment_of(hash)].find(hash, key).map(|(_, entry)| &entry.1)
+        let segment = &self.segments[segment_of(hash)];
+        segment.find(hash, key).map(|position| &segment.entries()[position].1)
     }
 
     /// Whether `key` has a value.
@@ -83,8 +84,7 @@ impl<K: Record + Hash + Eq, V: Record> Keyed<K, V> {
     pub fn get_mut(&mut self, key: &K) -> Option<&mut V> {
         let hash = self.before_change(key);
         let segment = &mut self.segments[segment_of(hash)];
-        let (position, _) = segment.find(hash, key)?;
-        Some(segment.value_mut(position))
+        segment.find(hash, key).map(|position| segment.value_mut(position))
     }
 
     /// The value of `key`, to change, made by `default` if it has none.
@@ -92,7 +92,7 @@ impl<K: Record + Hash + Eq, V: Record> Keyed<K, V> {
     pub fn get_or_insert_with(&mut self, key: K, default: impl FnOnce() -> V) -> &mut V {
         let (hash, hasher) = (self.before_change(&key), self.hasher);
         let segment = &mut self.segments[segment_of(hash)];
-        let position = segment.find(hash, &key).map(|found| found.0).unwrap_or_else(|| {
+        let position = segment.find(hash, &key).unwrap_or_else(|| {
             self.len += 1;
             segment.push(hash, (key, default()), |key| hasher.hash_one(key))
         });
@@ -128,9 +128,9 @@ impl<K: Record + Hash + Eq, V: Record> Keyed<K, V> {
         if let Some(saving) = &mut self.saving
             && segment >= saving.next
             && saving.changed[segment].insert(key.clone())
-            && let Some((_, entry)) = self.segments[segment].find(hash, key)
+            && let Some(position) = self.segments[segment].find(hash, key)
         {
-            encode(entry, &mut saving.set_aside);
+            encode(&self.segments[segment].entries()[position], &mut saving.set_aside);
         }
         hash
     }
@@ -150,8 +150,10 @@ impl<K: Record + Hash + Eq, V: Record> Keyed<K, V> {
         while saving.next < SEGMENTS && entries.len() < enough {
             let none = HashSet::with_hasher(self.hasher);
             let changed = std::mem::replace(&mut saving.changed[saving.next], none);
-            let unchanged =
-                self.segments[saving.next].entries().filter(|(key, _)| !changed.contains(key));
+            let unchanged = self.segments[saving.next]
+                .entries()
+                .iter()
+                .filter(|(key, _)| !changed.contains(key));
             unchanged.for_each(|entry| encode(entry, entries));
             saving.next += 1;
         }
