@@ -48,21 +48,26 @@ impl Floods {
 impl Worker<'_> {
     /// An account that is adrift starts a ring of its own. Its weight is its degree, so the best
     /// linked account of a region ends up as its anchor.
-    pub(super) fn seed(&mut self, id: u64) {
+    pub(super) fn seed_one(&mut self) -> Option<usize> {
+        let id = self.work.adrift.pop()?;
         if self.neighbours(id, 0).next().is_none() {
-            return self.settle(id, None);
+            self.settle(id, None);
+        } else {
+            let (ring, weight) = (self.new_handle(), Weight::of(self.degree(id) as u64));
+            self.take_label(id, ring, weight, id, 0);
         }
-        let (ring, weight) = (self.new_handle(), Weight::of(self.degree(id) as u64));
-        self.take_label(id, ring, weight, id, 0);
+        Some(1)
     }
 
-    /// Tests a link that came between two large rings.
-    pub(super) fn cross_bridge(&mut self, id: u64, neighbour: u64) {
+    /// Sends a label over a link that came between two large rings, if it is still there.
+    pub(super) fn cross_one_bridge(&mut self) -> Option<usize> {
+        let (id, neighbour) = self.work.bridges.pop()?;
         if let Place::Held(hold) = self.place(id)
             && self.neighbours(id, neighbour).next() == Some(neighbour)
         {
             self.send(self.label_message(id, &hold, neighbour));
         }
+        Some(1)
     }
 
     pub(super) fn hear_label(

@@ -55,8 +55,16 @@ impl LargeRing {
 }
 
 impl Worker<'_> {
-    /// Applies all of one epoch's tallies to a ring.
-    pub(super) fn name(&mut self, handle: Handle, tallies: &[Tally]) {
+    /// Applies the tallies of the last ring that has any. They must be sorted.
+    pub(super) fn name_one(&mut self) -> Option<usize> {
+        let tallied = &mut self.work.tallied;
+        let ring = tallied.last()?.ring;
+        let tallies = tallied.split_off(tallied.partition_point(|tally| tally.ring < ring));
+        self.name(ring, &tallies);
+        Some(tallies.len())
+    }
+
+    fn name(&mut self, handle: Handle, tallies: &[Tally]) {
         let ring = self.tables.large_rings.get_or_insert_with(handle, LargeRing::default);
         let (old, old_digest) = (ring.summary, ring.digest());
         tallies.iter().for_each(|tally| ring.add(tally));

@@ -33,3 +33,19 @@ impl Default for Limits {
         }
     }
 }
+
+impl Limits {
+    /// Random limits, so low that a graph of a few dozen accounts takes every path. For tests.
+    pub fn tiny(random: &mut fastrand::Rng) -> Self {
+        let mut one_of = |choices: &[usize]| choices[random.usize(..choices.len())];
+        Self {
+            small_ring: one_of(&[2, 2, 3, 6, 20]),
+            piece: one_of(&[1, 8, 30, 100, 10_000]),
+            spread: one_of(&[1, 6, 10_000, 10_000]) as u32,
+            page: one_of(&[2, 5, 96]),
+            in_flight: one_of(&[1, 50, 10_000, 10_000]),
+            woken: one_of(&[1, 1000]),
+            step: one_of(&[1, 7, 1000]),
+        }
+    }
+}

@@ -10,21 +10,28 @@
 //!                                                 tables ─▶ look-ups, feed
 //! ```
 //!
-//! | Stage | Files |
+//! | To see | Read |
 //! |---|---|
-//! | Loosen | `links`, `ranks`, `loosen`, `loss`, `shortcuts`, `gather` |
-//! | Solve | `region`, `solve`, `small_ring` |
-//! | Flood | `flood`, `broadcast` |
-//! | Count | `moves` |
-//! | Name | `large_ring` |
+//! | The vocabulary | `account`, `message`, `stage` |
+//! | Loosening | `links`, `ranks`, `loosen`, `loss`, `shortcuts`, `gather` |
+//! | Solving | `region`, `solve`, `small_ring` |
+//! | Flooding | `flood`, `broadcast` |
+//! | Counting and naming | `moves`, `large_ring` |
+//! | Epoch 0 | `initial` |
+//! | Frontiers and capabilities | `operator`, which alone knows of them |
+//! | Look-ups and the feed | `questions`, `history`, `feed` |
+//! | Storage | `tables`, `id_map`, `page`, `log`, `warm` |
 
 mod account;
+#[cfg(test)]
+mod audit;
 mod broadcast;
 mod feed;
 mod flood;
 mod gather;
 mod history;
 mod id_map;
+mod initial;
 mod large_ring;
 mod limits;
 mod links;
@@ -63,7 +70,10 @@ pub fn dataflow(scope: &Scope) {
 pub fn dataflow_within(scope: &Scope, limits: Limits) {
     let store = Store::new(scope);
     questions::answer(scope, &store);
+    connect(scope, store, limits);
+}
 
+fn connect(scope: &Scope, store: Store, limits: Limits) {
     let stages = scope.new_loop("stages");
     let rounds = stages.new_loop("rounds");
     let hops = rounds.new_loop("hops");

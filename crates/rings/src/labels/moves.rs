@@ -44,13 +44,17 @@ impl Worker<'_> {
     }
 
     /// Closes the books on an account that was unsettled, now that every label is final.
-    pub(super) fn count(&mut self, id: u64, old: Label) {
-        let Place::Held(hold) = self.place(id) else {
-            return self.record_move(id, old, Place::Alone, Weight::default());
-        };
-        let place = Place::Held(Hold { flooding: None, ..hold });
-        self.set_place(id, place);
-        self.record_move(id, old, place, self.weight(&hold));
+    pub(super) fn count_one(&mut self) -> Option<usize> {
+        let newcomer = || self.work.moving_in.pop().map(|id| (id, Label::Name(id)));
+        let (id, old) = self.work.moving.pop().or_else(newcomer)?;
+        if let Place::Held(hold) = self.place(id) {
+            let place = Place::Held(Hold { flooding: None, ..hold });
+            self.set_place(id, place);
+            self.record_move(id, old, place, self.weight(&hold));
+        } else {
+            self.record_move(id, old, Place::Alone, Weight::default());
+        }
+        Some(1)
     }
 
     /// `weight` is that of the new ring, if it is a large one.

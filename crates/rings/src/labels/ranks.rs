@@ -54,14 +54,15 @@ impl Worker<'_> {
     }
 
     /// Tells an account's neighbours its rank. Returns how much work that was.
-    pub(super) fn greet(&mut self, id: u64) -> usize {
-        let Place::Held(Hold { ring, rank, .. }) = self.place(id) else { return 1 };
+    pub(super) fn greet_one(&mut self) -> Option<usize> {
+        let id = self.work.greeting.pop()?;
+        let Place::Held(Hold { ring, rank, .. }) = self.place(id) else { return Some(1) };
         let mut neighbours = std::mem::take(&mut self.work.neighbours);
         neighbours.extend(self.neighbours(id, 0));
         let effort = 1 + neighbours.len();
         neighbours.drain(..).for_each(|to| self.send(Message::Rank { to, from: id, ring, rank }));
         self.work.neighbours = neighbours;
-        effort
+        Some(effort)
     }
 
     /// A rank may have been overtaken on its way by the news of its account's fall. And a rank in

@@ -7,8 +7,8 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use super::account::{Handle, Hold, Origin, Piece, Place, Weight};
-use super::message::{Fact, Message};
+use super::account::{Handle, Hold, Origin, Place, Weight};
+use super::message::Message;
 use super::ranks::rank_below;
 use super::region::{Part, Region, Was};
 use super::shortcuts::Placed;
@@ -43,11 +43,12 @@ struct Opening {
 
 impl Worker<'_> {
     /// Solves one piece. Returns how much work that was.
-    pub(super) fn solve(&mut self, piece: Piece, facts: &[Fact]) -> usize {
+    pub(super) fn solve_one(&mut self) -> Option<usize> {
+        let (piece, facts) = self.work.unsolved.pop()?;
         let mut region = std::mem::take(&mut self.work.region);
         match piece.origin {
             Origin::SmallRing => region.read(self.tables.small_rings.get(&piece.id), facts.iter()),
-            _ => region.read(None, self.first_fact(piece).iter().chain(facts)),
+            _ => region.read(None, self.first_fact(piece).iter().chain(&facts)),
         }
         for part in region.parts() {
             let small = (2..=self.limits.small_ring).contains(&part.members.len());
@@ -73,7 +74,7 @@ impl Worker<'_> {
         }
         let effort = 1 + region.members.len() / 4;
         self.work.region = region;
-        effort
+        Some(effort)
     }
 
     /// An account is now in the small ring `name`, or alone.

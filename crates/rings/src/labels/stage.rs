@@ -4,7 +4,7 @@
 //! over on every worker, and one in which no worker has anything to do is skipped. An ordinary
 //! epoch takes one pass through the stages. The initial graph takes many, a part at a time.
 
-use super::account::{Label, Origin, Piece, Place};
+use super::account::Piece;
 use super::gather::Fate;
 use super::warm::TOGETHER;
 use super::worker::Worker;
@@ -37,10 +37,7 @@ impl Worker<'_> {
     pub fn is_due_at(&self, stage: Stage) -> bool {
         let work = &self.work;
         match stage {
-            Stage::Loosen => {
-                let any_dormant = work.dormant.as_ref().is_none_or(|ids| !ids.is_empty());
-                !work.greeting.is_empty() || (self.is_loading() && any_dormant)
-            }
+            Stage::Loosen => !work.greeting.is_empty() || self.has_sleepers(),
             Stage::Solve => !work.gatherings.is_empty() || !work.adrift.is_empty(),
             Stage::Flood => !work.bridges.is_empty() || !work.floods.is_empty(),
             Stage::Count => !work.moving.is_empty() || !work.moving_in.is_empty(),
@@ -52,7 +49,7 @@ impl Worker<'_> {
     pub fn begin_stage(&mut self, iteration: u32) {
         self.renew_allowance();
         match Stage::at(iteration) {
-            Stage::Loosen if iteration > 0 => self.choose_sleepers(),
+            Stage::Loosen if iteration > 0 => self.begin_waking(),
             Stage::Solve => {
                 let kept =
                     self.work.gatherings.drain().filter_map(|(id, piece)| match piece.fate {
@@ -68,99 +65,28 @@ impl Worker<'_> {
 
     /// Does a few chores and returns how much work they were, unless none can be done now.
     pub fn do_chores(&mut self, stage: Stage) -> Option<usize> {
-        let work = &self.work;
-        match stage {
-            Stage::Solve => {
-                let pieces = work.unsolved.iter().rev().take(TOGETHER).map(|(piece, _)| piece);
-                self.warm_small_rings(
-                    pieces.filter(|piece| piece.origin == Origin::SmallRing).map(|piece| piece.id),
-                );
-            }
-            Stage::Flood => self.warm_accounts(work.floods.upcoming().map(|id| (id, Some(0)))),
-            Stage::Count => {
-                let ids = work
-                    .moving
-                    .iter()
-                    .rev()
-                    .map(|moving| moving.0)
-                    .chain(work.moving_in.iter().rev().copied());
-                self.warm_accounts(ids.map(|id| (id, None)));
-            }
-            Stage::Loosen => {
-                self.warm_accounts(work.greeting.iter().rev().map(|&id| (id, Some(0))))
-            }
-            Stage::Name => {}
-        }
+        self.warm_chores(stage);
         let mut effort = self.do_chore(stage)?;
         for _ in 1..TOGETHER {
-            let Some(more) = (effort < self.limits.step).then(|| self.do_chore(stage)).flatten()
-            else {
-                break;
-            };
+            let more = if effort < self.limits.step { self.do_chore(stage) } else { None };
+            let Some(more) = more else { break };
             effort += more;
         }
         Some(effort)
     }
 
+    /// Each stage's chores, most urgent first.
     fn do_chore(&mut self, stage: Stage) -> Option<usize> {
         match stage {
-            Stage::Loosen => match self.work.waking.pop() {
-                Some(id) if matches!(self.place(id), Place::Dormant) => self.lose(id, None),
-                Some(_) => {}
-                None => {
-                    return self
-                        .work
-                        .greeting
-                        .pop()
-                        .map(|id| self.greet(id))
-                        .or_else(|| self.broadcast(stage));
-                }
-            },
-            Stage::Solve => match (self.work.unsolved.pop(), self.work.adrift.last()) {
-                (Some((piece, facts)), _) => return Some(self.solve(piece, &facts)),
-                (None, Some(_)) => self.work.adrift.pop().map(|id| self.seed(id))?,
-                (None, None) => return self.send_tallies(),
-            },
-            Stage::Flood => match self.work.bridges.pop() {
-                Some((id, neighbour)) => self.cross_bridge(id, neighbour),
-                None => return self.broadcast(stage),
-            },
-            Stage::Count => match self.work.moving.pop() {
-                Some((id, old)) => self.count(id, old),
-                None => match self.work.moving_in.pop() {
-                    Some(id) => self.count(id, Label::Name(id)),
-                    None => return self.send_tallies(),
-                },
-            },
-            Stage::Name => {
-                let ring = self.work.tallied.last()?.ring;
-                let first = self.work.tallied.partition_point(|tally| tally.ring < ring);
-                let tallies = self.work.tallied.split_off(first);
-                self.name(ring, &tallies);
+            Stage::Loosen => {
+                self.wake_one().or_else(|| self.greet_one()).or_else(|| self.broadcast(stage))
             }
-        }
-        Some(1)
-    }
-
-    /// Chooses the accounts of the initial graph that this pass wakes. Each is treated as lost, and
-    /// brings its whole ring with it. The best linked go first, and few at first: so a giant ring
-    /// is flooded once, from its largest hub, and the small rings come a few million at a time.
-    fn choose_sleepers(&mut self) {
-        let mut dormant = self.work.dormant.take().unwrap_or_else(|| {
-            let mut ids: Vec<u64> = self.tables.accounts.iter().map(|(&id, _)| id).collect();
-            ids.sort_by_cached_key(|&id| self.degree(id).max(1).ilog2() as u8);
-            ids
-        });
-        let most = self.limits.woken.div_ceil(self.router.workers() as usize);
-        self.work.last_woken = (self.work.last_woken * 8).clamp(1, most);
-        while self.work.waking.len() < self.work.last_woken
-            && let Some(id) = dormant.pop()
-        {
-            if matches!(self.place(id), Place::Dormant) {
-                self.work.waking.push(id);
+            Stage::Solve => {
+                self.solve_one().or_else(|| self.seed_one()).or_else(|| self.send_tallies())
             }
+            Stage::Flood => self.cross_one_bridge().or_else(|| self.broadcast(stage)),
+            Stage::Count => self.count_one().or_else(|| self.send_tallies()),
+            Stage::Name => self.name_one(),
         }
-        dormant.shrink_to_fit();
-        self.work.dormant = Some(dormant);
     }
 }

@@ -9,6 +9,7 @@ use std::hint::black_box;
 
 use super::account::{Account, Origin, Piece};
 use super::message::Message;
+use super::stage::Stage;
 use super::worker::Worker;
 
 /// How many messages or chores are warmed together.
@@ -28,8 +29,29 @@ impl Worker<'_> {
         self.warm_small_rings(rings);
     }
 
+    /// Warms what the next few chores will need.
+    pub(super) fn warm_chores(&self, stage: Stage) {
+        let work = &self.work;
+        match stage {
+            Stage::Loosen => {
+                self.warm_accounts(work.greeting.iter().rev().map(|&id| (id, Some(0))))
+            }
+            Stage::Solve => {
+                let pieces = work.unsolved.iter().rev().take(TOGETHER).map(|(piece, _)| piece);
+                let rings = pieces.filter(|piece| piece.origin == Origin::SmallRing);
+                self.warm_small_rings(rings.map(|piece| piece.id));
+            }
+            Stage::Flood => self.warm_accounts(work.floods.upcoming().map(|id| (id, Some(0)))),
+            Stage::Count => {
+                let moving = work.moving.iter().rev().map(|(id, _)| id);
+                self.warm_accounts(moving.chain(work.moving_in.iter().rev()).map(|&id| (id, None)));
+            }
+            Stage::Name => {}
+        }
+    }
+
     /// Warms each account, and the page of its links that would hold its neighbour.
-    pub(super) fn warm_accounts(&self, wanted: impl Iterator<Item = (u64, Option<u64>)>) {
+    fn warm_accounts(&self, wanted: impl Iterator<Item = (u64, Option<u64>)>) {
         let mut accounts: [Option<(u64, &Account, u64)>; TOGETHER] = [None; TOGETHER];
         for (slot, (id, neighbour)) in accounts.iter_mut().zip(wanted) {
             let account = black_box(self.tables.accounts.get(&id));
@@ -43,7 +65,7 @@ impl Worker<'_> {
         pages.into_iter().flatten().for_each(|page| super::id_map::touch(page));
     }
 
-    pub(super) fn warm_small_rings(&self, names: impl Iterator<Item = u64>) {
+    fn warm_small_rings(&self, names: impl Iterator<Item = u64>) {
         let mut rings = [None; TOGETHER];
         for (slot, name) in rings.iter_mut().zip(names) {
             *slot = self.tables.small_rings.get(&name);

@@ -6,6 +6,7 @@ use tidewater::{Epoch, Router, SecretHasher, WorkerId};
 use super::account::{Handle, Hold, Label, Link, Piece, Place};
 use super::flood::Floods;
 use super::gather::{Facts, Gathering};
+use super::initial::Sleepers;
 use super::limits::Limits;
 use super::message::{Message, Tally};
 use super::region::Region;
@@ -28,7 +29,7 @@ pub struct Worker<'a> {
     pub digest: u64,
 }
 
-/// A worker's notes on the epoch under way. None outlasts it.
+/// A worker's notes on the epoch under way. The next epoch needs none of them.
 pub struct Work {
     // Loosening.
     /// Accounts that have yet to tell their neighbours their ranks.
@@ -39,11 +40,7 @@ pub struct Work {
     pub gatherings: HashMap<u64, Gathering, SecretHasher>,
     /// Accounts that are adrift and have not told their neighbours.
     pub unannounced: Vec<u64>,
-    /// Accounts of the initial graph that have not been woken, once they have been listed.
-    pub dormant: Option<Vec<u64>>,
-    /// Those that this pass has yet to wake, and how many it chose.
-    pub waking: Vec<u64>,
-    pub last_woken: usize,
+    pub sleepers: Sleepers,
 
     // Solving.
     pub unsolved: Vec<(Piece, Facts)>,
@@ -80,9 +77,7 @@ impl Work {
             fallen: HashSet::with_hasher(hasher),
             gatherings: HashMap::with_hasher(hasher),
             unannounced: Vec::new(),
-            dormant: None,
-            waking: Vec::new(),
-            last_woken: 0,
+            sleepers: Sleepers::default(),
             unsolved: Vec::new(),
             region: Region::default(),
             adrift: Vec::new(),

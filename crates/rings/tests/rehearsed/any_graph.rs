@@ -55,19 +55,6 @@ impl Gamble {
     }
 }
 
-fn tiny_limits(random: &mut Rng) -> Limits {
-    let mut one_of = |choices: &[usize]| *random.choice(choices).unwrap();
-    Limits {
-        small_ring: one_of(&[2, 2, 3, 6, 20]),
-        piece: one_of(&[1, 8, 30, 100, 10_000]),
-        spread: one_of(&[1, 6, 10_000, 10_000]) as u32,
-        page: one_of(&[2, 5, 96]),
-        in_flight: one_of(&[1, 50, 10_000, 10_000]),
-        woken: one_of(&[1, 1000]),
-        step: one_of(&[1, 7, 1000]),
-    }
-}
-
 /// `RINGS_SEEDS`, or a few hundred, divided by how slow the test is.
 fn seeds(slowness: u64) -> std::ops::Range<u64> {
     let seeds = std::env::var("RINGS_SEEDS").map_or(600, |seeds| seeds.parse().unwrap());
@@ -80,7 +67,7 @@ fn erode(links: impl IntoIterator<Item = Link>) {
         step: 500,
         in_flight: 2000,
         woken: 1000,
-        ..tiny_limits(random)
+        ..Limits::tiny(random)
     };
     for seed in seeds(100) {
         Gamble::new(seed, |_| Limits::default()).erode(&links);
@@ -91,7 +78,7 @@ fn erode(links: impl IntoIterator<Item = Link>) {
 #[test]
 fn violent_churn_with_repeats_negative_sums_and_extreme_ids_matches_the_oracle() {
     for seed in seeds(1) {
-        let mut gamble = Gamble::new(seed, tiny_limits);
+        let mut gamble = Gamble::new(seed, Limits::tiny);
         let mut random = gamble.random.fork();
         let mut ids: Vec<u64> = (0..random.usize(2..80)).map(|_| random.u64(..)).collect();
         ids.extend([0, u64::MAX]);
