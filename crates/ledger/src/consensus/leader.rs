@@ -35,6 +35,8 @@ pub(super) struct Leader {
     next_tick: Duration,
     /// Where the log ended at the last two ticks, the earlier first.
     ends: [u64; 2],
+    /// The same for heartbeats.
+    recent_ends: [u64; 2],
     next_close: Option<Duration>,
     snapshots_sent: BTreeMap<NodeId, Duration>,
 }
@@ -54,6 +56,7 @@ impl Leader {
             audience: NodeSet::default(),
             next_tick: now + TICK,
             ends: [0; 2],
+            recent_ends: [u64::MAX; 2],
             next_close: config.epoch_every.map(|every| now + every),
             snapshots_sent: BTreeMap::new(),
         }
@@ -62,6 +65,12 @@ impl Leader {
     pub fn hear(&mut self, follower: NodeId, config: &Config, now: Duration) {
         self.leases[follower.index()] = now + config.election_timeout;
         self.reachable.insert(follower);
+    }
+
+    /// Whether all that a follower lacks may still be on its way through a relay. Raft would chase
+    /// it with a direct message, which overtakes it and has everything sent a second time.
+    pub fn awaits_relay(&self, follower: NodeId, replica: &Replica, config: &Config) -> bool {
+        self.lively.len() >= config.relay_from && replica.matched(follower) >= self.recent_ends[0]
     }
 
     pub fn wake_at(&self, replica: &Replica) -> Duration {
@@ -88,6 +97,7 @@ impl Leader {
         let keeps_up = |&node: &NodeId| replica.matched(node) >= self.ends[0];
         let answers = config.peers().filter(|node| self.leases[node.index()] >= recent);
         self.lively = answers.filter(keeps_up).collect();
+        self.recent_ends = [self.recent_ends[1], replica.last().index];
         let kind = Kind::Heartbeat { commit: replica.commit(), reachable: self.reachable.clone() };
         self.tell(config.peers(), kind, out);
         for peer in config.peers().filter(|&peer| !self.reachable.contains(peer)) {

@@ -144,6 +144,11 @@ impl Consensus {
             Kind::HeartbeatReply | Kind::Appended { .. } => {
                 if let Some(leader) = self.leading.as_mut().filter(|leader| leader.term == term) {
                     leader.hear(from, &self.config, now);
+                    if message.kind == Kind::HeartbeatReply
+                        && leader.awaits_relay(from, &self.replica, &self.config)
+                    {
+                        return;
+                    }
                 }
             }
             Kind::AskVote { last, trial } => {
