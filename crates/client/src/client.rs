@@ -151,6 +151,14 @@ impl Client {
         parse(&self.get(path).await?)
     }
 
+    /// Posts JSON to any path, such as `/v1/nodes`. It may arrive more than once.
+    pub async fn post(&self, path: &str, json: &serde_json::Value) -> Result<Bytes, Error> {
+        let mut call = Call::new(Method::POST, path.to_owned());
+        call.batch =
+            Some(crate::Batch { content_type: "application/json", body: json.to_string().into() });
+        self.fetch(call).await
+    }
+
     pub(crate) async fn fetch(&self, call: Call) -> Result<Bytes, Error> {
         self.call(&call, reqwest::Response::bytes).await.map_err(|failure| failure.error)
     }

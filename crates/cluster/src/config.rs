@@ -45,14 +45,6 @@ impl Config {
             checkpoints: CheckpointPolicy::default(),
         }
     }
-
-    pub(crate) fn nodes(&self) -> impl Iterator<Item = NodeId> + use<> {
-        (0..self.ledger.nodes).map(NodeId)
-    }
-
-    pub(crate) fn majority(&self) -> usize {
-        self.ledger.nodes as usize / 2 + 1
-    }
 }
 
 /// When checkpoints are taken, and how fast. One is due when any of the first three is reached.

@@ -17,6 +17,8 @@ pub(crate) enum Waiter {
     Submit(Ticket),
     /// A client's close.
     Close(Ticket, Epoch),
+    /// An operator's change of nodes.
+    Resize(Ticket),
     /// A look-up, which wants to know whether its epoch has closed.
     Lookup(Ticket),
     /// This node's seat, if it still belongs to this generation.
@@ -58,6 +60,20 @@ impl Context {
 
     pub fn state(&self) -> &State {
         self.ledger.state()
+    }
+
+    /// Every id that has been given out, for tables by node. Some of those nodes may have left.
+    pub fn ids(&self) -> impl Iterator<Item = NodeId> + use<> {
+        (0..self.state().membership().ids()).map(NodeId)
+    }
+
+    /// How many nodes the cluster relies on now.
+    pub fn voters(&self) -> u32 {
+        self.state().membership().voter_count()
+    }
+
+    pub fn majority(&self) -> usize {
+        self.voters() as usize / 2 + 1
     }
 
     /// The current generation of each replica that is running.

@@ -18,7 +18,7 @@ pub(crate) struct Neighbourhood {
 
 impl Neighbourhood {
     pub fn of(cx: &Context) -> Neighbourhood {
-        Neighbourhood::new(cx.config.nodes().collect(), cx.node())
+        Neighbourhood::new(cx.state().membership().nodes().collect(), cx.node())
     }
 
     fn new(nodes: Vec<NodeId>, us: NodeId) -> Neighbourhood {

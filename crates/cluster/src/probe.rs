@@ -53,7 +53,7 @@ impl Prober {
         let is_there = |node: &NodeId| reachable.binary_search(node).is_ok();
         let (heard, missed): (Vec<_>, Vec<_>) = before.keys().partition(|node| before[node] == 0);
         self.hears_more_than_the_leader =
-            heard.len() + 1 >= cx.config.majority() && !heard.iter().all(is_there);
+            heard.len() + 1 >= cx.majority() && !heard.iter().all(is_there);
 
         let mut targets: Vec<NodeId> = missed.into_iter().filter(is_there).collect();
         let has_new_suspect = targets.iter().any(|node| before[node] == PINGS_TO_SUSPECT);

@@ -30,6 +30,8 @@ pub enum Reply {
     Acknowledged(Epoch),
     /// Whether the epoch is now closed. If not, the vote was recorded and others are awaited.
     Closed(bool),
+    /// The change of nodes has begun, or was made already.
+    Resizing,
     /// A look-up's answers, all from one generation.
     Answers {
         /// The generation that answered.

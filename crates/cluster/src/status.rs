@@ -1,7 +1,9 @@
 //! What a node can say about the cluster, and whether it can vouch for it.
 
+use std::collections::BTreeMap;
+
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_ledger::{GenerationRecord, NodeId, Standing};
+use tidewater_ledger::{GenerationRecord, NodeId, Role, Stage, Standing, State};
 use tidewater_progress::{Epoch, Generation, Seat};
 
 use crate::Backpressure;
@@ -45,6 +47,8 @@ pub struct Status {
     pub generations: Vec<GenerationStatus>,
     /// Every node.
     pub nodes: Vec<NodeStatus>,
+    /// What a change of membership is doing, if one is under way.
+    pub resizing: Option<String>,
     /// The latest sealed checkpoint.
     pub checkpoint: Option<CheckpointStatus>,
     /// The epoch of the checkpoint that is planned or being saved.
@@ -77,6 +81,10 @@ pub struct GenerationStatus {
 pub struct NodeStatus {
     /// Its id.
     pub node: NodeId,
+    /// Whether it is joining, staying or leaving.
+    pub role: Role,
+    /// Where clients reach it, if it was added after the cluster formed.
+    pub address: Option<String>,
     /// Whether the leader has heard from it lately.
     pub up: bool,
     /// The replica in which it has a seat.
@@ -119,21 +127,45 @@ impl GenerationStatus {
 
 impl NodeStatus {
     pub(crate) fn all(cx: &Context) -> Vec<NodeStatus> {
-        let idle = |node| NodeStatus { node, up: false, replica: None, workers: 0 };
-        let mut nodes: Vec<NodeStatus> = cx.config.nodes().map(idle).collect();
-        for node in cx.ledger.reachable() {
-            nodes[node.0 as usize].up = true;
-        }
+        let (state, reachable) = (cx.state(), cx.ledger.reachable());
+        let idle = |node| {
+            Some((
+                node,
+                NodeStatus {
+                    node,
+                    role: state.membership().role(node)?,
+                    address: state.address(node).map(str::to_owned),
+                    up: reachable.binary_search(&node).is_ok(),
+                    replica: None,
+                    workers: 0,
+                },
+            ))
+        };
+        let mut nodes: BTreeMap<NodeId, NodeStatus> = cx.ids().filter_map(idle).collect();
         for record in cx.generations() {
             for (seat, member) in (0..).map(Seat).zip(&record.members) {
-                let node = &mut nodes[member.node.0 as usize];
+                let node =
+                    nodes.get_mut(&member.node).expect("a node leaves only once it has no seat");
                 node.replica = Some(record.replica);
                 node.workers =
                     workers_of(seat, record.members.len(), cx.config.workers).count() as u32;
             }
         }
-        nodes
+        nodes.into_values().collect()
     }
+}
+
+/// What a change of membership is doing or waiting for, if there is one.
+pub(crate) fn resizing(state: &State, nodes: &[NodeStatus]) -> Option<String> {
+    let is_awaited = |it: &&NodeStatus| it.role == Role::Joining && !it.up;
+    let awaited = nodes.iter().find(is_awaited).map(|it| it.node);
+    Some(match (state.membership().stage(), awaited, state.blobs_to_recode()) {
+        (Stage::Stable, ..) => return None,
+        (Stage::Preparing, Some(node), _) => format!("waiting for node {node} to start"),
+        (Stage::Preparing, None, left @ 1..) => format!("copying data ({left} blobs left)"),
+        (Stage::Preparing | Stage::Joint, ..) => "handing over to the new set of nodes".into(),
+        (Stage::Leaving, ..) => "moving workers off the nodes that are leaving".into(),
+    })
 }
 
 impl Holdup {

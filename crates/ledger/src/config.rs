@@ -1,15 +1,18 @@
-//! A ledger's settings, and the quorum arithmetic that follows from the number of nodes.
+//! A ledger's settings.
 
 use std::time::Duration;
 
-use crate::{NodeId, Urgency};
+use crate::NodeId;
 
 /// How one node's ledger is set up.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Config {
     /// This node.
     pub node: NodeId,
-    /// How many nodes there are. All of them vote and hold fragments.
+    /// How many nodes the cluster was formed with. The state says which it has now.
+    pub founders: u32,
+    /// How many ids this node's configuration lists. If they are more than the founders, the
+    /// cluster has been formed already, and this node never takes part in forming another.
     pub nodes: u32,
     /// A hash of whatever else must be the same on every node, for the cluster's whole life.
     pub fingerprint: u64,
@@ -67,6 +70,7 @@ impl Config {
     pub fn new(node: NodeId, nodes: u32) -> Self {
         Self {
             node,
+            founders: nodes,
             nodes,
             fingerprint: 0,
             epoch_every: None,
@@ -80,72 +84,6 @@ impl Config {
             relay_from: 48,
             #[cfg(feature = "planted-bugs")]
             planted: None,
-        }
-    }
-
-    pub(crate) fn majority(&self) -> u32 {
-        self.nodes / 2 + 1
-    }
-
-    /// How many nodes may be gone for good.
-    pub(crate) fn minority(&self) -> u32 {
-        self.nodes - self.majority()
-    }
-
-    pub(crate) fn everyone(&self) -> impl Iterator<Item = NodeId> + use<> {
-        (0..self.nodes).map(NodeId)
-    }
-
-    pub(crate) fn peers(&self) -> impl Iterator<Item = NodeId> + use<> {
-        let me = self.node;
-        self.everyone().filter(move |&node| node != me)
-    }
-
-    /// How many nodes must hold a fragment so that every majority has the `needed` that decode.
-    /// Never fewer than a majority, which gives a cluster of two a second copy.
-    pub fn holders_required(&self, needed: u32) -> u32 {
-        if planted!(self, TooFewFragments) {
-            return needed;
-        }
-        (needed + self.minority()).max(self.majority())
-    }
-
-    /// How many fragments are needed to decode a blob that is written while `usable` nodes can
-    /// store it. Each node stores that fraction of it. `None` if they are not a majority.
-    ///
-    /// More means smaller fragments but more holders to wait for. In a healthy cluster a batch
-    /// leaves a quarter of the nodes free to be slow. Nobody waits for a checkpoint's chunks, so
-    /// they leave only a sixteenth.
-    pub fn fragments_needed(&self, usable: u32, urgency: Urgency) -> Option<u32> {
-        if usable < self.majority() {
-            return None;
-        }
-        let margin = usable - self.minority();
-        // The log waits for a majority anyway, so whatever a majority can hold costs no waiting.
-        let free = if self.nodes > 2 { self.majority() - self.minority() } else { 1 };
-        let spare = match urgency {
-            Urgency::Urgent => margin / 2,
-            Urgency::Bulk => (self.nodes / 16).max(1).min(margin / 2),
-        };
-        Some((margin - spare).max(free))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn every_majority_can_decode_and_the_usable_nodes_are_enough_to_write() {
-        for (nodes, urgency) in (1..=200).flat_map(|n| [(n, Urgency::Urgent), (n, Urgency::Bulk)]) {
-            let config = Config::new(NodeId(0), nodes);
-            assert_eq!(config.fragments_needed(config.majority() - 1, urgency), None);
-            for usable in config.majority()..=nodes {
-                let needed = config.fragments_needed(usable, urgency).unwrap();
-                let holders = config.holders_required(needed);
-                assert!(holders <= usable, "{usable} of {nodes}");
-                assert!(holders - config.minority() >= needed, "{usable} of {nodes}");
-            }
         }
     }
 }

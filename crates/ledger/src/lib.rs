@@ -14,7 +14,8 @@
 //! [`Effect`]s come out, so a simulator can run the very code that ships.
 //!
 //! Read `state` first for what is agreed, then `consensus` for how, `blobs` for the payloads, and
-//! `admission` for how a starting node finds out whether its disk can be trusted.
+//! `admission` for how a starting node finds out whether its disk can be trusted. `membership` and
+//! `relay` matter only to clusters that change or are large. `docs/durability.md` is the overview.
 
 mod admission;
 mod blobs;
@@ -25,8 +26,10 @@ mod effect;
 mod ids;
 mod ledger;
 mod log_store;
+mod membership;
 mod message;
 mod node_set;
+mod placement;
 mod proposals;
 mod relay;
 mod request;
@@ -41,9 +44,11 @@ pub use disk::{DiskError, DiskId, DiskRequest, DiskResult, LogKey, MemoryDisk, S
 pub use effect::{Effect, Urgency};
 pub use ids::{BlobId, ClusterId, Incarnation, Member, NodeId, Ticket};
 pub use ledger::{Ledger, Statistics};
+pub use membership::{MAX_NODES, Membership, Role, Stage};
 pub use message::Message;
+pub use placement::{fragments_needed, holders_required};
 pub use request::{Failure, NewBatch, NewChunk, NewGeneration, Reply, Standing};
 pub use state::{
-    After, Batch, Checkpoint, Cut, EpochRecord, Fact, GenerationRecord, MAX_EPOCHS_AHEAD, Part,
-    State,
+    After, Batch, Checkpoint, Cut, EpochRecord, Fact, GenerationRecord, MAX_EPOCHS_AHEAD,
+    Objection, Part, Resize, State,
 };

@@ -24,6 +24,14 @@ impl NodeSet {
         self.0.iter().map(|byte| byte.count_ones()).sum()
     }
 
+    pub fn count_in(&self, other: &Self) -> u32 {
+        self.0.iter().zip(&other.0).map(|(ours, theirs)| (ours & theirs).count_ones()).sum()
+    }
+
+    pub fn is_majority_of(&self, other: &Self) -> bool {
+        2 * self.count_in(other) > other.len()
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = NodeId> {
         (0..self.0.len() as u32 * 8).map(NodeId).filter(|&node| self.contains(node))
     }

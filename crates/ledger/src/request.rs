@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tidewater_progress::{Epoch, Generation, WorkerId};
 
-use crate::{Cut, MAX_EPOCHS_AHEAD, Member};
+use crate::{Cut, MAX_EPOCHS_AHEAD, Member, Objection};
 
 /// A batch on its way in.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -132,6 +132,9 @@ pub enum Failure {
     /// The generation or checkpoint is not the current one.
     #[error("a newer generation or checkpoint has taken this one's place")]
     Superseded,
+    /// The cluster will not be resized in that way.
+    #[error(transparent)]
+    Resize(#[from] Objection),
     /// The data is behind the sealed checkpoint.
     #[error("the data has been trimmed; start from the latest checkpoint")]
     Trimmed,

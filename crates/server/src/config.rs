@@ -38,6 +38,9 @@ pub struct Config {
     /// If present, every connection uses TLS and every client needs one of these tokens.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub tokens: Option<TokenHashes>,
+    /// How many nodes the cluster was formed with, once others have been added.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub founders: Option<u32>,
     /// The nodes, by id.
     #[serde(rename = "node")]
     pub nodes: Vec<NodeAddresses>,
@@ -54,6 +57,9 @@ pub struct NodeAddresses {
     pub http: Address,
     /// For the other nodes.
     pub peer: Address,
+    /// Whether it has been removed. It stays in the list, since its place there is its id.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub removed: bool,
 }
 
 impl Config {
@@ -98,10 +104,21 @@ impl Config {
             "`replicas` must be 1 to {nodes}, since each needs a node of its own"
         );
         let mut seen = HashSet::new();
-        for address in self.nodes.iter().flat_map(|node| [&node.http, &node.peer]) {
+        ensure!(
+            (1..=nodes).contains(&(self.founders() as usize)),
+            "`founders` must be 1 to {nodes}"
+        );
+        for address in
+            self.nodes.iter().filter(|node| !node.removed).flat_map(|node| [&node.http, &node.peer])
+        {
             ensure!(seen.insert(address), "{address} is used twice; give each its own port");
         }
         Ok(())
+    }
+
+    /// How many nodes the cluster was formed with.
+    pub fn founders(&self) -> u32 {
+        self.founders.unwrap_or(self.nodes.len() as u32)
     }
 
     /// Where [`Config::save`] writes.
@@ -111,8 +128,7 @@ impl Config {
 
     /// Writes `cluster.toml`, whole or not at all.
     pub fn save(&self) -> Result<()> {
-        let head =
-            "# Give every node this same file. Only addresses and tokens may be changed later.\n";
+        let head = "# Give every node this same file. Edit only addresses and tokens.\n";
         let (draft, path) = (self.dir.join("cluster.toml.new"), self.path());
         fs::write(&draft, format!("{head}{}", toml::to_string(self)?))
             .and_then(|()| fs::rename(&draft, &path))
@@ -129,13 +145,14 @@ impl Config {
         let same_machine = |other: &&NodeAddresses| {
             other.peer.host == node.peer.host || other.peer.is_loopback() && node.peer.is_loopback()
         };
-        self.nodes.iter().filter(same_machine).count()
+        self.nodes.iter().filter(|it| !it.removed).filter(same_machine).count().max(1)
     }
 
     /// A hash of everything that must match on all nodes, for the cluster's life.
     pub(crate) fn fingerprint(&self, job: &str) -> u64 {
-        let Config { name, workers, replicas, nodes, .. } = self;
-        let hash = Sha256::digest(format!("{name:?} {job:?} {workers} {replicas} {}", nodes.len()));
+        let Config { name, workers, replicas, .. } = self;
+        let hash =
+            Sha256::digest(format!("{name:?} {job:?} {workers} {replicas} {}", self.founders()));
         u64::from_le_bytes(hash[..8].try_into().expect("a SHA-256 hash has 32 bytes"))
     }
 }
@@ -249,7 +266,10 @@ impl Config {
             epoch_every: EpochEvery(None),
             insecure: false,
             tokens: None,
-            nodes: (0..nodes).map(|_| NodeAddresses { http: free(), peer: free() }).collect(),
+            founders: None,
+            nodes: (0..nodes)
+                .map(|_| NodeAddresses { http: free(), peer: free(), removed: false })
+                .collect(),
             dir: dir.into(),
         }
     }

@@ -8,6 +8,7 @@ mod epochs;
 mod extract;
 mod guard;
 mod limits;
+mod nodes;
 mod problem;
 mod status;
 
@@ -103,6 +104,7 @@ impl Api {
             .routes(routes!(epochs::changes))
             .routes(routes!(announcements::subscribe))
             .routes(routes!(status::status))
+            .routes(routes!(nodes::change))
             .routes(routes!(console::timings))
             .routes(routes!(console::dataflow))
             .routes(routes!(status::metrics))

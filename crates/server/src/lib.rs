@@ -35,6 +35,6 @@ pub use config::{Address, CONFIG_FORMAT, Config, EpochEvery, NodeAddresses};
 pub use http::{Path, Problem, Query};
 pub use job::{Job, compute};
 pub use rows::{Fields, Invalid, Row};
-pub use security::{TokenHashes, random_bytes, secure};
+pub use security::{TokenHashes, certify, random_bytes, secure};
 pub use server::{Options, Server, Stopper};
 pub use workers::{Snapshot, Workers};

@@ -212,7 +212,7 @@ impl Collector for Readings {
                 "Size of the last checkpoint",
                 checkpoint.map_or(0, |it| it.bytes),
             ),
-            ("nodes", "Nodes in the configuration", status.nodes.len() as u64),
+            ("nodes", "Nodes in the cluster", status.nodes.len() as u64),
             ("nodes_up", "Nodes that the leader hears", up as u64),
             ("connected_peers", "Nodes that this one is connected to", self.connected_peers),
             ("backlog_bytes", "Records waiting for workers", status.backlog_bytes),

@@ -20,6 +20,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 
+pub use self::authority::certify;
 pub(crate) use self::tls::{Stream, Tls};
 pub(crate) use self::tokens::Role;
 pub use self::tokens::TokenHashes;

@@ -185,6 +185,7 @@ fn credentials(config: &Config, id: NodeId) -> Result<Option<Tls>> {
 fn build_node(job: &Job, config: &Config, id: NodeId, stored: Stored, seat: &Seat) -> Result<Node> {
     let mut settings =
         tidewater_cluster::Config::new(id, config.nodes.len() as u32, config.workers);
+    settings.ledger.founders = config.founders();
     settings.replicas = config.replicas;
     settings.ledger.fingerprint = config.fingerprint(&job.name);
     settings.ledger.epoch_every = config.epoch_every.0;

@@ -2,6 +2,7 @@
 
 pub(crate) mod init;
 mod node;
+mod resize;
 mod status;
 mod target;
 mod up;
@@ -44,6 +45,10 @@ pub enum Command {
     Node(node::Node),
     /// Run every node of a cluster on this machine, until Ctrl-C
     Up(up::Up),
+    /// Add nodes to a running cluster
+    AddNode(resize::AddNode),
+    /// Remove nodes, dead or alive, from a running cluster
+    RemoveNode(resize::RemoveNode),
     /// Show the cluster's state, and what holds back its oldest epoch
     Status(status::Status),
     /// Print each epoch's announcement as it is made
@@ -57,6 +62,8 @@ impl Command {
             Command::Init(init) => init.run(),
             Command::Node(node) => node.run(job),
             Command::Up(up) => up.run(),
+            Command::AddNode(add) => block_on(add.run()),
+            Command::RemoveNode(remove) => block_on(remove.run()),
             Command::Status(status) => block_on(status.run()),
             Command::Watch(watch) => block_on(watch.run()),
         }

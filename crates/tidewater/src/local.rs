@@ -90,7 +90,11 @@ impl LocalCluster {
     fn launch(launcher: Launcher, config: Config) -> Result<LocalCluster> {
         let members = config.nodes.iter().map(|_| None).collect();
         let mut cluster = LocalCluster { members, config, launcher, temporary: None };
-        (0..cluster.members.len() as u16).try_for_each(|node| cluster.start(node))?;
+        for node in 0..cluster.members.len() {
+            if !cluster.config.nodes[node].removed {
+                cluster.start(node as u16)?;
+            }
+        }
         Ok(cluster)
     }
 

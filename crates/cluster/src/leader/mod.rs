@@ -150,7 +150,7 @@ impl Leader {
         let generations = cx.generations().map(|record| record.generation);
         let (congested, nodes): (Vec<_>, Vec<_>) =
             generations.filter_map(|it| Some((it, self.roster.congested_in(it)?))).unzip();
-        let door = if self.roster.free_disk_of(cx, cx.config.majority()) < MIN_FREE_DISK {
+        let door = if self.roster.free_disk_of(cx, cx.majority()) < MIN_FREE_DISK {
             Some(Backpressure::Disk)
         } else {
             // A congested replica does not shut the door while another keeps up.

@@ -24,6 +24,8 @@ pub(super) enum Presence {
 pub(super) struct Vitals {
     /// Its latest start, by the ledger.
     pub incarnation: Option<Incarnation>,
+    /// Only a voter is given a seat. One that is being removed keeps its own until the next change.
+    pub is_voter: bool,
     pub presence: Presence,
     pub strikes: u32,
     pub on_probation: bool,
@@ -102,8 +104,12 @@ impl Survey {
         })
     }
 
-    fn ids(&self) -> impl Iterator<Item = NodeId> + use<> {
-        (0..self.nodes.len() as u32).map(NodeId)
+    fn ids(&self) -> impl Iterator<Item = NodeId> {
+        (0..self.nodes.len() as u32).map(NodeId).filter(|&node| self.vitals(node).is_voter)
+    }
+
+    fn voters(&self) -> usize {
+        self.ids().count()
     }
 
     fn vitals(&self, node: NodeId) -> &Vitals {
@@ -130,7 +136,7 @@ impl Survey {
 
     /// How many more nodes are there than a majority, unless they are fewer.
     pub fn to_spare(&self) -> Option<usize> {
-        self.ids().filter(|&node| self.is_there(node)).count().checked_sub(self.nodes.len() / 2 + 1)
+        self.ids().filter(|&node| self.is_there(node)).count().checked_sub(self.voters() / 2 + 1)
     }
 
     /// A small set of nodes without which all the rest can talk. A node without a seat goes first,
@@ -175,7 +181,7 @@ impl Survey {
         let fit = self.ids().filter(|&node| self.is_fit(node, severed));
         let (seated, out): (Vec<_>, Vec<_>) = fit.partition(|&node| self.is_seated(node));
         let can_spare =
-            seated.len() > self.nodes.len() / 2 + 1 && out.len() < self.nodes.len().div_ceil(8);
+            seated.len() > self.voters() / 2 + 1 && out.len() < self.voters().div_ceil(8);
         can_spare.then_some(straggler)
     }
 
@@ -220,7 +226,7 @@ impl Survey {
         // The state is only promised to fit on a majority, so probation gives way to reach one. If a
         // majority is there but cannot all talk, fewer must try: waiting would not help.
         self.to_spare()?;
-        let shortfall = (self.nodes.len() / 2 + 1).saturating_sub(trusted.len());
+        let shortfall = (self.voters() / 2 + 1).saturating_sub(trusted.len());
         if let Some(last) = shortfall.min(doubted.len()).checked_sub(1) {
             doubted.sort_by_key(|&node| self.vitals(node).strikes);
             let tolerated = self.vitals(doubted[last]).strikes;
@@ -240,7 +246,7 @@ impl Survey {
         for &node in trusted {
             homes[home_of(node)].insert(node);
         }
-        let whole = self.nodes.len() / replicas;
+        let whole = self.voters() / replicas;
         homes.iter_mut().filter(|home| 4 * home.len() < 3 * whole).for_each(BTreeSet::clear);
         let is_merged = self.replicas[0].members.iter().any(|member| home_of(member.node) != 0);
         let needed = if is_merged && first_is_sound { replicas } else { 1 };

@@ -4,6 +4,7 @@ use super::*;
 fn settled(nodes: usize, replicas: usize) -> Survey {
     let vitals = Vitals {
         incarnation: Some(Incarnation(1)),
+        is_voter: true,
         presence: Presence::Present,
         strikes: 0,
         on_probation: false,

@@ -43,25 +43,31 @@ struct Entry {
 
 impl Roster {
     pub fn new(cx: &Context, predecessor: Option<NodeId>) -> Roster {
-        let entry = |node| {
-            // The old leader has been silent for an election already.
-            let head_start = u32::from(Some(node) == predecessor) * cx.config.evict_after * 2 / 3;
-            Entry {
-                report: None,
-                heard_at: cx.now.saturating_sub(head_start),
-                present_since: cx.now,
-                sound_since: cx.now,
-                lagging_since: None,
-                owed: (position(cx), cx.now),
-                reached_at: cx.now,
-                was_told: false,
-            }
-        };
-        Roster { entries: cx.config.nodes().map(entry).collect(), ticked_at: cx.now }
+        let mut roster = Roster { entries: Vec::new(), ticked_at: cx.now };
+        roster.enrol_new_nodes(cx);
+        // The old leader has been silent for an election already.
+        if let Some(entry) = predecessor.and_then(|node| roster.entries.get_mut(node.index())) {
+            entry.heard_at = cx.now.saturating_sub(cx.config.evict_after * 2 / 3);
+        }
+        roster
+    }
+
+    fn enrol_new_nodes(&mut self, cx: &Context) {
+        self.entries.resize_with(cx.ids().count(), || Entry {
+            report: None,
+            heard_at: cx.now,
+            present_since: cx.now,
+            sound_since: cx.now,
+            lagging_since: None,
+            owed: (position(cx), cx.now),
+            reached_at: cx.now,
+            was_told: false,
+        });
     }
 
     /// Returns whether this is the node's first report after an absence.
     pub fn heard(&mut self, cx: &Context, node: NodeId, report: Report) -> bool {
+        self.enrol_new_nodes(cx);
         let Some(entry) = self.entries.get_mut(node.0 as usize) else { return false };
         if cx.state().incarnation(node) != Some(report.incarnation) {
             return false;
@@ -79,12 +85,13 @@ impl Roster {
     }
 
     pub fn tick(&mut self, cx: &Context) {
+        self.enrol_new_nodes(cx);
         // If the leader itself was held up, reports may be queued behind this tick.
         let gap = cx.now - std::mem::replace(&mut self.ticked_at, cx.now);
         let excused = if gap > cx.config.report_every { gap } else { Duration::ZERO };
         let typical = Pace::typical(self.reports().map(|(_, report)| report.pace));
         let reachable = cx.ledger.reachable();
-        for (node, entry) in cx.config.nodes().zip(&mut self.entries) {
+        for (node, entry) in cx.ids().zip(&mut self.entries) {
             let is_reached = reachable.binary_search(&node).is_ok() || entry.report.is_none();
             entry.reached_at = if is_reached { cx.now } else { entry.reached_at + excused };
             entry.heard_at = (entry.heard_at + excused).min(cx.now);
@@ -116,8 +123,8 @@ impl Roster {
         entries.filter_map(|(node, entry)| Some((node, entry.report.as_ref()?)))
     }
 
-    pub fn present(&self) -> usize {
-        self.reports().count()
+    pub fn present(&self, cx: &Context) -> usize {
+        self.reports().filter(|&(node, _)| cx.state().membership().is_voter(node)).count()
     }
 
     pub fn wants_another_leader(&self) -> bool {
@@ -145,7 +152,9 @@ impl Roster {
     /// The free space that at least `count` nodes have, or all that have reported if fewer.
     /// Room on a disk that hangs is no room.
     pub fn free_disk_of(&self, cx: &Context, count: usize) -> u64 {
-        let working = self.reports().filter(|(node, _)| !self.entries[node.index()].is_stuck(cx));
+        let working = self.reports().filter(|(node, _)| {
+            cx.state().membership().is_voter(*node) && !self.entries[node.index()].is_stuck(cx)
+        });
         let mut free: Vec<u64> = working.map(|(_, report)| report.free_disk).collect();
         free.sort_unstable();
         free.get(free.len().saturating_sub(count)).copied().unwrap_or(u64::MAX)
@@ -154,6 +163,7 @@ impl Roster {
     pub fn survey(&self, cx: &Context, reputation: &Reputation) -> Survey {
         let vitals = |(node, entry): (NodeId, &Entry)| Vitals {
             incarnation: cx.state().incarnation(node),
+            is_voter: cx.state().membership().is_voter(node),
             presence: entry.presence(cx),
             strikes: reputation.strikes(node, cx.now),
             on_probation: cx.now - entry.present_since.max(entry.sound_since)
@@ -161,7 +171,7 @@ impl Roster {
         };
         Survey {
             leader: cx.node(),
-            nodes: cx.config.nodes().zip(&self.entries).map(vitals).collect(),
+            nodes: cx.ids().zip(&self.entries).map(vitals).collect(),
             broken_links: self.broken_links(cx),
             straggler: self.straggler(cx),
             replicas: (0..cx.config.replicas).map(|replica| self.running(cx, replica)).collect(),

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use tidewater_ledger::{State, Urgency};
+use tidewater_ledger::{State, Urgency, fragments_needed, holders_required};
 
 use super::roster::Roster;
 use crate::announcer::Announcer;
@@ -23,7 +23,7 @@ pub(super) fn should_checkpoint(
     is_wished: bool,
 ) -> bool {
     let (state, policy) = (cx.state(), &cx.config.checkpoints);
-    let nodes = u64::from(cx.config.ledger.nodes);
+    let nodes = u64::from(cx.voters());
     let last_bytes = state.checkpoint().map_or(0, |sealed| sealed.bytes());
     let input_bytes = state.retained_batch_bytes();
     let Some(slack) = room(cx, roster).checked_sub(expected_checkpoint_bytes(state)) else {
@@ -44,7 +44,7 @@ pub(super) fn replay_time(cx: &Context, announcer: &Announcer) -> Duration {
 
 /// The same, judged by the amount of input alone.
 pub(super) fn bulk_replay_time(cx: &Context) -> Duration {
-    let per_node = cx.state().retained_batch_bytes() as f64 / f64::from(cx.config.ledger.nodes);
+    let per_node = cx.state().retained_batch_bytes() as f64 / f64::from(cx.voters());
     Duration::from_secs_f64(per_node / REPLAY_BYTES_PER_SECOND)
 }
 
@@ -57,7 +57,6 @@ fn expected_checkpoint_bytes(state: &State) -> u64 {
 /// How much more data the cluster can store. With `k` fragments to decode, each holder stores
 /// one `k`th, and `k` more holders are needed than there are nodes in a minority.
 fn room(cx: &Context, roster: &Roster) -> u64 {
-    let ledger = &cx.config.ledger;
-    let k = ledger.fragments_needed(roster.present() as u32, Urgency::Bulk).unwrap_or(1);
-    roster.free_disk_of(cx, ledger.holders_required(k) as usize).saturating_mul(k.into())
+    let k = fragments_needed(cx.voters(), roster.present(cx) as u32, Urgency::Bulk).unwrap_or(1);
+    roster.free_disk_of(cx, holders_required(cx.voters(), k) as usize).saturating_mul(k.into())
 }

@@ -132,6 +132,9 @@ impl Node {
                 let result = result.map(|_| Reply::Closed(epoch < cx.state().open_epoch()));
                 cx.answer(client, result.map_err(Failure::Ledger));
             }
+            Waiter::Resize(client) => {
+                cx.answer(client, result.map(|_| Reply::Resizing).map_err(Failure::Ledger))
+            }
             Waiter::Lookup(client) if result.is_ok() => self.asker.caught_up(cx, client),
             Waiter::Seat(generation) => {
                 if let Some(tenure) = tenure_in(&mut self.tenure, generation) {

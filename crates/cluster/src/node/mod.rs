@@ -5,7 +5,9 @@ mod steps;
 
 use std::time::Duration;
 
-use tidewater_ledger::{Ledger, NewBatch, NodeId, Part, Standing, StartError, Stored, Ticket};
+use tidewater_ledger::{
+    Ledger, NewBatch, NodeId, Part, Resize, Standing, StartError, Stored, Ticket,
+};
 use tidewater_progress::{Epoch, Generation};
 
 use crate::announcer::Announcer;
@@ -109,6 +111,13 @@ impl Node {
         ticket
     }
 
+    /// Begins to add or remove nodes. The answer is [`Reply::Resizing`](crate::Reply::Resizing).
+    pub fn resize(&mut self, resize: Resize, now: Duration) -> Ticket {
+        let ticket = self.begin_request(now);
+        self.cx.request(Waiter::Resize(ticket), |ledger, now| ledger.resize(resize, now));
+        ticket
+    }
+
     /// Starts a look-up, which waits for a closed epoch to complete, and through a recovery.
     /// The answer is [`Reply::Answers`](crate::Reply::Answers). Retention is the job's to check.
     pub fn ask(&mut self, ask: Ask, now: Duration) -> Ticket {
@@ -191,6 +200,7 @@ impl Node {
             holding_back: is_waiting.then(|| Holdup::find(unannounced, &nodes, at_work())),
             backlog_bytes: tenure.map_or(0, |tenure| tenure.seated.engine.backlog_bytes() as u64),
             retained_batch_bytes: state.retained_batch_bytes(),
+            resizing: crate::status::resizing(state, &nodes),
             nodes,
         }
     }

@@ -133,7 +133,9 @@ impl Node {
         // Only a leader can act on what the pings find.
         if cx.ledger.leader().is_some() {
             self.prober.probe(cx, |cx| match tenure {
-                _ if self.door.cannot_store(cx.now) => Some(cx.config.nodes().collect()),
+                _ if self.door.cannot_store(cx.now) => {
+                    Some(cx.state().membership().nodes().collect())
+                }
                 Some(tenure) => tenure.is_stalled(cx).then(|| tenure.awaited_nodes(cx)),
                 None => Some(Vec::new()),
             });

@@ -73,7 +73,7 @@ impl Tenure {
         })?;
         let workers: Vec<WorkerId> = workers_of(seat, seats, cx.config.workers).collect();
         let sealed = cx.state().checkpoint();
-        let outsiders = cx.config.nodes().filter(|node| !nodes.contains(node));
+        let outsiders = cx.state().membership().nodes().filter(|node| !nodes.contains(node));
         Ok(Tenure {
             audience: outsiders.skip(seats - 1 - seat.0 as usize).step_by(seats).collect(),
             seated: Seated { engine: Arc::new(engine), generation: record.generation, nodes },

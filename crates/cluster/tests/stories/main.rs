@@ -7,7 +7,8 @@ mod world;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewater_cluster::{Ask, Backpressure, Config, Doubt, Failure, Reply};
+use tidewater_cluster::ledger::Resize;
+use tidewater_cluster::{Ask, Backpressure, Config, Doubt, Failure, NodeId, Reply};
 use tidewater_progress::Epoch;
 
 use crate::world::{WORKERS, World};
@@ -239,4 +240,28 @@ fn two_replicas_fall_back_to_one_on_a_bare_majority() {
     world.finish_epochs(0, 5);
     world.run_for(seconds(5));
     assert_eq!(world.node(0).status().generations.len(), 1);
+}
+
+#[test]
+fn workers_spread_to_new_nodes_and_leave_old_ones_without_a_long_pause() {
+    for tune in [frequent_checkpoints, two_replicas] {
+        let mut world = World::new(4, tune);
+        world.finish_epochs(2, 5);
+        let add = (0..4).map(|_| world.add_machine()).collect();
+        let grow = (Resize { add, remove: Vec::new() }, Vec::from_iter(0..8));
+        let remove = [0, 1, 3, 4, 6].map(NodeId).into();
+        for (resize, nodes) in [grow, (Resize { add: Vec::new(), remove }, vec![2, 5, 7])] {
+            assert_eq!(world.request(2, |node, now| node.resize(resize, now)), Ok(Reply::Resizing));
+            for _ in 0..20 {
+                let began = world.now;
+                world.finish_epochs(2, 1);
+                assert!(world.now - began < seconds(5));
+                world.run_for(seconds(1));
+            }
+            let status = world.node(2).status();
+            assert_eq!((world.seated(2), status.nodes.len()), (nodes.clone(), nodes.len()));
+            assert_eq!(status.resizing, None);
+            look_up(&mut world, 7, status.announced_epoch.unwrap());
+        }
+    }
 }

@@ -49,6 +49,7 @@ pub struct World {
     pub generations: BTreeSet<Generation>,
     machines: Vec<Machine>,
     tune: fn(&mut Config),
+    founders: u32,
     starts: u64,
     /// The digest that each closed epoch must have.
     expected: Vec<u64>,
@@ -62,6 +63,7 @@ impl World {
             generations: BTreeSet::new(),
             machines: (0..nodes).map(|_| Machine::default()).collect(),
             tune,
+            founders: nodes,
             starts: 0,
             expected: Vec::new(),
         };
@@ -77,6 +79,7 @@ impl World {
     pub fn start_running(&mut self, node: u32, dataflow: Dataflow) {
         let mut config = Config::new(NodeId(node), self.machines.len() as u32, WORKERS);
         config.checkpoints.chunk_bytes = 256;
+        config.ledger.founders = self.founders;
         (self.tune)(&mut config);
         let build: BuildEngine = Box::new(move |setup| {
             Engine::new(&dataflow, setup, Arc::new(Polled)).map_err(|it| it.to_string())
@@ -85,6 +88,14 @@ impl World {
         let machine = &mut self.machines[node as usize];
         let stored = machine.disk.stored();
         machine.node = Some(Node::new(config, stored, build, self.starts, self.now).unwrap());
+    }
+
+    /// Starts a machine that the cluster has never heard of.
+    pub fn add_machine(&mut self) -> (NodeId, String) {
+        let node = self.machines.len() as u32;
+        self.machines.push(Machine::default());
+        self.start(node);
+        (NodeId(node), format!("host-{node}"))
     }
 
     pub fn kill(&mut self, node: u32) {
@@ -221,6 +232,10 @@ impl Machine {
                     assert_eq!(digest, expected[epoch.index()], "the digest of epoch {epoch}");
                 }
                 Effect::Seat(seated) => self.seated = seated,
+                Effect::Stop(why) if why.contains("removed") => {
+                    (self.node, self.seated) = (None, None);
+                    return sent;
+                }
                 Effect::Stop(why) => panic!("{why}"),
             }
         }

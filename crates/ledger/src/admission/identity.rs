@@ -51,7 +51,7 @@ pub(crate) struct Founding {
 pub(crate) struct Identity {
     format: u32,
     node: NodeId,
-    nodes: u32,
+    founders: u32,
     fingerprint: u64,
     /// Drawn when the folder was found empty. It tells a founder that has yet to hear of the
     /// founding from a node that has lost its disk since.
@@ -70,7 +70,7 @@ impl Identity {
         Self {
             format: FORMAT,
             node: config.node,
-            nodes: config.nodes,
+            founders: config.founders,
             fingerprint: config.fingerprint,
             token,
             founding: None,
@@ -83,7 +83,7 @@ impl Identity {
     pub fn check(&self, config: &Config) -> Result<(), StartError> {
         if self.format != FORMAT {
             Err(StartError::AnotherFormat(self.format))
-        } else if (self.nodes, self.fingerprint) != (config.nodes, config.fingerprint) {
+        } else if (self.founders, self.fingerprint) != (config.founders, config.fingerprint) {
             Err(StartError::AnotherCluster)
         } else if self.node != config.node {
             Err(StartError::AnotherNode(self.node))

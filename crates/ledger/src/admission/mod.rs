@@ -30,7 +30,7 @@ use crate::effect::Outbox;
 use crate::log_store::{LogWriter, Mark};
 use crate::message::Body;
 use crate::state::{Charter, Command, Start};
-use crate::{ClusterId, Config, Incarnation, LogKey, NodeId, State};
+use crate::{ClusterId, Config, Incarnation, LogKey, Membership, NodeId, Stage, State};
 
 /// For how many election timeouts a bare majority waits to hear from the rest.
 const WAIT_FOR_ALL: u32 = 2;
@@ -44,6 +44,8 @@ const WAIT_FOR_DISK: u32 = 3;
 
 /// How many nodes one that belongs to no cluster calls at a time. Each answer names every folder.
 const MAX_BLANK_CALLS: usize = 8;
+
+const DISMISSED: &str = "this node has been removed from the cluster; its folder can be deleted";
 
 /// The parts of the ledger that admission works with.
 pub(crate) struct Context<'a> {
@@ -68,6 +70,8 @@ pub(crate) struct Admission {
     strangers: BTreeSet<NodeId>,
     /// Those that answered with a lost disk. Two such would call each other back for ever.
     abstainers: BTreeSet<NodeId>,
+    /// The latest membership that anyone has reported. This node's log may be far behind it.
+    membership: Membership,
     /// Where the log ends on each node that answered and has no reason to doubt its disk.
     sound: BTreeMap<NodeId, Position>,
     majority_since: Option<Duration>,
@@ -106,6 +110,7 @@ impl Admission {
             blank: BTreeMap::new(),
             strangers: BTreeSet::new(),
             abstainers: BTreeSet::new(),
+            membership: Membership::of_founders(config.founders),
             sound: BTreeMap::new(),
             majority_since: None,
             recorded: None,
@@ -125,7 +130,30 @@ impl Admission {
     /// Of two nodes, each has every committed entry, and neither can do a thing without the
     /// other's vote. There alone, a lost disk neither needs to abstain nor could recover if it did.
     fn abstains(&self) -> bool {
-        self.identity.is_lost && self.config.nodes > 2
+        let is_a_pair =
+            self.membership.voter_count() == 2 && self.membership.stage() != Stage::Joint;
+        self.identity.is_lost && !is_a_pair
+    }
+
+    fn has_answered(&self, node: NodeId) -> bool {
+        node == self.config.node || self.sound.contains_key(&node)
+    }
+
+    fn learn_membership(&mut self, membership: &Membership) {
+        if membership.version > self.membership.version {
+            (self.membership, self.majority_since) = (membership.clone(), None);
+        }
+    }
+
+    /// Has a node called soon. One that was added later may be unknown until it gets in touch.
+    pub fn call_back(&mut self, node: NodeId, now: Duration) {
+        let is_known = self.has_answered(node)
+            || self.strangers.contains(&node)
+            || self.abstainers.contains(&node);
+        if self.incarnation.is_none() && !is_known {
+            let due = now + self.config.heartbeat / 10;
+            self.to_call_back.get_or_insert((due, BTreeSet::new())).1.insert(node);
+        }
     }
 
     fn start_is_committed(&self) -> bool {
@@ -140,7 +168,7 @@ impl Admission {
         }
         let waited =
             |timeouts| self.majority_since.is_some_and(|at| now >= at + timeouts * timeout);
-        let all_answered = self.sound.len() as u32 + 1 == self.config.nodes;
+        let all_answered = self.membership.nodes().all(|node| self.has_answered(node));
         let is_presumed_sound =
             !self.abstains() && waited(if all_answered { 0 } else { WAIT_FOR_ALL });
         let best_log = self.sound.values().copied().max().filter(|_| !waited(WAIT_FOR_BEST_LOG));
@@ -167,15 +195,14 @@ impl Admission {
                 self.answer(from, nonce, cluster.is_none(), context);
                 // The caller has come up or moved on, so there may be more to hear from it. Only
                 // one side calls back at a time, or two blank nodes would never stop.
-                let is_news = cluster.is_some() || !self.blank.contains_key(&from);
-                let is_known = self.sound.contains_key(&from)
-                    || self.strangers.contains(&from)
-                    || self.abstainers.contains(&from);
-                if self.incarnation.is_none() && is_news && !is_known {
-                    let due = context.now + self.config.heartbeat / 10;
-                    self.to_call_back.get_or_insert((due, BTreeSet::new())).1.insert(from);
+                if cluster.is_some() || !self.blank.contains_key(&from) {
+                    self.call_back(from, context.now);
                 }
             }
+            RollCall::Dismissed if cluster.is_some() && cluster == self.identity.cluster() => {
+                context.out.stop(DISMISSED)
+            }
+            RollCall::Dismissed => {}
             RollCall::Answer { nonce, answer } => {
                 if nonce == self.nonce && self.incarnation.is_none() {
                     self.hear(from, cluster, *answer, context);
@@ -187,9 +214,10 @@ impl Admission {
     /// Answers a call, or tells a node unasked that its start is committed.
     pub fn answer(&self, to: NodeId, nonce: u64, caller_is_blank: bool, context: &mut Context) {
         let answer = Box::new(Answer {
-            configuration: (self.config.nodes, self.config.fingerprint),
+            configuration: (self.config.founders, self.config.fingerprint),
             token: self.identity.token,
             founding: caller_is_blank.then(|| self.identity.founding.clone()).flatten(),
+            membership: context.state.membership().clone(),
             abstains: self.abstains(),
             term: context.consensus.term(),
             last: context.consensus.last(),
@@ -206,12 +234,13 @@ impl Admission {
         context: &mut Context,
     ) {
         let is_configured_alike =
-            answer.configuration == (self.config.nodes, self.config.fingerprint);
+            answer.configuration == (self.config.founders, self.config.fingerprint);
         match (self.identity.cluster(), theirs) {
             (None, None) if is_configured_alike => {
                 self.blank.insert(from, answer.token);
             }
             (None, Some(_)) if is_configured_alike => {
+                self.learn_membership(&answer.membership);
                 answer.founding.into_iter().for_each(|founding| self.join(founding, context));
             }
             (Some(ours), Some(theirs)) if ours == theirs => self.hear_peer(from, &answer, context),
@@ -222,6 +251,7 @@ impl Admission {
 
     fn hear_peer(&mut self, from: NodeId, answer: &Answer, context: &mut Context) {
         context.consensus.learn_term(answer.term);
+        self.learn_membership(&answer.membership);
         if answer.abstains {
             self.abstainers.insert(from);
         } else {
@@ -236,7 +266,8 @@ impl Admission {
     }
 
     fn hear_stranger(&mut self, from: NodeId, context: &mut Context) {
-        let enough = self.config.majority().min(self.config.nodes - 1);
+        let voters = self.membership.voter_count();
+        let enough = (voters / 2 + 1).min(voters - 1).max(1);
         if self.strangers.insert(from) && self.strangers.len() as u32 == enough {
             context.out.stop(
                 "the other nodes belong to another cluster than this node's data folder or \
@@ -254,6 +285,10 @@ impl Admission {
 
     /// Takes whichever step towards being admitted is possible now.
     pub fn advance(&mut self, context: &mut Context) {
+        self.learn_membership(context.state.membership());
+        if self.membership.has_left(self.config.node) {
+            return context.out.stop(DISMISSED);
+        }
         if self.incarnation.is_some() {
             return self.check_for_twin(context);
         }
@@ -265,7 +300,10 @@ impl Admission {
         if self.identity.founding.is_none() {
             return self.found_if_all_are_blank(context);
         }
-        if self.sound.len() as u32 + 1 >= self.config.majority() {
+        if self
+            .membership
+            .is_quorum(&self.sound.keys().copied().chain([self.config.node]).collect())
+        {
             self.majority_since.get_or_insert(context.now);
         }
         match context.state.start_of(self.config.node) {
@@ -297,9 +335,11 @@ impl Admission {
         let mut peers: Vec<NodeId> = callers.into_iter().flat_map(|(_, callers)| callers).collect();
         if context.now >= self.next_call {
             self.next_call = context.now + 2 * self.config.heartbeat;
-            peers = self.config.peers().collect();
+            let ids = self.config.nodes.max(self.membership.ids());
+            peers.retain(|peer| peer.0 >= ids);
+            peers.extend((0..ids).map(NodeId).filter(|&peer| !self.membership.has_left(peer)));
         }
-        peers.retain(|peer| !self.sound.contains_key(peer));
+        peers.retain(|&peer| !self.has_answered(peer));
         // Only the founder must hear from all. Any one member can tell another node how to join.
         if self.identity.founding.is_none()
             && self.config.node != NodeId(0)
@@ -317,7 +357,11 @@ impl Admission {
 
     /// Only node 0 founds, so that there is one founding even if it takes several starts.
     fn found_if_all_are_blank(&mut self, context: &mut Context) {
-        if self.config.node == NodeId(0) && self.blank.len() as u32 + 1 == self.config.nodes {
+        let Config { node, nodes, founders, .. } = self.config;
+        if node == NodeId(0)
+            && nodes == founders
+            && self.blank.keys().map(|it| it.0).eq(1..founders)
+        {
             let folders = [self.identity.token].into_iter().chain(self.blank.values().copied());
             self.join(Founding { cluster: self.fresh_id, folders: folders.collect() }, context);
         }

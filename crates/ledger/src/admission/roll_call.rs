@@ -3,6 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::identity::Founding;
+use crate::Membership;
 use crate::consensus::Position;
 use crate::state::Start;
 
@@ -16,16 +17,19 @@ pub(crate) enum RollCall {
         nonce: u64,
         answer: Box<Answer>,
     },
+    /// The receiver has been removed from the cluster.
+    Dismissed,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Answer {
-    /// The cluster's size and fingerprint, as configured on the answering node.
+    /// The number of founders and the fingerprint, as configured on the answering node.
     pub configuration: (u32, u64),
     /// The token of its folder.
     pub token: u64,
     /// Sent only to a caller that belongs to no cluster yet.
     pub founding: Option<Founding>,
+    pub membership: Membership,
     pub abstains: bool,
     pub term: u64,
     pub last: Position,

@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use super::task::Encoded;
 use super::{Coding, Context, FragmentMessage};
+use crate::config::planted;
 use crate::node_set::NodeSet;
+use crate::placement::Placement;
 use crate::relay::Letter;
 use crate::state::Descriptor;
 use crate::{BlobId, Incarnation, NodeId, Urgency};
@@ -24,6 +26,7 @@ pub(super) struct Attempt {
     pub since: Duration,
     next_enquiry: Duration,
     holders: BTreeMap<NodeId, Incarnation>,
+    confirmers: NodeSet,
     refusers: NodeSet,
 }
 
@@ -35,10 +38,19 @@ impl Attempt {
         (usable, backlog_bytes): (&NodeSet, u64),
         context: &mut Context,
     ) -> Self {
-        let (since, (holders, refusers)) = (context.now, Default::default());
+        let (since, (holders, confirmers, refusers)) = (context.now, Default::default());
         let next_enquiry = since + context.patience_for(coding.len.max(backlog_bytes));
-        let attempt =
-            Self { blob, coding, urgency, encoded, since, next_enquiry, holders, refusers };
+        let attempt = Self {
+            blob,
+            coding,
+            urgency,
+            encoded,
+            since,
+            next_enquiry,
+            holders,
+            confirmers,
+            refusers,
+        };
         let holders =
             coding.holders_in_order(blob).filter(|&node| context.reachable.contains(node));
         if urgency == Urgency::Urgent && attempt.encoded.fragments[0].len() <= MAX_RELAYED_BYTES {
@@ -64,6 +76,7 @@ impl Attempt {
     pub fn confirm(&mut self, holder: NodeId, incarnation: Incarnation) {
         let latest = self.holders.entry(holder).or_default();
         *latest = incarnation.max(*latest);
+        self.confirmers.insert(holder);
     }
 
     pub fn refuse(&mut self, node: NodeId) {
@@ -82,18 +95,18 @@ impl Attempt {
 
     fn silent_among(&self, nodes: impl Iterator<Item = NodeId>, context: &Context) -> Vec<NodeId> {
         nodes
+            .filter(|node| node.0 < self.coding.nodes)
             .filter(|&node| !self.is_held_by(node, context) && !self.refusers.contains(node))
             .collect()
     }
 
     /// Whether it would succeed if all of `usable` that are awaited were to confirm.
-    pub fn can_succeed(&self, usable: &NodeSet, context: &Context) -> bool {
+    pub fn can_succeed(&self, placement: &Placement, usable: &NodeSet, context: &Context) -> bool {
         let may_hold = |&node: &NodeId| {
             self.is_held_by(node, context)
                 || (usable.contains(node) && !self.refusers.contains(node))
         };
-        let hopes = context.config.everyone().filter(may_hold).count() as u32;
-        hopes >= context.config.holders_required(self.coding.needed)
+        placement.is_met_by(&context.state.membership().nodes().filter(may_hold).collect())
     }
 
     /// Asks those who are late whether they got their fragment. That is cheaper than resending it,
@@ -103,22 +116,24 @@ impl Attempt {
         if context.now >= self.next_enquiry {
             let waited = (context.now - self.since).min(context.config.election_timeout);
             self.next_enquiry = context.now + context.patience_for(self.coding.len) + waited / 2;
-            for node in self.silent_among(context.config.everyone(), context) {
+            for node in self.silent_among(context.state.membership().nodes(), context) {
                 let enquiry = FragmentMessage::Enquire { blob: self.blob };
                 context.out.send_as(self.urgency, node, enquiry);
             }
         }
     }
 
-    pub fn descriptor(&self, context: &Context) -> Option<Descriptor> {
-        let required = context.config.holders_required(self.coding.needed);
-        if (self.holders.len() as u32) < required {
+    pub fn descriptor(&self, placement: &Placement, context: &Context) -> Option<Descriptor> {
+        let confirmed = self.holders.len() as u32;
+        let is_planted = planted!(context.config, TooFewFragments) && confirmed >= placement.needed;
+        // This runs for every confirmation, so rule out most of them before looking at each holder.
+        if !is_planted && !placement.is_met_by(&self.confirmers) {
             return None;
         }
-        let holders: NodeSet =
-            self.holders.keys().copied().filter(|&node| self.is_held_by(node, context)).collect();
+        let holds = |&node: &NodeId| is_planted || self.is_held_by(node, context);
+        let holders = context.state.membership().nodes().filter(holds).collect();
         let (blob, coding, as_of) = (self.blob, self.coding, context.state.applied());
-        (holders.len() >= required).then_some(Descriptor { blob, coding, holders, as_of, required })
+        placement.is_met_by(&holders).then_some(Descriptor { blob, coding, holders, as_of })
     }
 
     /// Frees the holders' disks without waiting for the blob to expire.

@@ -2,20 +2,31 @@
 
 use bytes::Bytes;
 
+use crate::node_set::NodeSet;
+use crate::placement::Placement;
 use crate::state::{Action, BatchHeader, BatchId, ChunkHeader, Descriptor};
-use crate::{NewBatch, NewChunk, Ticket, Urgency};
+use crate::{BlobId, Membership, NewBatch, NewChunk, Ticket, Urgency};
 
 pub(super) enum Content {
     /// Batches that arrived together share a blob, since each blob costs a packet to every node.
     Batches(Vec<(Ticket, NewBatch)>),
     Chunk(Ticket, NewChunk),
+    /// A named blob's payload, for a new set of nodes.
+    Replacement(BlobId, Bytes),
 }
 
 impl Content {
     pub fn urgency(&self) -> Urgency {
         match self {
             Self::Batches(_) => Urgency::Urgent,
-            Self::Chunk(..) => Urgency::Bulk,
+            Self::Chunk(..) | Self::Replacement(..) => Urgency::Bulk,
+        }
+    }
+
+    pub fn placement(&self, membership: &Membership, usable: &NodeSet) -> Placement {
+        match self {
+            Self::Replacement(..) => Placement::for_replacement(membership, usable),
+            _ => Placement::for_new_data(membership, usable, self.urgency()),
         }
     }
 
@@ -23,6 +34,7 @@ impl Content {
         match self {
             Self::Batches(batches) => batches.iter().map(|(_, it)| it.payload.clone()).collect(),
             Self::Chunk(_, chunk) => vec![chunk.bytes.clone()],
+            Self::Replacement(_, payload) => vec![payload.clone()],
         }
     }
 
@@ -30,6 +42,7 @@ impl Content {
         match self {
             Self::Batches(batches) => batches.iter().map(|&(ticket, _)| ticket).collect(),
             Self::Chunk(ticket, _) => vec![*ticket],
+            Self::Replacement(..) => Vec::new(),
         }
     }
 
@@ -40,6 +53,7 @@ impl Content {
                 let batches = hashed.map(|((_, batch), &hash)| header(batch, hash)).collect();
                 Action::Batches { descriptor, batches }
             }
+            Self::Replacement(name, _) => Action::Replace { name, descriptor },
             Self::Chunk(_, NewChunk { cut, worker, index, last, .. }) => {
                 Action::Chunk { descriptor, header: ChunkHeader { cut, worker, index, last } }
             }

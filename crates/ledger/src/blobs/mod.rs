@@ -10,6 +10,7 @@ mod cache;
 mod code;
 mod content;
 mod reader;
+mod recoder;
 mod repair;
 mod shelf;
 mod task;
@@ -23,7 +24,9 @@ use bytes::Bytes;
 
 use self::cache::Cache;
 pub(crate) use self::code::Coding;
-use self::reader::Reader;
+use self::content::Content;
+use self::reader::{Reader, Waiter};
+use self::recoder::Recoder;
 use self::repair::Repair;
 use self::shelf::Shelf;
 use self::task::{Product, Work};
@@ -101,6 +104,7 @@ pub(crate) struct Blobs {
     reader: Reader,
     shelf: Shelf,
     repair: Repair,
+    recoder: Recoder,
     cache: Cache,
 }
 
@@ -108,10 +112,10 @@ impl Blobs {
     /// Blobs are numbered from a random `serial`, so that a fragment left behind by an earlier
     /// cluster cannot pass for one of ours.
     pub fn new(config: &Config, held: Vec<BlobId>, state: &State, serial: u32) -> Self {
-        let (reader, repair, cache) = Default::default();
-        let mut shelf = Shelf::new(held);
+        let (reader, repair, recoder, cache) = Default::default();
+        let mut shelf = Shelf::new(config.node, held);
         shelf.reconcile(state);
-        Self { writer: Writer::new(config, serial.into()), reader, shelf, repair, cache }
+        Self { writer: Writer::new(serial.into()), reader, shelf, repair, recoder, cache }
     }
 
     pub fn submit(&mut self, ticket: Ticket, batch: NewBatch, context: &mut Context) {
@@ -119,7 +123,7 @@ impl Blobs {
     }
 
     pub fn save(&mut self, ticket: Ticket, chunk: NewChunk, context: &Context) {
-        self.writer.save(ticket, chunk, context);
+        self.writer.save(Content::Chunk(ticket, chunk), context);
     }
 
     /// Reads a batch from within a blob, or else the whole blob as a chunk.
@@ -130,14 +134,17 @@ impl Blobs {
         batch: Option<Range<usize>>,
         context: &mut Context,
     ) {
-        let Some(coding) = context.state.coding(blob) else {
-            return context.out.answer(ticket, Err(Failure::Trimmed));
+        self.serve(Waiter { ticket, name: blob, batch }, context);
+    }
+
+    fn serve(&mut self, waiter: Waiter, context: &mut Context) {
+        let Some((copy, coding)) = context.state.catalog().locate(waiter.name) else {
+            return context.out.answer(waiter.ticket, Err(Failure::Trimmed));
         };
-        let urgency = if batch.is_some() { Urgency::Urgent } else { Urgency::Bulk };
-        let waiter = (ticket, batch.unwrap_or(0..coding.len as usize));
-        match self.cache.get(blob) {
-            Some(payload) => reader::answer(waiter, payload, context.out),
-            None => self.reader.read((blob, coding, urgency), Some(waiter), context),
+        let urgency = if waiter.batch.is_some() { Urgency::Urgent } else { Urgency::Bulk };
+        match self.cache.get(copy) {
+            Some(payload) => waiter.answer(payload, context.out),
+            None => self.reader.read((copy, coding, urgency), Some(waiter), context),
         }
     }
 
@@ -175,6 +182,9 @@ impl Blobs {
         if self.reader.finish(blob, &payload, context.out) == Some(Urgency::Urgent) {
             self.cache.insert(blob, payload.clone());
         }
+        if let Some(name) = self.recoder.was_read(blob) {
+            self.writer.save(Content::Replacement(name, payload.clone()), context);
+        }
         if let Some(coding) = context.state.coding(blob).filter(|_| self.repair.wants(blob)) {
             let work = Work::Rebuild { payload, node: context.config.node };
             context.out.run(Task { blob, coding, urgency: Urgency::Bulk, work });
@@ -182,8 +192,8 @@ impl Blobs {
     }
 
     /// Keeps up with the state as entries are applied.
-    pub fn follow(&mut self, changes: &Changes) {
-        changes.claimed.iter().for_each(|&blob| self.shelf.claim(blob));
+    pub fn follow(&mut self, changes: &Changes, state: &State) {
+        changes.claimed.iter().for_each(|&blob| self.shelf.claim(blob, state));
         for &blob in &changes.released {
             self.shelf.release(blob);
             self.cache.remove(blob);
@@ -198,7 +208,11 @@ impl Blobs {
     /// The work of each heartbeat.
     pub fn tend(&mut self, context: &mut Context) {
         self.writer.tend(context);
+        for waiter in self.reader.take_orphans(context.state) {
+            self.serve(waiter, context);
+        }
         self.reader.tend(context);
+        self.recoder.tend(&mut self.reader, context);
         self.repair.scrub(&mut self.shelf, context);
     }
 

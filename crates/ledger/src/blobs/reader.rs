@@ -10,10 +10,22 @@ use bytes::Bytes;
 use super::task::Work;
 use super::{Coding, Context, FragmentMessage, Task};
 use crate::effect::Outbox;
-use crate::{BlobId, Failure, NodeId, Reply, Ticket, Urgency};
+use crate::{BlobId, NodeId, Reply, State, Ticket, Urgency};
 
-/// A request for part of a blob.
-pub(super) type Waiter = (Ticket, Range<usize>);
+/// A request for a blob, by its name.
+pub(super) struct Waiter {
+    pub ticket: Ticket,
+    pub name: BlobId,
+    /// Where a batch lies within it. A chunk is the whole of it.
+    pub batch: Option<Range<usize>>,
+}
+
+impl Waiter {
+    pub fn answer(self, payload: &Bytes, out: &mut Outbox) {
+        let part = payload.slice(self.batch.unwrap_or(0..payload.len()));
+        out.answer(self.ticket, Ok(Reply::Bytes(part)));
+    }
+}
 
 struct Read {
     coding: Coding,
@@ -105,7 +117,7 @@ impl Reader {
     /// Answers everyone who waited for `blob`, and says how urgent the read was.
     pub fn finish(&mut self, blob: BlobId, payload: &Bytes, out: &mut Outbox) -> Option<Urgency> {
         let read = self.reads.remove(&blob)?;
-        read.waiters.into_iter().for_each(|waiter| answer(waiter, payload, out));
+        read.waiters.into_iter().for_each(|waiter| waiter.answer(payload, out));
         Some(read.urgency)
     }
 
@@ -126,12 +138,14 @@ impl Reader {
         }
     }
 
+    /// Ends the reads of copies that have been trimmed or replaced, and returns who was waiting.
+    pub fn take_orphans(&mut self, state: &State) -> Vec<Waiter> {
+        let gone = self.reads.extract_if(.., |&copy, _| state.coding(copy).is_none());
+        gone.flat_map(|(_, read)| read.waiters).collect()
+    }
+
     /// The work of each heartbeat.
     pub fn tend(&mut self, context: &mut Context) {
-        for (_, read) in self.reads.extract_if(.., |&blob, _| context.state.coding(blob).is_none())
-        {
-            context.out.fail(read.waiters.into_iter().map(|(ticket, _)| ticket), &Failure::Trimmed);
-        }
         for (&blob, read) in self.reads.iter_mut().filter(|(_, read)| context.now >= read.retry_at)
         {
             // Waiting longer each time keeps a busy network from being asked for ever more.
@@ -146,8 +160,4 @@ impl Reader {
             read.advance(blob, spare as usize, context.out);
         }
     }
-}
-
-pub(super) fn answer((ticket, range): Waiter, payload: &Bytes, out: &mut Outbox) {
-    out.answer(ticket, Ok(Reply::Bytes(payload.slice(range))));
 }

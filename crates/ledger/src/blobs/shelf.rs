@@ -24,6 +24,7 @@ enum Job {
 
 #[derive(Default)]
 pub(super) struct Shelf {
+    node: NodeId,
     held: BTreeSet<BlobId>,
     /// Held fragments that the ledger does not refer to, and whether this run synced them. One
     /// from an earlier run may be torn.
@@ -40,8 +41,8 @@ pub(super) struct Shelf {
 }
 
 impl Shelf {
-    pub fn new(held: Vec<BlobId>) -> Self {
-        Self { held: held.into_iter().collect(), ..Self::default() }
+    pub fn new(node: NodeId, held: Vec<BlobId>) -> Self {
+        Self { node, held: held.into_iter().collect(), ..Self::default() }
     }
 
     pub fn held(&self) -> usize {
@@ -59,15 +60,17 @@ impl Shelf {
     /// Compares the disk with a state that was not reached step by step.
     pub fn reconcile(&mut self, state: &State) {
         self.missing.retain(|&blob| state.coding(blob).is_some());
-        state.blobs().for_each(|blob| self.claim(blob));
+        state.catalog().copies().for_each(|(blob, _)| self.claim(blob, state));
         for &blob in self.held.iter().filter(|&&blob| state.coding(blob).is_none()) {
             self.unclaimed.entry(blob).or_insert(false);
         }
     }
 
-    pub fn claim(&mut self, blob: BlobId) {
+    pub fn claim(&mut self, blob: BlobId, state: &State) {
         self.unclaimed.remove(&blob);
-        if !self.held.contains(&blob) {
+        // A blob from before this node was added has no fragment for it.
+        let has_share = state.coding(blob).is_some_and(|coding| self.node.0 < coding.nodes);
+        if has_share && !self.held.contains(&blob) {
             self.note_missing(blob);
         }
     }

@@ -13,8 +13,9 @@ use super::content::Content;
 use super::task::{Encoded, Work};
 use super::{Coding, Context, Task};
 use crate::node_set::NodeSet;
+use crate::placement::Placement;
 use crate::state::Action;
-use crate::{BlobId, Config, Failure, Incarnation, NewBatch, NewChunk, NodeId, Ticket, Urgency};
+use crate::{BlobId, Failure, Incarnation, NewBatch, NodeId, Ticket, Urgency};
 
 /// For how many ticks of the ledger's clock a blob's descriptor may commit.
 const LIFETIME_TICKS: u64 = 60;
@@ -40,6 +41,7 @@ pub(crate) struct Written {
 struct Write {
     content: Content,
     coding: Coding,
+    placement: Placement,
     deadline: Duration,
     /// `None` while the blob is being coded.
     attempt: Option<Attempt>,
@@ -61,7 +63,7 @@ pub(super) struct Writer {
     unplaced: VecDeque<(Content, Duration)>,
     writes: BTreeMap<BlobId, Write>,
     serial: u64,
-    peers: Vec<Peer>,
+    peers: BTreeMap<NodeId, Peer>,
     pub written: Vec<Written>,
 }
 
@@ -70,9 +72,8 @@ fn weight(batch: &NewBatch) -> usize {
 }
 
 impl Writer {
-    pub fn new(config: &Config, serial: u64) -> Self {
-        let (batches, unplaced, writes, written) = Default::default();
-        let peers = vec![Peer::default(); config.nodes as usize];
+    pub fn new(serial: u64) -> Self {
+        let (batches, unplaced, writes, peers, written) = Default::default();
         Self { batches, batch_bytes: 0, unplaced, writes, serial, peers, written }
     }
 
@@ -81,7 +82,7 @@ impl Writer {
         let contents = self.writes.values().map(|write| &write.content).chain(unplaced);
         contents.filter_map(|content| match content {
             Content::Batches(batches) => Some(batches.as_slice()),
-            Content::Chunk(..) => None,
+            Content::Chunk(..) | Content::Replacement(..) => None,
         })
     }
 
@@ -101,10 +102,10 @@ impl Writer {
         self.batches.push_back((ticket, batch, context.now + allowed));
     }
 
-    pub fn save(&mut self, ticket: Ticket, chunk: NewChunk, context: &Context) {
-        // Chunks yield to all other traffic, so they may take much longer.
+    pub fn save(&mut self, bulk: Content, context: &Context) {
+        // These yield to all other traffic, so they may take much longer.
         let deadline = context.now + 6 * context.config.request_timeout;
-        self.unplaced.push_back((Content::Chunk(ticket, chunk), deadline));
+        self.unplaced.push_back((bulk, deadline));
     }
 
     /// Starts coding whatever can start.
@@ -121,14 +122,14 @@ impl Writer {
             return;
         }
         let Some(incarnation) = context.incarnation else { return };
-        if context.reachable.len() < context.config.majority() {
+        let membership = context.state.membership();
+        if !membership.is_quorum(context.reachable) {
             return;
         }
-        let usable = self.usable(context).len();
+        let usable = self.usable(context);
         while let Some((content, deadline)) = self.unplaced.pop_front() {
-            // With too few nodes to count on, try them all anyway: some may have recovered.
-            let needed = context.config.fragments_needed(usable, content.urgency()).unwrap_or(1);
-            self.encode(content, deadline, (incarnation, needed), context);
+            let placement = content.placement(membership, &usable);
+            self.encode(content, deadline, (incarnation, placement), context);
         }
     }
 
@@ -146,20 +147,18 @@ impl Writer {
     }
 
     fn usable(&self, context: &Context) -> NodeSet {
-        let is_trusted = |node: &NodeId| context.now >= self.peers[node.index()].doubted_until;
-        context
-            .config
-            .everyone()
-            .filter(|&node| context.reachable.contains(node))
-            .filter(is_trusted)
-            .collect()
+        let is_usable = |node: &NodeId| {
+            let has_started = context.state.incarnation(*node).is_some();
+            has_started && self.peers.get(node).is_none_or(|peer| context.now >= peer.doubted_until)
+        };
+        context.reachable.iter().filter(is_usable).collect()
     }
 
     fn encode(
         &mut self,
         content: Content,
         deadline: Duration,
-        (incarnation, needed): (Incarnation, u32),
+        (incarnation, placement): (Incarnation, Placement),
         context: &mut Context,
     ) {
         self.serial += 1;
@@ -167,10 +166,11 @@ impl Writer {
         let blob = BlobId { node: context.config.node, incarnation, serial: self.serial, expires };
         let parts = content.parts();
         let len = parts.iter().map(|part| part.len() as u64).sum();
-        let coding = Coding { len, needed, nodes: context.config.nodes };
+        let coding =
+            Coding { len, needed: placement.needed, nodes: context.state.membership().ids() };
         let work = Work::Encode { parts };
         context.out.run(Task { blob, coding, urgency: content.urgency(), work });
-        self.writes.insert(blob, Write { content, coding, deadline, attempt: None });
+        self.writes.insert(blob, Write { content, coding, placement, deadline, attempt: None });
     }
 
     pub fn encoded(&mut self, blob: BlobId, encoded: Encoded, context: &mut Context) {
@@ -184,12 +184,12 @@ impl Writer {
 
     /// Notes that a node has answered about some blob, and finds the attempt if it is still on.
     fn hear(&mut self, from: NodeId, blob: BlobId, now: Duration) -> Option<&mut Attempt> {
-        self.peers[from.index()].heard = now;
+        self.peers.entry(from).or_default().heard = now;
         self.writes.get_mut(&blob)?.attempt.as_mut()
     }
 
     pub fn stored(&mut self, from: NodeId, blob: BlobId, run: Incarnation, context: &mut Context) {
-        self.peers[from.index()] = Peer::default();
+        self.peers.insert(from, Peer::default());
         if let Some(attempt) = self.hear(from, blob, context.now) {
             attempt.confirm(from, run);
             self.finish_if_stored(blob, context);
@@ -204,7 +204,7 @@ impl Writer {
 
     pub fn refused(&mut self, from: NodeId, blob: BlobId, is_full: bool, context: &mut Context) {
         self.doubt(from, context);
-        self.peers[from.index()].is_full = is_full;
+        self.peers.entry(from).or_default().is_full = is_full;
         if let Some(attempt) = self.hear(from, blob, context.now) {
             attempt.refuse(from);
             self.review(blob, context);
@@ -212,14 +212,15 @@ impl Writer {
     }
 
     fn doubt(&mut self, node: NodeId, context: &Context) {
-        if let Some(peer) = self.peers.get_mut(node.index()) {
-            peer.doubted_until = context.now + 2 * context.config.request_timeout;
-        }
+        let peer = self.peers.entry(node).or_default();
+        peer.doubted_until = context.now + 2 * context.config.request_timeout;
     }
 
     fn finish_if_stored(&mut self, blob: BlobId, context: &Context) {
-        let descriptor =
-            self.writes.get(&blob).and_then(|it| it.attempt.as_ref()?.descriptor(context));
+        let descriptor = self
+            .writes
+            .get(&blob)
+            .and_then(|it| it.attempt.as_ref()?.descriptor(&it.placement, context));
         if let Some(descriptor) = descriptor
             && let Some(Write { content, attempt: Some(attempt), .. }) = self.writes.remove(&blob)
         {
@@ -234,17 +235,18 @@ impl Writer {
     /// Ends an attempt that is overdue or hopeless, and begins another if one could do better.
     fn review(&mut self, blob: BlobId, context: &mut Context) {
         let usable = self.usable(context);
-        let Some(Write { content, coding, deadline, attempt: Some(attempt) }) =
+        let Some(Write { content, placement, deadline, attempt: Some(attempt), .. }) =
             self.writes.get(&blob)
         else {
             return;
         };
-        let needed_now = context.config.fragments_needed(usable.len(), content.urgency());
-        let sturdier = needed_now.unwrap_or(1) < coding.needed;
+        let membership = context.state.membership();
         let is_overdue = context.now >= *deadline;
-        let should_retry = !is_overdue && sturdier && !attempt.can_succeed(&usable, context);
-        let everyone = context.config.everyone().collect();
-        if !is_overdue && !should_retry && attempt.can_succeed(&everyone, context) {
+        let should_retry = !is_overdue
+            && content.placement(membership, &usable).improves_on(placement)
+            && !attempt.can_succeed(placement, &usable, context);
+        let everyone = membership.nodes().collect();
+        if !is_overdue && !should_retry && attempt.can_succeed(placement, &everyone, context) {
             return;
         }
         let Some(write) = self.writes.remove(&blob) else { return };
@@ -257,7 +259,7 @@ impl Writer {
     }
 
     fn failure(&self) -> Failure {
-        Failure::NotStored { disks_full: self.peers.iter().any(|peer| peer.is_full) }
+        Failure::NotStored { disks_full: self.peers.values().any(|peer| peer.is_full) }
     }
 
     /// The work of each heartbeat.
@@ -290,7 +292,8 @@ impl Writer {
         let patience = context.config.election_timeout + context.patience_for(coding.len);
         let since = attempt.since;
         for node in attempt.awaited(context) {
-            if context.now > since.max(self.peers[node.index()].heard) + patience {
+            let heard = self.peers.get(&node).map_or(since, |peer| peer.heard.max(since));
+            if context.now > heard + patience {
                 self.doubt(node, context);
             }
         }

@@ -16,7 +16,7 @@ use crate::log_store::encode;
 use crate::node_set::NodeSet;
 use crate::relay::Letter;
 use crate::state::{Changes, Command};
-use crate::{Config, Fact, NodeId};
+use crate::{Config, Fact, Membership, NodeId};
 
 /// How often the ledger's clock advances.
 const TICK: Duration = Duration::from_secs(1);
@@ -25,7 +25,7 @@ pub(super) struct Leader {
     pub term: u64,
     since: Duration,
     /// Until when each node counts as reachable.
-    leases: Vec<Duration>,
+    leases: BTreeMap<NodeId, Duration>,
     pub reachable: NodeSet,
     pub waiting: GroupCommit,
     /// Those of them that answered the last heartbeats, and so can be reached through relays.
@@ -45,11 +45,11 @@ impl Leader {
     /// Takes office. The `presumed` nodes get a moment to answer before they count as gone.
     pub fn new(term: u64, presumed: &NodeSet, config: &Config, now: Duration) -> Self {
         let grace = now + config.election_timeout / 2;
-        let lease = |node| if presumed.contains(node) { grace } else { Duration::ZERO };
+
         Self {
             term,
             since: now,
-            leases: config.everyone().map(lease).collect(),
+            leases: presumed.iter().map(|node| (node, grace)).collect(),
             reachable: NodeSet::default(),
             waiting: GroupCommit::default(),
             lively: NodeSet::default(),
@@ -63,7 +63,7 @@ impl Leader {
     }
 
     pub fn hear(&mut self, follower: NodeId, config: &Config, now: Duration) {
-        self.leases[follower.index()] = now + config.election_timeout;
+        self.leases.insert(follower, now + config.election_timeout);
         self.reachable.insert(follower);
     }
 
@@ -78,29 +78,37 @@ impl Leader {
         timers.min().unwrap_or(Duration::MAX)
     }
 
-    pub fn has_lost_majority(&self, config: &Config, now: Duration) -> bool {
-        self.reachable.len() < config.majority() && now > self.since + config.election_timeout
+    pub fn has_lost_majority(
+        &self,
+        membership: &Membership,
+        config: &Config,
+        now: Duration,
+    ) -> bool {
+        !membership.is_quorum(&self.reachable) && now > self.since + config.election_timeout
     }
 
     pub fn heartbeat(
         &mut self,
         replica: &mut Replica,
+        membership: &Membership,
         config: &Config,
         now: Duration,
         out: &mut Outbox,
     ) {
-        let is_there = |&node: &NodeId| node == config.node || now < self.leases[node.index()];
-        self.reachable = config.everyone().filter(is_there).collect();
+        let lease = |node| self.leases.get(&node).copied().unwrap_or_default();
+        let peers = || membership.nodes().filter(|&node| node != config.node);
+        let is_there = |&node: &NodeId| node == config.node || now < lease(node);
+        self.reachable = membership.nodes().filter(is_there).collect();
         let recent = now + config.election_timeout.saturating_sub(5 * config.heartbeat / 2);
         // Missed entries are resent directly. One that stays behind must show that it can be reached
         // that way, or relayed heartbeats would keep in office a leader that can commit nothing.
         let keeps_up = |&node: &NodeId| replica.matched(node) >= self.ends[0];
-        let answers = config.peers().filter(|node| self.leases[node.index()] >= recent);
+        let answers = peers().filter(|&node| lease(node) >= recent);
         self.lively = answers.filter(keeps_up).collect();
         self.recent_ends = [self.recent_ends[1], replica.last().index];
         let kind = Kind::Heartbeat { commit: replica.commit(), reachable: self.reachable.clone() };
-        self.tell(config.peers(), kind, out);
-        for peer in config.peers().filter(|&peer| !self.reachable.contains(peer)) {
+        self.tell(peers(), kind, out);
+        for peer in peers().filter(|&peer| !self.reachable.contains(peer)) {
             replica.report_unreachable(peer);
         }
         if now >= self.next_tick {

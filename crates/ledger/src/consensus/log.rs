@@ -37,21 +37,22 @@ impl StoredSnapshot {
         Self { at, state: snapshot.data.clone() }
     }
 
-    pub fn to_raft(&self, nodes: u32) -> Snapshot {
+    pub fn to_raft(&self, node: NodeId) -> Snapshot {
         let mut snapshot = Snapshot { data: self.state.clone(), ..Snapshot::default() };
         let metadata = snapshot.mut_metadata();
         (metadata.term, metadata.index) = (self.at.term, self.at.index);
-        metadata.set_conf_state(everyone_votes(nodes));
+        metadata.set_conf_state(placeholder_voters(node));
         snapshot
     }
 }
 
-fn everyone_votes(nodes: u32) -> ConfState {
-    ConfState { voters: (0..nodes).map(NodeId).map(raft_id).collect(), ..ConfState::default() }
+/// The real voters are in the state, and Raft is told of them as soon as that has been read.
+fn placeholder_voters(node: NodeId) -> ConfState {
+    ConfState { voters: vec![raft_id(node)], ..ConfState::default() }
 }
 
 pub(crate) struct Log {
-    nodes: u32,
+    node: NodeId,
     hard_state: HardState,
     snapshot: StoredSnapshot,
     /// The position just before `entries`. It trails the snapshot, so that a follower that is only
@@ -62,13 +63,13 @@ pub(crate) struct Log {
 }
 
 impl Log {
-    pub fn empty(nodes: u32) -> Self {
+    pub fn empty(node: NodeId) -> Self {
         let (hard_state, snapshot, base, entries) = Default::default();
-        Self { nodes, hard_state, snapshot, base, entries, bytes_since_snapshot: 0 }
+        Self { node, hard_state, snapshot, base, entries, bytes_since_snapshot: 0 }
     }
 
-    pub fn load(nodes: u32, stored: &BTreeMap<LogKey, Bytes>) -> Result<Self, Corrupt> {
-        let mut log = Self::empty(nodes);
+    pub fn load(node: NodeId, stored: &BTreeMap<LogKey, Bytes>) -> Result<Self, Corrupt> {
+        let mut log = Self::empty(node);
         log.snapshot = load(stored, LogKey::SNAPSHOT)?.unwrap_or_default();
         log.base = log.snapshot.at;
         let count = stored.range(LogKey::entry(0)..).count();
@@ -173,7 +174,7 @@ impl Log {
 
 impl Storage for Log {
     fn initial_state(&self) -> raft::Result<RaftState> {
-        Ok(RaftState::new(self.hard_state.clone(), everyone_votes(self.nodes)))
+        Ok(RaftState::new(self.hard_state.clone(), placeholder_voters(self.node)))
     }
 
     fn entries(
@@ -211,6 +212,6 @@ impl Storage for Log {
     }
 
     fn snapshot(&self, _: u64, _: u64) -> raft::Result<Snapshot> {
-        Ok(self.snapshot.to_raft(self.nodes))
+        Ok(self.snapshot.to_raft(self.node))
     }
 }

@@ -8,6 +8,7 @@ mod group_commit;
 mod leader;
 mod log;
 mod replica;
+mod voters;
 mod wire;
 
 use std::time::Duration;
@@ -26,7 +27,7 @@ use crate::log_store::{LogWriter, encode};
 use crate::node_set::NodeSet;
 use crate::relay::Letter;
 use crate::state::{Changes, Command};
-use crate::{Config, NodeId, State};
+use crate::{Config, Membership, NodeId, State};
 
 /// How far this node may take part, given what is known about its disk.
 #[derive(Clone, Copy, Debug)]
@@ -55,7 +56,9 @@ struct Heard {
 }
 
 pub(crate) struct Consensus {
+    /// With `nodes` kept up to date, since the waits depend on it.
     config: Config,
+    membership: Membership,
     replica: Replica,
     timer: ElectionTimer,
     leading: Option<Leader>,
@@ -63,14 +66,31 @@ pub(crate) struct Consensus {
 }
 
 impl Consensus {
-    pub fn new(config: &Config, log: Log, rng: StdRng, now: Duration) -> Self {
-        Self {
+    pub fn new(
+        config: &Config,
+        log: Log,
+        membership: &Membership,
+        rng: StdRng,
+        now: Duration,
+    ) -> Self {
+        let mut consensus = Self {
             config: config.clone(),
+            membership: membership.clone(),
             replica: Replica::new(config, log),
             timer: ElectionTimer::new(config, rng, now),
             leading: None,
             heard: Heard::default(),
-        }
+        };
+        consensus.reconfigure(membership);
+        consensus
+    }
+
+    /// Must follow every entry or snapshot that changes the membership, before anything else.
+    pub fn reconfigure(&mut self, membership: &Membership) {
+        self.membership = membership.clone();
+        self.config.nodes = membership.nodes().count() as u32;
+        self.replica.reconfigure(membership);
+        self.leading.take_if(|_| !self.replica.leads());
     }
 
     pub fn term(&self) -> u64 {
@@ -142,7 +162,9 @@ impl Consensus {
                 self.hear_leader(from, term, now);
             }
             Kind::HeartbeatReply | Kind::Appended { .. } => {
-                if let Some(leader) = self.leading.as_mut().filter(|leader| leader.term == term) {
+                if let Some(leader) = self.leading.as_mut().filter(|leader| leader.term == term)
+                    && self.membership.contains(from)
+                {
                     leader.hear(from, &self.config, now);
                     if message.kind == Kind::HeartbeatReply
                         && leader.awaits_relay(from, &self.replica, &self.config)
@@ -152,6 +174,16 @@ impl Consensus {
                 }
             }
             Kind::AskVote { last, trial } => {
+                // The candidate may be asking only because it has not heard that the voters changed.
+                if self.membership.version > 0 && rights.follows {
+                    out.send(
+                        from,
+                        RaftMessage {
+                            term: self.term(),
+                            kind: Kind::Commit(self.replica.commit()),
+                        },
+                    );
+                }
                 // A node that alone has lost touch with the leader must not be able to depose it.
                 if self.leader(now).is_some() || !rights.may_elect(*last) {
                     return;
@@ -189,7 +221,7 @@ impl Consensus {
             let predecessor = self.heard.leader.take();
             let presumed = self.heard.reachable.iter().filter(|&node| Some(node) != predecessor);
             let mut leader = Leader::new(self.term(), &presumed.collect(), &self.config, now);
-            leader.heartbeat(&mut self.replica, &self.config, now, out);
+            leader.heartbeat(&mut self.replica, &self.membership, &self.config, now, out);
             self.leading = Some(leader);
         }
     }
@@ -206,9 +238,12 @@ impl Consensus {
     /// The work of each heartbeat.
     pub fn tend(&mut self, rights: Rights, now: Duration, out: &mut Outbox) {
         let Some(leader) = &mut self.leading else { return };
-        leader.heartbeat(&mut self.replica, &self.config, now, out);
+        leader.heartbeat(&mut self.replica, &self.membership, &self.config, now, out);
         let cannot_serve = rights.is_stalled || !rights.follows;
-        if leader.has_lost_majority(&self.config, now) || (cannot_serve && self.config.nodes > 1) {
+        if leader.has_lost_majority(&self.membership, &self.config, now)
+            || !self.membership.may_lead(self.config.node)
+            || (cannot_serve && self.config.nodes > 1)
+        {
             self.replica.stand_down(0);
             self.notice_role(now, out);
         }
@@ -229,7 +264,10 @@ impl Consensus {
     /// Stands for election, or leads, as is due. All that has committed must have been applied.
     pub fn act(&mut self, rights: Rights, writer: &LogWriter, now: Duration, out: &mut Outbox) {
         if self.leading.is_none() && now >= self.timer.due {
-            if rights.may_elect(self.last()) && writer.is_idle() {
+            if rights.may_elect(self.last())
+                && writer.is_idle()
+                && self.membership.may_lead(self.config.node)
+            {
                 self.timer.arm(now);
                 self.replica.campaign();
                 self.notice_role(now, out);
@@ -246,7 +284,7 @@ impl Consensus {
     pub fn compact(&mut self, state: &State, writer: &mut LogWriter) {
         let (log, every) = (self.replica.log(), self.config.snapshot_every);
         // Were all nodes to write a snapshot at once, the next commit would wait for it.
-        let stagger = 1.0 + f64::from(self.config.node.0) / f64::from(4 * self.config.nodes);
+        let stagger = 1.0 + f64::from(self.config.node.0) / f64::from(4 * self.membership.ids());
         if log.wants_snapshot(state.applied(), every, stagger) {
             self.replica.compact(state.applied(), encode(state).into(), every / 2, writer);
         }

@@ -8,11 +8,12 @@ use raft::eraftpb::{Message, MessageType};
 use raft::{RawNode, Ready, SnapshotStatus, StateRole};
 
 use super::log::{Log, Position, StoredSnapshot};
+use super::voters;
 use super::wire::{Kind, RaftMessage, node_id, raft_id};
 use crate::effect::Outbox;
 use crate::log_store::{LogWriter, Mark};
 use crate::relay::Letter;
-use crate::{Config, NodeId};
+use crate::{Config, Membership, NodeId};
 
 /// Something for the state to apply.
 pub(crate) enum Committed {
@@ -91,6 +92,16 @@ impl Replica {
         self.log_mut().compact(index, state, forget_through, writer);
     }
 
+    pub fn reconfigure(&mut self, membership: &Membership) {
+        let node = node_id(self.raft.raft.id);
+        // A leader that is leaving stays until it has spread the news.
+        let may_stay = membership.may_lead(node) || (self.leads() && membership.contains(node));
+        if !may_stay && self.raft.raft.state != StateRole::Follower {
+            self.stand_down(0);
+        }
+        voters::reconfigure(&mut self.raft, membership);
+    }
+
     pub fn campaign(&mut self) {
         self.raft.campaign().expect("any voter may stand");
     }
@@ -120,9 +131,10 @@ impl Replica {
     }
 
     pub fn step(&mut self, from: NodeId, message: RaftMessage, config: &Config) {
+        let mut just_told = Position::default();
         match message.kind {
             Kind::Commit(commit) | Kind::Heartbeat { commit, .. } => {
-                self.told = self.told.max(commit);
+                (just_told, self.told) = (commit, self.told.max(commit));
             }
             Kind::Rejected { index, hint } if message.term == self.term() => {
                 self.doubt_follower(from, index, hint);
@@ -134,8 +146,10 @@ impl Replica {
             let _ = self.raft.step(message);
         }
         // Having the committed entry proves that the log before it is the leader's too.
-        if !self.leads() && self.told.term > 0 {
-            self.raft.raft.raft_log.maybe_commit(self.told.index, self.told.term);
+        for commit in [just_told, self.told] {
+            if !self.leads() && commit.term > 0 {
+                self.raft.raft.raft_log.maybe_commit(commit.index, commit.term);
+            }
         }
     }
 

@@ -117,7 +117,7 @@ impl RaftMessage {
                 MsgAppendResponse
             }
             Kind::Snapshot(snapshot) => {
-                message.set_snapshot(snapshot.to_raft(config.nodes));
+                message.set_snapshot(snapshot.to_raft(config.node));
                 MsgSnapshot
             }
             Kind::AskVote { trial, last } => {

@@ -12,7 +12,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 pub use self::views::Statistics;
-use crate::admission::{self, Admission, Identity};
+use crate::admission::{self, Admission, Identity, RollCall};
 use crate::blobs::{self, Blobs};
 use crate::consensus::{Committed, Consensus, Log, Rights};
 use crate::effect::Outbox;
@@ -20,10 +20,10 @@ use crate::log_store::{Corrupt, LogWriter, load};
 use crate::message::Body;
 use crate::proposals::Proposals;
 use crate::relay::Letter;
-use crate::state::Changes;
+use crate::state::{Action, Changes, Command};
 use crate::{
-    Config, DiskId, DiskResult, Effect, Fact, LogKey, Member, Message, NodeId, StartError, State,
-    Stored, TaskDone,
+    Config, DiskId, DiskResult, Effect, Fact, LogKey, MAX_NODES, Member, Message, NodeId, Role,
+    Standing, StartError, State, Stored, TaskDone,
 };
 
 /// One node's share of the ledger.
@@ -65,7 +65,7 @@ impl Ledger {
             // No part of a damaged log can be trusted, so it is treated as a lost disk.
             _ => {
                 stored.log.keys().for_each(|&key| writer.delete(key));
-                let nothing = (Log::empty(config.nodes), State::default());
+                let nothing = (Log::empty(config.node), State::new(config.founders));
                 (Identity::blank(&config, rng.r#gen()), nothing)
             }
         };
@@ -75,7 +75,7 @@ impl Ledger {
             tickets: 0,
             admission: Admission::new(&config, identity, &mut rng, &mut writer),
             blobs: Blobs::new(&config, stored.fragments, &state, rng.r#gen()),
-            consensus: Consensus::new(&config, log, rng, now),
+            consensus: Consensus::new(&config, log, state.membership(), rng, now),
             proposals: Proposals::default(),
             out: Outbox::new(&config),
             state,
@@ -91,10 +91,21 @@ impl Ledger {
             return;
         }
         let Message { cluster, body } = message;
+        let membership = self.state.membership();
+        let is_ours = cluster.is_some() && cluster == self.cluster();
+        if is_ours
+            && membership.has_left(from)
+            && !matches!(body, Body::RollCall(RollCall::Dismissed))
+        {
+            return self.out.send(from, RollCall::Dismissed);
+        }
+        if from.0 >= self.config.nodes.max(membership.ids()) && !matches!(body, Body::RollCall(_)) {
+            self.admission.call_back(from, self.now);
+        }
         if let Body::RollCall(call) = body {
             let (admission, mut context) = self.admission();
             admission.receive(from, cluster, call, &mut context);
-        } else if cluster.is_some() && cluster == self.cluster() {
+        } else if is_ours {
             self.deliver(from, body);
         }
     }
@@ -118,7 +129,7 @@ impl Ledger {
     }
 
     fn is_peer(&self, node: NodeId) -> bool {
-        node.0 < self.config.nodes && node != self.config.node
+        node.0 < MAX_NODES && node != self.config.node
     }
 
     fn read_letter(&mut self, from: NodeId, letter: Letter) {
@@ -200,6 +211,27 @@ impl Ledger {
         self.proposals.tend(&self.config, self.now, &mut self.out);
         let (blobs, mut context) = self.blobs();
         blobs.tend(&mut context);
+        self.tend_membership();
+    }
+
+    fn tend_membership(&mut self) {
+        let (node, membership) = (self.config.node, self.state.membership());
+        // A leader that is leaving must not see the change out: it would dismiss itself while the
+        // others might still need its vote.
+        if membership.may_lead(node) && self.state.should_advance(self.consensus.reachable()) {
+            let advance = Command::AdvanceMembership { version: membership.version };
+            self.consensus.enqueue(vec![advance], self.now);
+        }
+        // Any request at all tells the leader that a new node has caught up.
+        let is_awaited =
+            membership.role(node) == Some(Role::Joining) && !self.state.has_spoken(node);
+        if is_awaited && self.standing() == Standing::Ready {
+            self.proposals.push(
+                Action::Nothing,
+                Vec::new(),
+                self.now + self.config.request_timeout,
+            );
+        }
     }
 
     fn replicate(&mut self) {
@@ -231,7 +263,10 @@ impl Ledger {
                 self.state.apply(index, commands, &mut changes);
             }
         }
-        self.blobs.follow(&changes);
+        self.blobs.follow(&changes, &self.state);
+        if changes.facts.iter().any(|fact| matches!(fact, Fact::Reset | Fact::Membership(_))) {
+            self.consensus.reconfigure(self.state.membership());
+        }
         self.consensus.note_applied(&changes);
         for fact in changes.facts {
             if let Fact::Started(member) = fact {
@@ -291,7 +326,7 @@ impl Ledger {
 
 /// The stored log, and the state that its entries follow.
 fn restore(config: &Config, stored: &BTreeMap<LogKey, Bytes>) -> Result<(Log, State), Corrupt> {
-    let log = Log::load(config.nodes, stored)?;
+    let log = Log::load(config.node, stored)?;
     let state = log.snapshot_state().map(|state| borsh::from_slice(state)).transpose();
-    Ok((log, state.map_err(|_| Corrupt)?.unwrap_or_default()))
+    Ok((log, state.map_err(|_| Corrupt)?.unwrap_or_else(|| State::new(config.founders))))
 }

@@ -9,7 +9,7 @@ use tidewater_progress::{Epoch, Generation};
 use super::Ledger;
 use crate::state::Action;
 use crate::{
-    Batch, BlobId, Cut, Failure, NewBatch, NewChunk, NewGeneration, Part, Standing, Ticket,
+    Batch, BlobId, Cut, Failure, NewBatch, NewChunk, NewGeneration, Part, Resize, Standing, Ticket,
 };
 
 impl Ledger {
@@ -71,6 +71,17 @@ impl Ledger {
         self.commit(Action::Abandon(cut), now)
     }
 
+    /// Begins to add and remove nodes. The change then runs by itself, through any faults, until
+    /// [`Membership::stage`](crate::Membership::stage) is stable again.
+    pub fn resize(&mut self, resize: Resize, now: Duration) -> Ticket {
+        self.admit(now, |ledger, ticket| {
+            match ledger.state.vet(&resize, ledger.consensus.reachable()) {
+                Ok(()) => ledger.enqueue(Action::Resize(resize), ticket),
+                Err(objection) => ledger.out.answer(ticket, Err(objection.into())),
+            }
+        })
+    }
+
     /// Reads a batch's payload: from memory if this node took it lately, and otherwise from the
     /// holders. It keeps trying until it succeeds or the batch is trimmed.
     pub fn read_batch(&mut self, batch: &Batch, now: Duration) -> Ticket {
@@ -91,10 +102,11 @@ impl Ledger {
     }
 
     fn commit(&mut self, action: Action, now: Duration) -> Ticket {
-        self.admit(now, |ledger, ticket| {
-            let deadline = ledger.now + ledger.config.request_timeout;
-            ledger.proposals.push(action, vec![ticket], deadline);
-        })
+        self.admit(now, |ledger, ticket| ledger.enqueue(action, ticket))
+    }
+
+    fn enqueue(&mut self, action: Action, ticket: Ticket) {
+        self.proposals.push(action, vec![ticket], self.now + self.config.request_timeout);
     }
 
     /// Begins a request that needs a majority, or refuses it with the reason.

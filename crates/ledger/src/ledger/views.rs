@@ -72,7 +72,7 @@ impl Ledger {
             term: self.consensus.term(),
             applied: self.state.applied(),
             log_entries: self.consensus.entries_since_snapshot(),
-            blobs: self.state.blobs().len() as u64,
+            blobs: self.state.catalog().copies().len() as u64,
             ..self.blobs.statistics()
         }
     }

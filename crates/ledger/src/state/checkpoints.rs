@@ -141,7 +141,7 @@ impl State {
         let Some(whole) = self.pending.take_if(|pending| pending.is_whole()) else { return };
         let cut = whole.cut;
         for blob in self.sealed.replace(whole).into_iter().flat_map(Checkpoint::into_blobs) {
-            self.let_go_of(blob, changes);
+            self.catalog.let_go_of(blob, changes);
         }
         self.trim_through(cut.epoch, changes);
         changes.facts.push(Fact::CheckpointSealed(cut));
@@ -159,7 +159,7 @@ impl State {
         if cut.epoch == self.open {
             self.epochs.entry(self.open).or_default().cut_for = None;
         }
-        dropped.into_blobs().for_each(|blob| self.let_go_of(blob, changes));
+        dropped.into_blobs().for_each(|blob| self.catalog.let_go_of(blob, changes));
         changes.facts.push(Fact::CheckpointDropped(cut));
     }
 }

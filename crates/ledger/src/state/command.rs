@@ -8,7 +8,7 @@ use xxhash_rust::xxh3::xxh3_128;
 use crate::blobs::Coding;
 use crate::log_store::encode;
 use crate::node_set::NodeSet;
-use crate::{BlobId, Cut, Incarnation, Member, NewGeneration, NodeId, Part};
+use crate::{BlobId, Cut, Incarnation, Member, NewGeneration, NodeId, Part, Resize};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Command {
@@ -16,6 +16,8 @@ pub(crate) enum Command {
     Tick,
     /// Closes whichever epoch is open. The leader adds these if epochs close on a timer.
     CloseOpenEpoch,
+    /// Ends the stage that the membership is in, if it is still at this version.
+    AdvanceMembership { version: u64 },
     /// Records a node's start. `replaces` keeps a late copy from undoing a later start.
     Start { node: NodeId, nonce: u64, replaces: Option<Incarnation>, charter: Charter },
     /// Something that `origin` waits for. It no longer waits for serials below `floor`.
@@ -56,6 +58,12 @@ pub(crate) enum Action {
         summary: Bytes,
     },
     Abandon(Cut),
+    Resize(Resize),
+    /// A copy of the blob `name` for the new set of nodes.
+    Replace {
+        name: BlobId,
+        descriptor: Descriptor,
+    },
 }
 
 /// The claim that a blob's fragments are on disk.
@@ -67,8 +75,6 @@ pub(crate) struct Descriptor {
     /// Each holder confirmed in the incarnation that was its latest at this log index. That names
     /// all their incarnations in eight bytes.
     pub as_of: u64,
-    /// How many holders must still be in that incarnation when the descriptor commits.
-    pub required: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

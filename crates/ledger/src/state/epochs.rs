@@ -104,7 +104,7 @@ impl State {
         let kept = self.epochs.split_off(&epoch.next());
         for record in std::mem::replace(&mut self.epochs, kept).into_values() {
             self.batch_bytes -= record.bytes;
-            record.batches.iter().for_each(|batch| self.let_go_of(batch.blob, changes));
+            record.batches.iter().for_each(|batch| self.catalog.let_go_of(batch.blob, changes));
         }
     }
 }

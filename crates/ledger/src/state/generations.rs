@@ -30,8 +30,10 @@ impl State {
         changes: &mut Changes,
     ) -> Result<(), Failure> {
         let NewGeneration { replica, replaces, members, plan } = new;
-        let is_running =
-            |member: &Member| self.incarnation(member.node) == Some(member.incarnation);
+        let is_running = |member: &Member| {
+            self.incarnation(member.node) == Some(member.incarnation)
+                && self.membership.is_voter(member.node)
+        };
         let current = self.generation(replica).map(|record| record.generation);
         if current != replaces || !members.iter().all(is_running) {
             return Err(Failure::Superseded);

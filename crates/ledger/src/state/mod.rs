@@ -3,11 +3,13 @@
 //! It is a function of the log alone. Nothing here may depend on which node applies it, or when.
 
 mod batch_ids;
+mod catalog;
 mod checkpoints;
 mod closing;
 mod command;
 mod epochs;
 mod generations;
+mod resizing;
 mod runs;
 
 use std::collections::BTreeMap;
@@ -16,6 +18,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_progress::Epoch;
 
 use self::batch_ids::BatchIds;
+use self::catalog::Catalog;
 pub use self::checkpoints::{Checkpoint, Cut};
 use self::closing::Votes;
 pub use self::closing::{After, Part};
@@ -24,9 +27,13 @@ pub(crate) use self::command::{
 };
 pub use self::epochs::{Batch, EpochRecord, MAX_EPOCHS_AHEAD};
 pub use self::generations::GenerationRecord;
+pub use self::resizing::{Objection, Resize};
 use self::runs::Run;
 pub(crate) use self::runs::Start;
 use crate::blobs::Coding;
+use crate::membership::{Membership, Stage};
+use crate::node_set::NodeSet;
+use crate::placement::is_readable_by;
 use crate::{BlobId, Failure, Incarnation, Member, NodeId, Reply};
 
 /// A change to the [`State`].
@@ -48,6 +55,8 @@ pub enum Fact {
     CheckpointSealed(Cut),
     /// A planned checkpoint will never be sealed.
     CheckpointDropped(Cut),
+    /// The membership has changed, and is now at this stage.
+    Membership(Stage),
 }
 
 /// How a request ended, for the tickets that wait on it.
@@ -76,6 +85,9 @@ pub struct State {
     applied: u64,
     clock: u64,
     charter: Charter,
+    membership: Membership,
+    /// Of the nodes that were added later, which the configuration of the others may not list.
+    addresses: BTreeMap<NodeId, String>,
     runs: BTreeMap<NodeId, Run>,
     open: Epoch,
     votes: Option<Votes>,
@@ -85,16 +97,17 @@ pub struct State {
     generations: BTreeMap<u32, GenerationRecord>,
     sealed: Option<Checkpoint>,
     pending: Option<Checkpoint>,
-    /// How each live blob is coded, and how many batches or chunks refer to it.
-    blobs: BTreeMap<BlobId, (Coding, u32)>,
+    catalog: Catalog,
 }
 
-impl Default for State {
-    fn default() -> Self {
+impl State {
+    pub(crate) fn new(founders: u32) -> Self {
         Self {
             applied: 0,
             clock: 0,
             charter: Charter::default(),
+            membership: Membership::of_founders(founders),
+            addresses: BTreeMap::new(),
             runs: BTreeMap::new(),
             open: Epoch(0),
             votes: None,
@@ -104,12 +117,25 @@ impl Default for State {
             generations: BTreeMap::new(),
             sealed: None,
             pending: None,
-            blobs: BTreeMap::new(),
+            catalog: Catalog::default(),
         }
     }
-}
 
-impl State {
+    /// The cluster's nodes.
+    pub fn membership(&self) -> &Membership {
+        &self.membership
+    }
+
+    /// Where clients reach a node that was added after the cluster formed.
+    pub fn address(&self, node: NodeId) -> Option<&str> {
+        self.addresses.get(&node).map(String::as_str)
+    }
+
+    /// How many blobs must still be copied before a change of membership can go on.
+    pub fn blobs_to_recode(&self) -> usize {
+        self.catalog.stale().len()
+    }
+
     /// The first epoch that has not closed.
     pub fn open_epoch(&self) -> Epoch {
         self.open
@@ -167,7 +193,7 @@ impl State {
 
     /// Every blob that is referred to, and how many of its fragments it takes to decode it.
     pub fn fragments_needed(&self) -> impl ExactSizeIterator<Item = (BlobId, u32)> {
-        self.blobs.iter().map(|(&blob, (coding, _))| (blob, coding.needed))
+        self.catalog.copies().map(|(blob, coding)| (blob, coding.needed))
     }
 
     pub(crate) fn clock(&self) -> u64 {
@@ -178,12 +204,16 @@ impl State {
         self.runs.get(&node).map(|run| run.start)
     }
 
-    pub(crate) fn coding(&self, blob: BlobId) -> Option<Coding> {
-        self.blobs.get(&blob).map(|&(coding, _)| coding)
+    pub(crate) fn has_spoken(&self, node: NodeId) -> bool {
+        self.runs.get(&node).is_some_and(Run::has_spoken)
     }
 
-    pub(crate) fn blobs(&self) -> impl ExactSizeIterator<Item = BlobId> {
-        self.blobs.keys().copied()
+    pub(crate) fn catalog(&self) -> &Catalog {
+        &self.catalog
+    }
+
+    pub(crate) fn coding(&self, copy: BlobId) -> Option<Coding> {
+        self.catalog.coding(copy)
     }
 
     /// Applies the log entry at `index`.
@@ -194,8 +224,9 @@ impl State {
             match command {
                 Command::Tick => self.clock += 1,
                 Command::CloseOpenEpoch => self.close_open_epoch(changes),
+                Command::AdvanceMembership { version } => self.advance_membership(version, changes),
                 Command::Start { node, nonce, replaces, charter } => {
-                    if self.incarnation(node) == replaces {
+                    if self.incarnation(node) == replaces && self.membership.contains(node) {
                         self.start(node, nonce, charter, changes);
                     }
                 }
@@ -225,7 +256,7 @@ impl State {
             Action::Nothing => Ok(()),
             Action::Batches { descriptor, batches } => {
                 let outcome = self.add_batches(&descriptor, batches, changes);
-                self.release_if_unused(descriptor.blob, changes);
+                self.catalog.release_if_unused(descriptor.blob, changes);
                 return outcome;
             }
             Action::Close { epoch, part } => self.close(epoch, part, changes),
@@ -233,11 +264,17 @@ impl State {
             Action::PlanCheckpoint(generation) => self.plan_checkpoint(generation, changes),
             Action::Chunk { descriptor, header } => {
                 let result = self.add_chunk(&descriptor, header, changes);
-                self.release_if_unused(descriptor.blob, changes);
+                self.catalog.release_if_unused(descriptor.blob, changes);
                 result
             }
             Action::Summarize { cut, workers, summary } => {
                 self.summarize(cut, (workers, summary), changes)
+            }
+            Action::Resize(resize) => self.resize(resize, changes).map_err(Failure::Resize),
+            Action::Replace { name, descriptor } => {
+                let result = self.add_replacement(name, &descriptor, changes);
+                self.catalog.release_if_unused(descriptor.blob, changes);
+                result
             }
             Action::Abandon(cut) => {
                 self.abandon(cut, changes);
@@ -249,38 +286,25 @@ impl State {
 
     /// Fragments land before their descriptor, and can be gone by the time it commits: swept as
     /// orphans, or lost with the disk of a holder that has restarted since.
-    fn check_descriptor(&self, descriptor: &Descriptor) -> Result<(), Failure> {
+    fn holders_of(&self, descriptor: &Descriptor) -> NodeSet {
         let has_not_restarted = |&holder: &NodeId| {
             self.incarnation(holder).is_some_and(|incarnation| incarnation.0 <= descriptor.as_of)
         };
-        let holders = descriptor.holders.iter().filter(has_not_restarted).count();
-        if self.clock > descriptor.blob.expires || holders < descriptor.required as usize {
-            return Err(Failure::NotStored { disks_full: false });
+        let has_expired = self.clock > descriptor.blob.expires;
+        descriptor.holders.iter().filter(has_not_restarted).filter(|_| !has_expired).collect()
+    }
+
+    fn check_descriptor(&self, descriptor: &Descriptor) -> Result<(), Failure> {
+        let (holders, needed) = (self.holders_of(descriptor), descriptor.coding.needed);
+        match self.membership.electorates().all(|set| is_readable_by(set, &holders, needed)) {
+            true => Ok(()),
+            false => Err(Failure::NotStored { disks_full: false }),
         }
-        Ok(())
     }
 
     fn refer_to(&mut self, descriptor: &Descriptor, changes: &mut Changes) {
-        let (_, references) = self.blobs.entry(descriptor.blob).or_insert_with(|| {
-            changes.claimed.push(descriptor.blob);
-            (descriptor.coding, 0)
-        });
-        *references += 1;
-    }
-
-    fn let_go_of(&mut self, blob: BlobId, changes: &mut Changes) {
-        let (_, references) = self.blobs.get_mut(&blob).expect("what is referred to is live");
-        *references -= 1;
-        if *references == 0 {
-            self.blobs.remove(&blob);
-            changes.released.push(blob);
-        }
-    }
-
-    /// A blob has one descriptor, which applies once. If that made no use of it, nothing will.
-    fn release_if_unused(&self, blob: BlobId, changes: &mut Changes) {
-        if !self.blobs.contains_key(&blob) {
-            changes.released.push(blob);
-        }
+        let (holders, needed) = (self.holders_of(descriptor), descriptor.coding.needed);
+        let is_stale = !is_readable_by(self.membership.target(), &holders, needed);
+        self.catalog.refer_to(descriptor, is_stale, changes);
     }
 }

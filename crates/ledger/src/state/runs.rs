@@ -29,6 +29,11 @@ impl Run {
         Self { start, floor: 0, applied: BTreeSet::new() }
     }
 
+    /// Whether any request has come from it, which shows that it has caught up.
+    pub fn has_spoken(&self) -> bool {
+        self.floor > 0 || !self.applied.is_empty()
+    }
+
     /// Says whether to apply a request, which it does at most once for each serial.
     pub fn admit(&mut self, serial: u64, floor: u64) -> bool {
         if floor > self.floor {

@@ -2,7 +2,9 @@
 
 mod batches;
 mod checkpoints;
+mod churn;
 mod disks;
 mod majorities;
 mod random_faults;
+mod resizing;
 mod world;

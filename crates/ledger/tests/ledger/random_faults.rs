@@ -1,6 +1,8 @@
 //! Seeded faults under load. Each run ends with a random bare majority of the sound nodes, which
 //! must hold every acknowledged batch, no refused one, and take input again within 30 seconds.
 //!
+//! Some runs also add and remove nodes, and may end half way through doing so.
+//!
 //! `LEDGER_SEEDS=0..10000 cargo test -p tidewater-ledger random_faults` runs more seeds.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,6 +12,7 @@ use rand::seq::SliceRandom;
 use tidewater_ledger::*;
 use tidewater_progress::Epoch;
 
+use crate::churn::Churn;
 use crate::world::*;
 
 struct Trial {
@@ -22,6 +25,8 @@ struct Trial {
     backups: BTreeMap<usize, MemoryDisk>,
     /// The first contents that any node showed for each closed epoch.
     closed: BTreeMap<Epoch, Vec<Batch>>,
+    /// Present if the membership changes.
+    churn: Option<Churn>,
 }
 
 impl Trial {
@@ -41,7 +46,7 @@ impl Trial {
         world.loss = [0.0, 0.01, 0.1][world.rng.gen_range(0..3)];
         world.slowest_sync = millis([2, 20, 100][world.rng.gen_range(0..3)]);
         let (attempts, failed, closed) = Default::default();
-        Self { world, attempts, failed, backups, closed }
+        Self { world, attempts, failed, backups, closed, churn: None }
     }
 
     fn load(&mut self, sequence: u64) {
@@ -85,7 +90,9 @@ impl Trial {
 
     fn damage_disk(&mut self, node: usize) {
         let world = &mut self.world;
-        if self.failed.len() >= (world.machines.len() - 1) / 2 && !self.failed.contains(&node) {
+        // A cluster that changes may be down to three nodes at any moment.
+        let limit = if self.churn.is_some() { 1 } else { (world.machines.len() - 1) / 2 };
+        if self.failed.len() >= limit && !self.failed.contains(&node) {
             return;
         }
         self.failed.insert(node);
@@ -121,6 +128,10 @@ impl Trial {
                 assert!(*first == record.batches, "closed epoch {epoch} changed");
             }
         }
+        if let Some(churn) = &mut self.churn {
+            churn.observe(&mut self.world);
+            self.failed.retain(|&node| !churn.has_left(node));
+        }
         assert_eq!(self.world.machines.iter().find_map(|it| it.stopped.as_ref()), None);
     }
 
@@ -131,7 +142,10 @@ impl Trial {
         let nodes = world.machines.len();
         let mut sound: Vec<_> = (0..nodes).filter(|node| !self.failed.contains(node)).collect();
         sound.shuffle(&mut world.rng);
-        sound.truncate(nodes / 2 + 1);
+        match &self.churn {
+            Some(churn) => sound = churn.survivors(&sound),
+            None => sound.truncate(nodes / 2 + 1),
+        }
         for node in 0..nodes {
             match (sound.contains(&node), &world.machines[node].ledger) {
                 (false, _) => world.kill(node),
@@ -143,7 +157,7 @@ impl Trial {
         sound[0]
     }
 
-    fn run(mut self) {
+    fn run(mut self) -> Self {
         const ROUNDS: u64 = 300;
         for sequence in 0..ROUNDS {
             self.load(sequence);
@@ -151,6 +165,9 @@ impl Trial {
             self.world.run_for(pause);
             if self.world.rng.gen_bool(0.1) {
                 self.inject_a_fault();
+            }
+            if let Some(churn) = &mut self.churn {
+                churn.maybe_resize(&mut self.world);
             }
             self.observe();
         }
@@ -176,6 +193,7 @@ impl Trial {
                 assert_eq!(found.as_ref(), Some(reply), "batch {sequence} was lost or moved");
             }
         }
+        self
     }
 }
 
@@ -189,9 +207,28 @@ fn failing_seeds(
 
 #[test]
 fn no_acknowledged_batch_is_lost_and_no_refused_one_applied() {
+    assert_eq!(failing_seeds(chosen_seeds(), |_| {}), [0; 0]);
+}
+
+#[test]
+fn the_same_holds_while_nodes_are_added_and_removed() {
+    let finished = std::sync::atomic::AtomicU64::new(0);
+    let trial = |seed| {
+        let mut trial = Trial::new(seed, |_| {});
+        trial.churn = Some(Churn::new(&trial.world));
+        let changes = trial.run().churn.unwrap().finished;
+        finished.fetch_add(changes, std::sync::atomic::Ordering::Relaxed);
+    };
+    let fails = |&seed: &u64| std::panic::catch_unwind(|| trial(seed)).is_err();
+    assert_eq!(chosen_seeds().filter(fails).collect::<Vec<_>>(), [0; 0]);
+    println!("{finished:?} changes finished");
+    assert!(finished.into_inner() >= chosen_seeds().count() as u64 / 2, "too few changes finished");
+}
+
+fn chosen_seeds() -> std::ops::Range<u64> {
     let seeds = std::env::var("LEDGER_SEEDS").unwrap_or("0..60".into());
     let (from, to) = seeds.split_once("..").expect("LEDGER_SEEDS is a range, such as 0..1000");
-    assert_eq!(failing_seeds(from.parse().unwrap()..to.parse().unwrap(), |_| {}), [0; 0]);
+    from.parse().unwrap()..to.parse().unwrap()
 }
 
 #[test]

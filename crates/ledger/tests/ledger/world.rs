@@ -26,6 +26,12 @@ pub fn batch(sequence: u64, epoch: Option<u64>) -> NewBatch {
     NewBatch { input, producer, sequence, epoch: epoch.map(Epoch), rows: sequence, payload }
 }
 
+pub fn resize(add: &[usize], remove: &[usize]) -> Resize {
+    let id = |&node: &usize| NodeId(node as u32);
+    let add = add.iter().map(|node| (id(node), format!("host-{node}"))).collect();
+    Resize { add, remove: remove.iter().map(id).collect() }
+}
+
 pub fn acknowledged(epoch: u64) -> Answer {
     Ok(Reply::Acknowledged(Epoch(epoch)))
 }
@@ -107,12 +113,21 @@ impl World {
     }
 
     pub fn start(&mut self, node: usize) {
-        let config = Config { node: NodeId(node as u32), ..self.config.clone() };
+        // A node's configuration is never brought up to date, so it knows of no later nodes.
+        let nodes = self.config.founders.max(node as u32 + 1);
+        let config = Config { node: NodeId(node as u32), nodes, ..self.config.clone() };
         let stored = self.machines[node].disk.stored();
         let ledger = Ledger::new(config, stored, self.rng.r#gen(), self.now).unwrap();
         self.kill(node);
         self.machines[node].ledger = Some(ledger);
         self.poll(node);
+    }
+
+    /// Starts a machine that the cluster has never heard of.
+    pub fn add_machine(&mut self) -> usize {
+        self.machines.push(Machine::default());
+        self.start(self.machines.len() - 1);
+        self.machines.len() - 1
     }
 
     /// Cuts the power. A fragment that was being written is left torn.
@@ -303,7 +318,10 @@ impl World {
 
     fn send(&mut self, from: usize, to: usize, message: &Message) {
         self.machines[from].packets_sent += 1;
-        if self.cuts.contains(&(from, to)) || self.rng.gen_bool(self.loss) {
+        if to >= self.machines.len()
+            || self.cuts.contains(&(from, to))
+            || self.rng.gen_bool(self.loss)
+        {
             return;
         }
         let event = || Event::Packet(NodeId(from as u32), borsh::to_vec(message).unwrap());

@@ -4,4 +4,5 @@ mod commands;
 mod hostile;
 mod monitoring;
 mod program;
+mod resizing;
 mod security;

@@ -5,6 +5,7 @@ use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
 use serde::Serialize;
+use tidewater_cluster::ledger::Role;
 use tidewater_cluster::{self as cluster, NodeId};
 use utoipa::ToSchema;
 
@@ -34,6 +35,8 @@ pub(super) struct Status {
     /// One for each replica that is running.
     generations: Vec<Generation>,
     nodes: Vec<Node>,
+    /// What a change of nodes is doing, if one is under way.
+    resizing: Option<String>,
     /// Null when every closed epoch is announced.
     holding_back: Option<Holdup>,
     /// Why input is being refused, if it is.
@@ -65,6 +68,8 @@ struct Node {
     address: String,
     /// `up` or `down`.
     state: &'static str,
+    /// `member`, `joining` or `leaving`.
+    role: &'static str,
     replica: Option<u32>,
     workers: u32,
 }
@@ -111,7 +116,15 @@ fn describe(api: &Api, status: cluster::Status) -> Status {
     };
     let node = |it: cluster::NodeStatus| Node {
         id: it.node.0,
-        address: api.config.nodes[it.node.0 as usize].http.to_string(),
+        // An address in the file may have been edited since the node was added.
+        address: (api.config.nodes.get(it.node.index()).map(|node| node.http.to_string()))
+            .or(it.address)
+            .unwrap_or_default(),
+        role: match it.role {
+            Role::Member => "member",
+            Role::Joining => "joining",
+            Role::Leaving => "leaving",
+        },
         state: if it.up { "up" } else { "down" },
         replica: it.replica,
         workers: it.workers,
@@ -130,6 +143,7 @@ fn describe(api: &Api, status: cluster::Status) -> Status {
         generation: status.generations.iter().map(|it| it.generation.0).max(),
         generations: status.generations.into_iter().map(generation).collect(),
         nodes: status.nodes.into_iter().map(node).collect(),
+        resizing: status.resizing,
         holding_back: status.holding_back.map(holdup),
         refusing_input: status.door.map(|why| why.to_string()),
         checkpoint: status.checkpoint.map(|it| Checkpoint { epoch: it.epoch.0, bytes: it.bytes }),

@@ -18,32 +18,43 @@ const DAY: Duration = Duration::from_secs(24 * 3600);
 
 /// Writes the authority's certificate and key, and one of each for every node.
 pub(super) fn issue(config: &Config) -> Result<()> {
-    let write = |name: &str, certificate: String, key: &KeyPair| {
-        write_private(&config.dir.join(format!("{name}.key")), &key.serialize_pem())?;
-        let path = config.dir.join(format!("{name}.pem"));
-        fs::write(&path, certificate).with_context(|| format!("cannot write {}", path.display()))
-    };
+    let key = KeyPair::generate()?;
+    write(config, "ca", authority_template(config)?.self_signed(&key)?.pem(), &key)?;
+    (0..config.nodes.len()).try_for_each(|id| certify(config, id))
+}
 
+/// Writes a certificate and key for a node of the configuration, in place of any that it had.
+pub fn certify(config: &Config, id: usize) -> Result<()> {
+    let path = config.dir.join("ca.key");
+    let pem = fs::read_to_string(&path)
+        .with_context(|| format!("cannot read {}, which signs certificates", path.display()))?;
+    let key = KeyPair::from_pem(&pem).ok().context("ca.key is not a key")?;
+    let authority = Issuer::new(authority_template(config)?, key);
+
+    let name = node_name(NodeId(id as u32));
+    let names = vec![name.clone(), config.nodes[id].http.host.clone(), "localhost".into()];
+    let mut params = template(&name, names)?;
+    params.is_ca = IsCa::ExplicitNoCa;
+    params.use_authority_key_identifier_extension = true;
+    params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+    params.extended_key_usages =
+        vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+    let key = KeyPair::generate()?;
+    fs::remove_file(config.dir.join(format!("node-{id}.key"))).ok();
+    write(config, &format!("node-{id}"), params.signed_by(&key, &authority)?.pem(), &key)
+}
+
+fn write(config: &Config, name: &str, certificate: String, key: &KeyPair) -> Result<()> {
+    write_private(&config.dir.join(format!("{name}.key")), &key.serialize_pem())?;
+    let path = config.dir.join(format!("{name}.pem"));
+    fs::write(&path, certificate).with_context(|| format!("cannot write {}", path.display()))
+}
+
+fn authority_template(config: &Config) -> Result<CertificateParams> {
     let mut params = template(&format!("Tidewater cluster {}", config.name), Vec::new())?;
     params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
-    let key = KeyPair::generate()?;
-    write("ca", params.self_signed(&key)?.pem(), &key)?;
-    let authority = Issuer::new(params, key);
-
-    for (id, node) in (0..).zip(&config.nodes) {
-        let name = node_name(NodeId(id));
-        let names = vec![name.clone(), node.http.host.clone(), "localhost".into()];
-        let mut params = template(&name, names)?;
-        params.is_ca = IsCa::ExplicitNoCa;
-        params.use_authority_key_identifier_extension = true;
-        params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
-        params.extended_key_usages =
-            vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
-        let key = KeyPair::generate()?;
-        write(&format!("node-{id}"), params.signed_by(&key, &authority)?.pem(), &key)?;
-    }
-    Ok(())
+    Ok(params)
 }
 
 /// Valid for ten years, and from a year ago, so that a wrong clock does not cut a node off.

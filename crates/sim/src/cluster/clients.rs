@@ -235,6 +235,7 @@ impl World {
             Ok(Reply::Acknowledged(_)) => ("acknowledgements", self.clients.dice.up_to(load.rest)),
             Ok(Reply::Closed(true)) => ("closes", load.epoch_every),
             Ok(Reply::Closed(false)) => ("votes to close", millis(100)),
+            Ok(Reply::Resizing) => unreachable!("no client asks for that"),
             Ok(Reply::Answers { .. }) => ("look-ups", self.clients.dice.up_to(seconds(1))),
             Err(failure) if failure.is_refusal() => ("refusals", millis(100)),
             Err(_) => ("unknown outcomes", millis(100)),

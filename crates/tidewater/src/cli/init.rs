@@ -91,6 +91,7 @@ impl Layout {
             epoch_every: self.epoch_every.unwrap_or(EpochEvery::SECOND),
             insecure: self.insecure,
             tokens: None,
+            founders: None,
             nodes,
             dir: dir.to_owned(),
         };
@@ -105,7 +106,7 @@ impl Layout {
         Ok(config)
     }
 
-    fn addresses(&self) -> Result<Vec<NodeAddresses>> {
+    pub(super) fn addresses(&self) -> Result<Vec<NodeAddresses>> {
         let first = self.port.unwrap_or(DEFAULT_PORT);
         let node = |host: &str, base: u16, http: usize, peer: usize| {
             let address = |offset| {
@@ -113,7 +114,7 @@ impl Layout {
                 let port = port.context("ports run from 1 to 65535; choose another --port")?;
                 anyhow::Ok(Address { host: host.to_owned(), port })
             };
-            Ok(NodeAddresses { http: address(http)?, peer: address(peer)? })
+            Ok(NodeAddresses { http: address(http)?, peer: address(peer)?, removed: false })
         };
         if self.hosts.is_empty() {
             let count = usize::from(self.nodes.unwrap_or(3));

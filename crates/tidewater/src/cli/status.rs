@@ -28,6 +28,7 @@ struct Report {
     nodes: Vec<Node>,
     holding_back: Option<Holdup>,
     refusing_input: Option<String>,
+    resizing: Option<String>,
     checkpoint: Option<Checkpoint>,
 }
 
@@ -36,6 +37,7 @@ struct Node {
     id: u32,
     address: String,
     state: String,
+    role: String,
     replica: Option<u32>,
     workers: u32,
 }
@@ -85,6 +87,9 @@ impl Report {
         if let Some(why) = &self.refusing_input {
             writeln!(out, "Input is being refused: {why}")?;
         }
+        if let Some(step) = &self.resizing {
+            writeln!(out, "The set of nodes is changing: {step}.")?;
+        }
         if let Some(Checkpoint { epoch, bytes }) = self.checkpoint {
             writeln!(
                 out,
@@ -98,9 +103,10 @@ impl Report {
     fn print_nodes(&self, out: &mut impl Write) -> io::Result<()> {
         let width = self.nodes.iter().map(|node| node.address.len()).fold(7, usize::max);
         writeln!(out, "\nNODE  {:width$}  STATE  REPLICA  WORKERS", "ADDRESS")?;
-        for Node { id, address, state, replica, workers } in &self.nodes {
+        for Node { id, address, state, role, replica, workers } in &self.nodes {
             let replica = replica.map_or("-".into(), |replica| replica.to_string());
-            let note = if self.leader == Some(*id) { "  leads the ledger" } else { "" };
+            let mut note = if role == "member" { String::new() } else { format!("  {role}") };
+            note += if self.leader == Some(*id) { "  leads the ledger" } else { "" };
             writeln!(
                 out,
                 "{id:>4}  {address:width$}  {state:5}  {replica:>7}  {workers:>7}{note}"

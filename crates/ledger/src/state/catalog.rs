@@ -1,0 +1,117 @@
+//! Which blobs are live, and where each one's bytes are.
+//!
+//! Batches and chunks refer to a blob by its *name*, the id under which it was first written. A
+//! change of membership copies it to another id, and the name then leads there. Until the new set
+//! takes over, both copies are kept, so each set has one that any of its majorities can read.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::{Changes, Descriptor};
+use crate::BlobId;
+use crate::blobs::Coding;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Catalog {
+    /// By name: how many batches or chunks refer to the blob.
+    references: BTreeMap<BlobId, u32>,
+    /// Every copy whose fragments must be kept.
+    codings: BTreeMap<BlobId, Coding>,
+    /// By name: the copy in use, where that is not the first.
+    moved: BTreeMap<BlobId, BlobId>,
+    /// By name: the copy for the new set, and the names that still need one.
+    replacements: BTreeMap<BlobId, BlobId>,
+    stale: BTreeSet<BlobId>,
+}
+
+impl Catalog {
+    pub fn coding(&self, copy: BlobId) -> Option<Coding> {
+        self.codings.get(&copy).copied()
+    }
+
+    pub fn copies(&self) -> impl ExactSizeIterator<Item = (BlobId, Coding)> {
+        self.codings.iter().map(|(&copy, &coding)| (copy, coding))
+    }
+
+    /// The copy to read for `name`.
+    pub fn locate(&self, name: BlobId) -> Option<(BlobId, Coding)> {
+        let copy = self.moved.get(&name).copied().unwrap_or(name);
+        Some((copy, self.coding(copy)?))
+    }
+
+    pub fn stale(&self) -> &BTreeSet<BlobId> {
+        &self.stale
+    }
+
+    pub(super) fn refer_to(
+        &mut self,
+        descriptor: &Descriptor,
+        is_stale: bool,
+        changes: &mut Changes,
+    ) {
+        *self.references.entry(descriptor.blob).or_default() += 1;
+        self.claim(descriptor, changes);
+        self.stale.extend(is_stale.then_some(descriptor.blob));
+    }
+
+    fn claim(&mut self, descriptor: &Descriptor, changes: &mut Changes) {
+        if self.codings.insert(descriptor.blob, descriptor.coding).is_none() {
+            changes.claimed.push(descriptor.blob);
+        }
+    }
+
+    fn release(&mut self, copy: BlobId, changes: &mut Changes) {
+        self.codings.remove(&copy);
+        changes.released.push(copy);
+    }
+
+    pub(super) fn let_go_of(&mut self, name: BlobId, changes: &mut Changes) {
+        let references = self.references.get_mut(&name).expect("what is referred to is live");
+        *references -= 1;
+        if *references == 0 {
+            self.references.remove(&name);
+            self.stale.remove(&name);
+            let in_use = self.moved.remove(&name).unwrap_or(name);
+            for copy in self.replacements.remove(&name).into_iter().chain([in_use]) {
+                self.release(copy, changes);
+            }
+        }
+    }
+
+    /// A copy has one descriptor, which applies once. If that made no use of it, nothing will.
+    pub(super) fn release_if_unused(&self, copy: BlobId, changes: &mut Changes) {
+        if !self.codings.contains_key(&copy) {
+            changes.released.push(copy);
+        }
+    }
+
+    /// Drops any replacements, and if there is a new set to prepare for, asks for them afresh.
+    pub(super) fn start_over(&mut self, is_changing: bool, changes: &mut Changes) {
+        for copy in mem::take(&mut self.replacements).into_values() {
+            self.release(copy, changes);
+        }
+        self.stale = self.references.keys().copied().filter(|_| is_changing).collect();
+    }
+
+    pub(super) fn add_replacement(
+        &mut self,
+        name: BlobId,
+        copy: &Descriptor,
+        changes: &mut Changes,
+    ) {
+        if self.stale.remove(&name) {
+            self.replacements.insert(name, copy.blob);
+            self.claim(copy, changes);
+        }
+    }
+
+    pub(super) fn switch_to_replacements(&mut self, changes: &mut Changes) {
+        assert!(self.stale.is_empty(), "the new set takes over only when it can read everything");
+        for (name, copy) in mem::take(&mut self.replacements) {
+            let replaced = self.moved.insert(name, copy).unwrap_or(name);
+            self.release(replaced, changes);
+        }
+    }
+}

@@ -1,0 +1,147 @@
+//! Adding and removing nodes.
+
+use tidewater_ledger::*;
+
+use crate::world::*;
+
+fn with_batches(nodes: usize, count: u64) -> World {
+    let mut world = World::new(nodes);
+    (0..count)
+        .for_each(|sequence| assert_eq!(world.submit(0, batch(sequence, None)), acknowledged(0)));
+    world
+}
+
+fn ask(world: &mut World, via: usize, add: &[usize], remove: &[usize]) -> Answer {
+    world.call(via, |ledger, now| ledger.resize(resize(add, remove), now))
+}
+
+/// Waits until just these nodes are running, and all of them say that they are the cluster.
+fn await_nodes(world: &mut World, nodes: &[usize]) {
+    world.run_until("the change", |world| {
+        world.running() == nodes
+            && nodes.iter().map(|&node| world.ledger(node).state().membership()).all(|it| {
+                it.stage() == Stage::Stable
+                    && it.nodes().map(NodeId::index).eq(nodes.iter().copied())
+            })
+    });
+    world.settle();
+}
+
+#[test]
+fn after_growing_a_majority_of_mostly_new_nodes_reads_everything() {
+    for (from, to) in [(1, 2), (1, 3), (2, 5), (3, 7), (8, 16)] {
+        let mut world = with_batches(from, 40);
+        let added: Vec<_> = (from..to).map(|_| world.add_machine()).collect();
+        ask(&mut world, 0, &added, &[]).unwrap();
+        await_nodes(&mut world, &Vec::from_iter(0..to));
+        (0..(to - 1) / 2).for_each(|node| world.kill(node));
+        assert_eq!(world.read_everything(to - 1).len(), 40);
+        assert_eq!(world.ledger(to - 1).statistics().blobs, 40, "the old copies are gone");
+    }
+}
+
+#[test]
+fn after_shrinking_any_majority_of_the_rest_reads_everything() {
+    for (from, to) in [(2, 1), (3, 2), (5, 3), (16, 8), (16, 3)] {
+        let mut world = with_batches(from, 40);
+        let nodes = world.leader_first();
+        let (leaving, staying) = nodes.split_at(from - to);
+        ask(&mut world, staying[0], &[], leaving).unwrap();
+        await_nodes(&mut world, staying);
+        assert!(world.machines[leaving[0]].stopped.as_ref().unwrap().contains("removed"));
+        staying[to / 2 + 1..].iter().for_each(|&node| world.kill(node));
+        assert_eq!(world.read_everything(staying[0]).len(), 40);
+    }
+}
+
+#[test]
+fn removing_the_dead_lets_the_survivors_lose_more_and_store_less() {
+    let mut world = with_batches(16, 10);
+    (9..16).for_each(|node| world.kill(node));
+    world.settle();
+    let stored_by_a_batch = |world: &mut World, sequence| {
+        let bytes = |world: &World| {
+            world.machines[0].disk.fragments.values().map(|it| it.len()).sum::<usize>()
+        };
+        let before = bytes(world);
+        world.submit(0, batch(sequence, None)).unwrap();
+        bytes(world) - before
+    };
+    let before = stored_by_a_batch(&mut world, 205);
+    ask(&mut world, 0, &[], &Vec::from_iter(9..16)).unwrap();
+    await_nodes(&mut world, &Vec::from_iter(0..9));
+    assert!(stored_by_a_batch(&mut world, 405) < before * 3 / 4);
+    (0..4).for_each(|node| world.kill(node));
+    assert_eq!(world.read_everything(8).len(), 12);
+
+    world.start(15);
+    world.run_until("its dismissal", |world| world.machines[15].stopped.is_some());
+}
+
+#[test]
+fn every_founder_can_be_replaced_and_a_new_node_can_lose_its_disk() {
+    let mut world = with_batches(3, 20);
+    let added = [(); 3].map(|()| world.add_machine());
+    ask(&mut world, 0, &added, &[0, 1, 2]).unwrap();
+    await_nodes(&mut world, &added);
+    world.replace_disk(3, MemoryDisk::default());
+    added.iter().for_each(|&node| world.start(node));
+    assert_eq!(world.read_everything(3).len(), 20);
+}
+
+#[test]
+fn a_node_that_slept_through_a_change_helps_to_restart_the_new_cluster() {
+    let mut world = with_batches(5, 5);
+    world.kill(0);
+    world.settle();
+    let added = [(); 2].map(|()| world.add_machine());
+    ask(&mut world, 1, &added, &[1, 2, 3, 4]).unwrap();
+    world.run_until("the change", |world| world.running() == added);
+    world.kill(5);
+    [0, 6].into_iter().for_each(|node| world.start(node));
+    assert_eq!(world.read_everything(0).len(), 5);
+}
+
+#[test]
+fn input_carries_on_while_a_new_node_is_awaited_and_the_change_can_be_undone() {
+    let mut world = with_batches(1, 5);
+    ask(&mut world, 0, &[1, 2], &[]).unwrap();
+    world.add_machine();
+    world.run_for(seconds(10));
+    assert_eq!(world.submit(0, batch(5, None)), acknowledged(0));
+    assert_eq!(world.ledger(0).state().membership().stage(), Stage::Preparing);
+    ask(&mut world, 0, &[], &[1, 2]).unwrap();
+    await_nodes(&mut world, &[0]);
+    assert_eq!(world.read_everything(0).len(), 6);
+}
+
+#[test]
+fn a_change_that_could_not_keep_the_data_is_refused_with_the_reason() {
+    let mut world = with_batches(5, 1);
+    [3, 4].into_iter().for_each(|node| world.kill(node));
+    world.settle();
+    let refused = |objection| Err(Failure::Resize(objection));
+    assert_eq!(ask(&mut world, 0, &[], &[1, 2]), refused(Objection::NoMajority { up: 1, of: 3 }));
+    assert_eq!(
+        ask(&mut world, 0, &[], &[0, 1, 2, 3, 4]),
+        refused(Objection::NoMajority { up: 0, of: 0 })
+    );
+    assert_eq!(ask(&mut world, 0, &[], &[5]), refused(Objection::NoSuchNode(NodeId(5))));
+    ask(&mut world, 0, &[], &[3, 4]).unwrap();
+    await_nodes(&mut world, &[0, 1, 2]);
+    assert_eq!(ask(&mut world, 0, &[4], &[]), refused(Objection::IdTaken(NodeId(4))));
+}
+
+#[test]
+fn founders_that_know_of_later_nodes_never_form_a_second_cluster() {
+    let config = Config { nodes: 3, ..Config::new(NodeId(0), 1) };
+    let mut ledger = Ledger::new(config, Stored::default(), 0, seconds(0)).unwrap();
+    for now in (0..100).map(seconds) {
+        for effect in ledger.poll(now) {
+            if let Effect::Disk { id, .. } = effect {
+                ledger.disk_done(id, Ok(None), now);
+            }
+        }
+    }
+    assert_eq!(ledger.standing(), Standing::Forming);
+}

@@ -1,0 +1,46 @@
+//! A cluster grows and shrinks while it runs.
+
+use serde_json::Value;
+
+use crate::program::{Site, wait_until};
+
+const CREDENTIALS: &str = "--ca c/ca.pem --token-file c/admin.token";
+
+#[test]
+fn every_node_is_replaced_under_load_and_every_answer_is_right() {
+    let site = Site::new();
+    let host = |id: u16| format!("127.0.0.1:{}", site.port + 2 * id);
+    let hosts = |ids: std::ops::Range<u16>, gap| Vec::from_iter(ids.map(host)).join(gap);
+    site.run(&format!("init c --hosts {} --workers 6 --epoch-every manual", hosts(0..3, ",")));
+    let mut nodes = Vec::from_iter((0..3).map(|id| site.node(id)));
+    site.wait_until_ready(0);
+    let to = format!("--to {} {CREDENTIALS}", hosts(0..6, ","));
+    let status =
+        || serde_json::from_str::<Value>(&site.run(&format!("status --json {to}"))).unwrap();
+    let mut bench =
+        site.spawn(&format!("bench --scale 0.0001 --epochs 120 --epoch-every 250ms --json {to}"));
+    wait_until("the load has begun", || status()["announced_epoch"].as_u64() > Some(2));
+
+    let mut adding = site.spawn(&format!("add-node c {}", hosts(3..6, " ")));
+    wait_until("the change has begun", || adding.output().contains("waiting for node 3 to start"));
+    nodes.extend((3..6).map(|id| site.node(id)));
+    assert!(
+        adding.wait().success() && adding.output().contains("has 6 nodes"),
+        "{}",
+        adding.output()
+    );
+
+    nodes[2].signal("KILL");
+    wait_until("its death is noticed", || status()["nodes"][2]["state"] == "down");
+    site.refuse("remove-node c 0 1 3 4", "only 1 of the 2 nodes that would remain are up");
+    assert!(site.run("remove-node c 0 1 2").contains("has 3 nodes"));
+    for node in &mut nodes[..2] {
+        node.wait();
+        assert!(node.output().contains("has been removed"), "{}", node.output());
+    }
+    nodes[3].signal("KILL");
+
+    assert!(bench.wait().success(), "{}", bench.output());
+    let summary: Value = serde_json::from_str(bench.output().lines().last().unwrap()).unwrap();
+    assert_eq!((&summary["checked"], &summary["wrong"]), (&120.into(), &0.into()));
+}

@@ -1,0 +1,68 @@
+//! Adding and removing nodes.
+
+use axum::Json;
+use axum::extract::State;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidewater_cluster::NodeId;
+use tidewater_cluster::ledger::{MAX_NODES, Resize};
+use utoipa::ToSchema;
+
+use super::Problem;
+use crate::{Address, Workers};
+
+/// Nodes to add and to remove.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Change {
+    #[serde(default)]
+    add: Vec<NewNode>,
+    /// Ids. The nodes may be dead.
+    #[serde(default)]
+    remove: Vec<u32>,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct NewNode {
+    /// Its place in `cluster.toml`.
+    id: u32,
+    /// Where clients will reach it.
+    #[schema(value_type = String)]
+    address: Address,
+}
+
+/// The change is saved, and will run by itself. `/v1/status` shows how far it has come.
+#[derive(Serialize, ToSchema)]
+pub(super) struct Begun {
+    begun: bool,
+}
+
+/// Add or remove nodes
+///
+/// Safe to repeat. The commands `add-node` and `remove-node` call this, and also keep
+/// `cluster.toml` and the certificates in step.
+#[utoipa::path(
+    post, path = "/v1/nodes", operation_id = "change_nodes", request_body = Change,
+    responses(
+        (status = 200, body = Begun),
+        (status = "default", body = Problem, content_type = "application/problem+json"),
+    ),
+)]
+pub(super) async fn change(
+    State(Workers(api)): State<Workers>,
+    body: Bytes,
+) -> Result<Json<Begun>, Problem> {
+    let Change { add, remove } = serde_json::from_slice(&body)
+        .map_err(|error| Problem::bad_request(format!("this is not a change of nodes: {error}")))?;
+    let is_too_long = add.iter().any(|node| node.address.host.len() > 255);
+    if add.len().max(remove.len()) > MAX_NODES as usize || is_too_long {
+        return Err(Problem::bad_request("there are too many nodes, or a host name is too long"));
+    }
+    let resize = Resize {
+        add: add.iter().map(|node| (NodeId(node.id), node.address.to_string())).collect(),
+        remove: remove.into_iter().map(NodeId).collect(),
+    };
+    api.request(move |node, now| node.resize(resize, now)).await?;
+    Ok(Json(Begun { begun: true }))
+}

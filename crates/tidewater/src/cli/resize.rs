@@ -1,0 +1,160 @@
+//! `add-node` and `remove-node`: change a running cluster's size.
+//!
+//! The cluster is asked first and `cluster.toml` is changed after, so a command that is cut short
+//! can be run again.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use serde::Deserialize;
+use serde_json::json;
+use tidewater_server::Config;
+
+use super::Target;
+use super::init::Layout;
+use super::target::program;
+use crate::client::Client;
+
+#[derive(clap::Args)]
+pub struct AddNode {
+    #[command(flatten)]
+    common: Common,
+    /// One new node on each. It also uses the next port up
+    #[arg(value_name = "HOST[:PORT]", required = true)]
+    hosts: Vec<String>,
+}
+
+#[derive(clap::Args)]
+pub struct RemoveNode {
+    #[command(flatten)]
+    common: Common,
+    /// The nodes to remove, dead or alive. Naming one that is still being added calls that off
+    #[arg(value_name = "ID", required = true)]
+    ids: Vec<u32>,
+}
+
+#[derive(clap::Args)]
+struct Common {
+    /// The folder that `init` wrote, with cluster.toml and any credentials
+    dir: PathBuf,
+    /// Return once the change has begun. It finishes by itself; run the command again to wait
+    #[arg(long)]
+    no_wait: bool,
+    /// Print JSON lines
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Deserialize)]
+struct Status {
+    nodes: Vec<Node>,
+    resizing: Option<String>,
+}
+
+#[derive(Deserialize)]
+struct Node {
+    id: u32,
+}
+
+impl AddNode {
+    pub(super) async fn run(self) -> Result<()> {
+        let (mut config, client) = self.common.open()?;
+        let (listed, mut ids) = (config.nodes.len(), Vec::new());
+        config.founders = Some(config.founders());
+        for node in (Layout { hosts: self.hosts, ..Layout::default() }).addresses()? {
+            let known = config.nodes.iter().position(|it| it.http == node.http && !it.removed);
+            ids.push(known.unwrap_or_else(|| {
+                config.nodes.push(node);
+                config.nodes.len() - 1
+            }));
+        }
+        config.check()?;
+        ensure!(
+            config.tokens.is_some() || config.insecure || config.is_loopback(),
+            "this cluster has no TLS or tokens, so it can only grow on this machine"
+        );
+        if config.tokens.is_some() {
+            (listed..config.nodes.len())
+                .try_for_each(|id| tidewater_server::certify(&config, id))?;
+        }
+        let describe = |&id: &usize| json!({ "id": id, "address": config.nodes[id].http });
+        client
+            .post("/v1/nodes", &json!({ "add": Vec::from_iter(ids.iter().map(describe)) }))
+            .await?;
+        config.save()?;
+        self.common.tell(&json!({ "adding": ids }), &instructions(&config, &ids));
+        if self.common.no_wait {
+            return Ok(());
+        }
+        self.common.wait(&client, |nodes| ids.iter().all(|&id| nodes.contains(&(id as u32)))).await
+    }
+}
+
+fn instructions(config: &Config, ids: &[usize]) -> String {
+    let path = config.path().display().to_string();
+    let mut text = format!("Copy the new {path} to every machine, old and new. Then run:\n");
+    for id in ids {
+        let (host, program) = (&config.nodes[*id].http.host, program());
+        text += &format!("  on {host}: {program} node --config {path} --id {id} --data PATH\n");
+    }
+    if config.tokens.is_some() {
+        text += "New node I also needs ca.pem, node-I.pem and node-I.key.\n";
+    }
+    text + "The old nodes need no restart."
+}
+
+impl RemoveNode {
+    pub(super) async fn run(self) -> Result<()> {
+        let (mut config, client) = self.common.open()?;
+        client.post("/v1/nodes", &json!({ "remove": self.ids })).await?;
+        let advice = "Leave the nodes running. Each stops by itself when it is no longer needed.";
+        self.common.tell(&json!({ "removing": self.ids }), advice);
+        if self.common.no_wait {
+            return Ok(());
+        }
+        self.common.wait(&client, |nodes| !self.ids.iter().any(|id| nodes.contains(id))).await?;
+        // Not sooner: until now, `up` had to start them.
+        for (id, node) in (0..).zip(&mut config.nodes) {
+            node.removed |= self.ids.contains(&id);
+        }
+        config.save()
+    }
+}
+
+impl Common {
+    fn open(&self) -> Result<(Config, Client)> {
+        let config = Config::load(&self.dir.join("cluster.toml"))?;
+        let nodes = config.nodes.iter().filter(|node| !node.removed);
+        let to = nodes.map(|node| node.http.to_string()).collect();
+        let file = |name| config.tokens.as_ref().map(|_| self.dir.join(name));
+        let client = Target { to, ca: file("ca.pem"), token_file: file("admin.token") }.client()?;
+        Ok((config, client))
+    }
+
+    fn tell(&self, json: &serde_json::Value, words: &str) {
+        if self.json { println!("{json}") } else { println!("{words}") }
+    }
+
+    /// Reports each step until there is no change under way and the nodes are as `is_done` wants.
+    async fn wait(&self, client: &Client, is_done: impl Fn(&[u32]) -> bool) -> Result<()> {
+        let mut last_step = None;
+        loop {
+            let Status { nodes, resizing } = client.get_json("/v1/status").await?;
+            let nodes: Vec<u32> = nodes.iter().map(|node| node.id).collect();
+            match resizing {
+                None if is_done(&nodes) => {
+                    let words = format!("Done: the cluster has {} nodes.", nodes.len());
+                    self.tell(&json!({ "done": true, "nodes": nodes }), &words);
+                    return Ok(());
+                }
+                Some(step) if last_step.as_ref() != Some(&step) => {
+                    self.tell(&json!({ "resizing": step }), &format!("… {step}"));
+                    last_step = Some(step);
+                }
+                _ => {}
+            }
+            tokio::time::sleep(Duration::from_millis(500)).await;
+        }
+    }
+}
