@@ -1,0 +1,45 @@
+# Changing the nodes without a moment's weakness
+
+Every blob gets a second copy for the new set of nodes before that set has any say, and the old copy stays until it has all of it.
+
+## The problem
+
+Raft knows how to change its voters. Our payloads are the hard part: they are coded so that any majority of *these* nodes can read
+them. Grow from 8 to 16, and a majority may be the eight new nodes and one old one. Shrink from 128 to 65, and a majority is 33,
+where a checkpoint needs 57 fragments.
+
+## Options
+
+We weighed these on paper, and built the last.
+
+| Idea | Why not |
+|---|---|
+| Write new data for both sets, and wait for a checkpoint to trim the old | No copying at all. But it never ends if no epoch closes, if a batch is pinned ahead, or if the checkpoint does not fit. |
+| Replace each blob with one copy that suits both sets | That copy needs the smaller `k` of the two. When removing the dead from a bare majority it is 1 or 2, so every survivor would need room for half of everything, in just the case that is short of disk. |
+| **Keep the old copy, and make another for the new set alone** | Needs room for two copies for a while. |
+
+Batches keep the id that they were written under, and the state maps it to the copy in use. Nothing above the ledger notices, which
+matters because that id decides which node feeds the batch.
+
+## The stages
+
+*Preparing*: new nodes follow the log, and each node of the new set copies its share of the blobs. New input is written for both sets
+if it can be, and otherwise joins the list to copy, so a new node that never starts delays nobody. *Joint*: one commit that needs both
+majorities. *Leaving*: the copies switch, and workers move off the old nodes as they would for any optional change. Then those are dismissed.
+
+The stages are ordinary commands, and Raft is told the outcome. Things that we had to think twice about:
+
+- **The old nodes must outlive the hand-over.** A node that has the entry but has not heard that it committed still needs their votes.
+  So a leaving node is dismissed only by a later commit of the new set, and any node that is asked for a vote replies with its commit index.
+- **A node that slept through a change** would call the roll of a cluster that no longer exists. Answers carry the membership, and it
+  adopts the newest.
+- **Old nodes do not know the new ones' addresses.** The higher id dials, so they need not.
+- **A founder with an empty disk** would found a second cluster if all the founders were empty, and with one founder that is one
+  disk. It does not if its configuration lists later nodes. That relies on the operator copying the file; the runbook says so.
+
+## Tests
+
+Stories grow and shrink between 1 and 16 nodes, and then keep only the worst majority. The ledger's fault test also runs with an
+operator who adds and removes nodes at random, and may stop the run at any stage. With real processes and TLS, a test replaces all
+three nodes under load, one of them dead, and checks every epoch.
+
