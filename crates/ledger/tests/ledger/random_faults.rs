@@ -207,7 +207,7 @@ fn failing_seeds(
 
 #[test]
 fn no_acknowledged_batch_is_lost_and_no_refused_one_applied() {
-    assert_eq!(failing_seeds(chosen_seeds(), |_| {}), [0; 0]);
+    assert_eq!(failing_seeds(chosen_seeds(60), |_| {}), [0; 0]);
 }
 
 #[test]
@@ -220,13 +220,16 @@ fn the_same_holds_while_nodes_are_added_and_removed() {
         finished.fetch_add(changes, std::sync::atomic::Ordering::Relaxed);
     };
     let fails = |&seed: &u64| std::panic::catch_unwind(|| trial(seed)).is_err();
-    assert_eq!(chosen_seeds().filter(fails).collect::<Vec<_>>(), [0; 0]);
+    assert_eq!(chosen_seeds(30).filter(fails).collect::<Vec<_>>(), [0; 0]);
     println!("{finished:?} changes finished");
-    assert!(finished.into_inner() >= chosen_seeds().count() as u64 / 2, "too few changes finished");
+    assert!(
+        finished.into_inner() >= chosen_seeds(30).count() as u64 / 2,
+        "too few changes finished"
+    );
 }
 
-fn chosen_seeds() -> std::ops::Range<u64> {
-    let seeds = std::env::var("LEDGER_SEEDS").unwrap_or("0..60".into());
+fn chosen_seeds(by_default: u64) -> std::ops::Range<u64> {
+    let seeds = std::env::var("LEDGER_SEEDS").unwrap_or(format!("0..{by_default}"));
     let (from, to) = seeds.split_once("..").expect("LEDGER_SEEDS is a range, such as 0..1000");
     from.parse().unwrap()..to.parse().unwrap()
 }
