@@ -4,6 +4,8 @@ mod member;
 
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
+use std::sync::LazyLock;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -184,9 +186,12 @@ impl LocalCluster {
 }
 
 /// The first of `count` ports that are free now, below those that the system gives to outgoing
-/// connections. It is drawn at random, so that clusters started together rarely collide.
+/// connections. A process takes its ranges one after another from a random start, so its own
+/// clusters never collide, even before they listen, and those of two processes rarely do.
 pub fn free_ports(count: u16) -> Result<u16> {
-    let draw = || 16_384 + u16::from_le_bytes(random_bytes()) % 14_000;
+    static NEXT: LazyLock<AtomicU32> =
+        LazyLock::new(|| u32::from(u16::from_le_bytes(random_bytes())).into());
+    let draw = || 16_384 + (NEXT.fetch_add(count.into(), Ordering::Relaxed) % 14_000) as u16;
     let free = |port| TcpListener::bind(("127.0.0.1", port)).is_ok();
     let mut candidates = std::iter::repeat_with(draw).take(100);
     let found = candidates.find(|&first| (first..first.saturating_add(count)).all(free));

@@ -116,3 +116,13 @@ fn a_leader_whose_followers_cannot_reach_each_other_does_without_relays() {
         assert_eq!(world.ledger(nodes[0]).reachable().len(), 16);
     }
 }
+
+#[test]
+fn a_cluster_forms_however_slow_its_disks() {
+    for seed in 0..3000 {
+        let mut world = World::switched_off(1 + seed as usize % 3, seed);
+        world.slowest_sync = millis(1 << (seed / 3 % 11));
+        (0..world.machines.len()).for_each(|node| world.start(node));
+        world.settle();
+    }
+}
