@@ -33,20 +33,25 @@ times. They agreed at the first attempt. [checking-progress.md](checking-progres
 
 ## Is it slower?
 
-`cargo bench -p tidewater-pool --bench beside_timely` runs both in one process, a worker to a thread, in alternation. Figures are nanoseconds, the median of five
-runs (least-most), **on a 32-core machine that was busy with other work.** A ratio below 1 is in our favour.
+`cargo bench -p tidewater-pool --bench beside_timely -- 2 4 8 16` runs both in one process, a worker to a thread, in alternation. We ran it three times on an
+idle machine of 32 cores (AMD EPYC). Each figure is one run's median of five, in nanoseconds. A ratio below 1 is in our favour.
 
-| | Threads | Tidewater | timely | Ratio |
-|---|--:|--:|--:|--:|
-| Empty loop barrier, a round | 1 | 1,364 (1,344-1,526) | 1,248 (1,242-1,252) | 1.09 |
-| | 2 | 2,320 (2,021-2,822) | 3,130 (2,682-4,412) | 0.74 |
-| | 4 | 3,942 (3,306-4,082) | 5,052 (4,766-5,260) | 0.78 |
-| Bulk exchange, a record on each thread | 1 | 5.3 (4.7-7.2) | 0.8 (0.5-0.9) | 6.22 |
-| | 2 | 9.2 (8.1-9.7) | 7.7 (6.5-8.0) | 1.21 |
-| | 4 | 13.4 (12.2-13.8) | 8.3 (7.3-8.7) | 1.60 |
+| | Threads | Tidewater | timely | Ratio | Ratio at `first-version` |
+|---|--:|--:|--:|--:|--:|
+| Empty loop barrier, a round | 2 | 2,878, 2,822, 2,037 | 3,846, 3,459, 2,658 | 0.75, 0.82, 0.77 | 2.21, 1.76, 1.51 |
+| | 4 | 3,259, 3,613, 3,442 | 6,228, 6,527, 4,778 | 0.52, 0.55, 0.72 | 1.51, 1.55, 1.60 |
+| | 8 | 5,814, 6,070, 4,745 | 12,962, 12,081, 11,567 | 0.45, 0.50, 0.41 | 7.15, 7.26, 6.99 |
+| | 16 | 10,256, 9,853, 9,531 | 35,228, 31,286, 31,477 | 0.29, 0.31, 0.30 | 3.98, 4.20, 4.22 |
+| Bulk exchange, a record on each thread | 2 | 10.0, 10.7, 9.8 | 16.4, 16.6, 9.6 | 0.61, 0.64, 1.02 | 1.19, 0.78, 0.78 |
+| | 4 | 18.0, 17.0, 16.9 | 18.0, 19.0, 17.9 | 1.00, 0.90, 0.95 | 1.13, 0.90, 1.04 |
+| | 8 | 31.3, 31.1, 31.8 | 18.1, 19.8, 19.1 | 1.73, 1.57, 1.66 | 1.89, 1.63, 1.46 |
+| | 16 | 56.9, 55.2, 54.0 | 19.9, 21.0, 21.2 | 2.86, 2.63, 2.54 | 3.12, 2.60, 2.52 |
 
-Our first barrier on 4 threads took 11,308 ns against timely's 4,647, a ratio of 2.43. The table was measured after we made the pool wake a thread only for steps worth sharing.
+The barrier gained when the pool stopped waking a thread for steps too small to share. One of our threads now runs all the workers of an empty loop, which timely cannot do.
 
-**The exchange misses our aim of being no slower,** by up to 5 ns a record. We hash each key with a secret and encode each record, even within one machine,
+The exchange was measured with the system's allocator. The benchmark has since moved to the one that nodes use, and mailboxes no longer grow a buffer under their lock. After
+both, one run on a busy machine gave ratios of 1.30 on 4 threads and 0.95 on 16, which is too noisy to count. With one worker the ratio is about 6.
+
+**The exchange misses our aim of being no slower,** from 8 threads up. We hash each key with a secret and encode each record, even within one machine,
 while timely uses the record as its own hash and moves it as it is. With one worker it skips the exchange altogether.
 [workers-and-threads.md](workers-and-threads.md) says why we accept that.
