@@ -27,12 +27,15 @@ def local(options: argparse.Namespace) -> bool:
     cluster = Cluster(options.program, folder, options.nodes, options.tls, flags)
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     try:
+        if "full-disk" in options.faults:
+            cluster.mount_small_disks()
         cluster.start(cluster.nodes)
         run = _run(options, options.nodes)
         with crowd(run, cluster.target, folder, options.program, options.load) as session:
             Nemesis(cluster, session).run(options.faults * options.rounds)
     finally:
         cluster.kill(cluster.nodes)
+        cluster.unmount()
     for crash in cluster.crashes:
         session.recorder.note(record.Trouble(record.now(), crash))
     if not _verify([folder / "record.jsonl"], options.program):
@@ -75,6 +78,10 @@ def _verify(files: list[Path], program: Path) -> bool:
     return not found
 
 
+def _absolute(path: str) -> Path:
+    return Path(path).absolute()
+
+
 def _parser() -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(prog="checker/run", description=__doc__)
     commands = parser.add_subparsers(required=True)
@@ -84,7 +91,7 @@ def _parser() -> argparse.ArgumentParser:
     )
     for command, action in [(here, local), (there, remote), (check, verify)]:
         command.set_defaults(action=action)
-        command.add_argument("--program", type=Path, default="target/release/tidewater")
+        command.add_argument("--program", type=_absolute, default="target/release/tidewater")
     for command in (here, there):
         add = command.add_argument
         add("--seed", type=int, default=random.randrange(10**6), help="random by default")
@@ -96,7 +103,9 @@ def _parser() -> argparse.ArgumentParser:
     here.add_argument("--nodes", type=int, default=5)
     here.add_argument("--replicas", type=int, default=1)
     here.add_argument("--tls", action="store_true", help="with TLS and tokens")
-    here.add_argument("--faults", nargs="*", choices=FAULTS, default=list(FAULTS))
+    here.add_argument(
+        "--faults", nargs="*", choices=FAULTS, default=sorted(FAULTS.keys() - {"full-disk"})
+    )
     here.add_argument("--rounds", type=int, default=1, help="how often to inflict each fault")
     there.add_argument("--to", required=True, help="every node's HOST:PORT, in order of id")
     there.add_argument("--credentials", type=Path, help="the folder that `tidewater init` wrote")

@@ -33,6 +33,7 @@ class Cluster:
         self.target = Target(addresses, folder if tls else None)
         for node in self.nodes:
             self._write_configuration(node)
+            self.data(node).parent.mkdir()
 
     def _write_configuration(self, node: int) -> None:
         peers = iter(self.nodes)
@@ -47,7 +48,23 @@ class Cluster:
         (self._folder / f"cluster-{node}.toml").write_text(own)
 
     def data(self, node: int) -> Path:
-        return self._folder / f"data-{node}"
+        return self._folder / f"disk-{node}" / "data"
+
+    def mount_small_disks(self) -> None:
+        """Needs root. They are ext4, because a full tmpfs is kinder than a full disk."""
+        for node in self.nodes:
+            image, disk = self._folder / f"image-{node}", self.data(node).parent
+            subprocess.run(
+                ["mkfs.ext4", "-q", "-b", "4096", image, "400m"],
+                check=True,
+                stdout=subprocess.DEVNULL,
+            )
+            subprocess.run(["mount", "-o", "loop", image, disk], check=True)
+            image.unlink()
+
+    def unmount(self) -> None:
+        for disk in filter(Path.is_mount, self._folder.glob("disk-*")):
+            subprocess.run(["umount", disk], check=True)
 
     def start(self, nodes: Iterable[int]) -> None:
         for node in nodes:
@@ -71,7 +88,7 @@ class Cluster:
             process.wait()
 
     def delete_data(self) -> None:
-        for folder in self._folder.glob("data-*"):
+        for folder in self._folder.glob("disk-*"):
             shutil.rmtree(folder)
 
 

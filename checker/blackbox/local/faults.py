@@ -6,6 +6,7 @@ import shutil
 import subprocess
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 from signal import SIGCONT, SIGSTOP
 
@@ -108,6 +109,20 @@ class Nemesis:
         time.sleep(_HOLD)
         self._cluster.network.heal()
 
+    def _full_disk(self) -> None:
+        """Another program takes every byte, and goes on taking any that a node lets go of."""
+        nodes = self._victims(self._random.randint(1, len(self._cluster.nodes)))
+        fillers = [self._cluster.data(node).with_name("filler") for node in nodes]
+        until = now() + _HOLD
+        while now() < until:
+            for filler in fillers:
+                with suppress(OSError), filler.open("ab", buffering=0) as file:
+                    while True:
+                        file.write(bytes(4096))
+            time.sleep(0.05)
+        for filler in fillers:
+            filler.unlink()
+
     def _wipe(self) -> None:
         self._damage(self._minority(), shutil.rmtree)
 
@@ -167,6 +182,7 @@ FAULTS: dict[str, Callable[[Nemesis], None]] = {
     "partition": Nemesis._partition,
     "partition-one-way": Nemesis._partition_one_way,
     "partition-partly": Nemesis._partition_partly,
+    "full-disk": Nemesis._full_disk,
     "wipe": Nemesis._wipe,
     "roll-back": Nemesis._roll_back,
     "corrupt": Nemesis._corrupt,
