@@ -4,6 +4,7 @@
     scripts/plot-latency.py "Scale 1 on 64 machines" payments.jsonl identity.jsonl > latency.svg
 
 Each file is one line, named after the file. Dots mark epochs that rename the largest ring.
+A line of a file such as {"event": "node killed", "at_epoch": 40.5} is drawn as a labelled rule.
 """
 
 import json
@@ -17,9 +18,12 @@ TARGET_MS = 300
 COLOURS = ["#0072b2", "#e69f00", "#009e73", "#cc79a7", "#56b4e9", "#555555"]
 
 
+def lines_with(key, path):
+    return [line for line in map(json.loads, Path(path).read_text().splitlines()) if key in line]
+
+
 def timed_epochs(path):
-    lines = map(json.loads, Path(path).read_text().splitlines())
-    return [line for line in lines if "latency_ms" in line and line["epoch"] > 0]
+    return [line for line in lines_with("latency_ms", path) if line["epoch"] > 0]
 
 
 def ticks(largest):
@@ -39,7 +43,7 @@ def text(x, y, words, anchor="start", style='fill="#333"'):
     return f'<text x="{x:.1f}" y="{y:.1f}" text-anchor="{anchor}" {style}>{escape(words)}</text>'
 
 
-def plot(title, runs):
+def plot(title, runs, events):
     everything = [epoch for epochs in runs.values() for epoch in epochs]
     across = ticks(max(epoch["epoch"] for epoch in everything))
     up = ticks(max(TARGET_MS * 1.1, *(epoch["latency_ms"] for epoch in everything)))
@@ -60,6 +64,10 @@ def plot(title, runs):
     yield from (text(x(epoch), BOTTOM + 16, str(epoch), "middle") for epoch in across)
     yield text((LEFT + RIGHT) / 2, BOTTOM + 34, "epoch", "middle")
     yield f'<path d="M{LEFT} {y(TARGET_MS):.1f}H{RIGHT}" stroke="#c0392b" stroke-dasharray="6 4"/>'
+    for event in events:
+        at = x(event["at_epoch"])
+        yield f'<path d="M{at:.1f} {TOP - 12}V{BOTTOM}" stroke="#888" stroke-dasharray="2 3"/>'
+        yield text(at + 3, TOP - 4, event["event"])
     for index, (name, epochs) in enumerate(runs.items()):
         colour = COLOURS[index % len(COLOURS)]
         points = [(x(it["epoch"]), y(it["latency_ms"]), "upheaval" in it) for it in epochs]
@@ -78,4 +86,5 @@ if __name__ == "__main__":
     runs = {Path(path).stem: timed_epochs(path) for path in sys.argv[2:]}
     if not all(runs.values()):
         sys.exit("error: every file needs at least one timed epoch; was it made with --json?")
-    print("\n".join(plot(sys.argv[1], runs)))
+    events = [event for path in sys.argv[2:] for event in lines_with("event", path)]
+    print("\n".join(plot(sys.argv[1], runs, events)))
