@@ -51,9 +51,10 @@ against waiting. These are the same 500 simulator seeds, with storms of every ki
 The simulator's state is tiny, so it shows a generation as nearly free. A real one reloads every
 worker. We took 2.5 s: it saves most of what 5 s does, and outlasts an election.
 
-Three guards keep a busy node from being taken for a dead one. A leader that was itself held up
-excuses everyone for that time. Links are judged by pings missed, not by seconds. And reports are
-sent from the control thread, which does no work that grows with a payload.
+Four guards keep a busy node from being taken for a dead one. A leader that was itself held up
+excuses everyone for that time. Links are judged by pings missed, not by seconds. Reports are
+sent from the control thread, which does no work that grows with a payload. And the timeout grows,
+up to 10 s, with the input that a new generation would have to replay.
 
 A node that keeps failing waits twice as long each time before it is seated again. Paused for 4 s
 in every 12, twelve times over, one node of three caused **25** generations without that rule and

@@ -90,13 +90,13 @@ impl Roster {
         let gap = cx.now - std::mem::replace(&mut self.ticked_at, cx.now);
         let excused = if gap > cx.config.report_every { gap } else { Duration::ZERO };
         let typical = Pace::typical(self.reports().map(|(_, report)| report.pace));
-        let reachable = cx.ledger.reachable();
+        let (reachable, patience) = (cx.ledger.reachable(), patience(cx));
         for (node, entry) in cx.ids().zip(&mut self.entries) {
             let is_reached = reachable.binary_search(&node).is_ok() || entry.report.is_none();
             entry.reached_at = if is_reached { cx.now } else { entry.reached_at + excused };
             entry.heard_at = (entry.heard_at + excused).min(cx.now);
             entry.owed.1 = (entry.owed.1 + excused).min(cx.now);
-            let is_silent = cx.now - entry.heard_at >= cx.config.evict_after;
+            let is_silent = cx.now - entry.heard_at >= patience;
             let current = cx.state().incarnation(node);
             entry.report.take_if(|report| is_silent || Some(report.incarnation) != current);
             if entry.is_stuck(cx) {
@@ -227,7 +227,7 @@ impl Roster {
 impl Entry {
     /// A node whose disk hangs still reports, but reads no further in the ledger.
     fn is_stuck(&self, cx: &Context) -> bool {
-        let patience = cx.config.evict_after;
+        let patience = patience(cx);
         self.report.is_some()
             && (cx.now - self.owed.1 >= 2 * patience
                 || cx.now >= self.reached_at + patience * 3 / 5)
@@ -238,7 +238,7 @@ impl Entry {
     }
 
     fn presence(&self, cx: &Context) -> Presence {
-        if cx.now - self.heard_at >= cx.config.evict_after || self.is_stuck(cx) {
+        if cx.now - self.heard_at >= patience(cx) || self.is_stuck(cx) {
             Presence::Gone
         } else if self.report.is_none() {
             Presence::Expected
@@ -248,6 +248,12 @@ impl Entry {
             Presence::Present
         }
     }
+}
+
+/// How long a node may be silent. A bulk load is when a sound node is likeliest to seem dead, and
+/// also when a new generation would have the most to replay, so then it is worth waiting longer.
+fn patience(cx: &Context) -> Duration {
+    (bulk_replay_time(cx) / 2).clamp(cx.config.evict_after, 4 * cx.config.evict_after)
 }
 
 fn position(cx: &Context) -> Position {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidewater_cluster::ledger::Resize;
-use tidewater_cluster::{Ask, Backpressure, Config, Doubt, Failure, NodeId, Reply};
+use tidewater_cluster::{Ask, Backpressure, Config, Doubt, Failure, NewBatch, NodeId, Reply};
 use tidewater_progress::Epoch;
 
 use crate::world::{WORKERS, World};
@@ -113,6 +113,24 @@ fn a_short_pause_of_any_node_costs_no_generation() {
         world.finish_epochs(0, 2);
         world.run_for(seconds(5));
     }
+    assert_eq!(world.generations.len(), 1);
+}
+
+#[test]
+fn during_a_bulk_load_even_a_long_pause_costs_no_generation() {
+    let mut world = World::new(3, |_| {});
+    let leader = world.leader(0);
+    // The epoch is far ahead, so that the rows are stored but never computed.
+    let payload = Bytes::from(vec![0; 16 << 20]);
+    let sample = job::batches(Epoch(9)).next().unwrap();
+    for sequence in 100..120 {
+        let batch = NewBatch { sequence, payload: payload.clone(), ..sample.clone() };
+        world.request(leader, |node, now| node.submit(batch, now)).unwrap();
+    }
+    world.pause((leader + 1) % 3, true);
+    world.run_for(seconds(4));
+    world.pause((leader + 1) % 3, false);
+    world.finish_epochs(leader, 1);
     assert_eq!(world.generations.len(), 1);
 }
 
