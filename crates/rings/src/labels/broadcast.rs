@@ -6,17 +6,14 @@
 use super::account::Place;
 use super::message::{Message, Standing};
 use super::stage::Stage;
-use super::worker::{Work, Worker};
+use super::worker::Worker;
 
 impl Worker<'_> {
     /// Whether some account has yet to tell its neighbours something in this stage.
     pub fn has_broadcasts(&self, stage: Stage) -> bool {
         match stage {
             Stage::Loosen => !self.work.unannounced.is_empty(),
-            Stage::Flood => {
-                let Work { floods, bridges, seeds, .. } = &self.work;
-                !(floods.is_empty() && bridges.is_empty() && seeds.adrift.is_empty())
-            }
+            Stage::Flood => !self.work.floods.is_empty(),
             Stage::Solve | Stage::Count | Stage::Name => false,
         }
     }

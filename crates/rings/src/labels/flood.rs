@@ -46,10 +46,22 @@ impl Floods {
 }
 
 impl Worker<'_> {
-    /// Sends a label over a link to another large ring or to an account adrift, if it is still there.
+    /// An account that is adrift starts a ring of its own. Its weight is its degree, so the best
+    /// linked account of a region ends up as its anchor.
+    pub(super) fn seed_one(&mut self) -> Option<usize> {
+        let id = self.work.adrift.pop()?;
+        if self.neighbours(id, 0).next().is_none() {
+            self.settle(id, None);
+        } else {
+            let (ring, weight) = (self.new_handle(), Weight::of(self.degree(id) as u64));
+            self.take_label(id, ring, weight, id, 0);
+        }
+        Some(1)
+    }
+
+    /// Sends a label over a link that came between two large rings, if it is still there.
     pub(super) fn cross_one_bridge(&mut self) -> Option<usize> {
-        let (id, neighbour) = self.work.bridges.pop_if(|_| self.work.allowance > 0)?;
-        self.work.allowance -= 1;
+        let (id, neighbour) = self.work.bridges.pop()?;
         if let Place::Held(hold) = self.place(id)
             && self.neighbours(id, neighbour).next() == Some(neighbour)
         {
@@ -68,9 +80,7 @@ impl Worker<'_> {
     ) {
         let below = rank_below(rank, self.degree(id));
         let is_better = match self.place(id) {
-            // It would make a better anchor, and the label has come before its turn to start a ring.
-            Place::Adrift if Weight::of(self.degree(id) as u64) > weight => return self.seed(id),
-            Place::Dormant | Place::Adrift => true,
+            Place::Dormant => true,
             // The first label to arrive need not have come by the shortest way.
             Place::Held(hold) if hold.ring == ring => hold.flooding.is_some() && below < hold.rank,
             Place::Held(hold) if hold.ring.priority(self.weight(&hold)) < ring.priority(weight) => {

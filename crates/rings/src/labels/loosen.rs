@@ -4,7 +4,7 @@
 //!
 //! | | held | loose | adrift |
 //! |---|---|---|---|
-//! | **held** | a bridge, if the rings differ | an offer | a bridge |
+//! | **held** | a bridge, if the rings differ | an offer | |
 //! | **loose** | an offer | their pieces unite | the piece spills |
 //!
 //! So when this stage is over, each connected region of accounts that are not held has either
@@ -56,12 +56,6 @@ impl Worker<'_> {
             Standing::Held { ring, .. } if ring == hold.ring => {}
             Standing::Held { ring, weight, .. } => self.bridge(id, hold, neighbour, ring, weight),
             Standing::Dissolved { ring, .. } if ring == hold.ring => self.lose(id, Some(theirs)),
-            // A light ring keeps quiet, or its anchor would end up as that of a giant.
-            Standing::Adrift if hold.parent != neighbour => {
-                if !self.fits_in_a_piece(self.weight(&hold)) {
-                    self.work.bridges.push((id, neighbour));
-                }
-            }
             _ => {
                 if let Some(piece) = theirs.piece() {
                     self.offer(piece, neighbour, id, self.standing(id, Place::Held(hold)));
@@ -77,15 +71,11 @@ impl Worker<'_> {
     /// flood would have to wait for the close, so a ring that fits in a piece is gathered instead.
     fn bridge(&mut self, id: u64, hold: Hold, neighbour: u64, ring: Handle, weight: Weight) {
         let (mine, theirs) = (hold.ring.priority(self.weight(&hold)), ring.priority(weight));
-        if self.fits_in_a_piece(mine.min(theirs).0) {
+        if mine.min(theirs).0 < Weight::of(self.limits.piece as u64 / 4) {
             self.send(Message::Dissolve { to: if mine < theirs { id } else { neighbour } });
         } else {
             self.work.bridges.push((id, neighbour));
         }
-    }
-
-    fn fits_in_a_piece(&self, weight: Weight) -> bool {
-        weight < Weight::of(self.limits.piece as u64 / 4)
     }
 
     fn offer(&mut self, piece: Piece, account: u64, parent: u64, parents: Standing) {

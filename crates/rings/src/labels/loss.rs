@@ -32,7 +32,7 @@ impl Worker<'_> {
         if !matches!(self.place(id), Place::Adrift) {
             self.unsettle(id, Place::Adrift);
             self.tables.shortcuts.remove(&id);
-            self.work.seeds.adrift.push(id);
+            self.work.adrift.push(id);
             self.work.unannounced.push(id);
         }
     }

@@ -15,7 +15,7 @@
 //! | The vocabulary | `account`, `message`, `stage` |
 //! | Loosening | `links`, `ranks`, `loosen`, `loss`, `shortcuts`, `gather` |
 //! | Solving | `region`, `solve`, `small_ring` |
-//! | Flooding | `flood`, `seeds`, `broadcast` |
+//! | Flooding | `flood`, `broadcast` |
 //! | Counting and naming | `moves`, `large_ring` |
 //! | Epoch 0 | `initial` |
 //! | Frontiers and capabilities | `operator`, which alone knows of them |
@@ -45,7 +45,6 @@ mod page;
 mod questions;
 mod ranks;
 mod region;
-mod seeds;
 mod shortcuts;
 mod small_ring;
 mod solve;

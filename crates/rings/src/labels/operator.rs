@@ -2,7 +2,7 @@
 //!
 //! A time is `(epoch, stage, round, hop)`. Messages of one stage are handled as they come, whatever
 //! their round or hop, but not before the frontier has passed every earlier stage. Rounds only
-//! ration broadcasts and seeds; an ordinary epoch never leaves round 0.
+//! ration broadcasts; an ordinary epoch never leaves round 0.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -115,7 +115,7 @@ impl Agenda {
             if begun != Some(turn) {
                 worker.begin_stage(turn.1);
             } else if renew {
-                worker.begin_round(stage);
+                worker.renew_allowance();
             }
             let unfinished = run(&mut worker, stage, &mut pending.batches);
             let mut next = None;

@@ -38,8 +38,8 @@ impl Worker<'_> {
         let work = &self.work;
         match stage {
             Stage::Loosen => !work.greeting.is_empty() || self.has_sleepers(),
-            Stage::Solve => !work.gatherings.is_empty(),
-            Stage::Flood => self.has_broadcasts(stage),
+            Stage::Solve => !work.gatherings.is_empty() || !work.adrift.is_empty(),
+            Stage::Flood => !work.bridges.is_empty() || !work.floods.is_empty(),
             Stage::Count => !work.moving.is_empty() || !work.moving_in.is_empty(),
             Stage::Name => !work.tallied.is_empty(),
         }
@@ -63,14 +63,6 @@ impl Worker<'_> {
         }
     }
 
-    /// Called in each round of a stage but the first, once all that was sent before has arrived.
-    pub fn begin_round(&mut self, stage: Stage) {
-        self.renew_allowance();
-        if stage == Stage::Flood {
-            self.begin_seeding();
-        }
-    }
-
     /// Does a few chores and returns how much work they were, unless none can be done now.
     pub fn do_chores(&mut self, stage: Stage) -> Option<usize> {
         self.warm_chores(stage);
@@ -89,11 +81,10 @@ impl Worker<'_> {
             Stage::Loosen => {
                 self.wake_one().or_else(|| self.greet_one()).or_else(|| self.broadcast(stage))
             }
-            Stage::Solve => self.solve_one().or_else(|| self.send_tallies()),
-            Stage::Flood => self
-                .cross_one_bridge()
-                .or_else(|| self.broadcast(stage))
-                .or_else(|| self.seed_one()),
+            Stage::Solve => {
+                self.solve_one().or_else(|| self.seed_one()).or_else(|| self.send_tallies())
+            }
+            Stage::Flood => self.cross_one_bridge().or_else(|| self.broadcast(stage)),
             Stage::Count => self.count_one().or_else(|| self.send_tallies()),
             Stage::Name => self.name_one(),
         }

@@ -10,7 +10,6 @@ use super::initial::Sleepers;
 use super::limits::Limits;
 use super::message::{Message, Tally};
 use super::region::Region;
-use super::seeds::Seeds;
 use super::tables::Tables;
 
 /// It has no frontiers or capabilities: it takes messages and chores, and makes messages.
@@ -46,10 +45,11 @@ pub struct Work {
     // Solving.
     pub unsolved: Vec<(Piece, Facts)>,
     pub region: Region,
+    /// Accounts that need a ring of their own to start a flood from.
+    pub adrift: Vec<u64>,
 
     // Flooding.
-    pub seeds: Seeds,
-    /// Links that came between two large rings, or lead from one to an account that is adrift.
+    /// Links that came between two large rings.
     pub bridges: Vec<(u64, u64)>,
     pub floods: Floods,
     /// A hub in mid-broadcast, and the id to go on from.
@@ -80,7 +80,7 @@ impl Work {
             sleepers: Sleepers::default(),
             unsolved: Vec::new(),
             region: Region::default(),
-            seeds: Seeds::default(),
+            adrift: Vec::new(),
             bridges: Vec::new(),
             floods: Floods::default(),
             half_told: None,
