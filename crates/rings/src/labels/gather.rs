@@ -13,7 +13,11 @@ use smallvec::SmallVec;
 
 use super::account::{Origin, Piece};
 use super::message::{Fact, Message};
+use super::shortcuts::THIN;
 use super::worker::Worker;
+
+/// What a lost account in a chain adds to a piece: itself, its links, and an offer.
+const CHAINED_SIZE: usize = 1 + THIN + 1;
 
 /// Most pieces are one small ring with one changed link.
 pub type Facts = SmallVec<[Fact; 1]>;
@@ -23,6 +27,8 @@ pub struct Gathering {
     pub origin: Origin,
     /// The size of all the facts that have come here, whether kept or forwarded.
     size: usize,
+    /// How many of those facts were of lost accounts with two links.
+    chained: u32,
     pub fate: Fate,
 }
 
@@ -41,8 +47,12 @@ impl Worker<'_> {
         let limit = self.limits.piece;
         let gathering = self.gathering(piece);
         gathering.size += fact.size();
+        // A flood takes a hop for each link of a chain, so the first few million are gathered free.
+        let is_chained = matches!(&fact, Fact::Lost { links, .. } if links.len() == THIN);
+        gathering.chained = gathering.chained.saturating_add(is_chained.into());
+        let free = CHAINED_SIZE * (gathering.chained as usize).min(limit.saturating_mul(4));
         // Forwarders count too, so that a region of any size sends little to any one worker.
-        let overflows = gathering.size > limit;
+        let overflows = gathering.size.saturating_sub(free) > limit;
         match &mut gathering.fate {
             Fate::Keeps(facts) => facts.push(fact),
             &mut Fate::Forwards(piece) => self.send(Message::Gather { piece, fact }),
@@ -113,7 +123,12 @@ impl Worker<'_> {
     }
 
     fn gathering(&mut self, piece: Piece) -> &mut Gathering {
-        let fresh = || Gathering { origin: piece.origin, size: 0, fate: Fate::Keeps(Facts::new()) };
+        let fresh = || Gathering {
+            origin: piece.origin,
+            size: 0,
+            chained: 0,
+            fate: Fate::Keeps(Facts::new()),
+        };
         self.work.gatherings.entry(piece.id).or_insert_with(fresh)
     }
 }

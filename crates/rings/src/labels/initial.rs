@@ -8,6 +8,8 @@
 //! largest hub, and the small rings follow a few million at a time.
 
 use super::account::Place;
+use super::message::Standing;
+use super::shortcuts::THIN;
 use super::worker::Worker;
 
 /// One worker's accounts of the initial graph.
@@ -18,7 +20,12 @@ pub struct Sleepers {
     /// How many this pass may wake in all, and how many more.
     quota: usize,
     left: usize,
+    /// How many accounts in chains their neighbours have woken.
+    chained: usize,
 }
+
+/// How many accounts in chains earn a pass one more to wake.
+const CHAINED_FOR_ONE_MORE: usize = 16;
 
 impl Worker<'_> {
     /// Whether another pass is needed.
@@ -33,9 +40,8 @@ impl Worker<'_> {
             ids
         });
         dormant.shrink_to_fit();
-        let most = self.limits.woken.div_ceil(self.router.workers() as usize);
-        let quota = (self.work.sleepers.quota * 8).clamp(1, most);
-        self.work.sleepers = Sleepers { dormant: Some(dormant), quota, left: quota };
+        let quota = (self.work.sleepers.quota * 8).clamp(1, self.most_to_wake());
+        self.work.sleepers = Sleepers { dormant: Some(dormant), quota, left: quota, chained: 0 };
     }
 
     /// Wakes the next account if it is still dormant, unless this pass has woken enough.
@@ -47,5 +53,23 @@ impl Worker<'_> {
             self.lose(id, None);
         }
         Some(1)
+    }
+
+    /// Wakes an account whose neighbour has woken. That takes a hop for each link of a chain, so
+    /// while chains are being followed more accounts wake, and a long one is entered at many points.
+    pub(super) fn rouse(&mut self, id: u64, neighbours: Standing) {
+        self.lose(id, Some(neighbours));
+        if self.degree(id) == THIN && self.work.sleepers.quota < self.most_to_wake() {
+            let sleepers = &mut self.work.sleepers;
+            sleepers.chained += 1;
+            if sleepers.chained.is_multiple_of(CHAINED_FOR_ONE_MORE) {
+                sleepers.quota += 1;
+                sleepers.left += 1;
+            }
+        }
+    }
+
+    fn most_to_wake(&self) -> usize {
+        self.limits.woken.div_ceil(self.router.workers() as usize)
     }
 }

@@ -45,7 +45,7 @@ impl Worker<'_> {
         match (place, theirs, theirs.piece()) {
             (Place::Held(hold), ..) => self.meet_while_held(id, hold, neighbour, theirs),
             (Place::Adrift, _, Some(piece)) => self.send(Message::Spill { piece }),
-            (Place::Dormant, Standing::Lost { .. }, _) => self.lose(id, Some(theirs)),
+            (Place::Dormant, Standing::Lost { .. }, _) => self.rouse(id, theirs),
             // The flood from an account that is adrift reaches its dormant neighbours anyway.
             _ => {}
         }

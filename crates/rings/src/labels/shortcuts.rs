@@ -2,6 +2,7 @@
 //!
 //! The solver that attaches a chain sees all of it. It makes every third account a *post*, and
 //! tells each post which others are below it. A post that is lost brings those down at once.
+//! Every sixteenth post also knows the next sixteen like it, and so on, as in a skip list.
 //! Shortcuts are never updated: a stale one can only lose an account that need not have been.
 
 use super::account::{Piece, Place};
@@ -9,9 +10,10 @@ use super::message::{Message, Standing};
 use super::worker::Worker;
 
 /// The most links that an account in a chain has.
-const THIN: usize = 2;
+pub const THIN: usize = 2;
 const POST_EVERY: u32 = 3;
-const MOST_POSTS: usize = 16;
+const MOST_POSTS: u32 = 16;
+const MOST_LEVELS: u32 = 4;
 
 /// An account that the solver has placed.
 pub struct Placed {
@@ -32,11 +34,14 @@ impl Worker<'_> {
                 continue;
             }
             if account.rank % POST_EVERY == 0 {
-                if posts.len() > 1 {
-                    self.send(Message::Shortcuts { to: account.id, posts: posts[..].into() });
+                posts.retain(|post: &&Placed| post.rank - account.rank <= reach(post.rank));
+                let farthest = account.rank.saturating_add(reach(account.rank));
+                let known = posts.partition_point(|post| post.rank <= farthest);
+                if known > 1 {
+                    let posts = posts[..known].iter().map(|post| post.id).collect();
+                    self.send(Message::Shortcuts { to: account.id, posts });
                 }
-                posts.insert(0, account.id);
-                posts.truncate(MOST_POSTS);
+                posts.insert(0, account);
             }
             if let Some(parent) = account.parent {
                 posts_below[parent] = posts;
@@ -59,4 +64,10 @@ impl Worker<'_> {
             self.lose(id, Some(Standing::Lost { piece, spread: 1 }));
         }
     }
+}
+
+/// From how far up its chain a post of this rank is known, and how far down it knows others.
+fn reach(rank: u32) -> u32 {
+    let level = ((rank / POST_EVERY).trailing_zeros() / MOST_POSTS.ilog2()).min(MOST_LEVELS);
+    POST_EVERY * MOST_POSTS.pow(level + 1)
 }
