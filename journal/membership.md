@@ -43,4 +43,9 @@ Stories grow and shrink between 1 and 16 nodes, and then keep only the worst maj
 operator who adds and removes nodes at random, and may stop the run at any stage. With real processes and TLS, a test replaces all
 three nodes under load, one of them dead, and checks every epoch.
 
-1,800 seeds of that fault test finished 9,589 changes, and found nothing.
+1,800 seeds of that fault test finished 9,589 changes, and found nothing. With the copying taken out, 27 of 30 seeds fail.
+
+We also grew 8 processes to 16 and shrank them back, once, on one 32-core machine that was busy with other work, under
+`bench --scale 0.005 --epochs 70 --seed 41`. The changes took 2.1 and 4.6 s. All 70 epochs were right; the median was 30 ms, the worst
+while growing 531 ms, and the worst while shrinking 2.2 s. That is a small state and no real network: with a large one, the pause
+is the time to load a checkpoint. A leader that is leaving simply resigns, which costs an election that a hand-over could save.
