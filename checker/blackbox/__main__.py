@@ -34,8 +34,7 @@ def local(options: argparse.Namespace) -> bool:
         with crowd(run, cluster.target, folder, options.program, options.load) as session:
             Nemesis(cluster, session).run(options.faults * options.rounds)
     finally:
-        cluster.kill(cluster.nodes)
-        cluster.unmount()
+        cluster.stop()
     for crash in cluster.crashes:
         session.recorder.note(record.Trouble(record.now(), crash))
     if not _verify([folder / "record.jsonl"], options.program):

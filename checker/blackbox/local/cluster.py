@@ -6,10 +6,11 @@ import shutil
 import signal
 import socket
 import subprocess
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from pathlib import Path
 
 from ..clients.connection import Target
+from ..clients.session import PATIENCE
 from .network import Network
 
 
@@ -31,12 +32,42 @@ class Cluster:
         init = [str(program), "init", str(folder), *place, *flags]
         subprocess.run(init, check=True, stdout=subprocess.DEVNULL)
         self.target = Target(addresses, folder if tls else None)
-        for node in self.nodes:
-            self._write_configuration(node)
+        self._ids = 0
+        self._take_in(nodes)
+
+    def _take_in(self, count: int) -> list[int]:
+        """Makes room for the nodes that were just appended to cluster.toml."""
+        new = list(range(self._ids, self._ids + count))
+        self._ids += count
+        for node in new:
             self.data(node).parent.mkdir()
+        for node in [*self.nodes, *new]:
+            self._write_configuration(node)
+        return new
+
+    def add_guests(self, count: int, meanwhile: Callable[[], None]) -> list[int]:
+        """Adds nodes that no client talks to, and returns once they are full members."""
+        hosts = [f"127.0.0.1:{port}" for port in _free_ports(2 * count)[::2]]
+        self._operate("add-node", *hosts, "--no-wait")
+        guests = self._take_in(count)
+        self.start(guests)
+        meanwhile()
+        self._operate("add-node", *hosts)
+        return guests
+
+    def remove(self, guests: list[int]) -> None:
+        self._operate("remove-node", *map(str, guests))
+        for process in filter(None, (self._processes.pop(guest, None) for guest in guests)):
+            process.kill()
+            process.wait()
+
+    def _operate(self, command: str, *arguments: str) -> None:
+        line = [str(self._program), command, str(self._folder), *arguments]
+        with (self._folder / "operator.log").open("a") as log:
+            subprocess.run(line, stdout=log, stderr=log, check=True, timeout=PATIENCE)
 
     def _write_configuration(self, node: int) -> None:
-        peers = iter(self.nodes)
+        peers = iter(range(self._ids))
 
         def through_proxy(line: re.Match[str]) -> str:
             peer, port = next(peers), int(line[1])
@@ -62,10 +93,6 @@ class Cluster:
             subprocess.run(["mount", "-o", "loop", image, disk], check=True)
             image.unlink()
 
-    def unmount(self) -> None:
-        for disk in filter(Path.is_mount, self._folder.glob("disk-*")):
-            subprocess.run(["umount", disk], check=True)
-
     def start(self, nodes: Iterable[int]) -> None:
         for node in nodes:
             command = [str(self._program), "node", "--id", str(node), "--threads", "2"]
@@ -86,6 +113,11 @@ class Cluster:
             process.kill()
         for process in doomed.values():
             process.wait()
+
+    def stop(self) -> None:
+        self.kill(list(self._processes))
+        for disk in filter(Path.is_mount, self._folder.glob("disk-*")):
+            subprocess.run(["umount", disk], check=True)
 
     def delete_data(self) -> None:
         for folder in self._folder.glob("disk-*"):

@@ -123,6 +123,21 @@ class Nemesis:
         for filler in fillers:
             filler.unlink()
 
+    def _resize(self) -> None:
+        """Two nodes join while others crash. Then both are removed, one of them dead."""
+
+        def crash() -> None:
+            time.sleep(self._random.uniform(0, 1.5))
+            self._restart(self._minority(), 0)
+
+        try:
+            guests = self._cluster.add_guests(2, meanwhile=crash)
+            time.sleep(1)
+            self._cluster.kill(guests[:1])
+            self._cluster.remove(guests)
+        except subprocess.SubprocessError as error:
+            self._session.recorder.note(Trouble(now(), f"{error}; see operator.log"))
+
     def _wipe(self) -> None:
         self._damage(self._minority(), shutil.rmtree)
 
@@ -183,6 +198,7 @@ FAULTS: dict[str, Callable[[Nemesis], None]] = {
     "partition-one-way": Nemesis._partition_one_way,
     "partition-partly": Nemesis._partition_partly,
     "full-disk": Nemesis._full_disk,
+    "resize": Nemesis._resize,
     "wipe": Nemesis._wipe,
     "roll-back": Nemesis._roll_back,
     "corrupt": Nemesis._corrupt,
