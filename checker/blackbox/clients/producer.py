@@ -37,8 +37,10 @@ class Producer:
         rows = [row for _, old in retired for row in accounts.witness_rows(old, -1)]
         batch = self._new_batch(rows + self._churn(), self._pin())
         self._session.recorder.note(batch)
-        last = self._settle(batch)
+        sent, last = now(), self._settle(batch)
         if last.status == 200:
+            if batch.pin is None:
+                self._session.input_worked = sent
             self._session.use(last.reply["epoch"])
             self._witnessed.append((last.reply["epoch"], batch.number))
         else:

@@ -27,6 +27,8 @@ class Session:
         self.started: float | None = None
         #: The last epoch that a batch asked for or was put in.
         self.last_epoch_used = 0
+        #: When some unpinned batch that has since been acknowledged was first sent.
+        self.input_worked = 0.0
         self.stop_sending = threading.Event()
         self.stop_reading = threading.Event()
         self.numbers = itertools.count()
@@ -48,11 +50,11 @@ class Session:
             self.last_epoch_used = max(self.last_epoch_used, epoch)
 
     def await_backlog(self) -> bool:
-        """Waits for the announcement of the next epoch that is due."""
-        epoch = self.announced + 2
+        """Waits for the announcement of the next epoch that is due, and for input to work."""
+        epoch, since = self.announced + 2, now()
         if self.started and self.run.period:
-            epoch = int((now() - self.started) / self.run.period) + 1
-        return wait_until(lambda: self.announced >= epoch)
+            epoch = int((since - self.started) / self.run.period) + 1
+        return wait_until(lambda: self.announced >= epoch and self.input_worked > since)
 
 
 def wait_until(done: Callable[[], object], patience: float = PATIENCE) -> bool:
