@@ -122,12 +122,12 @@ impl Leader {
 
     /// Whether another leader, which may reach more, should have a try. A majority is enough to
     /// lead, but not to store input if some of it is full or split, nor to start a generation if
-    /// some of it is heard only through the ledger's relays.
+    /// some of it is split, or is heard only through the ledger's relays.
     fn is_in_the_way(&mut self, cx: &Context, survey: &Survey) -> bool {
         if !self.roster.wants_another_leader() {
             self.unopposed_at = cx.now;
         }
-        if survey.to_spare().is_some() {
+        if survey.has_connected_majority() {
             self.had_majority_at = cx.now;
         }
         cx.now >= self.unopposed_at + cx.config.evict_after / 2

@@ -135,7 +135,7 @@ impl Survey {
     }
 
     /// How many more nodes are there than a majority, unless they are fewer.
-    pub fn to_spare(&self) -> Option<usize> {
+    fn to_spare(&self) -> Option<usize> {
         self.ids().filter(|&node| self.is_there(node)).count().checked_sub(self.voters() / 2 + 1)
     }
 
@@ -149,6 +149,11 @@ impl Survey {
         } else {
             self.cover(|_| false)
         }
+    }
+
+    /// Whether a majority is there, and can all talk to each other.
+    pub fn has_connected_majority(&self) -> bool {
+        Some(self.severed().len()) <= self.to_spare()
     }
 
     /// A greedy vertex cover of the broken links.
