@@ -107,6 +107,21 @@ ping everyone once. And a node that stops answering the ledger is gone 1.5 secon
 | Before | 2 | 11.7 s | 23.8 s | 26.7 s |
 | After | 0 | 7.5 s | 13.9 s | 15.0 s |
 
+## 9. Three bugs in adding and removing nodes
+
+Edition 5 with `--resize`: 6 of the first 3,000 seeds.
+
+- **118: no leader, ever.** Three nodes of the new set restarted during the handover, and told each other that the old set
+  was still needed. Two then learned that it was not. The third had their answers already, so it never asked again, and
+  never voted. A node now keeps calling while it lacks a quorum in that stage.
+- **133: a replica never ran again, and a node never had a seat.** A node's replica was its id modulo their number, and the
+  removals had left one replica a single node. When ids are that uneven, the nodes are now dealt out afresh. Our first
+  fix let a dead replica wait for its new nodes with a checkpoint pending, which held up the others for four minutes (seed
+  994 again). A broken replica that is blocked now stops at once.
+- **994, 1720, 2133 and 2188: each checkpoint took a minute.** Seats chose whom to tell of completed epochs when their
+  generation began, so a node added later never heard from them. When it came to seal a checkpoint, it waited its full 60
+  seconds for a replica that had long since finished. It also announced late, only through the leader.
+
 ## Mistakes in the simulator itself
 
 - **A planted bug went unnoticed.** With a wiped node allowed to vote, 200 seeds passed. It takes three faults in a row:
@@ -114,3 +129,6 @@ ping everyone once. And a node that stops answering the ledger is gone 1.5 secon
   share. Edition 2 plots that handover on purpose, and 8 of 400 seeds then caught it.
 - **The check that every returning machine gets a seat** failed with `--straggler`, whose slow machine is meant to stay
   out, and takes its replica with it. Exempting it would have been weaker, so the straggler is now mended with the rest.
+- **Seed 1269 with `--resize` asked for more than is promised.** We healed a majority of only the new set as soon as any one
+  node had seen the handover commit. The others had not, and `docs/durability.md` says that both sets can be needed until a
+  change ends. The simulator now heals a bare majority of each until then. The audit of the disks still goes by the new set.

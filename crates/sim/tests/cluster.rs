@@ -39,6 +39,7 @@ fn every_promise_holds_through_storms_that_exercise_every_kind_of_recovery() {
         "generations beside another replica",
         "look-ups",
         "refusals",
+        "resizes finished",
         "seats after a restart",
         "seats restored",
         "stops on a failed sync",
@@ -83,6 +84,14 @@ fn seeds_that_once_failed_with_many_links_broken_pass() {
     let (edition, ending) = (Some(4), Some(Ending::Lingering));
     let arguments = Arguments { options, edition, ending, ..Arguments::default() };
     [296, 354].par_iter().for_each(|&seed| {
+        assert_eq!(run(arguments.scenario(seed, None)).violation, None, "seed {seed}");
+    });
+}
+
+#[test]
+fn seeds_that_once_failed_while_resizing_pass() {
+    let arguments = Arguments { resize: true, edition: Some(5), ..Arguments::default() };
+    [118, 133, 994, 1269, 1720, 2133, 2188].par_iter().for_each(|&seed| {
         assert_eq!(run(arguments.scenario(seed, None)).violation, None, "seed {seed}");
     });
 }

@@ -1,8 +1,8 @@
 //! Decides who should hold a seat. A pure function, from a survey of the cluster to one change.
 //!
-//! Replica `r` of `R` is at home on the nodes whose id is `r` modulo `R`. A replica that has lost
-//! too much of its home stops, and the others carry on undisturbed. If none is left, a single
-//! replica runs on every node that remains. With one replica, that last rule is the only one.
+//! Replica `r` of `R` is at home on the nodes whose id is `r` modulo `R`, if those are about even.
+//! A replica that has lost too much of its home stops, and the others carry on undisturbed. If none
+//! is left, a single replica runs on every node that remains. With one replica, only that applies.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -71,12 +71,26 @@ pub(super) fn next_change(survey: &Survey) -> Option<Change> {
     let severed = survey.severed();
     let faults: Vec<_> = survey.replicas.iter().map(|it| survey.fault(it, &severed)).collect();
     let layout = survey.layout(&severed, faults[0].is_none())?;
-    let mut changes = Vec::new();
+    let is_divided = layout.iter().filter(|wanted| !wanted.is_empty()).count() > 1;
+    let (mut changes, mut stops) = (Vec::new(), Vec::new());
     for (replica, (wanted, fault)) in layout.into_iter().zip(faults).enumerate() {
         let current = &survey.replicas[replica].members;
         let is_unchanged = wanted == current.iter().map(|member| member.node).collect();
         let is_blocked =
             wanted.iter().any(|&it| survey.replica_of(it).is_some_and(|r| r != replica));
+        // When nodes change homes, replicas can each wait for another's. One must stop first, and
+        // a broken one at once: it may have a checkpoint pending, which the others would wait for.
+        if is_blocked && is_divided {
+            let stop = Change {
+                replica: replica as u32,
+                members: Vec::new(),
+                is_urgent: fault.is_some(),
+                blamed: Vec::new(),
+                reason: "making way for another replica".to_owned(),
+            };
+            let is_in_the_way = current.iter().any(|member| !wanted.contains(&member.node));
+            stops.extend((stop.is_urgent || is_in_the_way).then_some(stop));
+        }
         if is_blocked || (is_unchanged && fault.is_none()) {
             continue;
         }
@@ -90,6 +104,7 @@ pub(super) fn next_change(survey: &Survey) -> Option<Change> {
     }
     // An optional change never stops the last replica that works: another must have started.
     let running = survey.replicas.iter().filter(|running| !running.members.is_empty()).count();
+    changes.append(&mut stops);
     changes.retain(|change| change.is_urgent || !change.members.is_empty() || running > 1);
     changes.into_iter().min_by_key(|change| !change.is_urgent)
 }
@@ -242,11 +257,24 @@ impl Survey {
         Some(layout)
     }
 
+    /// What decides each node's home. Its id will do, and moves nobody when others come and go,
+    /// unless removals have left one replica too few: then the voters are dealt out afresh.
+    fn ranks(&self) -> Vec<usize> {
+        let replicas = self.replicas.len();
+        let voters: Vec<usize> =
+            self.ids().filter(|&it| self.vitals(it).is_voter).map(NodeId::index).collect();
+        let size = |home| voters.iter().filter(|&id| id % replicas == home).count();
+        let is_even = (0..replicas).all(|home| 4 * size(home) >= 3 * (voters.len() / replicas));
+        let rank = |id| if is_even { id } else { voters.partition_point(|&other| other < id) };
+        (0..self.nodes.len()).map(rank).collect()
+    }
+
     /// Each replica on its own home, if at least one has three quarters of it. A sound single
     /// replica on all nodes is split up again only when all of them have.
     fn homes(&self, trusted: &[NodeId], first_is_sound: bool) -> Option<Vec<BTreeSet<NodeId>>> {
         let replicas = self.replicas.len();
-        let home_of = |node: NodeId| node.0 as usize % replicas;
+        let ranks = self.ranks();
+        let home_of = |node: NodeId| ranks[node.index()] % replicas;
         let mut homes = vec![BTreeSet::new(); replicas];
         for &node in trusted {
             homes[home_of(node)].insert(node);

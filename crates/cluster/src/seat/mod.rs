@@ -31,8 +31,6 @@ pub(crate) struct Tenure {
     pub seated: Seated,
     pub workers: Vec<WorkerId>,
     seat: Seat,
-    /// The nodes outside the generation that hear of its completed epochs from this seat.
-    audience: Vec<NodeId>,
     /// Present until the engine has started.
     restorer: Option<Restorer>,
     feeder: Feeder,
@@ -73,9 +71,7 @@ impl Tenure {
         })?;
         let workers: Vec<WorkerId> = workers_of(seat, seats, cx.config.workers).collect();
         let sealed = cx.state().checkpoint();
-        let outsiders = cx.state().membership().nodes().filter(|node| !nodes.contains(node));
         Ok(Tenure {
-            audience: outsiders.skip(seats - 1 - seat.0 as usize).step_by(seats).collect(),
             seated: Seated { engine: Arc::new(engine), generation: record.generation, nodes },
             restorer: Some(Restorer::new(sealed, &workers)),
             feeder: Feeder::new(record, seat, first_epoch),
@@ -140,10 +136,20 @@ impl Tenure {
         }
         if !list.is_empty() {
             announcer.completed(cx, self.seated.generation, &list);
-            for &node in &self.audience {
+            for node in self.audience(cx) {
                 cx.send(node, Body::Completed(self.seated.generation, list.clone()));
             }
         }
+    }
+
+    /// The nodes outside the generation that hear of its completed epochs from this seat. It is
+    /// worked out each time, since nodes may have been added since the generation began.
+    fn audience(&self, cx: &Context) -> Vec<NodeId> {
+        let mut seated = self.seated.nodes.to_vec();
+        seated.sort_unstable();
+        let outsiders =
+            cx.state().membership().nodes().filter(|it| seated.binary_search(it).is_err());
+        outsiders.skip(seated.len() - 1 - self.seat.index()).step_by(seated.len()).collect()
     }
 
     fn save(&mut self, cx: &mut Context, announcer: &Announcer) {

@@ -339,7 +339,10 @@ impl Admission {
             peers.retain(|peer| peer.0 >= ids);
             peers.extend((0..ids).map(NodeId).filter(|&peer| !self.membership.has_left(peer)));
         }
-        peers.retain(|&peer| !self.has_answered(peer));
+        // One that has answered may have learned since that the old set is no longer needed.
+        let may_be_stale = self.majority_since.is_none() && self.membership.stage() == Stage::Joint;
+        peers
+            .retain(|&peer| peer != self.config.node && (may_be_stale || !self.has_answered(peer)));
         // Only the founder must hear from all. Any one member can tell another node how to join.
         if self.identity.founding.is_none()
             && self.config.node != NodeId(0)

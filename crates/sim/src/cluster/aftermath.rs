@@ -29,6 +29,9 @@ impl World {
         (self.clients.healed, self.clients.is_winding_down) = (None, false);
         let litter = self.litter();
         let (began, epoch) = (self.now(), self.history.open);
+        self.wait_until(began + REBUILT_WITHIN, "the resizing to end", |it| {
+            !it.operator.is_changing()
+        })?;
         self.wait("every node to catch up", |world| world.all(World::vouches))?;
         self.wait_until(began + REBUILT_WITHIN, "every disk to be rebuilt", |world| {
             world.all(|world, node| world.machines[node.index()].disk.damage.is_none())
@@ -46,16 +49,12 @@ impl World {
         self.check_disks()
     }
 
-    fn all(&self, holds: impl Fn(&World, NodeId) -> bool) -> bool {
-        self.scenario.nodes().all(|node| holds(self, node))
-    }
-
     /// The fragments on any disk that the ledger has no use for.
     fn litter(&self) -> BTreeSet<(NodeId, BlobId)> {
         let on_disk = |node: NodeId| {
             let fragments = self.machines[node.index()].disk.fragments();
             fragments.filter(|&blob| !self.audit.refers_to(blob)).map(move |blob| (node, blob))
         };
-        self.scenario.nodes().flat_map(on_disk).collect()
+        self.operator.members().into_iter().flat_map(on_disk).collect()
     }
 }

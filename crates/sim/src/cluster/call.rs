@@ -10,11 +10,14 @@ use tidewater_dataflow::{Epoch, FEED, Router, encode_batch};
 use super::Scenario;
 use super::history::{History, Sight};
 use super::job::{self, Row, Slot};
+use super::operator::Operator;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Request {
     Submit(usize),
     Close(Epoch, Option<Part>),
+    /// The operator's latest change.
+    Resize,
     Feed(Epoch),
     Total(Epoch, Slot),
 }
@@ -33,7 +36,7 @@ impl Call {
     pub fn put_to(
         &self,
         node: &mut Node,
-        history: &History,
+        (history, operator): (&History, &Operator),
         scenario: &Scenario,
         now: Duration,
     ) -> Ticket {
@@ -57,6 +60,7 @@ impl Call {
                 };
                 node.submit(batch, now)
             }
+            Request::Resize => node.resize(operator.change.clone(), now),
             Request::Close(epoch, part) => node.close(epoch, part, now),
             Request::Feed(epoch) => node.ask(ask(None, FEED, epoch, Bytes::new()), now),
             Request::Total(epoch, slot) => {

@@ -32,6 +32,7 @@ enum Role {
     Closer(u32, Option<usize>),
     Reader,
     Subscriber,
+    Operator,
 }
 
 pub(super) struct Clients {
@@ -52,6 +53,7 @@ impl Clients {
         let producers = (0..scenario.load.producers).map(|_| Role::Producer(None));
         let closers = (0..scenario.load.closers).map(|part| Role::Closer(part, None));
         let roles = producers.chain(closers).chain([Role::Reader, Role::Subscriber]);
+        let roles = roles.chain((scenario.spares > 0).then_some(Role::Operator));
         Clients {
             each: roles.map(|role| (role, 0)).collect(),
             healed: None,
@@ -94,6 +96,7 @@ impl World {
                 Some(self.choose_batch_or_vote(client, part, last))
             }
             Role::Closer(part, _) => Some(self.choose_close(part, None)),
+            Role::Operator => self.wants_resize().then_some(Request::Resize),
             Role::Reader => Some(self.choose_lookup()),
             Role::Subscriber => self.resume_subscription(node).map(|()| None)?,
         };
@@ -235,7 +238,7 @@ impl World {
             Ok(Reply::Acknowledged(_)) => ("acknowledgements", self.clients.dice.up_to(load.rest)),
             Ok(Reply::Closed(true)) => ("closes", load.epoch_every),
             Ok(Reply::Closed(false)) => ("votes to close", millis(100)),
-            Ok(Reply::Resizing) => unreachable!("no client asks for that"),
+            Ok(Reply::Resizing) => ("resizes begun or repeated", seconds(1)),
             Ok(Reply::Answers { .. }) => ("look-ups", self.clients.dice.up_to(seconds(1))),
             Err(failure) if failure.is_refusal() => ("refusals", millis(100)),
             Err(_) => ("unknown outcomes", millis(100)),

@@ -22,6 +22,7 @@ mod faults;
 mod history;
 mod job;
 mod model;
+mod operator;
 mod promises;
 mod run;
 mod scenario;
@@ -30,6 +31,7 @@ mod world;
 use std::sync::Mutex;
 
 use serde_json::Map;
+use tidewater_cluster::NodeId;
 
 pub use self::bugs::Bug;
 pub use self::coverage::Coverage;
@@ -57,6 +59,9 @@ pub struct Arguments {
     /// Make one machine of each run slow from start to finish
     #[arg(long)]
     pub straggler: bool,
+    /// Add and remove machines during every run [default: during one in six]
+    #[arg(long)]
+    pub resize: bool,
     /// Skip the run without faults in which traffic is measured
     #[arg(long)]
     pub unmeasured: bool,
@@ -71,7 +76,8 @@ impl Arguments {
         let edition = self.edition.unwrap_or(Scenario::LATEST_EDITION);
         let mut drawn =
             Scenario::stormy(seed, edition, self.options.machines, self.options.workers);
-        drawn.hardware.straggler = drawn.nodes().last().filter(|_| self.straggler);
+        drawn.spares = if self.resize { Scenario::SPARES } else { drawn.spares };
+        drawn.hardware.straggler = self.straggler.then_some(NodeId(drawn.machines() - 1));
         Scenario { bug, trace: self.trace, ending: self.ending.unwrap_or(drawn.ending), ..drawn }
     }
 }
@@ -117,6 +123,7 @@ pub fn simulate(arguments: &Arguments) -> Result<bool, String> {
     let flags = [
         arguments.ending.map(|ending| format!(" --ending {ending}")),
         arguments.edition.map(|edition| format!(" --edition {edition}")),
+        arguments.resize.then(|| " --resize".to_owned()),
         arguments.straggler.then(|| " --straggler".to_owned()),
     ];
     let flags: String = flags.into_iter().flatten().collect();

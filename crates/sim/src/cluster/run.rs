@@ -7,6 +7,7 @@ use tidewater_dataflow::Epoch;
 
 use super::dice::{millis, seconds};
 use super::faults::Kind;
+use super::operator::majority_of;
 use super::promises::{Verdict, check_outputs};
 use super::world::{Meter, World};
 use super::{Coverage, Promise, Scenario, Traffic, Violation};
@@ -79,7 +80,7 @@ impl World {
             self.unleash(&kinds, seconds(4));
             self.run_for(seconds(4))?;
         }
-        self.wait("the cluster to form", |world| world.scenario.nodes().all(|it| world.vouches(it)))
+        self.wait("the cluster to form", |world| world.all(World::vouches))
     }
 
     fn storm(&mut self) -> Verdict {
@@ -104,8 +105,9 @@ impl World {
         let acknowledged = self.history.batches.iter().filter_map(|sent| sent.epoch());
         let last = acknowledged.max().expect("a batch was just acknowledged");
         self.wait_until(deadline, &format!("a majority to announce epoch {last}"), |world| {
-            let nodes = world.scenario.nodes().filter(|&node| world.has_announced(node, last));
-            nodes.count() >= world.scenario.majority()
+            let voters = &world.operator.voters;
+            let nodes = voters.iter().filter(|&&node| world.has_announced(node, last));
+            nodes.count() >= majority_of(voters)
         })?;
         self.wait_until(deadline, &format!("epoch {last} to be read"), |world| {
             let has_looked = world.history.sights.iter().any(|&(epoch, _)| epoch >= last);
@@ -113,6 +115,10 @@ impl World {
         })?;
         self.coverage.recovered_in(self.now() - healed_at, self.scenario.seed);
         self.check_disks()
+    }
+
+    pub(super) fn all(&self, holds: impl Fn(&World, NodeId) -> bool) -> bool {
+        self.operator.members().into_iter().all(|node| holds(self, node))
     }
 
     fn has_announced(&self, id: NodeId, epoch: Epoch) -> bool {
@@ -141,11 +147,12 @@ impl World {
 
     fn tell_how_things_stand(&self) {
         for (id, node) in self.scenario.nodes().filter_map(|id| Some((id, self.awake(id)?))) {
-            let Status { doubt, door, open_epoch, leader, holding_back, .. } = node.status();
+            let Status { doubt, door, open_epoch, leader, holding_back, resizing, .. } =
+                node.status();
             let (next, figures) = (node.announcements().unannounced(), node.ledger().statistics());
             self.tell(format_args!(
                 "node {id}: leader {leader:?}, entry {}, lacks {}, open {open_epoch}, next {next}, \
-                 {doubt:?}, {door:?}, {:?}",
+                 {doubt:?}, {door:?}, {resizing:?}, {:?}",
                 figures.applied,
                 figures.missing_fragments,
                 holding_back.map(|holdup| (holdup.reason, holdup.nodes)),

@@ -31,6 +31,8 @@ pub struct Scenario {
     pub ending: Ending,
     /// Node 0's. The others differ only in their id.
     pub(super) config: Config,
+    /// Machines beyond the founders. If there are any, nodes are added and removed.
+    pub(super) spares: u32,
     pub(super) load: Load,
     pub(super) hardware: Hardware,
     pub(super) storm: Storm,
@@ -93,7 +95,9 @@ pub(super) struct Storm {
 
 impl Scenario {
     /// The edition with every fault that there is.
-    pub const LATEST_EDITION: u32 = 4;
+    pub const LATEST_EDITION: u32 = 5;
+
+    pub(super) const SPARES: u32 = 6;
 
     /// The run with faults that `seed` stands for.
     pub fn stormy(
@@ -124,6 +128,7 @@ impl Scenario {
             trace: None,
             ending: dice.pick(Ending::value_variants()),
             config: draw_config(&mut dice, machines, workers, &load),
+            spares: if edition >= 5 && extras.one_in(6) { Scenario::SPARES } else { 0 },
             load,
             hardware: Hardware::draw(&mut dice),
             storm: Storm { has_aftermath, ..Storm::draw(&mut dice, machines) },
@@ -165,32 +170,26 @@ impl Scenario {
             trace: None,
             ending,
             config,
+            spares: 0,
             load,
             hardware,
             storm,
         }
     }
 
-    /// How many machines there are.
+    /// How many machines the cluster is formed with.
     pub fn machines(&self) -> u32 {
         self.config.ledger.nodes
     }
 
-    pub(super) fn nodes(&self) -> impl Iterator<Item = NodeId> + use<> {
-        (0..self.machines()).map(NodeId)
+    /// Every machine, spares included.
+    pub(super) fn nodes(&self) -> impl ExactSizeIterator<Item = NodeId> + use<> {
+        (0..self.machines() + self.spares).map(NodeId)
     }
 
-    pub(super) fn majority(&self) -> usize {
-        self.machines() as usize / 2 + 1
-    }
-
-    pub(super) fn minority(&self) -> usize {
-        self.machines() as usize - self.majority()
-    }
-
-    pub(super) fn config_of(&self, node: NodeId) -> Config {
+    pub(super) fn config_of(&self, node: NodeId, ids: u32) -> Config {
         let mut config = self.config.clone();
-        config.ledger.node = node;
+        (config.ledger.node, config.ledger.nodes) = (node, ids);
         self.bug.into_iter().for_each(|bug| bug.plant_in(&mut config));
         config
     }

@@ -7,10 +7,11 @@ use tidewater_cluster::NodeId;
 use super::Kind;
 use crate::cluster::Ending;
 use crate::cluster::dice::{millis, seconds};
+use crate::cluster::operator::majority_of;
 use crate::cluster::world::{Event, TRUE_RATE, World};
 
 /// Later than any run ends.
-const FOR_GOOD: Duration = seconds(1_000_000);
+pub(in crate::cluster) const FOR_GOOD: Duration = seconds(1_000_000);
 
 impl World {
     /// Stops the faults, and returns the bare majority that has been healed.
@@ -33,7 +34,7 @@ impl World {
                 }
             }
         }
-        for node in self.scenario.nodes() {
+        for node in self.operator.members() {
             self.steady(node);
             if is_healed[node.index()] { self.heal(node) } else { self.doom(node) }
         }
@@ -43,7 +44,7 @@ impl World {
     /// Mends the network and every machine. One that was destroyed is replaced by an empty one.
     pub fn bring_everyone_back(&mut self) {
         self.tell(format_args!("EVERYONE IS BACK"));
-        for node in self.scenario.nodes() {
+        for node in self.operator.members() {
             let machine = &mut self.machines[node.index()];
             if machine.process.is_none() && self.scenario.ending != Ending::Lingering {
                 machine.disk.wipe(&mut self.nemesis.dice);
@@ -56,18 +57,24 @@ impl World {
 
     fn choose_survivors(&mut self) -> Vec<NodeId> {
         let is_sound = |node: &NodeId| self.machines[node.index()].disk.damage.is_none();
-        let mut sound: Vec<NodeId> = self.scenario.nodes().filter(is_sound).collect();
+        let mut sound: Vec<NodeId> = self.operator.members().into_iter().filter(is_sound).collect();
         self.nemesis.dice.shuffle(&mut sound);
         let leader = self.leader();
         if self.scenario.ending == Ending::LeaderDestroyed {
             sound.sort_by_key(|&node| Some(node) == leader);
         }
-        assert!(sound.len() >= self.scenario.majority(), "failed nodes are kept to a minority");
-        sound.truncate(self.scenario.majority());
-        let loses_leader = leader.is_some_and(|leader| !sound.contains(&leader));
+        let mut survivors: Vec<NodeId> = Vec::new();
+        for set in self.operator.sets() {
+            let chosen = survivors.iter().filter(|node| set.contains(node)).count();
+            let wanted = majority_of(set).saturating_sub(chosen);
+            let more = sound.extract_if(.., |node| set.contains(node)).take(wanted);
+            survivors.extend(more);
+        }
+        assert!(self.operator.can_spare(|node| !survivors.contains(&node)), "too many have failed");
+        let loses_leader = leader.is_some_and(|leader| !survivors.contains(&leader));
         self.coverage.add("endings without the leader", loses_leader.into());
-        sound.sort();
-        sound
+        survivors.sort();
+        survivors
     }
 
     /// Ends the faults that are not a state to stay in, but go on happening.

@@ -8,12 +8,12 @@
 mod harm;
 mod healing;
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tidewater_cluster::NodeId;
 
 pub(super) use self::harm::Kind;
+pub(super) use self::healing::FOR_GOOD;
 use super::Scenario;
 use super::dice::{Dice, millis, seconds};
 use super::promises::Verdict;
@@ -102,9 +102,9 @@ impl World {
     /// Passes the cluster from one majority to another with as little in common as can be, and
     /// harms a node that they share. Chance alone seldom lines up the three faults that this takes.
     fn plot_handover(&mut self) {
-        let (dice, minority) = (&mut self.nemesis.dice, self.scenario.minority());
+        let (dice, minority) = (&mut self.nemesis.dice, self.operator.minority());
         let Some(&harm) = dice.choice(&self.nemesis.kinds) else { return };
-        let mut nodes: Vec<NodeId> = self.scenario.nodes().collect();
+        let mut nodes = self.operator.members();
         dice.shuffle(&mut nodes);
         let (late, early) = (nodes[..minority].to_vec(), nodes.split_off(nodes.len() - minority));
         let switch = dice.up_to(seconds(4));
@@ -130,10 +130,10 @@ impl World {
     fn aim_at(&mut self, target: Option<NodeId>, mut delay: Duration) {
         let (dice, storm) = (&mut self.nemesis.dice, &self.scenario.storm);
         let Some(&kind) = dice.choice(&self.nemesis.kinds) else { return };
-        let mut victims: Vec<NodeId> = self.scenario.nodes().collect();
+        let mut victims = self.operator.members();
         dice.shuffle(&mut victims);
         victims.sort_by_key(|&node| Some(node) != target);
-        let minority = self.scenario.minority().max(1);
+        let minority = self.operator.minority().max(1);
         victims.truncate(match dice.u32(..10) {
             _ if kind == Kind::Blackout => usize::MAX,
             0..5 => 1,
@@ -153,7 +153,7 @@ impl World {
 
     pub(super) fn strike(&mut self, fault: Fault) -> Verdict {
         let until = (self.now() + fault.lasts).min(self.nemesis.curfew);
-        if until <= self.now() || !self.allows(&fault) {
+        if until <= self.now() || !self.is_within_promises(Some(&fault)) {
             return Ok(());
         }
         let Fault { kind, victims, lasts } = fault;
@@ -168,18 +168,22 @@ impl World {
         self.check_disks()
     }
 
-    fn allows(&self, fault: &Fault) -> bool {
+    /// Whether the failed nodes are few enough, and would be after `fault`.
+    pub fn is_within_promises(&self, fault: Option<&Fault>) -> bool {
         let damage = |node: NodeId| self.machines[node.index()].disk.damage;
-        let worst = self.scenario.nodes().filter_map(damage).chain(fault.kind.damage()).max();
-        let mut failed: BTreeSet<NodeId> =
-            self.scenario.nodes().filter(|&node| damage(node).is_some()).collect();
-        if worst == Some(Damage::Hidden) {
-            failed.extend(self.scenario.nodes().filter(|&node| self.is_troubled(node)));
-        }
-        if worst == Some(Damage::Hidden) || fault.kind.damage().is_some() {
-            failed.extend(&fault.victims);
-        }
-        failed.len() <= self.scenario.minority()
+        let added = fault.and_then(|fault| fault.kind.damage());
+        let worst = self.operator.members().into_iter().filter_map(damage).chain(added).max();
+        let is_victim = |node| fault.is_some_and(|fault| fault.victims.contains(&node));
+        self.operator.can_spare(|node| match worst {
+            Some(Damage::Hidden) => {
+                damage(node).is_some() || is_victim(node) || self.is_troubled(node)
+            }
+            _ => damage(node).is_some() || (added.is_some() && is_victim(node)),
+        })
+    }
+
+    pub fn is_storming(&self) -> bool {
+        self.nemesis.curfew == Duration::MAX
     }
 
     fn is_troubled(&self, id: NodeId) -> bool {

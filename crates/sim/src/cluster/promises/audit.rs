@@ -13,6 +13,7 @@ use tidewater_dataflow::{Epoch, Generation};
 use super::Promise::{Correctness, Durability};
 use super::Verdict;
 use crate::cluster::faults::Moment;
+use crate::cluster::operator::majority_of;
 use crate::cluster::world::World;
 
 /// Enough of a ledger's state to tell two histories apart.
@@ -116,8 +117,14 @@ impl World {
         if !is_news {
             return Ok(());
         }
+        let voters = self.operator.voters.clone();
+        if self.operator.follow(state.membership()) {
+            self.coverage.count("resizes finished");
+            self.tell(format_args!("the nodes are now {:?}", self.operator.voters));
+        }
         let known = std::mem::replace(&mut self.audit.blobs, state.fragments_needed().collect());
         self.note_progress(id, before, ours);
+        let known = if voters == self.operator.voters { known } else { BTreeMap::new() };
         let mut added = self.audit.blobs.iter().filter(|(blob, _)| !known.contains_key(blob));
         added.try_for_each(|(&blob, &needed)| self.check_blob(blob, needed))
     }
@@ -146,10 +153,15 @@ impl World {
         self.audit.blobs.iter().try_for_each(|(&blob, &needed)| self.check_blob(blob, needed))
     }
 
+    /// While the nodes change, a blob has one copy for the old set and one for the new.
     fn check_blob(&self, blob: BlobId, needed: u32) -> Verdict {
-        let sound = self.machines.iter().filter(|machine| machine.disk.damage.is_none());
-        let lacking = sound.filter(|machine| !machine.disk.holds(blob)).count();
-        Durability.require(lacking + needed as usize <= self.scenario.majority(), || {
+        let lacking_in = |set: &[NodeId]| {
+            let disks = set.iter().map(|node| &self.machines[node.index()].disk);
+            disks.filter(|disk| disk.damage.is_none() && !disk.holds(blob)).count()
+        };
+        let is_safe = |set| lacking_in(set) + needed as usize <= majority_of(set);
+        Durability.require(self.operator.keepers().any(is_safe), || {
+            let lacking = lacking_in(&self.operator.voters);
             format!("blob {blob} needs {needed} fragments, but {lacking} sound disks have none")
         })
     }

@@ -7,7 +7,7 @@ use tidewater_cluster::{Effect, NodeId, Seated};
 use super::machine::{Packet, Process};
 use super::{Event, Input, Trace, World};
 use crate::cluster::dice::{millis, seconds};
-use crate::cluster::faults::Moment;
+use crate::cluster::faults::{FOR_GOOD, Moment};
 use crate::cluster::promises::{Promise, Verdict};
 
 /// How many times as long a slow machine takes over everything.
@@ -18,11 +18,12 @@ const MAX_SPINS: u32 = 1000;
 
 impl World {
     pub(super) fn boot(&mut self, id: NodeId) -> Verdict {
+        let config = self.scenario.config_of(id, self.ids_known_to(id));
         let (now, machine) = (self.now(), &mut self.machines[id.index()]);
         if machine.process.is_some() || now < machine.down_until {
             return Ok(());
         }
-        let started = Process::start((&self.scenario, id), &machine.disk, now, &mut self.dice);
+        let started = Process::start((&self.scenario, config), &machine.disk, now, &mut self.dice);
         let refused =
             |error| Promise::Completion.broken(format!("node {id} will not start: {error}"));
         let process = machine.process.insert(started.map_err(refused)?);
@@ -78,7 +79,12 @@ impl World {
             }
             Input::Task(task) => process.node.task_done(task.run(), local),
             Input::Call(call) => {
-                let ticket = call.put_to(&mut process.node, &self.history, &self.scenario, local);
+                let ticket = call.put_to(
+                    &mut process.node,
+                    (&self.history, &self.operator),
+                    &self.scenario,
+                    local,
+                );
                 process.calls.insert(ticket, call);
             }
         }
@@ -217,6 +223,11 @@ impl World {
     /// Recovery needs no operator, so a node may give up only when its disk has failed it.
     fn stop(&mut self, id: NodeId, why: &str) -> Verdict {
         self.tell(format_args!("node {id} stops: {why}"));
+        if why.contains("removed") && self.operator.removed.contains(&id) {
+            self.coverage.count("stops on being removed");
+            self.crash(id, FOR_GOOD);
+            return Ok(());
+        }
         let has_cause = why.contains("the sync failed");
         Promise::Completion.require(has_cause, || format!("node {id} gave up: {why}"))?;
         self.coverage.count("stops on a failed sync");

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidewater_cluster::{
-    BuildEngine, DiskId, Message, Node, NodeId, Seated, StartError, Task, Ticket,
+    BuildEngine, Config, DiskId, Message, Node, NodeId, Seated, StartError, Task, Ticket,
 };
 use tidewater_dataflow::{Engine, Epoch, Generation, Scratch, Seat, Wake};
 
@@ -98,7 +98,7 @@ fn answer(bell: &AtomicBool) -> bool {
 
 impl Process {
     pub fn start(
-        (scenario, id): (&Scenario, NodeId),
+        (scenario, config): (&Scenario, Config),
         disk: &Disk,
         now: Duration,
         dice: &mut Dice,
@@ -107,7 +107,7 @@ impl Process {
         let origin = if dice.bool() { Duration::ZERO } else { dice.up_to(seconds(1_000_000)) };
         let build = engine_builder(scenario, bells.clone());
         Ok(Process {
-            node: Node::new(scenario.config_of(id), disk.stored(), build, dice.u64(..), origin)?,
+            node: Node::new(config, disk.stored(), build, dice.u64(..), origin)?,
             clock: Clock::new(now, origin),
             seated: None,
             calls: BTreeMap::new(),

@@ -24,6 +24,7 @@ use super::clients::Clients;
 use super::dice::Dice;
 use super::faults::{Fault, Nemesis};
 use super::history::History;
+use super::operator::Operator;
 use super::promises::{Audit, Verdict};
 use super::{Coverage, Scenario};
 
@@ -60,6 +61,7 @@ pub(super) struct World {
     pub network: Network,
     pub nemesis: Nemesis,
     pub clients: Clients,
+    pub operator: Operator,
     pub history: History,
     pub audit: Audit,
     pub coverage: Coverage,
@@ -71,7 +73,8 @@ impl World {
     pub fn new(scenario: Scenario) -> World {
         let mut agenda = Agenda::new();
         let mut dice = Dice::new(scenario.seed, "machines");
-        for node in scenario.nodes() {
+        let operator = Operator::new(&scenario);
+        for node in operator.members() {
             agenda.after(dice.up_to(Duration::from_millis(300)), Event::Boot(node));
         }
         World {
@@ -80,6 +83,7 @@ impl World {
             network: Network::new(&scenario),
             nemesis: Nemesis::new(&scenario),
             clients: Clients::new(&scenario),
+            operator,
             history: History::new(&scenario),
             audit: Audit::default(),
             coverage: Coverage::default(),

@@ -33,7 +33,7 @@ pub struct Network {
 
 impl Network {
     pub fn new(scenario: &Scenario) -> Network {
-        let machines = scenario.machines() as usize;
+        let machines = scenario.nodes().len();
         Network {
             hardware: scenario.hardware.clone(),
             machines,
