@@ -83,7 +83,7 @@ impl<V: Value> IdMap<V> {
             if self.0.len() > page_size {
                 let directory = [Entry::new(0, V::default())][..].into();
                 pages.insert((owner, 0), std::mem::replace(&mut self.0, directory));
-                self.split_page(owner, pages, 0);
+                self.split_page(owner, pages, 0, id);
             }
             return;
         }
@@ -92,7 +92,7 @@ impl<V: Value> IdMap<V> {
         let page = pages.get_mut(&key).expect("a directory lists only pages that exist");
         update_page(page, id, change);
         if page.len() > page_size {
-            self.split_page(owner, pages, position);
+            self.split_page(owner, pages, position, id);
         } else if page.is_empty() && position > 0 {
             pages.remove(&key);
             self.0.remove(position);
@@ -120,10 +120,12 @@ impl<V: Value> IdMap<V> {
         self.0.partition_point(|bound| bound.id() <= id) - 1
     }
 
-    fn split_page(&mut self, owner: u64, pages: &mut Pages<V>, position: usize) {
+    /// Ids that come in ascending order leave full pages behind them, and not half empty ones.
+    fn split_page(&mut self, owner: u64, pages: &mut Pages<V>, position: usize, added: u64) {
         let key = (owner, self.0[position].id());
         let page = pages.get_mut(&key).expect("a directory lists only pages that exist");
-        let upper = page.split_off(page.len() / 2);
+        let is_highest = position + 1 == self.0.len() && page[page.len() - 1].id() == added;
+        let upper = page.split_off(if is_highest { page.len() - 1 } else { page.len() / 2 });
         self.0.insert(position + 1, Entry::new(upper[0].id(), V::default()));
         pages.insert((owner, upper[0].id()), upper);
     }

@@ -59,7 +59,9 @@ impl Worker<'_> {
                 self.work.unsolved.extend(kept);
             }
             Stage::Name => self.work.tallied.sort_by_key(|tally| (tally.ring, tally.sequence)),
-            Stage::Loosen | Stage::Flood | Stage::Count => {}
+            // They are popped in ascending order, which is the cheap way to fill a share.
+            Stage::Count => self.work.moving_in.sort_unstable_by(|a, b| b.cmp(a)),
+            Stage::Loosen | Stage::Flood => {}
         }
     }
 
