@@ -44,6 +44,12 @@ pub enum Fate {
 
 impl Worker<'_> {
     pub(super) fn gather(&mut self, piece: Piece, fact: Fact) {
+        if let (Origin::SmallRing, &Fact::Link { account, neighbour, delta }) =
+            (piece.origin, &fact)
+            && self.change_within(piece.id, account, neighbour, delta)
+        {
+            return;
+        }
         let limit = self.limits.piece;
         let gathering = self.gathering(piece);
         gathering.size += fact.size();

@@ -86,7 +86,7 @@ pub enum Standing {
 pub enum Fact {
     /// A member that was alone.
     Alone(u64),
-    /// Members, and the links that they had when the epoch began.
+    /// Members, and the links that they had when their piece began.
     SmallRing(SmallRing),
     /// A member, and the links that it had when it was lost.
     Lost { account: u64, links: Box<[u64]> },

@@ -161,10 +161,7 @@ impl Region {
         let firsts = &mut self.firsts;
         firsts.clear();
         firsts.extend(everyone.clone());
-        for &((a, b), _) in &self.links {
-            let (a, b) = (find_first(firsts, a), find_first(firsts, b));
-            firsts[a.max(b) as usize] = a.min(b);
-        }
+        self.links.iter().for_each(|&((a, b), _)| join(firsts, a, b));
         for member in 0..firsts.len() {
             firsts[member] = firsts[firsts[member] as usize];
         }
@@ -181,7 +178,14 @@ impl Region {
     }
 }
 
-fn find_first(firsts: &mut [Member], mut member: Member) -> Member {
+/// Union-find: puts two members in one part.
+pub fn join(firsts: &mut [Member], one: Member, other: Member) {
+    let (one, other) = (find_first(firsts, one), find_first(firsts, other));
+    firsts[one.max(other) as usize] = one.min(other);
+}
+
+/// The first member of the part that `member` is in.
+pub fn find_first(firsts: &mut [Member], mut member: Member) -> Member {
     while firsts[member as usize] != member {
         firsts[member as usize] = firsts[firsts[member as usize] as usize];
         member = firsts[member as usize];

@@ -7,8 +7,8 @@
 
 use std::hint::black_box;
 
-use super::account::{Account, Origin, Piece};
-use super::message::Message;
+use super::account::{Account, Origin};
+use super::message::{Fact, Message};
 use super::stage::Stage;
 use super::worker::Worker;
 
@@ -23,7 +23,10 @@ impl Worker<'_> {
         );
         let rings = messages.iter().filter_map(|message| match *message {
             Message::Keep { name, .. } => Some(name),
-            Message::Unite { low: Piece { origin: Origin::SmallRing, id }, .. } => Some(id),
+            Message::Unite { low: piece, .. }
+            | Message::Gather { piece, fact: Fact::Link { .. } } => {
+                (piece.origin == Origin::SmallRing).then_some(piece.id)
+            }
             _ => None,
         });
         self.warm_small_rings(rings);
