@@ -5,6 +5,7 @@
 //! The invariant: every key that existed at the cut is written exactly once, with its value then.
 
 use std::hash::{BuildHasher, Hash};
+use std::hint::black_box;
 use std::io;
 
 use hashbrown::HashSet;
@@ -14,6 +15,9 @@ use super::segment::Segment;
 use crate::{Record, SecretHasher, encode};
 
 const SEGMENTS: usize = 256;
+
+/// How many keys are fetched side by side.
+const PREFETCHED: usize = 32;
 
 /// About how much one call of `save_some` writes before it lets go of the lock.
 const SAVE_BYTES: usize = 64 << 10;
@@ -72,6 +76,29 @@ impl<K: Record + Hash + Eq, V: Record> Keyed<K, V> {
         let hash = self.hasher.hash_one(key);
         let segment = &self.segments[segment_of(hash)];
         segment.find(hash, key).map(|position| &segment.entries()[position].1)
+    }
+
+    /// Brings the entries of `keys` into the cache, several times faster than looking them up one
+    /// by one would. Call it with a few dozen keys just before using them.
+    pub fn prefetch(&self, keys: &[K]) {
+        // A look-up is three cache misses, each leading to the next. Every loop here takes one of
+        // them for all the keys, and never branches on what it reads, so the misses overlap.
+        let segment = |hash| &self.segments[segment_of(hash)];
+        for keys in keys.chunks(PREFETCHED) {
+            let mut hashes = [0; PREFETCHED];
+            for (hash, key) in hashes.iter_mut().zip(keys) {
+                *hash = self.hasher.hash_one(key);
+                _ = black_box(segment(*hash).candidates(*hash));
+            }
+            let mut positions = [&0; PREFETCHED];
+            for (position, &hash) in positions.iter_mut().zip(&hashes[..keys.len()]) {
+                *position = segment(hash).candidates(hash).next().unwrap_or(&0);
+            }
+            let positions = black_box(positions.map(|position| *position as usize));
+            for ((key, hash), position) in keys.iter().zip(hashes).zip(positions) {
+                black_box(segment(hash).entries().get(position).map(|entry| entry.0 == *key));
+            }
+        }
     }
 
     /// Whether `key` has a value.

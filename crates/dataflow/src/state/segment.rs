@@ -25,6 +25,12 @@ impl<K: Eq, V> Segment<K, V> {
         Some(*position as usize)
     }
 
+    /// The positions that `hash` may stand for. Making this reads the table's tags and no more.
+    #[inline]
+    pub fn candidates(&self, hash: u64) -> impl Iterator<Item = &u32> {
+        self.positions.iter_hash(hash)
+    }
+
     #[inline]
     pub fn value_mut(&mut self, position: usize) -> &mut V {
         &mut self.entries[position].1

@@ -102,6 +102,11 @@ impl<V: Value> IdMap<V> {
         }
     }
 
+    /// Brings this much into the cache, without looking at what it finds.
+    pub fn touch_head(&self) {
+        std::hint::black_box(std::mem::discriminant(&self.0));
+    }
+
     /// Brings the entries into the cache, unless they are a long directory.
     pub fn touch(&self) {
         touch(&self.0[..self.0.len().min(48)]);

@@ -7,13 +7,18 @@
 
 use std::hint::black_box;
 
-use super::account::{Account, Origin};
+use smallvec::SmallVec;
+
+use super::account::Origin;
+use super::id_map::touch;
 use super::message::{Fact, Message};
 use super::stage::Stage;
 use super::worker::Worker;
 
 /// How many messages or chores are warmed together.
 pub const TOGETHER: usize = 32;
+
+type Few<T> = SmallVec<[T; TOGETHER]>;
 
 impl Worker<'_> {
     /// Warms the accounts that at most [`TOGETHER`] messages are for, and the links in question.
@@ -55,25 +60,27 @@ impl Worker<'_> {
 
     /// Warms each account, and the page of its links that would hold its neighbour.
     fn warm_accounts(&self, wanted: impl Iterator<Item = (u64, Option<u64>)>) {
-        let mut accounts: [Option<(u64, &Account, u64)>; TOGETHER] = [None; TOGETHER];
-        for (slot, (id, neighbour)) in accounts.iter_mut().zip(wanted) {
-            let account = black_box(self.tables.accounts.get(&id));
-            *slot = account.zip(neighbour).map(|(account, neighbour)| (id, account, neighbour));
-        }
-        accounts.iter().flatten().for_each(|(_, account, _)| account.links.touch());
-        let keys = accounts.map(|slot| {
-            slot.and_then(|(id, account, neighbour)| account.links.page_key(id, neighbour))
-        });
-        let pages = keys.map(|key| self.tables.link_pages.get(&key?));
-        pages.into_iter().flatten().for_each(|page| super::id_map::touch(page));
+        let (ids, neighbours): (Few<u64>, Few<Option<u64>>) = wanted.take(TOGETHER).unzip();
+        self.tables.accounts.prefetch(&ids);
+        let with_links: Few<_> = (ids.into_iter().zip(neighbours))
+            .filter_map(|(id, neighbour)| {
+                Some((id, neighbour?, &self.tables.accounts.get(&id)?.links))
+            })
+            .collect();
+        with_links.iter().for_each(|(_, _, links)| links.touch_head());
+        with_links.iter().for_each(|(_, _, links)| links.touch());
+        let keys: Few<_> = with_links
+            .iter()
+            .filter_map(|&(id, neighbour, links)| links.page_key(id, neighbour))
+            .collect();
+        self.tables.link_pages.prefetch(&keys);
+        keys.iter().filter_map(|key| self.tables.link_pages.get(key)).for_each(|page| touch(page));
     }
 
     fn warm_small_rings(&self, names: impl Iterator<Item = u64>) {
-        let mut rings = [None; TOGETHER];
-        for (slot, name) in rings.iter_mut().zip(names) {
-            *slot = self.tables.small_rings.get(&name);
-        }
-        for ring in rings.into_iter().flatten() {
+        let names: Few<u64> = names.collect();
+        self.tables.small_rings.prefetch(&names);
+        for ring in names.iter().filter_map(|name| self.tables.small_rings.get(name)) {
             black_box((ring.members.first().copied(), ring.links.first().copied()));
         }
     }
