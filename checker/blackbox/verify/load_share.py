@@ -7,9 +7,14 @@ have taken away our own share. That is a single-process union-find, and talks to
 import json
 import subprocess
 import tempfile
+from concurrent.futures import ProcessPoolExecutor
+from multiprocessing import get_context
 from pathlib import Path
 
 from ..record import Load
+
+#: A long run at a large scale is many gigabytes of CSV, so we count it in parts, all at once.
+_PARTS = 8
 
 
 def check_digests(program: Path, load: Load, digests: list[int]) -> str | None:
@@ -35,8 +40,15 @@ def check_digests(program: Path, load: Load, digests: list[int]) -> str | None:
 
 
 def rows_by_epoch(program: Path, load: Load, epochs: int) -> list[int]:
-    counts = [0] * epochs
     command = [str(program), "generate", *load.flags, "--epochs", str(epochs - 1)]
+    commands = [[*command, "--part", f"{part}/{_PARTS}"] for part in range(_PARTS)]
+    with ProcessPoolExecutor(_PARTS, get_context("spawn")) as pool:
+        shares = pool.map(_count_rows, commands, [epochs] * _PARTS)
+        return [sum(counts) for counts in zip(*shares)]
+
+
+def _count_rows(command: list[str], epochs: int) -> list[int]:
+    counts = [0] * epochs
     with subprocess.Popen(command, stdout=subprocess.PIPE) as generator:
         assert generator.stdout
         generator.stdout.readline()

@@ -1,0 +1,60 @@
+# Checking the promises from outside
+
+A checker written from the documents alone found two bugs that the simulator had not, both in the code between the
+simulated core and the real world.
+
+## The problem
+
+The simulator runs the core with pretend sockets and disks, and its checks were written with the code in view. It cannot
+see the HTTP server, the threads or the file system, and it shares the code's idea of what was promised. So
+[`checker/`](../checker) was written without opening any source file of the system. It is plain Python, so that it runs on
+a bare machine and can borrow nothing by accident.
+
+## Decisions
+
+**Record first, judge later.** Clients only write down what they see. A run on 16 machines is dear, and its record can be
+checked again when a check improves. The checks can also be tested, on the records of a pretend cluster that lies.
+
+**Settle every unknown.** A checker for a database must usually search over what each timed-out write might have done.
+Here the documents say that resending an id settles it. So each batch has one known fate, each epoch has one right
+output, and no search is needed. A batch that cannot be settled is itself a violation.
+
+**Witness links.** Random links hide mistakes: losing a link inside a ring changes nothing, and neither does adding one
+twice. So each batch's first and last rows link accounts that are its alone, and a later batch unlinks them. Any lost,
+halved, doubled or wrongly applied batch changes the digest, and the feed says which batch it was.
+
+**Share epochs with the load, by subtraction.** Python cannot hold 100M links. We could have checked only some epochs, or
+compared with a second cluster run without faults, which would share the job's bugs and double the cost. But a digest is a
+sum, and our accounts are not the load's. So we subtract our share from every digest, and `tidewater check` judges the
+rest. That is the one place where we trust the project's own code. Flipping one bit of one digest in a real record, or
+adding one to a row count, is caught.
+
+**Time recovery to a new batch.** "Until the closed epochs are announced" is zero when one machine dies between two
+closes, since nothing is stalled yet. We time until all that was *due* is announced, along with an epoch that holds a
+batch sent after the fault. Clients' own timeouts count against the system.
+
+**A proxy for partitions.** It needs no privileges, and can hold one direction's bytes and deliver them late. Real packet
+loss, power loss and clock steps were left to real machines.
+
+## Bugs found
+
+1. **A restarted node went back in time.** A look-up without `?epoch` that arrived while the node was starting waited, and
+   was then answered as of epoch 170. The same node had already told us of 201. The answer was right for 170, but a
+   client would have seen a ring come undone. It showed in two of the first three runs. Readiness was published just before
+   the same step's announcements; commit 55c581b publishes them together.
+2. **A full disk stopped the node.** On real machines, all of the first seven nodes whose disks we filled exited within 3 s,
+   unable to write their logs. The runbook says that they carry on. Nothing was lost, but it took an operator. Our first two
+   tries to repeat it on one machine passed: on tmpfs, and on ext4 with a filler that wrote 1 MiB at a time and paused for
+   half a second. It failed at once on ext4 when the filler took every 4 KiB block, every 50 ms. That is now the fault `full-disk`.
+
+No run has shown a wrong digest, a lost, halved or doubled batch, or a recovery of over 30 s. The nearest was 28.7 s, when
+16 processes at scale 0.02 were all killed for 27 s, on a 32-core machine with a load average of 100 from other work.
+[docs/promises.md](../docs/promises.md) has the times on real machines.
+
+## The checker's own mistakes
+
+- When the last fault caused no stall, the producers were stopped before they had sent anything more, and a sound cluster
+  was reported as never recovering. They now go on until a new batch is acknowledged. The check did not change.
+- Two paused nodes once died of SIGHUP. The shell that had started the checker in the background had exited, and the kernel
+  hangs up on an orphaned process group with stopped members. Use `setsid` for that.
+- On 16 machines the checker kept one core busy, so its times are, if anything, a little long.
