@@ -6,6 +6,7 @@
 mod folder;
 mod fragments;
 mod log;
+mod tally;
 #[cfg(test)]
 mod tests;
 

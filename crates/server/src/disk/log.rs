@@ -12,16 +12,21 @@ use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode};
 use tidewater_ledger::{DiskError, LogKey};
 
 use super::folder::{Folder, sync_dir};
+use super::tally::Tally;
 
 /// Space held back for the day when something else fills the disk. With it the node goes on
 /// voting, and so learns which fragments it may delete.
 const BALLAST_BYTES: u64 = 8 << 20;
 /// A write that fails half way poisons the store, so none is tried with less room than this.
 const MARGIN_BYTES: u64 = 1 << 20;
+/// Holds the number of writes so far, for comparing with the [`Tally`]. The ledger never sees it.
+const WRITES: LogKey = LogKey(u64::MAX);
 
 pub(super) struct Log {
     database: Database,
     entries: Keyspace,
+    writes: u64,
+    tally: Tally,
     has_ballast: bool,
     /// Last, so that the folder stays locked until the database has closed.
     folder: Arc<Folder>,
@@ -30,21 +35,34 @@ pub(super) struct Log {
 impl Log {
     /// Opens the log and reads all of it. One that is corrupt is replaced by an empty one.
     pub(super) fn open(folder: Arc<Folder>) -> Result<(Log, BTreeMap<LogKey, Bytes>)> {
-        let opened = match read(&folder.log()) {
+        let opened = match Log::read(&folder) {
             Err(error) if is_corruption(&error) => {
                 tracing::warn!(%error, "cannot read the log");
                 folder.set_log_aside()?;
-                read(&folder.log())
+                Log::read(&folder)
             }
             other => other,
         };
-        let (database, entries, contents) =
+        let (mut log, contents) =
             opened.with_context(|| format!("cannot open {}", folder.log().display()))?;
         sync_dir(&folder.path)?;
-        let has_ballast = folder.path.join("ballast").exists();
-        let mut log = Log { database, entries, has_ballast, folder };
         log.make_room(0);
         Ok((log, contents))
+    }
+
+    fn read(folder: &Arc<Folder>) -> fjall::Result<(Log, BTreeMap<LogKey, Bytes>)> {
+        let (database, entries, mut contents) = read_store(&folder.log())?;
+        let writes = contents.remove(&WRITES).map_or(Ok(0), |it| borsh::from_slice(&it))?;
+        let tally = Tally::open(&folder.log().join("tally"))?;
+        if writes < tally.writes() {
+            let why = format!("it has only {writes} of the {} writes synced", tally.writes());
+            return Err(io::Error::new(io::ErrorKind::InvalidData, why).into());
+        }
+        let has_ballast = folder.path.join("ballast").exists();
+        Ok((
+            Log { database, entries, writes, tally, has_ballast, folder: folder.clone() },
+            contents,
+        ))
     }
 
     /// Applies all of `changes` or none, and returns once they are durable.
@@ -61,7 +79,11 @@ impl Log {
                 None => batch.remove(&self.entries, key.to_be_bytes()),
             }
         }
-        batch.commit().map_err(|error| DiskError::Failed(error.to_string()))
+        self.writes += 1;
+        batch.insert(&self.entries, WRITES.0.to_be_bytes(), self.writes.to_le_bytes());
+        batch.commit().map_err(|error| DiskError::Failed(error.to_string()))?;
+        self.tally.note(self.writes);
+        Ok(())
     }
 
     /// Whether `bytes` will fit, after dropping or restoring the ballast as the free space allows.
@@ -81,7 +103,7 @@ impl Log {
     }
 }
 
-fn read(path: &Path) -> fjall::Result<(Database, Keyspace, BTreeMap<LogKey, Bytes>)> {
+fn read_store(path: &Path) -> fjall::Result<(Database, Keyspace, BTreeMap<LogKey, Bytes>)> {
     // The log is read only here and stays small, so it needs no cache to speak of.
     let database = Database::builder(path).worker_threads(1).cache_size(1 << 20).open()?;
     let options = || KeyspaceCreateOptions::default().max_memtable_size(8 << 20);

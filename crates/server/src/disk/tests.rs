@@ -165,3 +165,22 @@ fn a_folder_that_is_in_use_or_is_anothers_is_refused() {
     fs::write(dir.path().join("owner"), sealed).unwrap();
     assert!(refusal(owner()).contains("format 99, not format 1; run the build that wrote it"));
 }
+
+#[test]
+fn damage_in_the_middle_of_the_log_never_passes_for_a_torn_tail() {
+    for place in (0..120).step_by(5) {
+        let dir = TempDir::new().unwrap();
+        let real = open(&dir);
+        let entry = |key: u64| (LogKey(key), Some(vec![7; 20].into()));
+        (0..4).for_each(|key| _ = real.apply(DiskRequest::WriteLog(vec![entry(key)])));
+        drop(real);
+        let is_journal = |path: &PathBuf| path.extension().is_some_and(|it| it == "jnl");
+        let journal = files(dir.path()).into_iter().find(is_journal).unwrap();
+        let mut bytes = fs::read(&journal).unwrap();
+        bytes.truncate(4096);
+        bytes[150 + place] ^= 0x10;
+        fs::write(journal, bytes).unwrap();
+        let found = open(&dir).stored.log.len();
+        assert!(found == 0 || found == 4, "{found} of 4 writes after damage at {place}");
+    }
+}
