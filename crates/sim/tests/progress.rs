@@ -4,13 +4,15 @@ use tidewater_dataflow::Pacing;
 use tidewater_sim::progress::{Bug, OVERLAPPING, Size, Traffic, run_seed};
 use tidewater_sim::{Failure, run_seeds};
 
+const SEEDS: u64 = 500;
+
 fn failures(seeds: u64, bug: Option<Bug>) -> Vec<Failure> {
     run_seeds(0..seeds, |seed| run_seed(seed, None, bug).map(drop))
 }
 
 #[test]
 fn frontiers_are_never_early_backwards_or_stuck() {
-    assert_eq!(failures(500, None), []);
+    assert_eq!(failures(SEEDS, None), []);
 }
 
 #[test]
@@ -38,8 +40,10 @@ fn every_planted_bug_is_caught_for_the_harm_that_it_does() {
         };
         let caught = |seed| run_seed(seed, None, Some(bug)).is_err_and(|why| why.starts_with(harm));
         let caught = |seed| std::panic::catch_unwind(|| caught(seed)).unwrap_or(false);
-        // The subtlest show in about 3% of seeds, and any change to the engine deals them afresh.
-        assert!((0..1000).any(caught), "no seed found `{name}` to be {harm}");
+        // One seed in a hundred must show it. Any change to the engine deals the seeds afresh, so
+        // that is judged over a thousand. And the run that looks for real bugs must be among them.
+        let finds: Vec<u64> = (0..1000).filter(|&seed| caught(seed)).take(10).collect();
+        assert!(finds.len() == 10 && finds[0] < SEEDS, "`{name}` was {harm} only in {finds:?}");
     }
 }
 
