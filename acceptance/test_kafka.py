@@ -1,5 +1,6 @@
 """`tidewater kafka` between a real broker and real nodes."""
 
+import contextlib
 import json
 import random
 import socket
@@ -77,7 +78,7 @@ class Topic:
 
 @pytest.fixture
 def topic(broker, request):
-    topic = Topic(broker, request.node.name)
+    topic = Topic(broker, request.node.name.replace("[", "-").rstrip("]"))
     yield topic
     for connector in topic.connectors:
         connector.kill()
@@ -185,3 +186,23 @@ def test_progress_with_one_cluster_is_not_taken_for_another(start_cluster, topic
     connector = topic.connect(start_cluster(), stderr=subprocess.PIPE, text=True)
     assert "--name" in connector.communicate()[1]
     assert connector.returncode == 1
+
+
+@pytest.mark.parametrize("links", [10, 100_000])
+def test_nothing_of_an_aborted_transaction_is_applied(start_cluster, topic, links):
+    cluster = start_cluster()
+    writer = kafka.KafkaProducer(bootstrap_servers=topic.broker, transactional_id=topic.name)
+    writer.init_transactions()
+    writer.begin_transaction()
+    for value in star(1, links):
+        writer.send(topic.name, value, partition=0)
+    writer.flush()
+    writer.abort_transaction()
+    writer.close()
+
+    connector = topic.connect(cluster, stderr=subprocess.PIPE, text=True)
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        connector.wait(30)
+    cluster.client().close(0)
+    assert cluster.client().wait_for(0).changes == 0
+    assert connector.returncode == 1 and "transactional" in connector.stderr.read()

@@ -1,5 +1,6 @@
 //! The few things that the connector asks of Kafka.
 
+use std::cell::Cell;
 use std::ops::Range;
 use std::time::{Duration, SystemTime};
 
@@ -19,7 +20,11 @@ const FETCH_BYTES: i32 = 1 << 20;
 pub struct Brokers(Client);
 
 /// One partition of a topic. Its calls wait out a broker that is down.
-pub struct Partition(PartitionClient);
+pub struct Partition {
+    client: PartitionClient,
+    /// How far [`Partition::fetch_new`] has read ahead.
+    gapless_until: Cell<i64>,
+}
 
 impl Brokers {
     pub async fn connect(addresses: Vec<String>) -> Result<Self> {
@@ -39,9 +44,8 @@ impl Brokers {
     }
 
     pub async fn partition(&self, topic: &str, index: usize) -> Result<Partition> {
-        Ok(Partition(
-            self.0.partition_client(topic, index as i32, UnknownTopicHandling::Retry).await?,
-        ))
+        let client = self.0.partition_client(topic, index as i32, UnknownTopicHandling::Retry);
+        Ok(Partition { client: client.await?, gapless_until: Cell::new(0) })
     }
 
     /// The first partition of a topic that the connector writes, which is made if need be.
@@ -59,27 +63,56 @@ impl Brokers {
 
 impl Partition {
     pub fn name(&self) -> String {
-        format!("`{}` partition {}", self.0.topic(), self.0.partition())
+        format!("`{}` partition {}", self.client.topic(), self.client.partition())
     }
 
     /// The offsets of the records that Kafka still holds.
     pub async fn offsets(&self) -> Result<Range<i64>> {
-        Ok(self.0.get_offset(OffsetAt::Earliest).await?
-            ..self.0.get_offset(OffsetAt::Latest).await?)
+        Ok(self.client.get_offset(OffsetAt::Earliest).await?
+            ..self.client.get_offset(OffsetAt::Latest).await?)
     }
 
     /// Consecutive records from `offset`, or none if there are none yet.
     pub async fn fetch(&self, offset: i64) -> Result<Vec<RecordAndOffset>> {
-        let fetched = self.0.fetch_records(offset, 1..FETCH_BYTES, 0).await;
-        let (records, _) =
-            fetched.with_context(|| format!("cannot read {} at {offset}", self.name()))?;
+        Ok(self.fetch_with_end(offset).await?.0)
+    }
+
+    /// Like [`fetch`](Self::fetch), but fails rather than return a record of a transaction.
+    ///
+    /// Such a record looks like any other, even if it was aborted. But Kafka shows it only once
+    /// the transaction's marker is in the log, and a marker reads as a gap. So this reads on to
+    /// the log's end before it trusts what it has fetched.
+    pub async fn fetch_new(&self, offset: i64) -> Result<Vec<RecordAndOffset>> {
+        let records = self.fetch(offset).await?;
+        if let Some(last) = records.last() {
+            let mut next = self.gapless_until.get().max(last.offset + 1);
+            // The end must come from a later fetch: a broker notes it before it reads.
+            let (more, end) = self.fetch_with_end(next).await?;
+            next += more.len() as i64;
+            while next < end {
+                next += self.fetch(next).await?.len() as i64;
+            }
+            self.gapless_until.set(next);
+        }
+        Ok(records)
+    }
+
+    async fn fetch_with_end(&self, offset: i64) -> Result<(Vec<RecordAndOffset>, i64)> {
+        let (records, end) = match self.client.fetch_records(offset, 1..FETCH_BYTES, 0).await {
+            // The library cannot decode the markers that newer brokers write.
+            Err(error @ Error::Request(_)) => Err(error).with_context(|| {
+                format!("cannot decode {} at {offset}; is the topic transactional?", self.name())
+            }),
+            other => other.with_context(|| format!("cannot read {} at {offset}", self.name())),
+        }?;
         // With gaps, the same offsets might read differently later, or hold an aborted transaction.
+        let is_gapless = records.iter().zip(offset..).all(|(it, expected)| it.offset == expected);
         ensure!(
-            records.iter().zip(offset..).all(|(record, expected)| record.offset == expected),
+            is_gapless && (!records.is_empty() || end <= offset),
             "{} skips offsets after {offset}; compacted and transactional topics cannot be read",
             self.name()
         );
-        Ok(records)
+        Ok((records, end))
     }
 
     /// The value of the record at `offset`.
@@ -94,7 +127,7 @@ impl Partition {
     pub async fn append(&self, key: String, value: Vec<u8>) -> Result<i64> {
         let (key, value) = (Some(key.into_bytes()), Some(value));
         let record = Record { key, value, headers: [].into(), timestamp: SystemTime::now().into() };
-        let offsets = self.0.produce(vec![record], Compression::NoCompression).await;
+        let offsets = self.client.produce(vec![record], Compression::NoCompression).await;
         Ok(offsets.with_context(|| format!("cannot write to {}", self.name()))?[0])
     }
 }

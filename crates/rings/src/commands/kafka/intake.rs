@@ -72,7 +72,7 @@ impl<'a> Intake<'a> {
                 refreshed = Instant::now();
             }
             let fetches =
-                self.partitions.iter().zip(&self.unread).map(|(it, &from)| it.fetch(from));
+                self.partitions.iter().zip(&self.unread).map(|(it, &from)| it.fetch_new(from));
             let records = try_join_all(fetches).await?;
             if !refresh && records.iter().all(Vec::is_empty) {
                 sleep(IDLE_PAUSE).await;
