@@ -18,6 +18,7 @@ use crate::security::Role;
 const PUBLIC: [&str; 4] = ["/", "/healthz", "/readyz", "/openapi.json"];
 const WRITES: [&str; 2] =
     ["/v1/inputs/{input}/batches/{producer}/{sequence}", "/v1/epochs/{epoch}/close"];
+const CLUSTER_HEADER: &str = "tidewater-cluster";
 const LINGER: Duration = Duration::from_secs(5);
 
 pub(super) async fn guard(State(api): State<Arc<Api>>, request: Request, next: Next) -> Response {
@@ -25,7 +26,9 @@ pub(super) async fn guard(State(api): State<Arc<Api>>, request: Request, next: N
     let route = route.as_ref().map_or("other", MatchedPath::as_str);
     let method = request.method().clone();
     let (head, body) = request.into_parts();
-    let mut response = match authorize(&api, &method, route, &head.headers) {
+    let admitted = authorize(&api, &method, route, &head.headers)
+        .and_then(|()| check_cluster(&api, &method, &head.headers));
+    let mut response = match admitted {
         Ok(()) => next.run(Request::from_parts(head, lingering(body))).await,
         Err(problem) => {
             drop(lingering(body));
@@ -40,10 +43,25 @@ pub(super) async fn guard(State(api): State<Arc<Api>>, request: Request, next: N
         response = problem.with_outcome(Outcome::Refused).into_response();
     }
     if let Some(cluster) = HeaderValue::try_from(api.cluster()).ok().filter(|it| !it.is_empty()) {
-        response.headers_mut().insert("tidewater-cluster", cluster);
+        response.headers_mut().insert(CLUSTER_HEADER, cluster);
     }
     api.metrics.replied(route, response.status().as_u16());
     response
+}
+
+/// A write that was meant for the cluster that this one has replaced must not land in this one.
+/// The reply's header would tell the client, but only once the harm was done.
+fn check_cluster(api: &Api, method: &Method, headers: &HeaderMap) -> Result<(), Problem> {
+    let Some(meant) = headers.get(CLUSTER_HEADER).filter(|_| !method.is_safe()) else {
+        return Ok(());
+    };
+    match api.cluster() {
+        ours if ours.is_empty() => Err(Problem::unavailable("this node has not joined a cluster")),
+        ours if meant == &ours => Ok(()),
+        ours => Err(Problem::conflict(format!(
+            "this is cluster {ours}, which knows nothing of what was sent before; start again"
+        ))),
+    }
 }
 
 fn authorize(api: &Api, method: &Method, route: &str, headers: &HeaderMap) -> Result<(), Problem> {
