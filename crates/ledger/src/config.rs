@@ -28,7 +28,8 @@ pub struct Config {
     pub election_timeout: Duration,
     /// How long each stage of a request may take: storing fragments, then committing.
     pub request_timeout: Duration,
-    /// How much unacknowledged input this node holds before it refuses more.
+    /// How much unacknowledged input this node holds before it refuses more, and likewise how much
+    /// may wait for its disk.
     pub max_pending_bytes: usize,
     /// The fewest log entries between two snapshots.
     pub snapshot_every: u64,

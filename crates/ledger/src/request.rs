@@ -123,6 +123,9 @@ pub enum Failure {
     /// The batch's id is too old to tell whether it was applied.
     #[error("this batch id is older than the ids that are remembered, and will not be applied now")]
     Forgotten,
+    /// Producers are remembered for good, so that no id is ever applied twice.
+    #[error("the cluster knows as many producers as it can; reuse the name of one of them")]
+    TooManyProducers,
     /// The vote does not fit the others for its epoch.
     #[error("this epoch closes in {of} parts, numbered from 0; give every producer the same count")]
     PartsDisagree {

@@ -66,7 +66,8 @@ pub(crate) struct Identity {
 }
 
 impl Identity {
-    pub fn blank(config: &Config, token: u64) -> Self {
+    /// For a folder with no usable log. Any fragments in it show that it once had one.
+    pub fn blank(config: &Config, token: u64, has_fragments: bool) -> Self {
         Self {
             format: FORMAT,
             node: config.node,
@@ -74,7 +75,7 @@ impl Identity {
             fingerprint: config.fingerprint,
             token,
             founding: None,
-            is_lost: false,
+            is_lost: has_fragments,
             incarnation: None,
             starts: Vec::new(),
         }

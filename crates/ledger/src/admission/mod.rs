@@ -45,6 +45,9 @@ const WAIT_FOR_DISK: u32 = 3;
 /// How many nodes one that belongs to no cluster calls at a time. Each answer names every folder.
 const MAX_BLANK_CALLS: usize = 8;
 
+/// A new cluster would sweep those fragments away.
+const NO_LOG_LEFT: &str = "no node has a usable log, but some hold the data of an earlier cluster; \
+                           restore the logs, or empty every folder to start afresh";
 const DISMISSED: &str = "this node has been removed from the cluster; its folder can be deleted";
 
 /// The parts of the ledger that admission works with.
@@ -67,6 +70,8 @@ pub(crate) struct Admission {
     fresh_id: ClusterId,
     /// The tokens of nodes that belong to no cluster.
     blank: BTreeMap<NodeId, u64>,
+    /// Those of them whose folders hold fragments of some cluster.
+    bereft: BTreeSet<NodeId>,
     strangers: BTreeSet<NodeId>,
     /// Those that answered with a lost disk. Two such would call each other back for ever.
     abstainers: BTreeSet<NodeId>,
@@ -108,6 +113,7 @@ impl Admission {
             },
             fresh_id: ClusterId(rng.r#gen()),
             blank: BTreeMap::new(),
+            bereft: BTreeSet::new(),
             strangers: BTreeSet::new(),
             abstainers: BTreeSet::new(),
             membership: Membership::of_founders(config.founders),
@@ -218,7 +224,8 @@ impl Admission {
             token: self.identity.token,
             founding: caller_is_blank.then(|| self.identity.founding.clone()).flatten(),
             membership: context.state.membership().clone(),
-            abstains: self.abstains(),
+            abstains: self.abstains()
+                || (self.identity.is_lost && self.identity.founding.is_none()),
             term: context.consensus.term(),
             last: context.consensus.last(),
             callers_start: context.state.start_of(to),
@@ -238,6 +245,7 @@ impl Admission {
         match (self.identity.cluster(), theirs) {
             (None, None) if is_configured_alike => {
                 self.blank.insert(from, answer.token);
+                self.bereft.extend(answer.abstains.then_some(from));
             }
             (None, Some(_)) if is_configured_alike => {
                 self.learn_membership(&answer.membership);
@@ -365,6 +373,9 @@ impl Admission {
             && nodes == founders
             && self.blank.keys().map(|it| it.0).eq(1..founders)
         {
+            if self.identity.is_lost || !self.bereft.is_empty() {
+                return context.out.stop(NO_LOG_LEFT);
+            }
             let folders = [self.identity.token].into_iter().chain(self.blank.values().copied());
             self.join(Founding { cluster: self.fresh_id, folders: folders.collect() }, context);
         }

@@ -36,6 +36,8 @@ pub(super) struct Shelf {
     doomed: BTreeSet<BlobId>,
     jobs: BTreeMap<BlobId, Job>,
     requests: BTreeMap<DiskId, Vec<BlobId>>,
+    /// The bytes of the fragments that are waiting to be written.
+    unwritten_bytes: usize,
     swept_at: u64,
     pub repaired: u64,
 }
@@ -126,14 +128,21 @@ impl Shelf {
                 confirm(blob, context);
                 false
             }
+            _ if self.is_swamped(context) => false,
             Some(false) => true,
             // Writing over a fragment that the ledger counts on could tear it.
             None => !self.held.contains(&blob) || self.missing.contains(&blob),
         }
     }
 
+    /// Writers do not wait for a slow disk, so only this bounds its queue. What is turned away is
+    /// offered again if it is needed, and otherwise rebuilt later.
+    fn is_swamped(&self, context: &Context) -> bool {
+        self.unwritten_bytes >= context.config.max_pending_bytes
+    }
+
     pub fn put_rebuilt(&mut self, blob: BlobId, fragment: Bytes, context: &mut Context) {
-        if self.missing.contains(&blob) && !self.is_busy_with(blob) {
+        if self.missing.contains(&blob) && !self.is_busy_with(blob) && !self.is_swamped(context) {
             self.put(blob, fragment, Urgency::Bulk, true, context);
         }
     }
@@ -148,17 +157,20 @@ impl Shelf {
     ) {
         let request = DiskRequest::PutFragment { blob, bytes: fragment.clone(), urgency };
         self.requests.insert(context.out.disk(request), vec![blob]);
+        self.unwritten_bytes += fragment.len();
         self.jobs.insert(blob, Job::Put { fragment, is_repair });
     }
 
     pub fn fetch(&mut self, from: NodeId, blob: BlobId, urgency: Urgency, context: &mut Context) {
-        let is_sound = self.held.contains(&blob) && !self.missing.contains(&blob);
+        // Even one that once failed to read is tried: the fault may have passed, it may be the last
+        // copy, and the reader checks what it gets.
+        let is_held = self.held.contains(&blob);
         let fragment = match self.jobs.get_mut(&blob) {
             Some(Job::Get { readers, .. }) => {
                 readers.insert(from, urgency);
                 return;
             }
-            None if is_sound => return self.get(blob, [(from, urgency)].into(), context),
+            None if is_held => return self.get(blob, [(from, urgency)].into(), context),
             Some(Job::Put { fragment, .. }) => Some(fragment.clone()),
             Some(Job::Delete) | None => None,
         };
@@ -183,7 +195,10 @@ impl Shelf {
     pub fn disk_done(&mut self, id: DiskId, result: &DiskResult, context: &mut Context) {
         for blob in self.requests.remove(&id).unwrap_or_default() {
             match self.jobs.remove(&blob).expect("each request has its job") {
-                Job::Put { is_repair, .. } => self.was_put(blob, is_repair, result, context),
+                Job::Put { fragment, is_repair } => {
+                    self.unwritten_bytes -= fragment.len();
+                    self.was_put(blob, is_repair, result, context);
+                }
                 Job::Get { readers, is_scrub } => {
                     let fragment = result.clone().unwrap_or(None);
                     for (reader, urgency) in readers {

@@ -59,14 +59,17 @@ impl Ledger {
         let mut writer = LogWriter::default();
         let identity: Option<Identity> = load(&stored.log, LogKey::IDENTITY).unwrap_or(None);
         identity.iter().try_for_each(|identity| identity.check(&config))?;
+        let has_fragments = !stored.fragments.is_empty();
         let (identity, (log, state)) = match (identity, restore(&config, &stored.log)) {
             (Some(identity), Ok(restored)) => (identity, restored),
-            _ if config.nodes == 1 && !stored.log.is_empty() => return Err(StartError::Corrupt),
+            _ if config.nodes == 1 && (has_fragments || !stored.log.is_empty()) => {
+                return Err(StartError::Corrupt);
+            }
             // No part of a damaged log can be trusted, so it is treated as a lost disk.
             _ => {
                 stored.log.keys().for_each(|&key| writer.delete(key));
                 let nothing = (Log::empty(config.node), State::new(config.founders));
-                (Identity::blank(&config, rng.r#gen()), nothing)
+                (Identity::blank(&config, rng.r#gen(), has_fragments), nothing)
             }
         };
         Ok(Self {

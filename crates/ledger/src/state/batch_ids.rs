@@ -40,7 +40,7 @@ impl BatchIds {
     /// Makes room for `id` within `limit`, by forgetting closed epochs early if need be.
     pub fn make_room(&mut self, id: BatchId, limit: u64, open: Epoch) -> Result<(), Failure> {
         if self.producers.len() as u64 >= limit && !self.producers.contains_key(&id.producer) {
-            return Err(Failure::Overloaded);
+            return Err(Failure::TooManyProducers);
         }
         while self.remembered >= limit {
             if !self.forget_oldest_before(open) {

@@ -50,9 +50,11 @@ impl State {
     fn target_of(&self, resize: &Resize) -> Result<NodeSet, Objection> {
         let membership = &self.membership;
         let mut target: BTreeSet<_> = membership.target().iter().collect();
+        // Every blob is coded for all the ids so far, so a gap would be paid for ever after.
+        let limit = MAX_NODES.min(membership.ids() + resize.add.len() as u32);
         for (node, address) in &resize.add {
             let is_elsewhere = self.address(*node).is_some_and(|known| known != address);
-            if node.0 >= MAX_NODES || membership.has_left(*node) || is_elsewhere {
+            if node.0 >= limit || membership.has_left(*node) || is_elsewhere {
                 return Err(Objection::IdTaken(*node));
             }
             target.insert(*node);

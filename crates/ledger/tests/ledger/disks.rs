@@ -199,3 +199,45 @@ fn a_folder_that_belongs_elsewhere_stops_the_node() {
     assert!(world.machines[0].stopped.as_ref().unwrap().contains("another cluster"));
     assert_eq!(world.submit(1, batch(1, None)), acknowledged(0));
 }
+
+#[test]
+fn fragments_that_could_not_be_read_for_a_moment_are_not_given_up() {
+    for nodes in [1, 3] {
+        let mut world = World::new(nodes);
+        world.submit(0, batch(1, None)).unwrap();
+        // A restart forgets the copy in memory.
+        world.start(0);
+        world.settle();
+        world.machines.iter_mut().for_each(|machine| machine.reads_fail = true);
+        world.run_for(seconds(1));
+        world.machines.iter_mut().for_each(|machine| machine.reads_fail = false);
+        assert_eq!(world.read_everything(0), [(1, 0)].into());
+        world.run_until("repair", |world| world.ledger(0).statistics().missing_fragments == 0);
+    }
+}
+
+#[test]
+fn a_disk_that_falls_behind_does_not_fill_its_nodes_memory() {
+    let mut world = World::with(3, 0, |config| config.max_pending_bytes = 10_000);
+    world.machines[2].hung_with = Some(Vec::new());
+    (0..300).for_each(|it| assert_eq!(world.submit(0, batch(it, None)), acknowledged(0)));
+    world.run_for(seconds(60));
+    let queued: usize = world.machines[2].hung_with.iter().flatten().map(|it| it.len()).sum();
+    assert!(queued < 12_000, "{queued} bytes wait for the disk");
+}
+
+#[test]
+fn no_new_cluster_forms_over_the_fragments_of_an_old_one() {
+    for damaged in 0..3 {
+        let mut world = World::new(3);
+        world.submit(0, batch(1, None)).unwrap();
+        world.run_for(seconds(1));
+        let fragments = world.machines[damaged].disk.fragments.clone();
+        (0..3).for_each(|node| world.replace_disk(node, MemoryDisk::default()));
+        world.machines[damaged].disk.fragments = fragments.clone();
+        (0..3).for_each(|node| world.start(node));
+        world.run_for(seconds(120));
+        assert_eq!(world.machines[damaged].disk.fragments, fragments);
+        assert!(world.machines[0].stopped.as_ref().unwrap().contains("empty every folder"));
+    }
+}

@@ -145,3 +145,11 @@ fn founders_that_know_of_later_nodes_never_form_a_second_cluster() {
     }
     assert_eq!(ledger.standing(), Standing::Forming);
 }
+
+#[test]
+fn an_id_cannot_be_skipped_because_every_blob_is_coded_for_all_ids_ever_given() {
+    let mut world = World::new(3);
+    let resize = Resize { add: vec![(NodeId(1000), "there".into())], remove: Vec::new() };
+    let answer = world.call(0, |ledger, now| ledger.resize(resize, now));
+    assert_eq!(answer, Err(Failure::Resize(Objection::IdTaken(NodeId(1000)))));
+}

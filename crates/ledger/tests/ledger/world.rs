@@ -55,6 +55,9 @@ pub struct Machine {
     pub disk: MemoryDisk,
     pub fragments_fail: Option<DiskError>,
     pub log_fails: Option<DiskError>,
+    pub reads_fail: bool,
+    /// If present, the fragments that a hung disk has been given and will never write.
+    pub hung_with: Option<Vec<Bytes>>,
     pub stopped: Option<String>,
     pub paused_until: Duration,
     pub packets_sent: u64,
@@ -269,6 +272,16 @@ impl World {
             }
             Event::Packet(from, bytes) | Event::Message(from, bytes) => {
                 ledger.receive(from, borsh::from_slice(&bytes).unwrap(), now);
+            }
+            Event::Disk(_, _, DiskRequest::PutFragment { bytes, .. })
+                if machine.hung_with.is_some() =>
+            {
+                machine.hung_with.get_or_insert_default().push(bytes);
+            }
+            Event::Disk(run, id, DiskRequest::GetFragment { .. })
+                if run == machine.run && machine.reads_fail =>
+            {
+                ledger.disk_done(id, Ok(None), now);
             }
             Event::Disk(run, id, request) if run == machine.run => {
                 let failure = match request {

@@ -5,6 +5,7 @@ use std::net::TcpListener;
 use std::path::Path;
 use std::process::{Command, Stdio};
 
+use tidewater::client::Client;
 use tidewater_workload::Change;
 
 use crate::cluster::{self, PROGRAM, block_on, csv};
@@ -66,4 +67,33 @@ fn a_folder_of_another_node_or_cluster_stops_the_node_and_is_left_as_it_was() {
     (0..2).for_each(|node| ours.start(node).unwrap());
     block_on(client.close(0)).unwrap();
     Witness::new(&client).check_epoch(&changes);
+}
+
+#[test]
+fn a_lone_node_whose_log_is_damaged_stops_rather_than_start_a_new_cluster() {
+    let (mut cluster, client) = cluster::start(1);
+    let changes = [Change { from: 1, to: 2, delta: 1 }];
+    block_on(client.producer("links", "p").send(0, None, &csv(&changes))).unwrap();
+    cluster.kill(0);
+    let (config, data) = (cluster.dir().join("cluster.toml"), cluster.data_dir(0));
+    fs::remove_dir_all(data.join("tidewater-log")).unwrap();
+    assert_stops(&config, 0, &data, "the only copy");
+}
+
+#[test]
+fn a_cluster_takes_no_write_that_was_meant_for_the_one_that_it_replaced() {
+    let (mut cluster, client) = cluster::start(1);
+    block_on(client.status()).unwrap();
+    cluster.kill(0);
+    fs::remove_dir_all(cluster.data_dir(0)).unwrap();
+    cluster.start(0).unwrap();
+    let newcomer = Client::new(cluster.addresses()).unwrap();
+    block_on(newcomer.status()).unwrap();
+
+    let batch = csv(&[Change { from: 1, to: 2, delta: 1 }]);
+    block_on(client.producer("links", "p").send(0, None, &batch)).unwrap_err();
+    block_on(client.close(0)).unwrap_err();
+    assert_eq!(block_on(newcomer.status()).unwrap().open_epoch, 0);
+    block_on(newcomer.close(0)).unwrap();
+    Witness::new(&newcomer).check_epoch(&[]);
 }

@@ -167,7 +167,9 @@ impl From<Failure> for Problem {
             Failure::Ledger(Ledger::EpochClosed { .. }) => Code::EpochClosed,
             Failure::Ledger(Ledger::EpochNotOpen { .. }) => Code::EpochAhead,
             Failure::Ledger(Ledger::DifferentContents) => Code::BatchConflict,
-            Failure::Ledger(Ledger::PartsDisagree { .. } | Ledger::Resize(_)) => Code::Conflict,
+            Failure::Ledger(
+                Ledger::PartsDisagree { .. } | Ledger::Resize(_) | Ledger::TooManyProducers,
+            ) => Code::Conflict,
             Failure::Ledger(Ledger::Forgotten) => Code::Gone,
             Failure::NotAnnounced(_) => Code::NotFound,
             Failure::Job(_) => Code::Internal,
