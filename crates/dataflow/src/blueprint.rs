@@ -1,19 +1,18 @@
 //! Everything that building a dataflow for one worker leaves behind.
 
-use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::io;
-use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
-use tidewater_progress::{Epoch, Graph, Location, StuckCycle, WorkerId};
+use tidewater_progress::{Epoch, Graph, Location, StuckCycle, WatchId, WorkerId};
 
+use crate::capability::Holder;
 use crate::channel::Arrivals;
+use crate::port::SharedFrontier;
 use crate::state::Saveable;
 use crate::step_log::SharedLog;
-use crate::worker::{Operator, Watcher};
-use crate::{Router, Scope};
+use crate::{Router, Step};
 
 /// Why a dataflow cannot run.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -35,6 +34,20 @@ pub enum BuildError {
 /// Answers an encoded question, as of an epoch.
 pub(crate) type Answerer = Box<dyn Fn(Epoch, &[u8]) -> io::Result<Vec<u8>> + Send + Sync>;
 
+type Logic = Box<dyn FnMut(&mut Step) + Send>;
+
+pub(crate) struct Operator {
+    pub holder: Arc<Holder>,
+    pub logic: Option<Logic>,
+}
+
+/// An operator's input whose frontier is kept up to date.
+pub(crate) struct Watcher {
+    pub watch: WatchId,
+    pub operator: usize,
+    pub frontier: SharedFrontier,
+}
+
 /// A way into the dataflow from outside: where its capabilities are held, and the channel it feeds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Door {
@@ -48,8 +61,8 @@ pub(crate) struct Door {
 pub(crate) struct Shape {
     pub graph: Graph,
     pub inputs: BTreeMap<String, Door>,
-    /// The doors behind [`Scope::epochs`].
-    pub clocks: Vec<Door>,
+    /// The doors behind [`Scope::epochs`](crate::Scope::epochs). The first is the engine's own.
+    pub epoch_doors: Vec<Door>,
 }
 
 /// The parts of a worker that other threads may use while it runs.
@@ -81,17 +94,11 @@ pub(crate) struct Blueprint {
 }
 
 impl Blueprint {
-    pub fn draw(
-        dataflow: &dyn Fn(&Scope),
-        worker: WorkerId,
-        surroundings: &Surroundings,
-    ) -> Result<Self, BuildError> {
-        let shared = Rc::new(RefCell::new(Self::blank(worker, surroundings)));
-        dataflow(&Scope::top(shared.clone()));
-        let mut drawn = shared.replace(Self::blank(worker, surroundings));
-        let unbuilt = drawn.operators.iter().find(|operator| operator.logic.is_none());
+    /// Refuses a finished blueprint that has a mistake in it.
+    pub fn checked(mut self) -> Result<Self, BuildError> {
+        let unbuilt = self.operators.iter().find(|operator| operator.logic.is_none());
         let unbuilt = unbuilt.map(|operator| BuildError::Unbuilt(operator.holder.name.clone()));
-        drawn.mistake.take().or(unbuilt).map_or(Ok(drawn), Err)
+        self.mistake.take().or(unbuilt).map_or(Ok(self), Err)
     }
 
     /// Notes a mistake if `name` was already `taken`.
@@ -101,7 +108,7 @@ impl Blueprint {
         }
     }
 
-    fn blank(worker: WorkerId, surroundings: &Surroundings) -> Self {
+    pub fn blank(worker: WorkerId, surroundings: &Surroundings) -> Self {
         Self {
             worker,
             surroundings: surroundings.clone(),

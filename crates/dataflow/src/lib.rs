@@ -31,39 +31,52 @@
 //!   complete, saving that state saves the whole computation, loops included.
 //!
 //! Nothing here has a socket, a disk, a clock or a thread. An [`Engine`] is driven from outside.
+//!
+//! A good order to read in: `scope`, `builder`, `port` and `capability` for how a dataflow is
+//! described; `worker` for one step; `parcel` and `scratch` for how records travel; then `engine`.
 
 mod blueprint;
+mod builder;
 mod capability;
 mod channel;
 mod engine;
 mod hash;
-mod operator;
 mod operators;
 mod parcel;
 mod port;
+mod record;
 mod rehearsal;
+mod routes;
 mod scope;
+mod scratch;
+mod setup;
 mod state;
+mod step;
 mod step_log;
 mod sums;
+mod view;
 mod worker;
 
 use std::sync::Arc;
 
 pub use blueprint::BuildError;
 pub use borsh::{self, BorshDeserialize, BorshSerialize};
+pub use builder::{OperatorBuilder, Watch};
 pub use capability::Capability;
 pub use engine::{
-    AskError, Engine, Flush, Holdup, Milestone, Pacing, RestoreError, Saved, Scratch, Setup,
-    Traffic, Wake, Wire,
+    AskError, Engine, Flush, Holdup, Milestone, Pacing, RestoreError, Saved, Traffic, Wake, Wire,
 };
 pub use hash::{Router, SecretHasher};
-pub use operator::{OperatorBuilder, Step, Watch};
 pub use operators::{FEED, FEED_EPOCHS, Feedback, Waiting, digest_of_change};
 pub use port::{Input, Output};
+pub(crate) use record::encode;
+pub use record::{Record, encode_batch};
 pub use rehearsal::Rehearsal;
 pub use scope::{Scope, Stream};
+pub use scratch::Scratch;
+pub use setup::Setup;
 pub use state::{Keyed, State};
+pub use step::Step;
 pub use sums::Sums;
 pub use tidewater_progress::{
     Antichain, Completion, Epoch, Generation, Holds, Seat, Time, WorkerId,
@@ -71,21 +84,3 @@ pub use tidewater_progress::{
 
 /// A description of a dataflow. It is called once for each worker, and must build the same graph.
 pub type Dataflow = Arc<dyn Fn(&Scope) + Send + Sync>;
-
-/// Anything that can cross between workers or be saved: derive `Clone` and the two borsh traits.
-pub trait Record: BorshSerialize + BorshDeserialize + Clone + Send + 'static {}
-
-impl<T: BorshSerialize + BorshDeserialize + Clone + Send + 'static> Record for T {}
-
-/// Appends `value` to `bytes`.
-#[inline]
-pub(crate) fn encode(value: &impl BorshSerialize, bytes: &mut Vec<u8>) {
-    value.serialize(bytes).expect("a record must be serialisable: NaN, for one, is not");
-}
-
-/// Records end to end, as [`Engine::feed`] takes them.
-pub fn encode_batch<T: Record>(records: &[T]) -> bytes::Bytes {
-    let mut batch = Vec::with_capacity(size_of_val(records));
-    records.iter().for_each(|record| encode(record, &mut batch));
-    batch.into()
-}

@@ -9,10 +9,10 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tidewater_progress::{Epoch, Graph, Holds, Location, ScopeId, WorkerId};
 
-use crate::blueprint::Blueprint;
+use crate::blueprint::{Blueprint, Surroundings};
 use crate::channel::Channel;
 use crate::port::Consumers;
-use crate::{Record, Router, SecretHasher, State};
+use crate::{BuildError, Record, Router, SecretHasher, State};
 
 /// The top level of a dataflow, or a loop within it, as one worker builds it.
 #[derive(Clone)]
@@ -30,8 +30,15 @@ pub struct Stream<T> {
 }
 
 impl Scope {
-    pub(crate) fn top(blueprint: Rc<RefCell<Blueprint>>) -> Self {
-        Self { blueprint, id: Graph::TOP }
+    /// Calls `dataflow` for one worker, and returns what it built.
+    pub(crate) fn draw(
+        dataflow: &dyn Fn(&Scope),
+        worker: WorkerId,
+        surroundings: &Surroundings,
+    ) -> Result<Blueprint, BuildError> {
+        let blueprint = Rc::new(RefCell::new(Blueprint::blank(worker, surroundings)));
+        dataflow(&Self { blueprint: blueprint.clone(), id: Graph::TOP });
+        blueprint.replace(Blueprint::blank(worker, surroundings)).checked()
     }
 
     /// The worker that this copy of the dataflow is being built for.

@@ -2,47 +2,20 @@
 
 use std::sync::Arc;
 
-use tidewater_progress::{Antichain, Epoch, Report, WatchId};
+use tidewater_progress::{Epoch, Report};
 
-use crate::blueprint::Blueprint;
-use crate::capability::Holder;
+use crate::blueprint::{Blueprint, Operator, Watcher};
 use crate::channel::Arrivals;
 use crate::parcel::{Garbled, Parcel};
-use crate::port::SharedFrontier;
 use crate::step_log::SharedLog;
+use crate::view::{Interest, View};
 use crate::{Scratch, Step};
 
 /// How often one step may sweep over the operators. A second sweep takes records round a feedback
 /// edge to the exchange behind it; a limit keeps a loop with no exchange from holding the thread.
 const SWEEPS: usize = 4;
 
-type Logic = Box<dyn FnMut(&mut Step) + Send>;
-
-pub(crate) struct Operator {
-    pub holder: Arc<Holder>,
-    pub logic: Option<Logic>,
-}
-
-/// An operator's input whose frontier is kept up to date.
-pub(crate) struct Watcher {
-    pub watch: WatchId,
-    pub operator: usize,
-    pub frontier: SharedFrontier,
-}
-
-/// What a node knows that its workers need to.
-#[derive(Clone)]
-pub(crate) struct View {
-    /// By watch.
-    pub frontiers: Vec<Arc<Antichain>>,
-    /// The last epoch whose records may be handled.
-    pub admitted: Epoch,
-}
-
-/// A set of the parts of a [`View`]. Watches may share a bit, which costs only a needless step.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Interest(u64);
-
+/// What came of one step.
 pub(crate) struct Outcome {
     pub report: Report,
     /// Whether the worker has more to do already.
@@ -61,26 +34,6 @@ pub(crate) struct Worker {
     watchers: Vec<Watcher>,
     /// Parcels of epochs that were not admitted when they came, and the earliest such epoch.
     held_back: Option<(Epoch, Vec<u8>)>,
-}
-
-impl Interest {
-    pub const ADMISSION: Self = Self(1 << 63);
-
-    pub fn watch(watch: WatchId) -> Self {
-        Self(1 << (watch.0 % 63))
-    }
-
-    pub fn add(&mut self, other: Self) {
-        self.0 |= other.0;
-    }
-
-    pub fn is_empty(self) -> bool {
-        self.0 == 0
-    }
-
-    pub fn overlaps(self, other: Self) -> bool {
-        self.0 & other.0 != 0
-    }
 }
 
 impl Worker {

@@ -2,19 +2,19 @@
 //!
 //! Every piece of outstanding work, a record in flight or a capability held, is a [`Pointstamp`]:
 //! a [`Time`] at a [`Location`] of the [`Graph`]. Workers describe each step they take as
-//! [`Deltas`] to the counts of pointstamps. The [`Protocol`] sums those up a [`Tree`] of nodes. At
+//! [`Deltas`] to the counts of pointstamps. The [`Protocol`] sums those up a [`Tree`] of seats. At
 //! the root, the [`Tracker`] turns the complete sum into frontiers, which travel back down.
 //!
 //! ```text
-//!    workers ──Report──▶ node ──Report──▶ group ──Report──▶ root: Tracker
-//!    workers ◀─Advance── node ◀─Advance── group ◀─Advance──┘
+//!    workers ──Report──▶ leaf ──Report──▶ branch ──Report──▶ root: Tracker
+//!    workers ◀─Advance── leaf ◀─Advance── branch ◀─Advance──┘
 //! ```
 //!
 //! The invariant: **no frontier is ever ahead of the work that is really outstanding.**
 //! `docs/progress.md` gives the argument. Nothing here has a socket, a clock or a thread.
 //!
-//! A good order to read in: `time`, `antichain`, `counts`, `graph`, `paths`, `tracker`, and then
-//! `report`, `link`, `tree`, `root`, `protocol`.
+//! A good order to read in: `id`, `time`, `antichain`, `counts`, `graph`, `paths`, `tracker`, and
+//! then `deltas`, `report`, `link`, `tree`, `root`, `protocol`.
 
 mod antichain;
 mod counts;

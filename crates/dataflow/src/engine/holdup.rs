@@ -32,9 +32,10 @@ impl Engine {
         let mut holdups: Vec<Holdup> = Vec::new();
         for Outstanding { pointstamp, count, seats } in outstanding {
             let holds = graph.holds(pointstamp.location);
-            let is_clock = self.shape.clocks.iter().any(|clock| clock.input == pointstamp.location);
-            // Clocks close with the inputs, and would only repeat what those say.
-            if !is_clock || self.shape.inputs.is_empty() {
+            let is_epoch_door =
+                self.shape.epoch_doors.iter().any(|door| door.input == pointstamp.location);
+            // Epoch doors close with the inputs, and would only repeat what those say.
+            if !is_epoch_door || self.shape.inputs.is_empty() {
                 let operator = graph.name(pointstamp.location).into();
                 let seats = if holds == Holds::Records { overdue.clone() } else { seats };
                 holdups.push(Holdup { operator, time: pointstamp.time, holds, count, seats });

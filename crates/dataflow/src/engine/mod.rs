@@ -12,6 +12,7 @@
 //! Every method may be called from any thread. Locks are taken in this order: `timers`,
 //! `progress`, `schedule`, `post`, a mailbox.
 
+mod ask;
 mod checkpoint;
 mod flush;
 mod grid;
@@ -21,14 +22,14 @@ mod pacing;
 mod post;
 mod progress;
 mod receive;
-mod routes;
 mod schedule;
-mod scratch;
+mod slot;
 mod timeline;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
+pub use ask::AskError;
 use bytes::Bytes;
 pub use checkpoint::{RestoreError, Saved};
 pub use flush::{Flush, Traffic};
@@ -36,38 +37,19 @@ pub use holdup::Holdup;
 pub use pacing::Pacing;
 use parking_lot::Mutex;
 pub use receive::Wire;
-pub use scratch::Scratch;
-use tidewater_progress::{Epoch, Generation, Graph, Paths, Report, Seat, Time, WorkerId};
+use tidewater_progress::{Epoch, Graph, Paths, Report, Time, WorkerId};
 pub use timeline::Milestone;
 
 use self::flush::{Reason, Timers, Wanted};
-use self::mailbox::Mailbox;
 use self::post::Post;
 use self::progress::Progress;
-use self::routes::{Destination, Routes};
 use self::schedule::Schedule;
-use crate::blueprint::{Blueprint, Door, Reachable, Shape, Surroundings};
+use self::slot::{Slot, build_workers};
+use crate::blueprint::{Door, Shape, Surroundings};
 use crate::parcel::Label;
+use crate::routes::{Destination, Routes};
 use crate::state::NO_CUT;
-use crate::worker::Worker;
-use crate::{BuildError, Dataflow, Router, encode};
-
-/// Where and how an engine runs. All but `seat` must be the same on every seat.
-#[derive(Clone, Debug)]
-pub struct Setup {
-    /// Packets of any other generation are ignored.
-    pub generation: Generation,
-    /// How many nodes take part.
-    pub seats: u32,
-    /// Which of them this is.
-    pub seat: Seat,
-    /// The seat of each worker.
-    pub placement: Vec<Seat>,
-    /// Keys the hashing. It must stay the same for as long as any checkpoint is used.
-    pub secret: u64,
-    /// The epoch after the checkpoint that this generation starts from.
-    pub first_epoch: Epoch,
-}
+use crate::{BuildError, Dataflow, Router, Scratch, Setup, encode};
 
 /// How an engine asks to be driven. These are called from inside the engine, so they must return
 /// at once, without calling it.
@@ -78,31 +60,6 @@ pub trait Wake: Send + Sync {
     fn flush(&self);
     /// Call [`Engine::take_completed`].
     fn completed(&self);
-}
-
-/// Why a question has no answer.
-#[derive(Debug, thiserror::Error)]
-pub enum AskError {
-    /// The worker is on another seat.
-    #[error("worker {0} is not on this node")]
-    Elsewhere(WorkerId),
-    /// The engine has not been started, so its state may be only partly restored.
-    #[error("this node is still restoring its workers: try again shortly")]
-    NotStarted,
-    /// The dataflow gives no such answer.
-    #[error("this job has no answer called `{0}`")]
-    Unknown(String),
-    /// The question is not of the type that the answer takes.
-    #[error("the question cannot be read: {0}")]
-    Unreadable(#[from] std::io::Error),
-}
-
-/// One of this seat's workers.
-struct Slot {
-    id: WorkerId,
-    worker: Mutex<Worker>,
-    mailbox: Mutex<Mailbox>,
-    reachable: Reachable,
 }
 
 /// One node's share of one generation of a dataflow. It has no threads, sockets or clock.
@@ -181,7 +138,7 @@ impl Engine {
         let Some(door) = self.shape.inputs.get(input) else {
             // Counted but never retired, so that the epoch stalls rather than losing the batch.
             let mut lost = Report::default();
-            lost.deltas.add(self.shape.clocks[0].input, epoch.into(), 1);
+            lost.deltas.add(self.shape.epoch_doors[0].input, epoch.into(), 1);
             self.add_to_sum(lost);
             return self.fail(format!("this job has no input called `{input}`"));
         };
@@ -215,24 +172,6 @@ impl Engine {
         self.wake_threads(woken);
         self.sum_grew(idle);
         true
-    }
-
-    /// Puts an encoded question to the answer called `name` on a local worker, as of a complete
-    /// epoch. It may wait for the worker to finish a step.
-    pub fn ask(
-        &self,
-        worker: WorkerId,
-        name: &str,
-        epoch: Epoch,
-        question: &[u8],
-    ) -> Result<Vec<u8>, AskError> {
-        if !self.schedule.lock().has_started() {
-            return Err(AskError::NotStarted);
-        }
-        let slot = self.slot(worker).ok_or(AskError::Elsewhere(worker))?;
-        let answer =
-            slot.reachable.answers.get(name).ok_or_else(|| AskError::Unknown(name.into()))?;
-        Ok(answer(epoch, question)?)
     }
 
     /// The bytes of records that this seat has taken in but not yet handled or got rid of.
@@ -313,32 +252,4 @@ impl Engine {
     fn fail(&self, failure: String) {
         self.failure.lock().get_or_insert(failure);
     }
-}
-
-fn build_workers(
-    dataflow: &Dataflow,
-    workers: &[WorkerId],
-    surroundings: &Surroundings,
-) -> Result<(Shape, Vec<Slot>), BuildError> {
-    let draw = |worker| {
-        let whole = |scope: &crate::Scope| {
-            // Even a dataflow with no input needs something that holds each epoch open.
-            scope.epochs();
-            dataflow(scope);
-        };
-        Blueprint::draw(&whole, worker, surroundings)
-    };
-    let (mut shape, mut slots) = (None, Vec::new());
-    for &id in workers {
-        let mut blueprint = draw(id)?;
-        if *shape.get_or_insert_with(|| blueprint.shape.clone()) != blueprint.shape {
-            return Err(BuildError::Uneven(id));
-        }
-        let reachable = std::mem::take(&mut blueprint.reachable);
-        let worker = Mutex::new(Worker::new(blueprint));
-        slots.push(Slot { id, worker, mailbox: Mutex::default(), reachable });
-    }
-    // A seat with no workers still takes part in progress, so it needs the graph.
-    let shape = shape.map_or_else(|| draw(WorkerId(0)).map(|blueprint| blueprint.shape), Ok)?;
-    Ok((shape, slots))
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_progress::Tree;
+use tidewater_progress::{Seat, Tree};
 
 /// The engine's trade-offs between waiting and sending many packets.
 #[derive(Clone, Copy, Debug)]
@@ -34,7 +34,7 @@ pub struct Pacing {
 impl Pacing {
     /// What suits a generation of this size.
     pub fn for_seats(seats: u32) -> Self {
-        let siblings = Tree::new(seats).children(tidewater_progress::Seat(0)).len() as u32;
+        let children = Tree::new(seats).children(Seat(0)).len() as u32;
         Self {
             most_direct: match seats {
                 ..=20 => seats,
@@ -45,9 +45,9 @@ impl Pacing {
             rest_per_packet: Duration::from_micros(60),
             longest_rest: Duration::from_millis(2),
             leisure: 4,
-            report_gap: Duration::from_micros(40) * siblings,
-            advance_gap: Duration::from_micros(if siblings + 1 < seats { 40 } else { 0 })
-                * siblings,
+            report_gap: Duration::from_micros(40) * children,
+            advance_gap: Duration::from_micros(if children + 1 < seats { 40 } else { 0 })
+                * children,
             longest_hold: Duration::from_millis(5),
             tick: Duration::from_millis(200),
         }

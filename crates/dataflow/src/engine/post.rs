@@ -6,8 +6,9 @@ use std::sync::Arc;
 use tidewater_progress::Seat;
 use tidewater_progress::link::{Link, Packet};
 
+use super::grid;
 use super::mailbox::Mailbox;
-use super::{Setup, grid};
+use crate::Setup;
 
 /// A peer that has sent this much is acknowledged at once, since it counts as that peer's backlog.
 const ACKNOWLEDGE_BYTES: usize = 1 << 20;

@@ -14,9 +14,10 @@ use tidewater_progress::{
 
 use super::flush::Reason;
 use super::timeline::{Milestone, Timeline};
-use super::{Engine, Pacing, Setup};
+use super::{Engine, Pacing};
+use crate::Setup;
 use crate::blueprint::Door;
-use crate::worker::Interest;
+use crate::view::Interest;
 
 pub(super) struct Progress {
     pub protocol: Protocol,
@@ -55,13 +56,13 @@ impl Engine {
     pub fn close(&self, epoch: Epoch, checkpoint: bool) {
         let Self { shape, slots, .. } = self;
         let mut report = Report::default();
-        for door in shape.inputs.values().chain(&shape.clocks) {
+        for door in shape.inputs.values().chain(&shape.epoch_doors) {
             report.deltas.add(door.input, epoch.into(), -1);
             report.deltas.add(door.input, epoch.next().into(), 1);
         }
-        // The first clock is the engine's own, and nothing listens to it.
-        for clock in &shape.clocks[1..] {
-            report.deltas.add(clock.channel_location, epoch.into(), slots.len() as i64);
+        // The first of these is the engine's own, and nothing listens to it.
+        for door in &shape.epoch_doors[1..] {
+            report.deltas.add(door.channel_location, epoch.into(), slots.len() as i64);
         }
 
         let mut progress = self.progress.lock();
@@ -73,8 +74,8 @@ impl Engine {
         self.pass_on_advance(&mut progress);
         drop(progress);
 
-        for clock in &shape.clocks[1..] {
-            self.post_from_outside(clock, epoch, slots.iter().map(|slot| slot.id), &[]);
+        for door in &shape.epoch_doors[1..] {
+            self.post_from_outside(door, epoch, slots.iter().map(|slot| slot.id), &[]);
         }
         self.add_to_sum(Report::default());
         self.want_flush(Reason::Closed);

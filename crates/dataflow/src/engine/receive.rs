@@ -7,9 +7,10 @@ use bytes::Bytes;
 use tidewater_progress::link::Packet;
 use tidewater_progress::{Generation, Message, Seat};
 
+use super::Engine;
 use super::flush::Reason;
 use super::post::Bundles;
-use super::{Engine, Scratch};
+use crate::Scratch;
 use crate::parcel::{Garbled, Parcel};
 
 /// What one engine sends to another. A transport need not look inside; a simulator does.

@@ -9,7 +9,8 @@ use std::sync::Arc;
 
 use tidewater_progress::{Antichain, Epoch, Graph, Report, Time};
 
-use crate::worker::{Interest, Outcome, View};
+use crate::view::{Interest, View};
+use crate::worker::Outcome;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Status {

@@ -49,7 +49,7 @@ impl Scope {
     /// One record on every worker as each epoch closes, even an epoch with no input.
     pub fn epochs(&self) -> Stream<()> {
         let (door, closes) = self.door("epochs");
-        self.blueprint().shape.clocks.push(door);
+        self.blueprint().shape.epoch_doors.push(door);
         closes
     }
 

@@ -1,14 +1,14 @@
-//! Operators with any number of inputs and outputs. Every other operator is built from this one.
+//! Building an operator with any number of inputs and outputs. All of `operators` are made so.
 
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tidewater_progress::{Holds, Location, ScopeId, Summary, Totals};
+use tidewater_progress::{Holds, Location, ScopeId, Summary};
 
+use crate::blueprint::{Operator, Watcher};
 use crate::capability::Holder;
 use crate::port::{Passage, Queue, SharedFrontier};
-use crate::worker::{Operator, Watcher};
-use crate::{Capability, Input, Output, Scope, Scratch, Stream};
+use crate::{Input, Output, Scope, Step, Stream};
 
 /// How much an operator needs to know about the frontier at one of its inputs.
 ///
@@ -46,14 +46,6 @@ pub enum Watch {
 pub struct OperatorBuilder {
     scope: Scope,
     holder: Arc<Holder>,
-}
-
-/// What an operator can ask of its worker while it runs.
-pub struct Step<'a> {
-    pub(crate) holder: &'a Arc<Holder>,
-    pub(crate) scratch: &'a mut Scratch,
-    pub(crate) again: bool,
-    pub(crate) failure: &'a mut Option<String>,
 }
 
 impl Scope {
@@ -127,21 +119,5 @@ impl<T> Stream<T> {
     pub(crate) fn lead_to(&self, queue: &Arc<Queue<T>>) {
         self.scope.blueprint().shape.graph.connect(self.source, queue.location, Summary::SAME);
         self.consumers.queues.lock().push(queue.clone());
-    }
-}
-
-impl Step<'_> {
-    /// Adds `change`, wrapping, to the digest of the output at the capability's epoch.
-    /// It travels with this step's progress, so it costs no message of its own.
-    pub fn add_to_digest(&mut self, capability: &Capability, change: u64) {
-        capability.assert_held_by(self.holder);
-        let totals = Totals { digest_change: change, iterations: 0 };
-        self.holder.log.lock().total(capability.epoch(), totals);
-    }
-
-    /// Asks to be run again soon, so that long work can be done a slice at a time without holding
-    /// a thread. The operator must keep a capability, which is what marks the work as unfinished.
-    pub fn run_again(&mut self) {
-        self.again = true;
     }
 }

@@ -6,15 +6,15 @@
 use borsh::BorshSerialize;
 use tidewater_progress::WorkerId;
 
-use super::routes::{Destination, Routes};
 use crate::encode;
 use crate::parcel::Label;
+use crate::routes::{Destination, Routes};
 
 /// A buffer that grew beyond this is given back, so one burst does not hold memory for ever.
 const KEPT_BYTES: usize = 256 << 10;
 
 /// A thread's working space. Make one for each thread, and pass it to every call of
-/// [`Engine::work`](super::Engine::work), on any engine.
+/// [`Engine::work`](crate::Engine::work), on any engine.
 #[derive(Default)]
 pub struct Scratch {
     routes: Routes,
@@ -27,7 +27,7 @@ pub struct Scratch {
 }
 
 impl Scratch {
-    pub(super) fn follow(&mut self, routes: &Routes) {
+    pub(crate) fn follow(&mut self, routes: &Routes) {
         if !self.routes.is(routes) {
             self.routes = routes.clone();
             self.parcels.resize_with(routes.destinations.len(), Vec::new);
@@ -64,7 +64,7 @@ impl Scratch {
 
     /// The buffer that a parcel for `worker` must now be appended to.
     #[inline]
-    pub(super) fn parcels_for(&mut self, worker: WorkerId) -> &mut Vec<u8> {
+    pub(crate) fn parcels_for(&mut self, worker: WorkerId) -> &mut Vec<u8> {
         let destination = self.routes.by_worker[worker.index()] as usize;
         if self.parcels[destination].is_empty() {
             self.filled.push(destination);
@@ -73,7 +73,7 @@ impl Scratch {
     }
 
     /// Shows each destination's parcels to `deliver`, which may take them, and then forgets them.
-    pub(super) fn drain(&mut self, mut deliver: impl FnMut(Destination, &mut Vec<u8>)) {
+    pub(crate) fn drain(&mut self, mut deliver: impl FnMut(Destination, &mut Vec<u8>)) {
         for destination in self.filled.drain(..) {
             deliver(self.routes.destinations[destination], &mut self.parcels[destination]);
             recycle(&mut self.parcels[destination]);

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tidewater_progress::{Seat, WorkerId};
 
-use super::Setup;
+use crate::Setup;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Destination {
