@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::time::Duration;
 
-pub(super) struct Agenda<Event> {
+pub(crate) struct Agenda<Event> {
     now: Duration,
     /// Nanoseconds, serial number and slot. Events are large, so the heap does not move them.
     order: BinaryHeap<Reverse<(u64, u64, usize)>>,
@@ -49,6 +49,11 @@ impl<Event> Agenda<Event> {
         self.now = time;
         self.free.push(slot);
         self.slots[slot].take()
+    }
+
+    /// Moves time on to the next event, if there is one.
+    pub fn pop(&mut self) -> Option<Event> {
+        if self.order.is_empty() { None } else { self.next_until(Duration::MAX) }
     }
 
     /// How many events there have been.

@@ -12,7 +12,6 @@
 //! within 30 seconds. All that the clients were told is checked against a plain model of the job.
 
 mod aftermath;
-mod agenda;
 mod bugs;
 mod call;
 mod clients;

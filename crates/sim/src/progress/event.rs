@@ -1,7 +1,4 @@
-//! Simulated time: what is going to happen, and when.
-
-use std::collections::BTreeMap;
-use std::time::Duration;
+//! The things that can be on the agenda of a run.
 
 use bytes::Bytes;
 use tidewater_progress::{Body, Seat};
@@ -37,37 +34,11 @@ pub enum Act {
     Receive(Seat, Bytes),
 }
 
-/// Events in order of time. Those of equal time happen in the order in which they were added.
-#[derive(Default)]
-pub struct Agenda {
-    now: Duration,
-    added: u64,
-    events: BTreeMap<(Duration, u64), Event>,
-}
+pub(crate) type Agenda = crate::agenda::Agenda<Event>;
 
 impl Agenda {
-    pub fn now(&self) -> Duration {
-        self.now
-    }
-
-    pub fn at(&mut self, time: Duration, event: Event) {
-        self.added += 1;
-        self.events.insert((time.max(self.now), self.added), event);
-    }
-
-    pub fn after(&mut self, delay: Duration, event: Event) {
-        self.at(self.now + delay, event);
-    }
-
     /// Gives a packet to its receiver's engine, with no network in between.
     pub fn hand_over(&mut self, Letter { from, to, packet }: Letter) {
-        self.at(self.now, Event::On(to, Act::Receive(from, packet)));
-    }
-
-    /// Moves the clock on to the next event.
-    pub fn pop(&mut self) -> Option<Event> {
-        let ((time, _), event) = self.events.pop_first()?;
-        self.now = time;
-        Some(event)
+        self.at(self.now(), Event::On(to, Act::Receive(from, packet)));
     }
 }

@@ -13,8 +13,8 @@
 //!
 //! [`Engine`]: tidewater_dataflow::Engine
 
-mod agenda;
 mod bugs;
+mod event;
 mod job;
 mod plan;
 mod referee;
@@ -35,7 +35,7 @@ use serde_json::{Map, Value, json};
 use tidewater_dataflow::{Epoch, Generation, Pacing};
 pub use traffic::{Load, OVERLAPPING, Traffic, Volume};
 
-use self::agenda::{Event, Letter};
+use self::event::{Event, Letter};
 use self::saboteur::Saboteur;
 use self::scenario::{EPOCHS, ITERATIONS, LARGE, Scenario};
 use self::weather::up_to;

@@ -16,8 +16,8 @@ use tidewater_dataflow::Wire;
 use tidewater_progress::link::{Link, Packet};
 use tidewater_progress::{Body, Deltas, Generation, Message, Report, Seat, Tree};
 
-use super::agenda::{Agenda, Event, Letter};
 use super::bugs::{Bug, Piece};
+use super::event::{Agenda, Event, Letter};
 
 use super::{GENERATION, Scenario};
 

@@ -13,7 +13,7 @@ use tidewater_progress::Body;
 use tidewater_progress::link::Content;
 
 use super::GENERATION;
-use super::agenda::Letter;
+use super::event::Letter;
 use super::scenario::{EPOCHS, Scenario, Size};
 use super::world::World;
 

@@ -12,7 +12,7 @@ use tidewater_dataflow::{
     Dataflow, Engine, Epoch, Generation, Scratch, Seat, Setup, Wake, encode_batch,
 };
 
-use super::agenda::{Act, Agenda, Event, Letter};
+use super::event::{Act, Agenda, Event, Letter};
 use super::job;
 use super::plan::Plan;
 use super::referee::Referee;
@@ -84,7 +84,7 @@ impl World {
     /// The world is behind a lock only so that operators can reach it from inside a step.
     pub fn new(scenario: &Arc<Scenario>, generation: Generation, random: Rng) -> Arc<Mutex<Self>> {
         Arc::new_cyclic(|this| {
-            let mut agenda = Agenda::default();
+            let mut agenda = Agenda::new();
             for (seat, machine) in (0..).map(Seat).zip(&scenario.machines) {
                 machine.script.iter().for_each(|cue| agenda.at(cue.0, Event::On(seat, Act::Cue)));
             }

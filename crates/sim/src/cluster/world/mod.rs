@@ -19,7 +19,6 @@ pub(super) use self::meter::Meter;
 pub use self::meter::Traffic;
 pub(super) use self::network::Link;
 use self::network::Network;
-use super::agenda::Agenda;
 use super::clients::Clients;
 use super::dice::Dice;
 use super::faults::{Fault, Nemesis};
@@ -27,6 +26,7 @@ use super::history::History;
 use super::operator::Operator;
 use super::promises::{Audit, Verdict};
 use super::{Coverage, Scenario};
+use crate::agenda::Agenda;
 
 /// How much of a run to tell.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
