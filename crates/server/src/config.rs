@@ -1,21 +1,23 @@
 //! `cluster.toml`: what every node of a cluster must agree on, and where each one listens.
 
+mod address;
+mod epoch_every;
+
 use std::collections::HashSet;
-use std::net::IpAddr;
+use std::fs;
 use std::path::{Path, PathBuf};
-use std::str::FromStr;
-use std::time::Duration;
-use std::{fmt, fs};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
+pub use self::address::Address;
+pub use self::epoch_every::EpochEvery;
 use crate::security::TokenHashes;
 
 /// The version of `cluster.toml` that this build reads and writes.
 pub const CONFIG_FORMAT: u32 = 1;
-pub(crate) const MAX_NODES: usize = 1024;
+pub(crate) const MAX_NODES: usize = tidewater_ledger::MAX_NODES as usize;
 const MAX_WORKERS: u32 = 16_384;
 
 /// The contents of `cluster.toml`.
@@ -154,77 +156,6 @@ impl Config {
         let hash =
             Sha256::digest(format!("{name:?} {job:?} {workers} {replicas} {}", self.founders()));
         u64::from_le_bytes(hash[..8].try_into().expect("a SHA-256 hash has 32 bytes"))
-    }
-}
-
-/// A host name or IP address, and a port.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(try_from = "String", into = "String")]
-pub struct Address {
-    /// Without brackets, even for IPv6.
-    pub host: String,
-    /// Never 0.
-    pub port: u16,
-}
-
-impl Address {
-    /// Whether only this machine can reach it.
-    pub fn is_loopback(&self) -> bool {
-        self.host == "localhost" || self.host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
-    }
-}
-
-impl FromStr for Address {
-    type Err = String;
-
-    fn from_str(text: &str) -> Result<Address, String> {
-        let parse = || {
-            let (host, port) = text.rsplit_once(':')?;
-            let bracketed = host.strip_prefix('[').and_then(|host| host.strip_suffix(']'));
-            let host = bracketed.or((!host.contains(':')).then_some(host))?;
-            let port = port.parse().ok().filter(|&port| port != 0)?;
-            (!host.is_empty()).then(|| Address { host: host.to_owned(), port })
-        };
-        parse().ok_or_else(|| format!("`{text}` is not HOST:PORT"))
-    }
-}
-
-impl fmt::Display for Address {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Address { host, port } = self;
-        if host.contains(':') { write!(f, "[{host}]:{port}") } else { write!(f, "{host}:{port}") }
-    }
-}
-
-/// The period on which the cluster closes epochs, or `None` if clients close them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(try_from = "String", into = "String")]
-pub struct EpochEvery(pub Option<Duration>);
-
-impl EpochEvery {
-    /// The default.
-    pub const SECOND: EpochEvery = EpochEvery(Some(Duration::from_secs(1)));
-}
-
-impl FromStr for EpochEvery {
-    type Err = String;
-
-    fn from_str(text: &str) -> Result<EpochEvery, String> {
-        let sensible = Duration::from_millis(10)..=Duration::from_secs(24 * 3600);
-        match humantime::parse_duration(text) {
-            Ok(period) if sensible.contains(&period) => Ok(EpochEvery(Some(period))),
-            _ if text == "manual" => Ok(EpochEvery(None)),
-            _ => Err(format!("`{text}` is neither `manual` nor a period from `10ms` to `24h`")),
-        }
-    }
-}
-
-impl fmt::Display for EpochEvery {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self.0 {
-            Some(period) => humantime::format_duration(period).fmt(f),
-            None => f.write_str("manual"),
-        }
     }
 }
 

@@ -11,23 +11,21 @@
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
-use std::sync::mpsc::{Receiver, Sender};
+use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
-use tidewater_cluster::{
-    DiskId, DiskResult, Effect, Failure, Message, Node, NodeId, Reply, Seated, Task, TaskDone,
-    Ticket, Urgency,
-};
-use tidewater_dataflow::Engine;
+use tidewater_cluster::{Effect, Message, Node, NodeId, Seated, Task, Ticket, Urgency};
 use tokio::sync::{oneshot, watch};
 use tracing::{debug, info, warn};
 
 use crate::crew::Crew;
 use crate::disk::Disk;
+use crate::events::{Answer, Event, Events, Inspection};
+use crate::lane::Lane;
 use crate::metrics::{Metrics, Readings};
 use crate::seat::Seat;
-use crate::transport::{Lane, Transport};
+use crate::transport::Transport;
 use crate::view::{Health, View};
 
 /// Longer messages are encoded off this thread, and yield to the dataflow's packets.
@@ -35,56 +33,6 @@ const SMALL_MESSAGE_BYTES: usize = 64 << 10;
 /// Events that arrive together share one step, and so one sync, but timers must get their turn.
 const MAX_BURST: usize = 1024;
 const MEASURE_DISK_EVERY: Duration = Duration::from_millis(500);
-
-type Answer = Result<Reply, Failure>;
-type Request = Box<dyn FnOnce(&mut Node, Duration) -> Ticket + Send>;
-type Inspection = Box<dyn FnOnce(&Control) + Send>;
-
-/// Something that the control thread must hear about.
-pub(crate) enum Event {
-    Message(NodeId, Message),
-    Disk(DiskId, DiskResult),
-    Task(TaskDone),
-    /// The engine has completed an epoch.
-    Completed,
-    Request(Request, oneshot::Sender<Answer>),
-    Inspect(Inspection),
-    Stop,
-}
-
-/// The way to the control thread. Once that has stopped, events are dropped.
-#[derive(Clone)]
-pub(crate) struct Events(pub(crate) Sender<(Instant, Event)>);
-
-impl Events {
-    pub(crate) fn send(&self, event: Event) {
-        self.0.send((Instant::now(), event)).ok();
-    }
-
-    /// Makes a request of the node, and waits for its answer. `None` if the node stops first.
-    pub(crate) async fn request(
-        &self,
-        request: impl FnOnce(&mut Node, Duration) -> Ticket + Send + 'static,
-    ) -> Option<Answer> {
-        let (reply, answer) = oneshot::channel();
-        self.send(Event::Request(Box::new(request), reply));
-        answer.await.ok()
-    }
-
-    /// The node's state after its next step. `None` if it stops first.
-    pub(crate) async fn readings(&self) -> Option<Readings> {
-        let (reply, readings) = oneshot::channel();
-        self.send(Event::Inspect(Box::new(|control| drop(reply.send(control.readings())))));
-        readings.await.ok()
-    }
-
-    /// The engine that the node is running, if any.
-    pub(crate) async fn engine(&self) -> Option<Arc<Engine>> {
-        let (reply, engine) = oneshot::channel();
-        self.send(Event::Inspect(Box::new(|control| drop(reply.send(control.seat.engine())))));
-        engine.await.ok()?
-    }
-}
 
 /// The node, and everything that its effects act on.
 pub(crate) struct Control {
@@ -112,7 +60,7 @@ impl Control {
                 self.node.set_free_disk(self.disk.room_bytes());
             }
             self.step()?;
-            inspections.drain(..).for_each(|inspect| inspect(self));
+            inspections.drain(..).for_each(|inspection| self.answer(inspection));
 
             let patience = self.node.wake_at().saturating_sub(self.now());
             let first = events.recv_timeout(patience.min(MEASURE_DISK_EVERY)).ok();
@@ -246,6 +194,14 @@ impl Control {
             (None, Some(why)) => info!(%why, "refusing input"),
             (Some(_), None) => info!("taking input again"),
             _ => {}
+        }
+    }
+
+    /// Whoever asked may have hung up.
+    fn answer(&self, inspection: Inspection) {
+        match inspection {
+            Inspection::Readings(reply) => drop(reply.send(self.readings())),
+            Inspection::Engine(reply) => drop(reply.send(self.seat.engine())),
         }
     }
 

@@ -32,7 +32,7 @@ pub use self::extract::{Path, Query};
 use self::limits::Limits;
 use self::problem::Code;
 pub use self::problem::Problem;
-use crate::control::Events;
+use crate::events::Events;
 use crate::metrics::Metrics;
 use crate::view::View;
 use crate::{Config, Job, Workers};

@@ -10,9 +10,8 @@ use serde::Serialize;
 use tidewater_dataflow::{Dataflow, FEED, Scope};
 use utoipa_axum::router::OpenApiRouter;
 
-use crate::priority::Priority;
 use crate::rows::{self, Format, Malformed, Records, Row};
-use crate::{Problem, Snapshot, Workers};
+use crate::{Problem, Snapshot, Workers, compute};
 
 pub(crate) type Parse = fn(Format, &[u8]) -> Result<Records, Malformed>;
 type Feed = Arc<dyn Fn(Snapshot) -> BoxStream<'static, Result<Vec<u8>, Problem>> + Send + Sync>;
@@ -106,15 +105,4 @@ where
     };
     let rows = snapshot.ask_each(FEED, ()).and_then(move |it| compute(move || write(it)));
     stream::iter([Ok(header.into_bytes())]).chain(rows)
-}
-
-/// Does long work for a route or a feed on another thread, where it holds up no announcement.
-pub async fn compute<T: Send + 'static>(
-    work: impl FnOnce() -> Result<T, Problem> + Send + 'static,
-) -> Result<T, Problem> {
-    let work = || {
-        Priority::Normal.adopt();
-        work()
-    };
-    tokio::task::spawn_blocking(work).await.map_err(|_| Problem::stopping())?
 }

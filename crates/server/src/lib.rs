@@ -14,12 +14,15 @@
 //!
 //! Start reading at `control.rs`. Job authors use all this through the `tidewater` crate.
 
+mod compute;
 mod config;
 mod control;
 mod crew;
 mod disk;
+mod events;
 mod http;
 mod job;
+mod lane;
 mod listen;
 mod metrics;
 mod priority;
@@ -31,9 +34,10 @@ mod transport;
 mod view;
 mod workers;
 
+pub use compute::compute;
 pub use config::{Address, CONFIG_FORMAT, Config, EpochEvery, NodeAddresses};
 pub use http::{Path, Problem, Query};
-pub use job::{Job, compute};
+pub use job::Job;
 pub use rows::{Fields, Invalid, Row};
 pub use security::{TokenHashes, certify, random_bytes, secure};
 pub use server::{Options, Server, Stopper};

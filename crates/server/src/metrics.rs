@@ -11,7 +11,7 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use tidewater_cluster::{Announcement, Statistics, Status, Timing};
 
-use crate::transport::Lane;
+use crate::lane::Lane;
 
 type Labelled<M, const N: usize> = Family<[(&'static str, String); N], M>;
 

@@ -14,10 +14,11 @@ use tidewater_cluster::{NodeId, Seated};
 use tidewater_dataflow::{Engine, Wake};
 use tidewater_pool::{Bell, Pool};
 
-use crate::control::{Event, Events};
 use crate::crew;
+use crate::events::{Event, Events};
+use crate::lane::Lane;
 use crate::priority::Priority;
-use crate::transport::{Inbox, Lane, Transport};
+use crate::transport::{Inbox, Transport};
 
 /// Runs whichever engine the node has been given, if any.
 pub(crate) struct Seat {

@@ -13,16 +13,17 @@ use tokio::net::TcpListener;
 use tokio::runtime::{self, Runtime};
 use tokio::sync::watch;
 
-use crate::control::{Control, Event, Events};
+use crate::control::Control;
 use crate::crew::{self, Crew};
 use crate::disk::{Disk, Owner};
+use crate::events::{Event, Events};
 use crate::http::{self, Api};
 use crate::metrics::Metrics;
 use crate::priority::Priority;
 use crate::seat::Seat;
 use crate::security::{Tls, random_bytes};
 use crate::transport::{Identity, Transport};
-use crate::view::{FEED_EPOCHS, View};
+use crate::view::{PROMISED_FEED_EPOCHS, View};
 use crate::{Config, Job, listen};
 
 /// What is particular to one node.
@@ -189,7 +190,7 @@ fn build_node(job: &Job, config: &Config, id: NodeId, stored: Stored, seat: &Sea
     settings.replicas = config.replicas;
     settings.ledger.fingerprint = config.fingerprint(&job.name);
     settings.ledger.epoch_every = config.epoch_every.0;
-    settings.ledger.retained_epochs = settings.ledger.retained_epochs.max(FEED_EPOCHS + 1);
+    settings.ledger.retained_epochs = settings.ledger.retained_epochs.max(PROMISED_FEED_EPOCHS + 1);
     let (dataflow, wake) = (job.dataflow().clone(), seat.wake());
     let build =
         move |setup| Engine::new(&dataflow, setup, wake.clone()).map_err(|it| it.to_string());

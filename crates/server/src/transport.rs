@@ -1,8 +1,8 @@
 //! Messages between nodes, over one TCP connection for each pair.
 //!
-//! The transport promises little, because everything above it resends: a message arrives whole, from
-//! the peer that it claims to be from, or not at all. It is dropped if its connection cannot be made, breaks,
-//! or has too much queued. Sending never blocks.
+//! The transport promises little, because everything above it resends: a message arrives whole,
+//! from the peer that it claims to be from, or not at all. It is dropped if its connection cannot be
+//! made, breaks, or has too much queued. Sending never blocks.
 
 mod connect;
 mod frame;
@@ -28,10 +28,10 @@ use tokio::time::Instant;
 use tracing::{debug, warn};
 
 pub(crate) use self::connect::Identity;
-pub(crate) use self::frame::Lane;
 use self::keeper::Keeper;
 use self::link::Link;
 use crate::config::MAX_NODES;
+use crate::lane::Lane;
 use crate::metrics::Traffic;
 use crate::{Address, listen};
 

@@ -7,9 +7,9 @@ use tidewater_cluster::{Announcement, Backpressure, ClusterId, Doubt, Standing};
 use tidewater_progress::Epoch;
 
 /// How far behind the latest announcement a client may ask for announcements and the feed.
-pub(crate) const FEED_EPOCHS: u64 = 300;
+pub(crate) const PROMISED_FEED_EPOCHS: u64 = 300;
 /// How far behind the latest announcement a client may look things up.
-pub(crate) const LOOKUP_EPOCHS: u64 = 20;
+pub(crate) const PROMISED_LOOK_UP_EPOCHS: u64 = 20;
 /// More than is promised, so that a burst of announcements does not outrun a subscriber.
 const KEPT_ANNOUNCEMENTS: usize = 4096;
 

@@ -11,7 +11,7 @@ use tidewater_progress::{Epoch, Generation, WorkerId};
 
 use crate::Problem;
 use crate::http::Api;
-use crate::view::LOOKUP_EPOCHS;
+use crate::view::PROMISED_LOOK_UP_EPOCHS;
 
 const ASKS_AHEAD: usize = 16;
 
@@ -34,7 +34,7 @@ pub struct Snapshot {
 impl Workers {
     /// The job as of `epoch`, or as of the latest announcement. Epochs that are too old get `410`.
     pub async fn as_of(&self, epoch: Option<Epoch>) -> Result<Snapshot, Problem> {
-        Snapshot::new(&self.0, epoch, LOOKUP_EPOCHS).await
+        Snapshot::new(&self.0, epoch, PROMISED_LOOK_UP_EPOCHS).await
     }
 }
 

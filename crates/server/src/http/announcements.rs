@@ -16,7 +16,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::{Api, DOUBT_PATIENCE, Problem, Query};
 use crate::Workers;
-use crate::view::{FEED_EPOCHS, View};
+use crate::view::{PROMISED_FEED_EPOCHS, View};
 
 /// A client that hears nothing for a few of these can take the node for dead.
 const KEEP_ALIVE: Duration = Duration::from_secs(1);
@@ -63,7 +63,7 @@ pub(super) async fn subscribe(
     let from = resumed_at(&headers)?.or(from).map(Epoch);
     let (oldest, latest) = api.settle(from, |view| (view.oldest(), view.latest())).await?;
     let next = from.or(latest).unwrap_or(Epoch(0));
-    Problem::check_retained(next, latest, FEED_EPOCHS)?;
+    Problem::check_retained(next, latest, PROMISED_FEED_EPOCHS)?;
     if let Some(oldest) = oldest.filter(|&oldest| next < oldest) {
         return Err(Problem::too_old(next, oldest));
     }

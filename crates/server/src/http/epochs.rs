@@ -15,7 +15,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use utoipa::{IntoParams, ToSchema};
 
 use super::{Path, Problem, Query};
-use crate::view::FEED_EPOCHS;
+use crate::view::PROMISED_FEED_EPOCHS;
 use crate::{Snapshot, Workers};
 
 const MAX_PARTS: u32 = 4096;
@@ -104,7 +104,7 @@ pub(super) async fn changes(
     Path(epoch): Path<u64>,
 ) -> Result<impl IntoResponse, Problem> {
     let feed = api.job.feed.clone().ok_or_else(|| Problem::not_found("this job has no feed"))?;
-    let snapshot = Snapshot::new(&api, Some(Epoch(epoch)), FEED_EPOCHS).await?;
+    let snapshot = Snapshot::new(&api, Some(Epoch(epoch)), PROMISED_FEED_EPOCHS).await?;
     let (turn, mut pieces, mut csv) = (api.limits.feed().await?, feed(snapshot), Vec::new());
     let content_type = [(header::CONTENT_TYPE, "text/csv")];
     while csv.len() < WHOLE_FEED_BYTES {

@@ -15,6 +15,8 @@ use std::io;
 
 use bytes::{Buf, Bytes};
 
+use crate::lane::Lane;
+
 /// The longest that one message can hold up a more urgent one: 0.16 ms at 200 MB/s.
 const FRAME_BYTES: usize = 32 << 10;
 /// No message is longer, and no lane queues more.
@@ -22,23 +24,6 @@ pub(super) const MAX_LANE_BYTES: usize = 256 << 20;
 const HEADER_BYTES: usize = 13;
 /// In place of a lane, marks a frame that only shows the connection to be alive.
 const PING: u8 = 0xFF;
-
-/// The kinds of traffic between nodes, most urgent first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Lane {
-    /// Small messages that something is waiting for: votes, commits, questions.
-    Control,
-    /// Records and progress, from one engine to another.
-    Dataflow,
-    /// Large messages that something is waiting for: fragments of batches, long answers.
-    Payload,
-    /// Checkpoints and repair.
-    Bulk,
-}
-
-impl Lane {
-    pub(crate) const ALL: [Lane; 4] = [Lane::Control, Lane::Dataflow, Lane::Payload, Lane::Bulk];
-}
 
 /// Messages waiting to be sent on one connection.
 #[derive(Default)]

@@ -15,8 +15,9 @@ use parking_lot::Mutex;
 use tempfile::TempDir;
 use tidewater_cluster::Message;
 
-use super::frame::{Deframer, Lane};
+use super::frame::Deframer;
 use super::handshake::HELLO_BYTES;
+use crate::lane::Lane;
 use crate::{Config, Fields, Invalid, Job, Options, Row, Server};
 
 const ROWS: &str = "n\n1\n2\n3\n4\n5\n6\n7\n8\n";

@@ -16,7 +16,8 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
-use super::frame::{Deframer, Framer, Lane};
+use super::frame::{Deframer, Framer};
+use crate::lane::Lane;
 
 /// Frames are gathered into writes of about this size. Once gathered they cannot be overtaken.
 const WRITE_BYTES: usize = 96 << 10;

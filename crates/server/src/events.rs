@@ -1,0 +1,68 @@
+//! How every other thread speaks to the control thread. Sending never blocks.
+
+use std::sync::Arc;
+use std::sync::mpsc::Sender;
+use std::time::{Duration, Instant};
+
+use tidewater_cluster::{
+    DiskId, DiskResult, Failure, Message, Node, NodeId, Reply, TaskDone, Ticket,
+};
+use tidewater_dataflow::Engine;
+use tokio::sync::oneshot;
+
+use crate::metrics::Readings;
+
+pub(crate) type Answer = Result<Reply, Failure>;
+type Request = Box<dyn FnOnce(&mut Node, Duration) -> Ticket + Send>;
+
+/// Something that the control thread must hear about.
+pub(crate) enum Event {
+    Message(NodeId, Message),
+    Disk(DiskId, DiskResult),
+    Task(TaskDone),
+    /// The engine has completed an epoch.
+    Completed,
+    Request(Request, oneshot::Sender<Answer>),
+    Inspect(Inspection),
+    Stop,
+}
+
+/// A question about the node, which is answered after its next step.
+pub(crate) enum Inspection {
+    Readings(oneshot::Sender<Readings>),
+    Engine(oneshot::Sender<Option<Arc<Engine>>>),
+}
+
+/// The way to the control thread. Once that has stopped, events are dropped.
+#[derive(Clone)]
+pub(crate) struct Events(pub(crate) Sender<(Instant, Event)>);
+
+impl Events {
+    pub(crate) fn send(&self, event: Event) {
+        self.0.send((Instant::now(), event)).ok();
+    }
+
+    /// Makes a request of the node, and waits for its answer. `None` if the node stops first.
+    pub(crate) async fn request(
+        &self,
+        request: impl FnOnce(&mut Node, Duration) -> Ticket + Send + 'static,
+    ) -> Option<Answer> {
+        let (reply, answer) = oneshot::channel();
+        self.send(Event::Request(Box::new(request), reply));
+        answer.await.ok()
+    }
+
+    /// The node's state after its next step. `None` if it stops first.
+    pub(crate) async fn readings(&self) -> Option<Readings> {
+        let (reply, readings) = oneshot::channel();
+        self.send(Event::Inspect(Inspection::Readings(reply)));
+        readings.await.ok()
+    }
+
+    /// The engine that the node is running, if any.
+    pub(crate) async fn engine(&self) -> Option<Arc<Engine>> {
+        let (reply, engine) = oneshot::channel();
+        self.send(Event::Inspect(Inspection::Engine(reply)));
+        engine.await.ok()?
+    }
+}
