@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rayon::prelude::*;
-use tidewater::dataflow::*;
+use tidewater::*;
 use tidewater_rings::{Change, LINKS, dataflow};
 use tidewater_workload::{Hot, Part, Recipe, Workload, oracle};
 

@@ -9,7 +9,7 @@ use std::error::Error;
 use std::time::{Duration, Instant};
 use std::{env, fs, thread};
 
-use tidewater::dataflow::Epoch;
+use tidewater::Epoch;
 use tidewater_pool::Standalone;
 use tidewater_rings::{Change, LINKS, dataflow};
 use tidewater_workload::{Part, Recipe, Workload, oracle};

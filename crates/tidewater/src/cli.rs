@@ -1,10 +1,10 @@
 //! The commands that every job's program has.
 
-pub(crate) mod init;
+mod init;
 mod node;
 mod resize;
+mod signals;
 mod status;
-mod target;
 mod up;
 mod watch;
 
@@ -13,10 +13,9 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::Parser;
-use tokio::signal::unix::{SignalKind, signal};
 
-pub use self::target::Target;
 use crate::Job;
+use crate::blocking::block_on;
 
 /// The standard commands. To add others, flatten this into an enum of your own:
 ///
@@ -97,32 +96,7 @@ pub fn exit(result: Result<()>) -> ExitCode {
     }
 }
 
-/// Runs `future` on a thread of its own, so the caller may itself be inside a runtime.
-pub(crate) fn block_on<T: Send>(future: impl Future<Output = Result<T>> + Send) -> Result<T> {
-    let run =
-        || tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(future);
-    std::thread::scope(|scope| scope.spawn(run).join())
-        .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
-}
-
-/// Calls `stop` on another thread at the first SIGTERM or Ctrl-C, and exits at once at the third.
-/// (A terminal and a supervisor may each pass on the same request.)
-fn on_stop_signal(stop: impl FnOnce() + Send + 'static) -> Result<()> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
-    let listen = |kind| runtime.block_on(async { signal(kind) });
-    let (mut term, mut interrupt) =
-        (listen(SignalKind::terminate())?, listen(SignalKind::interrupt())?);
-    std::thread::spawn(move || {
-        let mut wait = || {
-            runtime.block_on(async {
-                tokio::select! { _ = term.recv() => {}, _ = interrupt.recv() => {} }
-            });
-        };
-        wait();
-        stop();
-        wait();
-        wait();
-        std::process::exit(130);
-    });
-    Ok(())
+/// How the user called this program, for commands that we suggest.
+fn program() -> String {
+    std::env::args().next().unwrap_or_else(|| "tidewater".into())
 }

@@ -1,8 +1,8 @@
 //! Streaming dataflows with loops, that say exactly when a result is final.
 //!
 //! Describe a [`Job`] and hand it to [`main`]. The program then has the commands `init`, `node`,
-//! `up`, `status` and `watch`, and its clusters have durable input, recovery, announcements and a
-//! feed of changes.
+//! `up`, `add-node`, `remove-node`, `status` and `watch`, and its clusters have durable input,
+//! recovery, announcements and a feed of changes.
 //!
 //! ```no_run
 //! use tidewater::{Job, Scope};
@@ -24,18 +24,22 @@
 //! arrive.** That is what lets Tidewater compute it again after a fault and get the same answer.
 //! [`testing`] checks that it does, and `docs/guide.md` builds a job with a loop, step by step.
 
+mod blocking;
 mod cli;
+mod layout;
 pub mod local;
 mod row;
+mod target;
 pub mod testing;
 
-pub use cli::{Command, Target, exit, main};
+pub use cli::{Command, exit, main};
 pub use row::Column;
+pub use target::Target;
 pub use tidewater_dataflow::*;
 pub use tidewater_server::{
     Fields, Invalid, Job, Path, Problem, Query, Row, Snapshot, Workers, compute,
 };
-pub use {axum, tidewater_client as client, tidewater_dataflow as dataflow, utoipa, utoipa_axum};
+pub use {axum, tidewater_client as client, utoipa, utoipa_axum};
 
 /// Workers free on one thread what they allocate on another, which the system's allocator does slowly.
 #[global_allocator]

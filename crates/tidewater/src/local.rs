@@ -1,6 +1,6 @@
 //! A whole cluster on this machine, for demonstrations, benchmarks and tests.
 
-mod member;
+mod node;
 
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
@@ -12,9 +12,9 @@ use anyhow::{Context, Result, ensure};
 use tempfile::TempDir;
 use tidewater_server::{Config, EpochEvery, random_bytes};
 
-use self::member::{Launcher, Member};
-use crate::cli::block_on;
-use crate::cli::init::Layout;
+use self::node::{Launcher, LocalNode};
+use crate::blocking::block_on;
+use crate::layout::Layout;
 use crate::{Job, Target};
 
 const READY_WITHIN: Duration = Duration::from_secs(90);
@@ -47,10 +47,10 @@ impl Plan {
 ///
 /// Its methods block, and may be called from inside an async runtime.
 pub struct LocalCluster {
-    members: Vec<Option<Member>>,
+    nodes: Vec<Option<LocalNode>>,
     config: Config,
     launcher: Launcher,
-    /// After the members, which must stop before their folders go.
+    /// After the nodes, which must stop before their folders go.
     temporary: Option<TempDir>,
 }
 
@@ -90,9 +90,9 @@ impl LocalCluster {
     }
 
     fn launch(launcher: Launcher, config: Config) -> Result<LocalCluster> {
-        let members = config.nodes.iter().map(|_| None).collect();
-        let mut cluster = LocalCluster { members, config, launcher, temporary: None };
-        for node in 0..cluster.members.len() {
+        let nodes = config.nodes.iter().map(|_| None).collect();
+        let mut cluster = LocalCluster { nodes, config, launcher, temporary: None };
+        for node in 0..cluster.nodes.len() {
             if !cluster.config.nodes[node].removed {
                 cluster.start(node as u16)?;
             }
@@ -117,19 +117,19 @@ impl LocalCluster {
 
     /// The process of a node that is running as one.
     pub fn pid(&self, node: u16) -> Option<u32> {
-        self.members[usize::from(node)].as_ref()?.pid()
+        self.nodes[usize::from(node)].as_ref()?.pid()
     }
 
     /// Stops a node with no warning: with SIGKILL, if it is a process.
     pub fn kill(&mut self, node: u16) {
-        self.members[usize::from(node)] = None;
+        self.nodes[usize::from(node)] = None;
     }
 
     /// Starts a node that is not running, on whatever its data folder holds.
     pub fn start(&mut self, node: u16) -> Result<()> {
-        ensure!(self.members[usize::from(node)].is_none(), "node {node} is already running");
-        let member = self.launcher.start(&self.config, node, self.data_dir(node))?;
-        self.members[usize::from(node)] = Some(member);
+        ensure!(self.nodes[usize::from(node)].is_none(), "node {node} is already running");
+        let started = self.launcher.start(&self.config, node, self.data_dir(node))?;
+        self.nodes[usize::from(node)] = Some(started);
         Ok(())
     }
 
@@ -146,8 +146,8 @@ impl LocalCluster {
 
     /// Fails with the last words of a node that has stopped by itself, once for each such node.
     pub fn check_alive(&mut self) -> Result<()> {
-        for (node, member) in self.members.iter_mut().enumerate() {
-            if let Some(stopped) = member.take_if(Member::has_stopped) {
+        for (node, started) in self.nodes.iter_mut().enumerate() {
+            if let Some(stopped) = started.take_if(LocalNode::has_stopped) {
                 return Err(stopped.last_words().context(format!("node {node} has stopped")));
             }
         }
@@ -156,7 +156,7 @@ impl LocalCluster {
 
     pub(crate) fn is_ready(&self) -> bool {
         let ca = self.config.tokens.as_ref().map(|_| self.config.dir.join("ca.pem"));
-        let running = self.addresses().into_iter().zip(&self.members).filter(|it| it.1.is_some());
+        let running = self.addresses().into_iter().zip(&self.nodes).filter(|it| it.1.is_some());
         let running: Vec<String> = running.map(|(address, _)| address).collect();
         let probe = async {
             for address in running {
@@ -170,14 +170,14 @@ impl LocalCluster {
     }
 
     pub(crate) fn running(&self) -> usize {
-        self.members.iter().flatten().count()
+        self.nodes.iter().flatten().count()
     }
 
     /// Lets every node finish its requests and stop, and kills those that take too long.
     pub fn stop(mut self) {
-        self.members.iter().flatten().for_each(Member::ask_to_stop);
+        self.nodes.iter().flatten().for_each(LocalNode::ask_to_stop);
         let deadline = Instant::now() + Duration::from_secs(8);
-        while !self.members.iter_mut().flatten().all(Member::has_stopped)
+        while !self.nodes.iter_mut().flatten().all(LocalNode::has_stopped)
             && Instant::now() < deadline
         {
             std::thread::sleep(Duration::from_millis(10));

@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 
-use super::init::DEFAULT_PORT;
 use crate::client::{Client, Options};
+use crate::layout::DEFAULT_PORT;
 
 /// Where a cluster is, and the credentials for it. Flatten this into a command of your own.
 #[derive(clap::Args, Clone, Default)]
@@ -40,9 +40,4 @@ impl Target {
         let token = token.map(|token| token.trim().to_owned());
         Ok(Client::with_options(self.addresses(), Options { ca, token, ..Options::default() })?)
     }
-}
-
-/// How the user called this program, for commands that we suggest.
-pub(super) fn program() -> String {
-    std::env::args().next().unwrap_or_else(|| "tidewater".into())
 }

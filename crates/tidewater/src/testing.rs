@@ -35,12 +35,12 @@ use self::schedule::{Observed, Schedule};
 use crate::{Dataflow, Epoch, Record, Rehearsal, Scope, Sums};
 
 /// Puts one record into a rehearsal's open epoch.
-type Feed = Box<dyn Fn(&mut Rehearsal)>;
+type Insertion = Box<dyn Fn(&mut Rehearsal)>;
 
 /// The input of some epochs.
 pub struct Script {
-    closed: Vec<Vec<Feed>>,
-    open: Vec<Feed>,
+    closed: Vec<Vec<Insertion>>,
+    open: Vec<Insertion>,
     seeds: u64,
 }
 

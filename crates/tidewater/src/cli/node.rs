@@ -47,7 +47,7 @@ impl Node {
         let server =
             Server::start(job, &config, &Options { id: self.id, data: self.data, threads })?;
         let stopper = server.stopper();
-        super::on_stop_signal(move || stopper.stop())?;
+        super::signals::on_stop_signal(move || stopper.stop())?;
         if self.supervised {
             let stopper = server.stopper();
             std::thread::spawn(move || {

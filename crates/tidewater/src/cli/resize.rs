@@ -11,15 +11,15 @@ use serde::Deserialize;
 use serde_json::json;
 use tidewater_server::Config;
 
-use super::Target;
-use super::init::Layout;
-use super::target::program;
+use super::program;
+use crate::Target;
 use crate::client::Client;
+use crate::layout::Layout;
 
 #[derive(clap::Args)]
 pub struct AddNode {
     #[command(flatten)]
-    common: Common,
+    resizing: Resizing,
     /// One new node on each. It also uses the next port up
     #[arg(value_name = "HOST[:PORT]", required = true)]
     hosts: Vec<String>,
@@ -28,14 +28,14 @@ pub struct AddNode {
 #[derive(clap::Args)]
 pub struct RemoveNode {
     #[command(flatten)]
-    common: Common,
+    resizing: Resizing,
     /// The nodes to remove, dead or alive. Naming one that is still being added calls that off
     #[arg(value_name = "ID", required = true)]
     ids: Vec<u32>,
 }
 
 #[derive(clap::Args)]
-struct Common {
+struct Resizing {
     /// The folder that `init` wrote, with cluster.toml and any credentials
     dir: PathBuf,
     /// Return once the change has begun. It finishes by itself; run the command again to wait
@@ -59,7 +59,7 @@ struct Node {
 
 impl AddNode {
     pub(super) async fn run(self) -> Result<()> {
-        let (mut config, client) = self.common.open()?;
+        let (mut config, client) = self.resizing.open()?;
         let (listed, mut ids) = (config.nodes.len(), Vec::new());
         config.founders = Some(config.founders());
         for node in (Layout { hosts: self.hosts, ..Layout::default() }).addresses()? {
@@ -83,11 +83,13 @@ impl AddNode {
             .post("/v1/nodes", &json!({ "add": Vec::from_iter(ids.iter().map(describe)) }))
             .await?;
         config.save()?;
-        self.common.tell(&json!({ "adding": ids }), &instructions(&config, &ids));
-        if self.common.no_wait {
+        self.resizing.tell(&json!({ "adding": ids }), &instructions(&config, &ids));
+        if self.resizing.no_wait {
             return Ok(());
         }
-        self.common.wait(&client, |nodes| ids.iter().all(|&id| nodes.contains(&(id as u32)))).await
+        self.resizing
+            .wait(&client, |nodes| ids.iter().all(|&id| nodes.contains(&(id as u32))))
+            .await
     }
 }
 
@@ -106,14 +108,14 @@ fn instructions(config: &Config, ids: &[usize]) -> String {
 
 impl RemoveNode {
     pub(super) async fn run(self) -> Result<()> {
-        let (mut config, client) = self.common.open()?;
+        let (mut config, client) = self.resizing.open()?;
         client.post("/v1/nodes", &json!({ "remove": self.ids })).await?;
         let advice = "Leave the nodes running. Each stops by itself when it is no longer needed.";
-        self.common.tell(&json!({ "removing": self.ids }), advice);
-        if self.common.no_wait {
+        self.resizing.tell(&json!({ "removing": self.ids }), advice);
+        if self.resizing.no_wait {
             return Ok(());
         }
-        self.common.wait(&client, |nodes| !self.ids.iter().any(|id| nodes.contains(id))).await?;
+        self.resizing.wait(&client, |nodes| !self.ids.iter().any(|id| nodes.contains(id))).await?;
         // Not sooner: until now, `up` had to start them.
         for (id, node) in (0..).zip(&mut config.nodes) {
             node.removed |= self.ids.contains(&id);
@@ -122,7 +124,7 @@ impl RemoveNode {
     }
 }
 
-impl Common {
+impl Resizing {
     fn open(&self) -> Result<(Config, Client)> {
         let config = Config::load(&self.dir.join("cluster.toml"))?;
         let nodes = config.nodes.iter().filter(|node| !node.removed);

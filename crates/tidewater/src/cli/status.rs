@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::Result;
 use serde::Deserialize;
 
-use super::Target;
+use crate::Target;
 
 #[derive(clap::Args)]
 pub struct Status {

@@ -7,8 +7,8 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use tidewater_server::Config;
 
-use super::init::Layout;
-use super::target::program;
+use super::program;
+use crate::layout::Layout;
 use crate::local::LocalCluster;
 
 #[derive(clap::Args)]
@@ -26,16 +26,16 @@ impl Up {
     pub(super) fn run(self) -> Result<()> {
         let config = self.configure()?;
         let (stop, stopped) = mpsc::channel();
-        super::on_stop_signal(move || _ = stop.send(()))?;
+        super::signals::on_stop_signal(move || _ = stop.send(()))?;
         let mut cluster = LocalCluster::supervise(&std::env::current_exe()?, config.clone())?;
-        let mut announced = false;
+        let mut greeted = false;
         while stopped.recv_timeout(Duration::from_millis(50)) == Err(RecvTimeoutError::Timeout) {
             if let Err(death) = cluster.check_alive() {
-                ensure!(announced && cluster.running() > 0, death);
+                ensure!(greeted && cluster.running() > 0, death);
                 eprintln!("{death:#}; the other nodes carry on");
             }
-            if !announced && cluster.is_ready() {
-                announced = true;
+            if !greeted && cluster.is_ready() {
+                greeted = true;
                 self.greet(&config, &cluster.addresses());
             }
         }

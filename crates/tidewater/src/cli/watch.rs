@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 
-use super::Target;
+use crate::Target;
 use crate::client::Announcement;
 
 #[derive(clap::Args)]

@@ -15,8 +15,8 @@ pub(super) enum Launcher {
     Program(PathBuf),
 }
 
-/// Dropping a member kills it.
-pub(super) enum Member {
+/// Dropping a node kills it.
+pub(super) enum LocalNode {
     Threads(Server),
     Process(Process),
 }
@@ -27,12 +27,12 @@ pub(super) struct Process {
 }
 
 impl Launcher {
-    pub(super) fn start(&self, config: &Config, node: u16, data: PathBuf) -> Result<Member> {
+    pub(super) fn start(&self, config: &Config, node: u16, data: PathBuf) -> Result<LocalNode> {
         let program = match self {
             Launcher::Program(program) => program,
             Launcher::Threads(job) => {
                 let options = Options { id: node.into(), data, threads: None };
-                return Server::start(job, config, &options).map(Member::Threads);
+                return Server::start(job, config, &options).map(LocalNode::Threads);
             }
         };
         let log = data.with_extension("log");
@@ -43,37 +43,39 @@ impl Launcher {
         command.args(["--id", &node.to_string(), "--data"]).arg(data).arg("--supervised");
         command.stdin(Stdio::piped()).stdout(output.try_clone()?).stderr(output);
         let child = command.spawn().with_context(|| format!("cannot run {}", program.display()))?;
-        Ok(Member::Process(Process { child, log }))
+        Ok(LocalNode::Process(Process { child, log }))
     }
 }
 
-impl Member {
+impl LocalNode {
     pub(super) fn pid(&self) -> Option<u32> {
         match self {
-            Member::Threads(_) => None,
-            Member::Process(process) => Some(process.child.id()),
+            LocalNode::Threads(_) => None,
+            LocalNode::Process(process) => Some(process.child.id()),
         }
     }
 
     pub(super) fn ask_to_stop(&self) {
         match self {
-            Member::Threads(server) => server.stopper().stop(),
-            Member::Process(it) => _ = kill_process(Pid::from_child(&it.child), Signal::TERM),
+            LocalNode::Threads(server) => server.stopper().stop(),
+            LocalNode::Process(it) => _ = kill_process(Pid::from_child(&it.child), Signal::TERM),
         }
     }
 
     pub(super) fn has_stopped(&mut self) -> bool {
         match self {
-            Member::Threads(server) => server.has_stopped(),
-            Member::Process(process) => !matches!(process.child.try_wait(), Ok(None)),
+            LocalNode::Threads(server) => server.has_stopped(),
+            LocalNode::Process(process) => !matches!(process.child.try_wait(), Ok(None)),
         }
     }
 
-    /// Why a member that has stopped did so.
+    /// Why a node that has stopped did so.
     pub(super) fn last_words(self) -> Error {
         let mut process = match self {
-            Member::Threads(it) => return it.wait().err().unwrap_or_else(|| anyhow!("on request")),
-            Member::Process(process) => process,
+            LocalNode::Threads(it) => {
+                return it.wait().err().unwrap_or_else(|| anyhow!("on request"));
+            }
+            LocalNode::Process(process) => process,
         };
         let log = fs::read_to_string(&process.log).unwrap_or_default();
         match (

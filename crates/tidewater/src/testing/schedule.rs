@@ -1,6 +1,6 @@
 //! One way of running a script.
 
-use super::Feed;
+use super::Insertion;
 use crate::{Dataflow, Epoch, Rehearsal};
 
 /// Something that a cluster will do to a job. Each is tried on top of those before it, so the
@@ -47,18 +47,18 @@ impl Schedule {
     pub fn run<R>(
         self,
         dataflow: &Dataflow,
-        epochs: &[Vec<Feed>],
+        epochs: &[Vec<Insertion>],
         changes: fn(&Rehearsal, Epoch) -> Vec<(R, i64)>,
     ) -> Vec<Observed<R>> {
         let mut random = fastrand::Rng::with_seed(self.seed);
         let mut run = self.start(dataflow.clone(), &mut random);
         let mut observed = Vec::new();
         for (number, records) in epochs.iter().enumerate() {
-            let mut records: Vec<&Feed> = records.iter().collect();
+            let mut records: Vec<&Insertion> = records.iter().collect();
             if self.has(Strain::Order) {
                 random.shuffle(&mut records);
             }
-            records.into_iter().for_each(|feed| feed(&mut run));
+            records.into_iter().for_each(|insert| insert(&mut run));
 
             let may_overlap = number + 1 < epochs.len().min(observed.len() + MOST_IN_FLIGHT);
             if self.has(Strain::Restart) && random.bool() {

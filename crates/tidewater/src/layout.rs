@@ -1,0 +1,114 @@
+//! From a few flags to a whole configuration, for `init`, `up`, `add-node` and local clusters.
+
+use std::fs;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use tidewater_server::{Address, CONFIG_FORMAT, Config, EpochEvery, NodeAddresses, random_bytes};
+
+pub(crate) const DEFAULT_PORT: u16 = 7400;
+/// `init` cannot see other machines, so it assumes a small one.
+const ASSUMED_CORES: u32 = 4;
+
+/// The flags that shape a cluster.
+#[derive(clap::Args, Default)]
+pub(crate) struct Layout {
+    /// Nodes on this machine. Node I serves HTTP on 127.0.0.1:PORT+I, without credentials
+    #[arg(long, value_name = "N", conflicts_with = "hosts")]
+    pub(crate) nodes: Option<u16>,
+    /// One node on each HOST or HOST:PORT, with TLS and tokens. Each also uses the next port up
+    #[arg(long, value_name = "A,B,…", value_delimiter = ',')]
+    pub(crate) hosts: Vec<String>,
+    /// The first port [default: 7400]
+    #[arg(long, value_name = "P")]
+    pub(crate) port: Option<u16>,
+    /// Workers in one replica, for good [default: one for each core, or 4 for each host]
+    #[arg(long, value_name = "W")]
+    pub(crate) workers: Option<u32>,
+    /// Copies of the computation that race on separate nodes [default: 1]
+    #[arg(long, value_name = "R")]
+    pub(crate) replicas: Option<u32>,
+    /// Close epochs on a timer, or only on request [default: 1s]
+    #[arg(long, value_name = "1s|manual")]
+    pub(crate) epoch_every: Option<EpochEvery>,
+    /// Tells this cluster's nodes and data from another's [default: random]
+    #[arg(long)]
+    pub(crate) name: Option<String>,
+    /// With --hosts: no TLS and no tokens. Anyone on the network can read and change the data
+    #[arg(long)]
+    pub(crate) insecure: bool,
+}
+
+impl Layout {
+    /// Writes a configuration, and credentials if it needs them, into a folder that has none.
+    pub(crate) fn create(&self, dir: &Path) -> Result<Config> {
+        let nodes = self.addresses()?;
+        let (count, replicas) = (nodes.len() as u32, self.replicas.unwrap_or(1));
+        let cores = std::thread::available_parallelism().map_or(1, usize::from) as u32;
+        let each = if self.hosts.is_empty() { cores.div_ceil(count.max(1)) } else { ASSUMED_CORES };
+        let mut config = Config {
+            format: CONFIG_FORMAT,
+            name: self.name.clone().unwrap_or_else(|| hex::encode(random_bytes::<8>())),
+            workers: self.workers.unwrap_or(each * (count / replicas.max(1)).max(1)),
+            replicas,
+            epoch_every: self.epoch_every.unwrap_or(EpochEvery::SECOND),
+            insecure: self.insecure,
+            tokens: None,
+            founders: None,
+            nodes,
+            dir: dir.to_owned(),
+        };
+        config.check()?;
+        let path = config.path();
+        ensure!(!path.exists(), "{} already exists; choose another folder", path.display());
+        fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
+        if !self.hosts.is_empty() && !self.insecure {
+            tidewater_server::secure(&mut config)?;
+        }
+        config.save()?;
+        Ok(config)
+    }
+
+    pub(crate) fn addresses(&self) -> Result<Vec<NodeAddresses>> {
+        let first = self.port.unwrap_or(DEFAULT_PORT);
+        let node = |host: &str, base: u16, http: usize, peer: usize| {
+            let address = |offset| {
+                let port = u16::try_from(usize::from(base) + offset).ok().filter(|_| base > 0);
+                let port = port.context("ports run from 1 to 65535; choose another --port")?;
+                anyhow::Ok(Address { host: host.to_owned(), port })
+            };
+            Ok(NodeAddresses { http: address(http)?, peer: address(peer)?, removed: false })
+        };
+        if self.hosts.is_empty() {
+            let count = usize::from(self.nodes.unwrap_or(3));
+            return (0..count).map(|id| node("127.0.0.1", first, id, count + id)).collect();
+        }
+        let on_host = |(id, host): (usize, &String)| {
+            if let Ok(Address { host, port }) = host.parse() {
+                return node(&host, port, 0, 1);
+            }
+            let name = host.trim_matches(['[', ']']);
+            let is_name = !name.is_empty() && !name.contains([':', '/', ' ']);
+            let is_ipv6 = name.parse::<std::net::Ipv6Addr>().is_ok();
+            ensure!(is_name || is_ipv6, "`{host}` in --hosts is neither HOST nor HOST:PORT");
+            let earlier = self.hosts[..id].iter().filter(|other| *other == host).count();
+            node(name, first, 2 * earlier, 2 * earlier + 1)
+        };
+        self.hosts.iter().enumerate().map(on_host).collect()
+    }
+
+    /// The first flag that was given and that an existing configuration contradicts.
+    pub(crate) fn conflict_with(&self, config: &Config) -> Option<&'static str> {
+        let count = config.nodes.len();
+        let flags = [
+            ("--nodes", self.nodes.is_some_and(|it| usize::from(it) != count)),
+            ("--hosts", !self.hosts.is_empty() && self.hosts.len() != count),
+            ("--port", self.port.is_some_and(|it| it != config.nodes[0].http.port)),
+            ("--workers", self.workers.is_some_and(|it| it != config.workers)),
+            ("--replicas", self.replicas.is_some_and(|it| it != config.replicas)),
+            ("--epoch-every", self.epoch_every.is_some_and(|it| it != config.epoch_every)),
+            ("--name", self.name.as_ref().is_some_and(|it| *it != config.name)),
+        ];
+        flags.into_iter().find_map(|(flag, differs)| differs.then_some(flag))
+    }
+}
