@@ -29,11 +29,14 @@ mod log_store;
 mod membership;
 mod message;
 mod node_set;
+mod outbox;
 mod placement;
 mod proposals;
 mod relay;
 mod request;
 mod state;
+mod statistics;
+mod urgency;
 
 pub use admission::StartError;
 pub use blobs::{Task, TaskDone};
@@ -41,9 +44,9 @@ pub use config::Config;
 #[cfg(feature = "planted-bugs")]
 pub use config::PlantedBug;
 pub use disk::{DiskError, DiskId, DiskRequest, DiskResult, LogKey, MemoryDisk, Stored};
-pub use effect::{Effect, Urgency};
+pub use effect::Effect;
 pub use ids::{BlobId, ClusterId, Incarnation, Member, NodeId, Ticket};
-pub use ledger::{Ledger, Statistics};
+pub use ledger::Ledger;
 pub use membership::{MAX_NODES, Membership, Role, Stage};
 pub use message::Message;
 pub use placement::{fragments_needed, holders_required};
@@ -52,3 +55,5 @@ pub use state::{
     After, Batch, Checkpoint, Cut, EpochRecord, Fact, GenerationRecord, MAX_EPOCHS_AHEAD,
     Objection, Part, Resize, State,
 };
+pub use statistics::Statistics;
+pub use urgency::Urgency;

@@ -11,7 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::effect::Outbox;
+use crate::outbox::Outbox;
 use crate::{DiskError, DiskId, DiskRequest, DiskResult, LogKey};
 
 /// How long to wait before offering a write to a full disk again.

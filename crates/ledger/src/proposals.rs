@@ -6,8 +6,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::effect::Outbox;
 use crate::message::Body;
+use crate::outbox::Outbox;
 use crate::state::{Action, Command, Outcome};
 use crate::{Config, Failure, Member, NodeId, Ticket};
 

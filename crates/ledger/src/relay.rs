@@ -20,9 +20,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::NodeId;
 use crate::blobs::FragmentMessage;
 use crate::consensus::RaftMessage;
-use crate::effect::Outbox;
 use crate::message::Body;
 use crate::node_set::NodeSet;
+use crate::outbox::Outbox;
 
 /// How long the first reply waits at a relay for the rest of its group.
 const GATHER_FOR: Duration = Duration::from_millis(2);

@@ -1,3 +1,5 @@
+//! The planner's choices, each followed until the cluster has settled.
+
 use super::*;
 
 /// A cluster that has settled with every node present.

@@ -26,9 +26,9 @@ use self::roll_call::Answer;
 pub(crate) use self::roll_call::RollCall;
 use crate::config::planted;
 use crate::consensus::{Consensus, Position, Rights};
-use crate::effect::Outbox;
 use crate::log_store::{LogWriter, Mark};
 use crate::message::Body;
+use crate::outbox::Outbox;
 use crate::state::{Charter, Command, Start};
 use crate::{ClusterId, Config, Incarnation, LogKey, Membership, NodeId, Stage, State};
 

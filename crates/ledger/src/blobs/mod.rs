@@ -32,8 +32,8 @@ use self::shelf::Shelf;
 use self::task::{Product, Work};
 pub use self::task::{Task, TaskDone};
 use self::writer::{Writer, Written};
-use crate::effect::Outbox;
 use crate::node_set::NodeSet;
+use crate::outbox::Outbox;
 use crate::state::Changes;
 use crate::{
     BlobId, Config, DiskId, DiskResult, Failure, Incarnation, NewBatch, NewChunk, NodeId, State,

@@ -9,7 +9,7 @@ use bytes::Bytes;
 
 use super::task::Work;
 use super::{Coding, Context, FragmentMessage, Task};
-use crate::effect::Outbox;
+use crate::outbox::Outbox;
 use crate::{BlobId, NodeId, Reply, State, Ticket, Urgency};
 
 /// A request for a blob, by its name.

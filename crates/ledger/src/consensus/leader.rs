@@ -9,11 +9,11 @@ use std::mem;
 use std::time::Duration;
 
 use super::group_commit::GroupCommit;
-use super::replica::Replica;
+use super::raft_driver::RaftDriver;
 use super::wire::{Kind, RaftMessage};
-use crate::effect::Outbox;
 use crate::log_store::encode;
 use crate::node_set::NodeSet;
+use crate::outbox::Outbox;
 use crate::relay::Letter;
 use crate::state::{Changes, Command};
 use crate::{Config, Fact, Membership, NodeId};
@@ -69,12 +69,12 @@ impl Leader {
 
     /// Whether all that a follower lacks may still be on its way through a relay. Raft would chase
     /// it with a direct message, which overtakes it and has everything sent a second time.
-    pub fn awaits_relay(&self, follower: NodeId, replica: &Replica, config: &Config) -> bool {
-        self.lively.len() >= config.relay_from && replica.matched(follower) >= self.recent_ends[0]
+    pub fn awaits_relay(&self, follower: NodeId, driver: &RaftDriver, config: &Config) -> bool {
+        self.lively.len() >= config.relay_from && driver.matched(follower) >= self.recent_ends[0]
     }
 
-    pub fn wake_at(&self, replica: &Replica) -> Duration {
-        let timers = self.waiting.due(replica.in_flight()).into_iter().chain(self.next_close);
+    pub fn wake_at(&self, driver: &RaftDriver) -> Duration {
+        let timers = self.waiting.due(driver.in_flight()).into_iter().chain(self.next_close);
         timers.min().unwrap_or(Duration::MAX)
     }
 
@@ -89,7 +89,7 @@ impl Leader {
 
     pub fn heartbeat(
         &mut self,
-        replica: &mut Replica,
+        driver: &mut RaftDriver,
         membership: &Membership,
         config: &Config,
         now: Duration,
@@ -102,37 +102,37 @@ impl Leader {
         let recent = now + config.election_timeout.saturating_sub(5 * config.heartbeat / 2);
         // Missed entries are resent directly. One that stays behind must show that it can be reached
         // that way, or relayed heartbeats would keep in office a leader that can commit nothing.
-        let keeps_up = |&node: &NodeId| replica.matched(node) >= self.ends[0];
+        let keeps_up = |&node: &NodeId| driver.matched(node) >= self.ends[0];
         let answers = peers().filter(|&node| lease(node) >= recent);
         self.lively = answers.filter(keeps_up).collect();
-        self.recent_ends = [self.recent_ends[1], replica.last().index];
-        let kind = Kind::Heartbeat { commit: replica.commit(), reachable: self.reachable.clone() };
+        self.recent_ends = [self.recent_ends[1], driver.last().index];
+        let kind = Kind::Heartbeat { commit: driver.commit(), reachable: self.reachable.clone() };
         self.tell(peers(), kind, out);
         for peer in peers().filter(|&peer| !self.reachable.contains(peer)) {
-            replica.report_unreachable(peer);
+            driver.report_unreachable(peer);
         }
         if now >= self.next_tick {
             self.next_tick = now + TICK;
-            self.ends = [self.ends[1], replica.last().index];
+            self.ends = [self.ends[1], driver.last().index];
             self.waiting.add(Command::Tick, config, now);
         }
-        self.resend_lost_snapshots(replica, config, now);
+        self.resend_lost_snapshots(driver, config, now);
     }
 
-    fn resend_lost_snapshots(&mut self, replica: &mut Replica, config: &Config, now: Duration) {
+    fn resend_lost_snapshots(&mut self, driver: &mut RaftDriver, config: &Config, now: Duration) {
         let sent_at = |node| (node, self.snapshots_sent.get(&node).copied().unwrap_or(now));
-        self.snapshots_sent = replica.awaiting_snapshot().map(sent_at).collect();
+        self.snapshots_sent = driver.awaiting_snapshot().map(sent_at).collect();
         let is_overdue =
             |_: &NodeId, sent: &mut Duration| now > *sent + 2 * config.election_timeout;
         for (follower, _) in self.snapshots_sent.extract_if(.., is_overdue) {
-            replica.give_up_on_snapshot(follower);
+            driver.give_up_on_snapshot(follower);
         }
     }
 
     /// Proposes what is waiting, if it is time, and tells the followers of any new commit.
     pub fn advance(
         &mut self,
-        replica: &mut Replica,
+        driver: &mut RaftDriver,
         config: &Config,
         now: Duration,
         out: &mut Outbox,
@@ -145,11 +145,11 @@ impl Leader {
             self.next_close = Some(if now < due + every { due + every } else { now + every });
         }
         let audience = mem::take(&mut self.audience);
-        if let Some(commands) = self.waiting.take_if_due(replica.in_flight(), now) {
-            out.spread(replica.propose(encode(&commands)), &self.lively);
+        if let Some(commands) = self.waiting.take_if_due(driver.in_flight(), now) {
+            out.spread(driver.propose(encode(&commands)), &self.lively);
         } else if audience.len() > 0 {
             let followers = audience.iter().filter(|&node| node != config.node);
-            self.tell(followers, Kind::Commit(replica.commit()), out);
+            self.tell(followers, Kind::Commit(driver.commit()), out);
         }
     }
 

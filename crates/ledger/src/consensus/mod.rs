@@ -7,7 +7,7 @@ mod election_timer;
 mod group_commit;
 mod leader;
 mod log;
-mod replica;
+mod raft_driver;
 mod voters;
 mod wire;
 
@@ -18,13 +18,13 @@ use rand::rngs::StdRng;
 use self::election_timer::ElectionTimer;
 use self::leader::Leader;
 pub(crate) use self::log::{Log, Position};
-pub(crate) use self::replica::Committed;
-use self::replica::Replica;
+pub(crate) use self::raft_driver::Committed;
+use self::raft_driver::RaftDriver;
 use self::wire::Kind;
 pub(crate) use self::wire::RaftMessage;
-use crate::effect::Outbox;
 use crate::log_store::{LogWriter, encode};
 use crate::node_set::NodeSet;
+use crate::outbox::Outbox;
 use crate::relay::Letter;
 use crate::state::{Changes, Command};
 use crate::{Config, Membership, NodeId, State};
@@ -59,7 +59,7 @@ pub(crate) struct Consensus {
     /// With `nodes` kept up to date, since the waits depend on it.
     config: Config,
     membership: Membership,
-    replica: Replica,
+    driver: RaftDriver,
     timer: ElectionTimer,
     leading: Option<Leader>,
     heard: Heard,
@@ -76,7 +76,7 @@ impl Consensus {
         let mut consensus = Self {
             config: config.clone(),
             membership: membership.clone(),
-            replica: Replica::new(config, log),
+            driver: RaftDriver::new(config, log),
             timer: ElectionTimer::new(config, rng, now),
             leading: None,
             heard: Heard::default(),
@@ -89,20 +89,20 @@ impl Consensus {
     pub fn reconfigure(&mut self, membership: &Membership) {
         self.membership = membership.clone();
         self.config.nodes = membership.nodes().count() as u32;
-        self.replica.reconfigure(membership);
-        self.leading.take_if(|_| !self.replica.leads());
+        self.driver.reconfigure(membership);
+        self.leading.take_if(|_| !self.driver.leads());
     }
 
     pub fn term(&self) -> u64 {
-        self.replica.term()
+        self.driver.term()
     }
 
     pub fn last(&self) -> Position {
-        self.replica.last()
+        self.driver.last()
     }
 
     pub fn entries_since_snapshot(&self) -> u64 {
-        self.last().index.saturating_sub(self.replica.log().snapshot_index())
+        self.last().index.saturating_sub(self.driver.log().snapshot_index())
     }
 
     /// The leader, if it has been heard from lately.
@@ -120,7 +120,7 @@ impl Consensus {
 
     pub fn wake_at(&self) -> Duration {
         match &self.leading {
-            Some(leader) => leader.wake_at(&self.replica),
+            Some(leader) => leader.wake_at(&self.driver),
             None => self.timer.due,
         }
     }
@@ -128,8 +128,8 @@ impl Consensus {
     /// Moves on to a term that some node has reached, as an earlier run of this one may have.
     pub fn learn_term(&mut self, term: u64) {
         if term > self.term() {
-            self.replica.stand_down(term);
-            self.replica.forgo_vote();
+            self.driver.stand_down(term);
+            self.driver.forgo_vote();
             self.leading = None;
         }
     }
@@ -167,7 +167,7 @@ impl Consensus {
                 {
                     leader.hear(from, &self.config, now);
                     if message.kind == Kind::HeartbeatReply
-                        && leader.awaits_relay(from, &self.replica, &self.config)
+                        && leader.awaits_relay(from, &self.driver, &self.config)
                     {
                         return;
                     }
@@ -178,10 +178,7 @@ impl Consensus {
                 if self.membership.version > 0 && rights.follows {
                     out.send(
                         from,
-                        RaftMessage {
-                            term: self.term(),
-                            kind: Kind::Commit(self.replica.commit()),
-                        },
+                        RaftMessage { term: self.term(), kind: Kind::Commit(self.driver.commit()) },
                     );
                 }
                 // A node that alone has lost touch with the leader must not be able to depose it.
@@ -196,7 +193,7 @@ impl Consensus {
             _ => {}
         }
         if rights.follows {
-            self.replica.step(from, message, &self.config);
+            self.driver.step(from, message, &self.config);
             self.notice_role(now, out);
         }
     }
@@ -212,16 +209,16 @@ impl Consensus {
     /// Takes or leaves office if Raft has.
     fn notice_role(&mut self, now: Duration, out: &mut Outbox) {
         let has_left =
-            |leader: &mut Leader| !self.replica.leads() || leader.term != self.replica.term();
+            |leader: &mut Leader| !self.driver.leads() || leader.term != self.driver.term();
         if let Some(former) = self.leading.take_if(has_left) {
             self.heard.reachable = former.reachable;
             self.timer.arm(now);
         }
-        if self.replica.leads() && self.leading.is_none() {
+        if self.driver.leads() && self.leading.is_none() {
             let predecessor = self.heard.leader.take();
             let presumed = self.heard.reachable.iter().filter(|&node| Some(node) != predecessor);
             let mut leader = Leader::new(self.term(), &presumed.collect(), &self.config, now);
-            leader.heartbeat(&mut self.replica, &self.membership, &self.config, now, out);
+            leader.heartbeat(&mut self.driver, &self.membership, &self.config, now, out);
             self.leading = Some(leader);
         }
     }
@@ -229,7 +226,7 @@ impl Consensus {
     /// Leaves office, and lets the others stand first.
     pub fn resign(&mut self, now: Duration, out: &mut Outbox) {
         if self.leading.is_some() {
-            self.replica.stand_down(0);
+            self.driver.stand_down(0);
             self.notice_role(now, out);
             self.timer.stand_aside(now);
         }
@@ -238,20 +235,20 @@ impl Consensus {
     /// The work of each heartbeat.
     pub fn tend(&mut self, rights: Rights, now: Duration, out: &mut Outbox) {
         let Some(leader) = &mut self.leading else { return };
-        leader.heartbeat(&mut self.replica, &self.membership, &self.config, now, out);
+        leader.heartbeat(&mut self.driver, &self.membership, &self.config, now, out);
         let cannot_serve = rights.is_stalled || !rights.follows;
         if leader.has_lost_majority(&self.membership, &self.config, now)
             || !self.membership.may_lead(self.config.node)
             || (cannot_serve && self.config.nodes > 1)
         {
-            self.replica.stand_down(0);
+            self.driver.stand_down(0);
             self.notice_role(now, out);
         }
     }
 
     /// Stores and sends what Raft has ready, and returns what has newly committed.
     pub fn drive(&mut self, writer: &mut LogWriter, out: &mut Outbox) -> Vec<Committed> {
-        self.replica.drive(writer, out)
+        self.driver.drive(writer, out)
     }
 
     /// Lets a leader know who is waiting to hear of what it has just applied.
@@ -269,24 +266,24 @@ impl Consensus {
                 && self.membership.may_lead(self.config.node)
             {
                 self.timer.arm(now);
-                self.replica.campaign();
+                self.driver.campaign();
                 self.notice_role(now, out);
             } else {
                 self.timer.arm_soon(now);
             }
         }
         if let Some(leader) = &mut self.leading {
-            leader.advance(&mut self.replica, &self.config, now, out);
+            leader.advance(&mut self.driver, &self.config, now, out);
         }
     }
 
     /// Trims the log behind `state`, if it has grown long enough.
     pub fn compact(&mut self, state: &State, writer: &mut LogWriter) {
-        let (log, every) = (self.replica.log(), self.config.snapshot_every);
+        let (log, every) = (self.driver.log(), self.config.snapshot_every);
         // Were all nodes to write a snapshot at once, the next commit would wait for it.
         let stagger = 1.0 + f64::from(self.config.node.0) / f64::from(4 * self.membership.ids());
         if log.wants_snapshot(state.applied(), every, stagger) {
-            self.replica.compact(state.applied(), encode(state).into(), every / 2, writer);
+            self.driver.compact(state.applied(), encode(state).into(), every / 2, writer);
         }
     }
 }

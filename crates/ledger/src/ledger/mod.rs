@@ -11,13 +11,12 @@ use bytes::Bytes;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-pub use self::views::Statistics;
 use crate::admission::{self, Admission, Identity, RollCall};
 use crate::blobs::{self, Blobs};
 use crate::consensus::{Committed, Consensus, Log, Rights};
-use crate::effect::Outbox;
 use crate::log_store::{Corrupt, LogWriter, load};
 use crate::message::Body;
+use crate::outbox::Outbox;
 use crate::proposals::Proposals;
 use crate::relay::Letter;
 use crate::state::{Action, Changes, Command};

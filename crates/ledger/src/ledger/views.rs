@@ -1,28 +1,7 @@
 //! What a ledger knows, as of the last event or poll.
 
 use super::Ledger;
-use crate::{ClusterId, Incarnation, NodeId, Standing, State};
-
-/// Figures for monitoring.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Statistics {
-    /// Raft's term, which grows with each election.
-    pub term: u64,
-    /// The index of the last log entry applied.
-    pub applied: u64,
-    /// Log entries since the last snapshot.
-    pub log_entries: u64,
-    /// Blobs that the ledger refers to.
-    pub blobs: u64,
-    /// Fragments on this node's disk.
-    pub fragments: u64,
-    /// Blobs of which this node should have a fragment and does not.
-    pub missing_fragments: u64,
-    /// Fragments rebuilt since this node started.
-    pub repaired: u64,
-    /// Input that this node has taken and not yet stored.
-    pub pending_bytes: u64,
-}
+use crate::{ClusterId, Incarnation, NodeId, Standing, State, Statistics};
 
 impl Ledger {
     /// What this node has applied. It may lag the cluster: see [`Ledger::catch_up`].

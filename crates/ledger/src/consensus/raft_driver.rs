@@ -10,8 +10,8 @@ use raft::{RawNode, Ready, SnapshotStatus, StateRole};
 use super::log::{Log, Position, StoredSnapshot};
 use super::voters;
 use super::wire::{Kind, RaftMessage, node_id, raft_id};
-use crate::effect::Outbox;
 use crate::log_store::{LogWriter, Mark};
+use crate::outbox::Outbox;
 use crate::relay::Letter;
 use crate::{Config, Membership, NodeId};
 
@@ -28,7 +28,7 @@ struct Unsynced {
     messages: Vec<Message>,
 }
 
-pub(super) struct Replica {
+pub(super) struct RaftDriver {
     raft: RawNode<Log>,
     unsynced: VecDeque<Unsynced>,
     /// The highest commit that this node has been told of, which may be beyond its log.
@@ -36,7 +36,7 @@ pub(super) struct Replica {
     handed_out: u64,
 }
 
-impl Replica {
+impl RaftDriver {
     pub fn new(config: &Config, log: Log) -> Self {
         let applied = log.snapshot_index();
         // Raft is never ticked: `Consensus` has the timers, and the leader's lease with them.
