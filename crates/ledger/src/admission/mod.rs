@@ -77,8 +77,9 @@ pub(crate) struct Admission {
     abstainers: BTreeSet<NodeId>,
     /// The latest membership that anyone has reported. This node's log may be far behind it.
     membership: Membership,
-    /// Where the log ends on each node that answered and has no reason to doubt its disk.
-    sound: BTreeMap<NodeId, Position>,
+    /// Those that answered and have no reason to doubt their disks, and the best of their logs.
+    sound: BTreeSet<NodeId>,
+    best_log: Position,
     majority_since: Option<Duration>,
     /// This node's latest start that anyone has reported.
     recorded: Option<Start>,
@@ -117,7 +118,8 @@ impl Admission {
             strangers: BTreeSet::new(),
             abstainers: BTreeSet::new(),
             membership: Membership::of_founders(config.founders),
-            sound: BTreeMap::new(),
+            sound: BTreeSet::new(),
+            best_log: Position::default(),
             majority_since: None,
             recorded: None,
             next_call: Duration::ZERO,
@@ -142,7 +144,14 @@ impl Admission {
     }
 
     fn has_answered(&self, node: NodeId) -> bool {
-        node == self.config.node || self.sound.contains_key(&node)
+        node == self.config.node || self.sound.contains(&node)
+    }
+
+    fn has_heard_a_quorum(&self) -> bool {
+        let heard = self.sound.iter().copied().chain([self.config.node]);
+        // Counting first spares a large cluster building the set at every poll.
+        self.sound.len() as u32 >= self.membership.voter_count() / 2
+            && self.membership.is_quorum(&heard.collect())
     }
 
     fn learn_membership(&mut self, membership: &Membership) {
@@ -174,10 +183,10 @@ impl Admission {
         }
         let waited =
             |timeouts| self.majority_since.is_some_and(|at| now >= at + timeouts * timeout);
-        let all_answered = self.membership.nodes().all(|node| self.has_answered(node));
+        let all_answered = || self.membership.nodes().all(|node| self.has_answered(node));
         let is_presumed_sound =
-            !self.abstains() && waited(if all_answered { 0 } else { WAIT_FOR_ALL });
-        let best_log = self.sound.values().copied().max().filter(|_| !waited(WAIT_FOR_BEST_LOG));
+            !self.abstains() && (waited(WAIT_FOR_ALL) || (waited(0) && all_answered()));
+        let best_log = Some(self.best_log).filter(|_| !waited(WAIT_FOR_BEST_LOG));
         Rights {
             follows: is_presumed_sound || self.start_is_committed(),
             votes_from: is_presumed_sound.then(|| best_log.unwrap_or_default()),
@@ -263,7 +272,8 @@ impl Admission {
         if answer.abstains {
             self.abstainers.insert(from);
         } else {
-            self.sound.insert(from, answer.last);
+            self.sound.insert(from);
+            self.best_log = self.best_log.max(answer.last);
         }
         self.recorded = self.recorded.max(answer.callers_start);
         let is_old = answer.callers_start.is_some_and(|start| self.identity.is_older_than(start));
@@ -308,11 +318,8 @@ impl Admission {
         if self.identity.founding.is_none() {
             return self.found_if_all_are_blank(context);
         }
-        if self
-            .membership
-            .is_quorum(&self.sound.keys().copied().chain([self.config.node]).collect())
-        {
-            self.majority_since.get_or_insert(context.now);
+        if self.majority_since.is_none() && self.has_heard_a_quorum() {
+            self.majority_since = Some(context.now);
         }
         match context.state.start_of(self.config.node) {
             Some(start) if start.nonce == self.nonce => {
