@@ -13,7 +13,7 @@ use std::time::Duration;
 use rayon::prelude::*;
 use tidewater::*;
 use tidewater_rings::{Change, LINKS, dataflow};
-use tidewater_workload::{Hot, Part, Recipe, Workload, oracle};
+use tidewater_workload::{Part, Recipe, Workload, oracle};
 
 struct Polled;
 
@@ -36,10 +36,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         return Err("give SHAPE SCALE EPOCHS SEATS LATE_PERCENT [SEED]".into());
     };
     let seed = seed.first().map_or(Ok(1), |seed| seed.parse())?;
-    let mut recipe = Recipe::new(shape.parse()?, scale.parse()?, seed);
-    if std::env::var("NO_HOT").is_ok() {
-        recipe.hot = Hot::None;
-    }
+    let recipe = Recipe::new(shape.parse()?, scale.parse()?, seed);
     let (workload, late) = (Workload::new(recipe)?, late.parse::<usize>()?);
     let mut network = Network::new(seats.parse()?)?;
 
