@@ -7,9 +7,11 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
 use fastrand::Rng;
-use tidewater::{Rehearsal, Scope};
+use tidewater::{Rehearsal, Scope, Stream, Watch};
 
 use super::account::{Handle, Link, Place, Weight};
+use super::message::Message;
+use super::operator::propagate;
 use super::tables::{Store, Tables};
 use super::{Limits, connect};
 use crate::{Change, LINKS};
@@ -95,6 +97,21 @@ impl Whole {
     }
 }
 
+/// Lets messages overtake each other far more than any network would.
+fn disorder(messages: &Stream<Message>, mut random: Rng) -> Stream<Message> {
+    let mut held = Vec::new();
+    messages.unary("disorder", Watch::Nothing, move |input, output, step| {
+        for (capability, batch) in input {
+            held.extend(batch.into_iter().map(|message| (capability.clone(), message)));
+        }
+        random.shuffle(&mut held);
+        for (capability, message) in held.split_off(random.usize(..=held.len())) {
+            output.send(&capability, vec![message]);
+        }
+        step.run_again();
+    })
+}
+
 /// Churns a small graph and then takes it away, with an audit after every epoch.
 fn churn(seed: u64) {
     let mut random = Rng::with_seed(seed);
@@ -103,7 +120,8 @@ fn churn(seed: u64) {
     let job = move |scope: &Scope| {
         let store = Store::new(scope);
         known.lock().unwrap().push(store.clone());
-        connect(scope, store, limits);
+        let random = Rng::with_seed(seed + u64::from(scope.worker().0));
+        connect(scope, |messages| propagate(&disorder(messages, random), store, limits));
     };
     let mut run = Rehearsal::new(job, random.u32(1..4), random.u32(1..7), seed).unwrap();
     let mut epoch = |changes: &[Change]| {

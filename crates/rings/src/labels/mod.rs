@@ -70,10 +70,11 @@ pub fn dataflow(scope: &Scope) {
 pub fn dataflow_within(scope: &Scope, limits: Limits) {
     let store = Store::new(scope);
     questions::answer(scope, &store);
-    connect(scope, store, limits);
+    connect(scope, |messages| operator::propagate(messages, store, limits));
 }
 
-fn connect(scope: &Scope, store: Store, limits: Limits) {
+/// Puts `body` in the loop. It is given each message at its worker, and returns those it causes.
+fn connect(scope: &Scope, body: impl FnOnce(&Stream<Message>) -> Stream<Message>) {
     let stages = scope.new_loop("stages");
     let rounds = stages.new_loop("rounds");
     let hops = rounds.new_loop("hops");
@@ -84,5 +85,5 @@ fn connect(scope: &Scope, store: Store, limits: Limits) {
     let (feedback, again) = hops.feedback();
     let router = scope.router();
     let delivered = changes.concat(&again).send_to(move |message| message.worker(&router));
-    feedback.connect(&operator::propagate(&delivered.concat(&closes), store, limits));
+    feedback.connect(&body(&delivered.concat(&closes)));
 }
