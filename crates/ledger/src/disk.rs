@@ -48,7 +48,8 @@ pub type DiskResult = Result<Option<Bytes>, DiskError>;
 /// Why a write did not happen.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DiskError {
-    /// Nothing was written, and the same request may be tried again.
+    /// The same request may be tried again. A fragment was not written; changes to the log may
+    /// have been, all or none.
     #[error("the disk is full")]
     Full,
     /// What the disk now holds is unknown.

@@ -6,6 +6,7 @@
 mod folder;
 mod fragments;
 mod log;
+mod log_store;
 mod tally;
 #[cfg(test)]
 mod tests;
@@ -163,10 +164,11 @@ impl Store {
 
 fn disk_error(error: std::io::Error) -> DiskError {
     tracing::warn!(%error, "cannot store fragments");
-    match error.kind() {
-        std::io::ErrorKind::StorageFull | std::io::ErrorKind::QuotaExceeded => DiskError::Full,
-        _ => DiskError::Failed(error.to_string()),
-    }
+    if is_full(&error) { DiskError::Full } else { DiskError::Failed(error.to_string()) }
+}
+
+fn is_full(error: &std::io::Error) -> bool {
+    matches!(error.kind(), std::io::ErrorKind::StorageFull | std::io::ErrorKind::QuotaExceeded)
 }
 
 fn timed<T>(timer: &Histogram, work: impl FnOnce() -> T) -> T {

@@ -9,6 +9,8 @@ use tidewater_ledger::NodeId;
 
 /// Covers every file in the folder and every record in them. Raise it when any of those changes.
 const DISK_FORMAT: u32 = 1;
+/// Up to this much of what ext4 calls free is for its own use, and not even root can have it.
+const KEPT_FROM_ROOT_BYTES: u64 = 16 << 20;
 
 /// The node that a folder belongs to.
 pub(crate) struct Owner {
@@ -81,7 +83,9 @@ impl Folder {
     pub(super) fn free_bytes(&self) -> u64 {
         let privileged = rustix::process::geteuid().is_root();
         rustix::fs::statvfs(&self.path).map_or(0, |space| {
-            space.f_frsize.saturating_mul(if privileged { space.f_bfree } else { space.f_bavail })
+            let bytes = |blocks| space.f_frsize.saturating_mul(blocks);
+            let for_root = bytes(space.f_bfree).saturating_sub(KEPT_FROM_ROOT_BYTES);
+            bytes(space.f_bavail).max(if privileged { for_root } else { 0 })
         })
     }
 }

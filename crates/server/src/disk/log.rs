@@ -1,4 +1,4 @@
-//! The ledger's log: a small map in `fjall`, written atomically and synced.
+//! The ledger's log: a small map, written atomically and synced, that outlasts a full disk.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -8,61 +8,43 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode};
 use tidewater_ledger::{DiskError, LogKey};
 
 use super::folder::{Folder, sync_dir};
-use super::tally::Tally;
+use super::log_store::LogStore;
 
 /// Space held back for the day when something else fills the disk. With it the node goes on
 /// voting, and so learns which fragments it may delete.
 const BALLAST_BYTES: u64 = 8 << 20;
-/// A write that fails half way poisons the store, so none is tried with less room than this.
+/// A write that fails half way costs a reopening, so none is tried with less room than this.
 const MARGIN_BYTES: u64 = 1 << 20;
-/// Holds the number of writes so far, for comparing with the [`Tally`]. The ledger never sees it.
-const WRITES: LogKey = LogKey(u64::MAX);
 
 pub(super) struct Log {
-    database: Database,
-    entries: Keyspace,
-    writes: u64,
-    tally: Tally,
+    /// `None` from a write that ran out of space until there is room again.
+    store: Option<LogStore>,
     has_ballast: bool,
-    /// Last, so that the folder stays locked until the database has closed.
+    /// Last, so that the folder stays locked until the store has closed.
     folder: Arc<Folder>,
 }
 
 impl Log {
     /// Opens the log and reads all of it. One that is corrupt is replaced by an empty one.
     pub(super) fn open(folder: Arc<Folder>) -> Result<(Log, BTreeMap<LogKey, Bytes>)> {
-        let opened = match Log::read(&folder) {
+        let opened = match LogStore::open(&folder.log()) {
             Err(error) if is_corruption(&error) => {
                 tracing::warn!(%error, "cannot read the log");
                 folder.set_log_aside()?;
-                Log::read(&folder)
+                LogStore::open(&folder.log())
             }
             other => other,
         };
-        let (mut log, contents) =
+        let (store, contents) =
             opened.with_context(|| format!("cannot open {}", folder.log().display()))?;
         sync_dir(&folder.path)?;
+        let has_ballast = folder.path.join("ballast").exists();
+        let mut log = Log { store: Some(store), has_ballast, folder };
         log.make_room(0);
         Ok((log, contents))
-    }
-
-    fn read(folder: &Arc<Folder>) -> fjall::Result<(Log, BTreeMap<LogKey, Bytes>)> {
-        let (database, entries, mut contents) = read_store(&folder.log())?;
-        let writes = contents.remove(&WRITES).map_or(Ok(0), |it| borsh::from_slice(&it))?;
-        let tally = Tally::open(&folder.log().join("tally"))?;
-        if writes < tally.writes() {
-            let why = format!("it has only {writes} of the {} writes synced", tally.writes());
-            return Err(io::Error::new(io::ErrorKind::InvalidData, why).into());
-        }
-        let has_ballast = folder.path.join("ballast").exists();
-        Ok((
-            Log { database, entries, writes, tally, has_ballast, folder: folder.clone() },
-            contents,
-        ))
     }
 
     /// Applies all of `changes` or none, and returns once they are durable.
@@ -72,62 +54,65 @@ impl Log {
         if !self.make_room(changes.values().flatten().map(|value| value.len() as u64).sum()) {
             return Err(DiskError::Full);
         }
-        let mut batch = self.database.batch().durability(Some(PersistMode::SyncData));
-        for (LogKey(key), value) in changes {
-            match value {
-                Some(value) => batch.insert(&self.entries, key.to_be_bytes(), &value[..]),
-                None => batch.remove(&self.entries, key.to_be_bytes()),
+        // Another program can take the room between our looking and our writing.
+        self.write_to_store(changes).map_err(|error| {
+            if !is_lack_of_space(&error) {
+                return DiskError::Failed(error.to_string());
             }
-        }
-        self.writes += 1;
-        batch.insert(&self.entries, WRITES.0.to_be_bytes(), self.writes.to_le_bytes());
-        batch.commit().map_err(|error| DiskError::Failed(error.to_string()))?;
-        self.tally.note(self.writes);
+            tracing::warn!(%error, "the log ran out of space; waiting for room");
+            self.drop_ballast();
+            DiskError::Full
+        })
+    }
+
+    fn write_to_store(&mut self, changes: BTreeMap<LogKey, Option<Bytes>>) -> fjall::Result<()> {
+        let reopen = || LogStore::open(&self.folder.log()).map(|(store, _)| store);
+        let mut store = self.store.take().map_or_else(reopen, Ok)?;
+        store.write(changes)?;
+        self.store = Some(store);
         Ok(())
     }
 
     /// Whether `bytes` will fit, after dropping or restoring the ballast as the free space allows.
     fn make_room(&mut self, bytes: u64) -> bool {
-        let (path, free) = (self.folder.path.join("ballast"), self.folder.free_bytes());
+        let free = self.folder.free_bytes();
         if free >= bytes + MARGIN_BYTES {
             if !self.has_ballast && free > super::RESERVE_BYTES {
-                self.has_ballast = write_ballast(&path).is_ok();
+                self.has_ballast = write_ballast(&self.folder.path.join("ballast")).is_ok();
             }
             return true;
         }
-        if std::mem::take(&mut self.has_ballast) {
-            tracing::warn!("the disk is full; using the space held back for the log");
-            fs::remove_file(path).and_then(|()| sync_dir(&self.folder.path)).ok();
-        }
+        self.drop_ballast();
         self.folder.free_bytes() >= bytes + MARGIN_BYTES
     }
-}
 
-fn read_store(path: &Path) -> fjall::Result<(Database, Keyspace, BTreeMap<LogKey, Bytes>)> {
-    // The log is read only here and stays small, so it needs no cache to speak of.
-    let database = Database::builder(path).worker_threads(1).cache_size(1 << 20).open()?;
-    let options = || KeyspaceCreateOptions::default().max_memtable_size(8 << 20);
-    let entries = database.keyspace("log", options)?;
-    // A killed process may have left writes that only the page cache holds.
-    database.persist(PersistMode::SyncAll)?;
-    let mut contents = BTreeMap::new();
-    for entry in entries.iter() {
-        let (key, value) = entry.into_inner()?;
-        let key = key[..].try_into().map_err(|_| io::Error::from(io::ErrorKind::InvalidData))?;
-        contents.insert(LogKey(u64::from_be_bytes(key)), Bytes::copy_from_slice(&value));
+    fn drop_ballast(&mut self) {
+        if std::mem::take(&mut self.has_ballast) {
+            tracing::warn!("the disk is full; using the space held back for the log");
+            let path = &self.folder.path;
+            fs::remove_file(path.join("ballast")).and_then(|()| sync_dir(path)).ok();
+        }
     }
-    Ok((database, entries, contents))
 }
 
 /// Whether the log itself is bad. A full disk or a lack of permission is no reason to give it up.
 fn is_corruption(error: &fjall::Error) -> bool {
-    let causes = std::iter::successors(Some(error as &dyn std::error::Error), |it| it.source());
     let from_the_system = |cause: &io::Error| {
         let missing = [io::ErrorKind::NotFound, io::ErrorKind::AlreadyExists];
         cause.raw_os_error().is_some() && !missing.contains(&cause.kind())
     };
-    !matches!(error, fjall::Error::Locked)
-        && !causes.filter_map(|cause| cause.downcast_ref()).any(from_the_system)
+    !matches!(error, fjall::Error::Locked) && !causes(error).any(from_the_system)
+}
+
+/// `Poisoned` gives no cause. It means that tidying in the background failed, which loses nothing
+/// and most often wanted space. Any other trouble will show in our own next write.
+fn is_lack_of_space(error: &fjall::Error) -> bool {
+    matches!(error, fjall::Error::Poisoned) || causes(error).any(super::is_full)
+}
+
+fn causes(error: &fjall::Error) -> impl Iterator<Item = &io::Error> {
+    let causes = std::iter::successors(Some(error as &dyn std::error::Error), |it| it.source());
+    causes.filter_map(|cause| cause.downcast_ref())
 }
 
 fn write_ballast(path: &Path) -> io::Result<()> {
