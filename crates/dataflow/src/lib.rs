@@ -64,7 +64,8 @@ pub use borsh::{self, BorshDeserialize, BorshSerialize};
 pub use builder::{OperatorBuilder, Watch};
 pub use capability::Capability;
 pub use engine::{
-    AskError, Engine, Flush, Holdup, Milestone, Pacing, RestoreError, Saved, Traffic, Wake, Wire,
+    AskError, Engine, Flush, Holdup, Milestone, Pacing, Polled, RestoreError, Saved, Traffic, Wake,
+    Wire,
 };
 pub use hash::{Router, SecretHasher};
 pub use operators::{FEED, FEED_EPOCHS, Feedback, Waiting, digest_of_change};

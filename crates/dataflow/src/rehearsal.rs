@@ -10,8 +10,8 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use crate::{
-    BuildError, Completion, Dataflow, Engine, Epoch, FEED, Generation, Record, Router, Saved,
-    Scope, Scratch, Seat, Setup, Wake, WorkerId, encode_batch,
+    BuildError, Completion, Dataflow, Engine, Epoch, FEED, Generation, Polled, Record, Router,
+    Saved, Scope, Scratch, Seat, Setup, WorkerId, encode_batch,
 };
 
 /// Runs a dataflow under a shuffled schedule. The [crate's documentation](crate) has an example.
@@ -25,15 +25,6 @@ pub struct Rehearsal {
     now: Duration,
     open: Epoch,
     completed: Vec<Completion>,
-}
-
-/// A rehearsal tries everything in turn, so it needs no waking.
-struct Polled;
-
-impl Wake for Polled {
-    fn work(&self) {}
-    fn flush(&self) {}
-    fn completed(&self) {}
 }
 
 impl Rehearsal {

@@ -15,14 +15,6 @@ use tidewater::*;
 use tidewater_rings::{Change, LINKS, dataflow};
 use tidewater_workload::{Part, Recipe, Workload, oracle};
 
-struct Polled;
-
-impl Wake for Polled {
-    fn work(&self) {}
-    fn flush(&self) {}
-    fn completed(&self) {}
-}
-
 struct Network {
     engines: Vec<Engine>,
     now: Duration,

@@ -7,21 +7,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidewater_cluster::*;
-use tidewater_dataflow::{Dataflow, Engine, Scratch, Wake};
+use tidewater_dataflow::{Dataflow, Engine, Polled, Scratch};
 use tidewater_progress::{Epoch, Generation};
 
 use crate::job;
 
 const STEP: Duration = Duration::from_millis(2);
 pub const WORKERS: u32 = 10;
-
-struct Polled;
-
-impl Wake for Polled {
-    fn work(&self) {}
-    fn flush(&self) {}
-    fn completed(&self) {}
-}
 
 enum Packet {
     Control(Message),

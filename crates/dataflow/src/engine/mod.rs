@@ -25,6 +25,7 @@ mod receive;
 mod schedule;
 mod slot;
 mod timeline;
+mod wake;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
@@ -39,6 +40,7 @@ use parking_lot::Mutex;
 pub use receive::Wire;
 use tidewater_progress::{Epoch, Graph, Paths, Report, Time, WorkerId};
 pub use timeline::Milestone;
+pub use wake::{Polled, Wake};
 
 use self::flush::{Reason, Timers, Wanted};
 use self::post::Post;
@@ -50,17 +52,6 @@ use crate::parcel::Label;
 use crate::routes::{Destination, Routes};
 use crate::state::NO_CUT;
 use crate::{BuildError, Dataflow, Router, Scratch, Setup, encode};
-
-/// How an engine asks to be driven. These are called from inside the engine, so they must return
-/// at once, without calling it.
-pub trait Wake: Send + Sync {
-    /// One more worker is waiting: call [`Engine::work`] until it returns false.
-    fn work(&self);
-    /// Call [`Engine::flush`].
-    fn flush(&self);
-    /// Call [`Engine::take_completed`].
-    fn completed(&self);
-}
 
 /// One node's share of one generation of a dataflow. It has no threads, sockets or clock.
 pub struct Engine {
