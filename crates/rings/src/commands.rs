@@ -1,11 +1,13 @@
 //! The subcommands. Those that every job has come from the `tidewater` crate.
 
+mod batch;
 mod bench;
 mod check;
 mod demo;
 mod generate;
 mod kafka;
 mod load;
+mod progress_bar;
 mod recipe;
 mod record;
 mod replay;

@@ -12,7 +12,7 @@
 //!                    └───────────────────────────────────────────────────┘
 //! ```
 //!
-//! All accounts of a cycle find the same two [`Marks`], so a payment between different marks is on
+//! All accounts of a cycle find the same two `Marks`, so a payment between different marks is on
 //! no cycle. If both marks are one account, that account reaches the payment and is reached from it,
 //! and names its cycle. The smallest account always settles, so every round gets somewhere.
 

@@ -56,7 +56,7 @@ pub fn on_nodes(script: &Script, nodes: u32, options: &Options) -> Result<Vec<Me
     let binary = env::current_exe()?.parent().context("no folder")?.with_file_name("tidewater");
     let start = |arguments: String, output: Stdio| {
         let mut command = Command::new(&binary);
-        command.args(arguments.split(' ')).current_dir(&folder).env("RUST_LOG", "error");
+        command.args(arguments.split(' ')).current_dir(&folder);
         command.stdout(output).spawn()
     };
     let up = format!("up cluster --nodes {nodes} --port {port} --epoch-every manual");

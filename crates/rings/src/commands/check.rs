@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use tidewater_workload::{Workload, oracle};
 
-use super::load::progress_bar;
+use super::progress_bar::progress_bar;
 use super::record::{self, EpochLine, Heading, Summary};
 
 #[derive(clap::Args)]

@@ -6,7 +6,8 @@ use anyhow::Result;
 use rayon::prelude::*;
 use tidewater_workload::Part;
 
-use super::load::{file, progress_bar};
+use super::load::file;
+use super::progress_bar::progress_bar;
 use super::recipe::RecipeFlags;
 
 /// Rows that one thread makes and formats at a time.

@@ -12,7 +12,7 @@ impl Worker<'_> {
     /// Whether some account has yet to tell its neighbours something in this stage.
     pub fn has_broadcasts(&self, stage: Stage) -> bool {
         match stage {
-            Stage::Loosen => !self.work.unannounced.is_empty(),
+            Stage::Loosen => !self.work.untold.is_empty(),
             Stage::Flood => !self.work.floods.is_empty(),
             Stage::Solve | Stage::Count | Stage::Name => false,
         }
@@ -25,7 +25,7 @@ impl Worker<'_> {
         let (id, first) = match self.work.half_told.take() {
             Some(rest) => rest,
             None if self.work.allowance == 0 => return None,
-            None if stage == Stage::Loosen => (self.work.unannounced.pop()?, 0),
+            None if stage == Stage::Loosen => (self.work.untold.pop()?, 0),
             None => {
                 let (id, ring, rank) = self.work.floods.pop()?;
                 match self.place(id) {

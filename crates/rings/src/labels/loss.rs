@@ -33,7 +33,7 @@ impl Worker<'_> {
             self.unsettle(id, Place::Adrift);
             self.tables.shortcuts.remove(&id);
             self.work.adrift.push(id);
-            self.work.unannounced.push(id);
+            self.work.untold.push(id);
         }
     }
 

@@ -39,7 +39,7 @@ pub struct Work {
     /// By the id of the piece.
     pub gatherings: HashMap<u64, Gathering, SecretHasher>,
     /// Accounts that are adrift and have not told their neighbours.
-    pub unannounced: Vec<u64>,
+    pub untold: Vec<u64>,
     pub sleepers: Sleepers,
 
     // Solving.
@@ -76,7 +76,7 @@ impl Work {
             greeting: Vec::new(),
             fallen: HashSet::with_hasher(hasher),
             gatherings: HashMap::with_hasher(hasher),
-            unannounced: Vec::new(),
+            untold: Vec::new(),
             sleepers: Sleepers::default(),
             unsolved: Vec::new(),
             region: Region::default(),

@@ -8,13 +8,14 @@ use futures_util::future::try_join_all;
 use rskafka::record::RecordAndOffset;
 use serde_json::json;
 use tidewater::client::{Client, Error, Producer, SendError};
+use tidewater_rings::LINKS;
 use tidewater_workload::Change;
 use tokio::time::{Instant, sleep};
 
 use super::broker::{Brokers, Partition};
 use super::change;
 use super::progress::{Progress, Round};
-use crate::commands::load::encode;
+use crate::commands::batch::encode;
 
 /// Part of what a batch id means: changing it would misread a round that is half sent.
 const BATCH_ROWS: usize = 200_000;
@@ -54,7 +55,7 @@ impl<'a> Intake<'a> {
             brokers,
             topic,
             cluster: client.cluster().context("the cluster did not give its id")?,
-            producer: client.producer("links", &format!("kafka-{name}")),
+            producer: client.producer(LINKS, &format!("kafka-{name}")),
             progress: Progress::new(brokers.own_topic(&format!("{name}.progress")).await?),
             rejected: brokers.own_topic(&format!("{name}.rejected")).await?,
             partitions: Vec::new(),

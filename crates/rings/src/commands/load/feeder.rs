@@ -20,7 +20,8 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 
 use super::lanes::{self, InFlight, LANES, Lanes};
-use super::{Pace, Source, progress_bar};
+use super::{Pace, Source};
+use crate::commands::progress_bar::progress_bar;
 
 /// Rows in one batch after epoch 0, at most: about 1 MiB. More are shared among the lanes.
 const BATCH_ROWS: usize = 64_000;

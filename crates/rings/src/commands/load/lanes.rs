@@ -1,14 +1,15 @@
 //! One producer's connections to the cluster, spread over several nodes.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use arrow_array::{ArrayRef, Int8Array, RecordBatch, UInt64Array};
-use tidewater::client::{Batch, Client, Producer, SendError};
+use tidewater::client::{Client, Producer, SendError};
+use tidewater_rings::LINKS;
 use tidewater_workload::{Change, Part};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
+
+use crate::commands::batch::encode;
 
 /// How many nodes one producer sends to at once, when it has that much to send.
 pub(super) const LANES: usize = 8;
@@ -77,7 +78,7 @@ impl InFlight {
 }
 
 fn producer(client: &Client, part: Part) -> Producer {
-    client.producer("links", &format!("load-{}-of-{}", part.index(), part.count()))
+    client.producer(LINKS, &format!("load-{}-of-{}", part.index(), part.count()))
 }
 
 /// Says that this producer is done with `epoch` once so many of its `batches` are in.
@@ -89,15 +90,4 @@ pub(super) async fn close(client: &Client, epoch: u64, part: Part, batches: u32)
             outcome => return outcome.with_context(|| format!("cannot close epoch {epoch}")),
         }
     }
-}
-
-/// A batch for the input `links`.
-pub fn encode(changes: &[Change]) -> Result<Batch> {
-    let ids = |end: fn(&Change) -> u64| -> ArrayRef {
-        Arc::new(UInt64Array::from_iter_values(changes.iter().map(end)))
-    };
-    let deltas = Arc::new(Int8Array::from_iter_values(changes.iter().map(|change| change.delta)));
-    let columns =
-        [("from", ids(|change| change.from)), ("to", ids(|change| change.to)), ("delta", deltas)];
-    Ok(Batch::arrow(&RecordBatch::try_from_iter(columns)?)?)
 }
