@@ -55,6 +55,12 @@ impl LargeRing {
 }
 
 impl Worker<'_> {
+    /// Has a ring dissolved from its anchor.
+    pub(super) fn uproot(&mut self, handle: Handle) {
+        let ring = self.tables.large_rings.get(&handle).expect("a ring lasts until it is named");
+        self.send(Message::Dissolve { to: ring.anchor });
+    }
+
     /// Applies the tallies of the last ring that has any. They must be sorted.
     pub(super) fn name_one(&mut self) -> Option<usize> {
         let tallied = &mut self.work.tallied;

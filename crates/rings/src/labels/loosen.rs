@@ -10,9 +10,12 @@
 //! So when this stage is over, each connected region of accounts that are not held has either
 //! been gathered in one place, with an offer for each link that leaves it, or is wholly adrift.
 
-use super::account::{Handle, Hold, Piece, Place, Weight};
+use super::account::{Hold, Piece, Place, Weight};
 use super::message::{Fact, Message, Offer, Standing};
 use super::worker::Worker;
+
+/// One end of a link between large rings: its ring's priority, the account, and its rank.
+type End = ((Weight, u64), u64, u32);
 
 impl Worker<'_> {
     /// What the account `id` has to tell its neighbours.
@@ -54,7 +57,10 @@ impl Worker<'_> {
     fn meet_while_held(&mut self, id: u64, hold: Hold, neighbour: u64, theirs: Standing) {
         match theirs {
             Standing::Held { ring, .. } if ring == hold.ring => {}
-            Standing::Held { ring, weight, .. } => self.bridge(id, hold, neighbour, ring, weight),
+            Standing::Held { ring, weight, rank } => {
+                let mine = (hold.ring.priority(self.weight(&hold)), id, hold.rank);
+                self.bridge(id, neighbour, mine.min((ring.priority(weight), neighbour, rank)));
+            }
             Standing::Dissolved { ring, .. } if ring == hold.ring => self.lose(id, Some(theirs)),
             _ => {
                 if let Some(piece) = theirs.piece() {
@@ -69,10 +75,13 @@ impl Worker<'_> {
 
     /// A link has come between two large rings, and the lighter must take the other's label. A
     /// flood would have to wait for the close, so a ring that fits in a piece is gathered instead.
-    fn bridge(&mut self, id: u64, hold: Hold, neighbour: u64, ring: Handle, weight: Weight) {
-        let (mine, theirs) = (hold.ring.priority(self.weight(&hold)), ring.priority(weight));
-        if mine.min(theirs).0 < Weight::of(self.limits.piece as u64 / 4) {
-            self.send(Message::Dissolve { to: if mine < theirs { id } else { neighbour } });
+    fn bridge(&mut self, id: u64, neighbour: u64, lighter: End) {
+        let ((weight, _), to, rank) = lighter;
+        // A very deep ring is mostly chains, of which a piece holds more.
+        let piece = self.limits.piece as u64;
+        let fits = if rank / 16 > self.limits.deep { piece * 4 } else { piece / 4 };
+        if weight < Weight::of(fits) {
+            self.send(Message::Dissolve { to });
         } else {
             self.work.bridges.push((id, neighbour));
         }

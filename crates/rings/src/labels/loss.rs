@@ -42,6 +42,10 @@ impl Worker<'_> {
         if let Place::Held(hold) = self.place(id) {
             let piece = Piece { origin: Origin::Loss, id };
             self.lose(id, Some(Standing::Dissolved { piece, ring: hold.ring }));
+            // Shortcuts lead only downwards.
+            if hold.rank > self.limits.deep {
+                self.send(Message::Uproot { ring: hold.ring });
+            }
         }
     }
 

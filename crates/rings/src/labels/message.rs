@@ -24,6 +24,8 @@ pub enum Message {
     Rank { to: u64, from: u64, ring: Handle, rank: u32 },
     /// The ring that this account is held in should be gathered whole.
     Dissolve { to: u64 },
+    /// The same, for a ring's home to pass on to its anchor.
+    Uproot { ring: Handle },
     /// An account higher up the same chain has been lost into this piece.
     Fall { to: u64, piece: Piece },
     /// Something that a piece needs to know.
@@ -134,6 +136,7 @@ impl Message {
                 router.worker_for(&piece.id)
             }
             Self::Keep { name, .. } => router.worker_for(name),
+            Self::Uproot { ring } => ring.home(router.workers()),
             Self::Tally(tally) => tally.ring.home(router.workers()),
             Self::Reweigh { worker, .. } => *worker,
             _ => router.worker_for(&self.account().expect("the rest are sent to accounts")),
@@ -172,6 +175,7 @@ impl Message {
             | Self::Gather { .. }
             | Self::Unite { .. }
             | Self::Spill { .. }
+            | Self::Uproot { .. }
             | Self::Keep { .. }
             | Self::Tally(_)
             | Self::Reweigh { .. } => None,

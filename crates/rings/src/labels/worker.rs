@@ -120,6 +120,7 @@ impl Worker<'_> {
             Message::Meet { to, from, standing } => self.meet(to, self.place(to), from, standing),
             Message::Rank { to, from, ring, rank } => self.hear_rank(to, from, ring, rank),
             Message::Dissolve { to } => self.dissolve(to),
+            Message::Uproot { ring } => self.uproot(ring),
             Message::Gather { piece, fact } => self.gather(piece, fact),
             Message::Unite { low, high } => self.give_way(low, high),
             Message::Spill { piece } => self.spill(piece),
