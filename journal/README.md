@@ -1,0 +1,62 @@
+# The journal
+
+Why Tidewater is as it is. Each entry is one decision: the problem and how we knew, the options with their numbers, what we chose,
+and what we got wrong. Where a choice was argued and not measured, the entry says so. An entry describes its own moment; for
+how things work now, see [docs/](../docs), starting with [design.md](../docs/design.md).
+
+## If you read six
+
+1. [pacing](pacing.md): what a hop, a packet and a wait cost on real machines. Most other choices rest on these figures.
+2. [tree-of-sums](tree-of-sums.md): how an epoch is known to be complete.
+3. [ledger](ledger.md): what "any majority" costs.
+4. [generations](generations.md): one cure for every failure.
+5. [first-version](first-version.md): the obvious algorithm for rings, and why it had to go.
+6. [bugs-found-by-the-simulator](bugs-found-by-the-simulator.md): what broke when we tried.
+
+## Progress and the engine
+
+| Entry | Decision |
+|---|---|
+| [own-runtime](own-runtime.md) | Write our own runtime, and keep timely as an oracle and a yardstick. Its exchange within one machine is still faster. |
+| [times-and-scopes](times-and-scopes.md) | One type of time, and nothing but keyed state passes from one epoch to the next. |
+| [tree-of-sums](tree-of-sums.md) | Sum progress up a tree and send only frontiers down, instead of telling every worker. |
+| [workers-and-threads](workers-and-threads.md) | A worker is a shard that any thread may run, not a thread. |
+| [pacing](pacing.md) | Gather records by machine, relay them only when that saves packets, and rest after a burst. |
+| [own-jobs](own-jobs.md) | Give a job's author operators that cannot depend on order, and a kit that names the mistake. |
+
+## Durability and recovery
+
+| Entry | Decision |
+|---|---|
+| [ledger](ledger.md) | Every node votes in one Raft group, and holds a fragment of every payload. |
+| [path-to-a-close](path-to-a-close.md) | Linger for company, relay, and send the close along with the last batch. |
+| [old-disks](old-disks.md) | Record each start in the ledger, so that an empty or old disk cannot vote as its former self. |
+| [membership](membership.md) | Copy every blob for a new set of nodes before that set has any say. |
+| [generations](generations.md) | Cure every failure by restoring a checkpoint and replaying, after 2.5 s of silence. |
+
+## The real machine
+
+| Entry | Decision |
+|---|---|
+| [transport](transport.md) | One connection for each pair, with four lanes, given up after two seconds of silence. |
+| [disk](disk.md) | The log goes in `fjall`, and fragments in plain append-only files. |
+| [threads](threads.md) | Threads that pass messages on ask for short time slices. |
+| [security](security.md) | TLS between hosts by default, since it costs 1 to 4% of the CPU. |
+| [kafka](kafka.md) | Write down a batch's offsets before sending it, to apply each record exactly once. |
+
+## The rings job
+
+| Entry | Decision |
+|---|---|
+| [first-version](first-version.md) | Start with the smallest id as the label. Renaming the giant ring took seconds. |
+
+## Measuring and testing
+
+| Entry | Decision |
+|---|---|
+| [workload](workload.md) | Make every epoch a pure function of the seed, and check it by halving time. |
+| [measuring-latency](measuring-latency.md) | Fix every due instant in advance, and let skew count against us. |
+| [checking-progress](checking-progress.md) | Hold every frontier against the truth, and plant bugs to test the test. |
+| [bugs-found-by-the-simulator](bugs-found-by-the-simulator.md) | Every bug that the cluster simulator found. Most needed a machine that was half there. |
+| [black-box-checker](black-box-checker.md) | Check the promises from the documents alone, by recording first and judging later. |
+| [bugs-found-by-review](bugs-found-by-review.md) | Read what the simulator does not run. Two of the bugs found there lost acknowledged data. |
