@@ -4,7 +4,7 @@ Every bug that `cargo xtask sim cluster` has found in the shipping code, with it
 
 Each seed is kept in `crates/sim/tests/cluster.rs`. To see one fail, check out the parent of its fix and run it with
 `--trace`. A later change to the node moves every packet, so a kept seed still has the same settings but may no longer
-reach the same corner.
+reach the same corner. An *edition* is the set of faults that the simulator had at the time; `--edition N` goes back to it.
 
 We expected the first run to find lost data or wrong digests. It found neither. **The bugs were stalls, and they needed a
 machine that was half there**: alive, but in touch with only some of the others, or with a disk that was full or hung.

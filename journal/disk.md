@@ -7,6 +7,7 @@ Keeping fragments in the same kind of store as the log doubled the bytes written
 A node writes three things. The ledger's log is tiny, and every acknowledgement and close waits for its sync. Fragments of
 batches are waited for too. Fragments of checkpoints are gigabytes that nobody is waiting for. The plan was to keep all three in
 `fjall`, which we had picked because it alone, of three stores tried, recovered a torn tail and refused a flipped bit.
+(It does not refuse every one, as [we found later](bugs-found-by-review.md).)
 
 ## What we measured
 
@@ -44,3 +45,4 @@ chose for that. Smaller segments made no difference that we could see through th
 
 We tried a full disk by hand, on a small `tmpfs` under one node of two. Filled once, it refused a batch with `429` and still closed
 an epoch. Filled again after the ballast had gone, closes timed out. Emptied, the cluster carried on with no restart.
+That trial misled us: on ext4 a full disk did stop the node. [The cause and the fix](bugs-found-by-review.md#a-full-disk-stopped-the-node) came later.

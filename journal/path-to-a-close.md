@@ -1,6 +1,6 @@
 # From the last batch to the close, on 128 machines
 
-Waiting a moment for company, relaying over a grid, and sending the close along with the last batch cut the ledger's share of the latency from about 90 ms to 26 in simulation.
+Waiting a moment for company, relaying over a grid, and sending the close along with the last batch cut the ledger's share of the latency in simulation from 90 ms, at 40 µs a packet, to 26 ms at 60 µs.
 
 ## The problem
 
