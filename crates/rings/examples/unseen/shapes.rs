@@ -1,6 +1,6 @@
 //! Workloads written without a look at the generator that the job was tuned on.
 //!
-//! The first dozen are other readings of the two target graphs. The rest are awkward on purpose.
+//! The first sixteen are other readings of the two target graphs. The rest are awkward on purpose.
 
 use fastrand::Rng;
 
