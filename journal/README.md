@@ -33,6 +33,8 @@ how things work now, see [docs/](../docs), starting with [design.md](../docs/des
 | [old-disks](old-disks.md) | Record each start in the ledger, so that an empty or old disk cannot vote as its former self. |
 | [membership](membership.md) | Copy every blob for a new set of nodes before that set has any say. |
 | [generations](generations.md) | Cure every failure by restoring a checkpoint and replaying, after 2.5 s of silence. |
+| [checkpoints](checkpoints.md) | Save the whole state after every 3 s of work, in the quiet part of each second. |
+| [stragglers](stragglers.md) | Relieve a slow machine by measures that a hot key cannot fake. |
 
 ## The real machine
 

@@ -1,0 +1,39 @@
+# A machine that is slow but never dead
+
+Take its workers away when it is three times worse than the median and epochs are suffering, by measures that a hot key cannot fake.
+
+## The problem
+
+Every epoch waits for its slowest seat. A machine with a sick network or a noisy neighbour still
+reports on time, so failure detection never sees it. But relieving it costs a generation, and if
+the cause is the job's own skew, the hot worker just moves and the next machine is blamed.
+
+## What to measure
+
+These were argued. Only the last two were built.
+
+| Measure | Verdict |
+|---|---|
+| Which seat holds back the frontier | Blames whoever has the hot account, and never a slow network, whose records are in flight. |
+| The share of time that any worker is busy | One hot worker makes it 100%. |
+| Timing a fixed piece of work | The scheduler favours short tasks, so it must be long, and then it is a load of its own. |
+| **The share of a node's workers that are busy** | A hot worker adds one; a slow machine queues them all. It needs three workers a node. |
+| **The round trip to its neighbours**, one ping each report | It works without a seat too, so it also shows when the node is well again. |
+
+A node lags if either is over three times the median, and is large enough to matter (3 ms more, or half
+its workers). It is relieved only after three epochs in a row over 300 ms, and no more than about one node
+in eight at a time. The factor of three is a guess, between the tenfold faults that we must catch and
+the ordinary spread between machines.
+
+A node without workers shows no load, so only a trial can tell whether its processor has recovered.
+Being slow therefore counts as five failures: 40 s before the first trial, and five minutes before the next.
+
+A slow disk needed a different cure. Raft hands a node a committed entry only once that node has synced
+it, so every close waited for the slowest disk among all the seats. Nodes now act on it at once.
+
+## What the simulator said
+
+Its slow machines, which are slow for a few seconds, caused no relief in 1,500 seeds. That is right,
+but it tested nothing. With `--straggler`, one machine's packets are 150 ms late from start to finish:
+it was relieved in 580 of 1,500 runs, and no promise was broken. Most of the simulator's clusters have
+three to seven machines and some already down, and a node is never relieved below a majority.
