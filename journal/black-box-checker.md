@@ -46,6 +46,8 @@ loss, power loss and clock steps were left to real machines.
    unable to write their logs. The runbook says that they carry on. Nothing was lost, but it took an operator. Our first two
    tries to repeat it on one machine passed: on tmpfs, and on ext4 with a filler that wrote 1 MiB at a time and paused for
    half a second. It failed at once on ext4 when the filler took every 4 KiB block, every 50 ms. That is now the fault `full-disk`.
+   The node had counted on 16 MiB of "free" space that ext4 gives to nobody. Since commit 132206b it allows for that, and a log
+   that runs out of room is closed and reopened when there is some.
 
 No run has shown a wrong digest, a lost, halved or doubled batch, or a recovery of over 30 s. The nearest was 28.7 s, when
 16 processes at scale 0.02 were all killed for 27 s, on a 32-core machine with a load average of 100 from other work.
@@ -57,4 +59,5 @@ No run has shown a wrong digest, a lost, halved or doubled batch, or a recovery 
   was reported as never recovering. They now go on until a new batch is acknowledged. The check did not change.
 - Two paused nodes once died of SIGHUP. The shell that had started the checker in the background had exited, and the kernel
   hangs up on an orphaned process group with stopped members. Use `setsid` for that.
+- Two clusters that started together once chose the same free ports. Ports are now locked before they are used.
 - On 16 machines the checker kept one core busy, so its times are, if anything, a little long.

@@ -1,10 +1,8 @@
 """Node processes on loopback, each of which reaches the others through the proxy."""
 
-import random
 import re
 import shutil
 import signal
-import socket
 import subprocess
 from collections.abc import Callable, Iterable
 from pathlib import Path
@@ -12,6 +10,7 @@ from pathlib import Path
 from ..clients.connection import Target
 from ..clients.session import PATIENCE
 from .network import Network
+from .ports import Ports
 
 
 class Cluster:
@@ -25,7 +24,8 @@ class Cluster:
         self.crashes: list[str] = []
         self._program, self._folder = program, folder
         self._processes: dict[int, subprocess.Popen[bytes]] = {}
-        ports = _free_ports(2 * nodes)
+        self._ports = Ports()
+        ports = self._ports.take(2 * nodes)
         addresses = [f"127.0.0.1:{port}" for port in (ports[::2] if tls else ports[:nodes])]
         place = ["--nodes", str(nodes), "--port", str(ports[0])]
         place = ["--hosts", ",".join(addresses)] if tls else place
@@ -47,7 +47,7 @@ class Cluster:
 
     def add_guests(self, count: int, meanwhile: Callable[[], None]) -> list[int]:
         """Adds nodes that no client talks to, and returns once they are full members."""
-        hosts = [f"127.0.0.1:{port}" for port in _free_ports(2 * count)[::2]]
+        hosts = [f"127.0.0.1:{port}" for port in self._ports.take(2 * count)[::2]]
         self._operate("add-node", *hosts, "--no-wait")
         guests = self._take_in(count)
         self.start(guests)
@@ -122,15 +122,3 @@ class Cluster:
     def delete_data(self) -> None:
         for folder in self._folder.glob("disk-*"):
             shutil.rmtree(folder)
-
-
-def _free_ports(count: int) -> range:
-    """Below the ephemeral range, where nobody can take a killed node's port by chance."""
-    while True:
-        first = random.randrange(9000, 10000 - count)
-        try:
-            for port in range(first, first + count):
-                socket.create_server(("127.0.0.1", port)).close()
-            return range(first, first + count)
-        except OSError:
-            continue
