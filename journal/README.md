@@ -21,6 +21,7 @@ how things work now, see [docs/](../docs), starting with [design.md](../docs/des
 | [times-and-scopes](times-and-scopes.md) | One type of time, and nothing but keyed state passes from one epoch to the next. |
 | [tree-of-sums](tree-of-sums.md) | Sum progress up a tree and send only frontiers down, instead of telling every worker. |
 | [workers-and-threads](workers-and-threads.md) | A worker is a shard that any thread may run, not a thread. |
+| [saving-state](saving-state.md) | Cut a checkpoint by changing one number, and copy a key only when it is about to change. |
 | [pacing](pacing.md) | Gather records by machine, relay them only when that saves packets, and rest after a burst. |
 | [own-jobs](own-jobs.md) | Give a job's author operators that cannot depend on order, and a kit that names the mistake. |
 

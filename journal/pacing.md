@@ -91,3 +91,17 @@ A tenth at best, which is not worth writing our own congestion control and encry
 | A phase of 1M records in all | 17.5 | 13.3 | 15.4 | 21.8 (relayed) |
 
 This is the case for running several small replicas instead of one large one.
+
+## While the epoch is still open
+
+The first run of the real job on 16 machines (scale 0.125) showed each machine sending 7,000 to 10,000 packets a second, all through the second, with the tunnels and the kernel
+taking as much CPU as the job. Early work was being sent as urgently as late work. Two changes followed, for a seat that has no closed epoch unfinished.
+
+- **It sends no progress at all.** Its own open inputs pin every frontier, so no report of its could move one.
+- **Its rests are four times as long** (`Pacing::leisure`).
+
+## Three grids, not one
+
+We meant to have one overlay for everything that is relayed. There are three: records (`dataflow`), the ledger's fan-outs, and reports to the leader. They have different members and
+different duties. Records move among one generation's seats, all of which are alive or the generation ends, so that grid needs no way round a dead relay. The other two span every
+node, and must keep working with any majority, so they fall back to sending directly. The price is that a node has up to three sets of √N neighbours.

@@ -16,7 +16,7 @@ We considered a queue for each thread, with stealing. It would keep a worker on 
 little to keep warm, and one queue has one rule to believe: a worker is never run twice at once, and its step joins the sum before it runs again.
 
 **All records are encoded, even between two workers of one machine.** One path serves local, remote and relayed records, the simulator exercises the
-code that ships, and a type that cannot cross the network fails on a laptop. It costs a few nanoseconds a record beside timely, which moves typed
+code that ships, and a type that cannot cross the network fails on a laptop. It costs from nothing (4 threads) to 35 ns a record (16) beside timely, which moves typed
 vectors within a process; [own-runtime.md](own-runtime.md) has the figures. The main job spends far more than that on each cache miss.
 
 **The sum is held while workers are busy.** Their next steps mostly cancel it, and until they are done it cannot move a frontier. It goes to the tracker

@@ -212,6 +212,7 @@ impl Control {
             connected_peers: self.transport.connected_peers(),
             room_bytes: self.disk.room_bytes(),
             fragment_bytes: self.disk.fragment_bytes(),
+            engine: self.seat.engine().map(|engine| engine.traffic()).unwrap_or_default(),
         }
     }
 }

@@ -67,6 +67,8 @@ pub(crate) struct Readings {
     pub(crate) connected_peers: u64,
     pub(crate) room_bytes: u64,
     pub(crate) fragment_bytes: u64,
+    /// What the present generation's engine has sent.
+    pub(crate) engine: tidewater_dataflow::Traffic,
 }
 
 impl Metrics {
@@ -228,8 +230,17 @@ impl Collector for Readings {
         for (name, help, value) in gauges {
             constant(&mut encoder, name, help, &ConstGauge::new(value as i64))?;
         }
-        let repaired = ConstCounter::new(ledger.repaired);
-        constant(&mut encoder, "repaired_fragments", "Fragments rebuilt", &repaired)
+        let engine = self.engine;
+        let counters = [
+            ("repaired_fragments", "Fragments rebuilt", ledger.repaired),
+            ("progress_packets", "Progress sent in this generation", engine.progress_packets),
+            ("progress_bytes", "Progress sent in this generation", engine.progress_bytes),
+            ("record_packets", "Records sent in this generation", engine.data_packets),
+            ("record_bytes", "Records sent in this generation", engine.data_bytes),
+        ];
+        counters.into_iter().try_for_each(|(name, help, value)| {
+            constant(&mut encoder, name, help, &ConstCounter::new(value))
+        })
     }
 }
 
