@@ -25,10 +25,10 @@ same epochs. So a checkpoint is due when they add up to **3 s**. Two more trigge
 120 epochs, and input of 8 MiB a node and half the last checkpoint. The last of these fires while a
 bulk load is still open, so the cut falls right behind it.
 
-We began with 6 s. With 2.5 s to notice a failure and a restore on top, that could not be back
-within 10 s. With 3 s, on 16 machines at scale 0.1, the [black-box checker](black-box-checker.md) saw the
+We began with 6 s. With that, on 16 machines at scale 0.1, the [black-box checker](black-box-checker.md) saw the
 backlog announced 7.2 to 7.4 s after one machine was lost, and 7.8 s after seven were. **We aimed for
-5 s and missed.** The 2.5 s of silence and a restore of about 2 s leave no room for any replay.
+5 s and missed.** Silence takes 2.5 s of that, and a generation with little to replay stalled for 2 to 3 s,
+which leaves no room for any replay. We halved the budget so that the unluckiest moment would still be within 10 s.
 
 Every seat must know of a cut before it closes that epoch, and asking at the close would add a round
 to it. So the leader marks the *open* epoch in the ledger, ahead of time.
