@@ -34,7 +34,10 @@ struct Whole {
 impl Whole {
     fn add(&mut self, tables: &Tables<'_>) {
         for (&id, account) in tables.accounts.iter() {
-            self.places.insert(id, account.place);
+            let twin = self.places.insert(id, account.place).map(|place| format!("{place:?}"));
+            assert!(twin.is_none_or(
+                |twin| twin == format!("{:?}", account.place) && tables.hubs.contains_key(&id)
+            ));
             let links = account.links.starting_at(id, tables.link_pages, 0);
             self.links.extend(links.map(|(neighbour, link)| ((id, neighbour), link)));
         }
@@ -49,8 +52,10 @@ impl Whole {
             assert!(members.all(|(id, _)| self.shared.insert(id, ring).is_none()));
         }
         self.large_rings += tables.large_rings.len();
-        self.pages_and_shortcuts +=
-            tables.link_pages.len() + tables.member_pages.len() + tables.shortcuts.len();
+        self.pages_and_shortcuts += tables.link_pages.len()
+            + tables.member_pages.len()
+            + tables.shortcuts.len()
+            + tables.hubs.len();
     }
 
     fn exists(&self, from: u64, to: u64) -> bool {
@@ -150,6 +155,8 @@ fn churn(seed: u64) {
         epoch(&changes);
     }
     epoch(&live.iter().map(|&link| Change { delta: -1, ..link }).collect::<Vec<_>>());
+    // A hub that was spread takes one epoch to be gathered, and another to be dissolved.
+    epoch(&[]);
     let left = epoch(&[]);
     assert_eq!((left.places.len(), left.large_rings, left.pages_and_shortcuts), (0, 0, 0));
 }

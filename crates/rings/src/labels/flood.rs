@@ -50,10 +50,10 @@ impl Worker<'_> {
     /// linked account of a region ends up as its anchor.
     pub(super) fn seed_one(&mut self) -> Option<usize> {
         let id = self.work.adrift.pop()?;
-        if self.neighbours(id, 0).next().is_none() {
+        if self.neighbours(id, 0).next().is_none() && !self.is_spread(id) {
             self.settle(id, None);
         } else {
-            let (ring, weight) = (self.new_handle(), Weight::of(self.degree(id) as u64));
+            let (ring, weight) = (self.new_handle(), Weight::of(self.whole_degree(id) as u64));
             self.take_label(id, ring, weight, id, 0);
         }
         Some(1)

@@ -34,6 +34,9 @@ impl Worker<'_> {
     }
 
     pub(super) fn begin_waking(&mut self) {
+        if !self.has_sleepers() {
+            return;
+        }
         let mut dormant = self.work.sleepers.dormant.take().unwrap_or_else(|| {
             let mut ids: Vec<u64> = self.tables.accounts.iter().map(|(&id, _)| id).collect();
             ids.sort_by_cached_key(|&id| self.degree(id));

@@ -78,9 +78,12 @@ impl Worker<'_> {
         self.digest = self.digest.wrapping_add(ring.digest()).wrapping_sub(old_digest);
 
         let (new, weight) = (ring.summary, ring.weight.revised(ring.summary.size));
-        let mut listeners = Vec::new();
+        let (anchor, mut listeners) = (ring.anchor, Vec::new());
         if weight != std::mem::replace(&mut ring.weight, weight) {
-            listeners.extend(ring.smallest.iter().map(|share| share.0));
+            match self.tables.hubs.contains_key(&anchor) {
+                true => listeners.extend((0..self.router.workers()).map(WorkerId)),
+                false => listeners.extend(ring.smallest.iter().map(|share| share.0)),
+            }
         }
         // Half the limit, so that a ring near it does not change its kind in every epoch.
         if new.size == 0 {
@@ -98,7 +101,7 @@ impl Worker<'_> {
             self.tables.names.push(self.epoch, (handle, new.name));
         }
         for worker in listeners {
-            self.send(Message::Reweigh { worker, ring: handle, weight });
+            self.send(Message::Reweigh { worker, ring: handle, anchor, weight });
         }
     }
 }

@@ -14,6 +14,8 @@ pub struct Limits {
     pub deep: u32,
     /// The most ids under one key of the state: at least 2.
     pub page: usize,
+    /// How many links an anchor must have to be spread over all workers.
+    pub hub: usize,
     /// How many messages all workers together may broadcast before waiting for them to arrive.
     pub in_flight: usize,
     /// How many accounts of the initial graph all workers together wake in one pass.
@@ -30,6 +32,7 @@ impl Default for Limits {
             spread: 1 << 18,
             deep: 128,
             page: 64,
+            hub: 1 << 17,
             in_flight: 1 << 25,
             woken: 1 << 20,
             step: 1 << 13,
@@ -47,6 +50,7 @@ impl Limits {
             spread: one_of(&[1, 6, 10_000, 10_000]) as u32,
             deep: one_of(&[0, 3, 10_000]) as u32,
             page: one_of(&[2, 5, 96]),
+            hub: one_of(&[2, 5, 20, 10_000]),
             in_flight: one_of(&[1, 50, 10_000, 10_000]),
             woken: one_of(&[1, 1000]),
             step: one_of(&[1, 7, 1000]),

@@ -11,22 +11,25 @@ use super::message::{Fact, Message, Standing};
 use super::worker::Worker;
 use crate::change::{Change, mix};
 
-/// The message that starts a change on its way, unless it links an account to itself.
-pub fn first_message(change: Change) -> Option<Message> {
-    let (low, high) = (change.from.min(change.to), change.from.max(change.to));
-    let (to, from) = if mix(low ^ high) & 1 == 0 { (low, high) } else { (high, low) };
-    (low != high).then_some(Message::Change { to, from, delta: change.delta })
-}
-
 impl Worker<'_> {
+    /// Starts a change on its way to its keeper, unless it links an account to itself.
+    pub(super) fn take_input(&mut self, change: Change) {
+        let (low, high) = (change.from.min(change.to), change.from.max(change.to));
+        let (to, from) = if mix(low ^ high) & 1 == 0 { (low, high) } else { (high, low) };
+        if low != high {
+            self.send(Message::Change { to, from, delta: change.delta });
+        }
+    }
+
     /// At the keeper.
     pub(super) fn change(&mut self, id: u64, neighbour: u64, delta: i8) {
-        let (place, came_or_went) = self.add_to_sum(id, neighbour, delta);
+        let (place, came_or_went) = self.add_to_sum(id, neighbour, delta.into());
         if !came_or_went {
             return;
         }
         self.report_link(id, place, neighbour, delta);
         if delta > 0 {
+            self.consider_spreading(id, place);
             let standing = self.standing(id, place);
             self.send(Message::Linked { to: neighbour, from: id, standing });
         } else {
@@ -90,7 +93,7 @@ impl Worker<'_> {
     }
 
     /// Returns the account's place, and whether the link came or went.
-    fn add_to_sum(&mut self, id: u64, neighbour: u64, delta: i8) -> (Place, bool) {
+    pub(super) fn add_to_sum(&mut self, id: u64, neighbour: u64, delta: i64) -> (Place, bool) {
         let (loading, tables) = (self.is_loading(), &mut self.tables);
         let place = if loading { Place::Dormant } else { Place::Alone };
         let account =
@@ -101,7 +104,7 @@ impl Worker<'_> {
             let full = link.sum == i8::MIN || link.sum == i8::MAX;
             let excess = if full { tables.excess.remove(&(id, neighbour)) } else { None };
             let old = i64::from(link.sum) + excess.unwrap_or(0);
-            let new = old + i64::from(delta);
+            let new = old + delta;
             came_or_went = (old > 0) != (new > 0);
             let sum = new.clamp(i8::MIN.into(), i8::MAX.into()) as i8;
             if new != i64::from(sum) {

@@ -11,6 +11,9 @@ impl Worker<'_> {
     /// Loses a held or dormant account, and tells its neighbours. `cause` is the standing of the
     /// neighbour that brought it down, if one did.
     pub(super) fn lose(&mut self, id: u64, cause: Option<Standing>) {
+        if self.is_spread(id) {
+            return self.send(Message::Release { to: id });
+        }
         let standing = self.standing_when_lost(id, cause);
         let Some(piece) = standing.piece() else { return self.set_adrift(id) };
         let ring = match self.place(id) {

@@ -3,8 +3,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater::{Router, WorkerId};
 
-use super::account::{Handle, Piece, Weight};
+use super::account::{Handle, Hold, Piece, Place, Weight};
 use super::small_ring::SmallRing;
+use crate::Change;
 
 /// A message. `to` and `from` are accounts.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -12,7 +13,11 @@ pub enum Message {
     // Loosening.
     /// The epoch has closed. It makes sure that every worker begins every epoch.
     Close,
-    /// A change from the input, for the end that keeps the link's sum.
+    /// A change, on whichever worker its batch was given to.
+    Input(Change),
+    /// A message about a link, for the deputy of the hub that it is addressed to.
+    ForDeputy(Box<Message>),
+    /// A change, for the end that keeps the link's sum.
     Change { to: u64, from: u64, delta: i8 },
     /// The keeper's word that the link has come to exist.
     Linked { to: u64, from: u64, standing: Standing },
@@ -55,7 +60,17 @@ pub enum Message {
     /// How one worker's share of a large ring has changed.
     Tally(Box<Tally>),
     /// A large ring's weight has changed.
-    Reweigh { worker: WorkerId, ring: Handle, weight: Weight },
+    Reweigh { worker: WorkerId, ring: Handle, anchor: u64, weight: Weight },
+
+    // Hubs.
+    /// A hub that is spread is now adrift, or has taken a label.
+    Follow { worker: WorkerId, hub: u64, place: Place },
+    /// From now on the anchor that has this hold is spread.
+    Spread { worker: WorkerId, hold: Hold, weight: Weight },
+    /// From now on this hub is not.
+    Recall { worker: WorkerId, hub: u64 },
+    /// One of a hub's links, for the worker that is now to keep it.
+    HandOver { worker: WorkerId, hub: u64, neighbour: u64, sum: i64 },
 }
 
 /// What an account tells its neighbours about itself. Within a stage it never goes back up
@@ -138,12 +153,19 @@ impl Message {
             Self::Keep { name, .. } => router.worker_for(name),
             Self::Uproot { ring } => ring.home(router.workers()),
             Self::Tally(tally) => tally.ring.home(router.workers()),
-            Self::Reweigh { worker, .. } => *worker,
+            Self::Reweigh { worker, .. }
+            | Self::Follow { worker, .. }
+            | Self::Spread { worker, .. }
+            | Self::Recall { worker, .. }
+            | Self::HandOver { worker, .. } => *worker,
+            Self::ForDeputy(message) => {
+                router.worker_for(&message.neighbour().expect("it is about a link"))
+            }
             _ => router.worker_for(&self.account().expect("the rest are sent to accounts")),
         }
     }
 
-    /// A neighbour whose link the account will probably look at, if it will look at any.
+    /// The other end of the link that this message is about, if it is about one.
     pub fn neighbour(&self) -> Option<u64> {
         match *self {
             Self::Change { from, .. }
@@ -171,14 +193,7 @@ impl Message {
             | Self::Settle { to, .. }
             | Self::Attach { to, .. }
             | Self::Label { to, .. } => Some(to),
-            Self::Close
-            | Self::Gather { .. }
-            | Self::Unite { .. }
-            | Self::Spill { .. }
-            | Self::Uproot { .. }
-            | Self::Keep { .. }
-            | Self::Tally(_)
-            | Self::Reweigh { .. } => None,
+            _ => None,
         }
     }
 }

@@ -1,13 +1,12 @@
 //! The dataflow that finds rings. `docs/rings.md` explains it, and argues that it is right.
 //!
 //! ```text
-//!            ┌─ stages ─ rounds ─ hops ──────────────────────────┐
-//!  links ────┼─▶ concat ─▶ send_to ─▶ concat ─▶ propagate ─┬─────┼─▶ digest
-//!            │     ▲                    ▲           │      │     │
-//!  epochs ───┼─────│────────────────────┘           │      │     │
-//!            │     └─────────── feedback ◀──────────│──────┘     │
-//!            └──────────────────────────────────────│────────────┘
-//!                                                 tables ─▶ look-ups, feed
+//!            ┌─ stages ─ rounds ─ hops ──────────────────┐
+//!  links ────┼─▶ concat ─────────▶ propagate ─────┬──────┼─▶ digest
+//!  epochs ───┼─▶   ▲                   │          │      │
+//!            │     └─ send_to ◀─ feedback ◀───────┘      │
+//!            └─────────────────────────│─────────────────┘
+//!                                    tables ─▶ look-ups, feed
 //! ```
 //!
 //! | To see | Read |
@@ -17,6 +16,7 @@
 //! | Solving | `region`, `solve`, `small_ring` |
 //! | Flooding | `flood`, `broadcast` |
 //! | Counting and naming | `moves`, `large_ring` |
+//! | Hot accounts | `hubs` |
 //! | Epoch 0 | `initial` |
 //! | Frontiers and capabilities | `operator`, which alone knows of them |
 //! | Look-ups and the feed | `questions`, `history`, `feed` |
@@ -30,6 +30,7 @@ mod feed;
 mod flood;
 mod gather;
 mod history;
+mod hubs;
 mod id_map;
 mod initial;
 mod large_ring;
@@ -79,11 +80,11 @@ fn connect(scope: &Scope, body: impl FnOnce(&Stream<Message>) -> Stream<Message>
     let rounds = stages.new_loop("rounds");
     let hops = rounds.new_loop("hops");
     let enter = |stream: Stream<Message>| stream.enter(&stages).enter(&rounds).enter(&hops);
-    let changes = enter(scope.input::<Change>(LINKS).flat_map(links::first_message));
+    let changes = enter(scope.input::<Change>(LINKS).map(Message::Input));
     let closes = enter(scope.epochs().map(|()| Message::Close));
 
-    let (feedback, again) = hops.feedback();
+    let (feedback, again) = hops.feedback::<Message>();
     let router = scope.router();
-    let delivered = changes.concat(&again).send_to(move |message| message.worker(&router));
-    feedback.connect(&body(&delivered.concat(&closes)));
+    let delivered = again.send_to(move |message| message.worker(&router));
+    feedback.connect(&body(&delivered.concat(&changes).concat(&closes)));
 }

@@ -36,6 +36,7 @@ impl Worker<'_> {
 
     /// Gives an account a place that a flood may change many times. It is counted after that.
     pub(super) fn unsettle(&mut self, id: u64, place: Place) {
+        self.tell_deputies(id, place);
         match self.leave_place(id, place) {
             Some(Label::Name(name)) if name == id => self.work.moving_in.push(id),
             Some(label) => self.work.moving.push((id, label)),
@@ -51,6 +52,7 @@ impl Worker<'_> {
             let place = Place::Held(Hold { flooding: None, ..hold });
             self.set_place(id, place);
             self.record_move(id, old, place, self.weight(&hold));
+            self.consider_spreading(id, place);
         } else {
             self.record_move(id, old, Place::Alone, Weight::default());
         }
@@ -98,14 +100,16 @@ impl Worker<'_> {
         Some(effort)
     }
 
-    pub(super) fn reweigh(&mut self, ring: Handle, weight: Weight) {
-        self.tables.shares.get_mut(&ring).expect("only a share is told").weight = weight;
+    pub(super) fn reweigh(&mut self, ring: Handle, anchor: u64, weight: Weight) {
+        let share = self.tables.shares.get_mut(&ring).map(|share| &mut share.weight);
+        share.into_iter().chain(self.tables.hubs.get_mut(&anchor)).for_each(|old| *old = weight);
     }
 
     /// The weight of the ring that an account is held in.
     pub(super) fn weight(&self, hold: &Hold) -> Weight {
-        let share = || self.tables.shares.get(&hold.ring).expect("a member is in its share");
-        hold.flooding.unwrap_or_else(|| share().weight)
+        let of_share = || Some(self.tables.shares.get(&hold.ring)?.weight);
+        let of_deputy = || self.tables.hubs.get(&hold.parent).copied();
+        hold.flooding.or_else(of_share).or_else(of_deputy).expect("a member is in its share")
     }
 
     fn change_share(&mut self, ring: Handle, id: u64, joins: bool) -> &mut (Tally, Vec<u64>) {

@@ -37,7 +37,9 @@ impl Worker<'_> {
     pub fn is_due_at(&self, stage: Stage) -> bool {
         let work = &self.work;
         match stage {
-            Stage::Loosen => !work.greeting.is_empty() || self.has_sleepers(),
+            Stage::Loosen => {
+                !work.greeting.is_empty() || self.has_sleepers() || work.hubs.need_review()
+            }
             Stage::Solve => !work.gatherings.is_empty() || !work.adrift.is_empty(),
             Stage::Flood => !work.bridges.is_empty() || !work.floods.is_empty(),
             Stage::Count => !work.moving.is_empty() || !work.moving_in.is_empty(),
@@ -49,7 +51,10 @@ impl Worker<'_> {
     pub fn begin_stage(&mut self, iteration: u32) {
         self.renew_allowance();
         match Stage::at(iteration) {
-            Stage::Loosen if iteration > 0 => self.begin_waking(),
+            Stage::Loosen if iteration > 0 => {
+                self.review_hubs();
+                self.begin_waking();
+            }
             Stage::Solve => {
                 let kept =
                     self.work.gatherings.drain().filter_map(|(id, piece)| match piece.fate {
@@ -80,9 +85,11 @@ impl Worker<'_> {
     /// Each stage's chores, most urgent first.
     fn do_chore(&mut self, stage: Stage) -> Option<usize> {
         match stage {
-            Stage::Loosen => {
-                self.wake_one().or_else(|| self.greet_one()).or_else(|| self.broadcast(stage))
-            }
+            Stage::Loosen => self
+                .wake_one()
+                .or_else(|| self.greet_one())
+                .or_else(|| self.hand_over_some())
+                .or_else(|| self.broadcast(stage)),
             Stage::Solve => {
                 self.solve_one().or_else(|| self.seed_one()).or_else(|| self.send_tallies())
             }

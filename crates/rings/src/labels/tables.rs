@@ -2,7 +2,7 @@
 
 use tidewater::{Epoch, Keyed, Scope, State};
 
-use super::account::{Account, Handle, Label, Link};
+use super::account::{Account, Handle, Label, Link, Weight};
 use super::id_map::{Page, Pages};
 use super::large_ring::{LargeRing, Summary};
 use super::log::Log;
@@ -20,6 +20,8 @@ pub struct Tables<'a> {
     pub excess: &'a mut Keyed<(u64, u64), i64>,
     /// By account, those further down its chain.
     pub shortcuts: &'a mut Keyed<u64, Box<[u64]>>,
+    /// The hubs that are spread, and the weights of their rings. The same on every worker.
+    pub hubs: &'a mut Keyed<u64, Weight>,
     /// By name.
     pub small_rings: &'a mut Keyed<u64, SmallRing>,
     pub large_rings: &'a mut Keyed<Handle, LargeRing>,
@@ -53,6 +55,7 @@ pub struct Store {
     link_pages: State<(u64, u64), Page<Link>>,
     excess: State<(u64, u64), i64>,
     shortcuts: State<u64, Box<[u64]>>,
+    hubs: State<u64, Weight>,
     small_rings: State<u64, SmallRing>,
     large_rings: State<Handle, LargeRing>,
     shares: State<Handle, Share>,
@@ -77,6 +80,7 @@ impl Store {
             link_pages: scope.keyed("link pages"),
             excess: scope.keyed("excess"),
             shortcuts: scope.keyed("shortcuts"),
+            hubs: scope.keyed("hubs"),
             small_rings: scope.keyed("small rings"),
             large_rings: scope.keyed("large rings"),
             shares: scope.keyed("shares"),
@@ -102,6 +106,7 @@ impl Store {
             link_pages: &mut self.link_pages.lock(),
             excess: &mut self.excess.lock(),
             shortcuts: &mut self.shortcuts.lock(),
+            hubs: &mut self.hubs.lock(),
             small_rings: &mut self.small_rings.lock(),
             large_rings: &mut self.large_rings.lock(),
             shares: &mut self.shares.lock(),

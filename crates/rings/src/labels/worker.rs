@@ -6,6 +6,7 @@ use tidewater::{Epoch, Router, SecretHasher, WorkerId};
 use super::account::{Handle, Hold, Label, Link, Piece, Place};
 use super::flood::Floods;
 use super::gather::{Facts, Gathering};
+use super::hubs::Hubs;
 use super::initial::Sleepers;
 use super::limits::Limits;
 use super::message::{Message, Tally};
@@ -68,6 +69,8 @@ pub struct Work {
     pub times_tallied: u32,
     /// The tallies of the rings whose home this is.
     pub tallied: Vec<Tally>,
+
+    pub hubs: Hubs,
 }
 
 impl Work {
@@ -91,6 +94,7 @@ impl Work {
             moving_in: Vec::new(),
             times_tallied: 0,
             tallied: Vec::new(),
+            hubs: Hubs::default(),
         }
     }
 }
@@ -100,6 +104,7 @@ impl Worker<'_> {
     pub fn begin_epoch(&mut self) {
         *self.work = Work::new(self.hasher);
         self.tables.advance_history(self.epoch);
+        self.consider_gathering();
         if let Some(last) = self.epoch.0.checked_sub(1).map(Epoch) {
             self.work.greeting.extend(self.tables.placed.rows(last));
             self.tables.placed.forget(last);
@@ -114,6 +119,8 @@ impl Worker<'_> {
     pub fn handle(&mut self, message: Message) {
         match message {
             Message::Close => {}
+            Message::Input(change) => self.take_input(change),
+            Message::ForDeputy(message) => self.handle(*message),
             Message::Change { to, from, delta } => self.change(to, from, delta),
             Message::Linked { to, from, standing } => self.linked(to, from, standing),
             Message::Unlinked { to, from, small } => self.unlinked(to, from, small),
@@ -136,7 +143,13 @@ impl Worker<'_> {
                 self.hear_label(to, from, ring, weight, rank)
             }
             Message::Tally(tally) => self.work.tallied.push(*tally),
-            Message::Reweigh { ring, weight, .. } => self.reweigh(ring, weight),
+            Message::Reweigh { ring, anchor, weight, .. } => self.reweigh(ring, anchor, weight),
+            Message::Follow { hub, place, .. } => self.follow(hub, place),
+            Message::Spread { hold, weight, .. } => self.spread(hold, weight),
+            Message::Recall { hub, .. } => self.recall(hub),
+            Message::HandOver { hub, neighbour, sum, .. } => {
+                _ = self.add_to_sum(hub, neighbour, sum)
+            }
         }
     }
 
@@ -144,7 +157,14 @@ impl Worker<'_> {
         self.work.allowance = self.limits.in_flight.div_ceil(self.router.workers() as usize);
     }
 
-    pub(super) fn send(&mut self, message: Message) {
+    pub(super) fn send(&mut self, mut message: Message) {
+        // A label may move a hub, so it goes to the hub itself.
+        if message.neighbour().is_some()
+            && !matches!(message, Message::Label { .. })
+            && message.account().is_some_and(|id| self.is_spread(id))
+        {
+            message = Message::ForDeputy(Box::new(message));
+        }
         if message.worker(&self.router) == self.id {
             self.to_self.push(message);
         } else {
