@@ -18,11 +18,17 @@ const SECOND_THOUGHTS: usize = 8;
 
 /// The rank that an account with so many links takes below a parent of rank `parents`.
 ///
-/// A hub stands further down than it must, so that many of its neighbours have lower ranks. One
-/// that stood right under its best neighbour could fall with that single link, and take all of its
-/// children along.
+/// An account with many children stands further down than it must, so that many of its neighbours
+/// have lower ranks. One that stood right under its best neighbour could fall with that single
+/// link, and take all of its children along.
 pub fn rank_below(parents: u32, degree: usize) -> u32 {
-    parents.saturating_add(1 + u32::from(degree > 16) + u32::from(degree > 256))
+    parents.saturating_add(match degree {
+        0..=5 => 1,
+        // Below the children of the greatest hubs, which are most of the ring.
+        6..=512 => 5,
+        // It has so many neighbours that some are always near the anchor.
+        _ => 2,
+    })
 }
 
 impl Worker<'_> {
