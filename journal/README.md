@@ -35,6 +35,7 @@ how things work now, see [docs/](../docs), starting with [design.md](../docs/des
 | [membership](membership.md) | Copy every blob for a new set of nodes before that set has any say. |
 | [generations](generations.md) | Cure every failure by restoring a checkpoint and replaying, after 2.5 s of silence. |
 | [checkpoints](checkpoints.md) | Save the whole state after every 3 s of work, in the quiet part of each second. |
+| [replicas](replicas.md) | Two replicas hide a lost machine, at twice the state. The default stays one. |
 | [stragglers](stragglers.md) | Relieve a slow machine by measures that a hot key cannot fake. |
 
 ## The real machine
