@@ -41,7 +41,7 @@ the machines.
 
 ## The choice
 
-Two is clearly better under faults, and no slower without them here. We still ship one as the default.
+Two is clearly better under faults, and about as fast without them here. We still ship one as the default.
 It is the only choice that keeps the promise that a bare majority's memory is enough with nothing
 more to check, and we have not seen two replicas at full size, where each node computes and saves twice
 as much. Anyone who has the memory, and needs 300 ms through a failure, should pass `--replicas 2`.
