@@ -5,8 +5,8 @@ On 31 workloads written without a look at our generator we found no wrong digest
 ## The problem
 
 The job and its generator grew up together, so good figures on one might only show that they suit each other. We wrote
-[`examples/unseen`](../crates/rings/examples/unseen/shapes.rs) from the table of the two target graphs and from a study's
-skewed graph. It has 16 plausible workloads, 15 awkward ones, and an oracle of its own. `tests/unseen.rs` runs all of them
+[`examples/unseen`](../crates/rings/examples/unseen/shapes.rs) from the table of the two target graphs and from a skewed
+graph that we had simulated before the design. It has 16 plausible workloads, 15 awkward ones, and an oracle of its own. `tests/unseen.rs` runs all of them
 small, in two seconds. We did read the job first, to know where to aim.
 
 ```text
