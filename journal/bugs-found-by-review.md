@@ -32,7 +32,7 @@ count put back: 83 failed writes on five nodes, no exit and no violation.
 
 The test of the progress simulator had gone from "one of 100 seeds finds each planted bug" to "one of 1,000", because any change
 to the engine deals the seeds afresh. That was ten times weaker, and since only 500 seeds run on the real code, it no longer showed
-that the test command would catch the bug. It now wants ten of 1,000, the first of them within those 500. The rarest bug has its
+that the test command would catch the bug. It now wants one of the first 100 again, and ten of 1,000 as well. The rarest bug had its
 tenth at seed 326.
 
 ## What we suspected wrongly

@@ -60,9 +60,8 @@ count would hide its absence. So we changed the runs, one step at a time:
 | Reports held for up to 128 hops, not 10 | 34 |
 | A third of seeds have one record an epoch, and report every step at once | 53 |
 
-The two rarest are still seen in only 3 to 6% of seeds, so the test searches up to 1,000 for each bug. It wants ten of
-them, and [the first within the 500](bugs-found-by-review.md#a-test-that-had-been-loosened) that the real code is run on. It wants ten finds among them,
-the first within the 500 that the test command runs on the real code.
+The two rarest are still seen in only 3 to 6% of seeds. The test wants each bug found within the first 100 seeds, and ten times in 1,000
+([it was looser for a while](bugs-found-by-review.md#a-test-that-had-been-loosened)). Those first seeds are among the 500 that the test command runs on the real code.
 
 ## Breaking the engine by hand
 

@@ -40,10 +40,9 @@ fn every_planted_bug_is_caught_for_the_harm_that_it_does() {
         };
         let caught = |seed| run_seed(seed, None, Some(bug)).is_err_and(|why| why.starts_with(harm));
         let caught = |seed| std::panic::catch_unwind(|| caught(seed)).unwrap_or(false);
-        // One seed in a hundred must show it. Any change to the engine deals the seeds afresh, so
-        // that is judged over a thousand. And the run that looks for real bugs must be among them.
+        // One of the first hundred seeds must show it, and not by luck: so must ten in a thousand.
         let finds: Vec<u64> = (0..1000).filter(|&seed| caught(seed)).take(10).collect();
-        assert!(finds.len() == 10 && finds[0] < SEEDS, "`{name}` was {harm} only in {finds:?}");
+        assert!(finds.len() == 10 && finds[0] < 100, "`{name}` was {harm} only in {finds:?}");
     }
 }
 

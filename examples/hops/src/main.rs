@@ -1,5 +1,3 @@
-//! The job as a program, with the standard commands.
-
 fn main() -> std::process::ExitCode {
     tidewater::main(hops::job())
 }
