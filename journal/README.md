@@ -53,6 +53,11 @@ how things work now, see [docs/](../docs), starting with [design.md](../docs/des
 | Entry | Decision |
 |---|---|
 | [first-version](first-version.md) | Start with the smallest id as the label. Renaming the giant ring took seconds. |
+| [fast-rings](fast-rings.md) | Keep small rings whole in one place, and large ones as ranked trees under a handle. |
+| [ranks](ranks.md) | Note neighbours' ranks on links, give hubs slack, and lower a rank only for an orphan. |
+| [rings-waiting](rings-waiting.md) | Run free, work before the close, and wait three times. |
+| [rings-state](rings-state.md) | Pack the state, page the hubs, and fetch for many messages at once. `payments` still takes too much memory. |
+| [hot-account](hot-account.md) | Keep a hot anchor's links on its neighbours' workers. |
 
 ## Measuring and testing
 
