@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Plots the busiest machine's traffic as SVG, from the table of the `progress_traffic` example.
+"""Plots the busiest machine's traffic as SVG, from a table as the `progress_traffic` example prints it.
 
     scripts/plot-traffic.py < table.md > traffic.svg
 """
@@ -10,6 +10,7 @@ from collections import defaultdict
 
 PANEL, LEFT, RIGHT, TOP, BOTTOM = 450, 60, 420, 50, 320
 COLOURS = {"naive broadcast": "#d55e00", "sums by machine": "#e69f00", "tree": "#0072b2", "(records)": "#888"}
+COLOURS |= {"control": "#0072b2", "√N": "#888", "N": "#d55e00"}
 
 
 def read(lines):
@@ -49,8 +50,9 @@ def panel(series, column, title):
         path = " ".join(f"{x:.1f},{y:.1f}" for x, y in places)
         yield f'<polyline points="{path}" fill="none" stroke="{COLOURS[name]}" stroke-width="2"/>'
         yield from (f'<circle cx="{x:.1f}" cy="{y:.1f}" r="3" fill="{COLOURS[name]}"/>' for x, y in places)
-        x, y = places[0]
-        yield label(x + 4, y - 16, name, "start", COLOURS[name])
+        # Lines that start from one point are named where they end.
+        (x, y), anchor = (places[-1], "end") if "control" in series else (places[0], "start")
+        yield label(x + 4, y - 16, name, anchor, COLOURS[name])
 
 
 if __name__ == "__main__":
