@@ -67,6 +67,7 @@ how things work now, see [docs/](../docs), starting with [design.md](../docs/des
 | [measuring-latency](measuring-latency.md) | Fix every due instant in advance, and let skew count against us. |
 | [unseen-workloads](unseen-workloads.md) | Try 31 workloads that the job was not tuned on. Chains were fixed; a lost anchor is still slow. |
 | [checking-progress](checking-progress.md) | Hold every frontier against the truth, and plant bugs to test the test. |
+| [simulating-the-cluster](simulating-the-cluster.md) | Run the shipping node through storms of faults, heal only a bare majority, and judge by what clients were told. |
 | [bugs-found-by-the-simulator](bugs-found-by-the-simulator.md) | Every bug that the cluster simulator found. Most needed a machine that was half there. |
 | [black-box-checker](black-box-checker.md) | Check the promises from the documents alone, by recording first and judging later. |
 | [bugs-found-by-review](bugs-found-by-review.md) | Read what the simulator does not run. Two of the bugs found there lost acknowledged data. |
