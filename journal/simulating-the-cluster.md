@@ -68,7 +68,27 @@ The wiped voter is the hard one. At first no seed in 200 caught it, which is how
 
 ## Results
 
-See below.
+Seeds 0 to 9,999 show **no violation**. They took 143 seconds on 12 threads of a shared machine, for 94 simulated hours and 251,256 faults.
+From the healing until all was done took 5.0 s at the median, 10.9 s at the 99th percentile and 22.3 s at worst. That includes
+waiting for a new batch's epoch to close.
+
+Each run counts what it exercised, so that a pass cannot be vacuous without it showing:
+
+| | Times | Runs with any |
+|---|--:|--:|
+| Batches acknowledged | 1,387,075 | 10,000 |
+| Requests left with an unknown outcome | 23,501 | 3,480 |
+| Generations | 49,146 | 10,000 |
+| Seats restored from a checkpoint | 63,208 | 6,073 |
+| Seats taken by a node that had restarted | 63,784 | 8,121 |
+| Fragments repaired | 244,929 | 7,390 |
+| Harmed disks rebuilt | 10,822 | 4,464 |
+| Torn writes | 4,770 | 1,306 |
+| Resizes finished | 1,960 | 1,181 |
+
+Only 193 of those runs have over 16 machines, and 23 have 128. That was too few: one bug needed many broken links at once, and showed
+only when we asked for larger clusters. So we also ran the hardest ending on 400 fresh seeds of 52 machines and on 120 seeds of 128.
+None failed, and the slowest took 16.1 s.
 
 [The bugs that it found](bugs-found-by-the-simulator.md) have an entry of their own.
 
