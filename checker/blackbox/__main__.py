@@ -15,6 +15,8 @@ from .clients.connection import Target
 from .clients.crowd import crowd
 from .local.cluster import Cluster
 from .local.faults import FAULTS, Nemesis
+from .local.firewall import Firewall
+from .local.proxy import Proxy
 from .verify import verdict
 from .verify.history import History
 
@@ -24,7 +26,9 @@ def local(options: argparse.Namespace) -> bool:
     folder = options.out or Path(tempfile.mkdtemp(prefix="tidewater-checker-"))
     flags = ["--workers", str(options.nodes + 2), "--replicas", str(options.replicas)]
     flags += ["--epoch-every", f"{round(options.period * 1000)}ms" if options.timer else "manual"]
-    cluster = Cluster(options.program, folder, options.nodes, options.tls, flags)
+    network = Firewall() if options.firewall else Proxy()
+    tls = options.tls or options.firewall
+    cluster = Cluster(options.program, folder, options.nodes, tls, flags, network)
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     try:
         if "full-disk" in options.faults:
@@ -101,6 +105,7 @@ def _parser() -> argparse.ArgumentParser:
         closer("--load", type=str.split, default=[], help="`tidewater bench`'s workload flags")
     here.add_argument("--nodes", type=int, default=5)
     here.add_argument("--replicas", type=int, default=1)
+    here.add_argument("--firewall", action="store_true", help="no proxy, for heavy loads; has TLS")
     here.add_argument("--tls", action="store_true", help="with TLS and tokens")
     here.add_argument(
         "--faults", nargs="*", choices=FAULTS, default=sorted(FAULTS.keys() - {"full-disk"})

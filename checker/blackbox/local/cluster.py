@@ -1,4 +1,4 @@
-"""Node processes on loopback, each of which reaches the others through the proxy."""
+"""Node processes on loopback, which reach each other over a network that we can cut."""
 
 import re
 import shutil
@@ -9,17 +9,24 @@ from pathlib import Path
 
 from ..clients.connection import Target
 from ..clients.session import PATIENCE
-from .network import Network
+from .firewall import Firewall
 from .ports import Ports
+from .proxy import Proxy
 
 
 class Cluster:
     def __init__(
-        self, program: Path, folder: Path, nodes: int, tls: bool, flags: list[str]
+        self,
+        program: Path,
+        folder: Path,
+        nodes: int,
+        tls: bool,
+        flags: list[str],
+        network: Proxy | Firewall,
     ) -> None:
         """`flags` go to `tidewater init`."""
         self.nodes = list(range(nodes))
-        self.network = Network()
+        self.network = network
         #: Nodes that exited without being told to.
         self.crashes: list[str] = []
         self._program, self._folder = program, folder
@@ -69,13 +76,11 @@ class Cluster:
     def _write_configuration(self, node: int) -> None:
         peers = iter(range(self._ids))
 
-        def through_proxy(line: re.Match[str]) -> str:
-            peer, port = next(peers), int(line[1])
-            port = port if peer == node else self.network.route(node, peer, port)
-            return f'peer = "127.0.0.1:{port}"'
+        def routed(line: re.Match[str]) -> str:
+            return f'peer = "{self.network.route(node, next(peers), int(line[1]))}"'
 
         shared = (self._folder / "cluster.toml").read_text()
-        own = re.sub(r'peer = "127.0.0.1:(\d+)"', through_proxy, shared)
+        own = re.sub(r'peer = "127.0.0.1:(\d+)"', routed, shared)
         (self._folder / f"cluster-{node}.toml").write_text(own)
 
     def data(self, node: int) -> Path:

@@ -10,7 +10,7 @@ from collections.abc import Iterable
 from contextlib import suppress
 
 
-class Network:
+class Proxy:
     def __init__(self) -> None:
         self._cuts: set[tuple[int, int]] = set()
         self._changed = threading.Condition()
@@ -24,13 +24,15 @@ class Network:
             self._cuts.clear()
             self._changed.notify_all()
 
-    def route(self, dialler: int, listener: int, port: int) -> int:
-        """A port at which `dialler` reaches the `listener` that is really on `port`."""
+    def route(self, dialler: int, listener: int, port: int) -> str:
+        """The address for `listener`, which is really on `port`, in `dialler`'s configuration."""
+        if dialler == listener:
+            return f"127.0.0.1:{port}"
         door = socket.create_server(("127.0.0.1", 0))
         threading.Thread(
             target=self._accept, args=(door, dialler, listener, port), daemon=True
         ).start()
-        return int(door.getsockname()[1])
+        return f"127.0.0.1:{door.getsockname()[1]}"
 
     def _accept(self, door: socket.socket, dialler: int, listener: int, port: int) -> None:
         while True:
