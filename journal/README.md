@@ -4,13 +4,13 @@ Why Tidewater is as it is. Each entry is one decision: the problem and how we kn
 and what we got wrong. Where a choice was argued and not measured, the entry says so. An entry describes its own moment; for
 how things work now, see [docs/](../docs), starting with [design.md](../docs/design.md).
 
-## If you read six
+## Where to start
 
 1. [pacing](pacing.md): what a hop, a packet and a wait cost on real machines. Most other choices rest on these figures.
 2. [tree-of-sums](tree-of-sums.md): how an epoch is known to be complete.
 3. [ledger](ledger.md): what "any majority" costs.
 4. [generations](generations.md): one cure for every failure.
-5. [first-version](first-version.md): the obvious algorithm for rings, and why it had to go.
+5. [first-version](first-version.md), then [fast-rings](fast-rings.md): the obvious algorithm for rings, and what replaced it.
 6. [bugs-found-by-the-simulator](bugs-found-by-the-simulator.md): what broke when we tried.
 
 ## Progress and the engine
