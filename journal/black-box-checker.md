@@ -1,7 +1,7 @@
 # Checking the promises from outside
 
-A checker written from the documents alone found two bugs that the simulator had not, both in the code between the
-simulated core and the real world.
+A checker written from the documents alone found three bugs and two limits to recovery that the simulator had not;
+two of the bugs are fixed, and the third can still lose data.
 
 ## The problem
 
@@ -34,7 +34,8 @@ closes, since nothing is stalled yet. We time until all that was *due* is announ
 batch sent after the fault. Clients' own timeouts count against the system.
 
 **A proxy for partitions.** It needs no privileges, and can hold one direction's bytes and deliver them late. Real packet
-loss, power loss and clock steps were left to real machines.
+loss, power loss and clock steps were left to real machines. The proxy chokes on large checkpoints, so heavy runs cut the
+network with nftables instead.
 
 ## Bugs found
 
@@ -48,10 +49,22 @@ loss, power loss and clock steps were left to real machines.
    half a second. It failed at once on ext4 when the filler took every 4 KiB block, every 50 ms. That is now the fault `full-disk`.
    The node had counted on 16 MiB of "free" space that ext4 gives to nobody. Since commit 132206b it allows for that, and a log
    that runs out of room is closed and reopened when there is some.
+3. **A damaged node looks rebuilt, and data is lost. Not fixed.** The last check flipped bits on 7 disks of 16, waited until
+   those nodes were ready with no missing fragments, as the documents say to, and killed 7 others. The checkpoint was never
+   restored. Only the damaged nodes were left with fragments that they could not rebuild, one to four each. We infer that they
+   had not yet found their damage: each held about 1 GB, and scans at 2 MB/s. It takes that rare order of faults, which we had
+   never drawn at a large scale. The likely cure is to read every fragment at start-up before claiming to be whole.
 
-No run has shown a wrong digest, a lost, halved or doubled batch, or a recovery of over 30 s. The nearest was 28.7 s, when
-16 processes at scale 0.02 were all killed for 27 s, on a 32-core machine with a load average of 100 from other work.
-[docs/promises.md](../docs/promises.md) has the times on real machines.
+Two limits to promise 5 are also open.
+
+- **A starved network.** With 16 nodes at scale 0.02 behind our one proxy, a healed partition was followed by 14 generations
+  in 90 s and no announcement for 4 minutes. Restoring choked the proxy, nodes suspected each other, and each new generation
+  restored anew. The same seed on the kernel's network recovered from that fault in 0.9 s. So the proxy set it off, but nothing
+  in the system broke the cycle in time.
+- **Too little machine.** With 16 nodes at scale 0.1 on 32 shared cores, two recoveries took 30.8 s and 34.5 s. On 16 real
+  machines of 4 cores, at an earlier commit, the longest was 7.8 s.
+
+No run has shown a wrong digest, or a halved or doubled batch. [docs/promises.md](../docs/promises.md) has all the times.
 
 ## The checker's own mistakes
 
@@ -60,4 +73,5 @@ No run has shown a wrong digest, a lost, halved or doubled batch, or a recovery 
 - Two paused nodes once died of SIGHUP. The shell that had started the checker in the background had exited, and the kernel
   hangs up on an orphaned process group with stopped members. Use `setsid` for that.
 - Two clusters that started together once chose the same free ports. Ports are now locked before they are used.
+- One run of the test failed because the machine's own disk was full, and the record could not be written.
 - On 16 machines the checker kept one core busy, so its times are, if anything, a little long.
