@@ -13,7 +13,7 @@ pub struct Statistics {
     pub blobs: u64,
     /// Fragments on this node's disk.
     pub fragments: u64,
-    /// Blobs of which this node should have a fragment and does not.
+    /// Fragments that this node should have, and lacks or has not read back since it started.
     pub missing_fragments: u64,
     /// Fragments rebuilt since this node started.
     pub repaired: u64,

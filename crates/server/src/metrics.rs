@@ -221,7 +221,7 @@ impl Collector for Readings {
             ("retained_batch_bytes", "Input not yet checkpointed", status.retained_batch_bytes),
             ("disk_room_bytes", "Space left for fragments", self.room_bytes),
             ("fragment_bytes", "Fragments on this node's disk", self.fragment_bytes),
-            ("missing_fragments", "Fragments this node must rebuild", ledger.missing_fragments),
+            ("missing_fragments", "Fragments to rebuild, or to check", ledger.missing_fragments),
             ("pending_bytes", "Input taken but not acknowledged", ledger.pending_bytes),
             ("ledger_term", "The Raft term", ledger.term),
             ("ledger_applied_index", "The last Raft entry applied", ledger.applied),

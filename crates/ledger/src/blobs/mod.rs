@@ -173,8 +173,7 @@ impl Blobs {
             Product::Decoded(Ok(payload)) => self.decoded(blob, payload, context),
             Product::Decoded(Err(corrupt)) => self.reader.reject(blob, corrupt, context.out),
             Product::Rebuilt(fragment) => self.shelf.put_rebuilt(blob, fragment, context),
-            Product::Verified { is_sound: true } => {}
-            Product::Verified { is_sound: false } => self.shelf.note_corrupt(blob, context.state),
+            Product::Verified { is_sound } => self.shelf.was_checked(blob, is_sound, context.state),
         }
     }
 
@@ -220,6 +219,7 @@ impl Blobs {
     pub fn advance(&mut self, context: &mut Context) -> Vec<Written> {
         self.writer.advance(context);
         self.shelf.sweep(context);
+        self.shelf.check_inherited(context);
         self.repair.advance(&mut self.shelf, &mut self.reader, context);
         let mut written = std::mem::take(&mut self.writer.written);
         for (blob, payload) in written.iter_mut().filter_map(|it| it.to_cache.take()) {
@@ -231,7 +231,7 @@ impl Blobs {
     pub fn statistics(&self) -> Statistics {
         Statistics {
             fragments: self.shelf.held() as u64,
-            missing_fragments: self.shelf.missing().len() as u64,
+            missing_fragments: self.shelf.in_doubt() as u64,
             repaired: self.shelf.repaired,
             pending_bytes: self.writer.pending_bytes() as u64,
             ..Statistics::default()

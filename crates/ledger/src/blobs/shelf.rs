@@ -15,6 +15,10 @@ use crate::config::planted;
 use crate::relay::Letter;
 use crate::{BlobId, DiskError, DiskId, DiskRequest, DiskResult, NodeId, State, Urgency};
 
+/// How many fragments from an earlier run are read at once to check them. A restore may be
+/// waiting for the same disk.
+const CHECKS_AT_ONCE: usize = 2;
+
 /// What the disk is doing with a blob's fragment.
 enum Job {
     Put { fragment: Bytes, is_repair: bool },
@@ -33,6 +37,11 @@ pub(super) struct Shelf {
     missing: BTreeSet<BlobId>,
     /// Those that repair has yet to hear of.
     pub newly_missing: Vec<BlobId>,
+    /// Fragments from an earlier run that the ledger has not referred to in this one.
+    inherited: BTreeSet<BlobId>,
+    /// Those that it has, until each has been read back. The disk may have been damaged meanwhile.
+    unchecked: BTreeSet<BlobId>,
+    checking: BTreeSet<BlobId>,
     doomed: BTreeSet<BlobId>,
     jobs: BTreeMap<BlobId, Job>,
     requests: BTreeMap<DiskId, Vec<BlobId>>,
@@ -44,7 +53,8 @@ pub(super) struct Shelf {
 
 impl Shelf {
     pub fn new(node: NodeId, held: Vec<BlobId>) -> Self {
-        Self { node, held: held.into_iter().collect(), ..Self::default() }
+        let held: BTreeSet<_> = held.into_iter().collect();
+        Self { node, inherited: held.clone(), held, ..Self::default() }
     }
 
     pub fn held(&self) -> usize {
@@ -55,6 +65,11 @@ impl Shelf {
         &self.missing
     }
 
+    /// How many fragments this node lacks or cannot yet vouch for. At 0, it counts as sound.
+    pub fn in_doubt(&self) -> usize {
+        self.missing.union(&self.unchecked).count()
+    }
+
     pub fn is_busy_with(&self, blob: BlobId) -> bool {
         self.jobs.contains_key(&blob)
     }
@@ -62,6 +77,7 @@ impl Shelf {
     /// Compares the disk with a state that was not reached step by step.
     pub fn reconcile(&mut self, state: &State) {
         self.missing.retain(|&blob| state.coding(blob).is_some());
+        self.unchecked.retain(|&blob| state.coding(blob).is_some());
         state.catalog().copies().for_each(|(blob, _)| self.claim(blob, state));
         for &blob in self.held.iter().filter(|&&blob| state.coding(blob).is_none()) {
             self.unclaimed.entry(blob).or_insert(false);
@@ -74,6 +90,27 @@ impl Shelf {
         let has_share = state.coding(blob).is_some_and(|coding| self.node.0 < coding.nodes);
         if has_share && !self.held.contains(&blob) {
             self.note_missing(blob);
+        } else if has_share && self.inherited.remove(&blob) {
+            self.unchecked.insert(blob);
+        }
+    }
+
+    /// Reads back what an earlier run left, without the pauses of a routine scrub.
+    pub fn check_inherited(&mut self, context: &mut Context) {
+        while self.checking.len() < CHECKS_AT_ONCE {
+            let is_idle =
+                |blob: &&BlobId| !self.checking.contains(blob) && !self.is_busy_with(**blob);
+            let Some(&blob) = self.unchecked.iter().find(is_idle) else { return };
+            self.checking.insert(blob);
+            self.get(blob, BTreeMap::new(), context);
+        }
+    }
+
+    pub fn was_checked(&mut self, blob: BlobId, is_sound: bool, state: &State) {
+        self.checking.remove(&blob);
+        self.unchecked.remove(&blob);
+        if !is_sound {
+            self.note_corrupt(blob, state);
         }
     }
 
@@ -91,6 +128,7 @@ impl Shelf {
 
     pub fn release(&mut self, blob: BlobId) {
         self.missing.remove(&blob);
+        self.unchecked.remove(&blob);
         self.unclaimed.remove(&blob);
         if self.held.contains(&blob) || self.is_busy_with(blob) {
             self.doomed.insert(blob);
@@ -249,7 +287,7 @@ impl Shelf {
         context: &mut Context,
     ) {
         match (found, context.state.coding(blob)) {
-            (None, _) => self.note_corrupt(blob, context.state),
+            (None, _) | (_, None) => self.was_checked(blob, false, context.state),
             (Some(fragment), Some(coding)) if is_scrub => {
                 let work = Work::Verify { fragment };
                 context.out.run(Task { blob, coding, urgency: Urgency::Bulk, work });
@@ -274,6 +312,7 @@ impl Shelf {
         }
         for &blob in &blobs {
             self.held.remove(&blob);
+            self.inherited.remove(&blob);
             self.unclaimed.remove(&blob);
             self.jobs.insert(blob, Job::Delete);
         }

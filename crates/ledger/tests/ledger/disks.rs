@@ -241,3 +241,26 @@ fn no_new_cluster_forms_over_the_fragments_of_an_old_one() {
         assert!(world.machines[0].stopped.as_ref().unwrap().contains("empty every folder"));
     }
 }
+
+#[test]
+fn a_node_that_restarts_with_damaged_fragments_does_not_look_whole_until_it_is() {
+    let mut world = World::new(3);
+    let [keeper, victim, laggard] = world.leader_first()[..] else { unreachable!() };
+    world.kill(laggard);
+    for sequence in 0..200 {
+        assert_eq!(world.submit(keeper, batch(sequence, None)), acknowledged(0));
+    }
+    world.kill(victim);
+    let mut disk = world.machines[victim].disk.clone();
+    flip_a_bit(disk.fragments.values_mut().next_back().unwrap(), &mut world.rng);
+    world.replace_disk(victim, disk);
+    world.start(victim);
+    world.run_until("it looks whole", |world| {
+        let ledger = world.ledger(victim);
+        ledger.incarnation().is_some() && ledger.statistics().missing_fragments == 0
+    });
+
+    world.kill(keeper);
+    world.start(laggard);
+    assert_eq!(world.read_everything(laggard).len(), 200);
+}
