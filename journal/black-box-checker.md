@@ -49,11 +49,13 @@ network with nftables instead.
    half a second. It failed at once on ext4 when the filler took every 4 KiB block, every 50 ms. That is now the fault `full-disk`.
    The node had counted on 16 MiB of "free" space that ext4 gives to nobody. Since commit 132206b it allows for that, and a log
    that runs out of room is closed and reopened when there is some.
-3. **A damaged node looks rebuilt, and data is lost. Not fixed.** The last check flipped bits on 7 disks of 16, waited until
+3. **A damaged node looked rebuilt, and data was lost.** The last check flipped bits on 7 disks of 16, waited until
    those nodes were ready with no missing fragments, as the documents say to, and killed 7 others. The checkpoint was never
    restored. Only the damaged nodes were left with fragments that they could not rebuild, one to four each. We infer that they
    had not yet found their damage: each held about 1 GB, and scans at 2 MB/s. It takes that rare order of faults, which we had
-   never drawn at a large scale. The likely cure is to read every fragment at start-up before claiming to be whole.
+   never drawn at a large scale. A test of three nodes and one flipped bit then lost a batch in the same way. A node now reads back every
+   fragment after a start, two at a time, and counts each as missing until it has. We had taken the slow scan for enough, thinking only of
+   rot, and forgot that operators act on that figure.
 
 Two limits to promise 5 are also open.
 
