@@ -132,3 +132,10 @@ Edition 5 with `--resize`: 6 of the first 3,000 seeds.
 - **Seed 1269 with `--resize` asked for more than is promised.** We healed a majority of only the new set as soon as any one
   node had seen the handover commit. The others had not, and `docs/durability.md` says that both sets can be needed until a
   change ends. The simulator now heals a bare majority of each until then. The audit of the disks still goes by the new set.
+
+## A sole founder that lost its disk
+
+Seed 32 with one machine failed after an unrelated change had shifted its timing. The cluster had grown from one node to seven. Node 0 came back with an empty folder and
+the configuration that it began with, which is exactly what a new cluster of one looks like. It founded a second cluster, heard of the first, and stopped. It now listens for
+five heartbeats first, and joins if anyone calls. That narrows the hole and does not close it: a node that is also cut off cannot know, so
+[the limit is documented](../docs/durability.md#limits). The test of one and two machines keeps the seed.
