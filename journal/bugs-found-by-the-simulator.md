@@ -136,6 +136,6 @@ Edition 5 with `--resize`: 6 of the first 3,000 seeds.
 ## A sole founder that lost its disk
 
 Seed 32 with one machine failed after an unrelated change had shifted its timing. The cluster had grown from one node to seven. Node 0 came back with an empty folder and
-the configuration that it began with, which is exactly what a new cluster of one looks like. It founded a second cluster, heard of the first, and stopped. It now listens for
-five heartbeats first, and joins if anyone calls. That narrows the hole and does not close it: a node that is also cut off cannot know, so
-[the limit is documented](../docs/durability.md#limits). The test of one and two machines keeps the seed.
+the configuration that it began with, which is exactly what a new cluster of one looks like. It founded a second cluster, heard of the first, and stopped. We first had it listen for
+five heartbeats, which hid the seed and left the hole open for a node that is also cut off. Now [such growth is refused](membership.md#founders-that-forget) unless
+a founder leaves, and the simulated operator does as the refusal says. Edition 6 wipes and cuts off all remaining founders after every change that makes them a minority.

@@ -34,8 +34,34 @@ The stages are ordinary commands, and Raft is told the outcome. Things that we h
 - **A node that slept through a change** would call the roll of a cluster that no longer exists. Answers carry the membership, and it
   adopts the newest.
 - **Old nodes do not know the new ones' addresses.** The higher id dials, so they need not.
-- **A founder with an empty disk** would found a second cluster if all the founders were empty, and with one founder that is one
-  disk. It does not if its configuration lists later nodes. That relies on the operator copying the file; the runbook says so.
+
+## Founders that forget
+
+A cluster forms when all its configured nodes are up with empty folders. In a cluster that has grown, that can be a minority: one of three, or
+three of seven. Wiped, given their first configuration and cut off, they formed a second cluster, which acknowledged and announced on its own.
+We tried every growth from 1-4 nodes to at most 10, wiping no more disks than we promise to survive, and 21 of those 30 forked.
+
+Such a node has exactly what it had on its first day, and hears exactly the same. So no rule on that node can be right both times.
+
+| Idea | Verdict |
+|---|---|
+| Never form if the configuration lists later nodes | Our first answer, and we keep it. But it rests on the operator copying a file, and on no image holding the old one. |
+| Listen for half a second before forming | Our second, which made a failing seed pass. It does nothing for a node that is cut off. Taken out. |
+| A permit that `init` writes and the first start uses up, or a mark beside the configuration | A machine that is rebuilt from its first image gets the permit back and loses the mark. It also needs a writable configuration folder. |
+| Form only on an operator's command | Sound, but every cluster would pay with an extra step, and starting the nodes is documented to be enough. |
+| **Refuse the growth, until a founder has left** | Chosen. It needs nothing from a node that has forgotten everything. |
+
+With all its founders, a cluster may have twice their number: then losing them all is losing half, which it never promised to survive. A pair does
+promise to survive either disk, so one node cannot grow at all. Forming takes every founder, so once one is removed, no loss of members' disks can form
+anything, and the limit goes. `add-node --replacing 0` does both in one change, with no restart. The rule is applied with the log, not only
+when a change is asked for, since two changes that are each allowed could pass the limit together.
+
+What is left is not a fault of a member: someone who starts *removed* founders again, empty and with their first configuration, has given the very
+commands that make a new cluster, and gets one, with another id. The price is one more flag, and one machine's data copied, once in a cluster's life.
+The simulator showed how near that lies. In 2 of 1,000 seeds with one founder, the retired node had not heard of its removal when its log was damaged, and it
+refused to start; wiped, it would have formed a cluster. So the commands and the runbook say to delete the service before the folder, and the simulated operator does.
+
+With the refusal taken out, the simulator fails 14, 4 and 1 of 40 seeds with one, two and three founders.
 
 ## Tests
 

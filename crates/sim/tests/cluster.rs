@@ -58,6 +58,19 @@ fn every_promise_holds_while_a_straggler_is_being_relieved() {
 }
 
 #[test]
+fn founders_that_are_wiped_and_cut_off_never_form_a_second_cluster() {
+    let mut plots = 0;
+    for machines in 1..=3 {
+        let mut arguments = Arguments { resize: true, ..first_seeds(40) };
+        arguments.options.machines = Some(machines);
+        let (failures, coverage) = explore(&arguments, None);
+        assert_eq!(failures, [], "with {machines} founders");
+        plots += coverage.runs_with("plots against the founders");
+    }
+    assert!(plots > 0);
+}
+
+#[test]
 fn seeds_that_once_failed_pass() {
     for &(edition, ending, seeds) in ONCE_FAILED {
         let arguments = Arguments { edition: Some(edition), ending, ..Arguments::default() };

@@ -42,17 +42,14 @@ const WAIT_FOR_BEST_LOG: u32 = 8;
 /// After how many a log write that has not finished means that the disk is stalled.
 const WAIT_FOR_DISK: u32 = 3;
 
-/// For how many heartbeats a sole founder with an empty folder listens before it founds. Its cluster
-/// may have grown and be alive without it, and its configuration may not say so.
-const LISTEN_BEFORE_FOUNDING: u32 = 5;
-
 /// How many nodes one that belongs to no cluster calls at a time. Each answer names every folder.
 const MAX_BLANK_CALLS: usize = 8;
 
 /// A new cluster would sweep those fragments away.
 const NO_LOG_LEFT: &str = "no node has a usable log, but some hold the data of an earlier cluster; \
                            restore the logs, or empty every folder to start afresh";
-const DISMISSED: &str = "this node has been removed from the cluster; its folder can be deleted";
+const DISMISSED: &str =
+    "this node has been removed from the cluster; delete its service, and then its folder";
 
 /// The parts of the ledger that admission works with.
 pub(crate) struct Context<'a> {
@@ -91,7 +88,6 @@ pub(crate) struct Admission {
     /// Those who have called lately, and when to call them back.
     to_call_back: Option<(Duration, BTreeSet<NodeId>)>,
     blank_calls: usize,
-    blank_since: Option<Duration>,
     last_asked: Option<(NodeId, Duration)>,
     confirmed_by: Option<Mark>,
     incarnation: Option<Incarnation>,
@@ -130,7 +126,6 @@ impl Admission {
             next_call: Duration::ZERO,
             to_call_back: None,
             blank_calls: 0,
-            blank_since: None,
             last_asked: None,
             confirmed_by: None,
             incarnation: None,
@@ -382,10 +377,8 @@ impl Admission {
     /// Only node 0 founds, so that there is one founding even if it takes several starts.
     fn found_if_all_are_blank(&mut self, context: &mut Context) {
         let Config { node, nodes, founders, .. } = self.config;
-        let listened = context.now - *self.blank_since.get_or_insert(context.now);
         if node == NodeId(0)
             && nodes == founders
-            && (founders > 1 || listened >= LISTEN_BEFORE_FOUNDING * self.config.heartbeat)
             && self.blank.keys().map(|it| it.0).eq(1..founders)
         {
             if self.identity.is_lost || !self.bereft.is_empty() {

@@ -40,6 +40,17 @@ pub enum Objection {
         /// How many would remain.
         of: u32,
     },
+    /// The nodes that formed the cluster would be so few of it that they could all lose their disks.
+    #[error(
+        "the cluster may have no more than {most} node(s) while it has every node that it was formed \
+         with: if those lost their disks and were cut off, they would form a second cluster; retire \
+         one of them in the same change, as with `add-node --replacing 0`, and the limit is gone for \
+         good; its machine can then be added again"
+    )]
+    OutgrowsFounders {
+        /// How many nodes it may have until a founder leaves.
+        most: u32,
+    },
     /// An earlier change is past the point of no return.
     #[error("another change of membership is finishing; ask again when it has")]
     Busy,
@@ -67,6 +78,11 @@ impl State {
         }
         if target.is_empty() {
             return Err(Objection::NoMajority { up: 0, of: 0 });
+        }
+        let target = Vec::from_iter(target);
+        if membership.would_outgrow_founders(&target) {
+            let most = membership.max_size_with_all_founders();
+            return Err(Objection::OutgrowsFounders { most });
         }
         Ok(target.into_iter().collect())
     }

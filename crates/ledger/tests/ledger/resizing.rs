@@ -4,19 +4,19 @@ use tidewater_ledger::*;
 
 use crate::world::*;
 
-fn with_batches(nodes: usize, count: u64) -> World {
+pub fn with_batches(nodes: usize, count: u64) -> World {
     let mut world = World::new(nodes);
     (0..count)
         .for_each(|sequence| assert_eq!(world.submit(0, batch(sequence, None)), acknowledged(0)));
     world
 }
 
-fn ask(world: &mut World, via: usize, add: &[usize], remove: &[usize]) -> Answer {
+pub fn ask(world: &mut World, via: usize, add: &[usize], remove: &[usize]) -> Answer {
     world.call(via, |ledger, now| ledger.resize(resize(add, remove), now))
 }
 
 /// Waits until just these nodes are running, and all of them say that they are the cluster.
-fn await_nodes(world: &mut World, nodes: &[usize]) {
+pub fn await_nodes(world: &mut World, nodes: &[usize]) {
     world.run_until("the change", |world| {
         world.running() == nodes
             && nodes.iter().map(|&node| world.ledger(node).state().membership()).all(|it| {
@@ -29,14 +29,16 @@ fn await_nodes(world: &mut World, nodes: &[usize]) {
 
 #[test]
 fn after_growing_a_majority_of_mostly_new_nodes_reads_everything() {
-    for (from, to) in [(1, 2), (1, 3), (2, 5), (3, 7), (8, 16)] {
+    // Growing beyond the founders' limit retires node 0.
+    for (from, nodes) in [(1, 1..3), (1, 1..4), (2, 0..4), (2, 1..6), (3, 1..8), (8, 0..16)] {
         let mut world = with_batches(from, 40);
-        let added: Vec<_> = (from..to).map(|_| world.add_machine()).collect();
-        ask(&mut world, 0, &added, &[]).unwrap();
-        await_nodes(&mut world, &Vec::from_iter(0..to));
-        (0..(to - 1) / 2).for_each(|node| world.kill(node));
-        assert_eq!(world.read_everything(to - 1).len(), 40);
-        assert_eq!(world.ledger(to - 1).statistics().blobs, 40, "the old copies are gone");
+        let added: Vec<_> = (from..nodes.end).map(|_| world.add_machine()).collect();
+        ask(&mut world, 0, &added, &Vec::from_iter(0..nodes.start)).unwrap();
+        let (last, nodes) = (nodes.end - 1, Vec::from_iter(nodes));
+        await_nodes(&mut world, &nodes);
+        nodes[..(nodes.len() - 1) / 2].iter().for_each(|&node| world.kill(node));
+        assert_eq!(world.read_everything(last).len(), 40);
+        assert_eq!(world.ledger(last).statistics().blobs, 40, "the old copies are gone");
     }
 }
 
@@ -105,12 +107,12 @@ fn a_node_that_slept_through_a_change_helps_to_restart_the_new_cluster() {
 #[test]
 fn input_carries_on_while_a_new_node_is_awaited_and_the_change_can_be_undone() {
     let mut world = with_batches(1, 5);
-    ask(&mut world, 0, &[1, 2], &[]).unwrap();
+    ask(&mut world, 0, &[1, 2], &[0]).unwrap();
     world.add_machine();
     world.run_for(seconds(10));
     assert_eq!(world.submit(0, batch(5, None)), acknowledged(0));
     assert_eq!(world.ledger(0).state().membership().stage(), Stage::Preparing);
-    ask(&mut world, 0, &[], &[1, 2]).unwrap();
+    ask(&mut world, 0, &[0], &[1, 2]).unwrap();
     await_nodes(&mut world, &[0]);
     assert_eq!(world.read_everything(0).len(), 6);
 }
@@ -130,20 +132,6 @@ fn a_change_that_could_not_keep_the_data_is_refused_with_the_reason() {
     ask(&mut world, 0, &[], &[3, 4]).unwrap();
     await_nodes(&mut world, &[0, 1, 2]);
     assert_eq!(ask(&mut world, 0, &[4], &[]), refused(Objection::IdTaken(NodeId(4))));
-}
-
-#[test]
-fn founders_that_know_of_later_nodes_never_form_a_second_cluster() {
-    let config = Config { nodes: 3, ..Config::new(NodeId(0), 1) };
-    let mut ledger = Ledger::new(config, Stored::default(), 0, seconds(0)).unwrap();
-    for now in (0..100).map(seconds) {
-        for effect in ledger.poll(now) {
-            if let Effect::Disk { id, .. } = effect {
-                ledger.disk_done(id, Ok(None), now);
-            }
-        }
-    }
-    assert_eq!(ledger.standing(), Standing::Forming);
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! A cluster grows and shrinks while it runs.
 
+use reqwest::Method;
 use serde_json::Value;
 
 use crate::program::{Site, wait_until};
@@ -43,4 +44,33 @@ fn every_node_is_replaced_under_load_and_every_answer_is_right() {
     assert!(bench.wait().success(), "{}", bench.output());
     let summary: Value = serde_json::from_str(bench.output().lines().last().unwrap()).unwrap();
     assert_eq!((&summary["checked"], &summary["wrong"]), (&120.into(), &0.into()));
+}
+
+#[test]
+fn a_cluster_of_one_grows_only_by_retiring_the_node_that_could_form_it_again() {
+    let site = Site::new();
+    let host = |id: u16| format!("127.0.0.1:{}", site.port + 2 * id);
+    site.run(&format!("init c --hosts {} --workers 2 --epoch-every manual --insecure", host(0)));
+    let (mut founder, first_config) = (site.node(0), site.read("c/cluster.toml"));
+    site.wait_until_ready(0);
+    site.load();
+
+    let add = format!("add-node c {} {}", host(1), host(2));
+    site.refuse(&add, "would form a second cluster; retire one of them in the same change");
+    assert_eq!(site.read("c/cluster.toml"), first_config);
+    site.run(&format!("{add} --replacing 0 --no-wait"));
+    let _added = [site.node(1), site.node(2)];
+    assert!(site.run(&format!("{add} --replacing 0")).contains("has 2 nodes"));
+    founder.wait();
+
+    // Its machine comes back under an id that the first configuration does not have.
+    site.run(&format!("add-node c {} --no-wait", host(0)));
+    let returned = site.node(3);
+    assert!(site.run(&format!("add-node c {}", host(0))).contains("has 3 nodes"));
+    site.wait_until_ready(0);
+    let account = site.request(0, Method::GET, "/v1/accounts/3?epoch=0").send().unwrap();
+    assert!(account.text().unwrap().contains(r#""ring":"1""#));
+    drop(returned);
+    std::fs::write(site.path("c/cluster.toml"), first_config).unwrap();
+    site.refuse("node --config c/cluster.toml --id 3 --data empty", "--id must be from 0 to 0");
 }

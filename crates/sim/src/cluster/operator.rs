@@ -11,6 +11,7 @@ use tidewater_cluster::ledger::{Membership, Resize, Stage};
 
 use super::Scenario;
 use super::dice::{Dice, seconds};
+use super::faults::FOR_GOOD;
 use super::world::{Event, World};
 
 /// The fewest nodes that are left in the cluster.
@@ -30,6 +31,8 @@ pub(super) struct Operator {
     /// The latest change that was asked for.
     pub change: Resize,
     pub removed: BTreeSet<NodeId>,
+    /// The membership in the furthest ledger.
+    latest: Option<Membership>,
     /// How many machines have been put to use.
     used: u32,
     dice: Dice,
@@ -43,6 +46,7 @@ impl Operator {
             former: None,
             change: Resize::default(),
             removed: BTreeSet::new(),
+            latest: None,
             used: scenario.machines(),
             dice: Dice::new(scenario.seed, "operator"),
         }
@@ -80,6 +84,7 @@ impl Operator {
     /// Takes in the furthest ledger's membership. Returns whether the change has just ended.
     pub fn follow(&mut self, membership: &Membership) -> bool {
         self.voters = membership.nodes().filter(|&node| membership.is_voter(node)).collect();
+        self.latest = Some(membership.clone());
         let is_reached = |target: &mut Vec<NodeId>| *target == self.voters;
         let has_ended =
             membership.stage() == Stage::Stable && self.target.take_if(is_reached).is_some();
@@ -97,7 +102,18 @@ impl Operator {
         self.dice.shuffle(&mut remove);
         let most = (self.voters.len() + count as usize).saturating_sub(MIN_NODES);
         remove.truncate(self.dice.usize(..=most));
-        Resize { add: add.collect(), remove }
+        let mut change = Resize { add: add.collect(), remove };
+        // It goes by the ledger's own rule, so that a rule which allows too much is put to the test.
+        let target = self.target_of(&change);
+        if self.latest.as_ref().is_some_and(|it| it.would_outgrow_founders(&target)) {
+            change.remove.push(NodeId(0));
+        }
+        change
+    }
+
+    fn target_of(&self, change: &Resize) -> Vec<NodeId> {
+        let staying = self.voters.iter().copied().filter(|it| !change.remove.contains(it));
+        staying.chain(change.add.iter().map(|&(node, _)| node)).collect()
     }
 }
 
@@ -112,9 +128,7 @@ impl World {
     }
 
     fn begin_change(&mut self, change: Resize) {
-        let added = || change.add.iter().map(|&(node, _)| node);
-        let staying = self.operator.voters.iter().copied().filter(|it| !change.remove.contains(it));
-        let target: Vec<NodeId> = staying.chain(added()).collect();
+        let target = self.operator.target_of(&change);
         if target == self.operator.voters {
             return;
         }
@@ -124,11 +138,23 @@ impl World {
             return;
         }
         self.tell(format_args!("RESIZE {change:?}"));
-        added().for_each(|node| self.agenda.after(self.dice.up_to(seconds(2)), Event::Boot(node)));
+        for &(node, _) in &change.add {
+            self.agenda.after(self.dice.up_to(seconds(2)), Event::Boot(node));
+        }
         self.operator.former = Some(self.operator.voters.clone());
         self.operator.used += change.add.len() as u32;
         self.operator.removed.extend(&change.remove);
         self.operator.change = change;
+    }
+
+    pub(super) fn end_change(&mut self) {
+        self.coverage.count("resizes finished");
+        self.tell(format_args!("the nodes are now {:?}", self.operator.voters));
+        // As the runbook says: by its own configuration, a retired sole founder is a whole cluster.
+        if self.scenario.machines() == 1 && self.operator.removed.contains(&NodeId(0)) {
+            self.crash(NodeId(0), FOR_GOOD);
+        }
+        self.plot_against_founders();
     }
 
     /// How many ids the configuration lists that a machine is given.

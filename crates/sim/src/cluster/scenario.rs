@@ -95,7 +95,7 @@ pub(super) struct Storm {
 
 impl Scenario {
     /// The edition with every fault that there is.
-    pub const LATEST_EDITION: u32 = 5;
+    pub const LATEST_EDITION: u32 = 6;
 
     pub(super) const SPARES: u32 = 6;
 

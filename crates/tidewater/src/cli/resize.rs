@@ -16,6 +16,9 @@ use crate::Target;
 use crate::client::Client;
 use crate::layout::Layout;
 
+const ADVICE_ON_REMOVING: &str = "Leave the nodes that are going running. Each stops by itself when it \
+                                  is no longer needed; then delete its service, before its folder.";
+
 #[derive(clap::Args)]
 pub struct AddNode {
     #[command(flatten)]
@@ -23,6 +26,10 @@ pub struct AddNode {
     /// One new node on each. It also uses the next port up
     #[arg(value_name = "HOST[:PORT]", required = true)]
     hosts: Vec<String>,
+    /// Remove these nodes in the same change. A cluster must retire one of the nodes that it was
+    /// formed with to grow beyond twice their number, or to grow at all from one node
+    #[arg(long, value_name = "ID,…", value_delimiter = ',')]
+    replacing: Vec<u32>,
 }
 
 #[derive(clap::Args)]
@@ -69,6 +76,11 @@ impl AddNode {
                 config.nodes.len() - 1
             }));
         }
+        ensure!(
+            !self.replacing.iter().any(|&id| ids.contains(&(id as usize))),
+            "a node cannot replace itself; give the new one another port, or add its machine again \
+             once the old one has been removed"
+        );
         config.check()?;
         ensure!(
             config.tokens.is_some() || config.insecure || config.is_loopback(),
@@ -79,17 +91,12 @@ impl AddNode {
                 .try_for_each(|id| tidewater_server::certify(&config, id))?;
         }
         let describe = |&id: &usize| json!({ "id": id, "address": config.nodes[id].http });
-        client
-            .post("/v1/nodes", &json!({ "add": Vec::from_iter(ids.iter().map(describe)) }))
-            .await?;
+        let add = Vec::from_iter(ids.iter().map(describe));
+        client.post("/v1/nodes", &json!({ "add": add, "remove": self.replacing })).await?;
         config.save()?;
         self.resizing.tell(&json!({ "adding": ids }), &instructions(&config, &ids));
-        if self.resizing.no_wait {
-            return Ok(());
-        }
-        self.resizing
-            .wait(&client, |nodes| ids.iter().all(|&id| nodes.contains(&(id as u32))))
-            .await
+        let added = Vec::from_iter(ids.iter().map(|&id| id as u32));
+        self.resizing.see_through(config, &client, &added, &self.replacing).await
     }
 }
 
@@ -108,19 +115,9 @@ fn instructions(config: &Config, ids: &[usize]) -> String {
 
 impl RemoveNode {
     pub(super) async fn run(self) -> Result<()> {
-        let (mut config, client) = self.resizing.open()?;
+        let (config, client) = self.resizing.open()?;
         client.post("/v1/nodes", &json!({ "remove": self.ids })).await?;
-        let advice = "Leave the nodes running. Each stops by itself when it is no longer needed.";
-        self.resizing.tell(&json!({ "removing": self.ids }), advice);
-        if self.resizing.no_wait {
-            return Ok(());
-        }
-        self.resizing.wait(&client, |nodes| !self.ids.iter().any(|id| nodes.contains(id))).await?;
-        // Not sooner: until now, `up` had to start them.
-        for (id, node) in (0..).zip(&mut config.nodes) {
-            node.removed |= self.ids.contains(&id);
-        }
-        config.save()
+        self.resizing.see_through(config, &client, &[], &self.ids).await
     }
 }
 
@@ -136,6 +133,35 @@ impl Resizing {
 
     fn tell(&self, json: &serde_json::Value, words: &str) {
         if self.json { println!("{json}") } else { println!("{words}") }
+    }
+
+    /// Follows a change that has begun to its end, and then notes in `cluster.toml` who has left.
+    async fn see_through(
+        &self,
+        mut config: Config,
+        client: &Client,
+        added: &[u32],
+        removed: &[u32],
+    ) -> Result<()> {
+        if !removed.is_empty() {
+            self.tell(&json!({ "removing": removed }), ADVICE_ON_REMOVING);
+        }
+        if self.no_wait {
+            return Ok(());
+        }
+        let is_done = |nodes: &[u32]| {
+            added.iter().all(|id| nodes.contains(id))
+                && !removed.iter().any(|id| nodes.contains(id))
+        };
+        self.wait(client, is_done).await?;
+        if removed.is_empty() {
+            return Ok(());
+        }
+        // Not sooner: until now, `up` had to start them.
+        for (id, node) in (0..).zip(&mut config.nodes) {
+            node.removed |= removed.contains(&id);
+        }
+        config.save()
     }
 
     /// Reports each step until there is no change under way and the nodes are as `is_done` wants.

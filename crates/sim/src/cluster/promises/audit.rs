@@ -117,12 +117,11 @@ impl World {
         if !is_news {
             return Ok(());
         }
+        let known = std::mem::replace(&mut self.audit.blobs, state.fragments_needed().collect());
         let voters = self.operator.voters.clone();
         if self.operator.follow(state.membership()) {
-            self.coverage.count("resizes finished");
-            self.tell(format_args!("the nodes are now {:?}", self.operator.voters));
+            self.end_change();
         }
-        let known = std::mem::replace(&mut self.audit.blobs, state.fragments_needed().collect());
         self.note_progress(id, before, ours);
         let known = if voters == self.operator.voters { known } else { BTreeMap::new() };
         let mut added = self.audit.blobs.iter().filter(|(blob, _)| !known.contains_key(blob));
