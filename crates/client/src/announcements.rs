@@ -13,9 +13,10 @@ use tokio::sync::{Mutex, mpsc};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
-use crate::client::parse;
+use crate::Error;
+use crate::error::parse;
 use crate::failover::Call;
-use crate::{Client, Error};
+use crate::nodes::Nodes;
 
 /// A node that announces nothing for this long may be cut off from the rest, so try another.
 const LONGEST_SILENCE: Duration = Duration::from_secs(3);
@@ -48,20 +49,20 @@ pub struct Announcements {
 
 /// Follows one node at a time.
 struct Listener {
-    client: Client,
+    nodes: Nodes,
     /// The epoch that the caller gets next. Whoever holds the lock may deliver it.
     next: Arc<Mutex<Option<u64>>>,
     deliveries: mpsc::Sender<Result<Announcement, Error>>,
 }
 
 impl Announcements {
-    pub(crate) fn follow(client: &Client, from: Option<u64>) -> Self {
+    pub(crate) fn follow(nodes: &Nodes, from: Option<u64>) -> Self {
         let (deliveries, received) = mpsc::channel(64);
         let next = Arc::new(Mutex::new(from));
         let mut listeners = JoinSet::new();
-        for steps in [0, client.node_count() / 2].into_iter().take(client.node_count()) {
+        for steps in [0, nodes.urls.len() / 2].into_iter().take(nodes.urls.len()) {
             let (next, deliveries) = (next.clone(), deliveries.clone());
-            listeners.spawn(Listener { client: client.shifted(steps), next, deliveries }.run());
+            listeners.spawn(Listener { nodes: nodes.shifted(steps), next, deliveries }.run());
         }
         Self { received, failed: None, _listeners: listeners }
     }
@@ -85,7 +86,7 @@ impl Listener {
             if let Err(error) = self.listen_to_one_node().await {
                 break error;
             }
-            self.client.pass_over(self.client.preferred.load(Relaxed));
+            self.nodes.pass_over(self.nodes.preferred.load(Relaxed));
             sleep_until(earliest_retry).await;
         };
         // If the caller has gone, there is nobody to tell.
@@ -96,7 +97,7 @@ impl Listener {
     async fn listen_to_one_node(&self) -> Result<(), Error> {
         let query = self.next.lock().await.map_or(String::new(), |epoch| format!("?from={epoch}"));
         let call = Call::new(Method::GET, format!("/v1/announcements{query}"));
-        let opened = self.client.call(&call, async |response: Response| Ok(response)).await;
+        let opened = self.nodes.call(&call, async |response: Response| Ok(response)).await;
         let mut stream = opened.map_err(|failure| failure.error)?;
 
         let mut unread = Vec::new();
@@ -121,7 +122,7 @@ impl Listener {
 
     /// Passes on an announcement unless it is a repeat. Returns false if it would leave a gap.
     async fn deliver(&self, announcement: Announcement) -> Result<bool, Error> {
-        self.client.check_cluster(&announcement.cluster)?;
+        self.nodes.check_cluster(&announcement.cluster)?;
         let mut next = self.next.lock().await;
         let (epoch, wanted) = (announcement.epoch, next.unwrap_or(announcement.epoch));
         if epoch == wanted && self.deliveries.send(Ok(announcement)).await.is_ok() {

@@ -1,50 +1,21 @@
 //! The handle to a cluster.
 
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use reqwest::header::{AUTHORIZATION, HeaderMap, HeaderValue};
-use reqwest::{Certificate, Method, Url};
+use reqwest::Method;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
+use crate::error::parse;
 use crate::failover::Call;
+use crate::nodes::{Nodes, Options};
 use crate::{Announcements, Error, Producer};
-
-/// How to reach a cluster, and how long to keep trying.
-#[derive(Clone)]
-pub struct Options {
-    /// The cluster's certificate authority, as PEM. With one, the client speaks TLS.
-    pub ca: Option<Vec<u8>>,
-    /// A read, write or admin token.
-    pub token: Option<String>,
-    /// How long one request may take, over all its attempts.
-    pub patience: Duration,
-    /// A node that is slow to reply, and then ignores a probe for this long, is passed over.
-    /// Keep it above twice the round trip to the cluster.
-    pub quiet: Duration,
-}
-
-impl Default for Options {
-    fn default() -> Self {
-        // A cluster may take 30 seconds to recover, after a fault that itself lasts a while.
-        let patience = Duration::from_secs(120);
-        Self { ca: None, token: None, patience, quiet: Duration::from_millis(100) }
-    }
-}
 
 /// A connection to a cluster through any of its nodes. Clones share their connections.
 #[derive(Clone)]
 pub struct Client {
-    pub(crate) http: reqwest::Client,
-    pub(crate) nodes: Arc<[Url]>,
-    pub(crate) patience: Duration,
-    pub(crate) quiet: Duration,
-    /// The node that the next request tries first.
-    pub(crate) preferred: Arc<AtomicUsize>,
-    cluster: Arc<OnceLock<String>>,
+    nodes: Nodes,
 }
 
 /// The part of `GET /v1/status` that programs act on. For the rest, use [`Client::get_json`].
@@ -69,66 +40,54 @@ impl Client {
         addresses: impl IntoIterator<Item: AsRef<str>>,
         options: Options,
     ) -> Result<Self, Error> {
-        let scheme = if options.ca.is_some() { "https" } else { "http" };
-        let nodes = addresses.into_iter().map(|address| node_url(scheme, address.as_ref()));
-        let nodes: Arc<[Url]> = nodes.collect::<Result<_, _>>()?;
-        if nodes.is_empty() {
-            return Err(Error::BadOptions("give the address of at least one node".into()));
-        }
-        let Options { patience, quiet, .. } = options;
-        let http = http_client(options)?;
-        Ok(Self {
-            http,
-            nodes,
-            patience,
-            quiet,
-            preferred: Arc::default(),
-            cluster: Arc::default(),
-        })
+        Ok(Self { nodes: Nodes::new(addresses, options)? })
     }
 
     /// A client that prefers a node `steps` further down the list. Use several to spread a load.
     #[must_use]
     pub fn shifted(&self, steps: usize) -> Self {
-        let node = (self.preferred.load(Relaxed) + steps) % self.nodes.len();
-        Self { preferred: Arc::new(node.into()), ..self.clone() }
+        Self { nodes: self.nodes.shifted(steps) }
     }
 
     /// The same client, but giving up on a request after `patience`.
     #[must_use]
-    pub fn with_patience(self, patience: Duration) -> Self {
-        Self { patience, ..self }
+    pub fn with_patience(mut self, patience: Duration) -> Self {
+        self.nodes.patience = patience;
+        self
     }
 
     /// How many nodes this client knows of.
     pub fn node_count(&self) -> usize {
-        self.nodes.len()
+        self.nodes.urls.len()
     }
 
     /// The cluster's id, once any node has told it.
     pub fn cluster(&self) -> Option<&str> {
-        self.cluster.get().map(String::as_str)
+        self.nodes.cluster()
     }
 
     /// A sender of batches to `input`. No two producers may share a `name`.
     pub fn producer(&self, input: &str, name: &str) -> Producer {
-        Producer::new(self.clone(), input, name)
+        Producer::new(self.nodes.clone(), input, name)
     }
 
     /// Fixes the contents of `epoch` for good.
     pub async fn close(&self, epoch: u64) -> Result<(), Error> {
-        self.fetch(Call::new(Method::POST, format!("/v1/epochs/{epoch}/close"))).await.map(drop)
+        self.nodes
+            .fetch(Call::new(Method::POST, format!("/v1/epochs/{epoch}/close")))
+            .await
+            .map(drop)
     }
 
     /// Says that producer `part` of `parts` has finished with `epoch`. It closes once all have.
     pub async fn close_part(&self, epoch: u64, part: u64, parts: u64) -> Result<(), Error> {
         let path = format!("/v1/epochs/{epoch}/close?part={part}/{parts}");
-        self.fetch(Call::new(Method::POST, path)).await.map(drop)
+        self.nodes.fetch(Call::new(Method::POST, path)).await.map(drop)
     }
 
     /// Every announcement from epoch `from`, or else from the latest. Needs a Tokio runtime.
     pub fn announcements(&self, from: Option<u64>) -> Announcements {
-        Announcements::follow(self, from)
+        Announcements::follow(&self.nodes, from)
     }
 
     /// The cluster's state.
@@ -143,7 +102,7 @@ impl Client {
 
     /// The body at any path, such as `/metrics`.
     pub async fn get(&self, path: &str) -> Result<Bytes, Error> {
-        self.fetch(Call::new(Method::GET, path.to_owned())).await
+        self.nodes.fetch(Call::new(Method::GET, path.to_owned())).await
     }
 
     /// The JSON at any path, such as a job's own look-up: `/v1/accounts/7?epoch=3`.
@@ -156,47 +115,6 @@ impl Client {
         let mut call = Call::new(Method::POST, path.to_owned());
         call.batch =
             Some(crate::Batch { content_type: "application/json", body: json.to_string().into() });
-        self.fetch(call).await
+        self.nodes.fetch(call).await
     }
-
-    pub(crate) async fn fetch(&self, call: Call) -> Result<Bytes, Error> {
-        self.call(&call, reqwest::Response::bytes).await.map_err(|failure| failure.error)
-    }
-
-    /// Remembers the first cluster id that it is given, and refuses any other.
-    pub(crate) fn check_cluster(&self, found: &str) -> Result<(), Error> {
-        match self.cluster.get_or_init(|| found.to_owned()) {
-            expected if expected == found => Ok(()),
-            expected => {
-                Err(Error::ClusterChanged { expected: expected.clone(), found: found.into() })
-            }
-        }
-    }
-}
-
-pub(crate) fn parse<T: DeserializeOwned>(json: &[u8]) -> Result<T, Error> {
-    serde_json::from_slice(json).map_err(|error| Error::BadReply(error.to_string()))
-}
-
-fn node_url(scheme: &str, address: &str) -> Result<Url, Error> {
-    let url = Url::parse(&format!("{scheme}://{address}")).ok().filter(|url| url.path() == "/");
-    url.ok_or_else(|| Error::BadOptions(format!("write `{address}` as HOST:PORT")))
-}
-
-fn http_client(options: Options) -> Result<reqwest::Client, Error> {
-    let unusable = |what: &str| Error::BadOptions(format!("cannot use the {what}; check its file"));
-    let mut builder = reqwest::Client::builder().no_proxy();
-    if let Some(pem) = options.ca {
-        let authorities = Certificate::from_pem_bundle(&pem).ok().filter(|found| !found.is_empty());
-        for authority in authorities.ok_or_else(|| unusable("certificate authority"))? {
-            builder = builder.add_root_certificate(authority);
-        }
-    }
-    if let Some(token) = options.token {
-        let mut value =
-            HeaderValue::try_from(format!("Bearer {token}")).map_err(|_| unusable("token"))?;
-        value.set_sensitive(true);
-        builder = builder.default_headers(HeaderMap::from_iter([(AUTHORIZATION, value)]));
-    }
-    builder.build().map_err(|_| unusable("certificate authority"))
 }

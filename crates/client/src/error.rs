@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use serde::Deserialize;
+use serde::de::DeserializeOwned;
 
 /// A node's explanation of a failed request.
 #[derive(Clone, Debug, Default, Deserialize, thiserror::Error)]
@@ -72,4 +73,9 @@ impl Error {
             _ => None,
         }
     }
+}
+
+/// Reads a reply that should be JSON.
+pub(crate) fn parse<T: DeserializeOwned>(json: &[u8]) -> Result<T, Error> {
+    serde_json::from_slice(json).map_err(|error| Error::BadReply(error.to_string()))
 }

@@ -8,12 +8,14 @@ use std::error::Error as _;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use reqwest::header::{CONTENT_TYPE, RETRY_AFTER};
 use reqwest::{Method, Response, StatusCode};
 use tokio::time::{sleep, timeout};
 
-use crate::{Batch, Client, Error, Problem};
+use crate::nodes::Nodes;
+use crate::{Batch, Error, Problem};
 
 const CLUSTER_HEADER: &str = "tidewater-cluster";
 const FIRST_BACKOFF: Duration = Duration::from_millis(5);
@@ -61,7 +63,11 @@ impl Call {
     }
 }
 
-impl Client {
+impl Nodes {
+    pub(crate) async fn fetch(&self, call: Call) -> Result<Bytes, Error> {
+        self.call(&call, reqwest::Response::bytes).await.map_err(|failure| failure.error)
+    }
+
     /// Makes a call. `read` takes a successful response; if it fails, so does that attempt.
     pub(crate) async fn call<T, F: Future<Output = reqwest::Result<T>>>(
         &self,
@@ -122,7 +128,7 @@ impl Client {
 
     /// The node after `node`, which other calls will now prefer too.
     pub(crate) fn pass_over(&self, node: usize) -> usize {
-        let next = (node + 1) % self.nodes.len();
+        let next = (node + 1) % self.urls.len();
         // If another call has already moved on, its choice stands.
         let _ = self.preferred.compare_exchange(node, next, Relaxed, Relaxed);
         next
@@ -135,8 +141,7 @@ impl Client {
             let mut pause = self.quiet / 2 * unanswered.min(6).pow(2) as u32;
             loop {
                 sleep(pause).await;
-                let probe =
-                    self.http.get(format!("{}readyz", self.nodes[node])).timeout(self.quiet);
+                let probe = self.http.get(format!("{}readyz", self.urls[node])).timeout(self.quiet);
                 if !probe.send().await.is_ok_and(|reply| reply.status().is_success()) {
                     return;
                 }
@@ -152,7 +157,7 @@ impl Client {
         call: &Call,
         read: &impl Fn(Response) -> F,
     ) -> Result<T, Miss> {
-        let url = format!("{}{}", self.nodes[node], call.path.trim_start_matches('/'));
+        let url = format!("{}{}", self.urls[node], call.path.trim_start_matches('/'));
         let mut request = self.http.request(call.method.clone(), url);
         if let Some(cluster) = self.cluster() {
             request = request.header(CLUSTER_HEADER, cluster);

@@ -20,10 +20,12 @@ mod batch;
 mod client;
 mod error;
 mod failover;
+mod nodes;
 mod producer;
 
 pub use announcements::{Announcement, Announcements};
 pub use batch::Batch;
-pub use client::{Client, Options, Status};
+pub use client::{Client, Status};
 pub use error::{Error, Problem, SendError};
+pub use nodes::Options;
 pub use producer::Producer;

@@ -3,14 +3,15 @@
 use reqwest::Method;
 use serde::Deserialize;
 
-use crate::client::parse;
+use crate::error::parse;
 use crate::failover::{Call, Failure};
-use crate::{Batch, Client, Error, SendError};
+use crate::nodes::Nodes;
+use crate::{Batch, Error, SendError};
 
 /// A named source of batches for one input.
 #[derive(Clone)]
 pub struct Producer {
-    client: Client,
+    nodes: Nodes,
     path: String,
     /// `INPUT/NAME`.
     id: String,
@@ -22,16 +23,17 @@ struct Acknowledgement {
 }
 
 impl Producer {
-    pub(crate) fn new(client: Client, input: &str, name: &str) -> Self {
-        let mut url = client.nodes[0].clone();
+    pub(crate) fn new(nodes: Nodes, input: &str, name: &str) -> Self {
+        let mut url = nodes.urls[0].clone();
         let mut segments = url.path_segments_mut().expect("an HTTP address has a path");
         segments.clear().extend(["v1", "inputs", input, "batches", name]);
         drop(segments);
-        Self { path: url.path().to_owned(), id: format!("{input}/{name}"), client }
+        Self { path: url.path().to_owned(), id: format!("{input}/{name}"), nodes }
     }
 
-    /// Like [`Client::close_part`], but counts only once `epoch` holds so many `batches` from this
-    /// producer. Calling it while the last are still being sent closes the epoch a commit sooner.
+    /// Like [`Client::close_part`](crate::Client::close_part), but counts only once `epoch` holds
+    /// so many `batches` from this producer. Calling it while the last are still being sent closes
+    /// the epoch a commit sooner.
     pub async fn close_after(
         &self,
         batches: u32,
@@ -39,11 +41,11 @@ impl Producer {
         part: u64,
         parts: u64,
     ) -> Result<(), Error> {
-        let mut url = self.client.nodes[0].clone();
+        let mut url = self.nodes.urls[0].clone();
         url.query_pairs_mut().append_pair("after", &format!("{}/{batches}", self.id));
         let path =
             format!("/v1/epochs/{epoch}/close?part={part}/{parts}&{}", url.query().unwrap_or(""));
-        self.client.fetch(Call::new(Method::POST, path)).await.map(drop)
+        self.nodes.fetch(Call::new(Method::POST, path)).await.map(drop)
     }
 
     /// Sends a batch until it is acknowledged, and returns the epoch that holds it.
@@ -59,7 +61,7 @@ impl Producer {
         let query = epoch.map_or(String::new(), |epoch| format!("?epoch={epoch}"));
         let mut call = Call::new(Method::PUT, format!("{}/{sequence}{query}", self.path));
         call.batch = Some(batch.clone());
-        match self.client.call(&call, reqwest::Response::bytes).await {
+        match self.nodes.call(&call, reqwest::Response::bytes).await {
             Ok(reply) => Ok(parse::<Acknowledgement>(&reply).map_err(SendError::Unknown)?.epoch),
             // Only the ledger's word that the epoch closed without it speaks for every attempt.
             Err(Failure { error, harmless })
