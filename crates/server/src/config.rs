@@ -2,6 +2,7 @@
 
 mod address;
 mod epoch_every;
+mod tokens;
 
 use std::collections::HashSet;
 use std::fs;
@@ -13,7 +14,8 @@ use sha2::{Digest, Sha256};
 
 pub use self::address::Address;
 pub use self::epoch_every::EpochEvery;
-use crate::security::TokenHashes;
+pub(crate) use self::tokens::Role;
+pub use self::tokens::TokenHashes;
 
 /// The version of `cluster.toml` that this build reads and writes.
 pub const CONFIG_FORMAT: u32 = 1;

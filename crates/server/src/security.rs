@@ -11,7 +11,6 @@
 
 mod authority;
 mod tls;
-mod tokens;
 
 use std::fs::OpenOptions;
 use std::io::Write;
@@ -22,16 +21,20 @@ use anyhow::{Context, Result};
 
 pub use self::authority::certify;
 pub(crate) use self::tls::{Stream, Tls};
-pub(crate) use self::tokens::Role;
-pub use self::tokens::TokenHashes;
-use crate::Config;
+use crate::config::{Config, Role, TokenHashes};
 
 /// Makes a certificate authority, a certificate for each node and a token for each role, in the
 /// configuration's folder, and makes the configuration require them.
 pub fn secure(config: &mut Config) -> Result<()> {
     authority::issue(config)?;
-    config.tokens = Some(tokens::issue(&config.dir)?);
+    config.tokens = Some(TokenHashes::of(|role| issue_token(&config.dir, role))?);
     Ok(())
+}
+
+fn issue_token(dir: &Path, role: Role) -> Result<String> {
+    let token = format!("tw-{}-{}", role.name(), hex::encode(random_bytes::<24>()));
+    write_private(&dir.join(format!("{}.token", role.name())), &format!("{token}\n"))?;
+    Ok(token)
 }
 
 /// Writes a new file that only its owner can read, from the moment it exists.

@@ -17,6 +17,7 @@ use crate::control::Control;
 use crate::crew::{self, Crew};
 use crate::disk::{Disk, Owner};
 use crate::events::{Event, Events};
+use crate::gateway::Gateway;
 use crate::http::{self, Api};
 use crate::metrics::Metrics;
 use crate::priority::Priority;
@@ -152,15 +153,9 @@ impl Parts {
         let peers = runtime("peers", threads.div_ceil(8))?;
         peers.spawn(transport.run(register(for_peers, &peers)?, control.seat.inbox()));
         let clients = runtime("clients", threads.div_ceil(4).clamp(2, 4))?;
-        let api = Api::new(
-            job,
-            config,
-            id,
-            events.clone(),
-            view.subscribe(),
-            stopping.subscribe(),
-            metrics,
-        );
+        let gateway = Arc::new(Gateway::new(events.clone(), view.subscribe(), config.workers));
+        let stopping = stopping.subscribe();
+        let api = Arc::new(Api { job, config, node: id, gateway, stopping, metrics });
         let listener = register(for_clients, &clients)?;
         clients.spawn(async move {
             http::serve(listener, tls, api).await;

@@ -10,14 +10,14 @@ use tidewater_dataflow::Router;
 use tidewater_progress::{Epoch, Generation, WorkerId};
 
 use crate::Problem;
-use crate::http::Api;
+use crate::gateway::Gateway;
 use crate::view::PROMISED_LOOK_UP_EPOCHS;
 
 const ASKS_AHEAD: usize = 16;
 
 /// The state of a job's own HTTP routes: their way to the workers, wherever those run.
 #[derive(Clone)]
-pub struct Workers(pub(crate) Arc<Api>);
+pub struct Workers(pub(crate) Arc<Gateway>);
 
 /// The job as of one announced epoch.
 ///
@@ -25,7 +25,7 @@ pub struct Workers(pub(crate) Arc<Api>);
 /// names from one to the next. If a fault ends that line, the next step fails with `503`.
 #[derive(Clone)]
 pub struct Snapshot {
-    api: Arc<Api>,
+    gateway: Arc<Gateway>,
     epoch: Epoch,
     router: Router,
     generation: Arc<OnceLock<Generation>>,
@@ -40,18 +40,18 @@ impl Workers {
 
 impl Snapshot {
     pub(crate) async fn new(
-        api: &Arc<Api>,
+        gateway: &Arc<Gateway>,
         epoch: Option<Epoch>,
         retained: u64,
     ) -> Result<Snapshot, Problem> {
         let (latest, secret) =
-            api.settle(epoch, |view| (view.latest(), view.health.secret)).await?;
+            gateway.settle(epoch, |view| (view.latest(), view.health.secret)).await?;
         let secret = secret.ok_or_else(|| Problem::unavailable("this node is still starting"))?;
         let epoch = epoch.or(latest);
         let epoch = epoch.ok_or_else(|| Problem::not_found("no epoch has been announced yet"))?;
         Problem::check_retained(epoch, latest, retained)?;
-        let router = Router::new(secret, api.config.workers);
-        Ok(Snapshot { api: api.clone(), epoch, router, generation: Arc::default() })
+        let router = Router::new(secret, gateway.workers);
+        Ok(Snapshot { gateway: gateway.clone(), epoch, router, generation: Arc::default() })
     }
 
     /// The epoch that every answer is about.
@@ -61,7 +61,7 @@ impl Snapshot {
 
     /// How many workers the job has.
     pub fn workers(&self) -> u32 {
-        self.api.config.workers
+        self.gateway.workers
     }
 
     /// The same router that the dataflow sees.
@@ -126,10 +126,10 @@ impl Snapshot {
         name: &str,
         question: Bytes,
     ) -> Result<Vec<Bytes>, Problem> {
-        let _turn = self.api.limits.ask().await?;
+        let _turn = self.gateway.limits.ask().await?;
         let (name, generation) = (name.to_owned(), self.generation.get().copied());
         let ask = Ask { worker, name, epoch: self.epoch, question, generation };
-        match self.api.request(move |node, now| node.ask(ask, now)).await? {
+        match self.gateway.request(move |node, now| node.ask(ask, now)).await? {
             Reply::Answers { generation, answers } => {
                 let same = *self.generation.get_or_init(|| generation) == generation;
                 if same { Ok(answers) } else { Err(Failure::Superseded.into()) }

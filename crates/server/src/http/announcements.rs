@@ -14,8 +14,9 @@ use tidewater_progress::Epoch;
 use tokio::time::timeout;
 use utoipa::{IntoParams, ToSchema};
 
-use super::{Api, DOUBT_PATIENCE, Problem, Query};
-use crate::Workers;
+use super::{Api, Query};
+use crate::gateway::DOUBT_PATIENCE;
+use crate::problem::Problem;
 use crate::view::{PROMISED_FEED_EPOCHS, View};
 
 /// A client that hears nothing for a few of these can take the node for dead.
@@ -56,12 +57,12 @@ pub(super) struct Announcement {
     ),
 )]
 pub(super) async fn subscribe(
-    State(Workers(api)): State<Workers>,
+    State(api): State<Arc<Api>>,
     Query(Start { from }): Query<Start>,
     headers: HeaderMap,
 ) -> Result<impl IntoResponse, Problem> {
     let from = resumed_at(&headers)?.or(from).map(Epoch);
-    let (oldest, latest) = api.settle(from, |view| (view.oldest(), view.latest())).await?;
+    let (oldest, latest) = api.gateway.settle(from, |view| (view.oldest(), view.latest())).await?;
     let next = from.or(latest).unwrap_or(Epoch(0));
     Problem::check_retained(next, latest, PROMISED_FEED_EPOCHS)?;
     if let Some(oldest) = oldest.filter(|&oldest| next < oldest) {
@@ -93,7 +94,7 @@ impl Subscriber {
     /// `None` ends the stream, which sends the client to another node: this one is stopping, has
     /// been cut off, or has dropped the next announcement because the client was too slow.
     async fn next_event(&mut self) -> Option<Event> {
-        let mut view = self.api.view.clone();
+        let mut view = self.api.gateway.view.clone();
         let arrived = |view: &View| view.has_announced(self.next);
         timeout(KEEP_ALIVE, view.wait_for(arrived)).await.ok();
         let (arrived, announcement, doubt) = {

@@ -1,5 +1,6 @@
 //! Taking a batch: read it, check every row, and only then hand it to the ledger.
 
+use std::sync::Arc;
 use std::time::Instant;
 
 use axum::Json;
@@ -14,11 +15,10 @@ use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout;
 use utoipa::{IntoParams, ToSchema};
 
-use super::limits::{IDLE, MAX_BODY_BYTES, UPLOAD};
-use super::problem::Outcome;
-use super::{Api, Code, Path, Problem, Query};
-use crate::Workers;
+use super::{Api, Path, Query};
 use crate::job::Parse;
+use crate::limits::{IDLE, MAX_BODY_BYTES, UPLOAD};
+use crate::problem::{Code, Outcome, Problem};
 use crate::rows::{Format, Records};
 
 const MAX_PRODUCER_BYTES: usize = 128;
@@ -64,7 +64,7 @@ pub(super) struct Acknowledgement {
     ),
 )]
 pub(super) async fn put(
-    State(Workers(api)): State<Workers>,
+    State(api): State<Arc<Api>>,
     Path(BatchId { input, producer, sequence }): Path<BatchId>,
     Query(Destination { epoch }): Query<Destination>,
     headers: HeaderMap,
@@ -77,7 +77,7 @@ pub(super) async fn put(
     let declared =
         headers.get(header::CONTENT_LENGTH).and_then(|it| it.to_str().ok()?.parse().ok());
     check_size(declared.unwrap_or(0))?;
-    if let Some(why) = api.view.borrow().health.door {
+    if let Some(why) = api.gateway.view.borrow().health.door {
         return Err(Failure::Backpressure(why).into());
     }
     let upload = timeout(UPLOAD, Upload::read(&api, body)).await.map_err(|_| too_slow())??;
@@ -126,13 +126,13 @@ struct Upload {
 
 impl Upload {
     async fn read(api: &Api, body: Body) -> Result<Upload, Problem> {
-        let mut upload = Upload { bytes: Vec::new(), room: api.limits.upload(0)? };
+        let mut upload = Upload { bytes: Vec::new(), room: api.gateway.limits.upload(0)? };
         let mut chunks = body.into_data_stream();
         while let Some(chunk) = timeout(IDLE, chunks.next()).await.map_err(|_| too_slow())? {
             let chunk =
                 chunk.map_err(|it| Problem::bad_request(format!("the body broke off: {it}")))?;
             check_size(upload.bytes.len() + chunk.len())?;
-            upload.room.merge(api.limits.upload(chunk.len())?);
+            upload.room.merge(api.gateway.limits.upload(chunk.len())?);
             upload.bytes.extend_from_slice(&chunk);
         }
         Ok(upload)
@@ -149,7 +149,7 @@ impl Upload {
         if small {
             return parse();
         }
-        let _turn = api.limits.parser().await?;
+        let _turn = api.gateway.limits.parser().await?;
         crate::compute(parse).await
     }
 }
@@ -157,7 +157,7 @@ impl Upload {
 /// From here on the batch may be applied, so only the ledger's word makes a failure a refusal.
 async fn submit(api: &Api, batch: NewBatch) -> Result<Epoch, Problem> {
     let (rows, start) = (batch.rows, Instant::now());
-    match api.events.request(move |node, now| node.submit(batch, now)).await {
+    match api.gateway.events.request(move |node, now| node.submit(batch, now)).await {
         Some(Ok(Reply::Acknowledged(epoch))) => {
             api.metrics.acknowledge.observe(start.elapsed().as_secs_f64());
             api.metrics.rows.inc_by(rows);

@@ -12,7 +12,7 @@ use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use super::Api;
-use super::limits::{IDLE, MAX_CONNECTIONS};
+use crate::limits::{IDLE, MAX_CONNECTIONS};
 use crate::listen;
 use crate::security::{Stream, Tls};
 

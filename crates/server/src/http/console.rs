@@ -1,6 +1,7 @@
 //! The console's page, and the two readings that it shows besides the status.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Json;
@@ -12,8 +13,8 @@ use tidewater_dataflow::{Engine, Milestone};
 use tidewater_progress::{Graph, Holds, Location, Summary};
 use utoipa::ToSchema;
 
-use super::Problem;
-use crate::Workers;
+use super::Api;
+use crate::problem::Problem;
 
 /// One reply holds everything, so the console needs neither other routes nor the internet.
 const PAGE: &str = concat!(
@@ -77,10 +78,10 @@ pub(super) async fn page() -> impl IntoResponse {
     get, path = "/v1/timings", operation_id = "get_timings",
     responses((status = 200, body = Vec<Timing>)),
 )]
-pub(super) async fn timings(State(Workers(api)): State<Workers>) -> Json<Vec<Timing>> {
-    let engine = api.events.engine().await;
+pub(super) async fn timings(State(api): State<Arc<Api>>) -> Json<Vec<Timing>> {
+    let engine = api.gateway.events.engine().await;
     let ms = |time: Duration| time.as_micros() as f64 / 1000.0;
-    let recent: Vec<_> = api.view.borrow().recent(TIMED_EPOCHS).collect();
+    let recent: Vec<_> = api.gateway.view.borrow().recent(TIMED_EPOCHS).collect();
     let timings = recent.into_iter().filter_map(|(announcement, latency)| {
         let timeline = engine.iter().flat_map(|engine| engine.timeline(announcement.epoch));
         let steps = timeline.map(|(milestone, at)| match milestone {
@@ -101,10 +102,8 @@ pub(super) async fn timings(State(Workers(api)): State<Workers>) -> Json<Vec<Tim
         (status = 503, body = Problem, content_type = "application/problem+json"),
     ),
 )]
-pub(super) async fn dataflow(
-    State(Workers(api)): State<Workers>,
-) -> Result<Json<Vec<Operator>>, Problem> {
-    let engine = api.events.engine().await;
+pub(super) async fn dataflow(State(api): State<Arc<Api>>) -> Result<Json<Vec<Operator>>, Problem> {
+    let engine = api.gateway.events.engine().await;
     let engine =
         engine.ok_or_else(|| Problem::unavailable("this node runs no workers just now"))?;
     // If the generation has ended meanwhile, this frees its state, which can take seconds.

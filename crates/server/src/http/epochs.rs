@@ -1,5 +1,7 @@
 //! Closing an epoch, and reading what it changed.
 
+use std::sync::Arc;
+
 use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
@@ -14,9 +16,10 @@ use tidewater_progress::Epoch;
 use tokio::sync::OwnedSemaphorePermit;
 use utoipa::{IntoParams, ToSchema};
 
-use super::{Path, Problem, Query};
+use super::{Api, Path, Query};
+use crate::Snapshot;
+use crate::problem::Problem;
 use crate::view::PROMISED_FEED_EPOCHS;
-use crate::{Snapshot, Workers};
 
 const MAX_PARTS: u32 = 4096;
 /// A feed up to this size is gathered before any of it is sent. A longer one is streamed.
@@ -54,7 +57,7 @@ pub(super) struct Closing {
     ),
 )]
 pub(super) async fn close(
-    State(Workers(api)): State<Workers>,
+    State(api): State<Arc<Api>>,
     Path(epoch): Path<u64>,
     Query(Vote { part, after }): Query<Vote>,
 ) -> Result<Json<Closing>, Problem> {
@@ -63,7 +66,7 @@ pub(super) async fn close(
         None => part,
         after => Some(Part { after, ..part.unwrap_or(Part { index: 0, of: 1, after }) }),
     };
-    match api.request(move |node, now| node.close(Epoch(epoch), part, now)).await? {
+    match api.gateway.request(move |node, now| node.close(Epoch(epoch), part, now)).await? {
         Reply::Closed(closed) => Ok(Json(Closing { epoch, closed })),
         other => unreachable!("a close was answered with {other:?}"),
     }
@@ -100,16 +103,17 @@ fn parse_part(text: &str) -> Result<Part, Problem> {
     ),
 )]
 pub(super) async fn changes(
-    State(Workers(api)): State<Workers>,
+    State(api): State<Arc<Api>>,
     Path(epoch): Path<u64>,
 ) -> Result<impl IntoResponse, Problem> {
     let feed = api.job.feed.clone().ok_or_else(|| Problem::not_found("this job has no feed"))?;
-    let snapshot = Snapshot::new(&api, Some(Epoch(epoch)), PROMISED_FEED_EPOCHS).await?;
-    let (turn, mut pieces, mut csv) = (api.limits.feed().await?, feed(snapshot), Vec::new());
+    let snapshot = Snapshot::new(&api.gateway, Some(Epoch(epoch)), PROMISED_FEED_EPOCHS).await?;
+    let (turn, mut pieces, mut csv) =
+        (api.gateway.limits.feed().await?, feed(snapshot), Vec::new());
     let content_type = [(header::CONTENT_TYPE, "text/csv")];
     while csv.len() < WHOLE_FEED_BYTES {
         let Some(piece) = pieces.try_next().await? else {
-            let download = Download { _room: api.limits.download(csv.len())?, csv };
+            let download = Download { _room: api.gateway.limits.download(csv.len())?, csv };
             return Ok((content_type, Body::from(Bytes::from_owner(download))));
         };
         csv.extend_from_slice(&piece);

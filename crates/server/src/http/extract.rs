@@ -4,7 +4,7 @@ use axum::extract::{self, FromRequestParts};
 use axum::http::request::Parts;
 use serde::de::DeserializeOwned;
 
-use super::Problem;
+use crate::problem::Problem;
 
 /// The parameters in a route's path.
 #[derive(Debug)]

@@ -10,9 +10,9 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use futures_util::StreamExt;
 
-use super::problem::Outcome;
-use super::{Api, Code, Problem};
-use crate::security::Role;
+use super::Api;
+use crate::config::Role;
+use crate::problem::{Code, Outcome, Problem};
 
 /// Routes that reveal nothing of the data, and that probes and browsers reach with no token.
 const PUBLIC: [&str; 4] = ["/", "/healthz", "/readyz", "/openapi.json"];

@@ -1,5 +1,7 @@
 //! Adding and removing nodes.
 
+use std::sync::Arc;
+
 use axum::Json;
 use axum::extract::State;
 use bytes::Bytes;
@@ -8,8 +10,9 @@ use tidewater_cluster::NodeId;
 use tidewater_cluster::ledger::{MAX_NODES, Resize};
 use utoipa::ToSchema;
 
-use super::Problem;
-use crate::{Address, Workers};
+use super::Api;
+use crate::Address;
+use crate::problem::Problem;
 
 /// Nodes to add and to remove.
 #[derive(Deserialize, ToSchema)]
@@ -50,7 +53,7 @@ pub(super) struct Begun {
     ),
 )]
 pub(super) async fn change(
-    State(Workers(api)): State<Workers>,
+    State(api): State<Arc<Api>>,
     body: Bytes,
 ) -> Result<Json<Begun>, Problem> {
     let Change { add, remove } = serde_json::from_slice(&body)
@@ -63,6 +66,6 @@ pub(super) async fn change(
         add: add.iter().map(|node| (NodeId(node.id), node.address.to_string())).collect(),
         remove: remove.into_iter().map(NodeId).collect(),
     };
-    api.request(move |node, now| node.resize(resize, now)).await?;
+    api.gateway.request(move |node, now| node.resize(resize, now)).await?;
     Ok(Json(Begun { begun: true }))
 }

@@ -1,5 +1,7 @@
 //! The node's state: for people, for Prometheus and for probes.
 
+use std::sync::Arc;
+
 use axum::Json;
 use axum::extract::State;
 use axum::http::header;
@@ -9,8 +11,8 @@ use tidewater_cluster::ledger::Role;
 use tidewater_cluster::{self as cluster, NodeId};
 use utoipa::ToSchema;
 
-use super::{Api, Problem};
-use crate::Workers;
+use super::Api;
+use crate::problem::Problem;
 
 /// The cluster, as one node sees it.
 #[derive(Serialize, ToSchema)]
@@ -98,8 +100,8 @@ struct Checkpoint {
          body = Problem, content_type = "application/problem+json"),
     ),
 )]
-pub(super) async fn status(State(Workers(api)): State<Workers>) -> Result<Json<Status>, Problem> {
-    let status = api.events.readings().await.ok_or_else(Problem::stopping)?.status;
+pub(super) async fn status(State(api): State<Arc<Api>>) -> Result<Json<Status>, Problem> {
+    let status = api.gateway.events.readings().await.ok_or_else(Problem::stopping)?.status;
     let Some(doubt) = status.doubt else { return Ok(Json(describe(&api, status))) };
     let holdup = status.holding_back.map(|it| format!(" (epoch {}: {})", it.epoch.0, it.reason));
     Err(Problem::unavailable(format!("{doubt}{}", holdup.unwrap_or_default())))
@@ -155,10 +157,8 @@ fn describe(api: &Api, status: cluster::Status) -> Status {
 
 /// Read this node's Prometheus metrics
 #[utoipa::path(get, path = "/metrics", responses((status = 200, body = String)))]
-pub(super) async fn metrics(
-    State(Workers(api)): State<Workers>,
-) -> Result<impl IntoResponse, Problem> {
-    let readings = api.events.readings().await.ok_or_else(Problem::stopping)?;
+pub(super) async fn metrics(State(api): State<Arc<Api>>) -> Result<impl IntoResponse, Problem> {
+    let readings = api.gateway.events.readings().await.ok_or_else(Problem::stopping)?;
     let content_type = [(header::CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")];
     Ok((content_type, api.metrics.render(readings)))
 }
@@ -177,7 +177,7 @@ pub(super) async fn healthz() -> &'static str {
         (status = 503, body = Problem, content_type = "application/problem+json"),
     ),
 )]
-pub(super) async fn readyz(State(Workers(api)): State<Workers>) -> Result<&'static str, Problem> {
-    let doubt = api.view.borrow().health.doubt;
+pub(super) async fn readyz(State(api): State<Arc<Api>>) -> Result<&'static str, Problem> {
+    let doubt = api.gateway.view.borrow().health.doubt;
     doubt.map_or(Ok("ready\n"), |doubt| Err(Problem::unavailable(doubt.to_string())))
 }

@@ -6,15 +6,15 @@ use std::time::Duration;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
-use super::{Code, Problem};
+use crate::problem::{Code, Problem};
 
 /// The largest body of a batch.
-pub(super) const MAX_BODY_BYTES: usize = 32 << 20;
-pub(super) const MAX_CONNECTIONS: usize = 4096;
+pub(crate) const MAX_BODY_BYTES: usize = 32 << 20;
+pub(crate) const MAX_CONNECTIONS: usize = 4096;
 /// A client that sends nothing, or reads nothing, for this long is cut off.
-pub(super) const IDLE: Duration = Duration::from_secs(30);
+pub(crate) const IDLE: Duration = Duration::from_secs(30);
 /// The time allowed for a whole body, however steadily it trickles in.
-pub(super) const UPLOAD: Duration = Duration::from_secs(60);
+pub(crate) const UPLOAD: Duration = Duration::from_secs(60);
 
 const UPLOAD_BYTES: usize = 256 << 20;
 const DOWNLOAD_BYTES: usize = 512 << 20;
@@ -33,7 +33,7 @@ pub(crate) struct Limits {
 }
 
 impl Limits {
-    pub(super) fn new() -> Limits {
+    pub(crate) fn new() -> Limits {
         Limits {
             upload_bytes: Arc::new(Semaphore::new(UPLOAD_BYTES)),
             download_bytes: Arc::new(Semaphore::new(DOWNLOAD_BYTES)),
@@ -44,22 +44,22 @@ impl Limits {
     }
 
     /// Room for bytes that have arrived. Taken as they do, so that a mere claim holds nothing.
-    pub(super) fn upload(&self, bytes: usize) -> Result<OwnedSemaphorePermit, Problem> {
+    pub(crate) fn upload(&self, bytes: usize) -> Result<OwnedSemaphorePermit, Problem> {
         let room = self.upload_bytes.clone().try_acquire_many_owned(bytes as u32);
         room.map_err(|_| overloaded("batches"))
     }
 
     /// Room for a reply, until its client has read it.
-    pub(super) fn download(&self, bytes: usize) -> Result<OwnedSemaphorePermit, Problem> {
+    pub(crate) fn download(&self, bytes: usize) -> Result<OwnedSemaphorePermit, Problem> {
         let bytes = bytes.min(DOWNLOAD_BYTES) as u32;
         self.download_bytes.clone().try_acquire_many_owned(bytes).map_err(|_| overloaded("replies"))
     }
 
-    pub(super) async fn parser(&self) -> Result<OwnedSemaphorePermit, Problem> {
+    pub(crate) async fn parser(&self) -> Result<OwnedSemaphorePermit, Problem> {
         turn(&self.parsers, "batches").await
     }
 
-    pub(super) async fn feed(&self) -> Result<OwnedSemaphorePermit, Problem> {
+    pub(crate) async fn feed(&self) -> Result<OwnedSemaphorePermit, Problem> {
         turn(&self.feeds, "requests for the feed").await
     }
 

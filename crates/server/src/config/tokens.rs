@@ -1,12 +1,7 @@
 //! Bearer tokens. Nodes keep only hashes, so `cluster.toml` is not a secret.
 
-use std::path::Path;
-
-use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
-
-use super::{random_bytes, write_private};
 
 /// What a token allows. Each role includes those before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -40,6 +35,16 @@ pub struct TokenHashes {
 }
 
 impl TokenHashes {
+    /// Keeps the hash of the one token that `issue` gives for each role.
+    pub(crate) fn of<E>(issue: impl Fn(Role) -> Result<String, E>) -> Result<TokenHashes, E> {
+        let hashes = |role| issue(role).map(|token| vec![hash(&token)]);
+        Ok(TokenHashes {
+            read: hashes(Role::Read)?,
+            write: hashes(Role::Write)?,
+            admin: hashes(Role::Admin)?,
+        })
+    }
+
     /// The role of a token, if it has one.
     pub(crate) fn role(&self, token: &str) -> Option<Role> {
         // Timing can reveal at most a prefix of a hash, which says nothing about its token.
@@ -48,20 +53,6 @@ impl TokenHashes {
             .into_iter()
             .find_map(|(role, hashes)| hashes.contains(&hash).then_some(role))
     }
-}
-
-/// Writes a fresh token for each role into `dir`.
-pub(super) fn issue(dir: &Path) -> Result<TokenHashes> {
-    let issue = |role: Role| -> Result<Vec<String>> {
-        let token = format!("tw-{}-{}", role.name(), hex::encode(random_bytes::<24>()));
-        write_private(&dir.join(format!("{}.token", role.name())), &format!("{token}\n"))?;
-        Ok(vec![hash(&token)])
-    };
-    Ok(TokenHashes {
-        read: issue(Role::Read)?,
-        write: issue(Role::Write)?,
-        admin: issue(Role::Admin)?,
-    })
 }
 
 fn hash(token: &str) -> String {

@@ -23,7 +23,7 @@ pub struct Problem {
     /// What happened and what to do, for a person.
     detail: String,
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub(super) outcome: Option<Outcome>,
+    pub(crate) outcome: Option<Outcome>,
     /// The row at fault, from 1, not counting a header.
     #[serde(skip_serializing_if = "Option::is_none")]
     row: Option<u64>,
@@ -38,7 +38,7 @@ pub struct Problem {
 /// The kind of problem, for a program.
 #[derive(Clone, Copy, Debug, Serialize, ToSchema)]
 #[serde(rename_all = "kebab-case")]
-pub(super) enum Code {
+pub(crate) enum Code {
     BadRequest,
     Unauthorized,
     Forbidden,
@@ -60,7 +60,7 @@ pub(super) enum Code {
 /// Of a failed `PUT`: `refused` if this attempt will never be applied, and otherwise `unknown`.
 #[derive(Clone, Copy, Debug, Serialize, ToSchema)]
 #[serde(rename_all = "lowercase")]
-pub(super) enum Outcome {
+pub(crate) enum Outcome {
     Refused,
     Unknown,
 }
@@ -88,7 +88,7 @@ impl Code {
 }
 
 impl Problem {
-    pub(super) fn new(code: Code, detail: impl Into<String>) -> Problem {
+    pub(crate) fn new(code: Code, detail: impl Into<String>) -> Problem {
         let (status, detail) = (code.status(), detail.into());
         let (status, title) = (status.as_u16(), status.canonical_reason().unwrap_or(""));
         Problem { status, title, code, detail, outcome: None, row: None, line: None, column: None }
@@ -143,11 +143,11 @@ impl Problem {
         if epoch < oldest { Err(Problem::too_old(epoch, oldest)) } else { Ok(()) }
     }
 
-    pub(super) fn too_old(Epoch(epoch): Epoch, Epoch(oldest): Epoch) -> Problem {
+    pub(crate) fn too_old(Epoch(epoch): Epoch, Epoch(oldest): Epoch) -> Problem {
         Problem::gone(format!("epoch {epoch} is no longer retained; the oldest is {oldest}"))
     }
 
-    pub(super) fn with_outcome(self, outcome: Outcome) -> Problem {
+    pub(crate) fn with_outcome(self, outcome: Outcome) -> Problem {
         Problem { outcome: Some(outcome), ..self }
     }
 }

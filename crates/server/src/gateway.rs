@@ -1,0 +1,55 @@
+//! How a client's request reaches the node, whether it came by our routes or by a job's own.
+
+use std::time::Duration;
+
+use tidewater_cluster::{Node, Reply, Ticket};
+use tidewater_progress::Epoch;
+use tokio::sync::watch;
+
+use crate::Problem;
+use crate::events::Events;
+use crate::limits::Limits;
+use crate::view::View;
+
+/// How long a request waits for a node in doubt, which is about as long as an election takes.
+pub(crate) const DOUBT_PATIENCE: Duration = Duration::from_secs(2);
+
+pub(crate) struct Gateway {
+    pub(crate) events: Events,
+    pub(crate) view: watch::Receiver<View>,
+    pub(crate) limits: Limits,
+    /// How many workers the job has.
+    pub(crate) workers: u32,
+}
+
+impl Gateway {
+    pub(crate) fn new(events: Events, view: watch::Receiver<View>, workers: u32) -> Gateway {
+        Gateway { events, view, limits: Limits::new(), workers }
+    }
+
+    /// Makes a request of the node, and waits for its answer.
+    pub(crate) async fn request(
+        &self,
+        request: impl FnOnce(&mut Node, Duration) -> Ticket + Send + 'static,
+    ) -> Result<Reply, Problem> {
+        Ok(self.events.request(request).await.ok_or_else(Problem::stopping)??)
+    }
+
+    /// Reads the view once it can be trusted about `epoch`, or about which epoch is the latest.
+    /// An announcement is never retracted, so for one that it has seen a node needs no majority.
+    pub(crate) async fn settle<T>(
+        &self,
+        epoch: Option<Epoch>,
+        read: impl FnOnce(&View) -> T,
+    ) -> Result<T, Problem> {
+        let doubt = |view: &View| {
+            let known =
+                view.health.secret.is_some() && epoch.is_some_and(|it| view.has_announced(it));
+            view.health.doubt.filter(|_| !known)
+        };
+        let mut view = self.view.clone();
+        tokio::time::timeout(DOUBT_PATIENCE, view.wait_for(|it| doubt(it).is_none())).await.ok();
+        let view = view.borrow();
+        doubt(&view).map_or_else(|| Ok(read(&view)), |it| Err(Problem::unavailable(it.to_string())))
+    }
+}
