@@ -68,6 +68,11 @@ impl Proposals {
         }
     }
 
+    /// Whether a request in this run's name can be one that it remembers making.
+    pub fn recognises(&self, serial: u64, action: &Action) -> bool {
+        serial < self.next_serial && self.pending.get(&serial).is_none_or(|it| it.action == *action)
+    }
+
     /// Answers a request that this node has just applied.
     pub fn settle(&mut self, serial: u64, outcome: Outcome, out: &mut Outbox) {
         let Some(Pending { tickets, .. }) = self.pending.remove(&serial) else { return };

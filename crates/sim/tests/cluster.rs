@@ -33,6 +33,7 @@ fn every_promise_holds_through_storms_that_exercise_every_kind_of_recovery() {
         "disks rebuilt",
         "endings without the leader",
         "fault blackout",
+        "fault rewound disk",
         "fault rolled-back disk",
         "fault wiped disk",
         "fragments repaired",

@@ -7,8 +7,8 @@
 //!
 //! That needs a majority *without* this node, which a cluster that restarts all at once does not
 //! have. So a node presumes that its disk is sound once a majority has answered and none knows of a
-//! start that the disk does not. A disk that is empty, corrupt or shown to be old is never
-//! presumed sound.
+//! start that the disk does not, or of an entry that the node confirmed and the disk lacks. A disk
+//! that is empty, corrupt or shown to be old is never presumed sound.
 
 mod identity;
 mod roll_call;
@@ -25,7 +25,8 @@ pub use self::identity::StartError;
 use self::roll_call::Answer;
 pub(crate) use self::roll_call::RollCall;
 use crate::config::planted;
-use crate::consensus::{Consensus, Position, Rights};
+use crate::consensus::{Consensus, Rights};
+use crate::ids::Position;
 use crate::log_store::{LogWriter, Mark};
 use crate::message::Body;
 use crate::outbox::Outbox;
@@ -35,8 +36,8 @@ use crate::{ClusterId, Config, Incarnation, LogKey, Membership, NodeId, Stage, S
 /// For how many election timeouts a bare majority waits to hear from the rest.
 const WAIT_FOR_ALL: u32 = 2;
 
-/// For how many it elects only a node with the best log that anyone answered with. That covers a
-/// disk that went back within one run. It cannot last, as that log's owner may be gone for good.
+/// For how many it elects only a node with the best log that anyone answered with. That covers
+/// commits of which no news was stored. It cannot last, as that log's owner may be gone for good.
 const WAIT_FOR_BEST_LOG: u32 = 8;
 
 /// After how many a log write that has not finished means that the disk is stalled.
@@ -238,7 +239,9 @@ impl Admission {
                 || (self.identity.is_lost && self.identity.founding.is_none()),
             term: context.consensus.term(),
             last: context.consensus.last(),
+            commit: context.consensus.known_commit(),
             callers_start: context.state.start_of(to),
+            callers_confirmed: context.state.confirmed_by(to),
         });
         context.out.send(to, RollCall::Answer { nonce, answer });
     }
@@ -269,6 +272,7 @@ impl Admission {
 
     fn hear_peer(&mut self, from: NodeId, answer: &Answer, context: &mut Context) {
         context.consensus.learn_term(answer.term);
+        context.consensus.learn_commit(answer.commit);
         self.learn_membership(&answer.membership);
         if answer.abstains {
             self.abstainers.insert(from);
@@ -277,7 +281,8 @@ impl Admission {
             self.best_log = self.best_log.max(answer.last);
         }
         self.recorded = self.recorded.max(answer.callers_start);
-        let is_old = answer.callers_start.is_some_and(|start| self.identity.is_older_than(start));
+        let is_old = answer.callers_start.is_some_and(|start| self.identity.is_older_than(start))
+            || answer.callers_confirmed > context.consensus.last();
         if is_old && !self.identity.is_lost {
             self.identity.is_lost = true;
             context.writer.put(LogKey::IDENTITY, &self.identity);

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::identity::Founding;
 use crate::Membership;
-use crate::consensus::Position;
+use crate::ids::Position;
 use crate::state::Start;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -33,6 +33,10 @@ pub(crate) struct Answer {
     pub abstains: bool,
     pub term: u64,
     pub last: Position,
+    /// The latest entry that it knows to have committed.
+    pub commit: Position,
     /// The caller's latest start that the answering node has applied.
     pub callers_start: Option<Start>,
+    /// How far it knows the caller to have confirmed the log.
+    pub callers_confirmed: Position,
 }

@@ -11,6 +11,7 @@ use std::time::Duration;
 use super::group_commit::GroupCommit;
 use super::raft_driver::RaftDriver;
 use super::wire::{Kind, RaftMessage};
+use crate::ids::Position;
 use crate::log_store::encode;
 use crate::node_set::NodeSet;
 use crate::outbox::Outbox;
@@ -37,6 +38,7 @@ pub(super) struct Leader {
     ends: [u64; 2],
     /// The same for heartbeats.
     recent_ends: [u64; 2],
+    commit_at_tick: Position,
     next_close: Option<Duration>,
     snapshots_sent: BTreeMap<NodeId, Duration>,
 }
@@ -57,6 +59,7 @@ impl Leader {
             next_tick: now + TICK,
             ends: [0; 2],
             recent_ends: [u64::MAX; 2],
+            commit_at_tick: Position::default(),
             next_close: config.epoch_every.map(|every| now + every),
             snapshots_sent: BTreeMap::new(),
         }
@@ -115,6 +118,9 @@ impl Leader {
             self.next_tick = now + TICK;
             self.ends = [self.ends[1], driver.last().index];
             self.waiting.add(Command::Tick, config, now);
+            // The record in each entry names only the quickest nodes. This one names the rest.
+            let earlier = mem::replace(&mut self.commit_at_tick, driver.commit());
+            self.waiting.add(confirmations(earlier, driver), config, now);
         }
         self.resend_lost_snapshots(driver, config, now);
     }
@@ -145,7 +151,8 @@ impl Leader {
             self.next_close = Some(if now < due + every { due + every } else { now + every });
         }
         let audience = mem::take(&mut self.audience);
-        if let Some(commands) = self.waiting.take_if_due(driver.in_flight(), now) {
+        if let Some(mut commands) = self.waiting.take_if_due(driver.in_flight(), now) {
+            commands.push(confirmations(driver.commit(), driver));
             out.spread(driver.propose(encode(&commands)), &self.lively);
         } else if audience.len() > 0 {
             let followers = audience.iter().filter(|&node| node != config.node);
@@ -165,4 +172,9 @@ impl Leader {
         let letter = Letter::Raft(RaftMessage { term: self.term, kind });
         out.spread(nodes.map(|node| (node, letter.clone())).collect(), &self.lively);
     }
+}
+
+/// Makes every node a witness against any of these whose disk comes back without that entry.
+fn confirmations(through: Position, driver: &RaftDriver) -> Command {
+    Command::Confirmed { through, nodes: driver.nodes_that_have(through.index) }
 }

@@ -11,17 +11,9 @@ use raft::eraftpb::{ConfState, Entry, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 
 use super::wire::raft_id;
+use crate::ids::Position;
 use crate::log_store::{Corrupt, LogWriter, load};
 use crate::{LogKey, NodeId};
-
-/// A place in the log. Of two logs, the one that ends at the greater position is more up to date.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
-)]
-pub(crate) struct Position {
-    pub term: u64,
-    pub index: u64,
-}
 
 /// The encoded state after applying the log through `at`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -17,17 +17,22 @@ use rand::rngs::StdRng;
 
 use self::election_timer::ElectionTimer;
 use self::leader::Leader;
-pub(crate) use self::log::{Log, Position};
+pub(crate) use self::log::Log;
 pub(crate) use self::raft_driver::Committed;
 use self::raft_driver::RaftDriver;
 use self::wire::Kind;
 pub(crate) use self::wire::RaftMessage;
+use crate::ids::Position;
 use crate::log_store::{LogWriter, encode};
 use crate::node_set::NodeSet;
 use crate::outbox::Outbox;
 use crate::relay::Letter;
 use crate::state::{Changes, Command};
 use crate::{Config, Membership, NodeId, State};
+
+const FORKED: &str = "the cluster has gone on with another history than this node's, because a \
+                      majority of its nodes failed at once and lost acknowledged data; keep a copy \
+                      of this folder, then start the node with an empty one";
 
 /// How far this node may take part, given what is known about its disk.
 #[derive(Clone, Copy, Debug)]
@@ -38,12 +43,6 @@ pub(crate) struct Rights {
     pub votes_from: Option<Position>,
     /// Whether its disk has stopped taking writes, which makes it no use to the others.
     pub is_stalled: bool,
-}
-
-impl Rights {
-    fn may_elect(&self, last: Position) -> bool {
-        self.votes_from.is_some_and(|least| last >= least)
-    }
 }
 
 /// What the last heartbeat said.
@@ -63,6 +62,8 @@ pub(crate) struct Consensus {
     timer: ElectionTimer,
     leading: Option<Leader>,
     heard: Heard,
+    /// The latest term of any node that has told this one of a commit.
+    latest_teller: u64,
 }
 
 impl Consensus {
@@ -80,6 +81,7 @@ impl Consensus {
             timer: ElectionTimer::new(config, rng, now),
             leading: None,
             heard: Heard::default(),
+            latest_teller: 0,
         };
         consensus.reconfigure(membership);
         consensus
@@ -99,6 +101,34 @@ impl Consensus {
 
     pub fn last(&self) -> Position {
         self.driver.last()
+    }
+
+    pub fn known_commit(&self) -> Position {
+        self.driver.known_commit()
+    }
+
+    pub fn learn_commit(&mut self, commit: Position) {
+        self.driver.learn_commit(commit);
+    }
+
+    /// No leader can have heard this run confirm the log beyond this index.
+    pub fn vouched_for(&self) -> u64 {
+        self.driver.vouched_for()
+    }
+
+    /// Whether to vote for a log that ends at `last`, or to stand with it. One that lacks a
+    /// committed entry could win only with the vote of a node that has forgotten that entry.
+    fn may_elect(&self, last: Position, rights: Rights) -> bool {
+        rights.votes_from.is_some_and(|least| last >= least.max(self.known_commit()))
+    }
+
+    /// Whether a leader has replaced entries that this node has applied. Raft would not notice.
+    fn contradicts_commit(&self, message: &RaftMessage) -> bool {
+        let commit = self.driver.commit();
+        let replaces =
+            |theirs: &Position| theirs.index <= commit.index && theirs.term > commit.term;
+        message.term >= self.term().max(self.latest_teller)
+            && message.positions().iter().any(replaces)
     }
 
     pub fn entries_since_snapshot(&self) -> u64 {
@@ -150,6 +180,13 @@ impl Consensus {
         out: &mut Outbox,
     ) {
         let (term, is_current) = (message.term, message.term >= self.term());
+        if self.contradicts_commit(&message) {
+            return out.stop(FORKED);
+        }
+        if let Kind::Commit(commit) | Kind::Heartbeat { commit, .. } = message.kind {
+            self.learn_commit(commit);
+            self.latest_teller = self.latest_teller.max(term);
+        }
         match &message.kind {
             Kind::Heartbeat { reachable, .. } if is_current => {
                 self.hear_leader(from, term, now);
@@ -182,7 +219,7 @@ impl Consensus {
                     );
                 }
                 // A node that alone has lost touch with the leader must not be able to depose it.
-                if self.leader(now).is_some() || !rights.may_elect(*last) {
+                if self.leader(now).is_some() || !self.may_elect(*last, rights) {
                     return;
                 }
                 // Make way only for a candidate that could win this node's vote.
@@ -261,7 +298,7 @@ impl Consensus {
     /// Stands for election, or leads, as is due. All that has committed must have been applied.
     pub fn act(&mut self, rights: Rights, writer: &LogWriter, now: Duration, out: &mut Outbox) {
         if self.leading.is_none() && now >= self.timer.due {
-            if rights.may_elect(self.last())
+            if self.may_elect(self.last(), rights)
                 && writer.is_idle()
                 && self.membership.may_lead(self.config.node)
             {

@@ -7,10 +7,12 @@ use bytes::Bytes;
 use raft::eraftpb::{Message, MessageType};
 use raft::{RawNode, Ready, SnapshotStatus, StateRole};
 
-use super::log::{Log, Position, StoredSnapshot};
+use super::log::{Log, StoredSnapshot};
 use super::voters;
 use super::wire::{Kind, RaftMessage, node_id, raft_id};
+use crate::ids::Position;
 use crate::log_store::{LogWriter, Mark};
+use crate::node_set::NodeSet;
 use crate::outbox::Outbox;
 use crate::relay::Letter;
 use crate::{Config, Membership, NodeId};
@@ -34,6 +36,8 @@ pub(super) struct RaftDriver {
     /// The highest commit that this node has been told of, which may be beyond its log.
     told: Position,
     handed_out: u64,
+    /// The furthest that this run has found its log, synced it, or told a leader that it has.
+    vouched_for: u64,
 }
 
 impl RaftDriver {
@@ -51,7 +55,8 @@ impl RaftDriver {
         };
         let logger = slog::Logger::root(slog::Discard, slog::o!());
         let raft = RawNode::new(&settings, log, &logger).expect("the settings are valid");
-        Self { raft, unsynced: VecDeque::new(), told: Position::default(), handed_out: applied }
+        let (unsynced, told) = Default::default();
+        Self { raft, unsynced, told, handed_out: applied, vouched_for: 0 }
     }
 
     pub fn term(&self) -> u64 {
@@ -70,6 +75,19 @@ impl RaftDriver {
     pub fn commit(&self) -> Position {
         let (index, term) = self.raft.raft.raft_log.commit_info();
         Position { term, index }
+    }
+
+    /// The latest entry that this node knows to have committed, whether or not it has it.
+    pub fn known_commit(&self) -> Position {
+        self.told.max(self.commit())
+    }
+
+    pub fn learn_commit(&mut self, commit: Position) {
+        self.told = self.told.max(commit);
+    }
+
+    pub fn vouched_for(&self) -> u64 {
+        self.vouched_for
     }
 
     /// How many entries are not known to have committed.
@@ -134,7 +152,7 @@ impl RaftDriver {
         let mut just_told = Position::default();
         match message.kind {
             Kind::Commit(commit) | Kind::Heartbeat { commit, .. } => {
-                (just_told, self.told) = (commit, self.told.max(commit));
+                just_told = commit;
             }
             Kind::Rejected { index, hint } if message.term == self.term() => {
                 self.doubt_follower(from, index, hint);
@@ -171,6 +189,12 @@ impl RaftDriver {
         self.raft.raft.prs().get(raft_id(follower)).map_or(0, |progress| progress.matched)
     }
 
+    /// The nodes that this leader knows to have synced the log through `index`.
+    pub fn nodes_that_have(&self, index: u64) -> NodeSet {
+        let nodes = self.raft.raft.prs().iter().filter(|(_, of)| of.matched >= index);
+        nodes.map(|(&id, _)| node_id(id)).collect()
+    }
+
     /// The followers that have been sent a snapshot and have not confirmed it.
     pub fn awaiting_snapshot(&self) -> impl Iterator<Item = NodeId> {
         let followers = self.raft.raft.prs().iter();
@@ -193,6 +217,8 @@ impl RaftDriver {
         loop {
             while let Some(synced) = self.unsynced.pop_front_if(|it| writer.is_durable(it.mark)) {
                 self.raft.on_persist_ready(synced.number);
+                let confirmed = synced.messages.iter().filter(|it| is_confirmation(it));
+                self.vouched_for = confirmed.map(|it| it.index).fold(self.vouched_for, u64::max);
                 send(synced.messages, out);
             }
             if !self.raft.has_ready() {
@@ -209,6 +235,7 @@ impl RaftDriver {
             committed.push(Committed::Entry { index: self.handed_out, data });
         }
         let log = &self.raft.raft.raft_log;
+        self.vouched_for = self.vouched_for.max(log.persisted);
         let applied = self.handed_out.min(log.persisted);
         if applied > log.applied {
             self.raft.advance_apply_to(applied);
@@ -238,6 +265,10 @@ impl RaftDriver {
         self.unsynced.push_back(Unsynced { mark: writer.mark(), number: ready.number(), messages });
         self.raft.advance_append_async(ready);
     }
+}
+
+fn is_confirmation(message: &Message) -> bool {
+    message.msg_type == MessageType::MsgAppendResponse && !message.reject
 }
 
 fn send(messages: Vec<Message>, out: &mut Outbox) {

@@ -7,7 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use raft::eraftpb::{Entry, Message, MessageType};
 
-use super::log::{Position, StoredSnapshot};
+use super::log::StoredSnapshot;
+use crate::ids::Position;
 use crate::node_set::NodeSet;
 use crate::{Config, NodeId, Urgency};
 
@@ -62,6 +63,20 @@ pub(super) enum Kind {
 impl RaftMessage {
     pub fn is_commit(&self) -> bool {
         matches!(self.kind, Kind::Commit(_))
+    }
+
+    /// The places that a leader's message shows its log to have.
+    pub(super) fn positions(&self) -> Vec<Position> {
+        match &self.kind {
+            Kind::Heartbeat { commit, .. } => vec![*commit],
+            Kind::Snapshot(snapshot) => vec![snapshot.at],
+            Kind::Append { after, entries, .. } => {
+                let terms = [after.term].into_iter().chain(entries.iter().map(|(term, _)| *term));
+                let numbered = terms.zip(after.index..u64::MAX);
+                numbered.map(|(term, index)| Position { term, index }).collect()
+            }
+            _ => Vec::new(),
+        }
     }
 
     pub(super) fn urgency(&self) -> Urgency {

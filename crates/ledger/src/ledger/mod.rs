@@ -1,5 +1,6 @@
 //! One node's ledger: routes each event to the part that it concerns, and applies what commits.
 
+mod amnesia;
 mod requests;
 mod views;
 
@@ -253,6 +254,7 @@ impl Ledger {
 
     fn apply(&mut self, committed: Committed) -> std::io::Result<()> {
         let mut changes = Changes::default();
+        let mut has_forgotten = false;
         match committed {
             Committed::Snapshot(state) => {
                 self.state = borsh::from_slice(&state)?;
@@ -262,8 +264,13 @@ impl Ledger {
             // A new leader begins with an empty entry.
             Committed::Entry { index, data } => {
                 let commands = if data.is_empty() { Vec::new() } else { borsh::from_slice(&data)? };
+                has_forgotten = self.has_forgotten_any_of(&commands);
                 self.state.apply(index, commands, &mut changes);
             }
+        }
+        if has_forgotten || self.has_forgotten_entries() {
+            self.out.stop(amnesia::GONE_BACK);
+            changes.outcomes.clear();
         }
         self.blobs.follow(&changes, &self.state);
         if changes.facts.iter().any(|fact| matches!(fact, Fact::Reset | Fact::Membership(_))) {

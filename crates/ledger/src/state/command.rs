@@ -6,6 +6,7 @@ use tidewater_progress::{Epoch, Generation, WorkerId};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::blobs::Coding;
+use crate::ids::Position;
 use crate::log_store::encode;
 use crate::node_set::NodeSet;
 use crate::{BlobId, Cut, Incarnation, Member, NewGeneration, NodeId, Part, Resize};
@@ -22,6 +23,8 @@ pub(crate) enum Command {
     Start { node: NodeId, nonce: u64, replaces: Option<Incarnation>, charter: Charter },
     /// Something that `origin` waits for. It no longer waits for serials below `floor`.
     Request { origin: Member, serial: u64, floor: u64, action: Action },
+    /// These nodes have synced the log through a committed entry. The leader adds one to each entry.
+    Confirmed { through: Position, nodes: NodeSet },
 }
 
 /// Settings that steer the state. The first node to start sets them for good, so that nodes whose

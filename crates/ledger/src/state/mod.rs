@@ -7,6 +7,7 @@ mod catalog;
 mod checkpoints;
 mod closing;
 mod command;
+mod confirmations;
 mod epochs;
 mod generations;
 mod resizing;
@@ -25,12 +26,14 @@ pub use self::closing::{After, Part};
 pub(crate) use self::command::{
     Action, BatchHeader, BatchId, Charter, ChunkHeader, Command, Descriptor,
 };
+use self::confirmations::Confirmations;
 pub use self::epochs::{Batch, EpochRecord, MAX_EPOCHS_AHEAD};
 pub use self::generations::GenerationRecord;
 pub use self::resizing::{Objection, Resize};
 use self::runs::Run;
 pub(crate) use self::runs::Start;
 use crate::blobs::Coding;
+use crate::ids::Position;
 use crate::membership::{Membership, Stage};
 use crate::node_set::NodeSet;
 use crate::placement::is_readable_by;
@@ -89,6 +92,7 @@ pub struct State {
     /// Of the nodes that were added later, which the configuration of the others may not list.
     addresses: BTreeMap<NodeId, String>,
     runs: BTreeMap<NodeId, Run>,
+    confirmations: Confirmations,
     open: Epoch,
     votes: Option<Votes>,
     epochs: BTreeMap<Epoch, EpochRecord>,
@@ -109,6 +113,7 @@ impl State {
             membership: Membership::of_founders(founders),
             addresses: BTreeMap::new(),
             runs: BTreeMap::new(),
+            confirmations: Confirmations::default(),
             open: Epoch(0),
             votes: None,
             epochs: BTreeMap::from([(Epoch(0), EpochRecord::default())]),
@@ -204,6 +209,10 @@ impl State {
         self.runs.get(&node).map(|run| run.start)
     }
 
+    pub(crate) fn confirmed_by(&self, node: NodeId) -> Position {
+        self.confirmations.of(node)
+    }
+
     pub(crate) fn has_spoken(&self, node: NodeId) -> bool {
         self.runs.get(&node).is_some_and(Run::has_spoken)
     }
@@ -223,6 +232,7 @@ impl State {
         for command in commands {
             match command {
                 Command::Tick => self.clock += 1,
+                Command::Confirmed { through, nodes } => self.confirmations.note(through, &nodes),
                 Command::CloseOpenEpoch => self.close_open_epoch(changes),
                 Command::AdvanceMembership { version } => self.advance_membership(version, changes),
                 Command::Start { node, nonce, replaces, charter } => {

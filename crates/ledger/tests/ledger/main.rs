@@ -8,4 +8,5 @@ mod founders;
 mod majorities;
 mod random_faults;
 mod resizing;
+mod rollbacks;
 mod world;

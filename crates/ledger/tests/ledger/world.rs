@@ -152,6 +152,12 @@ impl World {
         self.machines[node].disk = disk;
     }
 
+    /// Puts back a machine as it once was, with its process still running.
+    pub fn restore_machine(&mut self, node: usize, snapshot: Machine) {
+        let run = self.machines[node].run + 1;
+        self.machines[node] = Machine { run, wake_at: None, ..snapshot };
+    }
+
     pub fn isolate(&mut self, side: &[usize]) {
         for other in (0..self.machines.len()).filter(|other| !side.contains(other)) {
             self.cuts.extend(side.iter().flat_map(|&node| [(node, other), (other, node)]));

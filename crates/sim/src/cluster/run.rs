@@ -18,6 +18,9 @@ const DEADLINE: Duration = seconds(30);
 /// How often to look whether a wait is over.
 const GLANCE: Duration = millis(50);
 
+/// For how long all nodes work together after the backup that a rewound disk goes back to.
+const CALM: Duration = seconds(6);
+
 const MEASURED_EPOCHS: u64 = 20;
 
 /// How a run went.
@@ -85,6 +88,10 @@ impl World {
 
     fn storm(&mut self) -> Verdict {
         self.rouse_clients();
+        if self.scenario.storm.kinds.contains(&Kind::Rewound) {
+            self.machines.iter_mut().for_each(|machine| machine.disk.back_up_early());
+            self.run_for(CALM)?;
+        }
         self.unleash(&self.scenario.storm.kinds.clone(), Duration::MAX);
         self.run_for(self.scenario.storm.lasts)?;
         self.check_disks()

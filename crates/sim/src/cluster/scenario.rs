@@ -121,7 +121,7 @@ impl Scenario {
             (load.rows, load.cells) = (0..=300, 5000);
         }
         load.votes_early = edition >= 4 && extras.one_in(3);
-        Scenario {
+        let mut scenario = Scenario {
             seed,
             edition,
             bug: None,
@@ -132,7 +132,11 @@ impl Scenario {
             load,
             hardware: Hardware::draw(&mut dice),
             storm: Storm { has_aftermath, ..Storm::draw(&mut dice, machines) },
-        }
+        };
+        let mut later = Dice::new(seed, "later faults");
+        let kinds = Kind::LATER.into_iter().filter(|_| edition >= 6 && later.one_in(4));
+        scenario.storm.kinds.extend(kinds);
+        scenario
     }
 
     /// A run without faults or checkpoints, in which every epoch keeps every worker

@@ -34,6 +34,8 @@ pub(in crate::cluster) enum Kind {
     RolledBack,
     CorruptLog,
     CorruptFragments,
+    /// The disk goes back to before a calm that all shared, so that any other node can expose it.
+    Rewound,
 }
 
 impl Kind {
@@ -61,6 +63,9 @@ impl Kind {
         ]
     };
 
+    /// Those of edition 6. They are drawn apart, so that older seeds keep their storms.
+    pub const LATER: [Kind; 1] = [Kind::Rewound];
+
     pub(super) fn name(self) -> &'static str {
         match self {
             Kind::Crash => "fault crash",
@@ -81,13 +86,16 @@ impl Kind {
             Kind::RolledBack => "fault rolled-back disk",
             Kind::CorruptLog => "fault corrupt log",
             Kind::CorruptFragments => "fault corrupt fragments",
+            Kind::Rewound => "fault rewound disk",
         }
     }
 
     pub(super) fn damage(self) -> Option<Damage> {
         match self {
             Kind::RolledBack => Some(Damage::Hidden),
-            Kind::Wiped | Kind::CorruptLog | Kind::CorruptFragments => Some(Damage::Evident),
+            Kind::Wiped | Kind::CorruptLog | Kind::CorruptFragments | Kind::Rewound => {
+                Some(Damage::Evident)
+            }
             _ => None,
         }
     }
@@ -111,7 +119,7 @@ impl World {
     pub(super) fn harm_machine(&mut self, kind: Kind, id: NodeId, until: Duration) {
         let now = self.now();
         match kind {
-            Kind::Crash | Kind::Wiped | Kind::RolledBack | Kind::CorruptLog => {
+            Kind::Crash | Kind::Wiped | Kind::RolledBack | Kind::Rewound | Kind::CorruptLog => {
                 self.crash(id, until)
             }
             Kind::Blackout => {
@@ -139,6 +147,7 @@ impl World {
             (Kind::FailedSync, _) => extend(&mut disk.failing_until, until),
             (Kind::Wiped, _) => disk.wipe(dice),
             (Kind::RolledBack, _) => disk.roll_back(),
+            (Kind::Rewound, _) => disk.rewind(),
             (Kind::CorruptLog, _) => disk.flip_bit_in_log(dice),
             (Kind::CorruptFragments, _) => disk.flip_bits_in_fragments(dice),
             _ => {}

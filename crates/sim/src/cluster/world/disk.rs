@@ -24,9 +24,9 @@ struct Image {
 /// A kind of harm that makes a node count as failed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Damage {
-    /// The node can tell, by looking, that something is missing or wrong.
+    /// The node can tell that something is missing or wrong, by looking or by asking any other.
     Evident,
-    /// The disk is as it once really was, so only other nodes can tell.
+    /// The disk is as it once really was, and perhaps only some of the other nodes can tell.
     Hidden,
 }
 
@@ -34,6 +34,7 @@ pub enum Damage {
 pub struct Disk {
     image: Image,
     backup: Image,
+    early_backup: Image,
     in_flight: BTreeMap<DiskId, DiskRequest>,
     deleted: Vec<(BlobId, Bytes)>,
     /// Present until the node has rebuilt its log and its fragments.
@@ -131,6 +132,15 @@ impl Disk {
     pub fn roll_back(&mut self) {
         self.image = self.backup.clone();
         self.damage = Some(Damage::Hidden);
+    }
+
+    pub fn back_up_early(&mut self) {
+        self.early_backup = self.image.clone();
+    }
+
+    pub fn rewind(&mut self) {
+        self.image = self.early_backup.clone();
+        self.note_damage();
     }
 
     /// Empties the log, the fragments or, most often, both.

@@ -1,0 +1,31 @@
+//! Notices that this very process has gone back in time, as when a virtual machine is restored
+//! with its memory. There is no start, and so no roll call, to expose that.
+//!
+//! Such a process would number its requests as it did the first time, and take the outcomes of the
+//! old ones for the new. It stops, and its next start finds an old disk like any other.
+
+use super::Ledger;
+use crate::state::Command;
+
+pub(super) const GONE_BACK: &str = "the ledger knows of things that this process did and has \
+                                    forgotten, so its machine has gone back in time; start it again";
+
+impl Ledger {
+    /// Whether any of `commands` is a request of this run that it does not remember making.
+    pub(super) fn has_forgotten_any_of(&self, commands: &[Command]) -> bool {
+        commands.iter().any(|command| match command {
+            Command::Request { origin, serial, action, .. } => {
+                Some(*origin) == self.member() && !self.proposals.recognises(*serial, action)
+            }
+            _ => false,
+        })
+    }
+
+    /// Whether the state says that this run confirmed more than it remembers. What earlier runs
+    /// confirmed all lies before the record of its start.
+    pub(super) fn has_forgotten_entries(&self) -> bool {
+        let confirmed = self.state.confirmed_by(self.config.node).index;
+        self.incarnation()
+            .is_some_and(|start| confirmed > start.0.max(self.consensus.vouched_for()))
+    }
+}

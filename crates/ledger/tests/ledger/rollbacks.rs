@@ -1,0 +1,117 @@
+//! Disks, and whole machines, that go back in time without a start in between to give them away.
+
+use tidewater_ledger::*;
+use tidewater_progress::Epoch;
+
+use crate::world::*;
+
+/// The laggard misses a batch that the keeper and the victim commit.
+fn commit_without_the_laggard(world: &mut World, [keeper, _, laggard]: [usize; 3]) {
+    world.isolate(&[laggard]);
+    assert_eq!(world.submit(keeper, batch(1, None)), acknowledged(0));
+}
+
+fn roles(world: &World) -> [usize; 3] {
+    world.leader_first().try_into().unwrap()
+}
+
+/// The victim and the laggard are a majority, but must wait for the keeper.
+fn nothing_moves_without_the_keeper(mut world: World, [keeper, victim, laggard]: [usize; 3]) {
+    world.kill(keeper);
+    world.cuts.clear();
+    world.run_for(seconds(60));
+    assert_eq!((world.ledger(victim).leader(), world.ledger(laggard).leader()), (None, None));
+    world.start(keeper);
+    world.settle();
+    assert_eq!(world.read_everything(laggard).get(&1), Some(&0));
+}
+
+#[test]
+fn a_disk_that_went_back_is_exposed_by_any_node_that_saw_it_confirm_more() {
+    for (seed, laggard_restarts) in (0..10).zip([false, true].into_iter().cycle()) {
+        let mut world = World::with(3, seed, |_| {});
+        let nodes @ [keeper, victim, laggard] = roles(&world);
+        world.run_for(millis(100));
+        let old = world.machines[victim].disk.clone();
+        world.run_for(seconds(4));
+        commit_without_the_laggard(&mut world, nodes);
+        world.kill(keeper);
+        world.replace_disk(victim, old);
+        world.start(victim);
+        if laggard_restarts {
+            world.start(laggard);
+        }
+        nothing_moves_without_the_keeper(world, nodes);
+    }
+}
+
+#[test]
+fn a_few_commits_are_enough_to_expose_it() {
+    let mut world = World::new(3);
+    let nodes @ [keeper, victim, _] = roles(&world);
+    let old = world.machines[victim].disk.clone();
+    for sequence in 10..14 {
+        world.submit(keeper, batch(sequence, None)).unwrap();
+        world.run_for(millis(5));
+    }
+    commit_without_the_laggard(&mut world, nodes);
+    world.kill(keeper);
+    world.replace_disk(victim, old);
+    world.start(victim);
+    nothing_moves_without_the_keeper(world, nodes);
+}
+
+#[test]
+fn a_commit_that_was_heard_of_is_never_voted_away_though_its_witness_dies() {
+    let mut world = World::new(3);
+    let nodes @ [_, victim, _] = roles(&world);
+    world.run_for(millis(100));
+    let old = world.machines[victim].disk.clone();
+    commit_without_the_laggard(&mut world, nodes);
+    world.replace_disk(victim, old);
+    world.start(victim);
+    world.run_for(millis(20));
+    nothing_moves_without_the_keeper(world, nodes);
+}
+
+/// Nothing tells this from a victim that crashed before the batch, and then promise 5 says go on.
+#[test]
+fn a_node_that_remembers_what_a_failed_majority_forgot_stops_and_says_so() {
+    for closes in [0, 3, 10] {
+        let mut world = World::new(3);
+        let nodes @ [keeper, victim, laggard] = roles(&world);
+        world.run_for(millis(100));
+        let old = world.machines[victim].disk.clone();
+        commit_without_the_laggard(&mut world, nodes);
+        world.cuts.clear();
+        world.isolate(&[keeper]);
+        world.replace_disk(victim, old);
+        world.start(victim);
+        let is_ready = |world: &World, node| world.ledger(node).standing() == Standing::Ready;
+        world.run_until("a leader", |world| is_ready(world, victim) && is_ready(world, laggard));
+        (0..closes).for_each(|epoch| assert_eq!(world.close(laggard, epoch), Ok(Reply::Done)));
+        world.cuts.clear();
+        world.run_for(seconds(5));
+        assert!(world.machines[keeper].stopped.as_ref().unwrap().contains("another history"));
+    }
+}
+
+/// Two worlds with one seed are alike, so one that stops early is a snapshot of the other.
+#[test]
+fn a_machine_restored_with_its_memory_never_takes_an_old_answer_for_a_new_request() {
+    let (mut world, mut snapshot) = (World::new(3), World::new(3));
+    let [keeper, victim, _] = roles(&world);
+    assert_eq!(world.close(victim, 0), Ok(Reply::Done));
+    world.run_for(millis(300));
+
+    world.restore_machine(victim, snapshot.machines.swap_remove(victim));
+    let asked = world.ask(victim, |ledger, now| ledger.close(Epoch(1), None, now));
+    world.run_for(seconds(5));
+    let has_closed = world.ledger(keeper).state().open_epoch() == Epoch(2);
+    assert!(has_closed || world.answers.get(&asked) != Some(&Ok(Reply::Done)));
+    assert!(world.machines[victim].stopped.take().unwrap().contains("gone back in time"));
+
+    world.start(victim);
+    world.settle();
+    assert_eq!(world.close(victim, 1), Ok(Reply::Done));
+}
