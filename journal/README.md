@@ -31,7 +31,8 @@ how things work now, see [docs/](../docs), starting with [design.md](../docs/des
 |---|---|
 | [ledger](ledger.md) | Every node votes in one Raft group, and holds a fragment of every payload. |
 | [path-to-a-close](path-to-a-close.md) | Linger for company, relay, and send the close along with the last batch. |
-| [old-disks](old-disks.md) | Record each start in the ledger, so that an empty or old disk cannot vote as its former self. |
+| [old-disks](old-disks.md) | Record each start and each confirmation in the ledger, so that an empty or old disk cannot vote as its former self. |
+| [finding-damage](finding-damage.md) | Echo each write to the log, watch the files' stamps, and doubt every fragment at the first sign of damage. |
 | [membership](membership.md) | Copy every blob for a new set of nodes before that set has any say. |
 | [generations](generations.md) | Cure every failure by restoring a checkpoint and replaying, after 2.5 s of silence. |
 | [checkpoints](checkpoints.md) | Save the whole state after every 3 s of work, in the quiet part of each second. |

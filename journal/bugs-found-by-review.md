@@ -47,8 +47,7 @@ tenth at seed 326.
 
 ## What remains
 
-- The tally is not synced. If the power fails and the same disk's last half minute of log is also damaged, the log can still pass
-  for sound. That leaves it to the defences against [old disks](old-disks.md).
+- The tally was not synced, so a log damaged at a power cut could still pass for sound. [An echo](finding-damage.md) has replaced it.
 - Every blob is coded for all the ids ever given out, so a small cluster that has replaced hundreds of nodes by adding and removing
   them pays for that. Starting a new machine under the old id costs nothing.
 - A Kafka topic written with transactions is refused, not read.

@@ -32,20 +32,52 @@ The node takes no entries until its start has committed. That commit needed a ma
 forgotten vote could still have won is now lost. It votes once it has applied the record.
 
 Only if nothing is known against its disk may it go ahead without that commit: at once if everyone has answered, or 2 s after a
-majority has. For 8 s it then elects only a node whose log is as good as the best it has heard of. That covers a disk that went
-back within one run, which no record of starts can show, as long as a better log is there to answer.
+majority has. For 8 s it then elects only a node whose log is as good as the best it has heard of. That covers commits of which
+no news was stored before a power cut.
 
 A founder that has not yet heard of the founding also has an empty log. It tells itself from a wiped node by a token that it
 synced before the cluster formed, and that the founding lists.
 
 Two nodes are the exception: both hold every entry, so a lost disk may vote for the other, and could never recover otherwise.
 
+## A disk that goes back within one run
+
+No record of starts can show that, and we first wrote it off as undetectable. That was wrong, or rather true of far less than we
+let it cover. Take a snapshot of B on Monday and restore it on Friday, while A is down and C lacks the last second. C has spent four
+days beside B, and yet we let B elect it, because only the leader ever heard B confirm anything.
+
+The simulator had not found this, because it kept all troubled nodes to a minority while any disk was rolled back. With a fault
+that does not, 6 of 3,000 seeds (437 of which had the fault) broke a promise. Three real processes elected the laggard too.
+
+| Idea | Why not |
+|---|---|
+| Never presume a disk sound until every node has answered | Breaks promise 5. |
+| The leader remembers, and says so in the roll call | It is the one that is down. |
+| Each node counts its writes, and stamps its messages with the count | Followers talk only to the leader, and would forget at a power cut. |
+| Each node records a new start every few seconds | A request from every node, for ever, and seconds of blindness. |
+| Put each node's last confirmed index in the log | 8 bytes a node in an entry that goes to every node. A log's last index can also shrink honestly. |
+| **Put one committed position in each entry, and the set of nodes that have synced it** | Chosen. |
+
+Nobody ever gives up a committed entry, so a log that ends before its node's record is old beyond doubt. The record costs 21 bytes
+and a bit for each node, in entries that were leaving anyway: no message, sync or wait is added. It names only the quickest majority,
+so each tick adds one for the commit of a second before, which names the rest.
+
+Writing the tests showed three more holes:
+
+- **The 8 s ran out on certain knowledge.** If A answered and then died, B voted for C in the end, though A had known its entry to be
+  committed. Refusing a log that lacks a *commit* can never block a sound majority, so every node now does that, without a time limit.
+- **A machine restored with its memory** makes no start at all. It numbered its next request as it had once before, and took the old
+  outcome for the new: a close of epoch 1 was answered "done" by the close of epoch 0. A node now checks each request in its name against
+  the one that it made, and the records of its confirmations against its memory, and stops if they differ.
+- **A node that outlived a lost majority** said nothing. The `raft` crate confirms any entry below its commit index without looking. It now stops.
+
 ## What it costs, and what it cannot do
 
 A restart on a bare majority takes 2 s longer, and up to 8 s if the best log's owner answers and then dies.
 
-If a disk goes back within one run, and every node that knows better is unreachable, the survivors are indistinguishable from a sound
-majority that we have promised to carry on with. That is a majority failed, and `docs/durability.md` says so.
+If a disk goes back, and every node that knows of anything it forgot is unreachable, the survivors are indistinguishable from a sound
+majority that we have promised to carry on with. That is a majority failed; [the documents](../docs/durability.md#what-cannot-be-detected)
+have the argument.
 
 Two things in the `raft` crate had to be worked round. A leader never lowers its idea of what a follower has, and would ignore a
 wiped one for ever, so we reset it on a contradicting rejection. And a follower believes the commit index in a heartbeat, so ours

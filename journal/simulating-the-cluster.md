@@ -49,7 +49,8 @@ names the simulator's edition, and later faults are left out of it.
 Disks that are wiped, corrupt or rolled back are always a minority, and count until the node has rebuilt its log and its fragments.
 Any number of other nodes may be down or cut off meanwhile, with one exception. A disk that was rolled back looks like one that merely
 restarted, so if the only node that knows better is unreachable, nothing can tell the two apart. While such a disk is not rebuilt,
-*all* troubled nodes together are kept to a minority. [Old disks](old-disks.md) has the reasoning.
+*all* troubled nodes together are kept to a minority. [Old disks](old-disks.md) has the reasoning. That exception
+hid a bug, so there is also a *rewound* disk, which goes back to before 6 s of calm that every node shared, and gets no such mercy.
 
 ## Does it bite?
 

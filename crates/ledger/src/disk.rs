@@ -37,6 +37,8 @@ pub enum DiskRequest {
     GetFragment {
         /// Whose fragment it is.
         blob: BlobId,
+        /// Whether it is read only to check it, and so from the device itself and not from a cache.
+        is_check: bool,
     },
     /// Remove fragments. No sync is needed.
     DeleteFragments(Vec<BlobId>),
@@ -90,7 +92,7 @@ impl MemoryDisk {
             DiskRequest::PutFragment { blob, bytes, .. } => {
                 self.fragments.insert(blob, bytes);
             }
-            DiskRequest::GetFragment { blob } => return Ok(self.fragments.get(&blob).cloned()),
+            DiskRequest::GetFragment { blob, .. } => return Ok(self.fragments.get(&blob).cloned()),
             DiskRequest::DeleteFragments(blobs) => {
                 for blob in blobs {
                     self.fragments.remove(&blob);

@@ -1,5 +1,7 @@
 //! Figures that each part of the ledger fills in. Nothing is decided by them.
 
+use std::time::Duration;
+
 /// Figures for monitoring.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Statistics {
@@ -13,8 +15,10 @@ pub struct Statistics {
     pub blobs: u64,
     /// Fragments on this node's disk.
     pub fragments: u64,
-    /// Fragments that this node should have, and lacks or has not read back since it started.
+    /// Fragments that this node should have, and lacks or has reason to doubt.
     pub missing_fragments: u64,
+    /// Every fragment has been written or read back since this long ago.
+    pub scan_age: Duration,
     /// Fragments rebuilt since this node started.
     pub repaired: u64,
     /// Input that this node has taken and not yet stored.

@@ -58,6 +58,7 @@ impl Control {
             if self.now() >= measure_disk_at {
                 measure_disk_at = self.now() + MEASURE_DISK_EVERY;
                 self.node.set_free_disk(self.disk.room_bytes());
+                self.patrol(None);
             }
             self.step()?;
             inspections.drain(..).for_each(|inspection| self.answer(inspection));
@@ -72,6 +73,8 @@ impl Control {
                 match event {
                     Event::Message(from, message) => self.node.receive(from, message, now),
                     Event::Disk(id, result) => self.node.disk_done(id, result, now),
+                    Event::DiskAltered => self.node.suspect_disk(),
+                    Event::Patrol(reply) => self.patrol(Some(reply)),
                     Event::Task(done) => self.node.task_done(done, now),
                     Event::Completed => {}
                     Event::Request(request, reply) => {
@@ -86,6 +89,16 @@ impl Control {
 
     fn now(&self) -> Duration {
         self.started.elapsed()
+    }
+
+    fn patrol(&self, reply: Option<oneshot::Sender<()>>) {
+        let events = self.events.clone();
+        self.disk.patrol(move |is_altered| {
+            if is_altered {
+                events.send(Event::DiskAltered);
+            }
+            reply.map(|reply| reply.send(()));
+        });
     }
 
     fn step(&mut self) -> Result<()> {

@@ -3,11 +3,14 @@
 //! The log, urgent fragments and bulk fragments each have their own files and thread, so a sync that
 //! a client is waiting for never includes a checkpoint. No write is reported done before its sync.
 
+mod echo;
 mod folder;
 mod fragments;
+mod journal;
 mod log;
 mod log_store;
-mod tally;
+mod segment;
+mod stamp;
 #[cfg(test)]
 mod tests;
 
@@ -37,6 +40,7 @@ const RESERVE_BYTES: u64 = 128 << 20;
 /// A sync waits behind whatever the device has already been given, so groups are kept modest.
 const GROUP_BYTES: usize = 4 << 20;
 const READERS: usize = 4;
+const CHECKERS: usize = 2;
 
 type Report = Arc<dyn Fn(DiskId, DiskResult) + Send + Sync>;
 type LogWrite = (DiskId, Vec<(LogKey, Option<Bytes>)>);
@@ -50,6 +54,9 @@ pub(crate) struct Disk {
     /// After the senders, whose dropping is what ends these threads.
     _writers: Writers,
     readers: Crew,
+    checkers: Crew,
+    /// One thread, so that no patrol reports before an earlier one that found something.
+    patrol: Crew,
     store: Arc<Store>,
 }
 
@@ -91,6 +98,8 @@ impl Disk {
             bulk: fragment_writer("disk-bulk", Priority::Background, &syncs.bulk),
             _writers: Writers(writers),
             readers: Crew::spawn("disk-read", READERS, Priority::Prompt),
+            checkers: Crew::spawn("disk-check", CHECKERS, Priority::Background),
+            patrol: Crew::spawn("disk-patrol", 1, Priority::Normal),
             store,
         };
         Ok((disk, stored))
@@ -108,7 +117,10 @@ impl Disk {
             DiskRequest::PutFragment { blob, bytes, urgency: Urgency::Bulk } => {
                 self.bulk.send((id, blob, bytes)).expect(ALIVE);
             }
-            DiskRequest::GetFragment { blob } => {
+            DiskRequest::GetFragment { blob, is_check: true } => {
+                self.checkers.add(move || (store.report)(id, Ok(store.fragments.check(blob))));
+            }
+            DiskRequest::GetFragment { blob, is_check: false } => {
                 self.readers.add(move || (store.report)(id, Ok(store.fragments.get(blob))));
             }
             DiskRequest::DeleteFragments(blobs) => self.readers.add(move || {
@@ -116,6 +128,12 @@ impl Disk {
                 (store.report)(id, Ok(None));
             }),
         }
+    }
+
+    /// Reports whether something else has changed the fragments' files since the last patrol.
+    pub(crate) fn patrol(&self, report: impl FnOnce(bool) + Send + 'static) {
+        let store = self.store.clone();
+        self.patrol.add(move || report(store.fragments.patrol()));
     }
 
     /// How many more bytes of fragments would fit.

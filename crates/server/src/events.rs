@@ -19,6 +19,10 @@ type Request = Box<dyn FnOnce(&mut Node, Duration) -> Ticket + Send>;
 pub(crate) enum Event {
     Message(NodeId, Message),
     Disk(DiskId, DiskResult),
+    /// Something else has changed the fragments' files.
+    DiskAltered,
+    /// Asks for those files to be looked at now.
+    Patrol(oneshot::Sender<()>),
     Task(TaskDone),
     /// The engine has completed an epoch.
     Completed,
@@ -57,6 +61,14 @@ impl Events {
         let (reply, readings) = oneshot::channel();
         self.send(Event::Inspect(Inspection::Readings(reply)));
         readings.await.ok()
+    }
+
+    /// Has the node find out whether its files are as it left them. Readings that follow show it.
+    pub(crate) async fn patrol(&self) {
+        let (reply, done) = oneshot::channel();
+        self.send(Event::Patrol(reply));
+        // Metrics matter most when the disk hangs.
+        tokio::time::timeout(Duration::from_secs(1), done).await.ok();
     }
 
     /// The engine that the node is running, if any.

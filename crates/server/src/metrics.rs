@@ -222,6 +222,7 @@ impl Collector for Readings {
             ("disk_room_bytes", "Space left for fragments", self.room_bytes),
             ("fragment_bytes", "Fragments on this node's disk", self.fragment_bytes),
             ("missing_fragments", "Fragments to rebuild, or to check", ledger.missing_fragments),
+            ("scan_age_seconds", "Since every fragment was checked", ledger.scan_age.as_secs()),
             ("pending_bytes", "Input taken but not acknowledged", ledger.pending_bytes),
             ("ledger_term", "The Raft term", ledger.term),
             ("ledger_applied_index", "The last Raft entry applied", ledger.applied),

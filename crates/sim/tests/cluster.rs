@@ -12,6 +12,7 @@ const ONCE_FAILED: &[(u32, Option<Ending>, &[u64])] = &[
     (1, Some(Ending::Lingering), &[1027, 2254, 2471, 2958]),
     (2, None, &[38, 2763, 4894]),
     (4, None, &[4544, 8457, 8514]),
+    (6, None, &[1086, 2335, 2474, 2508, 2744, 2950]),
 ];
 
 fn first_seeds(count: u64) -> Arguments {
@@ -33,6 +34,7 @@ fn every_promise_holds_through_storms_that_exercise_every_kind_of_recovery() {
         "disks rebuilt",
         "endings without the leader",
         "fault blackout",
+        "fault deleted fragments",
         "fault rewound disk",
         "fault rolled-back disk",
         "fault wiped disk",

@@ -26,6 +26,11 @@ impl Node {
         self.cx.ledger.disk_done(id, result, now);
     }
 
+    /// Something else has changed the fragments on this node's disk.
+    pub fn suspect_disk(&mut self) {
+        self.cx.ledger.suspect_disk();
+    }
+
     /// The task of an [`Effect::Run`] has finished.
     pub fn task_done(&mut self, done: TaskDone, now: Duration) {
         self.cx.now = now;

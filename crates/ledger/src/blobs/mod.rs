@@ -7,11 +7,13 @@
 
 mod attempt;
 mod cache;
+mod checks;
 mod code;
 mod content;
 mod reader;
 mod recoder;
 mod repair;
+mod scan;
 mod shelf;
 mod task;
 mod writer;
@@ -28,6 +30,7 @@ use self::content::Content;
 use self::reader::{Reader, Waiter};
 use self::recoder::Recoder;
 use self::repair::Repair;
+use self::scan::Scan;
 use self::shelf::Shelf;
 use self::task::{Product, Work};
 pub use self::task::{Task, TaskDone};
@@ -104,6 +107,7 @@ pub(crate) struct Blobs {
     reader: Reader,
     shelf: Shelf,
     repair: Repair,
+    scan: Scan,
     recoder: Recoder,
     cache: Cache,
 }
@@ -112,10 +116,10 @@ impl Blobs {
     /// Blobs are numbered from a random `serial`, so that a fragment left behind by an earlier
     /// cluster cannot pass for one of ours.
     pub fn new(config: &Config, held: Vec<BlobId>, state: &State, serial: u32) -> Self {
-        let (reader, repair, recoder, cache) = Default::default();
+        let (reader, repair, scan, recoder, cache) = Default::default();
         let mut shelf = Shelf::new(config.node, held);
         shelf.reconcile(state);
-        Self { writer: Writer::new(serial.into()), reader, shelf, repair, recoder, cache }
+        Self { writer: Writer::new(serial.into()), reader, shelf, repair, scan, recoder, cache }
     }
 
     pub fn submit(&mut self, ticket: Ticket, batch: NewBatch, context: &mut Context) {
@@ -204,6 +208,10 @@ impl Blobs {
         self.shelf.reconcile(state);
     }
 
+    pub fn suspect_disk(&mut self, state: &State) {
+        self.shelf.suspect(state);
+    }
+
     /// The work of each heartbeat.
     pub fn tend(&mut self, context: &mut Context) {
         self.writer.tend(context);
@@ -212,14 +220,14 @@ impl Blobs {
         }
         self.reader.tend(context);
         self.recoder.tend(&mut self.reader, context);
-        self.repair.scrub(&mut self.shelf, context);
     }
 
     /// Starts what can start, and returns the blobs that are now safely stored.
     pub fn advance(&mut self, context: &mut Context) -> Vec<Written> {
         self.writer.advance(context);
         self.shelf.sweep(context);
-        self.shelf.check_inherited(context);
+        self.shelf.check_doubted(context);
+        self.scan.advance(&mut self.shelf, context);
         self.repair.advance(&mut self.shelf, &mut self.reader, context);
         let mut written = std::mem::take(&mut self.writer.written);
         for (blob, payload) in written.iter_mut().filter_map(|it| it.to_cache.take()) {
@@ -228,10 +236,11 @@ impl Blobs {
         written
     }
 
-    pub fn statistics(&self) -> Statistics {
+    pub fn statistics(&self, now: Duration) -> Statistics {
         Statistics {
             fragments: self.shelf.held() as u64,
             missing_fragments: self.shelf.in_doubt() as u64,
+            scan_age: self.scan.age(now),
             repaired: self.shelf.repaired,
             pending_bytes: self.writer.pending_bytes() as u64,
             ..Statistics::default()

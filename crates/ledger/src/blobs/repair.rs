@@ -1,5 +1,4 @@
-//! Keeps this node's share whole: rebuilds the fragments that it lacks from the other nodes', and
-//! slowly reads through those that it has, so that rot is found before they are needed.
+//! Keeps this node's share whole: rebuilds the fragments that it lacks from the other nodes'.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -16,9 +15,6 @@ const GRACE: Duration = Duration::from_secs(2);
 const MAX_BLOBS: usize = 16;
 const MAX_BYTES: u64 = 8 << 20;
 
-/// How fast fragments are checked.
-const SCRUB_BYTES_PER_SECOND: f64 = 2e6;
-
 struct Rebuild {
     len: u64,
     /// When its place goes to another, and it joins the back of the queue.
@@ -29,8 +25,6 @@ struct Rebuild {
 pub(super) struct Repair {
     queue: VecDeque<(Duration, BlobId)>,
     under_way: BTreeMap<BlobId, Rebuild>,
-    last_scrubbed: BlobId,
-    next_scrub: Duration,
 }
 
 impl Repair {
@@ -70,16 +64,5 @@ impl Repair {
     fn has_room(&self) -> bool {
         self.under_way.len() < MAX_BLOBS
             && self.under_way.values().map(|rebuild| rebuild.len).sum::<u64>() < MAX_BYTES
-    }
-
-    /// Checks one more fragment, if it is time.
-    pub fn scrub(&mut self, shelf: &mut Shelf, context: &mut Context) {
-        if context.now >= self.next_scrub
-            && let Some(blob) = shelf.scrub(self.last_scrubbed, context)
-        {
-            let bytes = context.state.coding(blob).map_or(0, |it| it.len / u64::from(it.needed));
-            let pause = Duration::from_secs_f64(bytes as f64 / SCRUB_BYTES_PER_SECOND);
-            (self.last_scrubbed, self.next_scrub) = (blob, context.now + pause);
-        }
     }
 }

@@ -5,24 +5,20 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
-use std::ops::Bound;
 
 use bytes::Bytes;
 
+use super::checks::Checks;
 use super::task::Work;
 use super::{Context, FragmentMessage, Task};
 use crate::config::planted;
 use crate::relay::Letter;
 use crate::{BlobId, DiskError, DiskId, DiskRequest, DiskResult, NodeId, State, Urgency};
 
-/// How many fragments from an earlier run are read at once to check them. A restore may be
-/// waiting for the same disk.
-const CHECKS_AT_ONCE: usize = 2;
-
 /// What the disk is doing with a blob's fragment.
 enum Job {
     Put { fragment: Bytes, is_repair: bool },
-    Get { readers: BTreeMap<NodeId, Urgency>, is_scrub: bool },
+    Get { readers: BTreeMap<NodeId, Urgency>, is_check: bool },
     Delete,
 }
 
@@ -37,11 +33,7 @@ pub(super) struct Shelf {
     missing: BTreeSet<BlobId>,
     /// Those that repair has yet to hear of.
     pub newly_missing: Vec<BlobId>,
-    /// Fragments from an earlier run that the ledger has not referred to in this one.
-    inherited: BTreeSet<BlobId>,
-    /// Those that it has, until each has been read back. The disk may have been damaged meanwhile.
-    unchecked: BTreeSet<BlobId>,
-    checking: BTreeSet<BlobId>,
+    checks: Checks,
     doomed: BTreeSet<BlobId>,
     jobs: BTreeMap<BlobId, Job>,
     requests: BTreeMap<DiskId, Vec<BlobId>>,
@@ -54,7 +46,7 @@ pub(super) struct Shelf {
 impl Shelf {
     pub fn new(node: NodeId, held: Vec<BlobId>) -> Self {
         let held: BTreeSet<_> = held.into_iter().collect();
-        Self { node, inherited: held.clone(), held, ..Self::default() }
+        Self { node, checks: Checks::new(held.clone()), held, ..Self::default() }
     }
 
     pub fn held(&self) -> usize {
@@ -67,7 +59,7 @@ impl Shelf {
 
     /// How many fragments this node lacks or cannot yet vouch for. At 0, it counts as sound.
     pub fn in_doubt(&self) -> usize {
-        self.missing.union(&self.unchecked).count()
+        self.missing.union(self.checks.doubted()).count()
     }
 
     pub fn is_busy_with(&self, blob: BlobId) -> bool {
@@ -77,7 +69,6 @@ impl Shelf {
     /// Compares the disk with a state that was not reached step by step.
     pub fn reconcile(&mut self, state: &State) {
         self.missing.retain(|&blob| state.coding(blob).is_some());
-        self.unchecked.retain(|&blob| state.coding(blob).is_some());
         state.catalog().copies().for_each(|(blob, _)| self.claim(blob, state));
         for &blob in self.held.iter().filter(|&&blob| state.coding(blob).is_none()) {
             self.unclaimed.entry(blob).or_insert(false);
@@ -90,28 +81,48 @@ impl Shelf {
         let has_share = state.coding(blob).is_some_and(|coding| self.node.0 < coding.nodes);
         if has_share && !self.held.contains(&blob) {
             self.note_missing(blob);
-        } else if has_share && self.inherited.remove(&blob) {
-            self.unchecked.insert(blob);
+        } else if has_share {
+            self.checks.claim(blob);
         }
     }
 
-    /// Reads back what an earlier run left, without the pauses of a routine scrub.
-    pub fn check_inherited(&mut self, context: &mut Context) {
-        while self.checking.len() < CHECKS_AT_ONCE {
-            let is_idle =
-                |blob: &&BlobId| !self.checking.contains(blob) && !self.is_busy_with(**blob);
-            let Some(&blob) = self.unchecked.iter().find(is_idle) else { return };
-            self.checking.insert(blob);
+    /// Puts in doubt all that the ledger counts on this node to have, or may come to.
+    pub fn suspect(&mut self, state: &State) {
+        let being_written = self.jobs.iter().filter(|(_, job)| matches!(job, Job::Put { .. }));
+        let is_counted_on = |blob: &&BlobId| {
+            state.coding(**blob).is_some() || self.unclaimed.get(blob) == Some(&true)
+        };
+        let held = self.held.iter().filter(is_counted_on);
+        held.chain(being_written.map(|(blob, _)| blob)).for_each(|&blob| self.checks.doubt(blob));
+    }
+
+    /// Reads back what is in doubt, without the pauses of the scan.
+    pub fn check_doubted(&mut self, context: &mut Context) {
+        while let Some(blob) = self.checks.next(|blob| self.can_check(blob, context.state)) {
+            self.check_if_idle(blob, context);
+        }
+    }
+
+    fn can_check(&self, blob: BlobId, state: &State) -> bool {
+        state.coding(blob).is_some() && self.held.contains(&blob) && !self.is_busy_with(blob)
+    }
+
+    pub fn is_checking(&self) -> bool {
+        !self.checks.is_idle()
+    }
+
+    pub fn check_if_idle(&mut self, blob: BlobId, context: &mut Context) {
+        if self.can_check(blob, context.state) {
+            self.checks.begin(blob);
             self.get(blob, BTreeMap::new(), context);
         }
     }
 
     pub fn was_checked(&mut self, blob: BlobId, is_sound: bool, state: &State) {
-        self.checking.remove(&blob);
-        self.unchecked.remove(&blob);
         if !is_sound {
             self.note_corrupt(blob, state);
         }
+        self.checks.finish(blob);
     }
 
     fn note_missing(&mut self, blob: BlobId) {
@@ -121,14 +132,18 @@ impl Shelf {
     }
 
     pub fn note_corrupt(&mut self, blob: BlobId, state: &State) {
-        if state.coding(blob).is_some() {
-            self.note_missing(blob);
+        if state.coding(blob).is_none() || self.missing.contains(&blob) {
+            return;
         }
+        if !self.checks.doubted().contains(&blob) {
+            self.suspect(state);
+        }
+        self.note_missing(blob);
     }
 
     pub fn release(&mut self, blob: BlobId) {
         self.missing.remove(&blob);
-        self.unchecked.remove(&blob);
+        self.checks.forget(blob);
         self.unclaimed.remove(&blob);
         if self.held.contains(&blob) || self.is_busy_with(blob) {
             self.doomed.insert(blob);
@@ -215,19 +230,11 @@ impl Shelf {
         serve(from, blob, fragment, urgency, context);
     }
 
-    /// Reads the next fragment after `previous` to check it, and says which that is.
-    pub fn scrub(&mut self, previous: BlobId, context: &mut Context) -> Option<BlobId> {
-        let later = self.held.range((Bound::Excluded(previous), Bound::Unbounded));
-        let blob = *later.chain(&self.held).next()?;
-        if !self.is_busy_with(blob) && !self.missing.contains(&blob) {
-            self.get(blob, BTreeMap::new(), context);
-        }
-        Some(blob)
-    }
-
     fn get(&mut self, blob: BlobId, readers: BTreeMap<NodeId, Urgency>, context: &mut Context) {
-        self.requests.insert(context.out.disk(DiskRequest::GetFragment { blob }), vec![blob]);
-        self.jobs.insert(blob, Job::Get { is_scrub: readers.is_empty(), readers });
+        let is_check = readers.is_empty();
+        let request = DiskRequest::GetFragment { blob, is_check };
+        self.requests.insert(context.out.disk(request), vec![blob]);
+        self.jobs.insert(blob, Job::Get { readers, is_check });
     }
 
     pub fn disk_done(&mut self, id: DiskId, result: &DiskResult, context: &mut Context) {
@@ -237,12 +244,12 @@ impl Shelf {
                     self.unwritten_bytes -= fragment.len();
                     self.was_put(blob, is_repair, result, context);
                 }
-                Job::Get { readers, is_scrub } => {
+                Job::Get { readers, is_check } => {
                     let fragment = result.clone().unwrap_or(None);
                     for (reader, urgency) in readers {
                         serve(reader, blob, fragment.clone(), urgency, context);
                     }
-                    self.was_read(blob, fragment, is_scrub, context);
+                    self.was_read(blob, fragment, is_check, context);
                 }
                 Job::Delete => {}
             }
@@ -262,6 +269,12 @@ impl Shelf {
             if context.state.coding(blob).is_none() {
                 self.unclaimed.insert(blob, result.is_ok());
             }
+        }
+        // It is held, then, without anyone knowing what it is.
+        if matches!(result, Err(DiskError::Failed(_))) {
+            self.checks.mistrust(blob);
+        } else if !self.held.contains(&blob) {
+            self.checks.forget(blob);
         }
         match result {
             Ok(_) => {
@@ -283,15 +296,16 @@ impl Shelf {
         &mut self,
         blob: BlobId,
         found: Option<Bytes>,
-        is_scrub: bool,
+        is_check: bool,
         context: &mut Context,
     ) {
         match (found, context.state.coding(blob)) {
-            (None, _) | (_, None) => self.was_checked(blob, false, context.state),
-            (Some(fragment), Some(coding)) if is_scrub => {
+            (Some(fragment), Some(coding)) if is_check => {
                 let work = Work::Verify { fragment };
                 context.out.run(Task { blob, coding, urgency: Urgency::Bulk, work });
             }
+            _ if is_check => self.was_checked(blob, false, context.state),
+            (None, _) => self.note_corrupt(blob, context.state),
             _ => {}
         }
     }
@@ -312,7 +326,7 @@ impl Shelf {
         }
         for &blob in &blobs {
             self.held.remove(&blob);
-            self.inherited.remove(&blob);
+            self.checks.forget(blob);
             self.unclaimed.remove(&blob);
             self.jobs.insert(blob, Job::Delete);
         }

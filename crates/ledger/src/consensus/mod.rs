@@ -212,7 +212,8 @@ impl Consensus {
             }
             Kind::AskVote { last, trial } => {
                 // The candidate may be asking only because it has not heard that the voters changed.
-                if self.membership.version > 0 && rights.follows {
+                // Or it may lack a commit, and be about to win the vote of a disk that has gone back.
+                if (self.membership.version > 0 && rights.follows) || *last < self.driver.commit() {
                     out.send(
                         from,
                         RaftMessage { term: self.term(), kind: Kind::Commit(self.driver.commit()) },
@@ -227,6 +228,7 @@ impl Consensus {
                     if *trial { self.timer.make_way(now) } else { self.timer.arm(now) }
                 }
             }
+            Kind::Vote { granted: true, .. } if self.last() < self.known_commit() => return,
             _ => {}
         }
         if rights.follows {

@@ -158,6 +158,12 @@ impl Ledger {
         }
     }
 
+    /// Takes word that something else has changed this node's fragments. Every one counts as
+    /// missing until it has been read back.
+    pub fn suspect_disk(&mut self) {
+        self.blobs.suspect_disk(&self.state);
+    }
+
     /// Takes the result of an [`Effect::Run`].
     pub fn task_done(&mut self, done: TaskDone, now: Duration) {
         self.set_time(now);

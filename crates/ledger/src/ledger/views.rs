@@ -52,7 +52,7 @@ impl Ledger {
             applied: self.state.applied(),
             log_entries: self.consensus.entries_since_snapshot(),
             blobs: self.state.catalog().copies().len() as u64,
-            ..self.blobs.statistics()
+            ..self.blobs.statistics(self.now)
         }
     }
 }

@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
+use std::ops::Bound;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -33,6 +34,11 @@ impl Catalog {
 
     pub fn copies(&self) -> impl ExactSizeIterator<Item = (BlobId, Coding)> {
         self.codings.iter().map(|(&copy, &coding)| (copy, coding))
+    }
+
+    pub fn copy_after(&self, previous: BlobId) -> Option<(BlobId, Coding)> {
+        let mut later = self.codings.range((Bound::Excluded(previous), Bound::Unbounded));
+        later.next().map(|(&copy, &coding)| (copy, coding))
     }
 
     /// The copy to read for `name`.

@@ -9,4 +9,5 @@ mod majorities;
 mod random_faults;
 mod resizing;
 mod rollbacks;
+mod rot;
 mod world;

@@ -5,4 +5,5 @@ mod bad_input;
 mod bad_starts;
 mod cluster;
 mod crashes;
+mod disks;
 mod witness;

@@ -3,28 +3,23 @@
 //! Fragments are written once and die in about the order they came, so nothing is ever compacted: a
 //! segment is deleted when its last fragment is. Deletions are not recorded. A deleted fragment may
 //! reappear after a restart, and the ledger then deletes it again.
-//!
-//! ```text
-//! | blob: 28 | version: 8 | len: 8 | checksum of those: 4 | the fragment, which the ledger checks |
-//! ```
 
 use std::collections::BTreeMap;
 use std::fs::{self, File, OpenOptions};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tidewater_ledger::BlobId;
 
 use super::folder::sync_dir;
+use super::segment::{HEADER_BYTES, Header, Segment};
 
 const SEGMENT_BYTES: u64 = 32 << 20;
-const HEADER_BYTES: usize = 48;
 
 /// All the fragments on this node.
 pub(super) struct Fragments {
@@ -33,26 +28,19 @@ pub(super) struct Fragments {
     /// Numbers both segments and versions.
     counter: AtomicU64,
     stored_bytes: AtomicU64,
+    segments: Mutex<Vec<Weak<Segment>>>,
+    /// Whether a change to a segment has been seen, and not yet reported.
+    is_suspect: AtomicBool,
 }
 
 #[derive(Clone)]
 struct Place {
     segment: Arc<Segment>,
-    offset: u64,
+    /// Where its header begins.
+    at: u64,
     len: u64,
     /// Of two copies of a fragment, the one written later has the higher version.
     version: u64,
-}
-
-struct Segment {
-    path: PathBuf,
-}
-
-#[derive(BorshSerialize, BorshDeserialize)]
-struct Header {
-    blob: [u8; 28],
-    version: u64,
-    len: u64,
 }
 
 /// The end of the segment that one writer appends to. It does not keep the segment alive.
@@ -63,16 +51,16 @@ pub(super) struct Tail {
 }
 
 impl Fragments {
-    /// Indexes the segments in `dir`. Whatever follows a damaged header is lost.
+    /// Indexes the segments in `dir`.
     pub(super) fn open(dir: PathBuf) -> io::Result<Fragments> {
         fs::create_dir_all(&dir)?;
-        let (counter, stored_bytes) = Default::default();
-        let fragments = Fragments { dir, index: Mutex::default(), counter, stored_bytes };
+        let (index, counter, stored_bytes, segments, is_suspect) = Default::default();
+        let fragments = Fragments { dir, index, counter, stored_bytes, segments, is_suspect };
         for entry in fs::read_dir(&fragments.dir)? {
             let path = entry?.path();
             if let Some(number) = path.file_stem().and_then(|it| it.to_str()?.parse::<u64>().ok()) {
                 fragments.counter.fetch_max(number + 1, Relaxed);
-                fragments.scan(Arc::new(Segment { path }))?;
+                fragments.scan(fragments.watch(path))?;
             }
         }
         sync_dir(&fragments.dir)?;
@@ -80,21 +68,39 @@ impl Fragments {
     }
 
     fn scan(&self, segment: Arc<Segment>) -> io::Result<()> {
-        let file = File::open(&segment.path)?;
-        // A killed process may have left writes that only the page cache holds.
-        file.sync_data()?;
-        let (size, mut offset) = (file.metadata()?.len(), 0);
-        while let Some(Header { blob, version, len }) = Header::read(&file, offset)
-            && let Some(blob) = BlobId::from_bytes(&blob)
-            && len <= size - offset - HEADER_BYTES as u64
-        {
-            offset += HEADER_BYTES as u64;
+        for (at, Header { blob, version, len }) in segment.headers()? {
+            let Some(blob) = BlobId::from_bytes(&blob) else { continue };
             self.counter.fetch_max(version + 1, Relaxed);
-            self.insert(blob, Place { segment: segment.clone(), offset, len, version });
-            offset += len;
+            self.insert(blob, Place { segment: segment.clone(), at, len, version });
         }
         Segment::release(segment);
         Ok(())
+    }
+
+    fn watch(&self, path: PathBuf) -> Arc<Segment> {
+        let segment = Segment::at(path);
+        self.segments.lock().push(Arc::downgrade(&segment));
+        segment
+    }
+
+    /// Whether something else has changed any segment since this was last asked.
+    pub(super) fn patrol(&self) -> bool {
+        self.segments.lock().retain(|segment| segment.strong_count() > 0);
+        let segments = self.segments.lock().clone();
+        for segment in segments.iter().filter_map(Weak::upgrade) {
+            self.is_intact(&segment);
+            Segment::release(segment);
+        }
+        self.is_suspect.swap(false, Relaxed)
+    }
+
+    fn is_intact(&self, segment: &Segment) -> bool {
+        if segment.has_changed() {
+            let path = segment.path.display();
+            tracing::warn!(%path, "something else has changed a segment; checking every fragment");
+            self.is_suspect.store(true, Relaxed);
+        }
+        !segment.is_altered()
     }
 
     pub(super) fn blobs(&self) -> Vec<BlobId> {
@@ -110,9 +116,9 @@ impl Fragments {
         // Taken, so that a segment is never written again after a failure has left it in doubt.
         let Tail { segment, len } = std::mem::take(tail);
         let (segment, start) = match segment.upgrade() {
-            Some(segment) if len < SEGMENT_BYTES => (segment, len),
-            Some(full) => {
-                Segment::release(full);
+            Some(segment) if self.is_intact(&segment) && len < SEGMENT_BYTES => (segment, len),
+            Some(finished) => {
+                Segment::release(finished);
                 (self.create_segment()?, 0)
             }
             None => (self.create_segment()?, 0),
@@ -127,9 +133,12 @@ impl Fragments {
 
     fn create_segment(&self) -> io::Result<Arc<Segment>> {
         let path = self.dir.join(format!("{:016}.segment", self.counter.fetch_add(1, Relaxed)));
+        if !self.dir.exists() {
+            fs::create_dir(&self.dir).and_then(|()| self.dir.parent().map_or(Ok(()), sync_dir))?;
+        }
         File::create_new(&path)?;
         sync_dir(&self.dir)?;
-        Ok(Arc::new(Segment { path }))
+        Ok(self.watch(path))
     }
 
     fn append(
@@ -140,14 +149,17 @@ impl Fragments {
     ) -> io::Result<u64> {
         let file = OpenOptions::new().write(true).open(&segment.path)?;
         let (mut places, mut offset) = (Vec::new(), at);
-        for (blob, bytes) in group {
-            let (version, len) = (self.counter.fetch_add(1, Relaxed), bytes.len() as u64);
-            Header { blob: blob.to_bytes(), version, len }.write(&file, offset)?;
-            offset += HEADER_BYTES as u64;
-            file.write_all_at(bytes, offset)?;
-            places.push((*blob, Place { segment: segment.clone(), offset, len, version }));
-            offset += len;
-        }
+        segment.change(|| {
+            group.iter().try_for_each(|(blob, bytes)| {
+                let (version, len) = (self.counter.fetch_add(1, Relaxed), bytes.len() as u64);
+                let header = Header { blob: blob.to_bytes(), version, len };
+                file.write_all_at(&header.encode(offset)?, offset)?;
+                file.write_all_at(bytes, offset + HEADER_BYTES as u64)?;
+                places.push((*blob, Place { segment: segment.clone(), at: offset, len, version }));
+                offset += HEADER_BYTES as u64 + len;
+                Ok(())
+            })
+        })?;
         file.sync_data()?;
         places.into_iter().for_each(|(blob, place)| self.insert(blob, place));
         Ok(offset)
@@ -166,11 +178,20 @@ impl Fragments {
 
     /// `None` if the fragment is absent or unreadable.
     pub(super) fn get(&self, blob: BlobId) -> Option<Bytes> {
-        let Place { segment, offset, len, .. } = self.index.lock().get(&blob)?.clone();
-        let mut bytes = vec![0; len as usize];
-        let read = File::open(&segment.path).and_then(|it| it.read_exact_at(&mut bytes, offset));
+        let Place { segment, at, len, .. } = self.index.lock().get(&blob)?.clone();
+        let read = segment.read(at + HEADER_BYTES as u64, len as usize);
         Segment::release(segment);
-        read.ok().map(|()| bytes.into())
+        read.ok().map(Bytes::from)
+    }
+
+    /// The fragment as a start would find it after a power cut: on the device, behind its header.
+    pub(super) fn check(&self, blob: BlobId) -> Option<Bytes> {
+        let Place { segment, at, len, version } = self.index.lock().get(&blob)?.clone();
+        let read = segment.read_past_cache(at, HEADER_BYTES + len as usize);
+        Segment::release(segment);
+        let mut fragment = Bytes::from(read.ok()?);
+        let header = Header::decode(&fragment.split_to(HEADER_BYTES), at)?;
+        (header == Header { blob: blob.to_bytes(), version, len }).then_some(fragment)
     }
 
     pub(super) fn delete(&self, blob: BlobId) {
@@ -183,33 +204,5 @@ impl Fragments {
             self.stored_bytes.fetch_sub(len, Relaxed);
             Segment::release(segment);
         }
-    }
-}
-
-impl Segment {
-    /// Deletes the file if this was the last use of it. Merely dropping a segment, as at shutdown,
-    /// never does.
-    fn release(segment: Arc<Segment>) {
-        if let Some(Segment { path }) = Arc::into_inner(segment)
-            && let Err(error) = fs::remove_file(&path)
-        {
-            tracing::warn!(path = %path.display(), %error, "cannot delete a segment");
-        }
-    }
-}
-
-impl Header {
-    fn write(&self, file: &File, offset: u64) -> io::Result<()> {
-        let mut bytes = borsh::to_vec(self)?;
-        bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
-        file.write_all_at(&bytes, offset)
-    }
-
-    fn read(file: &File, offset: u64) -> Option<Header> {
-        let mut bytes = [0; HEADER_BYTES];
-        file.read_exact_at(&mut bytes, offset).ok()?;
-        let (fields, checksum) = bytes.split_last_chunk()?;
-        (crc32fast::hash(fields).to_le_bytes() == *checksum)
-            .then(|| borsh::from_slice(fields).ok())?
     }
 }

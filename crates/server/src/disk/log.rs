@@ -22,6 +22,8 @@ const MARGIN_BYTES: u64 = 1 << 20;
 pub(super) struct Log {
     /// `None` from a write that ran out of space until there is room again.
     store: Option<LogStore>,
+    /// The store must have at least so many when it is opened again.
+    writes: u64,
     has_ballast: bool,
     /// Last, so that the folder stays locked until the store has closed.
     folder: Arc<Folder>,
@@ -42,7 +44,7 @@ impl Log {
             opened.with_context(|| format!("cannot open {}", folder.log().display()))?;
         sync_dir(&folder.path)?;
         let has_ballast = folder.path.join("ballast").exists();
-        let mut log = Log { store: Some(store), has_ballast, folder };
+        let mut log = Log { writes: store.writes(), store: Some(store), has_ballast, folder };
         log.make_room(0);
         Ok((log, contents))
     }
@@ -68,7 +70,11 @@ impl Log {
     fn write_to_store(&mut self, changes: BTreeMap<LogKey, Option<Bytes>>) -> fjall::Result<()> {
         let reopen = || LogStore::open(&self.folder.log()).map(|(store, _)| store);
         let mut store = self.store.take().map_or_else(reopen, Ok)?;
+        if store.writes() < self.writes {
+            return Err(io::Error::other("it lost writes while it was closed").into());
+        }
         store.write(changes)?;
+        self.writes = store.writes();
         self.store = Some(store);
         Ok(())
     }

@@ -4,21 +4,31 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io;
 use std::path::Path;
+use std::sync::{Arc, mpsc};
 
 use bytes::Bytes;
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode};
+use parking_lot::Mutex;
 use tidewater_ledger::LogKey;
 
-use super::tally::Tally;
+use super::echo::{Echo, Write};
+use super::journal::Journal;
+use crate::crew::Crew;
+use crate::priority::Priority;
 
-/// Holds the number of writes so far, for comparing with the [`Tally`]. The ledger never sees it.
-const WRITES: LogKey = LogKey(u64::MAX);
+/// Holds the number of writes so far, for comparing with the [`Echo`]. The ledger never sees it.
+const WRITES: u64 = u64::MAX;
 
 pub(super) struct LogStore {
     database: Database,
     entries: Keyspace,
     writes: u64,
-    tally: Tally,
+    /// A write that only the echo has. It is put back with the next, since the disk may be full now.
+    dropped: Option<Write>,
+    journal: Journal,
+    echo: Arc<Mutex<Echo>>,
+    /// Syncs the echo while this thread syncs the journal, so that a commit waits for just one.
+    echoer: Crew,
 }
 
 impl LogStore {
@@ -31,34 +41,81 @@ impl LogStore {
         let entries = database.keyspace("log", options)?;
         // A killed process may have left writes that only the page cache holds.
         database.persist(PersistMode::SyncAll)?;
+        let writes =
+            entries.get(WRITES.to_be_bytes())?.map_or(Ok(0), |it| borsh::from_slice(&it))?;
+        let (mut echo, latest) = Echo::open(path)?;
+        match latest {
+            None if writes == 0 => echo.repeat(&Write::default())?,
+            None => return Err(invalid("nothing shows whether it is whole".into()).into()),
+            Some(Write { number, .. }) if number > writes + 1 => {
+                return Err(invalid(format!("it has {writes} of {number} writes")).into());
+            }
+            Some(_) => {}
+        }
+        let store = LogStore {
+            database,
+            entries,
+            writes,
+            dropped: latest.filter(|write| write.number > writes),
+            journal: Journal::newest_in(path),
+            echo: Arc::new(Mutex::new(echo)),
+            echoer: Crew::spawn("disk-echo", 1, Priority::Prompt),
+        };
+        let contents = store.contents()?;
+        Ok((store, contents))
+    }
+
+    fn contents(&self) -> fjall::Result<BTreeMap<LogKey, Bytes>> {
         let mut contents = BTreeMap::new();
-        for entry in entries.iter() {
+        for entry in self.entries.iter() {
             let (key, value) = entry.into_inner()?;
             let key =
                 key[..].try_into().map_err(|_| invalid("a key has the wrong length".into()))?;
             contents.insert(LogKey(u64::from_be_bytes(key)), Bytes::copy_from_slice(&value));
         }
-        let writes = contents.remove(&WRITES).map_or(Ok(0), |it| borsh::from_slice(&it))?;
-        let tally = Tally::open(&path.join("tally"))?;
-        if writes < tally.writes() {
-            return Err(invalid(format!("it has {writes} of {} writes", tally.writes())).into());
+        contents.remove(&LogKey(WRITES));
+        for (key, value) in self.dropped.iter().flat_map(|write| write.changes.clone()) {
+            match value {
+                Some(value) => contents.insert(LogKey(key), value),
+                None => contents.remove(&LogKey(key)),
+            };
         }
-        Ok((LogStore { database, entries, writes, tally }, contents))
+        Ok(contents)
+    }
+
+    /// How many writes it has had in its life.
+    pub(super) fn writes(&self) -> u64 {
+        self.writes + u64::from(self.dropped.is_some())
     }
 
     /// After a failure the store is of no more use, and the write may or may not be in it, whole.
     pub(super) fn write(&mut self, changes: BTreeMap<LogKey, Option<Bytes>>) -> fjall::Result<()> {
+        // Writes to a file that has been deleted would succeed, and be gone at the next start.
+        if !self.journal.is_intact() || !self.echo.lock().is_intact() {
+            return Err(invalid("something else has changed or replaced its files".into()).into());
+        }
+        self.dropped.take().map_or(Ok(()), |write| self.commit(&write))?;
+        let changes = changes.into_iter().map(|(LogKey(key), value)| (key, value)).collect();
+        let write = Arc::new(Write { number: self.writes + 1, changes });
+        let ((report, echoed), echo, copy) = (mpsc::channel(), self.echo.clone(), write.clone());
+        self.echoer.add(move || drop(report.send(echo.lock().repeat(&copy))));
+        let committed = self.commit(&write);
+        let echoed = echoed.recv().expect("the echo's thread lives as long as the store");
+        committed.and(echoed.map_err(Into::into))
+    }
+
+    fn commit(&mut self, write: &Write) -> fjall::Result<()> {
         let mut batch = self.database.batch().durability(Some(PersistMode::SyncData));
-        for (LogKey(key), value) in changes {
+        for (key, value) in &write.changes {
             match value {
                 Some(value) => batch.insert(&self.entries, key.to_be_bytes(), &value[..]),
                 None => batch.remove(&self.entries, key.to_be_bytes()),
             }
         }
-        self.writes += 1;
-        batch.insert(&self.entries, WRITES.0.to_be_bytes(), self.writes.to_le_bytes());
+        batch.insert(&self.entries, WRITES.to_be_bytes(), write.number.to_le_bytes());
         batch.commit()?;
-        self.tally.note(self.writes);
+        self.writes = write.number;
+        self.journal.note_own_write();
         Ok(())
     }
 }

@@ -1,6 +1,7 @@
 //! The disk on real files, against the ledger's `MemoryDisk` and against damage.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
 use proptest::collection::vec;
@@ -47,6 +48,10 @@ fn put(serial: u64, bytes: Vec<u8>, urgency: Urgency) -> DiskRequest {
     DiskRequest::PutFragment { blob: blob(serial), bytes: bytes.into(), urgency }
 }
 
+fn get(serial: u64, is_check: bool) -> DiskRequest {
+    DiskRequest::GetFragment { blob: blob(serial), is_check }
+}
+
 fn files(dir: &Path) -> Vec<PathBuf> {
     let paths = fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path());
     paths.flat_map(|path| if path.is_dir() { files(&path) } else { vec![path] }).collect()
@@ -64,7 +69,7 @@ fn step() -> impl Strategy<Value = Option<DiskRequest>> {
             vec(change, 0..6).prop_map(DiskRequest::WriteLog),
             (0..4u64, bytes(), urgency)
                 .prop_map(|(serial, bytes, urgency)| put(serial, bytes, urgency)),
-            (0..4u64).prop_map(|serial| DiskRequest::GetFragment { blob: blob(serial) }),
+            (0..4u64, any::<bool>()).prop_map(|(serial, is_check)| get(serial, is_check)),
             (0..4u64).prop_map(|serial| DiskRequest::DeleteFragments(vec![blob(serial)])),
         ],
     )
@@ -163,7 +168,7 @@ fn a_folder_that_is_in_use_or_is_anothers_is_refused() {
     let future = "format 99\n";
     let sealed = format!("{future}checksum {:08x}\n", crc32fast::hash(future.as_bytes()));
     fs::write(dir.path().join("owner"), sealed).unwrap();
-    assert!(refusal(owner()).contains("format 99, not format 2; run the build that wrote it"));
+    assert!(refusal(owner()).contains("format 99, not format 3; run the build that wrote it"));
 }
 
 #[test]
@@ -174,8 +179,7 @@ fn damage_in_the_middle_of_the_log_never_passes_for_a_torn_tail() {
         let entry = |key: u64| (LogKey(key), Some(vec![7; 20].into()));
         (0..4).for_each(|key| _ = real.apply(DiskRequest::WriteLog(vec![entry(key)])));
         drop(real);
-        let is_journal = |path: &PathBuf| path.extension().is_some_and(|it| it == "jnl");
-        let journal = files(dir.path()).into_iter().find(is_journal).unwrap();
+        let journal = journal(&dir);
         let mut bytes = fs::read(&journal).unwrap();
         bytes.truncate(4096);
         bytes[150 + place] ^= 0x10;
@@ -183,4 +187,124 @@ fn damage_in_the_middle_of_the_log_never_passes_for_a_torn_tail() {
         let found = open(&dir).stored.log.len();
         assert!(found == 0 || found == 4, "{found} of 4 writes after damage at {place}");
     }
+}
+
+fn journal(dir: &TempDir) -> PathBuf {
+    let is_journal = |path: &PathBuf| path.extension().is_some_and(|it| it == "jnl");
+    files(dir.path()).into_iter().find(is_journal).unwrap()
+}
+
+fn overwrite(path: &Path, offset: u64, bytes: &[u8]) {
+    fs::File::options().write(true).open(path).unwrap().write_all_at(bytes, offset).unwrap();
+}
+
+fn entry(key: u64) -> DiskRequest {
+    DiskRequest::WriteLog(vec![(LogKey(key), Some(vec![key as u8 + 1; 20].into()))])
+}
+
+/// Four writes to the log, and where in its journal the last one lies.
+fn four_writes(dir: &TempDir) -> std::ops::Range<u64> {
+    let real = open(dir);
+    let end = || {
+        let mut start = [0; 4096];
+        fs::File::open(journal(dir)).unwrap().read_exact_at(&mut start, 0).unwrap();
+        start.iter().rposition(|&byte| byte != 0).unwrap() as u64 + 1
+    };
+    (0..3).for_each(|key| _ = real.apply(entry(key)));
+    let start = end();
+    real.apply(entry(3));
+    start..end()
+}
+
+#[test]
+fn the_last_write_to_the_log_is_made_again_if_its_record_is_gone() {
+    for share in 0..4 {
+        let dir = TempDir::new().unwrap();
+        let last = four_writes(&dir);
+        overwrite(&journal(&dir), last.start + (last.end - last.start) * share / 4, &[0; 512]);
+        let real = open(&dir);
+        assert_eq!(real.stored.log.len(), 4);
+        (4..7).for_each(|key| _ = real.apply(entry(key)));
+        drop(real);
+        assert_eq!(open(&dir).stored.log.len(), 7);
+    }
+}
+
+#[test]
+fn a_torn_echo_costs_nothing_however_often_it_happens() {
+    let dir = TempDir::new().unwrap();
+    let echoes = ["echo-0", "echo-1"].map(|name| dir.path().join("tidewater-log").join(name));
+    for key in 0..4 {
+        let real = open(&dir);
+        assert_eq!(real.stored.log.len() as u64, key);
+        let before = echoes.each_ref().map(|path| fs::read(path).unwrap());
+        real.apply(entry(key));
+        drop(real);
+        let written = echoes.iter().zip(before).find(|(path, old)| fs::read(path).unwrap() != *old);
+        overwrite(written.unwrap().0, 20, &[0xff; 8]);
+    }
+}
+
+#[test]
+fn a_log_that_has_lost_its_tail_and_its_echo_is_a_lost_disk() {
+    let dir = TempDir::new().unwrap();
+    let last = four_writes(&dir);
+    overwrite(&journal(&dir), last.start, &[0; 512]);
+    let is_echo = |path: &PathBuf| path.to_string_lossy().contains("echo-");
+    files(dir.path()).into_iter().filter(is_echo).for_each(|it| fs::write(it, []).unwrap());
+    assert!(open(&dir).stored.log.is_empty());
+}
+
+#[test]
+fn a_log_whose_journal_is_deleted_or_cut_short_takes_no_more_writes() {
+    for damage in [|path| fs::remove_file(path), |path| fs::write(path, [])] {
+        let dir = TempDir::new().unwrap();
+        let real = open(&dir);
+        real.apply(entry(0));
+        damage(journal(&dir)).unwrap();
+        real.disk.submit(DiskId(0), entry(1));
+        assert!(matches!(real.results.recv().unwrap(), Err(DiskError::Failed(_))));
+    }
+}
+
+#[test]
+fn a_log_goes_on_through_fjalls_own_changes_to_its_files() {
+    let dir = TempDir::new().unwrap();
+    let real = open(&dir);
+    let first = journal(&dir);
+    let noise: Bytes = std::iter::repeat_with(|| fastrand::u8(..)).take(1 << 20).collect();
+    for _ in (0..1000).take_while(|_| first.exists()) {
+        real.apply(DiskRequest::WriteLog(vec![(LogKey(0), Some(noise.clone()))]));
+    }
+    assert!(!first.exists(), "no new journal was begun");
+    real.apply(entry(1));
+}
+
+#[test]
+fn a_damaged_header_fails_its_check_and_costs_only_its_own_fragment() {
+    let dir = TempDir::new().unwrap();
+    let real = open(&dir);
+    (0..3).for_each(|serial| _ = real.apply(put(serial, vec![1; 100], Urgency::Urgent)));
+    overwrite(&files(&dir.path().join("tidewater-fragments"))[0], 150, &[0xff; 4]);
+    assert_eq!([0, 1, 2].map(|it| real.apply(get(it, true)).is_some()), [true, false, true]);
+    drop(real);
+    assert_eq!(open(&dir).stored.fragments, [blob(0), blob(2)]);
+}
+
+#[test]
+fn a_patrol_reports_each_change_by_others_once_and_writes_go_elsewhere() {
+    let dir = TempDir::new().unwrap();
+    let (real, segments) = (open(&dir), dir.path().join("tidewater-fragments"));
+    let patrol = || {
+        let (report, found) = mpsc::channel();
+        real.disk.patrol(move |is_altered| report.send(is_altered).unwrap());
+        found.recv().unwrap()
+    };
+    (0..3).for_each(|serial| _ = real.apply(put(serial, vec![1; 100], Urgency::Urgent)));
+    assert!(!patrol());
+    fs::remove_dir_all(&segments).unwrap();
+    real.apply(put(3, vec![1; 100], Urgency::Urgent));
+    assert_eq!((patrol(), patrol()), (true, false));
+    drop(real);
+    assert_eq!(open(&dir).stored.fragments, [blob(3)]);
 }

@@ -158,6 +158,7 @@ fn describe(api: &Api, status: cluster::Status) -> Status {
 /// Read this node's Prometheus metrics
 #[utoipa::path(get, path = "/metrics", responses((status = 200, body = String)))]
 pub(super) async fn metrics(State(api): State<Arc<Api>>) -> Result<impl IntoResponse, Problem> {
+    api.gateway.events.patrol().await;
     let readings = api.gateway.events.readings().await.ok_or_else(Problem::stopping)?;
     let content_type = [(header::CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")];
     Ok((content_type, api.metrics.render(readings)))

@@ -36,6 +36,8 @@ pub(in crate::cluster) enum Kind {
     CorruptFragments,
     /// The disk goes back to before a calm that all shared, so that any other node can expose it.
     Rewound,
+    /// Fragments are deleted under a running node, which is told only that something has changed.
+    Robbed,
 }
 
 impl Kind {
@@ -64,7 +66,7 @@ impl Kind {
     };
 
     /// Those of edition 6. They are drawn apart, so that older seeds keep their storms.
-    pub const LATER: [Kind; 1] = [Kind::Rewound];
+    pub const LATER: [Kind; 2] = [Kind::Rewound, Kind::Robbed];
 
     pub(super) fn name(self) -> &'static str {
         match self {
@@ -87,15 +89,18 @@ impl Kind {
             Kind::CorruptLog => "fault corrupt log",
             Kind::CorruptFragments => "fault corrupt fragments",
             Kind::Rewound => "fault rewound disk",
+            Kind::Robbed => "fault deleted fragments",
         }
     }
 
     pub(super) fn damage(self) -> Option<Damage> {
         match self {
             Kind::RolledBack => Some(Damage::Hidden),
-            Kind::Wiped | Kind::CorruptLog | Kind::CorruptFragments | Kind::Rewound => {
-                Some(Damage::Evident)
-            }
+            Kind::Wiped
+            | Kind::CorruptLog
+            | Kind::CorruptFragments
+            | Kind::Rewound
+            | Kind::Robbed => Some(Damage::Evident),
             _ => None,
         }
     }
@@ -148,6 +153,10 @@ impl World {
             (Kind::Wiped, _) => disk.wipe(dice),
             (Kind::RolledBack, _) => disk.roll_back(),
             (Kind::Rewound, _) => disk.rewind(),
+            (Kind::Robbed, process) => {
+                disk.delete_fragments(dice);
+                process.iter_mut().for_each(|process| process.node.suspect_disk());
+            }
             (Kind::CorruptLog, _) => disk.flip_bit_in_log(dice),
             (Kind::CorruptFragments, _) => disk.flip_bits_in_fragments(dice),
             _ => {}

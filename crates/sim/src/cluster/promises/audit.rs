@@ -85,24 +85,31 @@ impl World {
             self.notice(Moment::Elected, id);
         }
         self.check_first_words(id)?;
-        self.note_if_rebuilt(id);
+        self.note_if_rebuilt(id)?;
         self.compare_ledger(id)
     }
 
     /// A node whose disk was harmed counts as failed until its log and fragments are rebuilt.
-    fn note_if_rebuilt(&mut self, id: NodeId) {
+    fn note_if_rebuilt(&mut self, id: NodeId) -> Verdict {
         let machine = &mut self.machines[id.index()];
-        let Some(ledger) = machine.process.as_ref().map(|it| it.node.ledger()) else { return };
+        let Some(ledger) = machine.process.as_ref().map(|it| it.node.ledger()) else {
+            return Ok(());
+        };
         if machine.disk.damage.is_some()
             && ledger.incarnation().is_some()
             && ledger.statistics().missing_fragments == 0
             && machine.disk.is_settled()
         {
+            let lacked =
+                ledger.state().fragments_needed().find(|it| machine.disk.was_robbed_of(it.0));
+            Durability
+                .require(lacked.is_none(), || format!("node {id} is whole without {lacked:?}"))?;
             machine.disk.damage = None;
             self.coverage.count("disks rebuilt");
             self.tell(format_args!("node {id} has rebuilt its disk"));
             self.notice(Moment::Rebuilt, id);
         }
+        Ok(())
     }
 
     fn compare_ledger(&mut self, id: NodeId) -> Verdict {

@@ -19,6 +19,8 @@ struct Image {
     stores: MemoryDisk,
     /// The fragments that are not as they were written.
     spoiled: BTreeSet<BlobId>,
+    /// Those that were deleted behind the node's back, and have not been written again.
+    stolen: BTreeSet<BlobId>,
 }
 
 /// A kind of harm that makes a node count as failed.
@@ -87,10 +89,11 @@ impl Disk {
     }
 
     fn apply(&mut self, request: DiskRequest) -> DiskResult {
-        let Image { stores, spoiled } = &mut self.image;
+        let Image { stores, spoiled, stolen } = &mut self.image;
         match &request {
             DiskRequest::PutFragment { blob, .. } => {
                 spoiled.remove(blob);
+                stolen.remove(blob);
                 self.deleted.retain(|(deleted, _)| deleted != blob);
             }
             DiskRequest::DeleteFragments(blobs) => {
@@ -171,6 +174,19 @@ impl Disk {
             }
         }
         self.note_damage();
+    }
+
+    pub fn delete_fragments(&mut self, dice: &mut Dice) {
+        let (Image { stores, spoiled, stolen }, share) = (&mut self.image, dice.pick(&[0.1, 1.0]));
+        for (blob, _) in stores.fragments.extract_if(.., |_, _| dice.chance(share)) {
+            spoiled.remove(&blob);
+            stolen.insert(blob);
+        }
+        self.note_damage();
+    }
+
+    pub fn was_robbed_of(&self, blob: BlobId) -> bool {
+        self.image.stolen.contains(&blob) && !self.image.stores.fragments.contains_key(&blob)
     }
 
     fn note_damage(&mut self) {

@@ -1,0 +1,74 @@
+//! Which of its own fragments a node cannot vouch for until it has read them back.
+//!
+//! Damage seldom comes alone, so any sign of it puts every fragment in doubt, as a start does.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::BlobId;
+
+/// How many fragments are read back at once. A restore may be waiting for the same disk.
+const AT_ONCE: usize = 2;
+
+#[derive(Default)]
+pub(super) struct Checks {
+    /// Fragments that this run never confirmed: an earlier one left them, or their write failed.
+    /// No descriptor that is still to commit counts on them, so they are in doubt only once claimed.
+    unconfirmed: BTreeSet<BlobId>,
+    doubted: BTreeSet<BlobId>,
+    /// Reads under way, and whether each began after the latest reason for doubt.
+    under_way: BTreeMap<BlobId, bool>,
+}
+
+impl Checks {
+    pub fn new(unconfirmed: BTreeSet<BlobId>) -> Self {
+        Self { unconfirmed, ..Self::default() }
+    }
+
+    pub fn doubted(&self) -> &BTreeSet<BlobId> {
+        &self.doubted
+    }
+
+    pub fn doubt(&mut self, blob: BlobId) {
+        self.doubted.insert(blob);
+        self.under_way.entry(blob).and_modify(|is_fresh| *is_fresh = false);
+    }
+
+    pub fn mistrust(&mut self, blob: BlobId) {
+        self.unconfirmed.insert(blob);
+    }
+
+    /// The ledger has come to refer to a blob.
+    pub fn claim(&mut self, blob: BlobId) {
+        if self.unconfirmed.remove(&blob) {
+            self.doubt(blob);
+        }
+    }
+
+    /// The fragment is gone, or about to be.
+    pub fn forget(&mut self, blob: BlobId) {
+        self.unconfirmed.remove(&blob);
+        self.doubted.remove(&blob);
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.under_way.is_empty()
+    }
+
+    /// The next fragment to read back, if there is room for another read.
+    pub fn next(&self, can_read: impl Fn(BlobId) -> bool) -> Option<BlobId> {
+        if self.under_way.len() >= AT_ONCE {
+            return None;
+        }
+        self.doubted.iter().copied().find(|&it| !self.under_way.contains_key(&it) && can_read(it))
+    }
+
+    pub fn begin(&mut self, blob: BlobId) {
+        self.under_way.insert(blob, true);
+    }
+
+    pub fn finish(&mut self, blob: BlobId) {
+        if self.under_way.remove(&blob) == Some(true) {
+            self.doubted.remove(&blob);
+        }
+    }
+}

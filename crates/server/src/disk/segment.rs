@@ -1,0 +1,149 @@
+//! One file of fragments, end to end.
+//!
+//! ```text
+//! | blob: 28 | version: 8 | len: 8 | checksum of those: 4 | the fragment, which the ledger checks |
+//! ```
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::Mutex;
+
+use super::stamp::Stamp;
+
+pub(super) const HEADER_BYTES: usize = 48;
+
+pub(super) struct Segment {
+    pub(super) path: PathBuf,
+    /// How this process left the file. It is locked for each write of our own.
+    left_as: Mutex<Stamp>,
+    is_altered: AtomicBool,
+}
+
+#[derive(Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct Header {
+    pub(super) blob: [u8; 28],
+    pub(super) version: u64,
+    pub(super) len: u64,
+}
+
+impl Segment {
+    pub(super) fn at(path: PathBuf) -> Arc<Segment> {
+        Arc::new(Segment { left_as: Mutex::new(Stamp::of(&path)), path, is_altered: false.into() })
+    }
+
+    /// Deletes the file if this was the last use of it. Merely dropping a segment, as at shutdown,
+    /// never does.
+    pub(super) fn release(segment: Arc<Segment>) {
+        if let Some(Segment { path, .. }) = Arc::into_inner(segment)
+            && let Err(error) = fs::remove_file(&path)
+            && error.kind() != io::ErrorKind::NotFound
+        {
+            tracing::warn!(path = %path.display(), %error, "cannot delete a segment");
+        }
+    }
+
+    /// Whether something else has changed the file since this was last asked.
+    pub(super) fn has_changed(&self) -> bool {
+        // A writer is at work, and asked just before it began.
+        let Some(mut left_as) = self.left_as.try_lock() else { return false };
+        let found = Stamp::of(&self.path);
+        let has_changed = std::mem::replace(&mut *left_as, found) != found;
+        self.is_altered.fetch_or(has_changed, Relaxed);
+        has_changed
+    }
+
+    /// Whether something else has ever changed it. Nothing more may then be appended.
+    pub(super) fn is_altered(&self) -> bool {
+        self.is_altered.load(Relaxed)
+    }
+
+    /// Makes a change of our own.
+    pub(super) fn change(&self, write: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+        let mut left_as = self.left_as.lock();
+        let result = write();
+        *left_as = left_as.after_own_write(Stamp::of(&self.path));
+        result
+    }
+
+    /// Each whole fragment's header, and where that begins. A damaged header costs only its own.
+    pub(super) fn headers(&self) -> io::Result<Vec<(u64, Header)>> {
+        let file = File::open(&self.path)?;
+        // A killed process may have left writes that only the page cache holds.
+        file.sync_data()?;
+        let (size, mut offset, mut headers) = (file.metadata()?.len(), 0, Vec::new());
+        while let Some((at, header)) = next_header(&file, offset, size)
+            && header.len <= size - at - HEADER_BYTES as u64
+        {
+            offset = at + HEADER_BYTES as u64 + header.len;
+            headers.push((at, header));
+        }
+        Ok(headers)
+    }
+
+    pub(super) fn read(&self, offset: u64, len: usize) -> io::Result<Vec<u8>> {
+        let mut bytes = vec![0; len];
+        File::open(&self.path)?.read_exact_at(&mut bytes, offset).map(|()| bytes)
+    }
+
+    /// Reads what the device holds, and leaves the page cache as it is, if the file system can.
+    #[cfg(target_os = "linux")]
+    pub(super) fn read_past_cache(&self, offset: u64, len: usize) -> io::Result<Vec<u8>> {
+        use std::os::unix::fs::OpenOptionsExt;
+        const BLOCK: usize = 4096;
+        let skip = offset as usize % BLOCK;
+        let span = (skip + len).next_multiple_of(BLOCK);
+        let mut bytes = vec![0; span + BLOCK];
+        let start = bytes.as_ptr().align_offset(BLOCK);
+        let file = File::options().read(true).custom_flags(libc::O_DIRECT).open(&self.path);
+        match file.and_then(|it| it.read_at(&mut bytes[start..][..span], offset - skip as u64)) {
+            Ok(count) if count >= skip + len => Ok(bytes[start + skip..][..len].to_vec()),
+            Err(error) if error.kind() != io::ErrorKind::InvalidInput => Err(error),
+            _ => self.read(offset, len),
+        }
+    }
+
+    #[cfg(not(target_os = "linux"))]
+    pub(super) fn read_past_cache(&self, offset: u64, len: usize) -> io::Result<Vec<u8>> {
+        self.read(offset, len)
+    }
+}
+
+/// The header at `offset`, or failing that the first after it.
+fn next_header(file: &File, offset: u64, size: u64) -> Option<(u64, Header)> {
+    let search = |len: u64| {
+        let mut bytes = vec![0; len.min(size - offset) as usize];
+        file.read_exact_at(&mut bytes, offset).ok()?;
+        let mut windows = (offset..).zip(bytes.windows(HEADER_BYTES));
+        windows.find_map(|(at, window)| Some((at, Header::decode(window, at)?)))
+    };
+    search(HEADER_BYTES as u64).or_else(|| search(size))
+}
+
+impl Header {
+    pub(super) fn encode(&self, offset: u64) -> io::Result<Vec<u8>> {
+        let mut bytes = borsh::to_vec(self)?;
+        bytes.extend(checksum(&bytes, offset));
+        Ok(bytes)
+    }
+
+    pub(super) fn decode(bytes: &[u8], offset: u64) -> Option<Header> {
+        let (fields, found) = bytes.split_last_chunk()?;
+        let header: Header = borsh::from_slice(fields).ok()?;
+        // The length rules out most places in a search, and is cheaper than the checksum.
+        let is_plausible = (1..u64::from(u32::MAX)).contains(&header.len);
+        (is_plausible && checksum(fields, offset) == *found).then_some(header)
+    }
+}
+
+/// It covers the header's place too, so that a search takes no lookalike in a payload for one.
+fn checksum(fields: &[u8], offset: u64) -> [u8; 4] {
+    let mut hasher = crc32fast::Hasher::new_with_initial(offset as u32);
+    hasher.update(fields);
+    hasher.finalize().to_le_bytes()
+}

@@ -1,0 +1,31 @@
+//! Tells, for the price of a `stat`, whether something else has changed one of our files.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+/// Differs once the file at a path has been deleted, replaced, cut short or written to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Stamp {
+    Absent,
+    File { inode: u64, len: u64, modified: (i64, i64) },
+}
+
+impl Stamp {
+    pub(super) fn of(path: &Path) -> Stamp {
+        fs::metadata(path).map_or(Stamp::Absent, |file| Stamp::File {
+            inode: file.ino(),
+            len: file.len(),
+            modified: (file.mtime(), file.mtime_nsec()),
+        })
+    }
+
+    /// What to expect from now on, having `found` this after writing. If the file was deleted or
+    /// replaced meanwhile, that is still to be noticed.
+    pub(super) fn after_own_write(self, found: Stamp) -> Stamp {
+        match (self, found) {
+            (Stamp::File { inode, .. }, Stamp::File { inode: now, .. }) if inode == now => found,
+            _ => self,
+        }
+    }
+}

@@ -1,0 +1,66 @@
+# Damage is found when it happens, and not when the data is needed
+
+A node that is wrong about being whole invites the one failure too many, so each write to the log has a durable echo, each file has a stamp, and the first bad fragment puts all the others in doubt.
+
+## A damaged tail looks like a torn one
+
+After a power cut, a log that ends in nonsense is normal, and `fjall` cuts the nonsense off. It does the same to synced records that
+have been damaged. We kept a tally of writes beside the log to tell the two apart, but did not sync it, so it was up to 30 s behind in
+just the case that it was for.
+
+`experiments/log-tail/power-cut.sh` shows it on a real ext4, by copying a mounted image. One node closes 20 epochs:
+
+| Bytes zeroed at the end of the log | With the tally | Now |
+|--:|---|---|
+| 40 | Starts, with 19 closed | Starts, with 20 |
+| 1,024 | Starts, with 15 closed | A lost disk: alone it stops, and with peers it rebuilds |
+
+A tally must be synced *after* the log, or it could be ahead of an honest torn tail. Syncing both at once, and allowing the tally to
+lead by one, leaves the last write in doubt after most power cuts. But if the second file holds the write itself, and not just its
+number, there is no doubt to resolve: torn or damaged, we write it again.
+
+`experiments/log-tail/main.rs` times the three, taking turns write by write. Two runs on one 32-core virtual machine that was very
+busy with other work (load average 56 to 71), so only the comparison means much. Times are p50 / p99 in ms.
+
+| | Alone | Alone again | Beside 60 MB/s of synced writes | The same again |
+|---|--:|--:|--:|--:|
+| A tally, not synced | 1.00 / 7.1 | 0.68 / 5.9 | 0.70 / 5.6 | 0.37 / 9.9 |
+| A tally, synced after the log | 2.06 / 11.0 | 1.27 / 9.5 | 1.37 / 8.8 | 0.66 / 16.8 |
+| **A copy, synced alongside** | 0.61 / 8.5 | 0.81 / 7.2 | 0.79 / 6.6 | 0.50 / 11.3 |
+
+The synced tally is a one-line fix, and doubles the wait. The copy, which we call the echo, adds about 0.1 ms at the median (we cannot
+explain the first run's figure) and a fifth at p99. It does double the log's syncs, which counts on a volume that rations them.
+
+Two details took thought. The echo's two files take turns by which has the latest write, and not by odd and even: otherwise two power
+cuts in a row could tear both, and make a sound disk look lost. And a write that only the echo has is put back with the next write,
+not at the start, or a node could not start on a full disk.
+
+## Fragments that are damaged while the node runs
+
+They were found by a scan of 2 MB/s, and at most ten fragments a second, that read through the page cache. With its segments deleted,
+cut short or overwritten, a real node went on reporting no missing fragments. After finding one bad fragment of ten, it rebuilt that
+one and reported none again.
+
+| Idea | Verdict |
+|---|---|
+| Scan at full speed all the time | Competes with every sync, to find what a `stat` can. |
+| `inotify` | Cannot tell our writes from another's, and can overflow. |
+| **Remember each file's inode, length and time** | One `stat` for each 32 MiB, twice a second on a thread of its own, and one before each append. `/metrics` waits for a round, so "whole" is never older than the question. |
+| Recheck only the file that changed | Whatever harmed one file may have harmed others in ways that leave no stamp. |
+| **Doubt everything at the first sign** | It is what a start does already. |
+| **Pace the scan by what is held** | A pass takes 5 minutes at most: 10 MB/s for 3 GB, one read at a time, at low priority and past the page cache. |
+
+The same stamps guard the log. A folder that was replaced under a running node used to leave it syncing happily to deleted files.
+
+## What else that turned up
+
+- **One bad header lost the rest of its segment at the next start,** though every fragment behind it read well until then, and it might
+  be the header of a fragment long deleted. The start now searches for the next header, and a check reads the header too.
+- **A fragment whose write had failed counted as held,** and so not as missing.
+- **A fragment that was confirmed, but whose descriptor had yet to commit,** must be doubted as well, and so must one whose check began
+  just before the damage.
+
+## What remains
+
+Rot that changes no stamp is unknown until it is read: within a pass for fragments, and at the next start for the log. So is a write by
+another program that lands during one of our own to the same file.
