@@ -71,6 +71,9 @@ Writing the tests showed three more holes:
   the one that it made, and the records of its confirmations against its memory, and stops if they differ.
 - **A node that outlived a lost majority** said nothing. The `raft` crate confirms any entry below its commit index without looking. It now stops.
 
+With the first of those in place, the ledger's fault test no longer caught the planted bug of a wiped node that votes, in any of its 300 seeds:
+the other nodes would not go along with it. That bug now switches off both defences, and so is the same bug as before.
+
 ## What it costs, and what it cannot do
 
 A restart on a bare majority takes 2 s longer, and up to 8 s if the best log's owner answers and then dies.

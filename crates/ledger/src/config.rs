@@ -48,7 +48,7 @@ pub enum PlantedBug {
     AckBeforeSync,
     /// A blob counts as stored once it can be decoded, with no fragments to spare.
     TooFewFragments,
-    /// A node with an empty or old disk votes at once.
+    /// A node with an empty or old disk votes at once, and no node minds a log that lacks a commit.
     WipedNodeVotes,
     /// Fragments are swept while their descriptor can still commit.
     CommitAfterSweep,

@@ -22,6 +22,7 @@ pub(crate) use self::raft_driver::Committed;
 use self::raft_driver::RaftDriver;
 use self::wire::Kind;
 pub(crate) use self::wire::RaftMessage;
+use crate::config::planted;
 use crate::ids::Position;
 use crate::log_store::{LogWriter, encode};
 use crate::node_set::NodeSet;
@@ -116,10 +117,14 @@ impl Consensus {
         self.driver.vouched_for()
     }
 
-    /// Whether to vote for a log that ends at `last`, or to stand with it. One that lacks a
-    /// committed entry could win only with the vote of a node that has forgotten that entry.
+    /// Such a log could win only with the vote of a node that has forgotten that entry.
+    fn lacks_a_commit(&self, last: Position) -> bool {
+        last < self.known_commit() && !planted!(self.config, WipedNodeVotes)
+    }
+
+    /// Whether to vote for a log that ends at `last`, or to stand with it.
     fn may_elect(&self, last: Position, rights: Rights) -> bool {
-        rights.votes_from.is_some_and(|least| last >= least.max(self.known_commit()))
+        rights.votes_from.is_some_and(|least| last >= least) && !self.lacks_a_commit(last)
     }
 
     /// Whether a leader has replaced entries that this node has applied. Raft would not notice.
@@ -228,7 +233,7 @@ impl Consensus {
                     if *trial { self.timer.make_way(now) } else { self.timer.arm(now) }
                 }
             }
-            Kind::Vote { granted: true, .. } if self.last() < self.known_commit() => return,
+            Kind::Vote { granted: true, .. } if self.lacks_a_commit(self.last()) => return,
             _ => {}
         }
         if rights.follows {
