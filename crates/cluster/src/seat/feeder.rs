@@ -23,9 +23,9 @@ const MAX_QUEUED_STEPS: usize = 256;
 const MAX_EPOCHS_IN_ENGINE: u64 = 8;
 const MAX_EARLY_BYTES: u64 = 16 << 20;
 
-/// A congested engine still gets the oldest epoch's batches, this far apart. Its backlog may be
+/// A congested engine still gets the oldest epoch's batches, at this rate. Its backlog may be
 /// records of later epochs, which only that epoch's completion can release.
-const TRICKLE_EVERY: Duration = Duration::from_millis(500);
+const TRICKLE_BYTES_PER_SECOND: f64 = 8e6;
 
 /// What the ledger says of a closed epoch.
 #[derive(Clone, Copy)]
@@ -56,7 +56,7 @@ pub(super) struct Feeder {
     cursor: (Epoch, usize),
     queue: VecDeque<Step>,
     queued_bytes: u64,
-    fed_at: Duration,
+    next_trickle: Duration,
     /// The bytes fed to each epoch beyond the oldest.
     early_bytes: BTreeMap<Epoch, u64>,
 }
@@ -71,7 +71,7 @@ impl Feeder {
             cursor: (first_epoch, 0),
             queue: VecDeque::new(),
             queued_bytes: 0,
-            fed_at: Duration::ZERO,
+            next_trickle: Duration::ZERO,
             early_bytes: BTreeMap::new(),
         }
     }
@@ -148,7 +148,7 @@ impl Feeder {
                     let must_wait = if batch.epoch > oldest {
                         congested || self.early_bytes.values().sum::<u64>() >= MAX_EARLY_BYTES
                     } else {
-                        congested && cx.now < self.fed_at + TRICKLE_EVERY
+                        congested && cx.now < self.next_trickle
                     };
                     if must_wait {
                         return None;
@@ -156,7 +156,8 @@ impl Feeder {
                     *self.early_bytes.entry(batch.epoch).or_default() += batch.len;
                     engine.feed(&batch.input, batch.epoch, payload.clone());
                     self.queued_bytes -= batch.len;
-                    self.fed_at = cx.now;
+                    let rest = batch.len as f64 / TRICKLE_BYTES_PER_SECOND;
+                    self.next_trickle = cx.now + Duration::from_secs_f64(rest);
                     self.queue.pop_front();
                 }
                 _ => return None,
