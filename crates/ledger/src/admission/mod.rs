@@ -10,15 +10,17 @@
 //! start that the disk does not, or of an entry that the node confirmed and the disk lacks. A disk
 //! that is empty, corrupt or shown to be old is never presumed sound.
 
+mod forming;
 mod identity;
 mod roll_call;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rand::Rng;
 use rand::rngs::StdRng;
 
+use self::forming::Forming;
 use self::identity::Founding;
 pub(crate) use self::identity::Identity;
 pub use self::identity::StartError;
@@ -43,12 +45,6 @@ const WAIT_FOR_BEST_LOG: u32 = 8;
 /// After how many a log write that has not finished means that the disk is stalled.
 const WAIT_FOR_DISK: u32 = 3;
 
-/// How many nodes one that belongs to no cluster calls at a time. Each answer names every folder.
-const MAX_BLANK_CALLS: usize = 8;
-
-/// A new cluster would sweep those fragments away.
-const NO_LOG_LEFT: &str = "no node has a usable log, but some hold the data of an earlier cluster; \
-                           restore the logs, or empty every folder to start afresh";
 const DISMISSED: &str =
     "this node has been removed from the cluster; delete its service, and then its folder";
 
@@ -68,12 +64,7 @@ pub(crate) struct Admission {
     silent_until: Mark,
     nonce: u64,
     charter: Charter,
-    /// The id that the cluster gets if this node founds it.
-    fresh_id: ClusterId,
-    /// The tokens of nodes that belong to no cluster.
-    blank: BTreeMap<NodeId, u64>,
-    /// Those of them whose folders hold fragments of some cluster.
-    bereft: BTreeSet<NodeId>,
+    forming: Forming,
     strangers: BTreeSet<NodeId>,
     /// Those that answered with a lost disk. Two such would call each other back for ever.
     abstainers: BTreeSet<NodeId>,
@@ -88,7 +79,6 @@ pub(crate) struct Admission {
     next_call: Duration,
     /// Those who have called lately, and when to call them back.
     to_call_back: Option<(Duration, BTreeSet<NodeId>)>,
-    blank_calls: usize,
     last_asked: Option<(NodeId, Duration)>,
     confirmed_by: Option<Mark>,
     incarnation: Option<Incarnation>,
@@ -114,9 +104,7 @@ impl Admission {
                 retained_epochs: config.retained_epochs,
                 max_remembered_batches: config.max_remembered_batches as u64,
             },
-            fresh_id: ClusterId(rng.r#gen()),
-            blank: BTreeMap::new(),
-            bereft: BTreeSet::new(),
+            forming: Forming::new(ClusterId(rng.r#gen())),
             strangers: BTreeSet::new(),
             abstainers: BTreeSet::new(),
             membership: Membership::of_founders(config.founders),
@@ -126,7 +114,6 @@ impl Admission {
             recorded: None,
             next_call: Duration::ZERO,
             to_call_back: None,
-            blank_calls: 0,
             last_asked: None,
             confirmed_by: None,
             incarnation: None,
@@ -212,7 +199,7 @@ impl Admission {
                 self.answer(from, nonce, cluster.is_none(), context);
                 // The caller has come up or moved on, so there may be more to hear from it. Only
                 // one side calls back at a time, or two blank nodes would never stop.
-                if cluster.is_some() || !self.blank.contains_key(&from) {
+                if cluster.is_some() || !self.forming.knows_to_be_blank(from) {
                     self.call_back(from, context.now);
                 }
             }
@@ -256,10 +243,7 @@ impl Admission {
         let is_configured_alike =
             answer.configuration == (self.config.founders, self.config.fingerprint);
         match (self.identity.cluster(), theirs) {
-            (None, None) if is_configured_alike => {
-                self.blank.insert(from, answer.token);
-                self.bereft.extend(answer.abstains.then_some(from));
-            }
+            (None, None) if is_configured_alike => self.forming.hear_blank(from, &answer),
             (None, Some(_)) if is_configured_alike => {
                 self.learn_membership(&answer.membership);
                 answer.founding.into_iter().for_each(|founding| self.join(founding, context));
@@ -322,7 +306,11 @@ impl Admission {
         context.out.cluster = self.identity.cluster();
         self.call_the_roll(context);
         if self.identity.founding.is_none() {
-            return self.found_if_all_are_blank(context);
+            return match self.forming.found_if_all_are_blank(&self.config, &self.identity) {
+                Some(Ok(founding)) => self.join(founding, context),
+                Some(Err(why)) => context.out.stop(why),
+                None => {}
+            };
         }
         if self.majority_since.is_none() && self.has_heard_a_quorum() {
             self.majority_since = Some(context.now);
@@ -364,33 +352,11 @@ impl Admission {
         let may_be_stale = self.majority_since.is_none() && self.membership.stage() == Stage::Joint;
         peers
             .retain(|&peer| peer != self.config.node && (may_be_stale || !self.has_answered(peer)));
-        // Only the founder must hear from all. Any one member can tell another node how to join.
-        if self.identity.founding.is_none()
-            && self.config.node != NodeId(0)
-            && peers.len() > MAX_BLANK_CALLS
-        {
-            let first = (self.config.node.index() + self.blank_calls) % peers.len();
-            self.blank_calls += MAX_BLANK_CALLS;
-            peers.rotate_left(first);
-            peers.truncate(MAX_BLANK_CALLS);
+        if self.identity.founding.is_none() {
+            self.forming.choose_whom_to_call(self.config.node, &mut peers);
         }
         for peer in peers {
             context.out.send(peer, RollCall::Call { nonce: self.nonce });
-        }
-    }
-
-    /// Only node 0 founds, so that there is one founding even if it takes several starts.
-    fn found_if_all_are_blank(&mut self, context: &mut Context) {
-        let Config { node, nodes, founders, .. } = self.config;
-        if node == NodeId(0)
-            && nodes == founders
-            && self.blank.keys().map(|it| it.0).eq(1..founders)
-        {
-            if self.identity.is_lost || !self.bereft.is_empty() {
-                return context.out.stop(NO_LOG_LEFT);
-            }
-            let folders = [self.identity.token].into_iter().chain(self.blank.values().copied());
-            self.join(Founding { cluster: self.fresh_id, folders: folders.collect() }, context);
         }
     }
 
