@@ -50,10 +50,11 @@ pub use ledger::Ledger;
 pub use membership::{MAX_NODES, Membership, Role, Stage};
 pub use message::Message;
 pub use placement::{fragments_needed, holders_required};
-pub use request::{Failure, NewBatch, NewChunk, NewGeneration, Reply, Standing};
+pub use request::{
+    Cut, Failure, MAX_EPOCHS_AHEAD, NewBatch, NewChunk, NewGeneration, Objection, Reply, Standing,
+};
 pub use state::{
-    After, Batch, Checkpoint, Cut, EpochRecord, Fact, GenerationRecord, MAX_EPOCHS_AHEAD,
-    Objection, Part, Resize, State,
+    After, Batch, Checkpoint, EpochRecord, Fact, GenerationRecord, Part, Resize, State,
 };
 pub use statistics::Statistics;
 pub use urgency::Urgency;

@@ -4,7 +4,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tidewater_progress::{Epoch, Generation, WorkerId};
 
-use crate::{Cut, MAX_EPOCHS_AHEAD, Member, Objection};
+use crate::{Member, NodeId};
+
+/// How far beyond the open epoch a batch may be pinned.
+pub const MAX_EPOCHS_AHEAD: u64 = 20;
 
 /// A batch on its way in.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -34,6 +37,17 @@ pub struct NewGeneration {
     pub members: Vec<Member>,
     /// Anything small that the members must agree on.
     pub plan: Bytes,
+}
+
+/// Names a checkpoint: one generation's state when one epoch completed.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
+pub struct Cut {
+    /// The generation that saves it.
+    pub generation: Generation,
+    /// The last epoch that it covers.
+    pub epoch: Epoch,
 }
 
 /// A piece of one worker's saved state.
@@ -148,4 +162,40 @@ impl Failure {
     pub fn is_refusal(&self) -> bool {
         !matches!(self, Self::TimedOut | Self::Forgotten)
     }
+}
+
+/// Why the cluster will not be resized.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Objection {
+    /// The id is out of range, has been used before, or is at another address.
+    #[error("the id {0} is or was another node's, or is too high; use the latest configuration")]
+    IdTaken(NodeId),
+    /// There has never been such a node.
+    #[error("there is no node {0} to remove")]
+    NoSuchNode(NodeId),
+    /// Too few of the nodes that would remain are there.
+    #[error(
+        "only {up} of the {of} nodes that would remain are up, which is not a majority, so they \
+         could not keep the data; start the others, or remove those that are down first"
+    )]
+    NoMajority {
+        /// How many are reachable, or about to be added.
+        up: u32,
+        /// How many would remain.
+        of: u32,
+    },
+    /// The nodes that formed the cluster would be so few of it that they could all lose their disks.
+    #[error(
+        "the cluster may have no more than {most} node(s) while it has every node that it was formed \
+         with: if those lost their disks and were cut off, they would form a second cluster; retire \
+         one of them in the same change, as with `add-node --replacing 0`, and the limit is gone for \
+         good; its machine can then be added again"
+    )]
+    OutgrowsFounders {
+        /// How many nodes it may have until a founder leaves.
+        most: u32,
+    },
+    /// An earlier change is past the point of no return.
+    #[error("another change of membership is finishing; ask again when it has")]
+    Busy,
 }

@@ -7,22 +7,11 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use tidewater_progress::{Epoch, Generation, WorkerId};
+use tidewater_progress::{Generation, WorkerId};
 
 use super::command::{ChunkHeader, Descriptor};
 use super::{Changes, Fact, State};
-use crate::{BlobId, Failure};
-
-/// Names a checkpoint: one generation's state when one epoch completed.
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
-)]
-pub struct Cut {
-    /// The generation that saves it.
-    pub generation: Generation,
-    /// The last epoch that it covers.
-    pub epoch: Epoch,
-}
+use crate::{BlobId, Cut, Failure};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 struct WorkerChunks {

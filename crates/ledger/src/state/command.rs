@@ -7,7 +7,6 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use crate::blobs::Coding;
 use crate::ids::Position;
-use crate::log_store::encode;
 use crate::node_set::NodeSet;
 use crate::{BlobId, Cut, Incarnation, Member, NewGeneration, NodeId, Part, Resize};
 
@@ -99,7 +98,8 @@ pub(crate) struct BatchId {
 
 impl BatchId {
     pub fn new(input: &str, producer: &str, sequence: u64) -> Self {
-        Self { producer: xxh3_128(&encode(&(input, producer))), sequence }
+        let name = borsh::to_vec(&(input, producer)).expect("a vector accepts every write");
+        Self { producer: xxh3_128(&name), sequence }
     }
 }
 

@@ -5,10 +5,7 @@ use tidewater_progress::{Epoch, Generation};
 
 use super::command::{BatchHeader, Descriptor};
 use super::{Changes, Fact, Outcome, State};
-use crate::{BlobId, Failure, Reply};
-
-/// How far beyond the open epoch a batch may be pinned.
-pub const MAX_EPOCHS_AHEAD: u64 = 20;
+use crate::{BlobId, Failure, MAX_EPOCHS_AHEAD, Reply};
 
 /// A committed batch, and where its payload is.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -5,8 +5,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tidewater_progress::Generation;
 
-use super::{Changes, Checkpoint, Cut, Fact, State};
-use crate::{Failure, Member, NewGeneration};
+use super::{Changes, Checkpoint, Fact, State};
+use crate::{Cut, Failure, Member, NewGeneration};
 
 /// One line of execution, as the ledger recorded it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

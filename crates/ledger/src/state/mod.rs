@@ -20,16 +20,16 @@ use tidewater_progress::Epoch;
 
 use self::batch_ids::BatchIds;
 use self::catalog::Catalog;
-pub use self::checkpoints::{Checkpoint, Cut};
+pub use self::checkpoints::Checkpoint;
 use self::closing::Votes;
 pub use self::closing::{After, Part};
 pub(crate) use self::command::{
     Action, BatchHeader, BatchId, Charter, ChunkHeader, Command, Descriptor,
 };
 use self::confirmations::Confirmations;
-pub use self::epochs::{Batch, EpochRecord, MAX_EPOCHS_AHEAD};
+pub use self::epochs::{Batch, EpochRecord};
 pub use self::generations::GenerationRecord;
-pub use self::resizing::{Objection, Resize};
+pub use self::resizing::Resize;
 use self::runs::Run;
 pub(crate) use self::runs::Start;
 use crate::blobs::Coding;
@@ -37,7 +37,7 @@ use crate::ids::Position;
 use crate::membership::{Membership, Stage};
 use crate::node_set::NodeSet;
 use crate::placement::is_readable_by;
-use crate::{BlobId, Failure, Incarnation, Member, NodeId, Reply};
+use crate::{BlobId, Cut, Failure, Incarnation, Member, NodeId, Reply};
 
 /// A change to the [`State`].
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -8,7 +8,7 @@ use super::{Changes, Descriptor, Fact, State};
 use crate::membership::{MAX_NODES, Stage};
 use crate::node_set::NodeSet;
 use crate::placement::is_readable_by;
-use crate::{BlobId, Failure, NodeId};
+use crate::{BlobId, Failure, NodeId, Objection};
 
 /// Nodes to add and to remove. Asking again is harmless, and asking for the opposite undoes a
 /// change that is still being prepared.
@@ -18,42 +18,6 @@ pub struct Resize {
     pub add: Vec<(NodeId, String)>,
     /// These may be dead.
     pub remove: Vec<NodeId>,
-}
-
-/// Why the cluster will not be resized.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Objection {
-    /// The id is out of range, has been used before, or is at another address.
-    #[error("the id {0} is or was another node's, or is too high; use the latest configuration")]
-    IdTaken(NodeId),
-    /// There has never been such a node.
-    #[error("there is no node {0} to remove")]
-    NoSuchNode(NodeId),
-    /// Too few of the nodes that would remain are there.
-    #[error(
-        "only {up} of the {of} nodes that would remain are up, which is not a majority, so they \
-         could not keep the data; start the others, or remove those that are down first"
-    )]
-    NoMajority {
-        /// How many are reachable, or about to be added.
-        up: u32,
-        /// How many would remain.
-        of: u32,
-    },
-    /// The nodes that formed the cluster would be so few of it that they could all lose their disks.
-    #[error(
-        "the cluster may have no more than {most} node(s) while it has every node that it was formed \
-         with: if those lost their disks and were cut off, they would form a second cluster; retire \
-         one of them in the same change, as with `add-node --replacing 0`, and the limit is gone for \
-         good; its machine can then be added again"
-    )]
-    OutgrowsFounders {
-        /// How many nodes it may have until a founder leaves.
-        most: u32,
-    },
-    /// An earlier change is past the point of no return.
-    #[error("another change of membership is finishing; ask again when it has")]
-    Busy,
 }
 
 impl State {
