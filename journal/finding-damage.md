@@ -60,6 +60,17 @@ The same stamps guard the log. A folder that was replaced under a running node u
 - **A fragment that was confirmed, but whose descriptor had yet to commit,** must be doubted as well, and so must one whose check began
   just before the damage.
 
+## Sound bytes in the wrong place
+
+Reading the code again, we asked what a checksum that holds really proves. Each of these has a test, and the first two returned wrong input without a word.
+
+- **A fragment's checksum did not say which shard it was.** Clone a machine, delete the log because the node refuses another's, and its fragments
+  all pass, and decode to nonsense. The checksum now covers the shard's number.
+- **A machine restored with its memory uses a blob's id a second time,** and kept the new payload for the old batch. The descriptor now has a
+  digest of the payload, made from hashes that we had already, and the checksum covers that too.
+- **The echo vouches only for the end of the log.** `fjall` can have two journals for a moment, and a cut in the older would lose writes from the middle.
+  We have not seen that happen. Each write now carries one checksum over everything that the log holds.
+
 ## What remains
 
 Rot that changes no stamp is unknown until it is read: within a pass for fragments, and at the next start for the log. So is a write by

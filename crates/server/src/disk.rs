@@ -6,6 +6,7 @@
 mod echo;
 mod folder;
 mod fragments;
+mod inventory;
 mod journal;
 mod log;
 mod log_store;

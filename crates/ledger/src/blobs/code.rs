@@ -1,7 +1,8 @@
 //! The erasure code: a payload becomes one fragment for each node, and any `needed` give it back.
 //!
-//! A fragment is a Reed-Solomon shard followed by a checksum that also covers the blob's id. When
-//! one fragment is enough, they are all the payload itself.
+//! A fragment is a Reed-Solomon shard followed by a checksum. That also covers the blob's id, a digest
+//! of its payload and the shard's number, so no sound fragment can pass for another. When one
+//! fragment is enough, they are all the payload itself.
 
 use std::collections::BTreeMap;
 
@@ -28,6 +29,8 @@ pub(crate) struct Coding {
     pub len: u64,
     pub needed: u32,
     pub nodes: u32,
+    /// Of the payload. A machine that is restored with its memory may use a blob's id twice.
+    pub digest: u64,
 }
 
 impl Coding {
@@ -74,11 +77,15 @@ impl Coding {
         parts.iter().for_each(|part| padded.extend_from_slice(part));
         assert_eq!(padded.len(), len, "the coding describes these parts");
         if self.needed == 1 {
-            let fragment = seal(blob, padded);
+            let fragment = self.seal(blob, 0, padded);
             return (fragment.slice(..len), vec![fragment; self.nodes as usize]);
         }
         padded.resize(padded_len, 0);
-        let mut fragments: Vec<_> = self.shards(&padded).map(|shard| seal(blob, shard)).collect();
+        let mut fragments: Vec<_> = self
+            .shards(&padded)
+            .enumerate()
+            .map(|(number, shard)| self.seal(blob, number, shard))
+            .collect();
         fragments.rotate_right(self.first_holder(blob) as usize);
         (Bytes::from(padded).slice(..len), fragments)
     }
@@ -110,7 +117,7 @@ impl Coding {
     ) -> Result<Bytes, Vec<NodeId>> {
         let (mut shards, mut corrupt) = (BTreeMap::new(), Vec::new());
         for (&node, fragment) in fragments {
-            match unseal(blob, fragment).filter(|shard| shard.len() == self.shard_len()) {
+            match self.unseal(blob, node, fragment) {
                 Some(shard) => drop(shards.insert(self.shard_of(blob, node), shard)),
                 None => corrupt.push(node),
             }
@@ -149,22 +156,28 @@ impl Coding {
         }
         padded
     }
+
+    fn checksum(self, blob: BlobId, number: usize, shard: &[u8]) -> [u8; CHECKSUM_BYTES] {
+        let number = if self.needed == 1 { 0 } else { number as u64 };
+        xxh3_64_with_seed(shard, (seed(blob) ^ self.digest).wrapping_add(number)).to_le_bytes()
+    }
+
+    fn seal(self, blob: BlobId, number: usize, mut shard: Vec<u8>) -> Bytes {
+        shard.extend(self.checksum(blob, number, &shard));
+        shard.into()
+    }
+
+    /// The shard inside a fragment, if it is the one that `node` should have.
+    pub(super) fn unseal(self, blob: BlobId, node: NodeId, fragment: &Bytes) -> Option<Bytes> {
+        let (shard, checksum) = fragment.split_last_chunk()?;
+        let is_sound = shard.len() == self.shard_len()
+            && self.checksum(blob, self.shard_of(blob, node), shard) == *checksum;
+        is_sound.then(|| fragment.slice(..shard.len()))
+    }
 }
 
 fn seed(blob: BlobId) -> u64 {
     xxh3_64(&blob.to_bytes())
-}
-
-fn seal(blob: BlobId, mut shard: Vec<u8>) -> Bytes {
-    shard.extend(xxh3_64_with_seed(&shard, seed(blob)).to_le_bytes());
-    shard.into()
-}
-
-/// The shard inside a fragment, if its checksum holds.
-pub(super) fn unseal(blob: BlobId, fragment: &Bytes) -> Option<Bytes> {
-    let (shard, checksum) = fragment.split_last_chunk::<CHECKSUM_BYTES>()?;
-    let is_sound = xxh3_64_with_seed(shard, seed(blob)) == u64::from_le_bytes(*checksum);
-    is_sound.then(|| fragment.slice(..shard.len()))
 }
 
 #[cfg(test)]
@@ -188,7 +201,7 @@ mod tests {
                 rng.fill_bytes(&mut payload);
                 let parts = [&payload[..len / 3], &payload[len / 3..]].map(Bytes::copy_from_slice);
                 let blob = BlobId { serial: rng.next_u64(), ..BlobId::default() };
-                let coding = Coding { len: len as u64, needed, nodes };
+                let coding = Coding { len: len as u64, needed, nodes, digest: 1 };
                 let (joined, fragments) = coding.encode(blob, &parts);
                 assert!(joined == payload);
                 for _ in 0..4 {
@@ -202,7 +215,7 @@ mod tests {
 
     #[test]
     fn a_flipped_bit_or_another_blobs_fragment_is_named_and_never_decoded() {
-        let coding = Coding { len: 300, needed: 3, nodes: 8 };
+        let coding = Coding { len: 300, needed: 3, nodes: 8, digest: 1 };
         let [blob, other] = [1, 2].map(|serial| BlobId { serial, ..BlobId::default() });
         let payload = [Bytes::from(vec![7; 300])];
         let mut fragments = coding.encode(blob, &payload).1;

@@ -301,7 +301,7 @@ impl Shelf {
     ) {
         match (found, context.state.coding(blob)) {
             (Some(fragment), Some(coding)) if is_check => {
-                let work = Work::Verify { fragment };
+                let work = Work::Verify { fragment, node: self.node };
                 context.out.run(Task { blob, coding, urgency: Urgency::Bulk, work });
             }
             _ if is_check => self.was_checked(blob, false, context.state),

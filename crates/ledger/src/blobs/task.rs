@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::code::{Coding, unseal};
+use super::code::Coding;
+use crate::log_store::encode;
 use crate::{BlobId, NodeId, Urgency};
 
 /// Coding or checking to be run on any thread.
@@ -22,7 +23,7 @@ pub(super) enum Work {
     Encode { parts: Vec<Bytes> },
     Decode { fragments: BTreeMap<NodeId, Bytes> },
     Rebuild { payload: Bytes, node: NodeId },
-    Verify { fragment: Bytes },
+    Verify { fragment: Bytes, node: NodeId },
 }
 
 /// What a [`Task`] came to.
@@ -47,6 +48,8 @@ pub(super) enum Product {
 pub(super) struct Encoded {
     pub payload: Bytes,
     pub part_hashes: Vec<u64>,
+    /// For the blob's coding.
+    pub digest: u64,
     /// By node.
     pub fragments: Vec<Bytes>,
 }
@@ -57,16 +60,17 @@ impl Task {
         let Self { blob, coding, work, .. } = self;
         let product = match work {
             Work::Encode { parts } => {
-                let (payload, fragments) = coding.encode(blob, &parts);
                 let part_hashes = parts.iter().map(|part| xxh3_64(part)).collect();
-                Product::Encoded(Encoded { payload, part_hashes, fragments })
+                let digest = xxh3_64(&encode(&part_hashes));
+                let (payload, fragments) = Coding { digest, ..coding }.encode(blob, &parts);
+                Product::Encoded(Encoded { payload, part_hashes, digest, fragments })
             }
             Work::Decode { fragments } => Product::Decoded(coding.decode(blob, &fragments)),
             Work::Rebuild { payload, node } => {
                 Product::Rebuilt(coding.encode(blob, &[payload]).1.swap_remove(node.index()))
             }
-            Work::Verify { fragment } => {
-                Product::Verified { is_sound: unseal(blob, &fragment).is_some() }
+            Work::Verify { fragment, node } => {
+                Product::Verified { is_sound: coding.unseal(blob, node, &fragment).is_some() }
             }
         };
         TaskDone { blob, product }

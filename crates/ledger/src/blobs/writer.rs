@@ -166,8 +166,9 @@ impl Writer {
         let blob = BlobId { node: context.config.node, incarnation, serial: self.serial, expires };
         let parts = content.parts();
         let len = parts.iter().map(|part| part.len() as u64).sum();
-        let coding =
-            Coding { len, needed: placement.needed, nodes: context.state.membership().ids() };
+        let (needed, nodes) = (placement.needed, context.state.membership().ids());
+        // The digest comes back with the fragments.
+        let coding = Coding { len, needed, nodes, digest: 0 };
         let work = Work::Encode { parts };
         context.out.run(Task { blob, coding, urgency: content.urgency(), work });
         self.writes.insert(blob, Write { content, coding, placement, deadline, attempt: None });
@@ -177,6 +178,7 @@ impl Writer {
         let urgent = self.writes.values().filter(|it| it.content.urgency() == Urgency::Urgent);
         let traffic = (&self.usable(context), urgent.map(|write| write.coding.len).sum());
         if let Some(write) = self.writes.get_mut(&blob) {
+            write.coding.digest = encoded.digest;
             let what = (blob, write.coding, write.content.urgency());
             write.attempt = Some(Attempt::begin(what, encoded, traffic, context));
         }

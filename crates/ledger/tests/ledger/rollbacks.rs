@@ -115,3 +115,18 @@ fn a_machine_restored_with_its_memory_never_takes_an_old_answer_for_a_new_reques
     world.settle();
     assert_eq!(world.close(victim, 1), Ok(Reply::Done));
 }
+
+#[test]
+fn a_machine_restored_with_its_memory_never_serves_a_new_payload_for_an_old_batch() {
+    let (mut world, mut snapshot) = (World::new(3), World::new(3));
+    let [_, victim, _] = roles(&world);
+    assert_eq!(world.submit(victim, batch(1, None)), acknowledged(0));
+    world.run_for(millis(300));
+
+    // It gives this batch, of the same length, the blob id that it gave the first.
+    world.restore_machine(victim, snapshot.machines.swap_remove(victim));
+    world.ask(victim, |ledger, now| ledger.submit(batch(201, None), now));
+    world.run_for(seconds(5));
+    world.start(victim);
+    assert_eq!(world.read_everything(victim), [(1, 0)].into());
+}

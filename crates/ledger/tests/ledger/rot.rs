@@ -81,3 +81,18 @@ fn suspect_disk(world: &mut World) {
     world.machines[1].ledger.as_mut().unwrap().suspect_disk();
     world.ask(1, Ledger::catch_up);
 }
+
+/// As when a machine is cloned, and its log deleted because the node refused to start on it.
+#[test]
+fn another_nodes_fragments_are_never_taken_for_this_ones() {
+    let mut world = World::new(5);
+    (0..20).for_each(|it| assert_eq!(world.submit(0, batch(100 + it, None)), acknowledged(0)));
+    world.run_for(seconds(1));
+    let sound = world.machines[1].disk.fragments.clone();
+    let fragments = world.machines[2].disk.fragments.clone();
+    world.replace_disk(1, MemoryDisk { fragments, ..MemoryDisk::default() });
+    world.start(1);
+    assert_eq!(world.read_everything(1).len(), 20);
+    world.run_until("the node to be whole", |world| missing(world) == 0);
+    assert!(world.machines[1].disk.fragments == sound);
+}

@@ -22,6 +22,8 @@ use super::stamp::Stamp;
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct Write {
     pub(super) number: u64,
+    /// Of all that the log holds after it.
+    pub(super) checksum: u32,
     pub(super) changes: Vec<(u64, Option<Bytes>)>,
 }
 

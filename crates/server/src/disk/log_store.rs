@@ -12,11 +12,12 @@ use parking_lot::Mutex;
 use tidewater_ledger::LogKey;
 
 use super::echo::{Echo, Write};
+use super::inventory::Inventory;
 use super::journal::Journal;
 use crate::crew::Crew;
 use crate::priority::Priority;
 
-/// Holds the number of writes so far, for comparing with the [`Echo`]. The ledger never sees it.
+/// Holds the latest write's number and checksum. The ledger never sees it.
 const WRITES: u64 = u64::MAX;
 
 pub(super) struct LogStore {
@@ -25,6 +26,7 @@ pub(super) struct LogStore {
     writes: u64,
     /// A write that only the echo has. It is put back with the next, since the disk may be full now.
     dropped: Option<Write>,
+    inventory: Inventory,
     journal: Journal,
     echo: Arc<Mutex<Echo>>,
     /// Syncs the echo while this thread syncs the journal, so that a commit waits for just one.
@@ -41,8 +43,8 @@ impl LogStore {
         let entries = database.keyspace("log", options)?;
         // A killed process may have left writes that only the page cache holds.
         database.persist(PersistMode::SyncAll)?;
-        let writes =
-            entries.get(WRITES.to_be_bytes())?.map_or(Ok(0), |it| borsh::from_slice(&it))?;
+        let last = entries.get(WRITES.to_be_bytes())?;
+        let (writes, checksum) = last.map_or(Ok((0, 0)), |it| borsh::from_slice(&it))?;
         let (mut echo, latest) = Echo::open(path)?;
         match latest {
             None if writes == 0 => echo.repeat(&Write::default())?,
@@ -52,16 +54,21 @@ impl LogStore {
             }
             Some(_) => {}
         }
-        let store = LogStore {
+        let mut store = LogStore {
             database,
             entries,
             writes,
             dropped: latest.filter(|write| write.number > writes),
+            inventory: Inventory::default(),
             journal: Journal::newest_in(path),
             echo: Arc::new(Mutex::new(echo)),
             echoer: Crew::spawn("disk-echo", 1, Priority::Prompt),
         };
         let contents = store.contents()?;
+        contents.iter().for_each(|(key, value)| store.inventory.note(key.0, Some(value)));
+        if store.inventory.checksum() != store.dropped.as_ref().map_or(checksum, |it| it.checksum) {
+            return Err(invalid("it does not hold what was written to it".into()).into());
+        }
         Ok((store, contents))
     }
 
@@ -95,8 +102,10 @@ impl LogStore {
             return Err(invalid("something else has changed or replaced its files".into()).into());
         }
         self.dropped.take().map_or(Ok(()), |write| self.commit(&write))?;
+        changes.iter().for_each(|(key, value)| self.inventory.note(key.0, value.as_deref()));
         let changes = changes.into_iter().map(|(LogKey(key), value)| (key, value)).collect();
-        let write = Arc::new(Write { number: self.writes + 1, changes });
+        let (number, checksum) = (self.writes + 1, self.inventory.checksum());
+        let write = Arc::new(Write { number, checksum, changes });
         let ((report, echoed), echo, copy) = (mpsc::channel(), self.echo.clone(), write.clone());
         self.echoer.add(move || drop(report.send(echo.lock().repeat(&copy))));
         let committed = self.commit(&write);
@@ -112,7 +121,11 @@ impl LogStore {
                 None => batch.remove(&self.entries, key.to_be_bytes()),
             }
         }
-        batch.insert(&self.entries, WRITES.to_be_bytes(), write.number.to_le_bytes());
+        batch.insert(
+            &self.entries,
+            WRITES.to_be_bytes(),
+            borsh::to_vec(&(write.number, write.checksum))?,
+        );
         batch.commit()?;
         self.writes = write.number;
         self.journal.note_own_write();

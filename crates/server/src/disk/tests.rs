@@ -168,7 +168,7 @@ fn a_folder_that_is_in_use_or_is_anothers_is_refused() {
     let future = "format 99\n";
     let sealed = format!("{future}checksum {:08x}\n", crc32fast::hash(future.as_bytes()));
     fs::write(dir.path().join("owner"), sealed).unwrap();
-    assert!(refusal(owner()).contains("format 99, not format 3; run the build that wrote it"));
+    assert!(refusal(owner()).contains("format 99, not format 4; run the build that wrote it"));
 }
 
 #[test]
@@ -307,4 +307,14 @@ fn a_patrol_reports_each_change_by_others_once_and_writes_go_elsewhere() {
     assert_eq!((patrol(), patrol()), (true, false));
     drop(real);
     assert_eq!(open(&dir).stored.fragments, [blob(3)]);
+}
+
+#[test]
+fn a_log_that_lacks_a_write_from_its_middle_is_a_lost_disk() {
+    let dir = TempDir::new().unwrap();
+    four_writes(&dir);
+    let database = fjall::Database::builder(dir.path().join("tidewater-log")).open().unwrap();
+    database.keyspace("log", Default::default).unwrap().remove(1u64.to_be_bytes()).unwrap();
+    drop(database);
+    assert!(open(&dir).stored.log.is_empty());
 }
