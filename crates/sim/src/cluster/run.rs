@@ -53,18 +53,24 @@ pub fn run(scenario: Scenario) -> Report {
     Report { violation, fingerprint: (world.agenda.count(), digest), coverage: world.coverage }
 }
 
-/// Counts every packet of 20 epochs without faults, and checks their outputs too.
+/// Counts every packet while a cluster forms, and then in 20 epochs without faults. Checks their
+/// outputs too.
 pub fn measure_traffic(scenario: Scenario) -> Result<Traffic, Violation> {
     let mut world = World::new(scenario);
+    world.meter = Some(Meter::new(world.scenario.machines()));
     world.form()?;
     world.rouse_clients();
     let first = world.history.unannounced().0 + 3;
     world.wait("the first epochs", |world| world.history.unannounced().0 >= first)?;
-    world.meter = Some(Meter::new(world.scenario.machines()));
+    let start = world.meter.replace(Meter::new(world.scenario.machines()));
+    let trimmed = world.audit.first_epoch();
     let end = world.history.unannounced().0 + MEASURED_EPOCHS;
     world.wait("the measured epochs", |world| world.history.unannounced().0 >= end)?;
     check_outputs(&world.history, world.scenario.load.cells)?;
-    Ok(world.meter.expect("it was set above").per_epoch(MEASURED_EPOCHS))
+    let has_saved = world.audit.first_epoch() > trimmed;
+    Promise::Completion.require(has_saved, || "no checkpoint was measured".to_owned())?;
+    let (start, meter) = start.zip(world.meter).expect("both were set above");
+    Ok(meter.per_epoch(MEASURED_EPOCHS, &start))
 }
 
 impl World {

@@ -139,12 +139,13 @@ impl Scenario {
         scenario
     }
 
-    /// A run without faults or checkpoints, in which every epoch keeps every worker
-    /// busy for 40 iterations.
+    /// A run without faults, in which every epoch keeps every worker busy for 40 iterations. One
+    /// checkpoint falls among the measured epochs.
     pub fn calm(machines: u32, workers: u32) -> Scenario {
         let mut config = Config::new(NodeId(0), machines, workers);
         config.ledger.epoch_every = Some(seconds(1));
         config.checkpoints.replay_budget = seconds(3600);
+        config.checkpoints.every_epochs = 15;
         let rows = workers.div_ceil(16);
         let load = Load {
             producers: 4,

@@ -16,7 +16,7 @@ pub struct Traffic {
     pub progress_bytes: f64,
     /// Packets of records.
     pub data_messages: f64,
-    /// Everything else: Raft, fragments, reports and look-ups.
+    /// Everything else: Raft, fragments of batches and checkpoints, reports and look-ups.
     pub control_messages: f64,
     /// Their bytes.
     pub control_bytes: f64,
@@ -26,6 +26,10 @@ pub struct Traffic {
     pub median_connections: usize,
     /// The median machine's control messages.
     pub median_control_messages: f64,
+    /// Control messages in all, from the machines' start until the measured epochs.
+    pub control_messages_to_start: u64,
+    /// The machines that it talked to in that time.
+    pub connections_to_start: usize,
 }
 
 #[derive(Clone, Default)]
@@ -58,12 +62,15 @@ impl Meter {
         }
     }
 
-    pub fn per_epoch(&self, epochs: u64) -> Traffic {
-        let ranked = |measure: fn(&Tally) -> u64, percent: usize| {
-            let mut values: Vec<u64> = self.0.iter().map(measure).collect();
-            values.sort_unstable();
-            values[(values.len() - 1) * percent / 100]
-        };
+    fn ranked(&self, measure: fn(&Tally) -> u64, percent: usize) -> u64 {
+        let mut values: Vec<u64> = self.0.iter().map(measure).collect();
+        values.sort_unstable();
+        values[(values.len() - 1) * percent / 100]
+    }
+
+    /// `start` has counted what came before these epochs.
+    pub fn per_epoch(&self, epochs: u64, start: &Meter) -> Traffic {
+        let ranked = |measure, percent| self.ranked(measure, percent);
         let most = |measure| ranked(measure, 100) as f64 / epochs as f64;
         Traffic {
             progress_messages: most(|tally| tally.progress.0),
@@ -74,6 +81,8 @@ impl Meter {
             connections: ranked(|tally| tally.peers.len() as u64, 100) as usize,
             median_connections: ranked(|tally| tally.peers.len() as u64, 50) as usize,
             median_control_messages: ranked(|tally| tally.control.0, 50) as f64 / epochs as f64,
+            control_messages_to_start: start.ranked(|tally| tally.control.0, 100),
+            connections_to_start: start.ranked(|tally| tally.peers.len() as u64, 100) as usize,
         }
     }
 }
@@ -87,6 +96,8 @@ impl Traffic {
             ("connections", json!(self.connections)),
             ("median_connections", json!(self.median_connections)),
             ("median_control_messages_per_epoch", json!(self.median_control_messages)),
+            ("control_messages_to_start", json!(self.control_messages_to_start)),
+            ("connections_to_start", json!(self.connections_to_start)),
         ];
         summary.extend(figures.map(|(name, value)| (name.to_owned(), value)));
     }
