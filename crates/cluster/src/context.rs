@@ -8,7 +8,7 @@ use tidewater_progress::{Epoch, Generation};
 
 use crate::message::Body;
 use crate::task::Work;
-use crate::{Config, Effect, Failure, Message, Reply, Task};
+use crate::{Config, Effect, Failure, Reply, Task};
 
 /// Who is waiting for the answer to a request made of the ledger.
 #[derive(Clone, Copy, Debug)]
@@ -104,7 +104,7 @@ impl Context {
             self.loopback.push_back(body);
         } else {
             let urgency = body.urgency();
-            self.effects.push(Effect::Send { to, message: Message(body), urgency });
+            self.effects.push(Effect::Send { to, message: body.into(), urgency });
         }
     }
 

@@ -35,6 +35,7 @@ mod lull;
 mod message;
 mod neighbourhood;
 mod node;
+mod overlay;
 mod pace;
 mod plan;
 mod probe;

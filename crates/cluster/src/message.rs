@@ -9,6 +9,7 @@ use tidewater_progress::{Epoch, Generation};
 
 use crate::Announcement;
 use crate::lookup::{Answer, Question};
+use crate::overlay::Bundle;
 use crate::report::{Bulletin, Report};
 
 /// An answer of this size or more yields to the dataflow.
@@ -16,7 +17,13 @@ const BULK_BYTES: usize = 256 << 10;
 
 /// A message from one node to another.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct Message(pub(crate) Body);
+pub struct Message(pub(crate) Wire);
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Wire {
+    Direct(Body),
+    Bundle(Bundle),
+}
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Body {
@@ -49,12 +56,26 @@ pub(crate) enum Body {
 impl Message {
     /// About how many bytes it takes, without encoding it.
     pub fn size(&self) -> usize {
-        self.0.size()
+        match &self.0 {
+            Wire::Direct(body) => body.size(),
+            Wire::Bundle(bundle) => bundle.size(),
+        }
+    }
+}
+
+impl From<Body> for Message {
+    fn from(body: Body) -> Message {
+        Message(Wire::Direct(body))
     }
 }
 
 impl Body {
-    fn size(&self) -> usize {
+    /// Whether it would be pointless to relay it.
+    pub(crate) fn tests_a_link(&self) -> bool {
+        matches!(self, Body::Ping { .. } | Body::Pong { .. })
+    }
+
+    pub(crate) fn size(&self) -> usize {
         match self {
             Body::Ledger(message) => message.size(),
             Body::Ping { .. } | Body::Pong { .. } | Body::ReportDirectly | Body::Wanted(_) => 10,

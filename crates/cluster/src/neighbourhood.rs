@@ -1,61 +1,44 @@
 //! Which nodes this one talks to as a matter of routine: in a large cluster, about 2√N of them.
 //!
-//! Nodes are laid out in order on a square grid, the same shape that the dataflow relays over, and
-//! a node's neighbours are its row and its column. In a small cluster everyone is a neighbour.
+//! They are its row and its column of the [`Grid`]. In a small cluster everyone is a neighbour.
 
-use tidewater_ledger::NodeId;
+use tidewater_ledger::{Grid, NodeId};
 
 use crate::context::Context;
 
 /// Up to this size, a relay would save too few packets to be worth its hop.
 const MAX_SMALL_CLUSTER: usize = 32;
 
-pub(crate) struct Neighbourhood {
-    nodes: Vec<NodeId>,
-    columns: usize,
+pub(crate) struct Neighbourhood<'a> {
+    grid: &'a Grid,
     us: NodeId,
 }
 
-impl Neighbourhood {
-    pub fn of(cx: &Context) -> Neighbourhood {
-        Neighbourhood::new(cx.state().membership().nodes().collect(), cx.node())
-    }
-
-    fn new(nodes: Vec<NodeId>, us: NodeId) -> Neighbourhood {
-        let count = nodes.len().max(1);
-        let columns = if count <= MAX_SMALL_CLUSTER { count } else { (count - 1).isqrt() + 1 };
-        Neighbourhood { nodes, columns, us }
+impl Neighbourhood<'_> {
+    pub fn of(cx: &Context) -> Neighbourhood<'_> {
+        Neighbourhood { grid: cx.ledger.grid(), us: cx.node() }
     }
 
     pub fn has_relays(&self) -> bool {
-        self.columns < self.nodes.len()
+        self.grid.nodes().len() > MAX_SMALL_CLUSTER
     }
 
-    /// Our row and our column, without ourselves.
+    /// They do not include ourselves.
     pub fn neighbours(&self) -> Vec<NodeId> {
-        let column = self.nodes.iter().skip(self.column_of(self.us)).step_by(self.columns);
-        self.row().iter().chain(column).copied().filter(|&node| node != self.us).collect()
+        if self.has_relays() {
+            self.grid.neighbours_of(self.us).collect()
+        } else {
+            self.grid.nodes().iter().copied().filter(|&node| node != self.us).collect()
+        }
     }
 
     /// The node in our row that is to carry messages to `leader`: the one in the leader's column,
     /// or else the next that the leader can reach. `reachable` is sorted.
     pub fn relay_to(&self, leader: NodeId, reachable: &[NodeId]) -> NodeId {
-        let row = self.row();
-        let mut candidates = row.iter().cycle().skip(self.column_of(leader)).take(row.len());
+        let (row, (_, column)) = (self.grid.row_of(self.us), self.grid.place_of(leader));
+        let mut candidates = row.iter().cycle().skip(column).take(row.len());
         let relay = candidates.find(|node| reachable.binary_search(node).is_ok());
         relay.copied().filter(|_| self.has_relays()).unwrap_or(leader)
-    }
-
-    fn place_of(&self, node: NodeId) -> usize {
-        self.nodes.partition_point(|&other| other < node)
-    }
-
-    fn column_of(&self, node: NodeId) -> usize {
-        self.place_of(node) % self.columns
-    }
-
-    fn row(&self) -> &[NodeId] {
-        self.nodes.chunks(self.columns).nth(self.place_of(self.us) / self.columns).unwrap_or(&[])
     }
 }
 
@@ -68,11 +51,12 @@ mod tests {
     #[test]
     fn the_leader_hears_from_one_live_relay_a_row_whichever_nodes_are_down() {
         let nodes: Vec<NodeId> = (0..1000).map(NodeId).collect();
+        let grid = Grid::new(nodes.iter().copied(), 0);
         for every in [1, 2, 3, 7] {
             let up: Vec<NodeId> = nodes.iter().copied().step_by(every).collect();
             let (leader, mut relays) = (up[up.len() / 3], BTreeSet::new());
             for &node in &up {
-                let neighbourhood = Neighbourhood::new(nodes.clone(), node);
+                let neighbourhood = Neighbourhood { grid: &grid, us: node };
                 let (relay, near) =
                     (neighbourhood.relay_to(leader, &up), neighbourhood.neighbours());
                 assert!(near.len() <= 62 && (relay == node || near.contains(&relay)));

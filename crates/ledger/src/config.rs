@@ -35,6 +35,8 @@ pub struct Config {
     pub snapshot_every: u64,
     /// The fewest nodes to which one message is worth sending through relays.
     pub relay_from: u32,
+    /// The most nodes that may all talk to each other. More keep to their [`Grid`](crate::Grid).
+    pub mesh_up_to: u32,
     /// A bug for the simulator to find.
     #[cfg(feature = "planted-bugs")]
     pub planted: Option<PlantedBug>,
@@ -67,6 +69,9 @@ macro_rules! planted {
 pub(crate) use planted;
 
 impl Config {
+    /// Up to this size a relay's extra hop and doubled bytes cost more than connections do.
+    pub const MESH_UP_TO: u32 = 128;
+
     /// The defaults for one node of a cluster of `nodes`.
     pub fn new(node: NodeId, nodes: u32) -> Self {
         Self {
@@ -83,6 +88,7 @@ impl Config {
             max_pending_bytes: 256 << 20,
             snapshot_every: 4096,
             relay_from: 48,
+            mesh_up_to: Self::MESH_UP_TO,
             #[cfg(feature = "planted-bugs")]
             planted: None,
         }

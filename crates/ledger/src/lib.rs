@@ -14,8 +14,9 @@
 //! [`Effect`]s come out, so a simulator can run the very code that ships.
 //!
 //! Read `state` first for what is agreed, then `consensus` for how, `blobs` for the payloads, and
-//! `admission` for how a starting node finds out whether its disk can be trusted. `membership` and
-//! `relay` matter only to clusters that change or are large. `docs/durability.md` is the overview.
+//! `admission` for how a starting node finds out whether its disk can be trusted. `membership`,
+//! `grid` and `relay` matter only to clusters that change or are large. `docs/durability.md` is the
+//! overview.
 
 mod admission;
 mod blobs;
@@ -23,6 +24,7 @@ mod config;
 mod consensus;
 mod disk;
 mod effect;
+mod grid;
 mod ids;
 mod ledger;
 mod log_store;
@@ -45,6 +47,7 @@ pub use config::Config;
 pub use config::PlantedBug;
 pub use disk::{DiskError, DiskId, DiskRequest, DiskResult, LogKey, MemoryDisk, Stored};
 pub use effect::Effect;
+pub use grid::Grid;
 pub use ids::{BlobId, ClusterId, Incarnation, Member, NodeId, Ticket};
 pub use ledger::Ledger;
 pub use membership::{MAX_NODES, Membership, Role, Stage};

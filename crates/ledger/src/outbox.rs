@@ -5,8 +5,8 @@ use std::collections::VecDeque;
 use crate::message::Body;
 use crate::relay::Relays;
 use crate::{
-    ClusterId, Config, DiskId, DiskRequest, Effect, Failure, Message, NodeId, Reply, Task, Ticket,
-    Urgency,
+    ClusterId, Config, DiskId, DiskRequest, Effect, Failure, Grid, Membership, Message, NodeId,
+    Reply, Task, Ticket, Urgency,
 };
 
 /// Gathers effects until the next poll.
@@ -18,14 +18,16 @@ pub(crate) struct Outbox {
     /// Messages to this node, so that its own disk is a holder like any other.
     pub loopback: VecDeque<Body>,
     pub relays: Relays,
+    pub grid: Grid,
     disk_requests: u64,
 }
 
 impl Outbox {
-    pub fn new(config: &Config) -> Self {
+    pub fn new(config: &Config, membership: &Membership) -> Self {
+        let grid = Grid::new(membership.nodes(), config.mesh_up_to);
         let (node, relays) = (config.node, Relays::new(config.relay_from));
         let (effects, loopback) = Default::default();
-        Self { node, cluster: None, effects, loopback, relays, disk_requests: 0 }
+        Self { node, cluster: None, effects, loopback, relays, grid, disk_requests: 0 }
     }
 
     pub fn send(&mut self, to: NodeId, body: impl Into<Body>) {

@@ -5,11 +5,13 @@
 //!  origin ◀─Gathered─ the same relay ◀───────────Reply─── each of them
 //! ```
 //!
-//! Relays carry only first attempts. Whatever is resent goes directly and is answered directly, so
-//! a dead or cut-off relay costs time and nothing else.
+//! Relays carry only first attempts. Whatever is resent is addressed to the node itself and is
+//! answered likewise, so a dead or cut-off relay costs time and nothing else.
 //!
-//! Nodes are grouped by their ids modulo a power of two. Two or four replicas divide the nodes in
-//! the same way, so a paused relay holds up only the replica that it is holding up already.
+//! On a sparse [`Grid`](crate::Grid) the groups are its columns, and the relays are the origin's
+//! row. Otherwise nodes are grouped by their ids modulo a power of two. Two or four replicas divide
+//! the nodes in the same way, so a paused relay holds up only the replica that it is holding up
+//! already.
 
 use std::collections::BTreeMap;
 use std::mem;
@@ -104,24 +106,41 @@ impl Outbox {
     /// Sends many letters at once. Those for nodes that are not `lively` go directly.
     pub fn spread(&mut self, letters: Vec<(NodeId, Letter)>, lively: &NodeSet) {
         let is_worthwhile = letters.len() >= self.relays.threshold;
-        let count = (lively.len() as usize).isqrt().next_power_of_two();
+        let count = match self.grid.is_sparse() {
+            true => self.grid.columns(),
+            false => (lively.len() as usize).isqrt().next_power_of_two(),
+        };
         let mut groups = vec![Vec::new(); count];
         for (to, letter) in letters {
             if is_worthwhile && to != self.node && lively.contains(to) {
-                groups[to.index() % count].push((to, letter));
+                groups[self.group_of(to, count)].push((to, letter));
             } else {
                 self.send(to, letter);
             }
         }
         for mut group in groups.into_iter().filter(|group| !group.is_empty()) {
-            // Always the same relay for one origin, and different ones for different origins.
             group.sort_by_key(|&(to, _)| to);
-            let relay = group[(self.node.index() + self.node.index() / count) % group.len()].0;
+            let relay = self.relay_among(&group, count);
             let alike = group.chunk_by(|(_, one), (_, other)| one == other);
             let once =
                 |run: &[(NodeId, Letter)]| (run.iter().map(|it| it.0).collect(), run[0].1.clone());
             self.send(relay, RelayMessage::Spread(alike.map(once).collect()));
         }
+    }
+
+    fn group_of(&self, node: NodeId, groups: usize) -> usize {
+        if self.grid.is_sparse() { self.grid.place_of(node).1 } else { node.index() % groups }
+    }
+
+    /// Always the same relay for one origin, and different ones for different origins.
+    fn relay_among(&self, group: &[(NodeId, Letter)], groups: usize) -> NodeId {
+        let index = if self.grid.is_sparse() {
+            let row_of = |node| self.grid.place_of(node).0;
+            group.partition_point(|&(node, _)| row_of(node) < row_of(self.node))
+        } else {
+            self.node.index() + self.node.index() / groups
+        };
+        group[index % group.len()].0
     }
 
     /// Answers `origin` by the way that its letter came.

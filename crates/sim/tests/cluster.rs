@@ -74,6 +74,13 @@ fn founders_that_are_wiped_and_cut_off_never_form_a_second_cluster() {
 }
 
 #[test]
+fn every_promise_holds_when_control_traffic_keeps_to_the_grid() {
+    let mut arguments = Arguments { sparse: true, ..first_seeds(60) };
+    arguments.options.machines = Some(11);
+    assert_eq!(explore(&arguments, None).0, []);
+}
+
+#[test]
 fn seeds_that_once_failed_pass() {
     for &(edition, ending, seeds) in ONCE_FAILED {
         let arguments = Arguments { edition: Some(edition), ending, ..Arguments::default() };

@@ -7,7 +7,7 @@ use tidewater_progress::Generation;
 
 use super::Node;
 use crate::context::Waiter;
-use crate::message::Body;
+use crate::message::{Body, Wire};
 use crate::plan::{Offence, Plan};
 use crate::seat::Tenure;
 use crate::task::{Outcome, Work};
@@ -17,7 +17,14 @@ impl Node {
     /// A message has come from another node.
     pub fn receive(&mut self, from: NodeId, message: Message, now: Duration) {
         self.cx.now = now;
-        self.on_message(from, message.0);
+        match message.0 {
+            Wire::Direct(body) => self.on_message(from, body),
+            Wire::Bundle(bundle) => {
+                for (sender, body) in self.overlay.receive(from, bundle, now) {
+                    self.on_message(sender, body);
+                }
+            }
+        }
     }
 
     /// The disk has answered an [`Effect::Disk`].
@@ -94,7 +101,7 @@ impl Node {
         let effects = &mut self.cx.effects;
         match effect {
             ledger::Effect::Send { to, message, urgency } => {
-                effects.push(Effect::Send { to, message: Message(Body::Ledger(message)), urgency });
+                effects.push(Effect::Send { to, message: Body::Ledger(message).into(), urgency });
             }
             ledger::Effect::Disk { id, request } => effects.push(Effect::Disk { id, request }),
             ledger::Effect::Stop(why) => effects.push(Effect::Stop(why)),

@@ -16,6 +16,7 @@ use crate::courier::Courier;
 use crate::door::Door;
 use crate::leader::{Leader, Reputation};
 use crate::lookup::{Answerer, Asker};
+use crate::overlay::Overlay;
 use crate::pace::Stopwatch;
 use crate::probe::Prober;
 use crate::seat::Tenure;
@@ -38,6 +39,7 @@ pub struct Node {
     prober: Prober,
     stopwatch: Stopwatch,
     courier: Courier,
+    overlay: Overlay,
     door: Door,
     reputation: Reputation,
     /// Present while this node holds a seat.
@@ -70,6 +72,7 @@ impl Node {
         assert!((1..=config.ledger.nodes).contains(&config.replicas), "a replica needs a node");
         let ledger = Ledger::new(config.ledger.clone(), stored, seed, now)?;
         Ok(Node {
+            overlay: Overlay::new(config.ledger.node, seed),
             cx: Context::new(config, ledger, now),
             build,
             announcer: Announcer::default(),

@@ -32,14 +32,15 @@ impl Node {
             }
             self.tick();
             if !self.cx.ledger_is_due && self.cx.loopback.is_empty() {
-                return std::mem::take(&mut self.cx.effects);
+                let effects = std::mem::take(&mut self.cx.effects);
+                return self.overlay.dispatch(effects, &self.cx.ledger, now);
             }
         }
     }
 
     /// When to poll at the latest. Ask again after each poll.
     pub fn wake_at(&self) -> Duration {
-        self.cx.ledger.wake_at().min(self.next_tick)
+        self.cx.ledger.wake_at().min(self.next_tick).min(self.overlay.wake_at())
     }
 
     fn poll_ledger(&mut self) {

@@ -22,8 +22,8 @@ use crate::proposals::Proposals;
 use crate::relay::Letter;
 use crate::state::{Action, Changes, Command};
 use crate::{
-    Config, DiskId, DiskResult, Effect, Fact, LogKey, MAX_NODES, Member, Message, NodeId, Role,
-    Standing, StartError, State, Stored, TaskDone,
+    Config, DiskId, DiskResult, Effect, Fact, Grid, LogKey, MAX_NODES, Member, Message, NodeId,
+    Role, Standing, StartError, State, Stored, TaskDone,
 };
 
 /// One node's share of the ledger.
@@ -80,7 +80,7 @@ impl Ledger {
             blobs: Blobs::new(&config, stored.fragments, &state, rng.r#gen()),
             consensus: Consensus::new(&config, log, state.membership(), rng, now),
             proposals: Proposals::default(),
-            out: Outbox::new(&config),
+            out: Outbox::new(&config, state.membership()),
             state,
             writer,
             config,
@@ -281,6 +281,7 @@ impl Ledger {
         self.blobs.follow(&changes, &self.state);
         if changes.facts.iter().any(|fact| matches!(fact, Fact::Reset | Fact::Membership(_))) {
             self.consensus.reconfigure(self.state.membership());
+            self.out.grid = Grid::new(self.state.membership().nodes(), self.config.mesh_up_to);
         }
         self.consensus.note_applied(&changes);
         for fact in changes.facts {

@@ -1,7 +1,7 @@
 //! What a ledger knows, as of the last event or poll.
 
 use super::Ledger;
-use crate::{ClusterId, Incarnation, NodeId, Standing, State, Statistics};
+use crate::{ClusterId, Grid, Incarnation, NodeId, Standing, State, Statistics};
 
 impl Ledger {
     /// What this node has applied. It may lag the cluster: see [`Ledger::catch_up`].
@@ -43,6 +43,16 @@ impl Ledger {
     /// The nodes that the leader has heard from lately, itself included. Empty without a leader.
     pub fn reachable(&self) -> Vec<NodeId> {
         self.leader().map_or(Vec::new(), |_| self.consensus.reachable().iter().collect())
+    }
+
+    /// Whether `node` is among [`Ledger::reachable`].
+    pub fn reaches(&self, node: NodeId) -> bool {
+        self.leader().is_some() && self.consensus.reachable().contains(node)
+    }
+
+    /// The cluster's nodes, as they are laid out for relaying.
+    pub fn grid(&self) -> &Grid {
+        &self.out.grid
     }
 
     /// Figures for monitoring.

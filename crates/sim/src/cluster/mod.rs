@@ -61,6 +61,12 @@ pub struct Arguments {
     /// Add and remove machines during every run [default: during one in six]
     #[arg(long)]
     pub resize: bool,
+    /// Keep to the grid at any size, as clusters of over 128 do
+    #[arg(long)]
+    pub sparse: bool,
+    /// Before the ending, let the storm blow over until there is a leader that can be lost
+    #[arg(long)]
+    pub await_leader: bool,
     /// Skip the run without faults in which traffic is measured
     #[arg(long)]
     pub unmeasured: bool,
@@ -77,6 +83,10 @@ impl Arguments {
             Scenario::stormy(seed, edition, self.options.machines, self.options.workers);
         drawn.spares = if self.resize { Scenario::SPARES } else { drawn.spares };
         drawn.hardware.straggler = self.straggler.then_some(NodeId(drawn.machines() - 1));
+        drawn.storm.awaits_leader = self.await_leader;
+        if self.sparse {
+            drawn.config.ledger.mesh_up_to = 0;
+        }
         Scenario { bug, trace: self.trace, ending: self.ending.unwrap_or(drawn.ending), ..drawn }
     }
 }
@@ -122,6 +132,8 @@ pub fn simulate(arguments: &Arguments) -> Result<bool, String> {
     let flags = [
         arguments.ending.map(|ending| format!(" --ending {ending}")),
         arguments.edition.map(|edition| format!(" --edition {edition}")),
+        arguments.sparse.then(|| " --sparse".to_owned()),
+        arguments.await_leader.then(|| " --await-leader".to_owned()),
         arguments.resize.then(|| " --resize".to_owned()),
         arguments.straggler.then(|| " --straggler".to_owned()),
     ];

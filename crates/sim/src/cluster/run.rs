@@ -100,7 +100,25 @@ impl World {
         }
         self.unleash(&self.scenario.storm.kinds.clone(), Duration::MAX);
         self.run_for(self.scenario.storm.lasts)?;
+        if self.scenario.storm.awaits_leader {
+            self.await_leader()?;
+        }
         self.check_disks()
+    }
+
+    /// No new fault strikes, but those that have struck run their course, until there is a leader
+    /// without which the sound disks are still a majority. It is no fault if one never comes.
+    fn await_leader(&mut self) -> Verdict {
+        self.unleash(&[], Duration::ZERO);
+        let deadline = self.now() + 2 * DEADLINE;
+        let can_be_lost = |world: &World, leader: NodeId| {
+            let is_harmed = |node: NodeId| world.machines[node.index()].disk.damage.is_some();
+            world.operator.can_spare(|node| node == leader || is_harmed(node))
+        };
+        while self.now() < deadline && !self.leader().is_some_and(|it| can_be_lost(self, it)) {
+            self.run_for(GLANCE)?;
+        }
+        Ok(())
     }
 
     /// Within one deadline, everything that was stalled must finish, and new work after it.

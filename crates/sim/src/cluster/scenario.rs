@@ -91,6 +91,8 @@ pub(super) struct Storm {
     pub longest_fault: Duration,
     pub strikes_while_forming: bool,
     pub has_aftermath: bool,
+    /// Whether the ending waits for a leader that it can take away.
+    pub awaits_leader: bool,
 }
 
 impl Scenario {
@@ -277,6 +279,7 @@ impl Storm {
             },
             strikes_while_forming: dice.one_in(8),
             has_aftermath: false,
+            awaits_leader: false,
         }
     }
 }

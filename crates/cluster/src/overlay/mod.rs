@@ -1,0 +1,175 @@
+//! Keeps a large cluster's control traffic on the rows and columns of its [`Grid`].
+//!
+//! ```text
+//!  sender ──bundle──▶ the corner that it shares with the receiver ──bundle──▶ receiver
+//!         ◀─receipt──                                             ◀─receipt──
+//! ```
+//!
+//! The rest of the node addresses whom it likes. Here each message for a node that is no neighbour
+//! becomes a letter, and the letters for one neighbour share a bundle. A node then has about 2√N
+//! connections, and its packets are bounded by those, however many nodes it writes to or hears from.
+//!
+//! **If two nodes can talk directly, no third can keep them apart.** A neighbour that gives no
+//! receipt in time is *silent* until it does. A sender goes straight to the receiver when its relay
+//! is silent, and a relay whose way on is silent returns the letter, for the sender to do the same.
+//! That needs neither a leader nor any agreement about who is alive.
+//!
+//! Only a node that has yet to join a cluster does not insist like that. Its relays may simply not
+//! have been started, and going round them would connect everyone to everyone.
+
+mod link;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidewater_ledger::{Grid, Ledger, NodeId, Urgency};
+
+pub(crate) use self::link::Bundle;
+use self::link::{Letter, Link};
+use crate::message::{Body, Wire};
+use crate::{Effect, Message};
+
+/// How often a node that has yet to join sends one message directly, in case its relays are gone for
+/// good. Any one member can let it in.
+const STRAY_EVERY: Duration = Duration::from_millis(500);
+
+/// What the overlay needs to know of the cluster.
+pub(crate) trait Map {
+    fn grid(&self) -> &Grid;
+    /// This only helps to choose between two corners.
+    fn seems_up(&self, node: NodeId) -> bool;
+    fn has_joined(&self) -> bool;
+}
+
+impl Map for Ledger {
+    fn grid(&self) -> &Grid {
+        self.grid()
+    }
+
+    fn seems_up(&self, node: NodeId) -> bool {
+        self.reaches(node)
+    }
+
+    fn has_joined(&self) -> bool {
+        self.cluster().is_some()
+    }
+}
+
+pub(crate) struct Overlay {
+    us: NodeId,
+    links: BTreeMap<NodeId, Link>,
+    /// Where links begin to number their bundles. It is random, so that a receipt which was meant
+    /// for this node's last run confirms nothing.
+    first_number: u64,
+    /// No link has anything to do before this.
+    due: Duration,
+    next_stray: Duration,
+    effects: Vec<Effect>,
+}
+
+impl Overlay {
+    pub fn new(us: NodeId, seed: u64) -> Overlay {
+        let (links, next_stray, effects) = Default::default();
+        Overlay { us, links, first_number: seed, due: Duration::MAX, next_stray, effects }
+    }
+
+    /// Takes the messages that are to be relayed out of `effects`, and adds the bundles that are due.
+    pub fn dispatch(&mut self, effects: Vec<Effect>, map: &impl Map, now: Duration) -> Vec<Effect> {
+        let is_sparse = map.grid().is_sparse();
+        if !is_sparse && now < self.due && self.effects.is_empty() {
+            return effects;
+        }
+        for effect in effects {
+            match effect {
+                Effect::Send { to, message: Message(Wire::Direct(body)), urgency }
+                    if is_sparse && !body.tests_a_link() =>
+                {
+                    let letter = Letter { from: self.us, to, insists: map.has_joined(), body };
+                    let relay = self.choose_relay(to, map, now);
+                    self.send(letter, relay, urgency);
+                }
+                other => self.effects.push(other),
+            }
+        }
+        if now >= self.due {
+            self.flush(now);
+        }
+        std::mem::take(&mut self.effects)
+    }
+
+    fn choose_relay(&mut self, to: NodeId, map: &impl Map, now: Duration) -> Option<NodeId> {
+        let mut corners = map.grid().corners(self.us, to);
+        let relay = corners.clone().find(|&it| map.seems_up(it)).or(corners.next())?;
+        if !map.has_joined() && now >= self.next_stray {
+            self.next_stray = now + STRAY_EVERY;
+            return None;
+        }
+        Some(relay)
+    }
+
+    /// Does a relay's part, and returns the messages that are for this node, with their senders.
+    pub fn receive(&mut self, from: NodeId, bundle: Bundle, now: Duration) -> Vec<(NodeId, Body)> {
+        let urgency = bundle.urgency;
+        let mut ours = Vec::new();
+        for letter in self.link(from).receive(bundle, now) {
+            match (letter.from == self.us, letter.to == self.us) {
+                (true, true) => {}
+                (false, true) => ours.push((letter.from, letter.body)),
+                (true, false) => self.send(letter, None, urgency),
+                (false, false) if self.link(letter.to).may_take(&letter) => {
+                    self.link(letter.to).queue(letter, urgency);
+                }
+                (false, false) => self.give_back(letter, urgency),
+            }
+        }
+        ours
+    }
+
+    /// When to dispatch again at the latest.
+    pub fn wake_at(&self) -> Duration {
+        self.due
+    }
+
+    fn send(&mut self, letter: Letter, relay: Option<NodeId>, urgency: Urgency) {
+        match relay.filter(|&relay| self.link(relay).may_take(&letter)) {
+            Some(relay) => self.link(relay).queue(letter, urgency),
+            None => {
+                let Letter { to, body, .. } = letter;
+                self.effects.push(Effect::Send { to, message: body.into(), urgency });
+            }
+        }
+    }
+
+    /// Returns a letter that its next hop would not take to its sender, which may be this node.
+    fn give_back(&mut self, letter: Letter, urgency: Urgency) {
+        if letter.from == self.us {
+            self.send(letter, None, urgency);
+        } else {
+            self.link(letter.from).queue(letter, urgency);
+        }
+    }
+
+    fn link(&mut self, neighbour: NodeId) -> &mut Link {
+        self.due = Duration::ZERO;
+        self.links.entry(neighbour).or_insert_with(|| Link::new(self.first_number))
+    }
+
+    fn flush(&mut self, now: Duration) {
+        let mut undelivered = Vec::new();
+        for (&neighbour, link) in &mut self.links {
+            // One that was already on its way back is dropped: its sender will miss our receipts.
+            undelivered.extend(link.give_up(now).into_iter().filter(|it| it.from != neighbour));
+        }
+        undelivered.into_iter().for_each(|letter| self.give_back(letter, Urgency::Urgent));
+        self.due = Duration::MAX;
+        for (&to, link) in &mut self.links {
+            while let Some(bundle) = link.next_bundle(now) {
+                let (urgency, message) = (bundle.urgency, Message(Wire::Bundle(bundle)));
+                self.effects.push(Effect::Send { to, message, urgency });
+            }
+            self.due = self.due.min(link.wake_at());
+        }
+    }
+}

@@ -1,0 +1,114 @@
+//! Overlays alone, on a network that takes a millisecond a hop.
+
+use std::collections::BTreeSet;
+
+use tidewater_progress::Epoch;
+
+use super::*;
+
+const STEP: Duration = Duration::from_millis(1);
+
+struct Network {
+    grid: Grid,
+    overlays: Vec<Overlay>,
+    now: Duration,
+    cut: BTreeSet<(u32, u32)>,
+    unsent: Vec<Vec<Effect>>,
+    /// Each packet's two ends, and each delivered message's.
+    packets: Vec<(u32, u32)>,
+    delivered: BTreeSet<(u32, u32)>,
+}
+
+impl Map for Grid {
+    fn grid(&self) -> &Grid {
+        self
+    }
+
+    fn seems_up(&self, _: NodeId) -> bool {
+        true
+    }
+
+    fn has_joined(&self) -> bool {
+        true
+    }
+}
+
+impl Network {
+    fn new(nodes: u32) -> Network {
+        let ids = || (0..nodes).map(NodeId);
+        let (now, cut, packets, delivered) = Default::default();
+        let overlays = ids().map(|id| Overlay::new(id, 7)).collect();
+        let unsent = ids().map(|_| Vec::new()).collect();
+        Network { grid: Grid::new(ids(), 0), overlays, now, cut, unsent, packets, delivered }
+    }
+
+    fn send(&mut self, from: u32, to: u32, urgency: Urgency) {
+        let message = Body::Wanted(Epoch(0)).into();
+        self.unsent[from as usize].push(Effect::Send { to: NodeId(to), message, urgency });
+    }
+
+    fn run(&mut self, millis: u32) {
+        for _ in 0..millis {
+            let mut sent = Vec::new();
+            for (overlay, unsent) in self.overlays.iter_mut().zip(&mut self.unsent) {
+                let due = overlay.dispatch(std::mem::take(unsent), &self.grid, self.now);
+                sent.extend(due.into_iter().map(|effect| (overlay.us, effect)));
+            }
+            self.now += STEP;
+            sent.into_iter().for_each(|(from, effect)| self.carry(from, effect));
+        }
+    }
+
+    fn carry(&mut self, from: NodeId, effect: Effect) {
+        let Effect::Send { to, message, .. } = effect else { panic!("{effect:?}") };
+        self.packets.push((from.0, to.0));
+        let messages = match message.0 {
+            _ if self.cut.contains(&(from.0, to.0)) => Vec::new(),
+            Wire::Direct(body) => vec![(from, body)],
+            Wire::Bundle(bundle) => self.overlays[to.index()].receive(from, bundle, self.now),
+        };
+        self.delivered.extend(messages.iter().map(|(sender, _)| (sender.0, to.0)));
+    }
+}
+
+#[test]
+fn when_all_write_to_all_each_sends_a_few_packets_to_each_neighbour_and_none_to_others() {
+    for urgency in [Urgency::Urgent, Urgency::Bulk] {
+        let mut network = Network::new(140);
+        let pairs = (0..140).flat_map(|from| (0..140).map(move |to| (from, to)));
+        let pairs: BTreeSet<_> = pairs.filter(|(from, to)| from != to).collect();
+        pairs.iter().for_each(|&(from, to)| network.send(from, to, urgency));
+        network.run(2000);
+        assert_eq!(network.delivered, pairs);
+        let is_near = |&(from, to): &_| network.grid.corners(NodeId(from), NodeId(to)).count() == 0;
+        assert!(network.packets.iter().all(is_near));
+        assert!(network.packets.len() <= 140 * 22 * 4, "{}", network.packets.len());
+    }
+}
+
+#[test]
+fn no_state_of_the_relays_links_keeps_two_nodes_apart_and_a_mended_relay_is_used_again() {
+    // Of four nodes, 0 reaches 3 through 1.
+    let links = [(0, 1), (1, 0), (1, 3), (3, 1)];
+    for (broken, urgency) in (0..16).flat_map(|it| [(it, Urgency::Urgent), (it, Urgency::Bulk)]) {
+        let mut network = Network::new(4);
+        network.cut.extend((0..4).filter(|bit| broken >> bit & 1 == 1).map(|bit| links[bit]));
+        network.send(0, 3, urgency);
+        if urgency == Urgency::Bulk {
+            // The first may be lost, as any message may.
+            network.run(1100);
+            network.send(0, 3, urgency);
+        }
+        network.run(320);
+        assert!(network.delivered.contains(&(0, 3)), "{:?}", network.cut);
+
+        network.run(1100);
+        network.cut.clear();
+        for _ in 0..3 {
+            (network.packets, network.delivered) = Default::default();
+            network.send(0, 3, urgency);
+            network.run(400);
+        }
+        assert!(network.delivered.contains(&(0, 3)) && !network.packets.contains(&(0, 3)));
+    }
+}

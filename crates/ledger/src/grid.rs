@@ -1,0 +1,95 @@
+//! The square on which a large cluster's nodes are laid out, in order of their ids.
+//!
+//! ```text
+//!   0  1  2  3      Node 5 has 4, 6 and 7 in its row, and 1, 9 and 13 in its column.
+//!   4 [5] 6 (7)     It reaches node 15 through either corner, 7 or 13.
+//!   8  9 10 11
+//!  12(13)14 [15]
+//! ```
+//!
+//! Everything that relays does so along these rows and columns, so all of it shares about 2√n
+//! connections a node. Nodes need not agree on the grid: if they do not, it only costs connections.
+
+use crate::NodeId;
+
+/// The cluster's nodes, in rows and columns. The last row may be short.
+#[derive(Clone, Debug)]
+pub struct Grid {
+    nodes: Vec<NodeId>,
+    columns: usize,
+    is_sparse: bool,
+}
+
+impl Grid {
+    /// `nodes` must be in order. Up to `mesh_up_to` of them may all talk to each other.
+    pub fn new(nodes: impl Iterator<Item = NodeId>, mesh_up_to: u32) -> Self {
+        let nodes: Vec<_> = nodes.collect();
+        let columns = nodes.len().saturating_sub(1).isqrt() + 1;
+        Self { is_sparse: nodes.len() > mesh_up_to as usize, nodes, columns }
+    }
+
+    /// Every node, in order.
+    pub fn nodes(&self) -> &[NodeId] {
+        &self.nodes
+    }
+
+    /// How many nodes a full row has.
+    pub fn columns(&self) -> usize {
+        self.columns
+    }
+
+    /// Whether there are so many nodes that each should talk only to its row and its column.
+    pub fn is_sparse(&self) -> bool {
+        self.is_sparse
+    }
+
+    /// A node's row and column. One that is not on the grid gets the place of the next that is.
+    pub fn place_of(&self, node: NodeId) -> (usize, usize) {
+        let index = self.nodes.partition_point(|&other| other < node);
+        (index / self.columns, index % self.columns)
+    }
+
+    /// The nodes in the same row as `node`, itself included.
+    pub fn row_of(&self, node: NodeId) -> &[NodeId] {
+        self.nodes.chunks(self.columns).nth(self.place_of(node).0).unwrap_or(&[])
+    }
+
+    /// The others in the same row or column as `node`.
+    pub fn neighbours_of(&self, node: NodeId) -> impl Iterator<Item = NodeId> {
+        let column = self.nodes.iter().skip(self.place_of(node).1).step_by(self.columns);
+        self.row_of(node).iter().chain(column).copied().filter(move |&other| other != node)
+    }
+
+    /// The nodes that are neighbours of both `from` and `to`, the one in `from`'s row first. There
+    /// are none if the two are neighbours themselves, or if either is not on the grid.
+    pub fn corners(&self, from: NodeId, to: NodeId) -> impl Iterator<Item = NodeId> + Clone {
+        let (one, other) = (self.place_of(from), self.place_of(to));
+        let at = |row: usize, column: usize| self.nodes.get(row * self.columns + column).copied();
+        let are_placed = at(one.0, one.1) == Some(from) && at(other.0, other.1) == Some(to);
+        let are_apart = are_placed && one.0 != other.0 && one.1 != other.1;
+        [at(one.0, other.1), at(other.0, one.1)].into_iter().flatten().filter(move |_| are_apart)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn any_two_nodes_are_neighbours_or_share_one() {
+        for count in (1..40).chain([129, 250]) {
+            let grid = Grid::new((0..count).map(|it| NodeId(3 * it)), 0);
+            let are_near = |one, other| grid.neighbours_of(one).any(|it| it == other);
+            for &from in grid.nodes() {
+                assert!(grid.neighbours_of(from).count() as u32 <= 2 * count.isqrt());
+                assert_eq!(grid.corners(from, NodeId(1)).count(), 0);
+                for &to in grid.nodes().iter().filter(|&&to| to != from) {
+                    assert_eq!(are_near(from, to), grid.corners(from, to).count() == 0);
+                    assert!(
+                        grid.corners(from, to).all(|it| are_near(from, it) && are_near(it, to))
+                    );
+                }
+            }
+        }
+    }
+}
