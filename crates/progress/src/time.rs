@@ -9,7 +9,7 @@ use std::{fmt, io};
 use borsh::{BorshDeserialize, BorshSerialize};
 use smallvec::SmallVec;
 
-use crate::Epoch;
+use crate::{Epoch, varint};
 
 /// An epoch, and an iteration for each enclosing loop, outermost first.
 ///
@@ -142,17 +142,17 @@ impl fmt::Debug for Time {
 impl BorshSerialize for Time {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let depth = u16::try_from(self.depth()).map_err(io::Error::other)?;
-        (self.epoch, depth).serialize(writer)?;
-        self.iterations.iter().try_for_each(|iteration| iteration.serialize(writer))
+        varint::write(self.epoch.0, writer)?;
+        varint::write(depth, writer)?;
+        self.iterations.iter().try_for_each(|&iteration| varint::write(iteration, writer))
     }
 }
 
 impl BorshDeserialize for Time {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (epoch, depth) = <(Epoch, u16)>::deserialize_reader(reader)?;
-        let mut time = Self::new(epoch);
-        for _ in 0..depth {
-            time.iterations.push(u32::deserialize_reader(reader)?);
+        let mut time = Self::new(Epoch(varint::read(reader)?));
+        for _ in 0..varint::read::<u16>(reader)? {
+            time.iterations.push(varint::read(reader)?);
         }
         Ok(time)
     }

@@ -16,12 +16,17 @@ pub struct Tree {
 }
 
 impl Tree {
-    /// The most children that one seat has. At 64 machines, one level measured faster than two.
-    pub const MAX_FAN_IN: u32 = 64;
+    /// The most children that a seat has in a generation of this size.
+    ///
+    /// At 64 machines, one level measured faster than two. In a deeper tree each child speaks for
+    /// many seats, so it costs more, and the pacing that it needs is paid at every level.
+    pub fn max_fan_in(seats: u32) -> u32 {
+        if seats <= 65 { 64 } else { 24 }
+    }
 
     /// The tree for a generation of `seats` nodes.
     pub fn new(seats: u32) -> Self {
-        Self::with_max_fan_in(seats, Self::MAX_FAN_IN)
+        Self::with_max_fan_in(seats, Self::max_fan_in(seats))
     }
 
     /// A tree in which no seat has more than `most` children.
@@ -78,7 +83,7 @@ mod tests {
 
     #[test]
     fn the_tree_is_as_shallow_as_it_can_be_and_then_as_narrow() {
-        let widths = [64, 128, 1000].map(|seats| Tree::new(seats).children(Seat(0)).len());
-        assert_eq!(widths, [63, 11, 32]);
+        let widths = [64, 128, 500, 1000].map(|seats| Tree::new(seats).children(Seat(0)).len());
+        assert_eq!(widths, [63, 11, 22, 10]);
     }
 }

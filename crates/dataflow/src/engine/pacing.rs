@@ -41,7 +41,7 @@ impl Pacing {
                 21..=128 => super::grid::neighbours(seats),
                 _ => 0,
             },
-            fan_in: Tree::MAX_FAN_IN,
+            fan_in: Tree::max_fan_in(seats),
             rest_per_packet: Duration::from_micros(60),
             longest_rest: Duration::from_millis(2),
             leisure: 4,
