@@ -21,11 +21,18 @@ impl NodeSet {
     }
 
     pub fn len(&self) -> u32 {
-        self.0.iter().map(|byte| byte.count_ones()).sum()
+        self.words().map(u64::count_ones).sum()
     }
 
     pub fn count_in(&self, other: &Self) -> u32 {
-        self.0.iter().zip(&other.0).map(|(ours, theirs)| (ours & theirs).count_ones()).sum()
+        self.words().zip(other.words()).map(|(ours, theirs)| (ours & theirs).count_ones()).sum()
+    }
+
+    /// Sets are counted at every poll, and a byte at a time that shows in a large cluster.
+    fn words(&self) -> impl Iterator<Item = u64> {
+        let (whole, rest) = self.0.as_chunks();
+        let last = rest.iter().rfold(0, |word, &byte| word << 8 | u64::from(byte));
+        whole.iter().map(|&bytes| u64::from_le_bytes(bytes)).chain([last])
     }
 
     pub fn is_majority_of(&self, other: &Self) -> bool {

@@ -132,7 +132,8 @@ impl Parts {
 
         let identity = Identity { node: id, fingerprint, tls: tls.clone() };
         let peer_addresses = config.nodes.iter().map(|node| node.peer.clone()).collect();
-        let transport = Arc::new(Transport::new(identity, peer_addresses, metrics.traffic.clone()));
+        let transport = Transport::new(identity, peer_addresses, metrics.traffic.clone());
+        let transport = Arc::new(transport.founded_by(config.founders()));
         let seat = Seat::spawn(threads, transport.clone(), events.clone());
         let control = Control {
             node: build_node(&job, &config, id, stored, &seat)?,

@@ -35,8 +35,9 @@ use crate::lane::Lane;
 use crate::metrics::Traffic;
 use crate::{Address, listen};
 
-/// Up to here, every pair stays connected, so that no message ever waits for a handshake.
-const FULL_MESH_NODES: usize = 256;
+/// Up to here, every pair stays connected, so that no message ever waits for a handshake. Beyond
+/// it a node talks to few of the others, and keeping the rest alive would be most of its work.
+const FULL_MESH_NODES: usize = tidewater_ledger::Config::MESH_UP_TO as usize;
 const COMPLAIN_EVERY: Duration = Duration::from_secs(30);
 const MAX_HANDSHAKES: usize = 256;
 
@@ -50,6 +51,8 @@ pub(crate) trait Inbox: Send + Sync + 'static {
 pub(crate) struct Transport {
     identity: Identity,
     addresses: Vec<Address>,
+    /// How many nodes every configuration lists. The others' addresses may be unknown to some.
+    founders: u32,
     /// One for every possible id, since a node that is not listed may call.
     links: Vec<Link>,
     traffic: Traffic,
@@ -63,7 +66,19 @@ impl Transport {
     pub(crate) fn new(identity: Identity, addresses: Vec<Address>, traffic: Traffic) -> Transport {
         let links = (0..MAX_NODES).map(|_| Link::default()).collect();
         let (pace, peer_returned) = (Pace::for_nodes(addresses.len()), Notify::new());
-        Transport { identity, addresses, links, traffic, pace, peer_returned }
+        let founders = addresses.len() as u32;
+        Transport { identity, addresses, founders, links, traffic, pace, peer_returned }
+    }
+
+    /// Says that the nodes from this id on were added later.
+    pub(crate) fn founded_by(self, founders: u32) -> Transport {
+        Transport { founders, ..self }
+    }
+
+    /// A node that was added later stays connected to all, since they may be unable to call it.
+    fn pace_with(&self, peer: NodeId) -> Pace {
+        let can_both_call = peer.max(self.identity.node).0 < self.founders;
+        Pace { close_idle_after: self.pace.close_idle_after.filter(|_| can_both_call), ..self.pace }
     }
 
     /// Queues a message, so that it can share a packet with others. Call [`Transport::flush`] next.

@@ -91,7 +91,7 @@ impl Keeper {
     /// Backs off, so that dead peers cost few packets. Any other peer coming back cuts the wait
     /// short, since that is how the healing of a partition shows.
     async fn next_attempt(&self) {
-        let pace = self.transport.pace;
+        let pace = self.transport.pace_with(self.peer);
         let pause = self.pause.mul_f32(0.5 + f32::from(random_bytes::<1>()[0]) / 512.0);
         let news = self.transport.peer_returned.notified();
         sleep(pause.min(pace.ping_every)).await;
@@ -127,7 +127,8 @@ impl Keeper {
         if std::mem::replace(&mut self.pause, SHORTEST_PAUSE) > SHORTEST_PAUSE {
             self.transport.peer_returned.notify_waiters();
         }
-        let (Transport { traffic, pace, .. }, link) = (&*self.transport, self.link());
+        let (traffic, pace) = (&self.transport.traffic, self.transport.pace_with(self.peer));
+        let link = self.link();
         link.open(connection.writer).await;
         let deliver = |lane, message: Bytes| -> io::Result<()> {
             traffic.received(lane, message.len());

@@ -190,12 +190,15 @@ async fn a_stranger_does_not_disturb_a_connection() {
 
 #[tokio::test]
 async fn a_node_that_is_not_listed_can_call_and_be_answered() {
-    let (listener, socket) = listen().await;
-    let (old, _replies) = start(plain(0), listener, nowhere());
-    let addresses = [socket, nowhere(), nowhere()].map(address).to_vec();
-    let new = Transport::new(plain(2), addresses, Traffic::default());
-    let (_new, mut received) = run(new, listen().await.0);
-    get_through(&old, 2, &mut received, "welcome").await;
+    for nodes in [3, 2 * FULL_MESH_NODES] {
+        let (listener, socket) = listen().await;
+        let (old, _replies) = start(plain(0), listener, nowhere());
+        let mut addresses = vec![address(nowhere()); nodes];
+        addresses[0] = address(socket);
+        let new = Transport::new(plain(2), addresses, Traffic::default()).founded_by(2);
+        let (_new, mut received) = run(new, listen().await.0);
+        get_through(&old, 2, &mut received, "welcome").await;
+    }
 }
 
 #[tokio::test]
