@@ -32,6 +32,13 @@ impl Neighbourhood<'_> {
         }
     }
 
+    /// Those of `nodes` that our control messages go to without a relay.
+    pub fn direct_peers(&self, nodes: &[NodeId]) -> Vec<NodeId> {
+        let is_relayed =
+            |node| self.grid.is_sparse() && self.grid.corners(self.us, node).next().is_some();
+        nodes.iter().copied().filter(|&node| !is_relayed(node)).collect()
+    }
+
     /// The node in our row that is to carry messages to `leader`: the one in the leader's column,
     /// or else the next that the leader can reach. `reachable` is sorted.
     pub fn relay_to(&self, leader: NodeId, reachable: &[NodeId]) -> NodeId {

@@ -22,6 +22,7 @@ use crate::announcements::summary_of;
 use crate::announcer::Announcer;
 use crate::context::Context;
 use crate::message::Body;
+use crate::neighbourhood::Neighbourhood;
 use crate::plan::{first_epoch, seat_of_worker, workers_of};
 use crate::report::SeatReport;
 use crate::{Announcement, BuildEngine, Holdup, Seated};
@@ -232,7 +233,7 @@ impl Tenure {
     pub fn awaited_nodes(&self, cx: &Context) -> Vec<NodeId> {
         let is_reading = self.restorer.is_some() || self.feeder.is_reading();
         if is_reading && cx.now - self.read_at > cx.config.evict_after / 5 {
-            return cx.ledger.reachable();
+            return Neighbourhood::of(cx).direct_peers(&cx.ledger.reachable());
         }
         let seats = self.seated.engine.overdue_seats();
         seats.into_iter().map(|seat| self.seated.node_of(seat)).collect()
