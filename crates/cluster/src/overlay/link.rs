@@ -69,6 +69,8 @@ struct Unconfirmed {
 
 #[derive(Default)]
 pub(super) struct Link {
+    /// For when the overlay has it down.
+    pub on_agenda: Option<Duration>,
     urgent: Queue,
     bulk: Queue,
     last_number: u64,
@@ -108,7 +110,8 @@ impl Queue {
             letters.push(letter);
         }
         if self.letters.is_empty() {
-            self.not_before = now + terms.gap;
+            // Afresh, so that a burst does not leave every link holding memory.
+            *self = Queue { letters: VecDeque::new(), not_before: now + terms.gap };
         }
         Some(letters)
     }
@@ -185,8 +188,8 @@ impl Link {
         Bundle { urgency: Urgency::Urgent, number, receipts, letters }
     }
 
-    pub fn wake_at(&self) -> Duration {
+    pub fn wake_at(&self) -> Option<Duration> {
         let timers = [self.urgent.due(), self.bulk.due(), self.receipts_due].into_iter().flatten();
-        timers.chain(self.unconfirmed.iter().map(|it| it.deadline)).min().unwrap_or(Duration::MAX)
+        timers.chain(self.unconfirmed.iter().map(|it| it.deadline)).min()
     }
 }

@@ -21,7 +21,7 @@ mod link;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidewater_ledger::{Grid, Ledger, NodeId, Urgency};
@@ -63,22 +63,22 @@ pub(crate) struct Overlay {
     /// Where links begin to number their bundles. It is random, so that a receipt which was meant
     /// for this node's last run confirms nothing.
     first_number: u64,
-    /// No link has anything to do before this.
-    due: Duration,
+    /// The links that have something to do, by when.
+    agenda: BTreeSet<(Duration, NodeId)>,
     next_stray: Duration,
     effects: Vec<Effect>,
 }
 
 impl Overlay {
     pub fn new(us: NodeId, seed: u64) -> Overlay {
-        let (links, next_stray, effects) = Default::default();
-        Overlay { us, links, first_number: seed, due: Duration::MAX, next_stray, effects }
+        let (links, agenda, next_stray, effects) = Default::default();
+        Overlay { us, links, first_number: seed, agenda, next_stray, effects }
     }
 
     /// Takes the messages that are to be relayed out of `effects`, and adds the bundles that are due.
     pub fn dispatch(&mut self, effects: Vec<Effect>, map: &impl Map, now: Duration) -> Vec<Effect> {
         let is_sparse = map.grid().is_sparse();
-        if !is_sparse && now < self.due && self.effects.is_empty() {
+        if !is_sparse && self.links.is_empty() {
             return effects;
         }
         for effect in effects {
@@ -93,8 +93,10 @@ impl Overlay {
                 other => self.effects.push(other),
             }
         }
-        if now >= self.due {
-            self.flush(now);
+        while self.wake_at() <= now
+            && let Some((_, neighbour)) = self.agenda.pop_first()
+        {
+            self.attend_to(neighbour, now);
         }
         std::mem::take(&mut self.effects)
     }
@@ -129,7 +131,7 @@ impl Overlay {
 
     /// When to dispatch again at the latest.
     pub fn wake_at(&self) -> Duration {
-        self.due
+        self.agenda.first().map_or(Duration::MAX, |&(due, _)| due)
     }
 
     fn send(&mut self, letter: Letter, relay: Option<NodeId>, urgency: Urgency) {
@@ -151,25 +153,30 @@ impl Overlay {
         }
     }
 
+    /// The link is attended to at the next dispatch.
     fn link(&mut self, neighbour: NodeId) -> &mut Link {
-        self.due = Duration::ZERO;
-        self.links.entry(neighbour).or_insert_with(|| Link::new(self.first_number))
+        let link = self.links.entry(neighbour).or_insert_with(|| Link::new(self.first_number));
+        if link.on_agenda != Some(Duration::ZERO) {
+            if let Some(due) = link.on_agenda.replace(Duration::ZERO) {
+                self.agenda.remove(&(due, neighbour));
+            }
+            self.agenda.insert((Duration::ZERO, neighbour));
+        }
+        link
     }
 
-    fn flush(&mut self, now: Duration) {
-        let mut undelivered = Vec::new();
-        for (&neighbour, link) in &mut self.links {
-            // One that was already on its way back is dropped: its sender will miss our receipts.
-            undelivered.extend(link.give_up(now).into_iter().filter(|it| it.from != neighbour));
+    fn attend_to(&mut self, to: NodeId, now: Duration) {
+        let link = self.links.get_mut(&to).expect("links are never dropped");
+        let undelivered = link.give_up(now);
+        while let Some(bundle) = link.next_bundle(now) {
+            let (urgency, message) = (bundle.urgency, Message(Wire::Bundle(bundle)));
+            self.effects.push(Effect::Send { to, message, urgency });
         }
-        undelivered.into_iter().for_each(|letter| self.give_back(letter, Urgency::Urgent));
-        self.due = Duration::MAX;
-        for (&to, link) in &mut self.links {
-            while let Some(bundle) = link.next_bundle(now) {
-                let (urgency, message) = (bundle.urgency, Message(Wire::Bundle(bundle)));
-                self.effects.push(Effect::Send { to, message, urgency });
-            }
-            self.due = self.due.min(link.wake_at());
+        link.on_agenda = link.wake_at();
+        self.agenda.extend(link.on_agenda.map(|due| (due, to)));
+        // One that was already on its way back is dropped: its sender will miss our receipts.
+        for letter in undelivered.into_iter().filter(|letter| letter.from != to) {
+            self.give_back(letter, Urgency::Urgent);
         }
     }
 }

@@ -172,7 +172,11 @@ impl Admission {
         }
         let waited =
             |timeouts| self.majority_since.is_some_and(|at| now >= at + timeouts * timeout);
-        let all_answered = || self.membership.nodes().all(|node| self.has_answered(node));
+        // Counting first spares a large cluster the search at every message.
+        let all_answered = || {
+            self.sound.len() as u32 + 1 >= self.membership.voter_count()
+                && self.membership.nodes().all(|node| self.has_answered(node))
+        };
         let is_presumed_sound =
             !self.abstains() && (waited(WAIT_FOR_ALL) || (waited(0) && all_answered()));
         let best_log = Some(self.best_log).filter(|_| !waited(WAIT_FOR_BEST_LOG));
