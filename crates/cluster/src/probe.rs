@@ -5,6 +5,8 @@
 //! it may be waiting for. One broken link seldom comes alone, and finding the rest one by one would
 //! cost a generation each. So at the first sign of one, a node pings everyone once; and it goes on
 //! pinging whoever does not answer, cause or no cause, so that what was found is not forgotten.
+//!
+//! Pings are never relayed, however large the cluster. The next generation may use any link.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

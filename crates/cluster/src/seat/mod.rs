@@ -229,7 +229,7 @@ impl Tenure {
     }
 
     /// The nodes that this seat may be waiting for: those late in acknowledging its packets, or,
-    /// if its reads are getting nowhere, every holder of fragments.
+    /// if its reads are getting nowhere, every node that fragments come from.
     pub fn awaited_nodes(&self, cx: &Context) -> Vec<NodeId> {
         let is_reading = self.restorer.is_some() || self.feeder.is_reading();
         if is_reading && cx.now - self.read_at > cx.config.evict_after / 5 {
