@@ -82,15 +82,15 @@ impl Network {
         }
     }
 
-    /// Closes `epoch` and runs it to its end. Returns the hops spent in each of the five stages.
-    fn finish(&mut self, epoch: Epoch) -> (Completion, [usize; 5]) {
+    /// Closes `epoch` and runs it to its end. Returns the hops spent in each of the four stages.
+    fn finish(&mut self, epoch: Epoch) -> (Completion, [usize; 4]) {
         self.engines.iter().for_each(|engine| engine.close(epoch, false));
-        let mut stages = [0; 5];
+        let mut stages = [0; 4];
         loop {
             let frontiers = self.engines[self.engines.len() - 1].frontiers();
             let earliest =
                 frontiers.iter().filter_map(|(_, frontier)| frontier.times().first()).min();
-            stages[earliest.map_or(0, |time| time.iterations()[0] as usize % 5)] += 1;
+            stages[earliest.map_or(0, |time| time.iterations()[0] as usize % 4)] += 1;
             self.turn();
             if let Some(done) = self.engines[0].take_completed().pop() {
                 return (done, stages);

@@ -36,6 +36,7 @@ pub const SHAPES: &[Shape] = &[
     ("cliques", cliques),
     ("hub-loss", hub_loss),
     ("twins", twins),
+    ("visitor", visitor),
     ("late-graph", |script| {
         payments(script, 0.7);
         script.delay();
@@ -264,6 +265,17 @@ fn twins(script: &mut Script) {
         });
     }
     script.epochs().skip(1).step_by(2).for_each(|epoch| script.span((1, half), epoch, epoch + 1));
+}
+
+/// A tree with an eighth of the accounts joins the rest in every other epoch.
+fn visitor(script: &mut Script) {
+    let (size, rest) = (script.accounts / 8, script.accounts / 8 * 7);
+    script.window(rest * 2, script.rate(), |it| (size + it.u32(..rest), size + zipf(it, rest)));
+    for account in 1..size {
+        let link = (account, script.random.u32(..account));
+        script.change(0, link, 1);
+    }
+    script.epochs().skip(1).step_by(2).for_each(|epoch| script.span((7, size), epoch, epoch + 1));
 }
 
 fn all_removed(script: &mut Script) {

@@ -28,6 +28,8 @@ struct Whole {
     shared: BTreeMap<u64, Handle>,
     weights: BTreeMap<Handle, Weight>,
     large_rings: usize,
+    /// Those of large rings, including any that have just lost their last member.
+    records: usize,
     pages_and_shortcuts: usize,
 }
 
@@ -51,7 +53,9 @@ impl Whole {
             let mut members = share.members.starting_at(ring.0, tables.member_pages, 0);
             assert!(members.all(|(id, _)| self.shared.insert(id, ring).is_none()));
         }
-        self.large_rings += tables.large_rings.len();
+        self.large_rings +=
+            tables.large_rings.iter().filter(|(_, ring)| ring.summary.size > 0).count();
+        self.records += tables.large_rings.len();
         self.pages_and_shortcuts += tables.link_pages.len()
             + tables.member_pages.len()
             + tables.shortcuts.len()
@@ -159,6 +163,7 @@ fn churn(seed: u64) {
     epoch(&[]);
     let left = epoch(&[]);
     assert_eq!((left.places.len(), left.large_rings, left.pages_and_shortcuts), (0, 0, 0));
+    assert_eq!(epoch(&[]).records, 0);
 }
 
 #[test]

@@ -14,7 +14,7 @@ impl Worker<'_> {
         match stage {
             Stage::Loosen => !self.work.untold.is_empty(),
             Stage::Flood => !self.work.floods.is_empty(),
-            Stage::Solve | Stage::Count | Stage::Name => false,
+            Stage::Solve | Stage::Count => false,
         }
     }
 

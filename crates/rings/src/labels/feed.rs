@@ -9,6 +9,7 @@ use hashbrown::HashMap;
 use tidewater::Epoch;
 
 use super::account::Handle;
+use super::large_ring::Changed;
 use super::tables::Tables;
 
 /// The most accounts under one mention of a handle.
@@ -44,8 +45,32 @@ impl Tables<'_> {
     }
 
     pub fn names_in(&self, epoch: Epoch) -> Names {
+        if epoch == self.newest() {
+            return self.newest_names();
+        }
         let renames = self.renames.rows(epoch).copied().collect();
         Names { renames, names: self.names.rows(epoch).copied().collect() }
+    }
+
+    /// Logs the names of the newest epoch, which must be complete.
+    pub fn log_names(&mut self) {
+        let (epoch, Names { renames, names }) = (self.newest(), self.newest_names());
+        renames.into_iter().for_each(|row| self.renames.push(epoch, row));
+        names.into_iter().for_each(|row| self.names.push(epoch, row));
+    }
+
+    fn newest_names(&self) -> Names {
+        let (mut renames, mut names) = (Vec::new(), Vec::new());
+        for (&handle, &Changed { old, has_arrivals }) in self.changed_rings.iter() {
+            let new = self.large_rings.get(&handle).expect("it stays until it is reviewed").summary;
+            if old.size > 0 && new.size > 0 && old.name != new.name {
+                renames.push((old.name, new.name));
+            }
+            if new.size > 0 && has_arrivals {
+                names.push((handle, new.name));
+            }
+        }
+        Names { renames, names }
     }
 
     /// So many chunks of this worker's moves, from the one numbered `first`.

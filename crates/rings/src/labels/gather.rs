@@ -12,6 +12,7 @@ use std::hash::BuildHasher;
 use smallvec::SmallVec;
 
 use super::account::{Origin, Piece};
+use super::merge::Side;
 use super::message::{Fact, Message};
 use super::shortcuts::THIN;
 use super::worker::Worker;
@@ -29,6 +30,8 @@ pub struct Gathering {
     size: usize,
     /// How many of those facts were of lost accounts with two links.
     chained: u32,
+    /// The heaviest ring that has made it an offer.
+    suitor: Option<Side>,
     pub fate: Fate,
 }
 
@@ -60,7 +63,16 @@ impl Worker<'_> {
         // Forwarders count too, so that a region of any size sends little to any one worker.
         let overflows = gathering.size.saturating_sub(free) > limit;
         match &mut gathering.fate {
-            Fate::Keeps(facts) => facts.push(fact),
+            Fate::Keeps(facts) => {
+                let offered = fact.side();
+                facts.push(fact);
+                if let Some(side) = offered
+                    && let first = *gathering.suitor.get_or_insert(side)
+                    && first.ring != side.ring
+                {
+                    self.gathering(piece).suitor = Some(self.merge(first, side, None));
+                }
+            }
             &mut Fate::Forwards(piece) => self.send(Message::Gather { piece, fact }),
             Fate::Spills => return self.release(&fact),
         }
@@ -133,6 +145,7 @@ impl Worker<'_> {
             origin: piece.origin,
             size: 0,
             chained: 0,
+            suitor: None,
             fate: Fate::Keeps(Facts::new()),
         };
         self.work.gatherings.entry(piece.id).or_insert_with(fresh)

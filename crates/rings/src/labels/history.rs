@@ -97,7 +97,8 @@ impl Tables<'_> {
         SomeMembers { members, complete_to }
     }
 
-    fn newest(&self) -> Epoch {
+    /// The last epoch to have begun here.
+    pub fn newest(&self) -> Epoch {
         self.newest_epoch.get(&()).copied().unwrap_or_default()
     }
 

@@ -10,7 +10,7 @@ pub struct Limits {
     pub piece: usize,
     /// How wide a loss may fan out and still report straight to its origin.
     pub spread: u32,
-    /// The rank beyond which an account is too many hops from its anchor to walk there.
+    /// The rank beyond which a ring is taken to be mostly chains.
     pub deep: u32,
     /// The most ids under one key of the state: at least 2.
     pub page: usize,
@@ -30,7 +30,7 @@ impl Default for Limits {
             small_ring: 256,
             piece: 1 << 19,
             spread: 1 << 18,
-            deep: 128,
+            deep: 2048,
             page: 64,
             hub: 1 << 17,
             in_flight: 1 << 25,
@@ -48,7 +48,7 @@ impl Limits {
             small_ring: one_of(&[2, 2, 3, 6, 20]),
             piece: one_of(&[1, 8, 30, 100, 10_000]),
             spread: one_of(&[1, 6, 10_000, 10_000]) as u32,
-            deep: one_of(&[0, 3, 10_000]) as u32,
+            deep: one_of(&[0, 6, 10_000]) as u32,
             page: one_of(&[2, 5, 96]),
             hub: one_of(&[2, 5, 20, 10_000]),
             in_flight: one_of(&[1, 50, 10_000, 10_000]),

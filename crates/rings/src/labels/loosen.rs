@@ -4,18 +4,16 @@
 //!
 //! | | held | loose | adrift |
 //! |---|---|---|---|
-//! | **held** | a bridge, if the rings differ | an offer | |
+//! | **held** | a merge, if the rings differ | an offer | |
 //! | **loose** | an offer | their pieces unite | the piece spills |
 //!
 //! So when this stage is over, each connected region of accounts that are not held has either
 //! been gathered in one place, with an offer for each link that leaves it, or is wholly adrift.
 
-use super::account::{Hold, Piece, Place, Weight};
+use super::account::{Hold, Piece, Place};
+use super::merge::Side;
 use super::message::{Fact, Message, Offer, Standing};
 use super::worker::Worker;
-
-/// One end of a link between large rings: its ring's priority, the account, and its rank.
-type End = ((Weight, u64), u64, u32);
 
 impl Worker<'_> {
     /// What the account `id` has to tell its neighbours.
@@ -58,8 +56,8 @@ impl Worker<'_> {
         match theirs {
             Standing::Held { ring, .. } if ring == hold.ring => {}
             Standing::Held { ring, weight, rank } => {
-                let mine = (hold.ring.priority(self.weight(&hold)), id, hold.rank);
-                self.bridge(id, neighbour, mine.min((ring.priority(weight), neighbour, rank)));
+                let mine = Side { ring: hold.ring, weight: self.weight(&hold), rank: hold.rank };
+                self.merge(mine, Side { ring, weight, rank }, Some((id, neighbour)));
             }
             Standing::Dissolved { ring, .. } if ring == hold.ring => self.lose(id, Some(theirs)),
             _ => {
@@ -70,20 +68,6 @@ impl Worker<'_> {
                     self.orphan(id, hold, Some(theirs));
                 }
             }
-        }
-    }
-
-    /// A link has come between two large rings, and the lighter must take the other's label. A
-    /// flood would have to wait for the close, so a ring that fits in a piece is gathered instead.
-    fn bridge(&mut self, id: u64, neighbour: u64, lighter: End) {
-        let ((weight, _), to, rank) = lighter;
-        // A very deep ring is mostly chains, of which a piece holds more.
-        let piece = self.limits.piece as u64;
-        let fits = if rank / 16 > self.limits.deep { piece * 4 } else { piece / 4 };
-        if weight < Weight::of(fits) {
-            self.send(Message::Dissolve { to });
-        } else {
-            self.work.bridges.push((id, neighbour));
         }
     }
 

@@ -40,18 +40,6 @@ impl Worker<'_> {
         }
     }
 
-    /// Loses the whole ring that `id` is held in, outwards from there.
-    pub(super) fn dissolve(&mut self, id: u64) {
-        if let Place::Held(hold) = self.place(id) {
-            let piece = Piece { origin: Origin::Loss, id };
-            self.lose(id, Some(Standing::Dissolved { piece, ring: hold.ring }));
-            // Shortcuts lead only downwards.
-            if hold.rank > self.limits.deep {
-                self.send(Message::Uproot { ring: hold.ring });
-            }
-        }
-    }
-
     /// A lost account joins the piece where its loss began, which takes one hop however deep the
     /// loss has gone. If the loss may have become wide it starts a piece of its own, to share the
     /// load. If it is surely too much to gather, the account goes adrift.

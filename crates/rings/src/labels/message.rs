@@ -4,6 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater::{Router, WorkerId};
 
 use super::account::{Handle, Hold, Piece, Place, Weight};
+use super::merge::Side;
 use super::small_ring::SmallRing;
 use crate::Change;
 
@@ -27,10 +28,10 @@ pub enum Message {
     Meet { to: u64, from: u64, standing: Standing },
     /// A neighbour's rank, after a new link or a new place.
     Rank { to: u64, from: u64, ring: Handle, rank: u32 },
-    /// The ring that this account is held in should be gathered whole.
-    Dissolve { to: u64 },
-    /// The same, for a ring's home to pass on to its anchor.
-    Uproot { ring: Handle },
+    /// Asks a ring's home to dissolve it, or else to see that a flood crosses `bridge`.
+    Uproot { ring: Handle, most: u64, bridge: Option<(u64, u64)> },
+    /// The ring is to be gathered whole.
+    Dissolve { worker: WorkerId, ring: Handle, anchor: u64 },
     /// An account higher up the same chain has been lost into this piece.
     Fall { to: u64, piece: Piece },
     /// Something that a piece needs to know.
@@ -45,14 +46,16 @@ pub enum Message {
     // Solving.
     /// The account's small ring, or none if it is now alone.
     Settle { to: u64, name: Option<u64> },
-    /// The account's place in a large ring, and whether it must pass that ring's label on.
-    Attach { to: u64, ring: Handle, weight: Weight, parent: u64, rank: u32, floods: bool },
+    /// The account's place in a large ring.
+    Attach { to: u64, ring: Handle, weight: Weight, parent: u64, rank: u32 },
     /// The accounts further down this one's chain that should fall when it does.
     Shortcuts { to: u64, posts: Box<[u64]> },
     /// What the small ring of this name now is, if it still exists.
     Keep { name: u64, ring: Option<SmallRing> },
 
     // Flooding.
+    /// This link joins two large rings, so a flood must cross it.
+    Bridge { to: u64, from: u64 },
     /// A neighbour's label.
     Label { to: u64, from: u64, ring: Handle, weight: Weight, rank: u32 },
 
@@ -151,9 +154,10 @@ impl Message {
                 router.worker_for(&piece.id)
             }
             Self::Keep { name, .. } => router.worker_for(name),
-            Self::Uproot { ring } => ring.home(router.workers()),
+            Self::Uproot { ring, .. } => ring.home(router.workers()),
             Self::Tally(tally) => tally.ring.home(router.workers()),
             Self::Reweigh { worker, .. }
+            | Self::Dissolve { worker, .. }
             | Self::Follow { worker, .. }
             | Self::Spread { worker, .. }
             | Self::Recall { worker, .. }
@@ -173,6 +177,7 @@ impl Message {
             | Self::Unlinked { from, .. }
             | Self::Rank { from, .. }
             | Self::Meet { from, .. }
+            | Self::Bridge { from, .. }
             | Self::Label { from, .. } => Some(from),
             _ => None,
         }
@@ -186,7 +191,7 @@ impl Message {
             | Self::Unlinked { to, .. }
             | Self::Meet { to, .. }
             | Self::Rank { to, .. }
-            | Self::Dissolve { to }
+            | Self::Bridge { to, .. }
             | Self::Release { to }
             | Self::Fall { to, .. }
             | Self::Shortcuts { to, .. }
@@ -241,6 +246,12 @@ impl Fact {
             Self::Lost { links, .. } => 1 + links.len(),
             Self::Alone(_) | Self::Link { .. } | Self::Offer(_) => 1,
         }
+    }
+
+    /// The ring that made this offer, if it is one.
+    pub fn side(&self) -> Option<Side> {
+        let &Self::Offer(Offer { ring, weight, rank, .. }) = self else { return None };
+        Some(Side { ring, weight, rank })
     }
 
     /// The accounts that this brings into its piece.

@@ -12,7 +12,7 @@
 //! | To see | Read |
 //! |---|---|
 //! | The vocabulary | `account`, `message`, `stage` |
-//! | Loosening | `links`, `ranks`, `loosen`, `loss`, `shortcuts`, `gather` |
+//! | Loosening | `links`, `ranks`, `loosen`, `loss`, `shortcuts`, `gather`, `merge` |
 //! | Solving | `region`, `solve`, `small_ring` |
 //! | Flooding | `flood`, `broadcast` |
 //! | Counting and naming | `moves`, `large_ring` |
@@ -39,6 +39,7 @@ mod links;
 mod log;
 mod loosen;
 mod loss;
+mod merge;
 mod message;
 mod moves;
 mod operator;

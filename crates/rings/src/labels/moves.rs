@@ -12,7 +12,7 @@ use crate::change::{digest_term, mix};
 /// The members of one large ring that live on one worker.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Share {
-    /// The same in every share of the ring.
+    /// The same in every share of the ring, by the time that a flood can begin.
     pub weight: Weight,
     pub members: IdMap<bool>,
 }

@@ -26,8 +26,6 @@ struct Tree {
 struct Node {
     id: u64,
     degree: usize,
-    /// Whether it must pass its label on, to a lighter ring.
-    floods: bool,
     settled: bool,
 }
 
@@ -86,15 +84,11 @@ impl Worker<'_> {
     }
 
     /// An account takes the place that its piece has found for it in a large ring.
-    pub(super) fn take_hold(&mut self, id: u64, hold: Hold, weight: Weight, floods: bool) {
+    pub(super) fn take_hold(&mut self, id: u64, hold: Hold, weight: Weight) {
         let old =
             self.leave_place(id, Place::Held(hold)).expect("a gathered account is not adrift");
         self.record_move(id, old, Place::Held(hold), weight);
-        if floods {
-            self.take_label(id, hold.ring, weight, hold.parent, hold.rank);
-        } else {
-            self.greet_later(id);
-        }
+        self.greet_later(id);
     }
 
     fn keep_small(&mut self, region: &Region, part: &Part<'_>) {
@@ -123,8 +117,7 @@ impl Worker<'_> {
             if offer.ring == ring {
                 tree.open(position, offer.parent, offer.rank, None);
             } else {
-                // The lighter rings lose their labels, in floods that start where they touch.
-                tree.nodes[position as usize].floods = true;
+                self.send(Message::Bridge { to: offer.account, from: offer.parent });
             }
         }
         self.grow(tree, ring, weight);
@@ -154,9 +147,9 @@ impl Worker<'_> {
             if std::mem::replace(&mut node.settled, true) {
                 continue;
             }
-            let (to, floods) = (node.id, node.floods);
+            let to = node.id;
             placed.push(Placed { id: to, degree: node.degree, rank, parent: parents_turn });
-            self.send(Message::Attach { to, ring, weight, parent, rank, floods });
+            self.send(Message::Attach { to, ring, weight, parent, rank });
             let mut link = tree.links.partition_point(|link| link.0 < position);
             while let Some(&(_, child)) = tree.links.get(link).filter(|link| link.0 == position) {
                 tree.open(child, to, rank, Some(placed.len() - 1));
@@ -173,8 +166,7 @@ impl Tree {
         let pairs = part.links.iter().flat_map(|&((a, b), _)| [(at(a), at(b)), (at(b), at(a))]);
         let mut links: Vec<_> = pairs.collect();
         links.sort_unstable();
-        let node =
-            |&member| Node { id: region.id(member), degree: 0, floods: false, settled: false };
+        let node = |&member| Node { id: region.id(member), degree: 0, settled: false };
         let mut nodes: Vec<Node> = part.members.iter().map(node).collect();
         let ends =
             links.iter().map(|link| link.0).chain(part.offers.iter().map(|offer| at(offer.0)));

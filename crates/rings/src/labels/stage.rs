@@ -1,4 +1,4 @@
-//! The five stages of an epoch, and what a worker has to do in each besides handling messages.
+//! The four stages of an epoch, and what a worker has to do in each besides handling messages.
 //!
 //! Messages run free within a stage. A stage starts when the frontier shows that the one before is
 //! over on every worker, and one in which no worker has anything to do is skipped. An ordinary
@@ -20,12 +20,10 @@ pub enum Stage {
     Flood,
     /// The accounts that a flood reached are put on the books.
     Count,
-    /// Large rings get their names and sizes.
-    Name,
 }
 
 impl Stage {
-    pub const ALL: [Self; 5] = [Self::Loosen, Self::Solve, Self::Flood, Self::Count, Self::Name];
+    pub const ALL: [Self; 4] = [Self::Loosen, Self::Solve, Self::Flood, Self::Count];
 
     pub fn at(iteration: u32) -> Self {
         Self::ALL[iteration as usize % Self::ALL.len()]
@@ -43,7 +41,6 @@ impl Worker<'_> {
             Stage::Solve => !work.gatherings.is_empty() || !work.adrift.is_empty(),
             Stage::Flood => !work.bridges.is_empty() || !work.floods.is_empty(),
             Stage::Count => !work.moving.is_empty() || !work.moving_in.is_empty(),
-            Stage::Name => !work.tallied.is_empty(),
         }
     }
 
@@ -63,7 +60,6 @@ impl Worker<'_> {
                     });
                 self.work.unsolved.extend(kept);
             }
-            Stage::Name => self.work.tallied.sort_by_key(|tally| (tally.ring, tally.sequence)),
             // They are popped in ascending order, which is the cheap way to fill a share.
             Stage::Count => self.work.moving_in.sort_unstable_by(|a, b| b.cmp(a)),
             Stage::Loosen | Stage::Flood => {}
@@ -90,12 +86,15 @@ impl Worker<'_> {
                 .or_else(|| self.greet_one())
                 .or_else(|| self.hand_over_some())
                 .or_else(|| self.broadcast(stage)),
-            Stage::Solve => {
-                self.solve_one().or_else(|| self.seed_one()).or_else(|| self.send_tallies())
-            }
+            Stage::Solve => self
+                .solve_one()
+                .or_else(|| self.seed_one())
+                .or_else(|| self.send_tallies())
+                .or_else(|| self.apply_tallies()),
             Stage::Flood => self.cross_one_bridge().or_else(|| self.broadcast(stage)),
-            Stage::Count => self.count_one().or_else(|| self.send_tallies()),
-            Stage::Name => self.name_one(),
+            Stage::Count => {
+                self.count_one().or_else(|| self.send_tallies()).or_else(|| self.apply_tallies())
+            }
         }
     }
 }

@@ -4,7 +4,7 @@ use tidewater::{Epoch, Keyed, Scope, State};
 
 use super::account::{Account, Handle, Label, Link, Weight};
 use super::id_map::{Page, Pages};
-use super::large_ring::{LargeRing, Summary};
+use super::large_ring::{Changed, LargeRing, Summary};
 use super::log::Log;
 use super::moves::Share;
 use super::small_ring::SmallRing;
@@ -28,8 +28,8 @@ pub struct Tables<'a> {
     pub shares: &'a mut Keyed<Handle, Share>,
     /// The members of shares that have many.
     pub member_pages: &'a mut Pages<bool>,
-    /// The anchors of large rings that the next epoch should dissolve.
-    pub shrunken: &'a mut Keyed<u64, ()>,
+    /// The large rings that have changed in the newest epoch.
+    pub changed_rings: &'a mut Keyed<Handle, Changed>,
     /// Accounts that the next epoch should have greet their neighbours.
     pub placed: Log<'a, u64>,
     pub handles_made: &'a mut Keyed<(), u64>,
@@ -41,7 +41,7 @@ pub struct Tables<'a> {
     pub old_summaries: Log<'a, (Handle, Summary)>,
     /// Small rings, and accounts that joined or left them.
     pub crossings: Log<'a, (u64, u64)>,
-    /// These four make up the feed.
+    /// These four make up the feed. The first two are written as the next epoch begins.
     pub renames: Log<'a, (u64, u64)>,
     pub names: Log<'a, (Handle, u64)>,
     pub moves: Log<'a, (u64, u64)>,
@@ -60,7 +60,7 @@ pub struct Store {
     large_rings: State<Handle, LargeRing>,
     shares: State<Handle, Share>,
     member_pages: State<(u64, u64), Page<bool>>,
-    shrunken: State<u64, ()>,
+    changed_rings: State<Handle, Changed>,
     placed: Logged<u64>,
     handles_made: State<(), u64>,
     newest_epoch: State<(), Epoch>,
@@ -85,7 +85,7 @@ impl Store {
             large_rings: scope.keyed("large rings"),
             shares: scope.keyed("shares"),
             member_pages: scope.keyed("member pages"),
-            shrunken: scope.keyed("shrunken"),
+            changed_rings: scope.keyed("changed rings"),
             placed: scope.keyed("placed"),
             handles_made: scope.keyed("handles made"),
             newest_epoch: scope.keyed("newest epoch"),
@@ -111,7 +111,7 @@ impl Store {
             large_rings: &mut self.large_rings.lock(),
             shares: &mut self.shares.lock(),
             member_pages: &mut self.member_pages.lock(),
-            shrunken: &mut self.shrunken.lock(),
+            changed_rings: &mut self.changed_rings.lock(),
             placed: Log::new(&mut self.placed.lock()),
             handles_made: &mut self.handles_made.lock(),
             newest_epoch: &mut self.newest_epoch.lock(),

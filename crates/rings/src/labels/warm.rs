@@ -54,7 +54,6 @@ impl Worker<'_> {
                 let moving = work.moving.iter().rev().map(|(id, _)| id);
                 self.warm_accounts(moving.chain(work.moving_in.iter().rev()).map(|&id| (id, None)));
             }
-            Stage::Name => {}
         }
     }
 

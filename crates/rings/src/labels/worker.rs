@@ -41,6 +41,8 @@ pub struct Work {
     pub gatherings: HashMap<u64, Gathering, SecretHasher>,
     /// Accounts that are adrift and have not told their neighbours.
     pub untold: Vec<u64>,
+    /// The rings whose home this is, and that it has had dissolved.
+    pub uprooted: HashSet<Handle, SecretHasher>,
     pub sleepers: Sleepers,
 
     // Solving.
@@ -67,8 +69,10 @@ pub struct Work {
     /// The changes in this worker's shares that it has not yet sent, and the accounts that arrived.
     pub tallies: HashMap<Handle, (Tally, Vec<u64>), SecretHasher>,
     pub times_tallied: u32,
-    /// The tallies of the rings whose home this is.
+    /// The tallies of the rings whose home this is, until they are applied.
     pub tallied: Vec<Tally>,
+    /// For each share of those rings, the latest tally that has been.
+    pub applied: HashMap<(Handle, WorkerId), u32, SecretHasher>,
 
     pub hubs: Hubs,
 }
@@ -80,6 +84,7 @@ impl Work {
             fallen: HashSet::with_hasher(hasher),
             gatherings: HashMap::with_hasher(hasher),
             untold: Vec::new(),
+            uprooted: HashSet::with_hasher(hasher),
             sleepers: Sleepers::default(),
             unsolved: Vec::new(),
             region: Region::default(),
@@ -94,6 +99,7 @@ impl Work {
             moving_in: Vec::new(),
             times_tallied: 0,
             tallied: Vec::new(),
+            applied: HashMap::with_hasher(hasher),
             hubs: Hubs::default(),
         }
     }
@@ -103,16 +109,12 @@ impl Worker<'_> {
     /// Called once the epoch before is complete everywhere, and before anything else in this one.
     pub fn begin_epoch(&mut self) {
         *self.work = Work::new(self.hasher);
+        self.review_rings();
         self.tables.advance_history(self.epoch);
         self.consider_gathering();
         if let Some(last) = self.epoch.0.checked_sub(1).map(Epoch) {
             self.work.greeting.extend(self.tables.placed.rows(last));
             self.tables.placed.forget(last);
-        }
-        let anchors: Vec<u64> = self.tables.shrunken.iter().map(|(&anchor, ())| anchor).collect();
-        for to in anchors {
-            self.tables.shrunken.remove(&to);
-            self.send(Message::Dissolve { to });
         }
     }
 
@@ -126,8 +128,8 @@ impl Worker<'_> {
             Message::Unlinked { to, from, small } => self.unlinked(to, from, small),
             Message::Meet { to, from, standing } => self.meet(to, self.place(to), from, standing),
             Message::Rank { to, from, ring, rank } => self.hear_rank(to, from, ring, rank),
-            Message::Dissolve { to } => self.dissolve(to),
-            Message::Uproot { ring } => self.uproot(ring),
+            Message::Dissolve { ring, anchor, .. } => self.dissolve(ring, anchor),
+            Message::Uproot { ring, most, bridge } => self.uproot(ring, most, bridge),
             Message::Gather { piece, fact } => self.gather(piece, fact),
             Message::Unite { low, high } => self.give_way(low, high),
             Message::Spill { piece } => self.spill(piece),
@@ -135,10 +137,11 @@ impl Worker<'_> {
             Message::Shortcuts { to, posts } => _ = self.tables.shortcuts.insert(to, posts),
             Message::Release { to } => self.set_adrift(to),
             Message::Settle { to, name } => self.settle(to, name),
-            Message::Attach { to, ring, weight, parent, rank, floods } => {
-                self.take_hold(to, Hold { ring, parent, rank, flooding: None }, weight, floods);
+            Message::Attach { to, ring, weight, parent, rank } => {
+                self.take_hold(to, Hold { ring, parent, rank, flooding: None }, weight);
             }
             Message::Keep { name, ring } => self.keep(name, ring),
+            Message::Bridge { to, from } => self.work.bridges.push((to, from)),
             Message::Label { to, from, ring, weight, rank } => {
                 self.hear_label(to, from, ring, weight, rank)
             }

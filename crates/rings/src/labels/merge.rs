@@ -1,0 +1,57 @@
+//! Merges two large rings by gathering the lighter, if it fits in a piece.
+//!
+//! A flood would do as well, but it has to wait for the close, and then takes two more waits and a
+//! hop for each level of the ring. The ring's home knows which workers have members, and they know
+//! which accounts, so the whole ring is lost in three hops, however deep it is.
+
+use super::account::{Handle, Origin, Piece, Place, Weight};
+use super::message::{Message, Standing};
+use super::worker::Worker;
+
+/// A large ring, as seen from one of its accounts.
+#[derive(Clone, Copy)]
+pub struct Side {
+    pub ring: Handle,
+    pub weight: Weight,
+    pub rank: u32,
+}
+
+impl Worker<'_> {
+    /// Two large rings seem to touch: over the link `bridge`, or else through a piece, whose solver
+    /// will find any bridges that are left. Returns the heavier.
+    pub(super) fn merge(&mut self, one: Side, other: Side, bridge: Option<(u64, u64)>) -> Side {
+        let mut sides = [one, other];
+        sides.sort_by_key(|side| side.ring.priority(side.weight));
+        let [lighter, heavier] = sides;
+        // A very deep ring is mostly chains, of which a piece holds more.
+        let piece = self.limits.piece as u64;
+        let most = if lighter.rank > self.limits.deep { piece * 4 } else { piece / 4 };
+        self.send(Message::Uproot { ring: lighter.ring, most, bridge });
+        heavier
+    }
+
+    /// At a ring's home: has it dissolved, unless it has more than `most` members.
+    pub(super) fn uproot(&mut self, handle: Handle, most: u64, bridge: Option<(u64, u64)>) {
+        let ring = self.tables.large_rings.get(&handle).expect("a ring with members has a home");
+        if ring.summary.size <= most && self.work.uprooted.insert(handle) {
+            let (anchor, workers) = (ring.anchor, ring.workers());
+            for worker in workers {
+                self.send(Message::Dissolve { worker, ring: handle, anchor });
+            }
+        } else if let Some((to, from)) = bridge.filter(|_| !self.work.uprooted.contains(&handle)) {
+            self.send(Message::Bridge { to, from });
+        }
+    }
+
+    /// Loses this worker's members of a ring, all into one piece.
+    pub(super) fn dissolve(&mut self, ring: Handle, anchor: u64) {
+        let share = self.tables.shares.get(&ring).expect("a home knows where its shares are");
+        let members = share.members.starting_at(ring.0, self.tables.member_pages, 0);
+        let piece = Piece { origin: Origin::Loss, id: anchor };
+        for id in members.map(|member| member.0).collect::<Vec<_>>() {
+            if matches!(self.place(id), Place::Held(_)) {
+                self.lose(id, Some(Standing::Dissolved { piece, ring }));
+            }
+        }
+    }
+}
