@@ -4,6 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater::WorkerId;
 
 use super::id_map::IdMap;
+use super::varint;
 use crate::change::mix;
 
 /// An account with no record is [`Place::Alone`], and has no links.
@@ -12,6 +13,9 @@ pub struct Account {
     pub place: Place,
     pub links: IdMap<Link>,
 }
+
+// There are 400 million of them.
+const _: () = assert!(size_of::<Account>() <= 40);
 
 /// One end of a link.
 #[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -32,8 +36,8 @@ pub enum Place {
     Small(u64),
     /// It is in the tree of a large ring.
     Held(Hold),
-    /// It fell out of `ring`, or was woken, and has been gathered into `piece`.
-    Lost { piece: Piece, ring: Option<Handle> },
+    /// It fell out of a large ring, or was woken, and has been gathered into the loss of this id.
+    Lost(u64),
     /// It is in a region too large to gather, and will take its label from a flood.
     Adrift,
     /// It is in the initial graph, and nothing has reached it yet.
@@ -47,19 +51,28 @@ pub enum Place {
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Hold {
     pub ring: Handle,
-    /// The anchor is its own parent.
-    pub parent: u64,
+    /// It means nothing for the anchor.
+    pub parent: Mark,
+    /// Only the anchor's is 0.
+    #[borsh(serialize_with = "varint::write", deserialize_with = "varint::read")]
     pub rank: u32,
     /// The ring's weight, from when the account takes its label in a flood until it is counted.
     pub flooding: Option<Weight>,
 }
+
+/// Sixteen bits of an account's id. They are enough to remember a parent by: a neighbour that is
+/// mistaken for it only makes its would-be child choose a parent again, which is always safe.
+#[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Mark(u16);
 
 /// Identifies a large ring whatever its members, so that a new name need not reach them.
 /// No handle is ever used twice.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
 )]
-pub struct Handle(pub u64);
+pub struct Handle(
+    #[borsh(serialize_with = "varint::write", deserialize_with = "varint::read")] pub u64,
+);
 
 /// A large ring's size on a logarithmic scale. When two rings meet, the heavier keeps its label.
 #[derive(
@@ -111,6 +124,24 @@ impl Link {
     }
 }
 
+impl Hold {
+    pub fn is_anchor(&self) -> bool {
+        self.rank == 0
+    }
+
+    /// Whether `neighbour` may be the parent.
+    pub fn hangs_from(&self, neighbour: u64) -> bool {
+        !self.is_anchor() && self.parent == Mark::of(neighbour)
+    }
+}
+
+impl Mark {
+    pub fn of(id: u64) -> Self {
+        // The unit tests' graphs are so small that they would never see a mistake otherwise.
+        Self(mix(id) as u16 & if cfg!(test) { 15 } else { u16::MAX })
+    }
+}
+
 impl Place {
     /// The label of the account `id`, unless it is between rings.
     pub fn label(&self, id: u64) -> Option<Label> {
@@ -118,7 +149,7 @@ impl Place {
             Self::Alone | Self::Dormant => Some(Label::Name(id)),
             Self::Small(name) => Some(Label::Name(name)),
             Self::Held(hold) => Some(Label::Handle(hold.ring)),
-            Self::Lost { .. } | Self::Adrift => None,
+            Self::Lost(_) | Self::Adrift => None,
         }
     }
 
@@ -127,7 +158,7 @@ impl Place {
         match *self {
             Self::Alone => Some(Piece { origin: Origin::Alone, id }),
             Self::Small(name) => Some(Piece { origin: Origin::SmallRing, id: name }),
-            Self::Lost { piece, .. } => Some(piece),
+            Self::Lost(id) => Some(Piece { origin: Origin::Loss, id }),
             Self::Held(_) | Self::Adrift | Self::Dormant => None,
         }
     }

@@ -75,10 +75,13 @@ impl Whole {
                 Place::Small(name) => assert_eq!(books, (Some(name), None)),
                 Place::Held(hold) => {
                     assert_eq!((books, hold.flooding), ((None, Some(hold.ring)), None));
-                    let Place::Held(parent) = self.places[&hold.parent] else { panic!("{id}") };
-                    let is_sound = self.exists(id, hold.parent) && parent.rank < hold.rank;
-                    assert!(is_sound || hold.parent == id, "{id} has no way to its anchor");
-                    anchors.extend((hold.parent == id).then_some(hold.ring));
+                    let is_parent = |(&(_, neighbour), link): (&(u64, u64), &Link)| {
+                        let is_lower = matches!(self.places.get(&neighbour), Some(Place::Held(theirs)) if theirs.rank < hold.rank);
+                        link.exists() && hold.hangs_from(neighbour) && is_lower
+                    };
+                    let is_sound = self.links.range((id, 0)..=(id, u64::MAX)).any(is_parent);
+                    assert!(is_sound || hold.is_anchor(), "{id} has no way to its anchor");
+                    anchors.extend(hold.is_anchor().then_some(hold.ring));
                 }
                 _ => panic!("{id} ended an epoch {place:?}"),
             }

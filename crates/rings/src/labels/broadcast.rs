@@ -27,9 +27,11 @@ impl Worker<'_> {
             None if self.work.allowance == 0 => return None,
             None if stage == Stage::Loosen => (self.work.untold.pop()?, 0),
             None => {
-                let (id, ring, rank) = self.work.floods.pop()?;
+                let (id, weight, rank) = self.work.floods.pop()?;
                 match self.place(id) {
-                    Place::Held(hold) if (hold.ring, hold.rank) == (ring, rank) => (id, 0),
+                    Place::Held(hold) if (hold.flooding, hold.rank) == (Some(weight), rank) => {
+                        (id, 0)
+                    }
                     // It has been queued again since, with something better.
                     _ => return Some(1),
                 }

@@ -13,7 +13,7 @@ use super::large_ring::Changed;
 use super::tables::Tables;
 
 /// The most accounts under one mention of a handle.
-const LONGEST_RUN: usize = 510;
+pub const LONGEST_RUN: usize = 510;
 
 /// What one worker knows of the names of large rings at the end of an epoch.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

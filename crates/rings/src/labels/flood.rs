@@ -7,37 +7,39 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use super::account::{Handle, Hold, Place, Weight};
+use super::account::{Handle, Hold, Mark, Place, Weight};
 use super::message::Message;
+use super::moves::give_back_room;
 use super::ranks::rank_below;
 use super::worker::Worker;
 
 /// Accounts that have a label to pass on. Heavy labels and low ranks go first, so that little is
 /// sent that will be overruled.
 #[derive(Default)]
-pub struct Floods(BTreeMap<Urgency, Vec<(u64, Handle)>>);
+pub struct Floods(BTreeMap<Urgency, Vec<u64>>);
 
 /// A weight and a rank.
 type Urgency = (Reverse<Weight>, u32);
 
 impl Floods {
     pub fn push(&mut self, id: u64, hold: Hold, weight: Weight) {
-        self.0.entry((Reverse(weight), hold.rank)).or_default().push((id, hold.ring));
+        self.0.entry((Reverse(weight), hold.rank)).or_default().push(id);
     }
 
-    /// The next account, with the ring and rank that it had when it was queued.
-    pub fn pop(&mut self) -> Option<(u64, Handle, u32)> {
+    /// The next account, with the weight and rank that it had when it was queued.
+    pub fn pop(&mut self) -> Option<(u64, Weight, u32)> {
         let mut first = self.0.first_entry()?;
-        let (rank, (id, ring)) = (first.key().1, first.get_mut().pop()?);
+        let ((Reverse(weight), rank), id) = (*first.key(), first.get_mut().pop()?);
+        give_back_room(first.get_mut());
         if first.get().is_empty() {
             first.remove();
         }
-        Some((id, ring, rank))
+        Some((id, weight, rank))
     }
 
     /// The accounts that will be popped first.
     pub fn upcoming(&self) -> impl Iterator<Item = u64> {
-        self.0.values().flat_map(|queued| queued.iter().rev().map(|queued| queued.0))
+        self.0.values().flat_map(|queued| queued.iter().rev().copied())
     }
 
     pub fn is_empty(&self) -> bool {
@@ -83,7 +85,9 @@ impl Worker<'_> {
             Place::Dormant => true,
             // The first label to arrive need not have come by the shortest way.
             Place::Held(hold) if hold.ring == ring => hold.flooding.is_some() && below < hold.rank,
-            Place::Held(hold) if hold.ring.priority(self.weight(&hold)) < ring.priority(weight) => {
+            Place::Held(hold)
+                if hold.ring.priority(self.weight(id, &hold)) < ring.priority(weight) =>
+            {
                 true
             }
             Place::Held(Hold { flooding: Some(_), .. }) => return,
@@ -97,7 +101,13 @@ impl Worker<'_> {
     }
 
     pub(super) fn label_message(&self, from: u64, hold: &Hold, to: u64) -> Message {
-        Message::Label { to, from, ring: hold.ring, weight: self.weight(hold), rank: hold.rank }
+        Message::Label {
+            to,
+            from,
+            ring: hold.ring,
+            weight: self.weight(from, hold),
+            rank: hold.rank,
+        }
     }
 
     pub(super) fn take_label(
@@ -108,7 +118,7 @@ impl Worker<'_> {
         parent: u64,
         rank: u32,
     ) {
-        let hold = Hold { ring, parent, rank, flooding: Some(weight) };
+        let hold = Hold { ring, parent: Mark::of(parent), rank, flooding: Some(weight) };
         self.unsettle(id, Place::Held(hold));
         self.work.floods.push(id, hold, weight);
     }

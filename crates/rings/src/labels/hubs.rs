@@ -39,7 +39,7 @@ impl Worker<'_> {
 
     /// Called when an account gains a link that it keeps, or is counted after a flood.
     pub(super) fn consider_spreading(&mut self, id: u64, place: Place) {
-        if matches!(place, Place::Held(hold) if hold.parent == id)
+        if matches!(place, Place::Held(hold) if hold.is_anchor())
             && self.degree(id) >= self.limits.hub
             && !self.is_spread(id)
         {
@@ -73,10 +73,10 @@ impl Worker<'_> {
         if self.is_home_of(id) {
             return;
         }
-        let merit = |hold: &Hold| (hold.ring.priority(self.weight(hold)), !hold.rank);
+        let merit = |hold: &Hold| (hold.ring.priority(self.weight(id, hold)), !hold.rank);
         match (self.place(id), place) {
             (Place::Held(old), Place::Held(new)) if merit(&new) < merit(&old) => return,
-            (_, Place::Held(new)) => self.work.floods.push(id, new, self.weight(&new)),
+            (_, Place::Held(new)) => self.work.floods.push(id, new, self.weight(id, &new)),
             _ => self.work.untold.push(id),
         }
         self.set_place(id, place);
@@ -92,9 +92,9 @@ impl Worker<'_> {
                 _ if self.is_spread(hub) => {
                     self.send_to_all(|worker| Message::Recall { worker, hub })
                 }
-                Place::Held(hold) if hold.parent == hub => {
-                    let weight = self.weight(&hold);
-                    self.send_to_all(|worker| Message::Spread { worker, hold, weight });
+                Place::Held(hold) if hold.is_anchor() => {
+                    let weight = self.weight(hub, &hold);
+                    self.send_to_all(|worker| Message::Spread { worker, hub, hold, weight });
                 }
                 _ => {}
             }
@@ -102,11 +102,11 @@ impl Worker<'_> {
     }
 
     /// A deputy may have none of the ring's members beside it, so it keeps the ring's weight.
-    pub(super) fn spread(&mut self, anchor: Hold, weight: Weight) {
-        self.tables.hubs.insert(anchor.parent, weight);
-        self.set_place(anchor.parent, Place::Held(anchor));
-        if self.is_home_of(anchor.parent) {
-            self.work.hubs.to_hand_over.push((anchor.parent, 0));
+    pub(super) fn spread(&mut self, hub: u64, hold: Hold, weight: Weight) {
+        self.tables.hubs.insert(hub, weight);
+        self.set_place(hub, Place::Held(hold));
+        if self.is_home_of(hub) {
+            self.work.hubs.to_hand_over.push((hub, 0));
         }
     }
 

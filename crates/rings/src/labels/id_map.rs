@@ -125,12 +125,13 @@ impl<V: Value> IdMap<V> {
         self.0.partition_point(|bound| bound.id() <= id) - 1
     }
 
-    /// Ids that come in ascending order leave full pages behind them, and not half empty ones.
+    /// Ids that come in ascending order leave nearly full pages behind them, and not half empty
+    /// ones. Quite full ones would each split at their next id, and a split shifts the directory.
     fn split_page(&mut self, owner: u64, pages: &mut Pages<V>, position: usize, added: u64) {
         let key = (owner, self.0[position].id());
         let page = pages.get_mut(&key).expect("a directory lists only pages that exist");
         let is_highest = position + 1 == self.0.len() && page[page.len() - 1].id() == added;
-        let upper = page.split_off(if is_highest { page.len() - 1 } else { page.len() / 2 });
+        let upper = page.split_off(if is_highest { page.len() * 7 / 8 } else { page.len() / 2 });
         self.0.insert(position + 1, Entry::new(upper[0].id(), V::default()));
         pages.insert((owner, upper[0].id()), upper);
     }

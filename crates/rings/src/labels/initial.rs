@@ -7,6 +7,8 @@
 //! The best linked accounts go first, and few at first. So a giant ring is flooded once, from its
 //! largest hub, and the small rings follow a few million at a time.
 
+use std::cmp::Reverse;
+
 use super::account::Place;
 use super::message::Standing;
 use super::shortcuts::THIN;
@@ -15,8 +17,10 @@ use super::worker::Worker;
 /// One worker's accounts of the initial graph.
 #[derive(Default)]
 pub struct Sleepers {
-    /// Those that may still be dormant, best linked last, once they have been listed.
-    dormant: Option<Vec<u64>>,
+    /// The best linked of those that were dormant when they were last listed, best last.
+    listed: Vec<u64>,
+    /// Whether that was all of them.
+    are_all_listed: bool,
     /// How many this pass may wake in all, and how many more.
     quota: usize,
     left: usize,
@@ -24,33 +28,58 @@ pub struct Sleepers {
     chained: usize,
 }
 
+/// For how many passes accounts are listed at once. Most are woken by their neighbours instead.
+const PASSES_LISTED: usize = 16;
+
 /// How many accounts in chains earn a pass one more to wake.
 const CHAINED_FOR_ONE_MORE: usize = 16;
 
 impl Worker<'_> {
     /// Whether another pass is needed.
     pub(super) fn has_sleepers(&self) -> bool {
-        self.is_loading() && self.work.sleepers.dormant.as_ref().is_none_or(|ids| !ids.is_empty())
+        let sleepers = &self.work.sleepers;
+        self.is_loading() && !(sleepers.are_all_listed && sleepers.listed.is_empty())
     }
 
     pub(super) fn begin_waking(&mut self) {
         if !self.has_sleepers() {
             return;
         }
-        let mut dormant = self.work.sleepers.dormant.take().unwrap_or_else(|| {
-            let mut ids: Vec<u64> = self.tables.accounts.iter().map(|(&id, _)| id).collect();
-            ids.sort_by_cached_key(|&id| self.degree(id));
-            ids
-        });
-        dormant.shrink_to_fit();
+        if self.work.sleepers.listed.is_empty() {
+            self.list_sleepers();
+        }
         let quota = (self.work.sleepers.quota * 8).clamp(1, self.most_to_wake());
-        self.work.sleepers = Sleepers { dormant: Some(dormant), quota, left: quota, chained: 0 };
+        let sleepers = &mut self.work.sleepers;
+        (sleepers.quota, sleepers.left, sleepers.chained) = (quota, quota, 0);
+    }
+
+    /// Lists enough for some passes. A list of all would take gigabytes, when memory is shortest.
+    fn list_sleepers(&mut self) {
+        let (most, mut best) = (PASSES_LISTED * self.most_to_wake(), Vec::new());
+        let keep_best = |best: &mut Vec<(usize, u64)>| {
+            best.sort_by_key(|&(degree, _)| Reverse(degree));
+            best.truncate(most);
+        };
+        let mut least = 0;
+        for (&id, account) in self.tables.accounts.iter() {
+            let degree = account.links.rough_len(self.limits.page);
+            if matches!(account.place, Place::Dormant) && degree >= least {
+                best.push((degree, id));
+            }
+            if best.len() == 2 * most {
+                keep_best(&mut best);
+                least = best[most - 1].0 + 1;
+            }
+        }
+        keep_best(&mut best);
+        self.work.sleepers.are_all_listed = best.len() < most;
+        self.work.sleepers.listed = best.iter().rev().map(|&(_, id)| id).collect();
     }
 
     /// Wakes the next account if it is still dormant, unless this pass has woken enough.
     pub(super) fn wake_one(&mut self) -> Option<usize> {
         let sleepers = &mut self.work.sleepers;
-        let id = sleepers.dormant.as_mut().filter(|_| sleepers.left > 0)?.pop()?;
+        let id = sleepers.listed.pop_if(|_| sleepers.left > 0)?;
         if matches!(self.place(id), Place::Dormant) {
             self.work.sleepers.left -= 1;
             self.lose(id, None);

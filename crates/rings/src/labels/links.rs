@@ -55,7 +55,7 @@ impl Worker<'_> {
                 self.send(Message::Rank { to: keeper, from: id, ring: hold.ring, rank: hold.rank })
             }
             // The keeper may have noted this account's rank, and missed its fall.
-            (Place::Lost { .. } | Place::Adrift, _) => {
+            (Place::Lost(_) | Place::Adrift, _) => {
                 let standing = self.standing(id, place);
                 self.send(Message::Meet { to: keeper, from: id, standing });
             }
@@ -86,7 +86,7 @@ impl Worker<'_> {
 
     fn lose_link(&mut self, id: u64, place: Place, neighbour: u64) {
         if let Place::Held(hold) = place
-            && hold.parent == neighbour
+            && hold.hangs_from(neighbour)
         {
             self.orphan(id, hold, None);
         }

@@ -10,7 +10,7 @@
 //! So when this stage is over, each connected region of accounts that are not held has either
 //! been gathered in one place, with an offer for each link that leaves it, or is wholly adrift.
 
-use super::account::{Hold, Piece, Place};
+use super::account::{Hold, Origin, Piece, Place};
 use super::merge::Side;
 use super::message::{Fact, Message, Offer, Standing};
 use super::worker::Worker;
@@ -23,9 +23,11 @@ impl Worker<'_> {
                 Standing::Small(place.piece(id).expect("these places are loose"))
             }
             Place::Held(hold) => {
-                Standing::Held { ring: hold.ring, weight: self.weight(&hold), rank: hold.rank }
+                Standing::Held { ring: hold.ring, weight: self.weight(id, &hold), rank: hold.rank }
             }
-            Place::Lost { piece, .. } => Standing::Lost { piece, spread: 1 },
+            Place::Lost(id) => {
+                Standing::Lost { piece: Piece { origin: Origin::Loss, id }, spread: 1 }
+            }
             Place::Adrift => Standing::Adrift,
             Place::Dormant => Standing::Dormant,
         }
@@ -56,7 +58,8 @@ impl Worker<'_> {
         match theirs {
             Standing::Held { ring, .. } if ring == hold.ring => {}
             Standing::Held { ring, weight, rank } => {
-                let mine = Side { ring: hold.ring, weight: self.weight(&hold), rank: hold.rank };
+                let mine =
+                    Side { ring: hold.ring, weight: self.weight(id, &hold), rank: hold.rank };
                 self.merge(mine, Side { ring, weight, rank }, Some((id, neighbour)));
             }
             Standing::Dissolved { ring, .. } if ring == hold.ring => self.lose(id, Some(theirs)),
@@ -64,7 +67,7 @@ impl Worker<'_> {
                 if let Some(piece) = theirs.piece() {
                     self.offer(piece, neighbour, id, self.standing(id, Place::Held(hold)));
                 }
-                if hold.parent == neighbour {
+                if hold.hangs_from(neighbour) {
                     self.orphan(id, hold, Some(theirs));
                 }
             }

@@ -3,7 +3,7 @@
 //! Losing an account is always safe: it is gathered with its links, and placed again. It is only
 //! wasteful when there was no need. So all the rules here are about cost, and none about answers.
 
-use super::account::{Origin, Piece, Place};
+use super::account::{Label, Origin, Piece, Place};
 use super::message::{Fact, Message, Standing};
 use super::worker::Worker;
 
@@ -16,11 +16,9 @@ impl Worker<'_> {
         }
         let standing = self.standing_when_lost(id, cause);
         let Some(piece) = standing.piece() else { return self.set_adrift(id) };
-        let ring = match self.place(id) {
-            Place::Held(hold) => Some(hold.ring),
-            _ => None,
-        };
-        self.leave_place(id, Place::Lost { piece, ring });
+        if let Some(Label::Handle(ring)) = self.leave_place(id, Place::Lost(piece.id)) {
+            self.work.lost_from.insert(id, ring);
+        }
         self.take_shortcuts(id, piece);
         let links: Box<[u64]> = self.neighbours(id, 0).collect();
         self.work.allowance = self.work.allowance.saturating_sub(links.len());

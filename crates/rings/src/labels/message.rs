@@ -3,9 +3,10 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater::{Router, WorkerId};
 
-use super::account::{Handle, Hold, Piece, Place, Weight};
+use super::account::{Handle, Hold, Mark, Piece, Place, Weight};
 use super::merge::Side;
 use super::small_ring::SmallRing;
+use super::varint;
 use crate::Change;
 
 /// A message. `to` and `from` are accounts.
@@ -47,7 +48,14 @@ pub enum Message {
     /// The account's small ring, or none if it is now alone.
     Settle { to: u64, name: Option<u64> },
     /// The account's place in a large ring.
-    Attach { to: u64, ring: Handle, weight: Weight, parent: u64, rank: u32 },
+    Attach {
+        to: u64,
+        ring: Handle,
+        weight: Weight,
+        parent: Mark,
+        #[borsh(serialize_with = "varint::write", deserialize_with = "varint::read")]
+        rank: u32,
+    },
     /// The accounts further down this one's chain that should fall when it does.
     Shortcuts { to: u64, posts: Box<[u64]> },
     /// What the small ring of this name now is, if it still exists.
@@ -68,8 +76,8 @@ pub enum Message {
     // Hubs.
     /// A hub that is spread is now adrift, or has taken a label.
     Follow { worker: WorkerId, hub: u64, place: Place },
-    /// From now on the anchor that has this hold is spread.
-    Spread { worker: WorkerId, hold: Hold, weight: Weight },
+    /// From now on this anchor is spread.
+    Spread { worker: WorkerId, hub: u64, hold: Hold, weight: Weight },
     /// From now on this hub is not.
     Recall { worker: WorkerId, hub: u64 },
     /// One of a hub's links, for the worker that is now to keep it.
@@ -124,6 +132,7 @@ pub struct Offer {
     pub ring: Handle,
     pub weight: Weight,
     /// The parent's rank.
+    #[borsh(serialize_with = "varint::write", deserialize_with = "varint::read")]
     pub rank: u32,
 }
 

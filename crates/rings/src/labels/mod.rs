@@ -13,14 +13,14 @@
 //! |---|---|
 //! | The vocabulary | `account`, `message`, `stage` |
 //! | Loosening | `links`, `ranks`, `loosen`, `loss`, `shortcuts`, `gather`, `merge` |
-//! | Solving | `region`, `solve`, `small_ring` |
+//! | Solving | `region`, `tree`, `solve`, `small_ring` |
 //! | Flooding | `flood`, `broadcast` |
 //! | Counting and naming | `moves`, `large_ring` |
 //! | Hot accounts | `hubs` |
 //! | Epoch 0 | `initial` |
 //! | Frontiers and capabilities | `operator`, which alone knows of them |
 //! | Look-ups and the feed | `questions`, `history`, `feed` |
-//! | Storage | `tables`, `id_map`, `page`, `log`, `warm` |
+//! | Storage | `tables`, `id_map`, `page`, `log`, `varint`, `warm` |
 
 mod account;
 #[cfg(test)]
@@ -52,6 +52,8 @@ mod small_ring;
 mod solve;
 mod stage;
 mod tables;
+mod tree;
+mod varint;
 mod warm;
 mod worker;
 

@@ -4,6 +4,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::account::{Handle, Hold, Label, Place, Weight};
+use super::feed::LONGEST_RUN;
 use super::id_map::IdMap;
 use super::message::{Message, Tally};
 use super::worker::Worker;
@@ -24,7 +25,9 @@ impl Worker<'_> {
     /// The old label goes into the history first, so no look-up ever sees unfinished work.
     pub(super) fn leave_place(&mut self, id: u64, place: Place) -> Option<Label> {
         let label = match self.set_place(id, place) {
-            Place::Lost { ring, .. } => return Some(ring.map_or(Label::Name(id), Label::Handle)),
+            Place::Lost(_) => {
+                return Some(self.work.lost_from.remove(&id).map_or(Label::Name(id), Label::Handle));
+            }
             Place::Held(Hold { flooding: Some(_), .. }) => None,
             old => old.label(id),
         }?;
@@ -48,10 +51,11 @@ impl Worker<'_> {
     pub(super) fn count_one(&mut self) -> Option<usize> {
         let newcomer = || self.work.moving_in.pop().map(|id| (id, Label::Name(id)));
         let (id, old) = self.work.moving.pop().or_else(newcomer)?;
+        give_back_room(&mut self.work.moving_in);
         if let Place::Held(hold) = self.place(id) {
             let place = Place::Held(Hold { flooding: None, ..hold });
             self.set_place(id, place);
-            self.record_move(id, old, place, self.weight(&hold));
+            self.record_move(id, old, place, self.weight(id, &hold));
             self.consider_spreading(id, place);
         } else {
             self.record_move(id, old, Place::Alone, Weight::default());
@@ -73,8 +77,13 @@ impl Worker<'_> {
             let share = || Share { weight, members: IdMap::default() };
             self.tables.shares.get_or_insert_with(hold.ring, share);
             let (tally, arrivals) = self.change_share(hold.ring, id, true);
-            tally.anchor = tally.anchor.or((hold.parent == id).then_some(id));
+            tally.anchor = tally.anchor.or(hold.is_anchor().then_some(id));
+            tally.has_arrivals = true;
             arrivals.push(id);
+            if arrivals.len() == LONGEST_RUN {
+                let run = std::mem::take(arrivals);
+                self.tables.log_arrivals(self.epoch, hold.ring, &run);
+            }
         } else if let Label::Name(name) = new {
             self.digest = self.digest.wrapping_add(digest_term(id, name));
             self.tables.moves.push(self.epoch, (id, name));
@@ -90,7 +99,7 @@ impl Worker<'_> {
             let share = self.tables.shares.get(&ring).expect("only a share is tallied");
             let smallest = share.members.starting_at(ring.0, self.tables.member_pages, 0).next();
             (tally.weight, tally.smallest) = (share.weight, smallest.map(|member| member.0));
-            (tally.sequence, tally.has_arrivals) = (self.work.times_tallied, !arrivals.is_empty());
+            tally.sequence = self.work.times_tallied;
             if tally.smallest.is_none() {
                 self.tables.shares.remove(&ring);
             }
@@ -105,10 +114,10 @@ impl Worker<'_> {
         share.into_iter().chain(self.tables.hubs.get_mut(&anchor)).for_each(|old| *old = weight);
     }
 
-    /// The weight of the ring that an account is held in.
-    pub(super) fn weight(&self, hold: &Hold) -> Weight {
+    /// The weight of the ring that the account `id` is held in.
+    pub(super) fn weight(&self, id: u64, hold: &Hold) -> Weight {
         let of_share = || Some(self.tables.shares.get(&hold.ring)?.weight);
-        let of_deputy = || self.tables.hubs.get(&hold.parent).copied();
+        let of_deputy = || self.tables.hubs.get(&id).copied();
         hold.flooding.or_else(of_share).or_else(of_deputy).expect("a member is in its share")
     }
 
@@ -121,5 +130,12 @@ impl Worker<'_> {
         changes.0.size_change += sign;
         changes.0.sum_change = changes.0.sum_change.wrapping_add(mix(id).wrapping_mul(sign as u64));
         changes
+    }
+}
+
+/// Lets a list that may have held the whole initial graph shrink as the books on it grow.
+pub fn give_back_room(ids: &mut Vec<u64>) {
+    if ids.capacity() > 3 * ids.len() + 4096 {
+        ids.shrink_to_fit();
     }
 }

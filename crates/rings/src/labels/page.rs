@@ -8,6 +8,8 @@ use std::ops::{Deref, DerefMut};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use super::varint;
+
 const IN_PLACE: usize = 2;
 
 /// Only the first `len` items count.
@@ -102,13 +104,14 @@ impl<T> DerefMut for Page<T> {
 
 impl<T: BorshSerialize> BorshSerialize for Page<T> {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        self[..].serialize(writer)
+        varint::write(&(self.len() as u32), writer)?;
+        self.iter().try_for_each(|item| item.serialize(writer))
     }
 }
 
 impl<T: BorshDeserialize + Copy + Default> BorshDeserialize for Page<T> {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let len = u32::deserialize_reader(reader)? as usize;
+        let len = varint::read::<u32, R>(reader)? as usize;
         // The length is believed only as far as it is harmless, or the items turn out to be there.
         let mut page = Self::blank(len.min(1024));
         for position in 0..len {

@@ -9,7 +9,7 @@
 //! makes every neighbour replace it. A missing note is safe, so an account that has been placed
 //! does not hold up its epoch to tell its neighbours: it greets them at the start of the next.
 
-use super::account::{Handle, Hold, Link, Place};
+use super::account::{Handle, Hold, Link, Mark, Place};
 use super::message::{Message, Standing};
 use super::worker::Worker;
 
@@ -43,7 +43,7 @@ impl Worker<'_> {
         };
         // If ranks only ever rose, hubs would in time be left with no neighbour of lower rank.
         let rank = rank_below(rank, self.degree(id)).min(hold.rank);
-        self.set_place(id, Place::Held(Hold { parent, rank, ..hold }));
+        self.set_place(id, Place::Held(Hold { parent: Mark::of(parent), rank, ..hold }));
         if rank < hold.rank {
             self.greet_later(id);
         }

@@ -1,7 +1,13 @@
 //! The graph of one gathered piece, and its connected parts. This is plain sequential code.
 
+use hashbrown::HashMap;
+use tidewater::SecretHasher;
+
 use super::message::{Fact, Offer};
 use super::small_ring::SmallRing;
+
+/// Up to so many members, a binary search costs less than making an index would.
+const SEARCHED: usize = 512;
 
 /// A position in [`Region::members`].
 pub type Member = u32;
@@ -15,10 +21,11 @@ pub enum Was {
 }
 
 /// Its buffers are used again for the next piece: a million are solved in every epoch.
-#[derive(Default)]
 pub struct Region {
     /// In ascending order of id.
     pub members: Vec<(u64, Was)>,
+    /// The members by id, if there are more than [`SEARCHED`].
+    index: HashMap<u64, Member, SecretHasher>,
     /// Links between members, lower first, with their sums.
     links: Vec<((Member, Member), i32)>,
     /// Links from members to accounts that are held, with their sums.
@@ -41,6 +48,12 @@ pub struct Part<'a> {
 }
 
 impl Region {
+    pub fn new(hasher: SecretHasher) -> Self {
+        let (members, links, exits, offers, firsts, by_part, positions) = Default::default();
+        let index = HashMap::with_hasher(hasher);
+        Self { members, index, links, exits, offers, firsts, by_part, positions }
+    }
+
     /// Makes this the region of the ring `here`, if its piece started from one, and of `facts`.
     pub fn read<'a>(
         &mut self,
@@ -80,6 +93,9 @@ impl Region {
     }
 
     fn find(&self, id: u64) -> Option<Member> {
+        if self.members.len() > SEARCHED {
+            return self.index.get(&id).copied();
+        }
         self.members.binary_search_by_key(&id, |member| member.0).ok().map(|at| at as Member)
     }
 
@@ -102,6 +118,10 @@ impl Region {
             _ => None,
         }));
         self.members.sort_by_key(|member| member.0);
+        if self.members.len() > SEARCHED {
+            self.index.clear();
+            self.index.extend(self.members.iter().map(|member| member.0).zip(0..));
+        }
     }
 
     fn read_ring_links(&mut self, ring: &SmallRing) {
@@ -131,8 +151,8 @@ impl Region {
                 Fact::Alone(_) | Fact::SmallRing(_) | Fact::Offer(_) => {}
             }
         }
-        keep_positive_sums(&mut self.links);
-        keep_positive_sums(&mut self.exits);
+        keep_positive_sums(&mut self.links, |(a, b)| u64::from(a) << 32 | u64::from(b));
+        keep_positive_sums(&mut self.exits, |exit| exit);
     }
 
     fn add_link(&mut self, member: Member, neighbour: u64, delta: i32) {
@@ -193,8 +213,9 @@ pub fn find_first(firsts: &mut [Member], mut member: Member) -> Member {
     member
 }
 
-fn keep_positive_sums<K: Copy + Ord>(deltas: &mut Vec<(K, i32)>) {
-    deltas.sort_by_key(|delta| delta.0);
+/// `order` must agree with the keys' own, but may be quicker to compare.
+fn keep_positive_sums<K: Copy + Eq, O: Ord>(deltas: &mut Vec<(K, i32)>, order: impl Fn(K) -> O) {
+    deltas.sort_by_key(|delta| order(delta.0));
     deltas.dedup_by(|later, kept| {
         let same = later.0 == kept.0;
         kept.1 += if same { later.1 } else { 0 };

@@ -7,6 +7,7 @@
 
 use super::account::{Piece, Place};
 use super::message::{Message, Standing};
+use super::tree::Placed;
 use super::worker::Worker;
 
 /// The most links that an account in a chain has.
@@ -15,22 +16,17 @@ const POST_EVERY: u32 = 3;
 const MOST_POSTS: u32 = 16;
 const MOST_LEVELS: u32 = 4;
 
-/// An account that the solver has placed.
-pub struct Placed {
-    pub id: u64,
-    pub degree: usize,
-    pub rank: u32,
-    /// Where its parent is in the same list, if it is there.
-    pub parent: Option<usize>,
-}
-
 impl Worker<'_> {
     /// Finds the chains among `placed`, in which parents come before their children.
     pub(super) fn make_shortcuts(&mut self, placed: &[Placed]) {
+        // Only a chain with three posts has a shortcut.
+        if placed.len() <= 2 * POST_EVERY as usize {
+            return;
+        }
         let mut posts_below = vec![Vec::new(); placed.len()];
         for (position, account) in placed.iter().enumerate().rev() {
             let mut posts = std::mem::take(&mut posts_below[position]);
-            if account.degree > THIN {
+            if account.degree as usize > THIN {
                 continue;
             }
             if account.rank % POST_EVERY == 0 {
@@ -43,8 +39,8 @@ impl Worker<'_> {
                 }
                 posts.insert(0, account);
             }
-            if let Some(parent) = account.parent {
-                posts_below[parent] = posts;
+            if let Some(parent) = account.parents_turn {
+                posts_below[parent as usize] = posts;
             }
         }
     }
@@ -58,7 +54,7 @@ impl Worker<'_> {
 
     /// A post above has been lost. An account that is no longer part of a chain stays put.
     pub(super) fn fall(&mut self, id: u64, piece: Piece) {
-        if matches!(self.place(id), Place::Held(hold) if hold.parent != id)
+        if matches!(self.place(id), Place::Held(hold) if !hold.is_anchor())
             && self.degree(id) <= THIN
         {
             self.lose(id, Some(Standing::Lost { piece, spread: 1 }));

@@ -4,46 +4,20 @@
 //! to. With no such link it becomes a lone account, a small ring or a new large ring, by its size.
 //! Either way its accounts hear in one hop.
 
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
-
-use super::account::{Handle, Hold, Origin, Place, Weight};
+use super::account::{Handle, Hold, Mark, Origin, Place, Weight};
 use super::message::Message;
-use super::ranks::rank_below;
 use super::region::{Part, Region, Was};
-use super::shortcuts::Placed;
 use super::small_ring::SmallRing;
+use super::tree::{Placed, Tree};
 use super::worker::Worker;
-
-/// A part that is being made into a tree. Its members go by their positions within the part.
-struct Tree {
-    nodes: Vec<Node>,
-    /// Each link in both directions, in ascending order.
-    links: Vec<(u32, u32)>,
-    openings: BinaryHeap<Opening>,
-}
-
-struct Node {
-    id: u64,
-    degree: usize,
-    settled: bool,
-}
-
-/// A place in a tree that is open to the member at `position` of a part. Lowest rank first.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-struct Opening {
-    rank: Reverse<u32>,
-    position: u32,
-    parent: u64,
-    /// When the parent was placed, if it is in the same part.
-    parents_turn: Option<usize>,
-}
 
 impl Worker<'_> {
     /// Solves one piece. Returns how much work that was.
     pub(super) fn solve_one(&mut self) -> Option<usize> {
         let (piece, facts) = self.work.unsolved.pop()?;
-        let mut region = std::mem::take(&mut self.work.region);
+        let fresh = || Box::new((Region::new(self.hasher), Tree::default()));
+        let mut solver = self.work.solver.take().unwrap_or_else(fresh);
+        let (region, tree) = &mut *solver;
         match piece.origin {
             Origin::SmallRing => region.read(self.tables.small_rings.get(&piece.id), facts.iter()),
             _ => region.read(None, self.first_fact(piece).iter().chain(&facts)),
@@ -52,11 +26,11 @@ impl Worker<'_> {
             let small = (2..=self.limits.small_ring).contains(&part.members.len());
             let (first, was) = region.members[part.members[0] as usize];
             if part.offers.is_empty() && small {
-                self.keep_small(&region, &part);
+                self.keep_small(region, &part);
             } else if !part.offers.is_empty() {
-                self.attach(&region, &part);
+                self.attach(region, &part, tree);
             } else if part.members.len() > 1 {
-                self.found(&region, &part);
+                self.found(region, &part, tree);
             } else if was != Was::Alone {
                 self.send(Message::Settle { to: first, name: None });
             }
@@ -71,7 +45,7 @@ impl Worker<'_> {
             }
         }
         let effort = 1 + region.members.len() / 4;
-        self.work.region = region;
+        self.work.solver = Some(solver);
         Some(effort)
     }
 
@@ -107,15 +81,15 @@ impl Worker<'_> {
         }
     }
 
-    fn attach(&mut self, region: &Region, part: &Part<'_>) {
+    fn attach(&mut self, region: &Region, part: &Part<'_>, tree: &mut Tree) {
         let offers = part.offers.iter().map(|(_, offer)| offer);
         let best = offers.max_by_key(|offer| offer.ring.priority(offer.weight));
         let (ring, weight) = best.map(|offer| (offer.ring, offer.weight)).expect("it has offers");
-        let mut tree = Tree::new(region, part);
+        tree.read(region, part);
         for &(member, offer) in part.offers {
             let position = region.positions[member as usize];
             if offer.ring == ring {
-                tree.open(position, offer.parent, offer.rank, None);
+                tree.offer(position, offer.parent, offer.rank, None);
             } else {
                 self.send(Message::Bridge { to: offer.account, from: offer.parent });
             }
@@ -123,62 +97,19 @@ impl Worker<'_> {
         self.grow(tree, ring, weight);
     }
 
-    /// Starts a large ring, anchored at its best linked member, which is the likeliest to last.
-    fn found(&mut self, region: &Region, part: &Part<'_>) {
-        let mut tree = Tree::new(region, part);
-        let busiest = (0..).zip(&tree.nodes).max_by_key(|(_, node)| node.degree);
-        let (position, anchor) = busiest.expect("a part has members");
-        tree.openings.push(Opening {
-            rank: Reverse(0),
-            position,
-            parent: anchor.id,
-            parents_turn: None,
-        });
+    /// Starts a large ring.
+    fn found(&mut self, region: &Region, part: &Part<'_>, tree: &mut Tree) {
+        tree.read(region, part);
+        tree.anchor();
         let ring = self.new_handle();
         self.grow(tree, ring, Weight::of(part.members.len() as u64));
     }
 
-    /// Settles every member of a part, each at the lowest rank that it can have.
-    fn grow(&mut self, mut tree: Tree, ring: Handle, weight: Weight) {
-        let mut placed = Vec::with_capacity(tree.nodes.len());
-        while let Some(opening) = tree.openings.pop() {
-            let Opening { rank: Reverse(rank), position, parent, parents_turn } = opening;
-            let node = &mut tree.nodes[position as usize];
-            if std::mem::replace(&mut node.settled, true) {
-                continue;
-            }
-            let to = node.id;
-            placed.push(Placed { id: to, degree: node.degree, rank, parent: parents_turn });
-            self.send(Message::Attach { to, ring, weight, parent, rank });
-            let mut link = tree.links.partition_point(|link| link.0 < position);
-            while let Some(&(_, child)) = tree.links.get(link).filter(|link| link.0 == position) {
-                tree.open(child, to, rank, Some(placed.len() - 1));
-                link += 1;
-            }
+    fn grow(&mut self, tree: &mut Tree, ring: Handle, weight: Weight) {
+        tree.grow();
+        for &Placed { id, rank, parent, .. } in &tree.placed {
+            self.send(Message::Attach { to: id, ring, weight, parent: Mark::of(parent), rank });
         }
-        self.make_shortcuts(&placed);
-    }
-}
-
-impl Tree {
-    fn new(region: &Region, part: &Part<'_>) -> Self {
-        let at = |member: u32| region.positions[member as usize];
-        let pairs = part.links.iter().flat_map(|&((a, b), _)| [(at(a), at(b)), (at(b), at(a))]);
-        let mut links: Vec<_> = pairs.collect();
-        links.sort_unstable();
-        let node = |&member| Node { id: region.id(member), degree: 0, settled: false };
-        let mut nodes: Vec<Node> = part.members.iter().map(node).collect();
-        let ends =
-            links.iter().map(|link| link.0).chain(part.offers.iter().map(|offer| at(offer.0)));
-        ends.for_each(|position| nodes[position as usize].degree += 1);
-        Self { nodes, links, openings: BinaryHeap::new() }
-    }
-
-    fn open(&mut self, position: u32, parent: u64, parents_rank: u32, parents_turn: Option<usize>) {
-        let node = &self.nodes[position as usize];
-        if !node.settled {
-            let rank = Reverse(rank_below(parents_rank, node.degree));
-            self.openings.push(Opening { rank, position, parent, parents_turn });
-        }
+        self.make_shortcuts(&tree.placed);
     }
 }

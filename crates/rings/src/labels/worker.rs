@@ -12,6 +12,7 @@ use super::limits::Limits;
 use super::message::{Message, Tally};
 use super::region::Region;
 use super::tables::Tables;
+use super::tree::Tree;
 
 /// It has no frontiers or capabilities: it takes messages and chores, and makes messages.
 pub struct Worker<'a> {
@@ -37,6 +38,8 @@ pub struct Work {
     pub greeting: Vec<u64>,
     /// Accounts, on any worker, that are known here to be held no longer.
     pub fallen: HashSet<u64, SecretHasher>,
+    /// The accounts of this worker that have fallen out of large rings, until they are placed.
+    pub lost_from: HashMap<u64, Handle, SecretHasher>,
     /// By the id of the piece.
     pub gatherings: HashMap<u64, Gathering, SecretHasher>,
     /// Accounts that are adrift and have not told their neighbours.
@@ -47,7 +50,8 @@ pub struct Work {
 
     // Solving.
     pub unsolved: Vec<(Piece, Facts)>,
-    pub region: Region,
+    /// Boxed, because they are lent out for each piece.
+    pub solver: Option<Box<(Region, Tree)>>,
     /// Accounts that need a ring of their own to start a flood from.
     pub adrift: Vec<u64>,
 
@@ -82,12 +86,13 @@ impl Work {
         Self {
             greeting: Vec::new(),
             fallen: HashSet::with_hasher(hasher),
+            lost_from: HashMap::with_hasher(hasher),
             gatherings: HashMap::with_hasher(hasher),
             untold: Vec::new(),
             uprooted: HashSet::with_hasher(hasher),
             sleepers: Sleepers::default(),
             unsolved: Vec::new(),
-            region: Region::default(),
+            solver: None,
             adrift: Vec::new(),
             bridges: Vec::new(),
             floods: Floods::default(),
@@ -148,7 +153,7 @@ impl Worker<'_> {
             Message::Tally(tally) => self.work.tallied.push(*tally),
             Message::Reweigh { ring, anchor, weight, .. } => self.reweigh(ring, anchor, weight),
             Message::Follow { hub, place, .. } => self.follow(hub, place),
-            Message::Spread { hold, weight, .. } => self.spread(hold, weight),
+            Message::Spread { hub, hold, weight, .. } => self.spread(hub, hold, weight),
             Message::Recall { hub, .. } => self.recall(hub),
             Message::HandOver { hub, neighbour, sum, .. } => {
                 _ = self.add_to_sum(hub, neighbour, sum)
