@@ -21,7 +21,7 @@ pub enum Saved {
     NotYet,
     /// Bytes for [`Engine::restore`].
     Chunk {
-        /// They may exceed the size asked for, by about one segment of a map.
+        /// They may exceed the size asked for, by about 64 KiB for each keyed state.
         bytes: Bytes,
         /// Whether the worker has now been saved in full.
         last: bool,
@@ -55,17 +55,24 @@ impl Engine {
         }
         let Some(slot) = self.slot(worker) else { return Saved::Abandoned };
         let mut chunk = Vec::new();
+        // What has been set aside goes first, or it would pile up until its own state's turn came.
         for (name, state) in &slot.reachable.states {
-            encode(&(name, 0u64), &mut chunk);
-            let (start, mut done) = (chunk.len(), false);
+            let (empty, start) = (chunk.len(), begin_section(name, &mut chunk));
+            while chunk.len() < max_bytes && state.save_set_aside(epoch, &mut chunk) {}
+            end_section(start, &mut chunk);
+            if chunk.len() == start {
+                chunk.truncate(empty);
+            }
+        }
+        for (name, state) in &slot.reachable.states {
+            let (start, mut done) = (begin_section(name, &mut chunk), false);
             while !done && chunk.len() < max_bytes.max(start + 1) {
                 let Some(last) = state.save_some(epoch, &mut chunk) else {
                     return Saved::Abandoned;
                 };
                 done = last;
             }
-            let length = (chunk.len() - start) as u64;
-            chunk[start - 8..start].copy_from_slice(&length.to_le_bytes());
+            end_section(start, &mut chunk);
             if !done {
                 return Saved::Chunk { bytes: chunk.into(), last: false };
             }
@@ -89,4 +96,15 @@ impl Engine {
         }
         Ok(())
     }
+}
+
+/// Returns where the section's entries start.
+fn begin_section(name: &str, chunk: &mut Vec<u8>) -> usize {
+    encode(&(name, 0u64), chunk);
+    chunk.len()
+}
+
+fn end_section(start: usize, chunk: &mut [u8]) {
+    let length = (chunk.len() - start) as u64;
+    chunk[start - 8..start].copy_from_slice(&length.to_le_bytes());
 }

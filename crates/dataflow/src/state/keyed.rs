@@ -1,16 +1,17 @@
 //! A hash map that never pauses for long, and can be saved while it changes.
 //!
 //! It is split into segments, which grow one at a time and are saved one at a time. While a cut is
-//! being saved, a key in an unsaved segment has its old entry set aside before its first change.
+//! being saved, an entry that it still needs is set aside before its first change.
 //! The invariant: every key that existed at the cut is written exactly once, with its value then.
 
 use std::hash::{BuildHasher, Hash};
 use std::hint::black_box;
 use std::io;
 
-use hashbrown::HashSet;
+use borsh::BorshSerialize;
 use tidewater_progress::Epoch;
 
+use super::owed::Owed;
 use super::segment::Segment;
 use crate::{Record, SecretHasher, encode};
 
@@ -28,17 +29,29 @@ pub struct Keyed<K, V> {
     hasher: SecretHasher,
     segments: Vec<Segment<K, V>>,
     len: usize,
-    saving: Option<Saving<K>>,
+    saving: Option<Saving>,
 }
 
-struct Saving<K> {
+struct Saving {
     cut: Epoch,
-    /// Segments before this one have been saved.
-    next: usize,
-    /// By segment, the keys that have changed since the cut.
-    changed: Vec<HashSet<K, SecretHasher>>,
-    /// The entries that those keys had at the cut, not yet handed over.
-    set_aside: Vec<u8>,
+    /// By segment, the entries that have been neither saved nor set aside. The last segment is
+    /// saved first, and then dropped from this list.
+    owed: Vec<Owed>,
+    /// Entries as they were at the cut, in blocks, so that no change ever has to copy them all.
+    set_aside: Vec<Vec<u8>>,
+}
+
+impl Saving {
+    /// Sets an entry aside, if the checkpoint still needs it.
+    #[inline]
+    fn before_change(&mut self, segment: usize, position: usize, entry: &impl BorshSerialize) {
+        if self.owed.get_mut(segment).is_some_and(|owed| owed.take(position)) {
+            match self.set_aside.last_mut().filter(|block| block.len() < SAVE_BYTES) {
+                Some(block) => encode(entry, block),
+                None => encode(entry, self.set_aside.push_mut(Vec::new())),
+            }
+        }
+    }
 }
 
 /// Segments get shares of the keys that range over a factor of two. With equal shares they would
@@ -109,21 +122,21 @@ impl<K: Record + Hash + Eq, V: Record> Keyed<K, V> {
     /// The value of `key`, to change.
     #[inline]
     pub fn get_mut(&mut self, key: &K) -> Option<&mut V> {
-        let hash = self.before_change(key);
-        let segment = &mut self.segments[segment_of(hash)];
-        segment.find(hash, key).map(|position| segment.value_mut(position))
+        let hash = self.hasher.hash_one(key);
+        let position = self.segments[segment_of(hash)].find(hash, key)?;
+        Some(self.value_to_change(segment_of(hash), position))
     }
 
     /// The value of `key`, to change, made by `default` if it has none.
     #[inline]
     pub fn get_or_insert_with(&mut self, key: K, default: impl FnOnce() -> V) -> &mut V {
-        let (hash, hasher) = (self.before_change(&key), self.hasher);
+        let (hash, hasher) = (self.hasher.hash_one(&key), self.hasher);
         let segment = &mut self.segments[segment_of(hash)];
         let position = segment.find(hash, &key).unwrap_or_else(|| {
             self.len += 1;
             segment.push(hash, (key, default()), |key| hasher.hash_one(key))
         });
-        segment.value_mut(position)
+        self.value_to_change(segment_of(hash), position)
     }
 
     /// Gives `key` a value, and returns the one that it had.
@@ -135,11 +148,18 @@ impl<K: Record + Hash + Eq, V: Record> Keyed<K, V> {
 
     /// Takes away the value of `key`.
     pub fn remove(&mut self, key: &K) -> Option<V> {
-        let (hash, hasher) = (self.before_change(key), self.hasher);
-        let value =
-            self.segments[segment_of(hash)].remove(hash, key, |key| hasher.hash_one(key))?;
+        let (hash, hasher) = (self.hasher.hash_one(key), self.hasher);
+        let number = segment_of(hash);
+        let segment = &mut self.segments[number];
+        let (position, entry) = segment.remove(hash, key, |key| hasher.hash_one(key))?;
+        if let Some(saving) = &mut self.saving {
+            saving.before_change(number, position, &entry);
+            if let Some(owed) = saving.owed.get_mut(number) {
+                owed.follow(segment.entries().len(), position);
+            }
+        }
         self.len -= 1;
-        Some(value)
+        Some(entry.1)
     }
 
     /// Every entry, in an order that means nothing and may differ after a restore.
@@ -147,44 +167,40 @@ impl<K: Record + Hash + Eq, V: Record> Keyed<K, V> {
         self.segments.iter().flat_map(Segment::entries).map(|(key, value)| (key, value))
     }
 
-    /// Sets aside the entry of `key` if the checkpoint still needs it. Returns the key's hash.
     #[inline]
-    fn before_change(&mut self, key: &K) -> u64 {
-        let hash = self.hasher.hash_one(key);
-        let segment = segment_of(hash);
-        if let Some(saving) = &mut self.saving
-            && segment >= saving.next
-            && saving.changed[segment].insert(key.clone())
-            && let Some(position) = self.segments[segment].find(hash, key)
-        {
-            encode(&self.segments[segment].entries()[position], &mut saving.set_aside);
+    fn value_to_change(&mut self, segment: usize, position: usize) -> &mut V {
+        if let Some(saving) = &mut self.saving {
+            saving.before_change(segment, position, &self.segments[segment].entries()[position]);
         }
-        hash
+        self.segments[segment].value_mut(position)
     }
 
     pub(super) fn follow_cut(&mut self, cut: Option<Epoch>) {
         if cut != self.saving.as_ref().map(|saving| saving.cut) {
-            let changed = || vec![HashSet::with_hasher(self.hasher); SEGMENTS];
-            self.saving =
-                cut.map(|cut| Saving { cut, next: 0, changed: changed(), set_aside: vec![] });
+            let owed = || self.segments.iter().map(|it| Owed::all(it.entries().len())).collect();
+            self.saving = cut.map(|cut| Saving { cut, owed: owed(), set_aside: Vec::new() });
         }
     }
 
+    pub(super) fn save_set_aside(&mut self, cut: Epoch, entries: &mut Vec<u8>) -> bool {
+        let saving = self.saving.as_mut().filter(|saving| saving.cut == cut);
+        let block = saving.and_then(|saving| saving.set_aside.pop());
+        block.map(|block| entries.extend_from_slice(&block)).is_some()
+    }
+
     pub(super) fn save_some(&mut self, cut: Epoch, entries: &mut Vec<u8>) -> Option<bool> {
-        let saving = self.saving.as_mut().filter(|saving| saving.cut == cut)?;
         let enough = entries.len() + SAVE_BYTES;
-        entries.extend_from_slice(&std::mem::take(&mut saving.set_aside));
-        while saving.next < SEGMENTS && entries.len() < enough {
-            let none = HashSet::with_hasher(self.hasher);
-            let changed = std::mem::replace(&mut saving.changed[saving.next], none);
-            let unchanged = self.segments[saving.next]
-                .entries()
-                .iter()
-                .filter(|(key, _)| !changed.contains(key));
-            unchanged.for_each(|entry| encode(entry, entries));
-            saving.next += 1;
+        self.save_set_aside(cut, entries);
+        let saving = self.saving.as_mut().filter(|saving| saving.cut == cut)?;
+        while entries.len() < enough
+            && let Some(last) = saving.owed.len().checked_sub(1)
+        {
+            match saving.owed[last].pop() {
+                Some(position) => encode(&self.segments[last].entries()[position], entries),
+                None => saving.owed.truncate(last),
+            }
         }
-        Some(saving.next == SEGMENTS)
+        Some(saving.owed.is_empty() && saving.set_aside.is_empty())
     }
 
     pub(super) fn restore(&mut self, mut entries: &[u8]) -> io::Result<()> {
@@ -236,6 +252,9 @@ mod tests {
             }
             let mut restored = Map::new(SecretHasher::new(1, 2));
             chunks.iter().rev().for_each(|chunk| restored.restore(chunk).unwrap());
+            let written: usize = chunks.iter().map(Vec::len).sum();
+            let once: usize = at_cut.values().map(|value| 2 + 4 + value.len()).sum();
+            prop_assert_eq!(written, once);
             let restored = restored.iter().map(|(key, value)| (*key, value.clone()));
             prop_assert_eq!(restored.collect::<BTreeMap<_, _>>(), at_cut);
         }

@@ -5,6 +5,7 @@
 //! on keeps the old value of any key that changes before it has been saved. The job never waits.
 
 mod keyed;
+mod owed;
 mod segment;
 
 use std::hash::Hash;
@@ -36,6 +37,10 @@ pub(crate) trait Saveable: Send + Sync {
     /// briefly. Says whether that was the last of them, or `None` if that cut has been given up.
     fn save_some(&self, epoch: Epoch, entries: &mut Vec<u8>) -> Option<bool>;
 
+    /// Appends some of the entries that were set aside because they changed, and says whether there
+    /// were any.
+    fn save_set_aside(&self, epoch: Epoch, entries: &mut Vec<u8>) -> bool;
+
     fn restore(&self, entries: &[u8]) -> io::Result<()>;
 }
 
@@ -56,6 +61,10 @@ impl<K: Record + Hash + Eq, V: Record> State<K, V> {
 impl<K: Record + Hash + Eq, V: Record> Saveable for State<K, V> {
     fn save_some(&self, epoch: Epoch, entries: &mut Vec<u8>) -> Option<bool> {
         self.lock().save_some(epoch, entries)
+    }
+
+    fn save_set_aside(&self, epoch: Epoch, entries: &mut Vec<u8>) -> bool {
+        self.lock().save_set_aside(epoch, entries)
     }
 
     fn restore(&self, entries: &[u8]) -> io::Result<()> {

@@ -49,11 +49,16 @@ impl<K: Eq, V> Segment<K, V> {
         position
     }
 
-    /// Removes a key. The last entry takes its place.
-    pub fn remove(&mut self, hash: u64, key: &K, hash_of: impl Fn(&K) -> u64) -> Option<V> {
+    /// Removes a key, and returns its position and entry. The last entry takes its place.
+    pub fn remove(
+        &mut self,
+        hash: u64,
+        key: &K,
+        hash_of: impl Fn(&K) -> u64,
+    ) -> Option<(usize, (K, V))> {
         let found = self.positions.find_entry(hash, |&at| self.entries[at as usize].0 == *key);
         let (position, _) = found.ok()?.remove();
-        let (_, value) = self.entries.swap_remove(position as usize);
+        let entry = self.entries.swap_remove(position as usize);
         let last = self.entries.len();
         if let Some((moved, _)) = self.entries.get(position as usize) {
             let stale = self.positions.find_mut(hash_of(moved), |&at| at as usize == last);
@@ -63,6 +68,6 @@ impl<K: Eq, V> Segment<K, V> {
             self.entries.shrink_to(last * 2);
             self.positions.shrink_to(last * 2, |&at| hash_of(&self.entries[at as usize].0));
         }
-        Some(value)
+        Some((position as usize, entry))
     }
 }
