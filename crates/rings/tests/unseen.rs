@@ -34,6 +34,6 @@ fn graphs_that_the_job_was_not_tuned_on_get_the_right_digests() {
 
 #[test]
 fn they_still_do_when_they_are_too_large_to_gather() {
-    let (small_ring, piece, spread, in_flight) = (16, 500, 250, 5000);
+    let (small_ring, piece, spread, in_flight) = (16, 500, 15, 5000);
     check_every_shape(Limits { small_ring, piece, spread, in_flight, ..Limits::default() });
 }

@@ -35,6 +35,7 @@ pub const SHAPES: &[Shape] = &[
     ("binary-tree", |script| flicker(script, script.rate(), |account, _| [account / 2])),
     ("cliques", cliques),
     ("hub-loss", hub_loss),
+    ("merchant-closes", merchant_closes),
     ("twins", twins),
     ("visitor", visitor),
     ("late-graph", |script| {
@@ -253,6 +254,16 @@ fn hub_loss(script: &mut Script) {
             let link = (hub, script.random.u32(..accounts));
             script.span(link, 0, goes);
         }
+    }
+}
+
+/// A merchant with a quarter as many links as the hot account loses them all in epoch 5.
+fn merchant_closes(script: &mut Script) {
+    let accounts = script.accounts;
+    skewed(script, 2.5);
+    for _ in 0..accounts / 320 {
+        let link = (accounts * 2, script.random.u32(..accounts));
+        script.span(link, 0, 5);
     }
 }
 

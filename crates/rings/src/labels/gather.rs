@@ -12,9 +12,9 @@ use std::hash::BuildHasher;
 use smallvec::SmallVec;
 
 use super::account::{Origin, Piece};
-use super::merge::Side;
 use super::message::{Fact, Message};
 use super::shortcuts::THIN;
+use super::uproot::Side;
 use super::worker::Worker;
 
 /// What a lost account in a chain adds to a piece: itself, its links, and an offer.

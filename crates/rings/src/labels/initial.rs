@@ -9,7 +9,7 @@
 
 use std::cmp::Reverse;
 
-use super::account::Place;
+use super::account::{Origin, Piece, Place};
 use super::message::Standing;
 use super::shortcuts::THIN;
 use super::worker::Worker;
@@ -98,6 +98,21 @@ impl Worker<'_> {
                 sleepers.quota += 1;
                 sleepers.left += 1;
             }
+        }
+    }
+
+    /// Nothing else would stop the waking short of the whole giant ring, so it is given up for a
+    /// flood as soon as it may have become wide.
+    pub(super) fn standing_when_woken(&self, id: u64, cause: Option<Standing>) -> Standing {
+        let children = u32::try_from(self.degree(id).max(2) - 1).unwrap_or(u32::MAX);
+        let (piece, spread) = match cause {
+            Some(Standing::Woken { piece, spread }) => (piece, spread.saturating_mul(children)),
+            _ => (Piece { origin: Origin::Loss, id }, children),
+        };
+        if spread <= self.limits.spread {
+            Standing::Woken { piece, spread }
+        } else {
+            Standing::Adrift
         }
     }
 

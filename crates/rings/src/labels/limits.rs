@@ -8,10 +8,12 @@ pub struct Limits {
     pub small_ring: usize,
     /// The most accounts, links and offers that are gathered in one place before a piece spills.
     pub piece: usize,
-    /// How wide a loss may fan out and still report straight to its origin.
+    /// How wide a ring of the initial graph may fan out and still be gathered.
     pub spread: u32,
     /// The rank beyond which a ring is taken to be mostly chains.
     pub deep: u32,
+    /// How many hops deep a loss may go before it is hurried, once its epoch has closed.
+    pub patience: u8,
     /// The most ids under one key of the state: at least 2.
     pub page: usize,
     /// How many links an anchor must have to be spread over all workers.
@@ -29,8 +31,9 @@ impl Default for Limits {
         Self {
             small_ring: 256,
             piece: 1 << 19,
-            spread: 1 << 18,
+            spread: 1 << 14,
             deep: 2048,
+            patience: 6,
             page: 64,
             hub: 1 << 17,
             in_flight: 1 << 25,
@@ -47,8 +50,9 @@ impl Limits {
         Self {
             small_ring: one_of(&[2, 2, 3, 6, 20]),
             piece: one_of(&[1, 8, 30, 100, 10_000]),
-            spread: one_of(&[1, 6, 10_000, 10_000]) as u32,
+            spread: one_of(&[0, 6, 600, 10_000]) as u32,
             deep: one_of(&[0, 6, 10_000]) as u32,
+            patience: one_of(&[0, 2, 255]) as u8,
             page: one_of(&[2, 5, 96]),
             hub: one_of(&[2, 5, 20, 10_000]),
             in_flight: one_of(&[1, 50, 10_000, 10_000]),

@@ -11,8 +11,8 @@
 //! been gathered in one place, with an offer for each link that leaves it, or is wholly adrift.
 
 use super::account::{Hold, Origin, Piece, Place};
-use super::merge::Side;
 use super::message::{Fact, Message, Offer, Standing};
+use super::uproot::Side;
 use super::worker::Worker;
 
 impl Worker<'_> {
@@ -26,7 +26,7 @@ impl Worker<'_> {
                 Standing::Held { ring: hold.ring, weight: self.weight(id, &hold), rank: hold.rank }
             }
             Place::Lost(id) => {
-                Standing::Lost { piece: Piece { origin: Origin::Loss, id }, spread: 1 }
+                Standing::Lost { piece: Piece { origin: Origin::Loss, id }, depth: 0 }
             }
             Place::Adrift => Standing::Adrift,
             Place::Dormant => Standing::Dormant,
@@ -48,7 +48,7 @@ impl Worker<'_> {
         match (place, theirs, theirs.piece()) {
             (Place::Held(hold), ..) => self.meet_while_held(id, hold, neighbour, theirs),
             (Place::Adrift, _, Some(piece)) => self.send(Message::Spill { piece }),
-            (Place::Dormant, Standing::Lost { .. }, _) => self.rouse(id, theirs),
+            (Place::Dormant, Standing::Woken { .. }, _) => self.rouse(id, theirs),
             // The flood from an account that is adrift reaches its dormant neighbours anyway.
             _ => {}
         }

@@ -5,7 +5,11 @@
 
 use super::account::{Label, Origin, Piece, Place};
 use super::message::{Fact, Message, Standing};
+use super::shortcuts::THIN;
 use super::worker::Worker;
+
+/// A piece holds four times its limit of accounts in chains, and at most half its limit of others.
+const CHAINED_FOR_ONE_OTHER: usize = 8;
 
 impl Worker<'_> {
     /// Loses a held or dormant account, and tells its neighbours. `cause` is the standing of the
@@ -14,10 +18,16 @@ impl Worker<'_> {
         if self.is_spread(id) {
             return self.send(Message::Release { to: id });
         }
-        let standing = self.standing_when_lost(id, cause);
+        let standing = match self.is_loading() {
+            true => self.standing_when_woken(id, cause),
+            false => self.standing_when_lost(id, cause),
+        };
         let Some(piece) = standing.piece() else { return self.set_adrift(id) };
         if let Some(Label::Handle(ring)) = self.leave_place(id, Place::Lost(piece.id)) {
             self.work.lost_from.insert(id, ring);
+            if let Standing::Lost { depth, .. } = standing {
+                self.consider_uprooting(ring, self.overdue(depth));
+            }
         }
         self.take_shortcuts(id, piece);
         let links: Box<[u64]> = self.neighbours(id, 0).collect();
@@ -26,6 +36,12 @@ impl Worker<'_> {
             self.send(Message::Meet { to, from: id, standing });
         }
         self.send(Message::Gather { piece, fact: Fact::Lost { account: id, links } });
+    }
+
+    /// By how many hops a loss that has gone so deep is holding up the epoch. Until the close it is
+    /// not, and work is what counts. After it, more accounts are lost if that takes fewer hops.
+    pub(super) fn overdue(&self, depth: u8) -> u8 {
+        if self.work.is_closed { depth.saturating_sub(self.limits.patience) } else { 0 }
     }
 
     /// Gives up on gathering an account. It tells its neighbours when the pace allows.
@@ -39,26 +55,24 @@ impl Worker<'_> {
     }
 
     /// A lost account joins the piece where its loss began, which takes one hop however deep the
-    /// loss has gone. If the loss may have become wide it starts a piece of its own, to share the
-    /// load. If it is surely too much to gather, the account goes adrift.
-    fn standing_when_lost(&self, id: u64, cause: Option<Standing>) -> Standing {
-        let (degree, loading) = (self.degree(id), self.is_loading());
-        if degree >= self.limits.piece || (self.work.allowance == 0 && !loading) {
-            return Standing::Adrift;
+    /// loss has gone. If the loss is surely too much to gather, the account goes adrift instead.
+    fn standing_when_lost(&mut self, id: u64, cause: Option<Standing>) -> Standing {
+        let degree = self.degree(id);
+        match cause {
+            _ if degree >= self.limits.piece || self.work.allowance == 0 => Standing::Adrift,
+            Some(same @ (Standing::Dissolved { .. } | Standing::Adrift)) => same,
+            Some(Standing::Lost { piece, depth }) => match self.has_room(piece, degree) {
+                true => Standing::Lost { piece, depth: depth.saturating_add(1) },
+                false => Standing::Adrift,
+            },
+            _ => Standing::Lost { piece: Piece { origin: Origin::Loss, id }, depth: 0 },
         }
-        let children = degree.max(2) as u32 - 1;
-        // In the initial graph nothing else would stop a loss short of the whole giant ring.
-        let most = if loading { self.limits.spread / 16 } else { self.limits.spread };
-        let own = Piece { origin: Origin::Loss, id };
-        let (piece, spread) = match cause {
-            Some(same @ (Standing::Dissolved { .. } | Standing::Adrift)) => return same,
-            Some(Standing::Lost { piece, spread }) => (piece, spread.saturating_mul(children)),
-            _ => (own, children),
-        };
-        match spread {
-            spread if spread <= most => Standing::Lost { piece, spread },
-            _ if loading => Standing::Adrift,
-            _ => Standing::Lost { piece: own, spread: children },
-        }
+    }
+
+    /// Accounts are spread evenly, so what one worker has sent to a piece is a fair sample of it.
+    fn has_room(&mut self, piece: Piece, degree: usize) -> bool {
+        let sent = self.work.sent_to_pieces.entry(piece.id).or_default();
+        *sent += if degree == THIN { 1 } else { CHAINED_FOR_ONE_OTHER };
+        *sent <= (4 * self.limits.piece).div_ceil(self.router.workers() as usize)
     }
 }

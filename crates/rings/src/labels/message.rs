@@ -4,8 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater::{Router, WorkerId};
 
 use super::account::{Handle, Hold, Mark, Piece, Place, Weight};
-use super::merge::Side;
 use super::small_ring::SmallRing;
+use super::uproot::Side;
 use super::varint;
 use crate::Change;
 
@@ -58,6 +58,8 @@ pub enum Message {
     },
     /// The accounts further down this one's chain that should fall when it does.
     Shortcuts { to: u64, posts: Box<[u64]> },
+    /// A post of the initial graph, of this rank, makes itself known up its chain.
+    Survey { to: u64, post: u64, rank: u32 },
     /// What the small ring of this name now is, if it still exists.
     Keep { name: u64, ring: Option<SmallRing> },
 
@@ -96,8 +98,13 @@ pub enum Standing {
     },
     /// Alone or in a small ring.
     Small(Piece),
-    /// `spread` estimates how many accounts the loss reaches at this distance from its origin.
+    /// Lost, `depth` hops from where the loss began.
     Lost {
+        piece: Piece,
+        depth: u8,
+    },
+    /// Woken from the initial graph. `spread` estimates how many are at this distance from the first.
+    Woken {
         piece: Piece,
         spread: u32,
     },
@@ -204,6 +211,7 @@ impl Message {
             | Self::Release { to }
             | Self::Fall { to, .. }
             | Self::Shortcuts { to, .. }
+            | Self::Survey { to, .. }
             | Self::Settle { to, .. }
             | Self::Attach { to, .. }
             | Self::Label { to, .. } => Some(to),
@@ -221,9 +229,10 @@ impl Standing {
     /// The piece that the account belongs to, if it is loose.
     pub fn piece(&self) -> Option<Piece> {
         match *self {
-            Self::Small(piece) | Self::Lost { piece, .. } | Self::Dissolved { piece, .. } => {
-                Some(piece)
-            }
+            Self::Small(piece)
+            | Self::Lost { piece, .. }
+            | Self::Woken { piece, .. }
+            | Self::Dissolved { piece, .. } => Some(piece),
             Self::Dormant | Self::Held { .. } | Self::Adrift => None,
         }
     }

@@ -12,7 +12,7 @@
 //! | To see | Read |
 //! |---|---|
 //! | The vocabulary | `account`, `message`, `stage` |
-//! | Loosening | `links`, `ranks`, `loosen`, `loss`, `shortcuts`, `gather`, `merge` |
+//! | Loosening | `links`, `ranks`, `loosen`, `loss`, `shortcuts`, `gather`, `uproot` |
 //! | Solving | `region`, `tree`, `solve`, `small_ring` |
 //! | Flooding | `flood`, `broadcast` |
 //! | Counting and naming | `moves`, `large_ring` |
@@ -39,7 +39,6 @@ mod links;
 mod log;
 mod loosen;
 mod loss;
-mod merge;
 mod message;
 mod moves;
 mod operator;
@@ -53,6 +52,7 @@ mod solve;
 mod stage;
 mod tables;
 mod tree;
+mod uproot;
 mod varint;
 mod warm;
 mod worker;

@@ -26,7 +26,9 @@ impl Worker<'_> {
     pub(super) fn leave_place(&mut self, id: u64, place: Place) -> Option<Label> {
         let label = match self.set_place(id, place) {
             Place::Lost(_) => {
-                return Some(self.work.lost_from.remove(&id).map_or(Label::Name(id), Label::Handle));
+                return Some(
+                    self.work.lost_from.remove(&id).map_or(Label::Name(id), Label::Handle),
+                );
             }
             Place::Held(Hold { flooding: Some(_), .. }) => None,
             old => old.label(id),
@@ -57,6 +59,9 @@ impl Worker<'_> {
             self.set_place(id, place);
             self.record_move(id, old, place, self.weight(id, &hold));
             self.consider_spreading(id, place);
+            if self.is_loading() {
+                self.start_survey(id, hold);
+            }
         } else {
             self.record_move(id, old, Place::Alone, Weight::default());
         }

@@ -35,6 +35,10 @@ impl Worker<'_> {
     /// The held account `id` has no parent any more. `cause` is the parent's standing, if it was
     /// the parent that fell and not the link.
     pub(super) fn orphan(&mut self, id: u64, hold: Hold, cause: Option<Standing>) {
+        // The other neighbours of an account so far down a loss are usually about to fall too.
+        if matches!(cause, Some(Standing::Lost { depth, .. }) if self.overdue(depth) > 0) {
+            return self.lose(id, cause);
+        }
         let ranks =
             self.links(id, 0).filter_map(|(neighbour, link)| Some((link.rank()?, neighbour)));
         let lower = ranks.filter(|&(rank, _)| rank < hold.rank);

@@ -3,9 +3,10 @@
 //! The solver that attaches a chain sees all of it. It makes every third account a *post*, and
 //! tells each post which others are below it. A post that is lost brings those down at once.
 //! Every sixteenth post also knows the next sixteen like it, and so on, as in a skip list.
+//! Nobody sees the whole of a chain that the initial flood reached, so its posts walk up it instead.
 //! Shortcuts are never updated: a stale one can only lose an account that need not have been.
 
-use super::account::{Piece, Place};
+use super::account::{Hold, Piece, Place};
 use super::message::{Message, Standing};
 use super::tree::Placed;
 use super::worker::Worker;
@@ -45,6 +46,38 @@ impl Worker<'_> {
         }
     }
 
+    /// The account `id` has its final place in a flood.
+    pub(super) fn start_survey(&mut self, id: u64, hold: Hold) {
+        if hold.rank.is_multiple_of(POST_EVERY) && self.degree(id) <= THIN {
+            self.pass_survey_up(id, hold, id, hold.rank);
+        }
+    }
+
+    /// The account `id` hears of a post below it.
+    pub(super) fn survey(&mut self, id: u64, post: u64, rank: u32) {
+        let Place::Held(hold) = self.place(id) else { return };
+        let distance = rank.saturating_sub(hold.rank);
+        if self.degree(id) > THIN || distance > POST_EVERY * MOST_POSTS {
+            return;
+        }
+        if hold.rank.is_multiple_of(POST_EVERY) {
+            let posts = self.tables.shortcuts.get_or_insert_with(id, Box::default);
+            *posts = [posts, &[post][..]].concat().into();
+        }
+        self.pass_survey_up(id, hold, post, rank);
+    }
+
+    /// Noted ranks fall at each step, so a survey cannot go round in circles.
+    fn pass_survey_up(&mut self, id: u64, hold: Hold, post: u64, rank: u32) {
+        let is_lower = |noted: u32| noted < hold.rank;
+        let above = self
+            .links(id, 0)
+            .find(|(to, link)| hold.hangs_from(*to) && link.rank().is_some_and(is_lower));
+        if let Some((to, _)) = above.filter(|&(to, _)| !self.is_spread(to)) {
+            self.send(Message::Survey { to, post, rank });
+        }
+    }
+
     /// The account `id` has been lost into `piece`.
     pub(super) fn take_shortcuts(&mut self, id: u64, piece: Piece) {
         for to in self.tables.shortcuts.remove(&id).unwrap_or_default() {
@@ -57,7 +90,7 @@ impl Worker<'_> {
         if matches!(self.place(id), Place::Held(hold) if !hold.is_anchor())
             && self.degree(id) <= THIN
         {
-            self.lose(id, Some(Standing::Lost { piece, spread: 1 }));
+            self.lose(id, Some(Standing::Lost { piece, depth: 0 }));
         }
     }
 }

@@ -6,12 +6,14 @@
 //! Nothing here changes anything.
 
 use std::hint::black_box;
+use std::mem::discriminant;
 
 use smallvec::SmallVec;
 
 use super::account::Origin;
 use super::id_map::touch;
 use super::message::{Fact, Message};
+use super::small_ring::SmallRing;
 use super::stage::Stage;
 use super::worker::Worker;
 
@@ -45,7 +47,13 @@ impl Worker<'_> {
                 self.warm_accounts(work.greeting.iter().rev().map(|&id| (id, Some(0))))
             }
             Stage::Solve => {
-                let pieces = work.unsolved.iter().rev().take(TOGETHER).map(|(piece, _)| piece);
+                let upcoming = work.unsolved.iter().rev().take(TOGETHER);
+                let facts = upcoming.clone().flat_map(|(_, facts)| facts.iter().take(TOGETHER));
+                upcoming
+                    .clone()
+                    .for_each(|(_, facts)| _ = black_box(facts.first().map(discriminant)));
+                facts.for_each(touch_fact);
+                let pieces = upcoming.map(|(piece, _)| piece);
                 let rings = pieces.filter(|piece| piece.origin == Origin::SmallRing);
                 self.warm_small_rings(rings.map(|piece| piece.id));
             }
@@ -79,8 +87,18 @@ impl Worker<'_> {
     fn warm_small_rings(&self, names: impl Iterator<Item = u64>) {
         let names: Few<u64> = names.collect();
         self.tables.small_rings.prefetch(&names);
-        for ring in names.iter().filter_map(|name| self.tables.small_rings.get(name)) {
-            black_box((ring.members.first().copied(), ring.links.first().copied()));
-        }
+        names.iter().filter_map(|name| self.tables.small_rings.get(name)).for_each(touch_ring);
+    }
+}
+
+fn touch_ring(ring: &SmallRing) {
+    black_box((ring.members.first().copied(), ring.links.first().copied()));
+}
+
+fn touch_fact(fact: &Fact) {
+    match fact {
+        Fact::SmallRing(ring) => touch_ring(ring),
+        Fact::Lost { links, .. } => _ = black_box(links.first().copied()),
+        Fact::Alone(_) | Fact::Link { .. } | Fact::Offer(_) => {}
     }
 }

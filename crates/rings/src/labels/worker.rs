@@ -34,12 +34,16 @@ pub struct Worker<'a> {
 /// A worker's notes on the epoch under way. The next epoch needs none of them.
 pub struct Work {
     // Loosening.
+    /// Whether a client may be waiting for this epoch by now.
+    pub is_closed: bool,
     /// Accounts that have yet to tell their neighbours their ranks.
     pub greeting: Vec<u64>,
     /// Accounts, on any worker, that are known here to be held no longer.
     pub fallen: HashSet<u64, SecretHasher>,
     /// The accounts of this worker that have fallen out of large rings, until they are placed.
     pub lost_from: HashMap<u64, Handle, SecretHasher>,
+    /// By the id of a loss, a measure of the accounts that it has taken from this worker.
+    pub sent_to_pieces: HashMap<u64, usize, SecretHasher>,
     /// By the id of the piece.
     pub gatherings: HashMap<u64, Gathering, SecretHasher>,
     /// Accounts that are adrift and have not told their neighbours.
@@ -84,9 +88,11 @@ pub struct Work {
 impl Work {
     pub fn new(hasher: SecretHasher) -> Self {
         Self {
+            is_closed: false,
             greeting: Vec::new(),
             fallen: HashSet::with_hasher(hasher),
             lost_from: HashMap::with_hasher(hasher),
+            sent_to_pieces: HashMap::with_hasher(hasher),
             gatherings: HashMap::with_hasher(hasher),
             untold: Vec::new(),
             uprooted: HashSet::with_hasher(hasher),
@@ -125,7 +131,7 @@ impl Worker<'_> {
 
     pub fn handle(&mut self, message: Message) {
         match message {
-            Message::Close => {}
+            Message::Close => self.work.is_closed = true,
             Message::Input(change) => self.take_input(change),
             Message::ForDeputy(message) => self.handle(*message),
             Message::Change { to, from, delta } => self.change(to, from, delta),
@@ -140,6 +146,7 @@ impl Worker<'_> {
             Message::Spill { piece } => self.spill(piece),
             Message::Fall { to, piece } => self.fall(to, piece),
             Message::Shortcuts { to, posts } => _ = self.tables.shortcuts.insert(to, posts),
+            Message::Survey { to, post, rank } => self.survey(to, post, rank),
             Message::Release { to } => self.set_adrift(to),
             Message::Settle { to, name } => self.settle(to, name),
             Message::Attach { to, ring, weight, parent, rank } => {

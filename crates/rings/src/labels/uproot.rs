@@ -1,12 +1,19 @@
-//! Merges two large rings by gathering the lighter, if it fits in a piece.
+//! Gathers a whole large ring into one piece: when it meets a heavier one, when a loss in it is
+//! taking too long, or when it has become small.
 //!
-//! A flood would do as well, but it has to wait for the close, and then takes two more waits and a
-//! hop for each level of the ring. The ring's home knows which workers have members, and they know
+//! A flood would merge rings too, but it has to wait for the close, and then takes two more waits
+//! and a hop for each level of the ring.
+//!
+//! The ring's home knows which workers have members, and they know
 //! which accounts, so the whole ring is lost in three hops, however deep it is.
 
 use super::account::{Handle, Origin, Piece, Place, Weight};
 use super::message::{Message, Standing};
+use super::moves::Share;
 use super::worker::Worker;
+
+/// About how many accounts can be solved in the time of one hop.
+const WORTH_A_HOP: u64 = 512;
 
 /// A large ring, as seen from one of its accounts.
 #[derive(Clone, Copy)]
@@ -28,6 +35,15 @@ impl Worker<'_> {
         let most = if lighter.rank > self.limits.deep { piece * 4 } else { piece / 4 };
         self.send(Message::Uproot { ring: lighter.ring, most, bridge });
         heavier
+    }
+
+    /// A loss in `ring` is `overdue` by so many hops. It would end at once if the ring were dissolved.
+    pub(super) fn consider_uprooting(&mut self, ring: Handle, overdue: u8) {
+        let most = (WORTH_A_HOP * u64::from(overdue).pow(2)).min(self.limits.piece as u64 / 4);
+        let is_light = |share: &Share| share.weight <= Weight::of(most);
+        if overdue > 0 && self.tables.shares.get(&ring).is_some_and(is_light) {
+            self.send(Message::Uproot { ring, most, bridge: None });
+        }
     }
 
     /// At a ring's home: has it dissolved, unless it has more than `most` members.
