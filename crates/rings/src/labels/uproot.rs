@@ -39,7 +39,7 @@ impl Worker<'_> {
 
     /// A loss in `ring` is `overdue` by so many hops. It would end at once if the ring were dissolved.
     pub(super) fn consider_uprooting(&mut self, ring: Handle, overdue: u8) {
-        let most = (WORTH_A_HOP * u64::from(overdue).pow(2)).min(self.limits.piece as u64 / 4);
+        let most = (WORTH_A_HOP * u64::from(overdue).pow(2)).min(self.limits.piece as u64 / 32);
         let is_light = |share: &Share| share.weight <= Weight::of(most);
         if overdue > 0 && self.tables.shares.get(&ring).is_some_and(is_light) {
             self.send(Message::Uproot { ring, most, bridge: None });
