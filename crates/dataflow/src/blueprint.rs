@@ -61,6 +61,8 @@ pub(crate) struct Door {
 pub(crate) struct Shape {
     pub graph: Graph,
     pub inputs: BTreeMap<String, Door>,
+    /// For inputs in two parts, the doors that are used until an epoch's last call.
+    pub early_doors: BTreeMap<String, Door>,
     /// The doors behind [`Scope::epochs`](crate::Scope::epochs). The first is the engine's own.
     pub epoch_doors: Vec<Door>,
 }

@@ -66,7 +66,17 @@ impl Rehearsal {
             let seat = self.random.usize(..self.engines.len());
             self.engines[seat].feed(input, self.open, encode_batch(batch));
             self.run_a_little();
+            if self.engines[seat].wants_last_calls() && self.random.u8(..3) == 0 {
+                self.make_some_last_calls();
+            }
         }
+    }
+
+    /// Ends the early part of the open epoch on every node, and runs until there is nothing to do.
+    /// Left alone, nodes make their [last calls](Scope::input_in_two_parts) at random.
+    pub fn last_call(&mut self) {
+        self.engines.iter().for_each(Engine::last_call);
+        while self.turn() {}
     }
 
     /// Closes the open epoch without waiting for it, so that several can be in flight.
@@ -181,6 +191,14 @@ impl Rehearsal {
                     }
                 }
             }
+        }
+    }
+
+    fn make_some_last_calls(&mut self) {
+        match self.random.usize(..2 * self.engines.len()) {
+            seat if seat < self.engines.len() => self.engines[seat].last_call(),
+            _ if self.random.bool() => self.engines.iter().for_each(Engine::last_call),
+            _ => self.last_call(),
         }
     }
 

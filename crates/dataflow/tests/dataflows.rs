@@ -212,3 +212,39 @@ fn a_stuck_loop_is_blamed_before_the_output_that_waits_for_it() {
     ["rows", "more rows"].into_iter().for_each(|input| run.feed(input, &[(1u8, 1i64)]));
     run.finish_epoch();
 }
+
+#[test]
+fn the_early_part_of_an_input_is_finished_while_its_epoch_is_open() {
+    for seed in 0..30 {
+        let sums = Arc::new(Mutex::new([0, 0]));
+        let seen = sums.clone();
+        let sum_each_part = move |scope: &Scope| {
+            let (early, late) = scope.input_in_two_parts::<u64>("numbers");
+            for (part, numbers) in [early, late].into_iter().enumerate() {
+                let (sums, mut waiting) = (seen.clone(), Waiting::<u64>::default());
+                numbers.exchange(|n| *n).unary::<()>("sum", Watch::Exact, move |input, _, _| {
+                    for (capability, numbers) in input.by_ref() {
+                        *waiting.at(capability) += numbers.iter().sum::<u64>();
+                    }
+                    while let Some((_, sum)) = waiting.next_passed(&[&input.frontier()]) {
+                        sums.lock()[part] += sum;
+                    }
+                });
+            }
+        };
+        let mut run = Rehearsal::new(sum_each_part, 3, 7, seed).unwrap();
+        run.last_call();
+        run.feed("numbers", &[1u64; 20]);
+        run.finish_epoch();
+        assert_eq!(*sums.lock(), [20, 0], "all of epoch 0 is early");
+
+        run.feed("numbers", &[300u64]);
+        run.last_call();
+        assert_eq!(*sums.lock(), [320, 0]);
+        run.feed("numbers", &[1000u64; 4]);
+        run.last_call();
+        assert_eq!(*sums.lock(), [320, 0], "the late part waits for the close");
+        run.finish_epoch();
+        assert_eq!(*sums.lock(), [320, 4000]);
+    }
+}

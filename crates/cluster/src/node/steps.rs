@@ -40,7 +40,8 @@ impl Node {
 
     /// When to poll at the latest. Ask again after each poll.
     pub fn wake_at(&self) -> Duration {
-        self.cx.ledger.wake_at().min(self.next_tick).min(self.overlay.wake_at())
+        let seat = self.tenure.as_ref().and_then(Tenure::wake_at).unwrap_or(Duration::MAX);
+        self.cx.ledger.wake_at().min(self.next_tick).min(self.overlay.wake_at()).min(seat)
     }
 
     fn poll_ledger(&mut self) {

@@ -4,6 +4,7 @@
 //! has a new incarnation, which no existing generation names.
 
 mod feeder;
+mod last_call;
 mod restorer;
 mod saver;
 
@@ -16,6 +17,7 @@ use tidewater_ledger::{self as ledger, Cut, GenerationRecord, NodeId, Ticket};
 use tidewater_progress::{Epoch, Seat, WorkerId};
 
 use self::feeder::{Closed, Feeder};
+use self::last_call::LastCall;
 use self::restorer::Restorer;
 use self::saver::Saver;
 use crate::announcements::summary_of;
@@ -35,6 +37,7 @@ pub(crate) struct Tenure {
     /// Present until the engine has started.
     restorer: Option<Restorer>,
     feeder: Feeder,
+    last_call: LastCall,
     saver: Option<Saver>,
     /// The epochs that this seat has closed in its engine, and that are not complete.
     closed: VecDeque<Closed>,
@@ -76,6 +79,7 @@ impl Tenure {
             seated: Seated { engine: Arc::new(engine), generation: record.generation, nodes },
             restorer: Some(Restorer::new(sealed, &workers)),
             feeder: Feeder::new(record, seat, first_epoch),
+            last_call: LastCall::default(),
             saver: None,
             closed: VecDeque::new(),
             unfinished: first_epoch,
@@ -130,6 +134,7 @@ impl Tenure {
             self.digest = self.digest.wrapping_add(completion.digest_change);
             self.unfinished = epoch.next();
             self.progressed_at = cx.now;
+            live_at.into_iter().for_each(|at| self.last_call.completed(cx.now - at));
             let was_slow = live_at.is_some_and(|at| cx.now - at > cx.config.slow_epoch);
             self.slow_epochs = if was_slow { self.slow_epochs + 1 } else { 0 };
             let (digest, iterations) = (self.digest, completion.iterations);
@@ -174,6 +179,9 @@ impl Tenure {
         while let Some(closed) = self.feeder.feed(cx, &engine, self.unfinished, congested) {
             announcer.fed(closed.epoch, cx.now);
             self.closed.push_back(closed);
+            if let Some(at) = closed.live_at.filter(|_| engine.wants_last_calls()) {
+                self.last_call.closed(at);
+            }
             if closed.is_cut {
                 let cut = Cut { generation: self.seated.generation, epoch: closed.epoch };
                 self.saver = Some(Saver::new(cx, cut, &self.workers, self.seated.nodes.len()));
@@ -181,7 +189,15 @@ impl Tenure {
                 self.save(cx, announcer);
             }
         }
+        if self.last_call.due_at.take_if(|at| *at <= cx.now).is_some() {
+            engine.last_call();
+        }
         self.overtaken |= self.feeder.read_ahead(cx).is_err();
+    }
+
+    /// When there is next something to do that no event will prompt.
+    pub fn wake_at(&self) -> Option<Duration> {
+        self.last_call.due_at.filter(|_| !self.overtaken)
     }
 
     /// Takes the answer to one of this seat's requests of the ledger.

@@ -42,7 +42,7 @@ pub(super) enum Reason {
     /// There is a sum, and no local worker is going to add to it.
     Idle = 8,
     Tick = 16,
-    /// An epoch has closed, or the engine has started, so what was held may now be urgent.
+    /// An input has ended, or the engine has started, so what was held may now be urgent.
     Closed = 32,
 }
 

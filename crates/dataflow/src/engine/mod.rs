@@ -140,7 +140,7 @@ impl Engine {
         };
         let mut record = Vec::with_capacity(batch.len() + 4);
         encode(&&batch[..], &mut record);
-        self.count_as_fed(door, epoch, 1);
+        let door = self.count_batch(epoch, self.shape.early_doors.get(input), door);
         self.post_from_outside(door, epoch, [worker], &record);
     }
 

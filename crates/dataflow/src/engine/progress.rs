@@ -23,6 +23,8 @@ pub(super) struct Progress {
     pub protocol: Protocol,
     /// The first epoch that this seat has not closed.
     pub open: Epoch,
+    /// Whether this seat has made its last call for that epoch.
+    called: bool,
     /// The first epoch that this seat does not know to be complete.
     pub unfinished: Epoch,
     /// Closed epochs that are to be checkpoints and are not complete yet.
@@ -37,6 +39,7 @@ impl Progress {
         Self {
             protocol: Protocol::new(paths, setup.generation, tree, setup.seat, first),
             open: first,
+            called: false,
             unfinished: first,
             cuts_ahead: VecDeque::new(),
             timeline: Timeline::default(),
@@ -44,22 +47,43 @@ impl Progress {
         }
     }
 
-    /// Whether this seat has closed an epoch that is not complete, so that someone is waiting.
+    /// Whether this seat has ended some input of an epoch that is not complete, so that a frontier
+    /// may be waiting for it.
     pub fn is_awaited(&self) -> bool {
-        self.unfinished < self.open
+        self.unfinished < self.open || self.called
     }
 }
 
 impl Engine {
+    /// Whether the job has an [input in two parts](crate::Scope::input_in_two_parts).
+    pub fn wants_last_calls(&self) -> bool {
+        !self.shape.early_doors.is_empty()
+    }
+
+    /// Ends the early part of this seat's inputs for its open epoch, unless that is epoch 0. Seats
+    /// need not agree on when, and closing the epoch does it too.
+    pub fn last_call(&self) {
+        let mut progress = self.progress.lock();
+        if progress.open > Epoch(0) && self.wants_last_calls() {
+            self.end_early_parts(&mut progress);
+            drop(progress);
+            self.add_to_sum(Report::default());
+            self.want_flush(Reason::Closed);
+        }
+    }
+
+    fn end_early_parts(&self, progress: &mut Progress) {
+        if !std::mem::replace(&mut progress.called, true) {
+            let report = move_on(self.shape.early_doors.values(), progress.open);
+            self.schedule.lock().sum.merge(report);
+        }
+    }
+
     /// Says that this seat will feed no more for `epoch`. Every seat must close every epoch, in
     /// order, and all must agree on whether it is a `checkpoint`, to be saved once it is complete.
     pub fn close(&self, epoch: Epoch, checkpoint: bool) {
         let Self { shape, slots, .. } = self;
-        let mut report = Report::default();
-        for door in shape.inputs.values().chain(&shape.epoch_doors) {
-            report.deltas.add(door.input, epoch.into(), -1);
-            report.deltas.add(door.input, epoch.next().into(), 1);
-        }
+        let mut report = move_on(shape.inputs.values().chain(&shape.epoch_doors), epoch);
         // The first of these is the engine's own, and nothing listens to it.
         for door in &shape.epoch_doors[1..] {
             report.deltas.add(door.channel_location, epoch.into(), slots.len() as i64);
@@ -67,7 +91,8 @@ impl Engine {
 
         let mut progress = self.progress.lock();
         assert_eq!(epoch, progress.open, "epochs are closed in order");
-        progress.open = epoch.next();
+        self.end_early_parts(&mut progress);
+        (progress.open, progress.called) = (epoch.next(), false);
         progress.timeline.note(epoch, Milestone::Closed);
         progress.cuts_ahead.extend(checkpoint.then_some(epoch));
         self.schedule.lock().sum.merge(report);
@@ -93,11 +118,18 @@ impl Engine {
         watches.map(|((_, location, _), frontier)| (location, Antichain::clone(frontier))).collect()
     }
 
-    /// Counts records that are about to come through `door`, while its capability is still held.
-    pub(super) fn count_as_fed(&self, door: &Door, epoch: Epoch, records: i64) {
+    /// Chooses the door for a batch, and counts it while that door's capability is still held.
+    pub(super) fn count_batch<'a>(
+        &self,
+        epoch: Epoch,
+        early: Option<&'a Door>,
+        late: &'a Door,
+    ) -> &'a Door {
         let progress = self.progress.lock();
         assert!(epoch >= progress.open, "epoch {epoch} was fed after it was closed");
-        self.schedule.lock().sum.deltas.add(door.channel_location, epoch.into(), records);
+        let door = early.filter(|_| epoch > progress.open || !progress.called).unwrap_or(late);
+        self.schedule.lock().sum.deltas.add(door.channel_location, epoch.into(), 1);
+        door
     }
 
     pub(super) fn add_to_sum(&self, report: Report) {
@@ -128,7 +160,9 @@ impl Engine {
     pub(super) fn pass_on_advance(&self, progress: &mut Progress) {
         let advance = progress.protocol.take_advance();
         let earliest = advance.frontiers.values().filter_map(|frontier| frontier.times().first());
-        earliest.for_each(|time| progress.timeline.note_frontier(time));
+        for time in earliest.filter(|time| time.epoch() < progress.open) {
+            progress.timeline.note_frontier(time);
+        }
         for completion in &advance.completions {
             progress.timeline.note(completion.epoch, Milestone::Complete);
         }
@@ -166,4 +200,14 @@ impl Engine {
     pub(super) fn is_root(&self) -> bool {
         self.setup.seat == Seat(0)
     }
+}
+
+/// Trades a seat's capabilities for `epoch` at these doors for ones for the next.
+fn move_on<'a>(doors: impl Iterator<Item = &'a Door>, epoch: Epoch) -> Report {
+    let mut report = Report::default();
+    for door in doors {
+        report.deltas.add(door.input, epoch.into(), -1);
+        report.deltas.add(door.input, epoch.next().into(), 1);
+    }
+    report
 }

@@ -20,9 +20,43 @@ impl Scope {
         let (door, batches) = self.door::<Vec<u8>>(name);
         let taken = self.blueprint().shape.inputs.insert(name.into(), door);
         self.blueprint().refuse_if(taken.is_some(), name);
+        batches.unpack(name)
+    }
 
+    /// Like [`Scope::input`], but in an early part and a late one. The early part ends, and its
+    /// frontier passes, while the epoch is still open. So even work that must wait for a frontier
+    /// can be done on most of an epoch's records before anyone is waiting for it.
+    ///
+    /// Each node ends the early part with a *last call*, a little before it expects the close. That
+    /// is a guess, so the output must not depend on which part a record is in. If closes come at
+    /// no steady beat, and always in epoch 0, every record is early.
+    pub fn input_in_two_parts<T: Record>(&self, name: &str) -> (Stream<T>, Stream<T>) {
+        let (door, batches) = self.door::<Vec<u8>>(name);
+        self.blueprint().shape.early_doors.insert(name.into(), door);
+        (batches.unpack(name), self.input(name))
+    }
+
+    /// One record on every worker as each epoch closes, even an epoch with no input.
+    pub fn epochs(&self) -> Stream<()> {
+        let (door, closes) = self.door("epochs");
+        self.blueprint().shape.epoch_doors.push(door);
+        closes
+    }
+
+    pub(crate) fn door<T: Record>(&self, name: &str) -> (Door, Stream<T>) {
+        let (channel, arrivals) = self.with_id(Graph::TOP).channel(name);
+        let graph = &mut self.blueprint().shape.graph;
+        let input = graph.add_location(Graph::TOP, name, Holds::Input);
+        graph.connect(input, arrivals.source, Summary::SAME);
+        (Door { input, channel, channel_location: arrivals.source }, arrivals)
+    }
+}
+
+impl Stream<Vec<u8>> {
+    /// The records in these batches.
+    fn unpack<T: Record>(&self, name: &str) -> Stream<T> {
         let mut unread: VecDeque<(Capability, Vec<u8>, usize)> = VecDeque::new();
-        batches.unary(name, Watch::Nothing, move |input, output, step| {
+        self.unary(name, Watch::Nothing, move |input, output, step| {
             for (capability, batches) in input {
                 unread.extend(batches.into_iter().map(|batch| (capability.clone(), batch, 0)));
             }
@@ -44,20 +78,5 @@ impl Scope {
             }
             step.run_again();
         })
-    }
-
-    /// One record on every worker as each epoch closes, even an epoch with no input.
-    pub fn epochs(&self) -> Stream<()> {
-        let (door, closes) = self.door("epochs");
-        self.blueprint().shape.epoch_doors.push(door);
-        closes
-    }
-
-    pub(crate) fn door<T: Record>(&self, name: &str) -> (Door, Stream<T>) {
-        let (channel, arrivals) = self.with_id(Graph::TOP).channel(name);
-        let graph = &mut self.blueprint().shape.graph;
-        let input = graph.add_location(Graph::TOP, name, Holds::Input);
-        graph.connect(input, arrivals.source, Summary::SAME);
-        (Door { input, channel, channel_location: arrivals.source }, arrivals)
     }
 }
