@@ -4,7 +4,7 @@
 //!
 //! Seats of one worker each take turns: all work until idle, then all packets arrive. One turn is
 //! one hop, so a wait for the frontier counts as two. `LATE_PERCENT` of each epoch's changes
-//! arrive with the close, and the rest in good time. Every digest is checked at the end.
+//! arrive with the close, and the rest in good time: up to 70% before the last call. Every digest is checked at the end.
 
 use std::error::Error;
 use std::sync::Arc;
@@ -14,6 +14,8 @@ use rayon::prelude::*;
 use tidewater::*;
 use tidewater_rings::{Change, LINKS, dataflow};
 use tidewater_workload::{Part, Recipe, Workload, oracle};
+
+const EARLY_PERCENT: usize = 70;
 
 struct Network {
     engines: Vec<Engine>,
@@ -37,7 +39,13 @@ fn main() -> Result<(), Box<dyn Error>> {
         let changes = workload.changes(epoch, Part::WHOLE);
         let (late, early) = changes.split_at(changes.len() * late / 100);
         network.bytes.fill(0);
+        let (early, middling) =
+            early.split_at(early.len().min(changes.len() * EARLY_PERCENT / 100));
         network.feed(Epoch(epoch), early);
+        if !early.is_empty() {
+            network.engines.iter().for_each(Engine::last_call);
+        }
+        network.feed(Epoch(epoch), middling);
         while network.turn() {}
         network.feed(Epoch(epoch), late);
         let (done, stages) = network.finish(Epoch(epoch));

@@ -15,6 +15,8 @@ use tidewater_rings::{Change, LINKS, dataflow};
 use tidewater_workload::{Part, Recipe, Workload, oracle};
 
 const MOMENTS: u32 = 20;
+/// The first of them whose changes are late.
+const LAST_CALL: u32 = 15;
 const BACKLOG_BYTES: usize = 256 << 20;
 
 fn main() -> Result<(), Box<dyn Error>> {
@@ -75,6 +77,9 @@ fn feed(run: &Standalone, epoch: Epoch, changes: &[Change], length: Duration) ->
     let started = Instant::now();
     for (moment, due) in (1..).zip(changes.chunks(changes.len().div_ceil(MOMENTS as usize))) {
         thread::sleep((length * moment / MOMENTS).saturating_sub(started.elapsed()));
+        if moment == LAST_CALL && !length.is_zero() {
+            run.engine().last_call();
+        }
         due.chunks(8192).for_each(|batch| run.feed(LINKS, epoch, batch));
     }
     run.engine().close(epoch, false);

@@ -3,13 +3,16 @@
 //! An account that joins a large ring is logged under the ring's handle, and the ring's home logs
 //! its name. The two are matched only when the feed is read, which saves the epoch a trip from
 //! every home back to every worker.
+//!
+//! An account may move in both parts of an epoch. Its early row is dropped when the feed is read.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use hashbrown::HashMap;
+use hashbrown::{HashMap, HashSet};
 use tidewater::Epoch;
 
 use super::account::Handle;
 use super::large_ring::Changed;
+use super::stage::Part;
 use super::tables::Tables;
 
 /// The most accounts under one mention of a handle.
@@ -36,9 +39,9 @@ pub struct SomeMoves {
 }
 
 impl Tables<'_> {
-    pub fn log_arrivals(&mut self, epoch: Epoch, ring: Handle, accounts: &[u64]) {
+    pub fn log_arrivals(&mut self, part: (Epoch, Part), ring: Handle, accounts: &[u64]) {
         for run in accounts.chunks(LONGEST_RUN) {
-            let chunk = self.arrivals.room_for(epoch, 2 + run.len());
+            let chunk = self.arrivals.room_for(part, 2 + run.len());
             chunk.extend([ring.0, run.len() as u64]);
             chunk.extend(run);
         }
@@ -73,13 +76,43 @@ impl Tables<'_> {
         Names { renames, names }
     }
 
-    /// So many chunks of this worker's moves, from the one numbered `first`.
+    /// So many chunks of this worker's moves in each part, from the one numbered `first`.
     pub fn moves_in(&self, epoch: Epoch, first: u32, chunks: u32) -> SomeMoves {
+        let mut early = self.moves_in_part((epoch, Part::Early), first, chunks);
+        self.drop_overtaken(&mut early, (epoch, Part::Late));
+        let late = self.moves_in_part((epoch, Part::Late), first, chunks);
+        early.moves.extend(late.moves);
+        early.arrivals.extend(late.arrivals);
+        SomeMoves { has_more: early.has_more || late.has_more, ..early }
+    }
+
+    fn moves_in_part(&self, part: (Epoch, Part), first: u32, chunks: u32) -> SomeMoves {
         let (mut small, mut large) =
-            (self.moves.chunks(epoch, first), self.arrivals.chunks(epoch, first));
+            (self.moves.chunks(part, first), self.arrivals.chunks(part, first));
         let moves = small.by_ref().take(chunks as usize).flatten().copied().collect();
         let arrivals = large.by_ref().take(chunks as usize).flatten().copied().collect();
         SomeMoves { moves, arrivals, has_more: small.next().is_some() || large.next().is_some() }
+    }
+
+    /// Leaves in `early` only the accounts that did not move again in `late`.
+    fn drop_overtaken(&self, early: &mut SomeMoves, late: (Epoch, Part)) {
+        let mut kept: HashSet<u64> = early.moves.iter().map(|row| row.0).collect();
+        kept.extend(runs(&early.arrivals).flat_map(|run| run.1));
+        if kept.is_empty() {
+            return;
+        }
+        let arrived = self.arrivals.chunks(late, 0).flat_map(|it| runs(it)).flat_map(|run| run.1);
+        for account in self.moves.rows(late).map(|row| &row.0).chain(arrived) {
+            kept.remove(account);
+        }
+        early.moves.retain(|row| kept.contains(&row.0));
+        let mut arrivals = Vec::new();
+        for (ring, accounts) in runs(&early.arrivals) {
+            let accounts = accounts.iter().filter(|&account| kept.contains(account));
+            arrivals.extend([ring.0, accounts.clone().count() as u64]);
+            arrivals.extend(accounts);
+        }
+        early.arrivals = arrivals;
     }
 }
 
@@ -87,14 +120,21 @@ impl SomeMoves {
     /// Adds each account and its new ring to `moves`.
     pub fn add_to(&self, moves: &mut Vec<(u64, u64)>, names: &HashMap<Handle, u64>) {
         moves.extend(&self.moves);
-        let mut runs = &self.arrivals[..];
-        while let [ring, count, rest @ ..] = runs {
-            let accounts;
-            (accounts, runs) = rest.split_at(*count as usize);
+        for (ring, accounts) in runs(&self.arrivals) {
             // A ring with no name was flooded later in the epoch, so these accounts moved again.
-            if let Some(&name) = names.get(&Handle(*ring)) {
+            if let Some(&name) = names.get(&ring) {
                 moves.extend(accounts.iter().map(|&account| (account, name)));
             }
         }
     }
+}
+
+/// Each ring in a list of arrivals, and the accounts that came to it.
+fn runs(mut arrivals: &[u64]) -> impl Iterator<Item = (Handle, &[u64])> {
+    std::iter::from_fn(move || {
+        let [ring, count, rest @ ..] = arrivals else { return None };
+        let accounts;
+        (accounts, arrivals) = rest.split_at(*count as usize);
+        Some((Handle(*ring), accounts))
+    })
 }

@@ -10,6 +10,7 @@ use tidewater::{Epoch, Record};
 use super::account::{Handle, Label};
 use super::large_ring::Summary;
 use super::log::Log;
+use super::stage::Part;
 use super::tables::Tables;
 
 /// For how many epochs look-ups can be answered: 20 are promised, and a worker may run ahead.
@@ -38,8 +39,10 @@ impl Tables<'_> {
         if let Some(old) = epoch.0.checked_sub(FEED_EPOCHS + 1).map(Epoch) {
             self.renames.forget(old);
             self.names.forget(old);
-            self.moves.forget(old);
-            self.arrivals.forget(old);
+            for part in [Part::Early, Part::Late] {
+                self.moves.forget((old, part));
+                self.arrivals.forget((old, part));
+            }
         }
     }
 

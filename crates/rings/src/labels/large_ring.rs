@@ -81,20 +81,25 @@ impl Worker<'_> {
         Some(tallies.len()).filter(|&count| count > 0)
     }
 
-    /// Finishes with the rings that changed in the epoch before this one.
-    pub(super) fn review_rings(&mut self) {
+    /// Logs the names that the epoch before this one gave, and returns the rings that it changed.
+    pub(super) fn close_books(&mut self) -> Vec<Handle> {
         self.tables.log_names();
         let changed: Vec<Handle> = self.tables.changed_rings.iter().map(|ring| *ring.0).collect();
-        for handle in changed {
-            self.tables.changed_rings.remove(&handle);
-            let size = self.tables.large_rings.get(&handle).map_or(0, |ring| ring.summary.size);
-            if size == 0 {
-                self.tables.large_rings.remove(&handle);
-            } else {
-                self.revise_weight(handle);
-                // Half the limit, so that a ring near it does not change its kind in every epoch.
-                self.uproot(handle, (self.limits.small_ring / 2) as u64, None);
+        for handle in &changed {
+            self.tables.changed_rings.remove(handle);
+            if self.tables.large_rings.get(handle).is_some_and(|ring| ring.summary.size == 0) {
+                self.tables.large_rings.remove(handle);
             }
+        }
+        changed
+    }
+
+    /// Reweighs a ring that has changed, and dissolves it if it has become small.
+    pub(super) fn review_ring(&mut self, handle: Handle) {
+        if self.tables.large_rings.contains_key(&handle) {
+            self.revise_weight(handle);
+            // Half the limit, so that a ring near it does not change its kind in every epoch.
+            self.uproot(handle, (self.limits.small_ring / 2) as u64, None);
         }
     }
 

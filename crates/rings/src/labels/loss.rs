@@ -41,7 +41,7 @@ impl Worker<'_> {
     /// By how many hops a loss that has gone so deep is holding up the epoch. Until the close it is
     /// not, and work is what counts. After it, more accounts are lost if that takes fewer hops.
     pub(super) fn overdue(&self, depth: u8) -> u8 {
-        if self.work.is_closed { depth.saturating_sub(self.limits.patience) } else { 0 }
+        if self.is_closed { depth.saturating_sub(self.limits.patience) } else { 0 }
     }
 
     /// Gives up on gathering an account. It tells its neighbours when the pace allows.

@@ -13,7 +13,7 @@ use crate::Change;
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Message {
     // Loosening.
-    /// The epoch has closed. It makes sure that every worker begins every epoch.
+    /// The epoch has closed. It wakes any worker that has had no changes to begin it for.
     Close,
     /// A change, on whichever worker its batch was given to.
     Input(Change),

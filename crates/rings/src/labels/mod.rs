@@ -2,11 +2,11 @@
 //!
 //! ```text
 //!            ┌─ stages ─ rounds ─ hops ──────────────────┐
-//!  links ────┼─▶ concat ─────────▶ propagate ─────┬──────┼─▶ digest
-//!  epochs ───┼─▶   ▲                   │          │      │
-//!            │     └─ send_to ◀─ feedback ◀───────┘      │
-//!            └─────────────────────────│─────────────────┘
-//!                                    tables ─▶ look-ups, feed
+//!  early ────┼─────────▶ concat ──▶ propagate ────┬──────┼─▶ digest
+//!  late ─────┼─▶ skip ─▶   ▲             │        │      │
+//!  epochs ───┼─▶           └─ send_to ◀─ feedback ┘      │
+//!            └───────────────────────────│───────────────┘
+//!                                      tables ─▶ look-ups, feed
 //! ```
 //!
 //! | To see | Read |
@@ -62,6 +62,7 @@ pub use questions::{feed, members, ring_of};
 use tidewater::{Scope, Stream};
 
 use self::message::Message;
+use self::stage::Part;
 use self::tables::Store;
 use crate::{Change, LINKS};
 
@@ -82,12 +83,15 @@ fn connect(scope: &Scope, body: impl FnOnce(&Stream<Message>) -> Stream<Message>
     let stages = scope.new_loop("stages");
     let rounds = stages.new_loop("rounds");
     let hops = rounds.new_loop("hops");
-    let enter = |stream: Stream<Message>| stream.enter(&stages).enter(&rounds).enter(&hops);
-    let changes = enter(scope.input::<Change>(LINKS).map(Message::Input));
-    let closes = enter(scope.epochs().map(|()| Message::Close));
+    let (early, late) = scope.input_in_two_parts::<Change>(LINKS);
+    let late = late.map(Message::Input).concat(&scope.epochs().map(|()| Message::Close));
+    let (skip, skipped) = stages.feedback_by(Part::Late.first_iteration());
+    skip.connect(&late.enter(&stages));
+    let changes = early.map(Message::Input).enter(&stages).concat(&skipped);
+    let changes = changes.enter(&rounds).enter(&hops);
 
     let (feedback, again) = hops.feedback::<Message>();
     let router = scope.router();
     let delivered = again.send_to(move |message| message.worker(&router));
-    feedback.connect(&body(&delivered.concat(&changes).concat(&closes)));
+    feedback.connect(&body(&delivered.concat(&changes)));
 }

@@ -87,11 +87,11 @@ impl Worker<'_> {
             arrivals.push(id);
             if arrivals.len() == LONGEST_RUN {
                 let run = std::mem::take(arrivals);
-                self.tables.log_arrivals(self.epoch, hold.ring, &run);
+                self.tables.log_arrivals((self.epoch, self.work.part), hold.ring, &run);
             }
         } else if let Label::Name(name) = new {
             self.digest = self.digest.wrapping_add(digest_term(id, name));
-            self.tables.moves.push(self.epoch, (id, name));
+            self.tables.moves.push((self.epoch, self.work.part), (id, name));
         }
     }
 
@@ -108,7 +108,7 @@ impl Worker<'_> {
             if tally.smallest.is_none() {
                 self.tables.shares.remove(&ring);
             }
-            self.tables.log_arrivals(self.epoch, ring, &arrivals);
+            self.tables.log_arrivals((self.epoch, self.work.part), ring, &arrivals);
             self.send(Message::Tally(Box::new(tally)));
         }
         Some(effort)

@@ -12,7 +12,7 @@ use tidewater::{
 
 use super::limits::Limits;
 use super::message::Message;
-use super::stage::Stage;
+use super::stage::{Part, Stage};
 use super::tables::Store;
 use super::warm::TOGETHER;
 use super::worker::{Work, Worker};
@@ -39,6 +39,8 @@ struct Agenda {
     work: Work,
     pending: BTreeMap<Turn, Pending>,
     begun: Option<Turn>,
+    /// The last epoch whose close this worker has heard of.
+    closed: Option<Epoch>,
 }
 
 /// What came of one step.
@@ -54,14 +56,15 @@ pub fn propagate(messages: &Stream<Message>, store: Store, limits: Limits) -> St
     let scope = messages.scope();
     let (id, router, hasher) = (scope.worker(), scope.router(), scope.hasher());
     let (work, pending) = (Work::new(hasher), BTreeMap::new());
-    let mut agenda = Agenda { id, router, hasher, limits, store, work, pending, begun: None };
+    let mut agenda =
+        Agenda { id, router, hasher, limits, store, work, pending, begun: None, closed: None };
 
     let mut operator = scope.operator("propagate");
     let mut input = operator.input(messages, Watch::Depth(2));
     let (mut output, caused) = operator.output();
     operator.build(move |step| {
         for (capability, batch) in &mut input {
-            agenda.book(capability).batches.push_back(batch);
+            agenda.accept(capability, batch);
         }
         if let Some(outcome) = agenda.step(&input.frontier()) {
             output.send(&outcome.capability, outcome.messages);
@@ -70,11 +73,34 @@ pub fn propagate(messages: &Stream<Message>, store: Store, limits: Limits) -> St
                 step.run_again();
             }
         }
+        if agenda.drop_needless_late_pass() {
+            step.run_again();
+        }
     });
     caused
 }
 
 impl Agenda {
+    fn accept(&mut self, capability: Capability, mut batch: Vec<Message>) {
+        if capability.time().iterations() == [Part::Late.first_iteration(), 0, 0] {
+            for _ in batch.extract_if(.., |message| matches!(message, Message::Close)) {
+                self.closed = self.closed.max(Some(capability.epoch()));
+            }
+        }
+        self.book(capability).batches.extend(Some(batch).filter(|batch| !batch.is_empty()));
+    }
+
+    /// A close books the late pass, so that every worker has begun one pass or the other. If this
+    /// one began the early pass, and there are no late changes, nobody need wait for a second.
+    fn drop_needless_late_pass(&mut self) -> bool {
+        let Some((epoch @ Epoch(1..), iteration)) = self.begun else { return false };
+        let late = (epoch, Part::Late.first_iteration());
+        iteration < late.1
+            && self.work.left_over.is_none()
+            && self.pending.get(&late).is_some_and(|pending| pending.batches.is_empty())
+            && self.pending.remove(&late).is_some()
+    }
+
     fn book(&mut self, capability: Capability) -> &mut Pending {
         let turn = (capability.epoch(), capability.time().iterations()[0]);
         let pending = self.pending.entry(turn).or_default();
@@ -85,7 +111,7 @@ impl Agenda {
     /// Does some of the earliest stage's work, if its turn has come.
     fn step(&mut self, frontier: &Antichain) -> Option<Outcome> {
         let (&turn, pending) = self.pending.iter_mut().next()?;
-        if !before(turn).is_none_or(|time| frontier.has_passed(&time)) {
+        if !before(turn).all(|time| frontier.has_passed(&time)) {
             return None;
         }
         let renewed = pending.next_round.take_if(|next| frontier.has_passed(&round_before(next)));
@@ -103,6 +129,7 @@ impl Agenda {
                 hasher,
                 limits,
                 epoch,
+                is_closed: self.closed >= Some(epoch),
                 tables,
                 work,
                 to_self,
@@ -163,12 +190,11 @@ fn run(worker: &mut Worker<'_>, stage: Stage, batches: &mut VecDeque<Vec<Message
     true
 }
 
-/// All that must be over before a stage may start, unless it is the very first.
-fn before((epoch, stage): Turn) -> Option<Time> {
-    match stage.checked_sub(1) {
-        Some(previous) => Some(Time::at(epoch, [previous])),
-        None => epoch.0.checked_sub(1).map(|previous| Time::new(Epoch(previous))),
-    }
+/// All that must be over before a stage may start. Times are only partially ordered, so the stage
+/// before does not speak for the epoch before, which may have reached a higher iteration.
+fn before((epoch, stage): Turn) -> impl Iterator<Item = Time> {
+    let last_epoch = epoch.0.checked_sub(1).map(|previous| Time::new(Epoch(previous)));
+    last_epoch.into_iter().chain(stage.checked_sub(1).map(|previous| Time::at(epoch, [previous])))
 }
 
 fn round_before(next: &Capability) -> Time {

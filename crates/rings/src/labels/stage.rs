@@ -1,8 +1,14 @@
 //! The four stages of an epoch, and what a worker has to do in each besides handling messages.
 //!
 //! Messages run free within a stage. A stage starts when the frontier shows that the one before is
-//! over on every worker, and one in which no worker has anything to do is skipped. An ordinary
-//! epoch takes one pass through the stages. The initial graph takes many, a part at a time.
+//! over on every worker, and one in which no worker has anything to do is skipped.
+//!
+//! An ordinary epoch takes two passes through the stages: one for the changes that came early, which
+//! is over before the close, and one for the rest. Each leaves the state as a whole epoch would.
+//! After each comes a pass with no changes, in which hubs' links may move. The initial graph takes
+//! many passes, a part at a time.
+
+use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::account::Piece;
 use super::gather::Fate;
@@ -20,6 +26,23 @@ pub enum Stage {
     Flood,
     /// The accounts that a flood reached are put on the books.
     Count,
+}
+
+/// The two parts of an epoch's changes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub enum Part {
+    Early,
+    Late,
+}
+
+impl Part {
+    /// The iteration at which its changes enter the loop.
+    pub fn first_iteration(self) -> u32 {
+        match self {
+            Self::Early => 0,
+            Self::Late => 2 * Stage::ALL.len() as u32,
+        }
+    }
 }
 
 impl Stage {
@@ -47,8 +70,14 @@ impl Worker<'_> {
     /// Sets out the chores of the stage at `iteration`.
     pub fn begin_stage(&mut self, iteration: u32) {
         self.renew_allowance();
+        // The feed is cheaper to read if all its rows are late, and those of epoch 0 never repeat.
+        let is_early = iteration < Part::Late.first_iteration() && !self.is_loading();
+        self.work.part = if is_early { Part::Early } else { Part::Late };
         match Stage::at(iteration) {
-            Stage::Loosen if iteration > 0 => {
+            Stage::Loosen if iteration == 0 || iteration == Part::Late.first_iteration() => {
+                self.begin_changes();
+            }
+            Stage::Loosen => {
                 self.review_hubs();
                 self.begin_waking();
             }
@@ -62,7 +91,7 @@ impl Worker<'_> {
             }
             // They are popped in ascending order, which is the cheap way to fill a share.
             Stage::Count => self.work.moving_in.sort_unstable_by(|a, b| b.cmp(a)),
-            Stage::Loosen | Stage::Flood => {}
+            Stage::Flood => {}
         }
     }
 

@@ -8,8 +8,9 @@ use super::large_ring::{Changed, LargeRing, Summary};
 use super::log::Log;
 use super::moves::Share;
 use super::small_ring::SmallRing;
+use super::stage::Part;
 
-type Logged<T> = State<(Epoch, u32), Vec<T>>;
+type Logged<T, E = Epoch> = State<(E, u32), Vec<T>>;
 
 /// The tables, while they are locked.
 pub struct Tables<'a> {
@@ -44,8 +45,8 @@ pub struct Tables<'a> {
     /// These four make up the feed. The first two are written as the next epoch begins.
     pub renames: Log<'a, (u64, u64)>,
     pub names: Log<'a, (Handle, u64)>,
-    pub moves: Log<'a, (u64, u64)>,
-    pub arrivals: Log<'a, u64>,
+    pub moves: Log<'a, (u64, u64), (Epoch, Part)>,
+    pub arrivals: Log<'a, u64, (Epoch, Part)>,
 }
 
 /// The tables, while they are not locked. Clones share them.
@@ -69,8 +70,8 @@ pub struct Store {
     crossings: Logged<(u64, u64)>,
     renames: Logged<(u64, u64)>,
     names: Logged<(Handle, u64)>,
-    moves: Logged<(u64, u64)>,
-    arrivals: Logged<u64>,
+    moves: Logged<(u64, u64), (Epoch, Part)>,
+    arrivals: Logged<u64, (Epoch, Part)>,
 }
 
 impl Store {

@@ -11,6 +11,7 @@ use super::initial::Sleepers;
 use super::limits::Limits;
 use super::message::{Message, Tally};
 use super::region::Region;
+use super::stage::Part;
 use super::tables::Tables;
 use super::tree::Tree;
 
@@ -21,6 +22,8 @@ pub struct Worker<'a> {
     pub hasher: SecretHasher,
     pub limits: Limits,
     pub epoch: Epoch,
+    /// Whether a client may be waiting for this epoch by now.
+    pub is_closed: bool,
     pub tables: Tables<'a>,
     pub work: &'a mut Work,
     /// What this step has sent to this same worker.
@@ -33,9 +36,12 @@ pub struct Worker<'a> {
 
 /// A worker's notes on the epoch under way. The next epoch needs none of them.
 pub struct Work {
+    /// Whose changes are being worked on.
+    pub part: Part,
+    /// The rings that the last epoch changed, until this worker has done what that left to do.
+    pub left_over: Option<Vec<Handle>>,
+
     // Loosening.
-    /// Whether a client may be waiting for this epoch by now.
-    pub is_closed: bool,
     /// Accounts that have yet to tell their neighbours their ranks.
     pub greeting: Vec<u64>,
     /// Accounts, on any worker, that are known here to be held no longer.
@@ -88,7 +94,8 @@ pub struct Work {
 impl Work {
     pub fn new(hasher: SecretHasher) -> Self {
         Self {
-            is_closed: false,
+            part: Part::Early,
+            left_over: None,
             greeting: Vec::new(),
             fallen: HashSet::with_hasher(hasher),
             lost_from: HashMap::with_hasher(hasher),
@@ -120,9 +127,18 @@ impl Worker<'_> {
     /// Called once the epoch before is complete everywhere, and before anything else in this one.
     pub fn begin_epoch(&mut self) {
         *self.work = Work::new(self.hasher);
-        self.review_rings();
+        self.work.left_over = Some(self.close_books());
         self.tables.advance_history(self.epoch);
         self.consider_gathering();
+    }
+
+    /// Called before the first change of either part, unless this worker sleeps through its stage.
+    pub(super) fn begin_changes(&mut self) {
+        self.work.fallen.clear();
+        self.work.sent_to_pieces.clear();
+        self.work.uprooted.clear();
+        let Some(rings) = self.work.left_over.take() else { return };
+        rings.into_iter().for_each(|ring| self.review_ring(ring));
         if let Some(last) = self.epoch.0.checked_sub(1).map(Epoch) {
             self.work.greeting.extend(self.tables.placed.rows(last));
             self.tables.placed.forget(last);
@@ -131,7 +147,7 @@ impl Worker<'_> {
 
     pub fn handle(&mut self, message: Message) {
         match message {
-            Message::Close => self.work.is_closed = true,
+            Message::Close => {}
             Message::Input(change) => self.take_input(change),
             Message::ForDeputy(message) => self.handle(*message),
             Message::Change { to, from, delta } => self.change(to, from, delta),

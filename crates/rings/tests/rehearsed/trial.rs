@@ -92,7 +92,11 @@ impl Trial {
         let renames: BTreeMap<u64, u64> = parts[0].renames.iter().copied().collect();
         renames.keys().for_each(|&old| _ = folded.entry(old).or_insert(old));
         folded.values_mut().for_each(|ring| *ring = *renames.get(ring).unwrap_or(ring));
-        folded.extend(parts.into_iter().flat_map(|part| part.moves));
+        let mut moved = BTreeMap::new();
+        for (account, ring) in parts.into_iter().flat_map(|part| part.moves) {
+            assert_eq!(moved.insert(account, ring), None, "{account} moved twice in epoch {epoch}");
+        }
+        folded.extend(moved);
         folded.retain(|account, ring| account != ring);
         assert!(folded == self.rings(epoch).iter().collect(), "the feed of epoch {epoch} is wrong");
         Ok(())
