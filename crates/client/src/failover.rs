@@ -126,9 +126,9 @@ impl Nodes {
         }
     }
 
-    /// The node after `node`, which other calls will now prefer too.
+    /// The node to try after `node`, which other calls will now prefer too.
     pub(crate) fn pass_over(&self, node: usize) -> usize {
-        let next = (node + 1) % self.urls.len();
+        let next = (node + stride(self.urls.len())) % self.urls.len();
         // If another call has already moved on, its choice stands.
         let _ = self.preferred.compare_exchange(node, next, Relaxed, Relaxed);
         next
@@ -205,6 +205,14 @@ impl From<reqwest::Error> for Miss {
         // Without a connection, nothing was sent.
         Self { next: Next::TryAnotherNode(failure), harmless: error.is_connect() }
     }
+}
+
+/// How far down the list to move on. Neighbours often fail together, and stepping through them one
+/// by one would be slow, and bring every client to the first node beyond. This reaches all in turn.
+fn stride(nodes: usize) -> usize {
+    let reaches_all =
+        |stride: &usize| (1..nodes).all(|step| !(step * stride).is_multiple_of(nodes));
+    ((nodes * 3 / 8).max(1)..nodes).find(reaches_all).unwrap_or(1)
 }
 
 fn header<'a>(response: &'a Response, name: &str) -> Option<&'a str> {

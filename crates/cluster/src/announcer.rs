@@ -8,11 +8,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use bytes::Bytes;
 use tidewater_ledger::{Cut, GenerationRecord};
 use tidewater_progress::{Epoch, Generation};
 
 use crate::announcements::summary_of;
 use crate::context::Context;
+use crate::embargo::Embargo;
 use crate::lull::Lull;
 use crate::message::Body;
 use crate::plan::first_epoch;
@@ -44,6 +46,7 @@ pub(crate) struct Announcer {
     /// When to ask another node for the next announcement, and how many have been asked.
     ask_around_at: Duration,
     asked_around: usize,
+    pub embargo: Embargo,
     pub lull: Lull,
     /// An epoch for which this node has seen two digests.
     pub mismatch: Option<Epoch>,
@@ -82,7 +85,14 @@ impl Announcer {
     /// Announces those that come next. Any beyond a gap will be sent again by the leader.
     pub fn learn(&mut self, cx: &mut Context, list: &[Announcement]) {
         for &announcement in list {
-            if announcement.epoch == self.retained.unannounced() {
+            let is_next = announcement.epoch == self.retained.unannounced();
+            if is_next && let Some(&(closed_at, _)) = self.clocks.get(&announcement.epoch) {
+                self.embargo.consider(cx, announcement.epoch, cx.now - closed_at);
+            }
+            if self.embargo.withholds(cx, announcement) {
+                continue;
+            }
+            if is_next {
                 self.announce(cx, announcement);
             } else if let Some(known) = self.retained.get(announcement.epoch)
                 && known.digest != announcement.digest
@@ -90,6 +100,18 @@ impl Announcer {
                 self.mismatch.get_or_insert(known.epoch);
             }
         }
+    }
+
+    /// Announces what was held back, once it may be.
+    pub fn lift_embargo(&mut self, cx: &mut Context) {
+        let withheld = self.embargo.lift(cx);
+        self.learn(cx, &withheld);
+    }
+
+    /// The summary for a checkpoint at `cut`, once that epoch is known to be complete.
+    pub fn summarize(&self, cx: &Context, cut: Epoch) -> Option<Bytes> {
+        let last = self.retained.get(cut).or_else(|| self.embargo.get(cut))?;
+        Some(self.retained.summarize(last, cx.config.ledger.retained_epochs))
     }
 
     /// Takes in the history that a newly sealed checkpoint carries, and forgets what is older.

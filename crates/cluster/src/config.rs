@@ -55,7 +55,8 @@ pub struct CheckpointPolicy {
     /// Input since the last checkpoint, for each node. It must also be half that checkpoint's
     /// size: there is no gain in rewriting a large state to trim a little input.
     pub every_bytes_per_node: u64,
-    /// The time that it would take to replay the epochs since the last checkpoint.
+    /// The time that the epochs since the last checkpoint took after their closes. Replaying them
+    /// takes up to twice that, since it includes what was done while they were open.
     pub replay_budget: Duration,
     /// The most state that is saved in one step, under one worker's lock.
     pub chunk_bytes: usize,
@@ -68,7 +69,7 @@ impl Default for CheckpointPolicy {
         CheckpointPolicy {
             every_epochs: 120,
             every_bytes_per_node: 8 << 20,
-            replay_budget: Duration::from_secs(3),
+            replay_budget: Duration::from_millis(1500),
             chunk_bytes: 4 << 20,
             bytes_per_second: 16 << 20,
         }

@@ -7,6 +7,8 @@ use std::time::Duration;
 
 /// The longest that background work is put off. An overloaded job needs checkpoints too.
 pub(crate) const MAX_COURTESY: Duration = Duration::from_millis(500);
+/// For how long a recovery comes before checkpoints and repair: as long as it is allowed to take.
+pub(crate) const CATCH_UP_FIRST_FOR: Duration = Duration::from_secs(30);
 /// How long before a close is due, and after if it does not come, the network is kept clear.
 const MARGIN: Duration = Duration::from_millis(150);
 
@@ -22,6 +24,11 @@ impl Lull {
     pub fn closed(&mut self, now: Duration) {
         self.beat = now - std::mem::replace(&mut self.last_close, now);
         self.busy_since.get_or_insert(now);
+    }
+
+    /// The time between the last two closes.
+    pub fn beat(&self) -> Duration {
+        self.beat
     }
 
     pub fn all_announced(&mut self) {

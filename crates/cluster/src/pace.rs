@@ -15,6 +15,8 @@ use crate::neighbourhood::Neighbourhood;
 const ROUND_TRIPS_KEPT: usize = 8;
 /// The weight of one tick in the running average of the load: about three seconds are remembered.
 const TICK_WEIGHT: f64 = 1.0 / 40.0;
+/// Queues come in bursts, so they are forgotten slowly: by half in about three seconds.
+const QUEUES_REMEMBERED: f64 = 0.95;
 /// With fewer workers than this, one hot worker looks just like a slow machine.
 const MIN_WORKERS_TO_JUDGE: usize = 3;
 
@@ -23,6 +25,8 @@ const MIN_WORKERS_TO_JUDGE: usize = 3;
 pub(crate) struct Pace {
     /// The usual round trip to other nodes. Zero until it is known.
     pub round_trip_micros: u64,
+    /// How long a good share of its round trips have lately been, which is what queues add.
+    pub queued_micros: u64,
     /// The usual share of its workers that are running, or waiting for a thread.
     pub load_percent: u64,
 }
@@ -30,6 +34,7 @@ pub(crate) struct Pace {
 #[derive(Default)]
 pub(crate) struct Stopwatch {
     round_trips: VecDeque<Duration>,
+    queued: Duration,
     turn: usize,
     load: f64,
 }
@@ -39,6 +44,8 @@ impl Stopwatch {
     pub fn ping(&mut self, cx: &mut Context) {
         let neighbours = Neighbourhood::of(cx).neighbours();
         self.turn += 1;
+        self.queued =
+            self.queued.mul_f64(QUEUES_REMEMBERED).max(self.ranked(ROUND_TRIPS_KEPT * 2 / 3));
         if let Some(index) = (self.turn + cx.node().index()).checked_rem(neighbours.len()) {
             let sent_micros = Some(cx.now.as_micros() as u64);
             cx.send(neighbours[index], Body::Ping { sent_micros });
@@ -58,13 +65,18 @@ impl Stopwatch {
         self.load += (load - self.load) * TICK_WEIGHT;
     }
 
-    pub fn pace(&self) -> Pace {
+    fn ranked(&self, rank: usize) -> Duration {
         let mut round_trips = Vec::from(self.round_trips.clone());
         round_trips.sort_unstable();
+        round_trips.get(rank).copied().unwrap_or_default()
+    }
+
+    pub fn pace(&self) -> Pace {
         // Just under the median, since in a cluster of three a slow peer is half the samples.
-        let usual = round_trips.get(ROUND_TRIPS_KEPT / 2 - 1).copied().unwrap_or_default();
+        let usual = self.ranked(ROUND_TRIPS_KEPT / 2 - 1);
         Pace {
             round_trip_micros: usual.as_micros() as u64,
+            queued_micros: self.queued.as_micros() as u64,
             load_percent: (self.load * 100.0) as u64,
         }
     }
@@ -73,8 +85,28 @@ impl Stopwatch {
 impl Pace {
     /// The median of each measure.
     pub fn typical(paces: impl Iterator<Item = Pace>) -> Pace {
-        let (round_trips, loads) = paces.map(|it| (it.round_trip_micros, it.load_percent)).unzip();
-        Pace { round_trip_micros: median(round_trips), load_percent: median(loads) }
+        let paces: Vec<Pace> = paces.collect();
+        let of = |measure: fn(&Pace) -> u64| median(paces.iter().map(measure).collect());
+        Pace {
+            round_trip_micros: of(|it| it.round_trip_micros),
+            queued_micros: of(|it| it.queued_micros),
+            load_percent: of(|it| it.load_percent),
+        }
+    }
+
+    /// How long a sound node might go unheard, behind such queues. The worst is far above the usual.
+    pub fn innocent_silence(self) -> Duration {
+        20 * Duration::from_micros(self.queued_micros)
+    }
+
+    fn round_trip(self) -> Duration {
+        Duration::from_micros(self.round_trip_micros)
+    }
+
+    /// Whether these round trips cost more than an election would, or a new generation.
+    pub fn is_distant(self, typical: Pace) -> bool {
+        typical.round_trip_micros > 0
+            && self.round_trip() > 3 * typical.round_trip() + Duration::from_millis(50)
     }
 
     /// Whether this is both far worse than is `typical`, and bad enough to matter.

@@ -40,6 +40,7 @@ impl Prober {
     pub fn probe(
         &mut self,
         cx: &mut Context,
+        innocent_silence: Duration,
         awaited: impl FnOnce(&Context) -> Option<Vec<NodeId>>,
     ) {
         if cx.now < self.next_round {
@@ -50,7 +51,9 @@ impl Prober {
             self.hears_more_than_the_leader = false;
             return;
         }
-        self.next_round = cx.now + cx.config.evict_after / 5;
+        // Where every answer is slow, a late one is no sign of a broken link.
+        let least = cx.config.evict_after / 5;
+        self.next_round = cx.now + (innocent_silence / 5).clamp(least, 4 * least);
         let (before, reachable) = (std::mem::take(&mut self.unanswered), cx.ledger.reachable());
         let is_there = |node: &NodeId| reachable.binary_search(node).is_ok();
         let (heard, missed): (Vec<_>, Vec<_>) = before.keys().partition(|node| before[node] == 0);

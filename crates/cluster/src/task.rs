@@ -56,10 +56,14 @@ impl Task {
             Work::Ledger(task) => Outcome::Ledger(task.run()),
             Work::Restore { seated, worker, chunk } => Outcome::Restored {
                 generation: seated.generation,
-                result: seated.engine.restore(worker, &chunk).map_err(|error| error.to_string()),
+                result: restore(&seated, worker, &chunk),
             },
             Work::Save { seated, cut, worker, max_bytes } => {
-                let saved = seated.engine.save(worker, cut.epoch, max_bytes);
+                let mut saved = seated.engine.save(worker, cut.epoch, max_bytes);
+                // Coding and sending a byte costs several times what compressing it does.
+                if let Saved::Chunk { bytes, .. } = &mut saved {
+                    *bytes = lz4_flex::compress_prepend_size(bytes).into();
+                }
                 Outcome::Saved { cut, worker, saved }
             }
             Work::Answer { seated, asker, question, workers } => {
@@ -91,4 +95,9 @@ impl Task {
             Work::Answer { .. } | Work::Free(_) => UNKNOWN,
         }
     }
+}
+
+fn restore(seated: &Seated, worker: WorkerId, chunk: &[u8]) -> Result<(), String> {
+    let chunk = lz4_flex::decompress_size_prepended(chunk).map_err(|error| error.to_string())?;
+    seated.engine.restore(worker, &chunk).map_err(|error| error.to_string())
 }

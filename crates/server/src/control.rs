@@ -72,6 +72,7 @@ impl Control {
                 let now = self.now();
                 match event {
                     Event::Message(from, message) => self.node.receive(from, message, now),
+                    Event::Refused(node) => self.node.refused(node),
                     Event::Disk(id, result) => self.node.disk_done(id, result, now),
                     Event::DiskAltered => self.node.suspect_disk(),
                     Event::Patrol(reply) => self.patrol(Some(reply)),

@@ -18,6 +18,8 @@ type Request = Box<dyn FnOnce(&mut Node, Duration) -> Ticket + Send>;
 /// Something that the control thread must hear about.
 pub(crate) enum Event {
     Message(NodeId, Message),
+    /// Nothing is listening at that node's address.
+    Refused(NodeId),
     Disk(DiskId, DiskResult),
     /// Something else has changed the fragments' files.
     DiskAltered,

@@ -123,6 +123,10 @@ impl Inbox for Current {
         }
         Ok(())
     }
+
+    fn refused(&self, peer: NodeId) {
+        self.signals.events.send(Event::Refused(peer));
+    }
 }
 
 impl Signals {

@@ -13,6 +13,7 @@ mod keeper;
 mod link;
 #[cfg(test)]
 mod tests;
+mod throttle;
 
 use std::collections::HashMap;
 use std::io;
@@ -45,6 +46,9 @@ const MAX_HANDSHAKES: usize = 256;
 pub(crate) trait Inbox: Send + Sync + 'static {
     /// An error means that the message made no sense, and drops the connection.
     fn receive(&self, from: NodeId, lane: Lane, message: Bytes) -> io::Result<()>;
+
+    /// The peer's machine has said that nothing is listening on its port.
+    fn refused(&self, _peer: NodeId) {}
 }
 
 /// One node's connections to all the others.

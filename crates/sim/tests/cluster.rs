@@ -120,6 +120,19 @@ fn seeds_that_once_failed_while_resizing_pass() {
 }
 
 #[test]
+fn the_seed_that_once_replayed_too_slowly_while_congested_passes() {
+    let mut arguments = Arguments { resize: true, edition: Some(5), ..Arguments::default() };
+    arguments.options.machines = Some(2);
+    assert_eq!(run(arguments.scenario(913, None)).violation, None);
+}
+
+#[test]
+fn the_seed_whose_replay_once_waited_for_a_repair_passes() {
+    let arguments = Arguments { straggler: true, edition: Some(6), ..Arguments::default() };
+    assert_eq!(run(arguments.scenario(219, None)).violation, None);
+}
+
+#[test]
 fn a_seed_gives_the_same_run_every_time_and_on_any_thread() {
     let report = |seed| run(Arguments::default().scenario(seed, None));
     let side_by_side: Vec<_> = (0..16).into_par_iter().map(report).collect();

@@ -100,6 +100,10 @@ impl Leader {
         }
     }
 
+    pub fn refused(&mut self, node: NodeId) {
+        self.roster.refused(node);
+    }
+
     pub fn tick(&mut self, cx: &mut Context, announcer: &Announcer, reputation: &Reputation) {
         self.roster.tick(cx);
         self.gossip.tick(cx, announcer.retained());
@@ -122,7 +126,8 @@ impl Leader {
 
     /// Whether another leader, which may reach more, should have a try. A majority is enough to
     /// lead, but not to store input if some of it is full or split, nor to start a generation if
-    /// some of it is split, or is heard only through the ledger's relays.
+    /// some of it is split, or is heard only through the ledger's relays. And a leader with a slow
+    /// network delays every acknowledgement and close, for every replica.
     fn is_in_the_way(&mut self, cx: &Context, survey: &Survey) -> bool {
         if !self.roster.wants_another_leader() {
             self.unopposed_at = cx.now;
@@ -130,7 +135,8 @@ impl Leader {
         if survey.has_connected_majority() {
             self.had_majority_at = cx.now;
         }
-        cx.now >= self.unopposed_at + cx.config.evict_after / 2
+        self.roster.leader_is_distant(cx)
+            || cx.now >= self.unopposed_at + cx.config.evict_after / 2
             || cx.now >= self.had_majority_at + cx.config.evict_after
     }
 

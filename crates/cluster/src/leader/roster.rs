@@ -12,6 +12,7 @@ use super::schedule::{LONG_REPLAY, bulk_replay_time};
 use crate::Holdup;
 use crate::context::Context;
 use crate::pace::Pace;
+use crate::plan::Plan;
 use crate::report::{Position, Report};
 
 /// The slow epochs in a row after which a straggler is looked for.
@@ -21,6 +22,8 @@ pub(super) struct Roster {
     /// By node.
     entries: Vec<Entry>,
     ticked_at: Duration,
+    /// How long a node may be silent, as of the last tick.
+    patience: Duration,
 }
 
 struct Entry {
@@ -33,17 +36,22 @@ struct Entry {
     /// Since when it has also kept pace with the others, and since when it has not.
     sound_since: Duration,
     lagging_since: Option<Duration>,
+    /// Since when its round trips have been so long that no epoch could be on time.
+    distant_since: Option<Duration>,
     /// Where the leader was in the ledger, and when. The node has yet to say that it got there.
     owed: (Position, Duration),
     /// When it last answered the ledger, which it stops doing if its disk hangs.
     reached_at: Duration,
+    /// Whether it has refused a connection since its last report.
+    has_refused: bool,
     /// Whether the last bulletin to this node had any news.
     was_told: bool,
 }
 
 impl Roster {
     pub fn new(cx: &Context, predecessor: Option<NodeId>) -> Roster {
-        let mut roster = Roster { entries: Vec::new(), ticked_at: cx.now };
+        let mut roster =
+            Roster { entries: Vec::new(), ticked_at: cx.now, patience: cx.config.evict_after };
         roster.enrol_new_nodes(cx);
         // The old leader has been silent for an election already.
         if let Some(entry) = predecessor.and_then(|node| roster.entries.get_mut(node.index())) {
@@ -59,8 +67,10 @@ impl Roster {
             present_since: cx.now,
             sound_since: cx.now,
             lagging_since: None,
+            distant_since: None,
             owed: (position(cx), cx.now),
             reached_at: cx.now,
+            has_refused: false,
             was_told: false,
         });
     }
@@ -80,8 +90,16 @@ impl Roster {
             entry.owed = (position(cx), cx.now);
         }
         entry.heard_at = cx.now;
+        entry.has_refused = false;
         entry.report = Some(report);
         is_back
+    }
+
+    /// A node that has yet to report may only be starting, and keeps its time to do so.
+    pub fn refused(&mut self, node: NodeId) {
+        if let Some(entry) = self.entries.get_mut(node.index()) {
+            entry.has_refused |= entry.report.is_some();
+        }
     }
 
     pub fn tick(&mut self, cx: &Context) {
@@ -90,22 +108,32 @@ impl Roster {
         let gap = cx.now - std::mem::replace(&mut self.ticked_at, cx.now);
         let excused = if gap > cx.config.report_every { gap } else { Duration::ZERO };
         let typical = Pace::typical(self.reports().map(|(_, report)| report.pace));
-        let (reachable, patience) = (cx.ledger.reachable(), patience(cx));
+        self.patience = patience(cx, typical);
+        let (reachable, patience) = (cx.ledger.reachable(), self.patience);
         for (node, entry) in cx.ids().zip(&mut self.entries) {
             let is_reached = reachable.binary_search(&node).is_ok() || entry.report.is_none();
             entry.reached_at = if is_reached { cx.now } else { entry.reached_at + excused };
             entry.heard_at = (entry.heard_at + excused).min(cx.now);
             entry.owed.1 = (entry.owed.1 + excused).min(cx.now);
-            let is_silent = cx.now - entry.heard_at >= patience;
+            let is_silent = entry.is_silent(cx, patience);
             let current = cx.state().incarnation(node);
             entry.report.take_if(|report| is_silent || Some(report.incarnation) != current);
-            if entry.is_stuck(cx) {
+            if entry.is_stuck(cx, patience) {
                 entry.present_since = cx.now;
             }
             let lags = entry.report.as_ref().is_some_and(|report| report.pace.lags(typical));
             entry.lagging_since = lags.then(|| entry.lagging_since.unwrap_or(cx.now));
             entry.sound_since = if lags { cx.now } else { entry.sound_since };
+            let is_distant = entry.report.as_ref().is_some_and(|it| it.pace.is_distant(typical));
+            entry.distant_since = is_distant.then(|| entry.distant_since.unwrap_or(cx.now));
         }
+    }
+
+    /// A bulk load makes long queues anywhere, and nobody is timing it.
+    pub fn leader_is_distant(&self, cx: &Context) -> bool {
+        let own = self.entries.get(cx.node().index());
+        own.is_some_and(|entry| entry.has_been_distant(cx, cx.config.report_every))
+            && bulk_replay_time(cx) <= LONG_REPLAY
     }
 
     /// Whether to send a bulletin: when it has news, and once more to say that the news is over.
@@ -153,7 +181,8 @@ impl Roster {
     /// Room on a disk that hangs is no room.
     pub fn free_disk_of(&self, cx: &Context, count: usize) -> u64 {
         let working = self.reports().filter(|(node, _)| {
-            cx.state().membership().is_voter(*node) && !self.entries[node.index()].is_stuck(cx)
+            cx.state().membership().is_voter(*node)
+                && !self.entries[node.index()].is_stuck(cx, self.patience)
         });
         let mut free: Vec<u64> = working.map(|(_, report)| report.free_disk).collect();
         free.sort_unstable();
@@ -164,7 +193,7 @@ impl Roster {
         let vitals = |(node, entry): (NodeId, &Entry)| Vitals {
             incarnation: cx.state().incarnation(node),
             is_voter: cx.state().membership().is_voter(node),
-            presence: entry.presence(cx),
+            presence: entry.presence(cx, self.patience),
             strikes: reputation.strikes(node, cx.now),
             on_probation: cx.now - entry.present_since.max(entry.sound_since)
                 < reputation.probation(node, cx.now, cx.config.evict_after),
@@ -189,8 +218,18 @@ impl Roster {
         }
         cx.generations().find_map(|record| {
             let members = members(record);
-            let mut seats = members.iter().filter_map(|(_, it)| it.report.as_ref()?.seat.as_ref());
-            seats.find(|it| it.generation == record.generation && it.slow_epochs >= SLOW_EPOCHS)?;
+            let seats = members.iter().filter_map(|(_, it)| it.report.as_ref()?.seat.as_ref());
+            let mut seats = seats.filter(|seat| seat.generation == record.generation);
+            // Behind a choked link, three epochs would take many seconds to go by.
+            let live_from = Plan::of(record).live_from;
+            let mut holdups = seats.clone().filter_map(|seat| seat.holdup.as_ref());
+            let is_distant = |entry: &Entry| entry.has_been_distant(cx, cx.config.evict_after / 4);
+            if let Some((node, _)) = members.iter().find(|(_, entry)| is_distant(entry))
+                && holdups.any(|holdup| holdup.epoch >= live_from)
+            {
+                return Some(*node);
+            }
+            seats.find(|seat| seat.slow_epochs >= SLOW_EPOCHS)?;
             let lagging = members.iter().filter_map(|(node, it)| Some((it.lagging_since?, *node)));
             let (since, node) = lagging.min()?;
             (cx.now - since >= cx.config.evict_after * 3 / 4).then_some(node)
@@ -212,7 +251,7 @@ impl Roster {
     fn broken_links(&self, cx: &Context) -> BTreeSet<(NodeId, NodeId)> {
         let is_settled = |node: NodeId| {
             self.entries.get(node.0 as usize).is_some_and(|entry| {
-                entry.presence(cx) == Presence::Present
+                entry.presence(cx, self.patience) == Presence::Present
                     && cx.now - entry.present_since >= cx.config.evict_after * 3 / 4
             })
         };
@@ -226,19 +265,26 @@ impl Roster {
 
 impl Entry {
     /// A node whose disk hangs still reports, but reads no further in the ledger.
-    fn is_stuck(&self, cx: &Context) -> bool {
-        let patience = patience(cx);
+    fn is_stuck(&self, cx: &Context, patience: Duration) -> bool {
         self.report.is_some()
             && (cx.now - self.owed.1 >= 2 * patience
                 || cx.now >= self.reached_at + patience * 3 / 5)
+    }
+
+    fn has_been_distant(&self, cx: &Context, time: Duration) -> bool {
+        self.distant_since.is_some_and(|since| cx.now - since >= time)
+    }
+
+    fn is_silent(&self, cx: &Context, patience: Duration) -> bool {
+        cx.now - self.heard_at >= patience || (self.has_refused && self.is_late(cx))
     }
 
     fn is_late(&self, cx: &Context) -> bool {
         cx.now - self.heard_at > 3 * cx.config.report_every
     }
 
-    fn presence(&self, cx: &Context) -> Presence {
-        if cx.now - self.heard_at >= patience(cx) || self.is_stuck(cx) {
+    fn presence(&self, cx: &Context, patience: Duration) -> Presence {
+        if self.is_silent(cx, patience) || self.is_stuck(cx, patience) {
             Presence::Gone
         } else if self.report.is_none() {
             Presence::Expected
@@ -252,8 +298,11 @@ impl Entry {
 
 /// How long a node may be silent. A bulk load is when a sound node is likeliest to seem dead, and
 /// also when a new generation would have the most to replay, so then it is worth waiting longer.
-fn patience(cx: &Context) -> Duration {
-    (bulk_replay_time(cx) / 2).clamp(cx.config.evict_after, 4 * cx.config.evict_after)
+/// So it is when most nodes' round trips are long: a new generation would only add to the queues.
+fn patience(cx: &Context, typical: Pace) -> Duration {
+    (bulk_replay_time(cx) / 2)
+        .max(typical.innocent_silence())
+        .clamp(cx.config.evict_after, 4 * cx.config.evict_after)
 }
 
 fn position(cx: &Context) -> Position {

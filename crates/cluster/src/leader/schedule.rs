@@ -6,10 +6,12 @@
 use std::time::Duration;
 
 use tidewater_ledger::{State, Urgency, fragments_needed, holders_required};
+use tidewater_progress::Epoch;
 
 use super::roster::Roster;
 use crate::announcer::Announcer;
 use crate::context::Context;
+use crate::outlay::{Outlay, input_worth_trimming, is_bulk_load};
 
 /// No generation is started by choice if it would have more than this to replay.
 pub(super) const LONG_REPLAY: Duration = Duration::from_secs(8);
@@ -23,15 +25,12 @@ pub(super) fn should_checkpoint(
     is_wished: bool,
 ) -> bool {
     let (state, policy) = (cx.state(), &cx.config.checkpoints);
-    let nodes = u64::from(cx.voters());
-    let last_bytes = state.checkpoint().map_or(0, |sealed| sealed.bytes());
     let input_bytes = state.retained_batch_bytes();
-    let Some(slack) = room(cx, roster).checked_sub(expected_checkpoint_bytes(state)) else {
-        return false;
-    };
+    let needed = expected_checkpoint_bytes(state) + input_while_saving(cx, announcer, roster);
+    let Some(slack) = room(cx, roster).checked_sub(needed) else { return false };
     is_wished
         || state.open_epoch().next().0 - state.first_epoch().0 >= policy.every_epochs
-        || input_bytes >= policy.every_bytes_per_node.saturating_mul(nodes).max(last_bytes / 2)
+        || input_bytes >= input_worth_trimming(cx)
         || announcer.cost_since_checkpoint() >= policy.replay_budget
         // Soon it will not fit, and then nothing could ever be trimmed.
         || input_bytes > slack
@@ -52,6 +51,17 @@ pub(super) fn bulk_replay_time(cx: &Context) -> Duration {
 fn expected_checkpoint_bytes(state: &State) -> u64 {
     let last_bytes = state.checkpoint().map_or(0, |sealed| sealed.bytes());
     (last_bytes + last_bytes / 8).max(state.retained_batch_bytes())
+}
+
+/// The input that will need room before the checkpoint can trim any. It matters when so few nodes
+/// are left that saving takes minutes.
+fn input_while_saving(cx: &Context, announcer: &Announcer, roster: &Roster) -> u64 {
+    let outlay = Outlay::of(cx, roster.present(cx));
+    let last_closed = cx.state().open_epoch().0.checked_sub(1).map(Epoch);
+    let Some(epoch) = last_closed.filter(|&epoch| !is_bulk_load(cx, epoch)) else { return 0 };
+    let beat = announcer.lull.beat().max(Duration::from_secs(1));
+    let bytes = cx.state().epoch(epoch).map_or(0, |record| record.bytes);
+    (bytes as f64 * outlay.duration().div_duration_f64(beat)) as u64
 }
 
 /// How much more data the cluster can store. With `k` fragments to decode, each holder stores

@@ -27,6 +27,14 @@ impl Node {
         }
     }
 
+    /// A connection to `node` was refused, so its process has probably ended. It is only a hint,
+    /// which saves waiting out the silence.
+    pub fn refused(&mut self, node: NodeId) {
+        if let Some(leader) = &mut self.leader {
+            leader.refused(node);
+        }
+    }
+
     /// The disk has answered an [`Effect::Disk`].
     pub fn disk_done(&mut self, id: DiskId, result: DiskResult, now: Duration) {
         self.cx.now = now;

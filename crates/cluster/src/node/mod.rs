@@ -53,6 +53,8 @@ pub struct Node {
     /// The epoch that was open when this start was recorded. Any earlier one may have been
     /// announced to a client before then, by this node or another.
     open_at_start: Option<Epoch>,
+    /// When this node last had no backlog of announcements.
+    kept_up_at: Duration,
     free_disk: u64,
     next_ticket: u64,
     next_tick: Duration,
@@ -88,6 +90,7 @@ impl Node {
             leader: None,
             last_leader: None,
             open_at_start: None,
+            kept_up_at: now,
             free_disk: u64::MAX,
             next_ticket: 0,
             next_tick: now,
@@ -186,6 +189,11 @@ impl Node {
         let unannounced = self.announcements().unannounced();
         let nodes = NodeStatus::all(&self.cx);
         let is_waiting = unannounced < state.open_epoch();
+        let embargo = self.announcer.embargo.first_withheld(&self.cx).map(|epoch| Holdup {
+            epoch,
+            reason: "saving the checkpoint of a bulk load".to_owned(),
+            nodes: Vec::new(),
+        });
         let at_work = || self.door.bulletin().holdup.clone().or(tenure.map(Tenure::holdup));
         Status {
             doubt: self.vouches().err(),
@@ -200,7 +208,8 @@ impl Node {
                 bytes: sealed.bytes(),
             }),
             checkpointing: state.pending_checkpoint().map(|pending| pending.cut().epoch),
-            holding_back: is_waiting.then(|| Holdup::find(unannounced, &nodes, at_work())),
+            holding_back: is_waiting
+                .then(|| Holdup::find(unannounced, &nodes, embargo.or_else(at_work))),
             backlog_bytes: tenure.map_or(0, |tenure| tenure.seated.engine.backlog_bytes() as u64),
             retained_batch_bytes: state.retained_batch_bytes(),
             resizing: crate::status::resizing(state, &nodes),

@@ -8,6 +8,7 @@ use tidewater_progress::Seat;
 use super::Node;
 use crate::Effect;
 use crate::leader::Leader;
+use crate::lull::CATCH_UP_FIRST_FOR;
 use crate::report::{Position, Report};
 use crate::seat::Tenure;
 use crate::task::Work;
@@ -25,6 +26,7 @@ impl Node {
             if self.cx.ledger.incarnation().is_some() {
                 self.open_at_start.get_or_insert(self.cx.state().open_epoch());
                 self.announcer.follow_checkpoint(&mut self.cx);
+                self.announcer.lift_embargo(&mut self.cx);
                 self.follow_generations();
                 self.follow_leader();
                 self.advance_seat();
@@ -134,7 +136,7 @@ impl Node {
         let (cx, tenure) = (&mut self.cx, self.tenure.as_ref());
         // Only a leader can act on what the pings find.
         if cx.ledger.leader().is_some() {
-            self.prober.probe(cx, |cx| match tenure {
+            self.prober.probe(cx, self.stopwatch.pace().innocent_silence(), |cx| match tenure {
                 _ if self.door.cannot_store(cx.now) => {
                     Some(cx.state().membership().nodes().collect())
                 }
@@ -144,11 +146,22 @@ impl Node {
         }
     }
 
+    fn put_catching_up_first(&mut self) {
+        let (cx, unannounced) = (&mut self.cx, self.announcer.retained().unannounced());
+        let is_behind = unannounced.next().next() < cx.state().open_epoch();
+        self.kept_up_at = if is_behind { self.kept_up_at } else { cx.now };
+        // Repair keeps one second in five. A seat that is cut off from some holders may need it.
+        let behind_for = cx.now - self.kept_up_at;
+        cx.ledger
+            .give_way(is_behind && behind_for < CATCH_UP_FIRST_FOR && behind_for.as_secs() % 5 < 4);
+    }
+
     fn tick(&mut self) {
         if self.cx.now < self.next_tick {
             return;
         }
         self.probe();
+        self.put_catching_up_first();
         let cx = &mut self.cx;
         self.next_tick = cx.now + cx.config.report_every / TICKS_PER_REPORT;
         let (busy_workers, workers) = self.tenure.as_ref().map_or((0, 0), Tenure::load);

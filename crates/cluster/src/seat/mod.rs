@@ -23,17 +23,25 @@ use self::saver::Saver;
 use crate::announcements::summary_of;
 use crate::announcer::Announcer;
 use crate::context::Context;
+use crate::lull::CATCH_UP_FIRST_FOR;
 use crate::message::Body;
 use crate::neighbourhood::Neighbourhood;
 use crate::plan::{first_epoch, seat_of_worker, workers_of};
 use crate::report::SeatReport;
 use crate::{Announcement, BuildEngine, Holdup, Seated};
 
+/// The checkpoint that follows a longer replay than this is saved at full speed.
+const REPLAY_WORTH_HURRYING: Duration = Duration::from_secs(8);
+
 /// One node's time in one seat.
 pub(crate) struct Tenure {
     pub seated: Seated,
     pub workers: Vec<WorkerId>,
     seat: Seat,
+    /// When the engine started.
+    started_at: Duration,
+    /// How long its replay took, until a checkpoint is on its way to cover that.
+    replayed_for: Duration,
     /// Present until the engine has started.
     restorer: Option<Restorer>,
     feeder: Feeder,
@@ -77,9 +85,11 @@ impl Tenure {
         let sealed = cx.state().checkpoint();
         Ok(Tenure {
             seated: Seated { engine: Arc::new(engine), generation: record.generation, nodes },
-            restorer: Some(Restorer::new(sealed, &workers)),
+            restorer: Some(Restorer::new(sealed, &workers, cx.now)),
             feeder: Feeder::new(record, seat, first_epoch),
             last_call: LastCall::default(),
+            started_at: cx.now,
+            replayed_for: Duration::ZERO,
             saver: None,
             closed: VecDeque::new(),
             unfinished: first_epoch,
@@ -112,6 +122,7 @@ impl Tenure {
             && restorer.advance(cx, &self.seated, announcer)
         {
             self.restorer = None;
+            self.started_at = cx.now;
             self.seated.engine.start();
         }
         self.restorer.is_none()
@@ -131,12 +142,19 @@ impl Tenure {
                 // The engine has only now made a cut that was dropped while it was on its way.
                 self.seated.engine.abandon_checkpoint();
             }
+            if live_at.is_none() {
+                self.replayed_for = cx.now - self.started_at;
+            }
             self.digest = self.digest.wrapping_add(completion.digest_change);
             self.unfinished = epoch.next();
+            // Waiting behind a backlog, as after a recovery, is no sign of a slow machine.
+            let is_long_ago = |at: Duration| cx.now - at > cx.config.slow_epoch;
+            self.slow_epochs = match live_at.is_some_and(is_long_ago) {
+                true => self.slow_epochs + u32::from(is_long_ago(self.progressed_at)),
+                false => 0,
+            };
             self.progressed_at = cx.now;
             live_at.into_iter().for_each(|at| self.last_call.completed(cx.now - at));
-            let was_slow = live_at.is_some_and(|at| cx.now - at > cx.config.slow_epoch);
-            self.slow_epochs = if was_slow { self.slow_epochs + 1 } else { 0 };
             let (digest, iterations) = (self.digest, completion.iterations);
             list.push(Announcement { epoch, digest, batches, changes, iterations });
         }
@@ -144,6 +162,21 @@ impl Tenure {
             announcer.completed(cx, self.seated.generation, &list);
             for node in self.audience(cx) {
                 cx.send(node, Body::Completed(self.seated.generation, list.clone()));
+            }
+            self.consider_hurrying(cx, announcer, &list);
+        }
+    }
+
+    /// A paced checkpoint takes so long that failures could keep dropping it, while the replay grew
+    /// without bound. So one that spares us a bulk load, or a replay found to be long, is hurried.
+    fn consider_hurrying(&mut self, cx: &Context, announcer: &Announcer, done: &[Announcement]) {
+        if let Some(saver) = &mut self.saver
+            && done.iter().any(|announcement| announcement.epoch == saver.cut.epoch)
+        {
+            let replayed_for = std::mem::take(&mut self.replayed_for);
+            let is_awaited = announcer.embargo.first_withheld(cx).is_some();
+            if is_awaited || replayed_for > REPLAY_WORTH_HURRYING {
+                saver.hurry(cx);
             }
         }
     }
@@ -165,7 +198,9 @@ impl Tenure {
             self.seated.engine.abandon_checkpoint();
             self.saver = None;
         } else if self.unfinished > saver.cut.epoch {
-            if announcer.lull.is_now(cx.now) {
+            let is_catching_up = self.unfinished.next() < cx.state().open_epoch()
+                && cx.now < self.started_at + CATCH_UP_FIRST_FOR;
+            if saver.is_hurrying(cx) || (announcer.lull.is_now(cx.now) && !is_catching_up) {
                 saver.advance(cx, &self.seated);
             }
             if self.seat == Seat(0) {

@@ -1,7 +1,7 @@
 //! Writes a seat's share of one checkpoint, while the job runs on.
 //!
 //! Saving competes with the job for locks, cores and the network. So it goes at a steady pace,
-//! and only in a [lull](crate::lull).
+//! and only in a [lull](crate::lull). It hurries only when a failure would cost far more than that.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -13,16 +13,14 @@ use tidewater_progress::WorkerId;
 use crate::Seated;
 use crate::announcer::Announcer;
 use crate::context::{Context, Waiter};
+use crate::embargo::MAX_EMBARGO;
 use crate::lull::MAX_COURTESY;
+use crate::outlay::Outlay;
 use crate::task::Work;
 
 /// The chunks' worth of bytes, and the number of chunks however small, being stored at once.
 const MAX_STORING_CHUNKS_WORTH: usize = 3;
 const MAX_STORING: usize = 16;
-/// A large state is saved fast enough to end in about this time, since the replay grows meanwhile.
-const TARGET_SECONDS: u64 = 30;
-/// The state that a byte of input is assumed to make, until a checkpoint has shown better.
-const STATE_PER_INPUT_BYTE: u64 = 4;
 const RETRY_AFTER: Duration = Duration::from_millis(200);
 /// How long sealing, which trims the ledger, waits for a replica that is behind.
 const MAX_WAIT_FOR_REPLICAS: Duration = Duration::from_secs(60);
@@ -30,7 +28,8 @@ const MAX_WAIT_FOR_REPLICAS: Duration = Duration::from_secs(60);
 pub(super) struct Saver {
     pub cut: Cut,
     began_at: Duration,
-    bytes_per_second: u64,
+    outlay: Outlay,
+    hurry_until: Duration,
     /// The workers with more to save, and the index of each one's next chunk.
     unsaved: VecDeque<(WorkerId, u32)>,
     /// Whether a task is taking a chunk from the first of them.
@@ -52,13 +51,11 @@ enum Summary {
 
 impl Saver {
     pub fn new(cx: &Context, cut: Cut, workers: &[WorkerId], seats: usize) -> Saver {
-        let last_bytes = cx.state().checkpoint().map_or(0, |sealed| sealed.bytes());
-        let new_bytes = STATE_PER_INPUT_BYTE * cx.state().retained_batch_bytes();
-        let share = last_bytes.max(new_bytes) / seats as u64;
         Saver {
             cut,
             began_at: cx.now,
-            bytes_per_second: cx.config.checkpoints.bytes_per_second.max(share / TARGET_SECONDS),
+            outlay: Outlay::of(cx, seats),
+            hurry_until: Duration::ZERO,
             unsaved: workers.iter().map(|&worker| (worker, 0)).collect(),
             taking: false,
             storing: BTreeMap::new(),
@@ -69,12 +66,21 @@ impl Saver {
         }
     }
 
+    /// Goes at full speed, for a while.
+    pub fn hurry(&mut self, cx: &Context) {
+        self.hurry_until = cx.now + MAX_EMBARGO;
+    }
+
+    pub fn is_hurrying(&self, cx: &Context) -> bool {
+        cx.now < self.hurry_until
+    }
+
     /// Takes the next chunk if it is time.
     pub fn advance(&mut self, cx: &mut Context, seated: &Seated) {
         if cx.now < self.not_before {
             return;
         }
-        let (cut, max_bytes) = (self.cut, cx.config.checkpoints.chunk_bytes);
+        let (cut, max_bytes) = (self.cut, self.outlay.chunk_bytes);
         if self.giving_up {
             self.not_before = cx.now + 5 * RETRY_AFTER;
             cx.request(Waiter::Nobody, |ledger, now| ledger.abandon_checkpoint(cut, now));
@@ -109,9 +115,9 @@ impl Saver {
                     self.unsaved.push_back((worker, index + 1));
                 }
                 // Time lost to courtesy may be made up, but only that much.
-                let cost = bytes.len() as f64 / self.bytes_per_second as f64;
+                let paced_bytes = if self.is_hurrying(cx) { 0 } else { bytes.len() };
                 self.not_before = self.not_before.max(cx.now.saturating_sub(MAX_COURTESY))
-                    + Duration::from_secs_f64(cost);
+                    + Duration::from_secs_f64(paced_bytes as f64 / self.outlay.bytes_per_second);
                 self.store(cx, NewChunk { cut: self.cut, worker, index, last, bytes });
             }
         }
@@ -146,8 +152,7 @@ impl Saver {
         let (cut, workers) = (self.cut, cx.config.workers);
         let all_past = cx.generations().all(|record| announcer.unfinished_in(record) > cut.epoch);
         if (all_past || cx.now > self.began_at + MAX_WAIT_FOR_REPLICAS)
-            && let Some(summary) =
-                announcer.retained().summarize(cut.epoch, cx.config.ledger.retained_epochs)
+            && let Some(summary) = announcer.summarize(cx, cut.epoch)
         {
             self.summary =
                 Summary::Sent(cx.request(Waiter::Seat(cut.generation), |ledger, now| {

@@ -89,6 +89,46 @@ fn losing_any_node_costs_under_five_seconds_and_it_takes_its_share_back() {
 }
 
 #[test]
+fn a_node_that_refuses_connections_is_given_up_within_a_second() {
+    let mut world = World::new(3, frequent_checkpoints);
+    let leader = world.leader(0);
+    world.finish_epochs(leader, 2);
+    world.kill_process((leader + 1) % 3);
+    world.run_for(seconds(1));
+    assert_eq!(world.seated(leader).len(), 2);
+    world.finish_epochs(leader, 2);
+}
+
+#[test]
+fn a_bulk_load_is_saved_at_full_speed_and_announced_only_then() {
+    let mut world = World::new(3, |config| {
+        config.slow_epoch = Duration::ZERO;
+        config.checkpoints.every_bytes_per_node = 100;
+        config.checkpoints.bytes_per_second = 1;
+    });
+    let leader = world.leader(0);
+    for batch in job::batches(Epoch(0)) {
+        world.request(leader, |node, now| node.submit(batch, now)).unwrap();
+    }
+    world.run_for(seconds(1));
+    let began = world.now;
+    world.finish_epochs(leader, 1);
+    assert_eq!(world.node(leader).status().checkpoint.map(|it| it.epoch), Some(Epoch(0)));
+    assert!(world.now - began < seconds(1));
+    world.finish_epochs(leader, 3);
+}
+
+#[test]
+fn a_leader_with_a_slow_network_makes_way() {
+    let mut world = World::new(5, |_| {});
+    let leader = world.leader(0);
+    world.finish_epochs(leader, 2);
+    world.slow_down(leader, 1, 147);
+    world.run_for(seconds(6));
+    assert_ne!(world.leader((leader + 1) % 5), leader);
+}
+
+#[test]
 fn after_a_full_restart_no_node_vouches_for_less_than_was_announced() {
     let mut world = World::new(3, frequent_checkpoints);
     world.finish_epochs(0, 20);

@@ -95,6 +95,14 @@ impl World {
         *machine = Machine { disk: machine.disk.clone(), ..Machine::default() };
     }
 
+    /// Kills a node whose machine stays up, and so turns the others' calls away.
+    pub fn kill_process(&mut self, node: u32) {
+        self.kill(node);
+        self.step();
+        let others = self.machines.iter_mut().flat_map(|machine| &mut machine.node);
+        others.for_each(|other| other.refused(NodeId(node)));
+    }
+
     pub fn pause(&mut self, node: u32, paused: bool) {
         self.machines[node as usize].paused = paused;
     }

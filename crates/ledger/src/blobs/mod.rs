@@ -10,6 +10,7 @@ mod cache;
 mod checks;
 mod code;
 mod content;
+mod promptness;
 mod reader;
 mod recoder;
 mod repair;
@@ -107,6 +108,8 @@ pub(crate) struct Blobs {
     reader: Reader,
     shelf: Shelf,
     repair: Repair,
+    /// Whether to put off rebuilding and copying, which each fetch whole blobs.
+    pub gives_way: bool,
     scan: Scan,
     recoder: Recoder,
     cache: Cache,
@@ -119,7 +122,16 @@ impl Blobs {
         let (reader, repair, scan, recoder, cache) = Default::default();
         let mut shelf = Shelf::new(config.node, held);
         shelf.reconcile(state);
-        Self { writer: Writer::new(serial.into()), reader, shelf, repair, scan, recoder, cache }
+        Self {
+            writer: Writer::new(serial.into()),
+            reader,
+            shelf,
+            repair,
+            scan,
+            recoder,
+            cache,
+            gives_way: false,
+        }
     }
 
     pub fn submit(&mut self, ticket: Ticket, batch: NewBatch, context: &mut Context) {
@@ -162,7 +174,7 @@ impl Blobs {
             NotReceived { blob } => self.writer.not_received(from, blob, context),
             Discard { blob } => self.shelf.release(blob),
             Fetch { blob, urgency } => self.shelf.fetch(from, blob, urgency, context),
-            Fetched { blob, fragment } => self.reader.fetched(from, blob, fragment, context.out),
+            Fetched { blob, fragment } => self.reader.fetched(from, blob, fragment, context),
             Corrupt { blob } => self.shelf.note_corrupt(blob, context.state),
         }
     }
@@ -175,7 +187,7 @@ impl Blobs {
         match product {
             Product::Encoded(encoded) => self.writer.encoded(blob, encoded, context),
             Product::Decoded(Ok(payload)) => self.decoded(blob, payload, context),
-            Product::Decoded(Err(corrupt)) => self.reader.reject(blob, corrupt, context.out),
+            Product::Decoded(Err(corrupt)) => self.reader.reject(blob, corrupt, context),
             Product::Rebuilt(fragment) => self.shelf.put_rebuilt(blob, fragment, context),
             Product::Verified { is_sound } => self.shelf.was_checked(blob, is_sound, context.state),
         }
@@ -219,7 +231,9 @@ impl Blobs {
             self.serve(waiter, context);
         }
         self.reader.tend(context);
-        self.recoder.tend(&mut self.reader, context);
+        if !self.gives_way {
+            self.recoder.tend(&mut self.reader, context);
+        }
     }
 
     /// Starts what can start, and returns the blobs that are now safely stored.
@@ -228,7 +242,9 @@ impl Blobs {
         self.shelf.sweep(context);
         self.shelf.check_doubted(context);
         self.scan.advance(&mut self.shelf, context);
-        self.repair.advance(&mut self.shelf, &mut self.reader, context);
+        if !self.gives_way {
+            self.repair.advance(&mut self.shelf, &mut self.reader, context);
+        }
         let mut written = std::mem::take(&mut self.writer.written);
         for (blob, payload) in written.iter_mut().filter_map(|it| it.to_cache.take()) {
             self.cache.insert(blob, payload);

@@ -7,10 +7,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+use super::promptness::Promptness;
 use super::task::Work;
 use super::{Coding, Context, FragmentMessage, Task};
 use crate::outbox::Outbox;
 use crate::{BlobId, NodeId, Reply, State, Ticket, Urgency};
+
+/// However busy the network seems, a fetch may have been lost, and is repeated after this long.
+const LONGEST_WAIT: Duration = Duration::from_secs(4);
 
 /// A request for a blob, by its name.
 pub(super) struct Waiter {
@@ -34,23 +38,35 @@ struct Read {
     /// Who is left to ask in this round, best first.
     candidates: VecDeque<NodeId>,
     asked: BTreeSet<NodeId>,
+    /// When each holder was first asked, until it answers.
+    asked_at: BTreeMap<NodeId, Duration>,
     fragments: BTreeMap<NodeId, Bytes>,
     is_decoding: bool,
     retries: u32,
-    retry_at: Duration,
+    round_began_at: Duration,
 }
 
 impl Read {
-    fn line_up_candidates(&mut self, blob: BlobId, context: &Context) {
+    fn line_up_candidates(&mut self, blob: BlobId, seen: &Promptness, context: &Context) {
         let mut nodes: Vec<_> = self.coding.holders_in_order(blob).collect();
         // A whole copy on this node's own disk is best. Failing that, plain shards need no decoding.
         let is_own_copy = |node| self.coding.needed == 1 && node == context.config.node;
-        nodes.sort_by_key(|&node| (!is_own_copy(node), !context.reachable.contains(node)));
+        nodes.sort_by_key(|&node| {
+            let is_shunned = seen.is_shunned(node, context.now);
+            (!is_own_copy(node), !context.reachable.contains(node), is_shunned)
+        });
         self.candidates = nodes.into();
     }
 
+    /// Waiting longer in each round keeps a busy network from being asked for ever more.
+    fn is_overdue(&self, seen: &Promptness, context: &Context) -> bool {
+        let least = self.retries.max(1) * context.patience_for(self.coding.len);
+        let patience = least.max(seen.patience(self.urgency).min(LONGEST_WAIT));
+        context.now >= self.round_began_at + patience
+    }
+
     /// Decodes if enough fragments are in, and otherwise asks for as many as are lacking.
-    fn advance(&mut self, blob: BlobId, spare: usize, out: &mut Outbox) {
+    fn advance(&mut self, blob: BlobId, spare: usize, context: &mut Context) {
         let (coding, urgency, needed) = (self.coding, self.urgency, self.coding.needed as usize);
         if self.is_decoding {
             return;
@@ -58,7 +74,7 @@ impl Read {
         if self.fragments.len() >= needed {
             self.is_decoding = true;
             let work = Work::Decode { fragments: self.fragments.clone() };
-            return out.run(Task { blob, coding, urgency, work });
+            return context.out.run(Task { blob, coding, urgency, work });
         }
         // A few more than are needed, so that one paused holder does not hold up an epoch. A second
         // whole copy would cost too much, and the first is usually on this node's own disk.
@@ -67,7 +83,8 @@ impl Read {
             && let Some(node) = self.candidates.pop_front()
         {
             if !self.fragments.contains_key(&node) && self.asked.insert(node) {
-                out.send(node, FragmentMessage::Fetch { blob, urgency });
+                self.asked_at.entry(node).or_insert(context.now);
+                context.out.send(node, FragmentMessage::Fetch { blob, urgency });
             }
         }
     }
@@ -76,6 +93,7 @@ impl Read {
 #[derive(Default)]
 pub(super) struct Reader {
     reads: BTreeMap<BlobId, Read>,
+    promptness: Promptness,
 }
 
 impl Reader {
@@ -87,31 +105,41 @@ impl Reader {
         context: &mut Context,
     ) {
         let read = self.reads.entry(blob).or_insert_with(|| {
-            let (waiters, candidates, asked, fragments) = Default::default();
+            let (waiters, candidates, asked, asked_at, fragments) = Default::default();
             let mut read = Read {
                 coding,
                 urgency,
                 waiters,
                 candidates,
                 asked,
+                asked_at,
                 fragments,
                 is_decoding: false,
                 retries: 0,
-                retry_at: context.now + context.patience_for(coding.len),
+                round_began_at: context.now,
             };
-            read.line_up_candidates(blob, context);
+            read.line_up_candidates(blob, &self.promptness, context);
             read
         });
         read.urgency = read.urgency.min(urgency);
         read.waiters.extend(waiter);
-        read.advance(blob, 0, context.out);
+        read.advance(blob, 0, context);
     }
 
-    pub fn fetched(&mut self, from: NodeId, blob: BlobId, found: Option<Bytes>, out: &mut Outbox) {
+    pub fn fetched(
+        &mut self,
+        from: NodeId,
+        blob: BlobId,
+        found: Option<Bytes>,
+        context: &mut Context,
+    ) {
         let Some(read) = self.reads.get_mut(&blob) else { return };
         read.asked.remove(&from);
+        if let Some(asked_at) = read.asked_at.remove(&from).filter(|_| found.is_some()) {
+            self.promptness.answered(read.urgency, (context.now - asked_at).min(LONGEST_WAIT));
+        }
         read.fragments.extend(found.map(|fragment| (from, fragment)));
-        read.advance(blob, 0, out);
+        read.advance(blob, 0, context);
     }
 
     /// Answers everyone who waited for `blob`, and says how urgent the read was.
@@ -121,14 +149,19 @@ impl Reader {
         Some(read.urgency)
     }
 
-    pub fn reject(&mut self, blob: BlobId, corrupt: Vec<NodeId>, out: &mut Outbox) {
+    pub fn reject(&mut self, blob: BlobId, corrupt: Vec<NodeId>, context: &mut Context) {
         let Some(read) = self.reads.get_mut(&blob) else { return };
         for node in corrupt {
             read.fragments.remove(&node);
-            out.send(node, FragmentMessage::Corrupt { blob });
+            context.out.send(node, FragmentMessage::Corrupt { blob });
         }
         read.is_decoding = false;
-        read.advance(blob, 0, out);
+        read.advance(blob, 0, context);
+    }
+
+    /// How much longer than on an idle network it now takes to move a blob in the background.
+    pub fn congestion(&self) -> Duration {
+        self.promptness.patience(Urgency::Bulk)
     }
 
     /// Stops a read that only repair wanted.
@@ -146,18 +179,21 @@ impl Reader {
 
     /// The work of each heartbeat.
     pub fn tend(&mut self, context: &mut Context) {
-        for (&blob, read) in self.reads.iter_mut().filter(|(_, read)| context.now >= read.retry_at)
-        {
-            // Waiting longer each time keeps a busy network from being asked for ever more.
+        for (&blob, read) in &mut self.reads {
+            if read.is_decoding || !read.is_overdue(&self.promptness, context) {
+                continue;
+            }
             read.retries = (read.retries + 1).min(4);
-            read.retry_at = context.now + read.retries * context.patience_for(read.coding.len);
-            read.asked.clear();
+            read.round_began_at = context.now;
+            for holder in std::mem::take(&mut read.asked) {
+                self.promptness.was_late(holder, context.now);
+            }
             if !read.candidates.iter().any(|&node| context.reachable.contains(node)) {
-                read.line_up_candidates(blob, context);
+                read.line_up_candidates(blob, &self.promptness, context);
             }
             let spare =
                 if read.retries == 1 { 0 } else { read.retries * read.coding.needed.div_ceil(4) };
-            read.advance(blob, spare as usize, context.out);
+            read.advance(blob, spare as usize, context);
         }
     }
 }

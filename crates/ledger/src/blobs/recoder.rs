@@ -52,8 +52,10 @@ impl Recoder {
             if let Some((copy, coding)) = state.catalog().locate(name)
                 && !self.jobs.contains_key(&name)
             {
-                let give_up_at =
-                    now + context.config.request_timeout + 4 * context.patience_for(coding.len);
+                let give_up_at = now
+                    + context.config.request_timeout
+                    + 4 * context.patience_for(coding.len)
+                    + 2 * reader.congestion();
                 self.jobs.insert(name, Job { reading: Some(copy), len: coding.len, give_up_at });
                 reader.read((copy, coding, Urgency::Bulk), None, context);
             }

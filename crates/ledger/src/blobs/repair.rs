@@ -53,7 +53,8 @@ impl Repair {
                 if now < due || !self.has_room() || context.incarnation.is_none() {
                     break;
                 }
-                let give_up_at = now + 2 * GRACE + 4 * context.patience_for(coding.len);
+                let give_up_at =
+                    now + 2 * GRACE + 4 * context.patience_for(coding.len) + reader.congestion();
                 self.under_way.insert(blob, Rebuild { len: coding.len, give_up_at });
                 reader.read((blob, coding, Urgency::Bulk), None, context);
             }

@@ -65,7 +65,7 @@ impl ElectionTimer {
 
     /// For when there is no leader to give up on.
     pub fn arm_soon(&mut self, now: Duration) {
-        self.due = now + self.timeout.mul_f64(0.01 + self.turn() / 4.0);
+        self.due = now.max(self.retired_until) + self.timeout.mul_f64(0.01 + self.turn() / 4.0);
     }
 
     /// A number from 0 to 1.

@@ -203,6 +203,10 @@ impl Consensus {
             Kind::Append { .. } | Kind::Snapshot(_) if is_current => {
                 self.hear_leader(from, term, now);
             }
+            Kind::Farewell if self.leader(now) == Some(from) && term == self.heard.term => {
+                self.heard.until = now;
+                self.timer.arm_soon(now);
+            }
             Kind::HeartbeatReply | Kind::Appended { .. } => {
                 if let Some(leader) = self.leading.as_mut().filter(|leader| leader.term == term)
                     && self.membership.contains(from)
@@ -270,6 +274,9 @@ impl Consensus {
     /// Leaves office, and lets the others stand first.
     pub fn resign(&mut self, now: Duration, out: &mut Outbox) {
         if self.leading.is_some() {
+            for node in self.reachable().iter().filter(|&node| node != self.config.node) {
+                out.send(node, RaftMessage { term: self.term(), kind: Kind::Farewell });
+            }
             self.driver.stand_down(0);
             self.notice_role(now, out);
             self.timer.stand_aside(now);

@@ -58,6 +58,8 @@ pub(super) enum Kind {
     HeartbeatReply,
     /// Ours, not Raft's, which would send an empty append and have every follower answer it.
     Commit(Position),
+    /// Ours too: the leader has resigned, so nobody need wait for it to fall silent.
+    Farewell,
 }
 
 impl RaftMessage {
@@ -147,7 +149,7 @@ impl RaftMessage {
             // whose disk has gone back in time.
             Kind::Heartbeat { .. } => MsgHeartbeat,
             Kind::HeartbeatReply => MsgHeartbeatResponse,
-            Kind::Commit(_) => return None,
+            Kind::Commit(_) | Kind::Farewell => return None,
         };
         // Raft would take a term of 0 to mean that the message is its own.
         (self.term > 0).then_some(message)

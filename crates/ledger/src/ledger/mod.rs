@@ -195,6 +195,12 @@ impl Ledger {
         mem::take(&mut self.out.effects)
     }
 
+    /// While this is set, no fragment is rebuilt and no blob is copied for new nodes. That leaves
+    /// the network to a recovery, but must not go on for long.
+    pub fn give_way(&mut self, gives_way: bool) {
+        self.blobs.gives_way = gives_way;
+    }
+
     /// Makes way for another leader, if this node leads.
     pub fn resign(&mut self) {
         self.consensus.resign(self.now, &mut self.out);

@@ -6,6 +6,24 @@ use tidewater_progress::Epoch;
 use crate::world::*;
 
 #[test]
+fn a_reader_does_not_ask_again_for_what_is_only_as_slow_as_everything_else() {
+    let mut world = World::new(16);
+    let (writer, reader) = (world.leader_first()[0], world.leader_first()[1]);
+    world.hop = millis(200);
+    let mut fetch_forty = |first: u64| {
+        for sequence in first..first + 40 {
+            world.submit(writer, batch(sequence, None)).unwrap();
+        }
+        let before = world.machines[reader].packets_sent;
+        world.read_everything(reader);
+        world.machines[reader].packets_sent - before
+    };
+    let (unwarned, warned) = (fetch_forty(0), fetch_forty(40));
+    // Five fragments and a spare for each, and a few answers to heartbeats.
+    assert!(warned < 40 * 7 && unwarned > 40 * 10, "{unwarned}, then {warned}");
+}
+
+#[test]
 fn a_batch_sent_to_any_node_can_be_read_from_every_node() {
     for nodes in [1, 2, 3, 4, 5, 16] {
         let mut world = World::new(nodes);

@@ -12,9 +12,11 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::time::Instant;
 
 use bytes::{Buf, Bytes};
 
+use super::throttle::Throttle;
 use crate::lane::Lane;
 
 /// The longest that one message can hold up a more urgent one: 0.16 ms at 200 MB/s.
@@ -24,18 +26,35 @@ pub(super) const MAX_LANE_BYTES: usize = 256 << 20;
 const HEADER_BYTES: usize = 13;
 /// In place of a lane, marks a frame that only shows the connection to be alive.
 const PING: u8 = 0xFF;
+/// Added to a lane, these mark the end of its [`Throttle`]'s stretch, and the answer to that.
+const MARK: u8 = 0x40;
+const ECHO: u8 = 0x80;
 
 /// Messages waiting to be sent on one connection.
-#[derive(Default)]
 pub(super) struct Framer {
     lanes: [Queue; Lane::ALL.len()],
     ping: bool,
+    echoes_owed: Vec<Lane>,
 }
 
-#[derive(Default)]
 struct Queue {
     messages: VecDeque<Bytes>,
     bytes: usize,
+    throttle: Throttle,
+}
+
+/// A frame that is about a lane, and not in it.
+pub(super) enum Sign {
+    Mark(Lane),
+    Echo(Lane),
+}
+
+impl Default for Framer {
+    fn default() -> Framer {
+        let queue =
+            |lane| Queue { messages: VecDeque::new(), bytes: 0, throttle: Throttle::of(lane) };
+        Framer { lanes: Lane::ALL.map(queue), ping: false, echoes_owed: Vec::new() }
+    }
 }
 
 impl Framer {
@@ -54,20 +73,37 @@ impl Framer {
         self.ping = true;
     }
 
-    pub(super) fn is_empty(&self) -> bool {
-        !self.ping && self.lanes.iter().all(|queue| queue.messages.is_empty())
+    /// Acts on what has come the other way.
+    pub(super) fn heed(&mut self, sign: Sign) {
+        match sign {
+            Sign::Mark(lane) => self.echoes_owed.push(lane),
+            Sign::Echo(lane) => self.lanes[lane as usize].throttle.echoed(Instant::now()),
+        }
     }
 
-    /// Appends the most urgent frames to `out`, until it holds `enough` or nothing is left.
+    /// Whether there is nothing that may be sent now.
+    pub(super) fn is_idle(&self) -> bool {
+        let is_idle = |queue: &Queue| queue.messages.is_empty() || !queue.throttle.is_open();
+        !self.ping && self.echoes_owed.is_empty() && self.lanes.iter().all(is_idle)
+    }
+
+    /// Appends the most urgent frames to `out`, until it holds `enough` or no more may be sent.
     pub(super) fn fill(&mut self, out: &mut Vec<u8>, enough: usize) {
         if std::mem::take(&mut self.ping) {
             write_frame(out, PING, &[]);
         }
+        for lane in self.echoes_owed.drain(..) {
+            write_frame(out, ECHO + lane as u8, &[]);
+        }
         for (lane, queue) in (0u8..).zip(&mut self.lanes) {
             while out.len() < enough
+                && queue.throttle.is_open()
                 && let Some(message) = queue.messages.front_mut()
             {
                 let len = write_frame(out, lane, message);
+                if queue.throttle.count(len, Instant::now) {
+                    write_frame(out, MARK + lane, &[]);
+                }
                 message.advance(len);
                 queue.bytes -= len;
                 if message.is_empty() {
@@ -93,6 +129,8 @@ fn write_frame(out: &mut Vec<u8>, lane: u8, message: &[u8]) -> usize {
 #[derive(Default)]
 pub(super) struct Deframer {
     lanes: [Partial; Lane::ALL.len()],
+    /// For this end's [`Framer`].
+    pub(super) signs: Vec<Sign>,
 }
 
 #[derive(Default)]
@@ -122,8 +160,11 @@ impl Deframer {
             if lane == PING {
                 continue;
             }
-            let lane = *Lane::ALL.get(usize::from(lane)).ok_or_else(|| bad("an unknown lane"))?;
-            if let Some(message) = self.lanes[lane as usize].add(remaining, body)? {
+            let (kind, index) = (lane & (MARK | ECHO), usize::from(lane & !(MARK | ECHO)));
+            let lane = *Lane::ALL.get(index).ok_or_else(|| bad("an unknown lane"))?;
+            if kind != 0 {
+                self.signs.push(if kind == MARK { Sign::Mark(lane) } else { Sign::Echo(lane) });
+            } else if let Some(message) = self.lanes[index].add(remaining, body)? {
                 deliver(lane, message)?;
             }
         }
@@ -186,6 +227,17 @@ mod tests {
     }
 
     #[test]
+    fn bulk_waits_for_echoes_and_control_never_does() {
+        let (mut framer, mut wire) = (Framer::default(), Vec::new());
+        framer.push(Lane::Bulk, vec![7; 1 << 20].into());
+        framer.push(Lane::Control, vec![7; 9 << 20].into());
+        framer.fill(&mut wire, usize::MAX);
+        assert!(framer.is_idle() && deframe(&wire, 999).unwrap().len() == 1);
+        framer.heed(Sign::Echo(Lane::Bulk));
+        assert!(!framer.is_idle());
+    }
+
+    #[test]
     fn a_full_lane_drops_messages_and_spares_the_others() {
         let (mut framer, message) = (Framer::default(), Bytes::from(vec![0; 1 << 20]));
         let taken = (0..999).filter(|_| framer.push(Lane::Bulk, message.clone())).count();
@@ -210,11 +262,14 @@ mod tests {
                     framer.fill(&mut wire, enough + HEADER_BYTES);
                 }
             }
-            framer.fill(&mut wire, usize::MAX);
+            while framer.lanes.iter().any(|queue| queue.bytes > 0) || !framer.is_idle() {
+                Lane::ALL.into_iter().for_each(|lane| framer.heed(Sign::Echo(lane)));
+                framer.fill(&mut wire, usize::MAX);
+            }
             let mut received = deframe(&wire, step).unwrap();
             sent.sort_by_key(|(lane, _)| *lane as u8);
             received.sort_by_key(|(lane, _)| *lane as u8);
-            prop_assert!(framer.is_empty() && sent == received);
+            prop_assert!(sent == received);
         }
 
         #[test]

@@ -115,7 +115,12 @@ impl Keeper {
                 self.complain_at = Instant::now() + COMPLAIN_EVERY;
                 warn!(peer, %error, "cannot talk to a peer");
             }
-            Some(Err(error)) => debug!(peer, %error, "cannot reach a peer"),
+            Some(Err(error)) => {
+                debug!(peer, %error, "cannot reach a peer");
+                if error.kind() == io::ErrorKind::ConnectionRefused {
+                    self.inbox.refused(self.peer);
+                }
+            }
             None => {}
         }
         self.link().give_up();

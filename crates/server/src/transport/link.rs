@@ -16,7 +16,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
-use super::frame::{Deframer, Framer};
+use super::frame::{Deframer, Framer, Sign};
 use crate::lane::Lane;
 
 /// Frames are gathered into writes of about this size. Once gathered they cannot be overtaken.
@@ -161,9 +161,16 @@ impl Link {
         tokio::select! {
             biased;
             error = poll_fn(|context| self.poll_backlog(context)) => error,
-            Err(error) = receive(reader, SILENCE + ping_every, deliver) => error,
+            Err(error) = receive(reader, SILENCE + ping_every, deliver, |signs| self.heed(signs)) => error,
             never = self.ping(ping_every) => match never {},
         }
+    }
+
+    fn heed(&self, signs: Vec<Sign>) {
+        if let Some(outbox) = self.state.lock().outbox() {
+            signs.into_iter().for_each(|sign| outbox.framer.heed(sign));
+        }
+        self.flush();
     }
 
     /// Makes one write if senders have left any. Ready only when the connection has failed.
@@ -214,7 +221,7 @@ impl Outbox {
         }
         // TLS may be holding back records that the socket would not take.
         ready!(Pin::new(&mut self.writer).poll_flush(context))?;
-        Poll::Ready(Ok(self.written == self.gathered.len() && self.framer.is_empty()))
+        Poll::Ready(Ok(self.written == self.gathered.len() && self.framer.is_idle()))
     }
 }
 
@@ -222,6 +229,7 @@ async fn receive(
     mut reader: impl AsyncRead + Unpin,
     patience: Duration,
     mut deliver: impl FnMut(Lane, Bytes) -> io::Result<()>,
+    heed: impl Fn(Vec<Sign>),
 ) -> io::Result<()> {
     let (mut buffer, mut deframer) = (Vec::with_capacity(READ_BYTES), Deframer::default());
     // One timer, moved only when it fires, costs less than a timeout around every read.
@@ -237,6 +245,9 @@ async fn receive(
                 heard_at = Instant::now();
                 let used = deframer.read(&buffer, &mut deliver)?;
                 buffer.drain(..used);
+                if !deframer.signs.is_empty() {
+                    heed(std::mem::take(&mut deframer.signs));
+                }
             }
             () = &mut alarm => {
                 if heard_at.elapsed() >= patience {

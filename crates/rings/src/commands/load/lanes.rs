@@ -1,5 +1,6 @@
 //! One producer's connections to the cluster, spread over several nodes.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -13,6 +14,8 @@ use crate::commands::batch::encode;
 
 /// How many nodes one producer sends to at once, when it has that much to send.
 pub(super) const LANES: usize = 8;
+/// How many batches may be unacknowledged in a lane without its being avoided.
+const USUAL_IN_LANE: usize = 1;
 /// The pause before asking again about an epoch that slower producers have yet to let open.
 const AHEAD_PAUSE: Duration = Duration::from_millis(5);
 
@@ -25,7 +28,8 @@ pub(super) struct InFlight {
 }
 
 pub(super) struct Lanes {
-    producers: Vec<Producer>,
+    /// Each batch holds a clone of its lane's until it is acknowledged.
+    producers: Vec<Arc<Producer>>,
     next_sequence: u64,
 }
 
@@ -33,8 +37,17 @@ impl Lanes {
     /// The producer's name and sequences depend only on its part and its rows. So a second run of
     /// the same command applies nothing twice, and a different one is told of the conflict.
     pub fn new(client: &Client, part: Part) -> Self {
-        let producers = (0..LANES).map(|lane| producer(&client.shifted(lane), part)).collect();
+        let producers =
+            (0..LANES).map(|lane| Arc::new(producer(&client.shifted(lane), part))).collect();
         Self { producers, next_sequence: 0 }
+    }
+
+    /// That lane, unless batches are piling up in it. A node sends every other node a fragment of
+    /// what it takes, which is much when it is slow, or when few are left.
+    fn free_lane(&self, lane: usize) -> &Arc<Producer> {
+        let from_that_on = self.producers.iter().cycle().skip(lane % LANES).take(LANES);
+        let pile = |producer: &&Arc<Producer>| Arc::strong_count(producer).max(1 + USUAL_IN_LANE);
+        from_that_on.min_by_key(pile).expect("there are lanes")
     }
 
     /// Starts to send one batch, unless it is empty.
@@ -48,7 +61,7 @@ impl Lanes {
         if changes.is_empty() {
             return;
         }
-        let (producer, sequence) = (self.producers[lane % LANES].clone(), self.next_sequence);
+        let (producer, sequence) = (self.free_lane(lane).clone(), self.next_sequence);
         self.next_sequence += 1;
         in_flight.started += 1;
         in_flight.unacknowledged.spawn(async move {
