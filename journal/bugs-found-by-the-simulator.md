@@ -122,6 +122,12 @@ Edition 5 with `--resize`: 6 of the first 3,000 seeds.
   generation began, so a node added later never heard from them. When it came to seal a checkpoint, it waited its full 60
   seconds for a replica that had long since finished. It also announced late, only through the leader.
 
+## An old disk elected a laggard
+
+Edition 6, seeds 1086, 2335, 2474, 2508, 2744 and 2950: 6 of 3,000, once a disk could go back while other nodes were down too. Ledgers
+disagreed, or a node took back announcements. [The log now records what each node has confirmed](old-disks.md#a-disk-that-goes-back-within-one-run).
+With just that check taken out of the fixed code, 1086, 1278, 2474, 2508 and 2950 fail. With it, 8,000 seeds passed, and 3,000 with `--resize`.
+
 ## Mistakes in the simulator itself
 
 - **A planted bug went unnoticed.** With a wiped node allowed to vote, 200 seeds passed. It takes three faults in a row:

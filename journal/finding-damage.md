@@ -52,6 +52,23 @@ one and reported none again.
 
 The same stamps guard the log. A folder that was replaced under a running node used to leave it syncing happily to deleted files.
 
+Two checks that these bite. The simulator deletes fragments under running nodes; if the ledger ignores the news, 29 of the 44 seeds with
+that fault catch a node that claims to be whole. And we changed four bytes in the image beneath a mounted ext4, which leaves no stamp: after
+1.5 s the old scan, reading the page cache, had found nothing, and the new one had counted the fragment.
+
+## What it costs
+
+`tidewater bench --shape payments --scale 0.03 --epochs 50 --nodes 3`, before and after in turn, on one 32-core machine:
+
+| Seed | Before, p50 / p99 in ms | After | One node's CPU in 45 s: echo, scan's reads, stamps |
+|--:|--:|--:|--:|
+| 501 | 15.5 / 40.9 | 15.9 / 32.6 | 95, 222, 8 ms |
+| 502 | 19.8 / 79.8 | 28.2 / 56.0 | 85, 153, 7 ms |
+| 503 | 22.9 / 40.9 | 29.7 / 58.7 | 80, 73, 7 ms |
+
+The new threads take under 1% of a core. The latencies settle nothing: the median is worse in all three and the tail better in two, but other
+work held the load average between 80 and 540. We have not measured the scan of a disk that holds gigabytes.
+
 ## What else that turned up
 
 - **One bad header lost the rest of its segment at the next start,** though every fragment behind it read well until then, and it might
