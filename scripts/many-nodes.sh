@@ -7,6 +7,8 @@ set -euo pipefail
 nodes=$1 workers=$2 seed=$3 port=${4:-11000}
 tidewater=$(dirname "$0")/../target/release/tidewater
 dir=$(mktemp -d)
+# Huge pages triple a small node's memory, and hundreds of nodes then queue for the kernel to zero it.
+export MIMALLOC_ALLOW_THP=0
 trap 'kill -KILL $(jobs -p) 2>/dev/null; wait 2>/dev/null; rm -rf "$dir"' EXIT
 
 "$tidewater" init "$dir" --nodes "$nodes" --workers "$workers" --port "$port" --epoch-every manual >/dev/null

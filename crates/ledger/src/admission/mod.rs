@@ -42,7 +42,10 @@ const WAIT_FOR_ALL: u32 = 2;
 /// commits of which no news was stored. It cannot last, as that log's owner may be gone for good.
 const WAIT_FOR_BEST_LOG: u32 = 8;
 
-/// After how many a log write that has not finished means that the disk is stalled.
+/// Spaces out a large cluster's roll calls, so that a starting node's calls a second stay the same.
+const PAUSE_PER_NODE_CALLED: Duration = Duration::from_millis(1);
+
+/// After how many election timeouts a log write that has not finished means that the disk is stalled.
 const WAIT_FOR_DISK: u32 = 3;
 
 const DISMISSED: &str =
@@ -347,8 +350,10 @@ impl Admission {
         let callers = self.to_call_back.take_if(|(due, _)| context.now >= *due);
         let mut peers: Vec<NodeId> = callers.into_iter().flat_map(|(_, callers)| callers).collect();
         if context.now >= self.next_call {
-            self.next_call = context.now + 2 * self.config.heartbeat;
             let ids = self.config.nodes.max(self.membership.ids());
+            let full_round = self.identity.founding.as_ref().map(|_| PAUSE_PER_NODE_CALLED * ids);
+            self.next_call =
+                context.now + full_round.unwrap_or_default().max(2 * self.config.heartbeat);
             peers.retain(|peer| peer.0 >= ids);
             peers.extend((0..ids).map(NodeId).filter(|&peer| !self.membership.has_left(peer)));
         }

@@ -297,11 +297,13 @@ impl State {
     /// Fragments land before their descriptor, and can be gone by the time it commits: swept as
     /// orphans, or lost with the disk of a holder that has restarted since.
     fn holders_of(&self, descriptor: &Descriptor) -> NodeSet {
-        let has_not_restarted = |&holder: &NodeId| {
-            self.incarnation(holder).is_some_and(|incarnation| incarnation.0 <= descriptor.as_of)
-        };
-        let has_expired = self.clock > descriptor.blob.expires;
-        descriptor.holders.iter().filter(has_not_restarted).filter(|_| !has_expired).collect()
+        if self.clock > descriptor.blob.expires {
+            return NodeSet::default();
+        }
+        // Every node does this for every blob, so it is one pass and not a search for each holder.
+        let unbroken =
+            self.runs.iter().filter(|(_, it)| it.start.incarnation.0 <= descriptor.as_of);
+        unbroken.map(|(&node, _)| node).filter(|&node| descriptor.holders.contains(node)).collect()
     }
 
     fn check_descriptor(&self, descriptor: &Descriptor) -> Result<(), Failure> {
