@@ -4,13 +4,13 @@
 //! command that just misses one waits a whole round for the next. So the larger the cluster, the
 //! longer a command waits for company, unless it is the one that closes an epoch.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidewater_progress::Epoch;
 
 use crate::state::{Action, Command};
-use crate::{Config, Part};
+use crate::{Config, Incarnation, NodeId, Part};
 
 /// How long a command waits if a client is waiting for it. That is about the time over which
 /// batches that were sent together arrive, which grows with the packets that their nodes send: for
@@ -36,10 +36,16 @@ pub(super) struct GroupCommit {
     waiting: Option<Group>,
     /// The votes to close that this leader has seen. If it missed some, one close comes late.
     votes: (Epoch, BTreeSet<u32>),
+    /// The requests that this leader has taken, and that their senders may still be repeating.
+    taken: BTreeMap<NodeId, BTreeSet<(Incarnation, u64)>>,
 }
 
 impl GroupCommit {
     pub fn add(&mut self, command: Command, config: &Config, now: Duration) {
+        let is_full = self.waiting.as_ref().is_some_and(|it| it.commands.len() >= MAX_COMMANDS);
+        if is_full || !self.is_new(&command) {
+            return;
+        }
         let linger = match config.nodes > config.relay_from {
             true => LINGER_PER_SIDE * config.nodes.isqrt(),
             false => LINGER_PER_NODE * config.nodes,
@@ -56,12 +62,18 @@ impl GroupCommit {
         };
         let empty = || Group { commands: Vec::new(), due: Duration::MAX, closes_an_epoch: false };
         let group = self.waiting.get_or_insert_with(empty);
-        if group.commands.len() >= MAX_COMMANDS {
-            return;
-        }
         group.due = group.due.min(now + wait);
         group.closes_an_epoch |= wait.is_zero();
         group.commands.push(command);
+    }
+
+    /// What a leader has taken commits unless it loses office. Requests are repeated when commits
+    /// are slow, and logging the copies would make the next commit slower still.
+    fn is_new(&mut self, command: &Command) -> bool {
+        let &Command::Request { origin, serial, floor, .. } = command else { return true };
+        let taken = self.taken.entry(origin.node).or_default();
+        *taken = taken.split_off(&(origin.incarnation, floor));
+        taken.insert((origin.incarnation, serial))
     }
 
     /// Whether a request to close is the last that its epoch needs.
@@ -83,5 +95,26 @@ impl GroupCommit {
     pub fn take_if_due(&mut self, in_flight: u64, now: Duration) -> Option<Vec<Command>> {
         self.due(in_flight).filter(|&due| due <= now)?;
         self.waiting.take().map(|group| group.commands)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Member;
+
+    #[test]
+    fn a_request_that_is_repeated_is_logged_once() {
+        let (config, mut group) = (Config::new(NodeId(0), 3), GroupCommit::default());
+        let request = |run, serial| {
+            let origin = Member { node: NodeId(1), incarnation: Incarnation(run) };
+            Command::Request { origin, serial, floor: 0, action: Action::Nothing }
+        };
+        let mut log = Vec::new();
+        for (run, serial) in [(1, 1), (1, 0), (1, 1), (1, 0), (2, 0)] {
+            group.add(request(run, serial), &config, Duration::ZERO);
+            log.extend(group.take_if_due(0, Duration::MAX).into_iter().flatten());
+        }
+        assert_eq!(log, [request(1, 1), request(1, 0), request(2, 0)]);
     }
 }

@@ -22,6 +22,9 @@ use crate::{Config, Fact, Membership, NodeId};
 /// How often the ledger's clock advances.
 const TICK: Duration = Duration::from_secs(1);
 
+/// The rate at which a busy leader is still assumed to reach all its followers together.
+const SLOW_BYTES_PER_SECOND: f64 = 20e6;
+
 pub(super) struct Leader {
     pub term: u64,
     since: Duration,
@@ -41,6 +44,7 @@ pub(super) struct Leader {
     commit_at_tick: Position,
     next_close: Option<Duration>,
     snapshots_sent: BTreeMap<NodeId, Duration>,
+    next_chase: BTreeMap<NodeId, Duration>,
 }
 
 impl Leader {
@@ -62,6 +66,7 @@ impl Leader {
             commit_at_tick: Position::default(),
             next_close: config.epoch_every.map(|every| now + every),
             snapshots_sent: BTreeMap::new(),
+            next_chase: BTreeMap::new(),
         }
     }
 
@@ -70,9 +75,31 @@ impl Leader {
         self.reachable.insert(follower);
     }
 
+    /// Whether to let Raft hear a follower answer a heartbeat. It may then send again all that the
+    /// follower has not confirmed, so the last copy must have had time to arrive.
+    pub fn may_chase(
+        &mut self,
+        follower: NodeId,
+        driver: &RaftDriver,
+        config: &Config,
+        now: Duration,
+    ) -> bool {
+        if self.awaits_relay(follower, driver, config) {
+            return false;
+        }
+        let next = self.next_chase.entry(follower).or_default();
+        let is_due = now >= *next;
+        if is_due {
+            let bytes = driver.bytes_to_resend(follower) as f64 * f64::from(config.nodes);
+            let pause = Duration::from_secs_f64(bytes / SLOW_BYTES_PER_SECOND);
+            *next = now + pause.min(2 * config.election_timeout);
+        }
+        is_due
+    }
+
     /// Whether all that a follower lacks may still be on its way through a relay. Raft would chase
     /// it with a direct message, which overtakes it and has everything sent a second time.
-    pub fn awaits_relay(&self, follower: NodeId, driver: &RaftDriver, config: &Config) -> bool {
+    fn awaits_relay(&self, follower: NodeId, driver: &RaftDriver, config: &Config) -> bool {
         self.lively.len() >= config.relay_from && driver.matched(follower) >= self.recent_ends[0]
     }
 

@@ -213,7 +213,7 @@ impl Consensus {
                 {
                     leader.hear(from, &self.config, now);
                     if message.kind == Kind::HeartbeatReply
-                        && leader.awaits_relay(from, &self.driver, &self.config)
+                        && !leader.may_chase(from, &self.driver, &self.config, now)
                     {
                         return;
                     }

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use raft::eraftpb::{Message, MessageType};
-use raft::{RawNode, Ready, SnapshotStatus, StateRole};
+use raft::{GetEntriesContext, RawNode, Ready, SnapshotStatus, StateRole};
 
 use super::log::{Log, StoredSnapshot};
 use super::voters;
@@ -16,6 +16,8 @@ use crate::node_set::NodeSet;
 use crate::outbox::Outbox;
 use crate::relay::Letter;
 use crate::{Config, Membership, NodeId};
+
+const MAX_MESSAGE_BYTES: u64 = 1 << 20;
 
 /// Something for the state to apply.
 pub(crate) enum Committed {
@@ -49,7 +51,7 @@ impl RaftDriver {
             applied,
             pre_vote: true,
             skip_bcast_commit: true,
-            max_size_per_msg: 1 << 20,
+            max_size_per_msg: MAX_MESSAGE_BYTES,
             max_inflight_msgs: 256,
             ..raft::Config::default()
         };
@@ -193,6 +195,14 @@ impl RaftDriver {
     pub fn nodes_that_have(&self, index: u64) -> NodeSet {
         let nodes = self.raft.raft.prs().iter().filter(|(_, of)| of.matched >= index);
         nodes.map(|(&id, _)| node_id(id)).collect()
+    }
+
+    /// The size of the entries that Raft would send a follower next.
+    pub fn bytes_to_resend(&self, follower: NodeId) -> usize {
+        let Some(progress) = self.raft.raft.prs().get(raft_id(follower)) else { return 0 };
+        let (log, context) = (&self.raft.raft.raft_log, GetEntriesContext::empty(false));
+        let entries = log.entries(progress.next_idx, MAX_MESSAGE_BYTES, context);
+        entries.iter().flatten().map(|entry| entry.data.len()).sum()
     }
 
     /// The followers that have been sent a snapshot and have not confirmed it.
