@@ -18,6 +18,9 @@ use crate::{BlobId, Incarnation, NodeId, Urgency};
 /// A larger fragment goes directly: its bytes would cost a relay more than its packet saves.
 const MAX_RELAYED_BYTES: usize = 16 << 10;
 
+/// All nodes save at once, so a holder may have fragments from every other to store before ours.
+const BULK_WAIT_PER_NODE: Duration = Duration::from_millis(4);
+
 pub(super) struct Attempt {
     blob: BlobId,
     coding: Coding,
@@ -39,7 +42,12 @@ impl Attempt {
         context: &mut Context,
     ) -> Self {
         let (since, (holders, confirmers, refusers)) = (context.now, Default::default());
-        let next_enquiry = since + context.patience_for(coding.len.max(backlog_bytes));
+        let queue = if urgency == Urgency::Bulk {
+            BULK_WAIT_PER_NODE * coding.nodes
+        } else {
+            Duration::ZERO
+        };
+        let next_enquiry = since + queue + context.patience_for(coding.len.max(backlog_bytes));
         let attempt = Self {
             blob,
             coding,

@@ -64,6 +64,8 @@ pub(super) struct Writer {
     writes: BTreeMap<BlobId, Write>,
     serial: u64,
     peers: BTreeMap<NodeId, Peer>,
+    /// The most nodes that have been reachable lately, and until when that is remembered.
+    high_water: (NodeSet, Duration),
     pub written: Vec<Written>,
 }
 
@@ -73,8 +75,8 @@ fn weight(batch: &NewBatch) -> usize {
 
 impl Writer {
     pub fn new(serial: u64) -> Self {
-        let (batches, unplaced, writes, peers, written) = Default::default();
-        Self { batches, batch_bytes: 0, unplaced, writes, serial, peers, written }
+        let (batches, unplaced, writes, peers, high_water, written) = Default::default();
+        Self { batches, batch_bytes: 0, unplaced, writes, serial, peers, high_water, written }
     }
 
     fn groups(&self) -> impl Iterator<Item = &[(Ticket, NewBatch)]> {
@@ -126,9 +128,8 @@ impl Writer {
         if !membership.is_quorum(context.reachable) {
             return;
         }
-        let usable = self.usable(context);
         while let Some((content, deadline)) = self.unplaced.pop_front() {
-            let placement = content.placement(membership, &usable);
+            let placement = content.placement(membership, &self.usable(&content, context));
             self.encode(content, deadline, (incarnation, placement), context);
         }
     }
@@ -146,12 +147,16 @@ impl Writer {
         (Content::Batches(group), deadline)
     }
 
-    fn usable(&self, context: &Context) -> NodeSet {
+    /// A chunk waits for nodes that have only just dropped out. They may merely be swamped by the
+    /// checkpoint, and coding it for fewer would send each of them many times as much.
+    fn usable(&self, content: &Content, context: &Context) -> NodeSet {
+        let (most, _) = &self.high_water;
+        let waits = matches!(content, Content::Chunk(..)) && most.len() > context.reachable.len();
         let is_usable = |node: &NodeId| {
             let has_started = context.state.incarnation(*node).is_some();
             has_started && self.peers.get(node).is_none_or(|peer| context.now >= peer.doubted_until)
         };
-        context.reachable.iter().filter(is_usable).collect()
+        if waits { most } else { context.reachable }.iter().filter(is_usable).collect()
     }
 
     fn encode(
@@ -176,7 +181,9 @@ impl Writer {
 
     pub fn encoded(&mut self, blob: BlobId, encoded: Encoded, context: &mut Context) {
         let urgent = self.writes.values().filter(|it| it.content.urgency() == Urgency::Urgent);
-        let traffic = (&self.usable(context), urgent.map(|write| write.coding.len).sum());
+        let backlog_bytes = urgent.map(|write| write.coding.len).sum();
+        let Some(write) = self.writes.get(&blob) else { return };
+        let traffic = (&self.usable(&write.content, context), backlog_bytes);
         if let Some(write) = self.writes.get_mut(&blob) {
             write.coding.digest = encoded.digest;
             let what = (blob, write.coding, write.content.urgency());
@@ -236,13 +243,12 @@ impl Writer {
 
     /// Ends an attempt that is overdue or hopeless, and begins another if one could do better.
     fn review(&mut self, blob: BlobId, context: &mut Context) {
-        let usable = self.usable(context);
         let Some(Write { content, placement, deadline, attempt: Some(attempt), .. }) =
             self.writes.get(&blob)
         else {
             return;
         };
-        let membership = context.state.membership();
+        let (membership, usable) = (context.state.membership(), self.usable(content, context));
         let is_overdue = context.now >= *deadline;
         let should_retry = !is_overdue
             && content.placement(membership, &usable).improves_on(placement)
@@ -266,6 +272,11 @@ impl Writer {
 
     /// The work of each heartbeat.
     pub fn tend(&mut self, context: &mut Context) {
+        let (most, until) = &self.high_water;
+        if context.reachable.len() >= most.len() || context.now >= *until {
+            self.high_water =
+                (context.reachable.clone(), context.now + context.config.request_timeout);
+        }
         for blob in self.writes.keys().copied().collect::<Vec<_>>() {
             self.finish_if_stored(blob, context);
             self.chase(blob, context);
@@ -287,11 +298,17 @@ impl Writer {
     /// The leader may reach a node that this one cannot. A node that is merely busy keeps
     /// answering about earlier blobs, so only silence counts against it.
     fn chase(&mut self, blob: BlobId, context: &mut Context) {
-        let Some(Write { coding, attempt: Some(attempt), .. }) = self.writes.get_mut(&blob) else {
+        let Some(Write { content, coding, attempt: Some(attempt), .. }) =
+            self.writes.get_mut(&blob)
+        else {
             return;
         };
         attempt.enquire(context);
-        let patience = context.config.election_timeout + context.patience_for(coding.len);
+        let silence = match content {
+            Content::Chunk(..) => context.config.request_timeout,
+            _ => context.config.election_timeout,
+        };
+        let patience = silence + context.patience_for(coding.len);
         let since = attempt.since;
         for node in attempt.awaited(context) {
             let heard = self.peers.get(&node).map_or(since, |peer| peer.heard.max(since));
