@@ -1,5 +1,7 @@
 //! Generations, checkpoints, and trimming.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use tidewater_ledger::*;
 use tidewater_progress::{Epoch, Generation, WorkerId};
@@ -43,6 +45,21 @@ fn one_generation_wins_and_none_has_a_dead_member() {
     let answer = world.call(1, |ledger, now| ledger.start_generation(stale, now));
     assert_eq!(answer, Err(Failure::Superseded));
     assert_eq!(start_generation(&mut world, Some(1)), Ok(Reply::Done));
+}
+
+#[test]
+fn a_chunk_waits_for_nodes_that_are_late_but_not_for_those_that_are_gone() {
+    for (away, is_waited_for) in [(3, true), (3600, false)] {
+        let mut world = World::new(9);
+        start_generation(&mut world, None).unwrap();
+        let cut = almost_checkpoint(&mut world, 0);
+        let (began, back) = (world.now, world.now + Duration::from_secs(away));
+        let late = world.leader_first().into_iter().skip(1).filter(|&node| node != 0).take(4);
+        late.for_each(|node| world.machines[node].paused_until = back);
+        save(&mut world, cut, 1, 0, false).unwrap();
+        assert_eq!(world.now >= back, is_waited_for);
+        assert!(world.now - began < Duration::from_secs(8));
+    }
 }
 
 #[test]
