@@ -20,6 +20,7 @@
 
 mod admission;
 mod blobs;
+mod code;
 mod config;
 mod consensus;
 mod disk;

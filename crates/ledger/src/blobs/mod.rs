@@ -8,7 +8,6 @@
 mod attempt;
 mod cache;
 mod checks;
-mod code;
 mod content;
 mod promptness;
 mod reader;
@@ -26,7 +25,6 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use self::cache::Cache;
-pub(crate) use self::code::Coding;
 use self::content::Content;
 use self::reader::{Reader, Waiter};
 use self::recoder::Recoder;
@@ -36,6 +34,7 @@ use self::shelf::Shelf;
 use self::task::{Product, Work};
 pub use self::task::{Task, TaskDone};
 use self::writer::{Writer, Written};
+use crate::code::Coding;
 use crate::node_set::NodeSet;
 use crate::outbox::Outbox;
 use crate::state::Changes;

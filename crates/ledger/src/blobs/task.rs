@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::code::Coding;
+use crate::code::Coding;
 use crate::log_store::encode;
 use crate::{BlobId, NodeId, Urgency};
 

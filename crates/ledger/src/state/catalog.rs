@@ -12,7 +12,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{Changes, Descriptor};
 use crate::BlobId;
-use crate::blobs::Coding;
+use crate::code::Coding;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Catalog {

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use tidewater_progress::{Epoch, Generation, WorkerId};
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::blobs::Coding;
+use crate::code::Coding;
 use crate::ids::Position;
 use crate::node_set::NodeSet;
 use crate::{BlobId, Cut, Incarnation, Member, NewGeneration, NodeId, Part, Resize};

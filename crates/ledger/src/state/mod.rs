@@ -32,7 +32,7 @@ pub use self::generations::GenerationRecord;
 pub use self::resizing::Resize;
 use self::runs::Run;
 pub(crate) use self::runs::Start;
-use crate::blobs::Coding;
+use crate::code::Coding;
 use crate::ids::Position;
 use crate::membership::{Membership, Stage};
 use crate::node_set::NodeSet;

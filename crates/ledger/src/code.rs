@@ -168,7 +168,7 @@ impl Coding {
     }
 
     /// The shard inside a fragment, if it is the one that `node` should have.
-    pub(super) fn unseal(self, blob: BlobId, node: NodeId, fragment: &Bytes) -> Option<Bytes> {
+    pub fn unseal(self, blob: BlobId, node: NodeId, fragment: &Bytes) -> Option<Bytes> {
         let (shard, checksum) = fragment.split_last_chunk()?;
         let is_sound = shard.len() == self.shard_len()
             && self.checksum(blob, self.shard_of(blob, node), shard) == *checksum;
