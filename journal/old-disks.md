@@ -74,6 +74,13 @@ Writing the tests showed three more holes:
 With the first of those in place, the ledger's fault test no longer caught the planted bug of a wiped node that votes, in any of its 300 seeds:
 the other nodes would not go along with it. That bug now switches off both defences, and so is the same bug as before.
 
+A review of that work found that such a machine could still lose acknowledged data, all by itself, in the moments before it notices. It counts its blobs over again:
+
+- **It deleted a batch.** It gave a new write an old batch's id, heard no confirmation, gave up, and told every holder to discard those fragments. Having holders refuse
+  would not do, since one that lags does not know of the commit. So writers no longer ask: a failed attempt's fragments wait a minute for the sweep, like a dead writer's.
+- **It acknowledged a batch that nobody had.** Holders still had an uncommitted blob of that id, and confirmed it again. A digest in the checksum had made that
+  unreadable instead of wrong. Now a hash of the contents is part of the id.
+
 ## What it costs, and what it cannot do
 
 A restart on a bare majority takes 2 s longer, and up to 8 s if the best log's owner answers and then dies.

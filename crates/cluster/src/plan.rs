@@ -61,7 +61,7 @@ pub(crate) fn first_epoch(record: &GenerationRecord) -> Epoch {
 pub(crate) fn seat_of_blob(blob: BlobId, is_live: bool, members: &[Member]) -> Seat {
     let taker = Member { node: blob.node, incarnation: blob.incarnation };
     let in_memory = is_live.then(|| members.iter().position(|member| *member == taker)).flatten();
-    let spread = blob.serial.wrapping_add(u64::from(blob.node.0) * 7919) % members.len() as u64;
+    let spread = blob.turn().wrapping_add(u64::from(blob.node.0) * 7919) % members.len() as u64;
     Seat(in_memory.unwrap_or(spread as usize) as u32)
 }
 

@@ -29,11 +29,21 @@ pub(crate) struct Coding {
     pub len: u64,
     pub needed: u32,
     pub nodes: u32,
-    /// Of the payload. A machine that is restored with its memory may use a blob's id twice.
+    /// Of the payload.
     pub digest: u64,
 }
 
 impl Coding {
+    /// Makes an id depend on its fragments. A machine that is restored with its memory counts its
+    /// attempts over again, and holders would confirm the old fragments for the new.
+    pub fn complete_id(self, draft: BlobId) -> BlobId {
+        let hash = xxh3_64_with_seed(
+            &self.digest.to_le_bytes(),
+            u64::from(self.needed) << 32 | u64::from(self.nodes),
+        );
+        BlobId { serial: draft.serial | hash >> 32, ..draft }
+    }
+
     /// The nodes in the order of their shards. The first `needed` have the payload as it is and
     /// are the cheapest to read from, so each blob starts at a different node.
     pub fn holders_in_order(self, blob: BlobId) -> impl Iterator<Item = NodeId> {

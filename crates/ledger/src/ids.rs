@@ -105,7 +105,7 @@ pub struct BlobId {
     pub node: NodeId,
     /// That node's run.
     pub incarnation: Incarnation,
-    /// Counts the attempts of that run.
+    /// The upper half counts the attempts of that run, and the lower is a hash of the contents.
     pub serial: u64,
     /// The last tick of the ledger's clock at which its descriptor may commit. It is part of the
     /// name so that a holder can tell from a listing alone which fragments are orphans.
@@ -113,6 +113,11 @@ pub struct BlobId {
 }
 
 impl BlobId {
+    /// Grows by one with each attempt of a run, and so shares its blobs out evenly.
+    pub fn turn(self) -> u64 {
+        self.serial >> 32
+    }
+
     /// A key that sorts as the ids do.
     pub fn to_bytes(self) -> [u8; 28] {
         let mut bytes = [0; 28];

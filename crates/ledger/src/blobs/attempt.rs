@@ -2,6 +2,9 @@
 //!
 //! Its descriptor can be had only from [`Attempt::descriptor`], and only once every majority would
 //! hold enough synced fragments to decode it.
+//!
+//! The fragments of one that fails are left to expire. Its writer may not have them deleted: if its
+//! machine has gone back in time, the same attempt may have succeeded before.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -142,12 +145,5 @@ impl Attempt {
         let holders = context.state.membership().nodes().filter(holds).collect();
         let (blob, coding, as_of) = (self.blob, self.coding, context.state.applied());
         placement.is_met_by(&holders).then_some(Descriptor { blob, coding, holders, as_of })
-    }
-
-    /// Frees the holders' disks without waiting for the blob to expire.
-    pub fn abandon(self, context: &mut Context) {
-        for node in context.reachable.iter() {
-            context.out.send_as(self.urgency, node, FragmentMessage::Discard { blob: self.blob });
-        }
     }
 }

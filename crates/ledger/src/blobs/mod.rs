@@ -67,10 +67,6 @@ pub(crate) enum FragmentMessage {
     NotReceived {
         blob: BlobId,
     },
-    /// The writer will never propose this blob.
-    Discard {
-        blob: BlobId,
-    },
     Fetch {
         blob: BlobId,
         urgency: Urgency,
@@ -171,7 +167,6 @@ impl Blobs {
             Refused { blob, is_full } => self.writer.refused(from, blob, is_full, context),
             Enquire { blob } => self.shelf.enquire(blob, context),
             NotReceived { blob } => self.writer.not_received(from, blob, context),
-            Discard { blob } => self.shelf.release(blob),
             Fetch { blob, urgency } => self.shelf.fetch(from, blob, urgency, context),
             Fetched { blob, fragment } => self.reader.fetched(from, blob, fragment, context),
             Corrupt { blob } => self.shelf.note_corrupt(blob, context.state),

@@ -45,7 +45,7 @@ impl Recoder {
         let target = state.membership().target().iter();
         let crew: Vec<NodeId> = target.filter(|&node| context.reachable.contains(node)).collect();
         let Some(place) = crew.iter().position(|&node| node == context.config.node) else { return };
-        for &name in stale.iter().filter(|name| name.serial as usize % crew.len() == place) {
+        for &name in stale.iter().filter(|name| name.turn() as usize % crew.len() == place) {
             if !self.has_room() {
                 break;
             }

@@ -62,7 +62,8 @@ impl Task {
             Work::Encode { parts } => {
                 let part_hashes = parts.iter().map(|part| xxh3_64(part)).collect();
                 let digest = xxh3_64(&encode(&part_hashes));
-                let (payload, fragments) = Coding { digest, ..coding }.encode(blob, &parts);
+                let coding = Coding { digest, ..coding };
+                let (payload, fragments) = coding.encode(coding.complete_id(blob), &parts);
                 Product::Encoded(Encoded { payload, part_hashes, digest, fragments })
             }
             Work::Decode { fragments } => Product::Decoded(coding.decode(blob, &fragments)),

@@ -168,27 +168,28 @@ impl Writer {
     ) {
         self.serial += 1;
         let expires = context.state.clock() + LIFETIME_TICKS;
-        let blob = BlobId { node: context.config.node, incarnation, serial: self.serial, expires };
+        let serial = self.serial << 32;
+        let blob = BlobId { node: context.config.node, incarnation, serial, expires };
         let parts = content.parts();
         let len = parts.iter().map(|part| part.len() as u64).sum();
         let (needed, nodes) = (placement.needed, context.state.membership().ids());
-        // The digest comes back with the fragments.
+        // The digest, and so the rest of the id, come back with the fragments.
         let coding = Coding { len, needed, nodes, digest: 0 };
         let work = Work::Encode { parts };
         context.out.run(Task { blob, coding, urgency: content.urgency(), work });
         self.writes.insert(blob, Write { content, coding, placement, deadline, attempt: None });
     }
 
-    pub fn encoded(&mut self, blob: BlobId, encoded: Encoded, context: &mut Context) {
+    pub fn encoded(&mut self, draft: BlobId, encoded: Encoded, context: &mut Context) {
         let urgent = self.writes.values().filter(|it| it.content.urgency() == Urgency::Urgent);
         let backlog_bytes = urgent.map(|write| write.coding.len).sum();
-        let Some(write) = self.writes.get(&blob) else { return };
+        let Some(mut write) = self.writes.remove(&draft) else { return };
         let traffic = (&self.usable(&write.content, context), backlog_bytes);
-        if let Some(write) = self.writes.get_mut(&blob) {
-            write.coding.digest = encoded.digest;
-            let what = (blob, write.coding, write.content.urgency());
-            write.attempt = Some(Attempt::begin(what, encoded, traffic, context));
-        }
+        write.coding.digest = encoded.digest;
+        let blob = write.coding.complete_id(draft);
+        let what = (blob, write.coding, write.content.urgency());
+        write.attempt = Some(Attempt::begin(what, encoded, traffic, context));
+        self.writes.insert(blob, write);
     }
 
     /// Notes that a node has answered about some blob, and finds the attempt if it is still on.
@@ -258,7 +259,6 @@ impl Writer {
             return;
         }
         let Some(write) = self.writes.remove(&blob) else { return };
-        write.attempt.into_iter().for_each(|attempt| attempt.abandon(context));
         if should_retry {
             self.unplaced.push_front((write.content, write.deadline));
         } else {

@@ -1,5 +1,7 @@
 //! Disks, and whole machines, that go back in time without a start in between to give them away.
 
+use std::time::Duration;
+
 use tidewater_ledger::*;
 use tidewater_progress::Epoch;
 
@@ -129,4 +131,37 @@ fn a_machine_restored_with_its_memory_never_serves_a_new_payload_for_an_old_batc
     world.run_for(seconds(5));
     world.start(victim);
     assert_eq!(world.read_everything(victim), [(1, 0)].into());
+}
+
+#[test]
+fn a_machine_restored_with_its_memory_cannot_discard_an_acknowledged_batch() {
+    let (mut world, mut snapshot) = (World::new(3), World::new(3));
+    let [leader, victim, other] = roles(&world);
+    assert_eq!(world.submit(victim, batch(1, None)), acknowledged(0));
+    world.run_for(millis(300));
+
+    // It hears nothing, so it gives up on a write that has the first batch's blob id.
+    world.restore_machine(victim, snapshot.machines.swap_remove(victim));
+    world.cuts.extend([(leader, victim), (other, victim)]);
+    world.ask(victim, |ledger, now| ledger.submit(batch(201, None), now));
+    world.run_for(seconds(10));
+    world.kill(victim);
+    assert_eq!(world.read_everything(leader), [(1, 0)].into());
+}
+
+#[test]
+fn a_machine_restored_with_its_memory_never_has_old_fragments_confirmed_for_a_new_batch() {
+    let (mut world, mut snapshot) = (World::new(3), World::new(3));
+    let [leader, victim, _] = roles(&world);
+    // The others sync its fragments, but it is gone before it can propose the batch.
+    world.ask(victim, |ledger, now| ledger.submit(batch(1, None), now));
+    world.run_for(Duration::from_micros(1500));
+    world.kill(victim);
+    world.run_for(millis(10));
+
+    world.restore_machine(victim, snapshot.machines.swap_remove(victim));
+    let asked = world.ask(victim, |ledger, now| ledger.submit(batch(201, None), now));
+    assert_eq!(world.await_answer(asked), acknowledged(0));
+    world.kill(victim);
+    assert_eq!(world.read_everything(leader), [(201, 0)].into());
 }
