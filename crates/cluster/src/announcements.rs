@@ -1,6 +1,7 @@
 //! The announcements that a node retains: a window of consecutive epochs that only moves forward.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -20,6 +21,17 @@ pub struct Announcement {
     pub changes: u64,
     /// How deep the job's loops went. Unlike the rest, this may differ between runs.
     pub iterations: u64,
+}
+
+/// Where one epoch's time went, on this node's clock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Timing {
+    /// When this node learned from the ledger that the epoch had closed.
+    pub closed_at: Duration,
+    /// When this node's seat had fed its share and closed the epoch in its engine.
+    pub fed_at: Option<Duration>,
+    /// When this node announced it.
+    pub announced_at: Duration,
 }
 
 /// The retained announcements, without gaps.

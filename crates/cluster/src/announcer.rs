@@ -18,18 +18,7 @@ use crate::embargo::Embargo;
 use crate::lull::Lull;
 use crate::message::Body;
 use crate::plan::first_epoch;
-use crate::{Announcement, Announcements, Effect};
-
-/// Where one epoch's time went, on this node's clock.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Timing {
-    /// When this node learned from the ledger that the epoch had closed.
-    pub closed_at: Duration,
-    /// When this node's seat had fed its share and closed the epoch in its engine.
-    pub fed_at: Option<Duration>,
-    /// When this node announced it.
-    pub announced_at: Duration,
-}
+use crate::{Announcement, Announcements, Effect, Timing};
 
 #[derive(Default)]
 pub(crate) struct Announcer {

@@ -2,25 +2,9 @@
 
 use std::time::Duration;
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_ledger::NodeId;
-
+use crate::Backpressure;
 use crate::context::Context;
 use crate::report::Bulletin;
-
-/// Why the cluster is taking no input for now.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
-pub enum Backpressure {
-    /// This node's engine has too much work queued.
-    #[error("node {0} has too much work queued; send the batch again shortly")]
-    Backlog(NodeId),
-    /// This many epochs are closed but not announced.
-    #[error("{0} closed epochs are not announced yet; send the batch again shortly")]
-    Unannounced(u64),
-    /// Too few nodes have room on their disks.
-    #[error("the cluster's disks are full; free some space, or bring back the missing nodes")]
-    Disk,
-}
 
 /// The leader's latest word on the rest of the cluster.
 #[derive(Default)]

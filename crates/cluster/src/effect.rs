@@ -1,13 +1,9 @@
 //! What a node asks of whoever drives it.
 
-use std::fmt;
-use std::sync::Arc;
-
 use tidewater_dataflow::{Engine, Setup};
 use tidewater_ledger::{DiskId, DiskRequest, NodeId, Ticket, Urgency};
-use tidewater_progress::{Generation, Seat};
 
-use crate::{Announcement, Failure, Message, Reply, Task, Timing};
+use crate::{Announcement, Failure, Message, Reply, Seated, Task, Timing};
 
 /// Builds this node's engine for a generation. The driver does it, since it runs the engine and
 /// so chooses how to be woken. When the engine has completed an epoch, it calls
@@ -53,37 +49,4 @@ pub enum Effect {
     Seat(Option<Seated>),
     /// The node cannot go on: print this line and exit.
     Stop(String),
-}
-
-/// This node's engine, and where the other seats of its generation are.
-///
-/// Dataflow packets go straight between the transport and the engine, never through the
-/// [`Node`](crate::Node). The engine ignores other generations, and resends what is dropped.
-#[derive(Clone)]
-pub struct Seated {
-    /// This node's share of the generation.
-    pub engine: Arc<Engine>,
-    /// The generation that it belongs to.
-    pub generation: Generation,
-    /// The node in each seat.
-    pub nodes: Arc<[NodeId]>,
-}
-
-impl Seated {
-    /// The seat that `node` holds in this generation, if any.
-    pub fn seat_of(&self, node: NodeId) -> Option<Seat> {
-        let seat = self.nodes.iter().position(|&seated| seated == node)?;
-        Some(Seat(seat as u32))
-    }
-
-    /// The node that holds `seat`.
-    pub fn node_of(&self, seat: Seat) -> NodeId {
-        self.nodes[seat.0 as usize]
-    }
-}
-
-impl fmt::Debug for Seated {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{:?} on {:?}", self.generation, self.nodes)
-    }
 }

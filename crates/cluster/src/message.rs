@@ -8,8 +8,8 @@ use tidewater_ledger::{self as ledger, NodeId, Urgency};
 use tidewater_progress::{Epoch, Generation};
 
 use crate::Announcement;
-use crate::lookup::{Answer, Question};
 use crate::overlay::Bundle;
+use crate::question::{Answer, Question};
 use crate::report::{Bulletin, Report};
 
 /// An answer of this size or more yields to the dataflow.

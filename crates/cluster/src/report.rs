@@ -7,8 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_ledger::{Incarnation, NodeId, State};
 use tidewater_progress::{Epoch, Generation};
 
+use crate::Backpressure;
 use crate::pace::Pace;
-use crate::{Backpressure, Holdup};
 
 /// How one node is doing.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -69,4 +69,15 @@ pub(crate) struct Bulletin {
     pub mismatch: Option<Epoch>,
     /// What the root says of a stalled epoch.
     pub holdup: Option<Holdup>,
+}
+
+/// What holds back the oldest epoch that is closed but not announced.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Holdup {
+    /// That epoch.
+    pub epoch: Epoch,
+    /// In words.
+    pub reason: String,
+    /// The nodes concerned, where known.
+    pub nodes: Vec<NodeId>,
 }

@@ -2,10 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use tidewater_ledger as ledger;
+use tidewater_ledger::{self as ledger, NodeId};
 use tidewater_progress::{Epoch, Generation, WorkerId};
-
-use crate::Backpressure;
 
 /// A look-up: a question for the job, as of an announced epoch.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -72,4 +70,18 @@ impl Failure {
             _ => true,
         }
     }
+}
+
+/// Why the cluster is taking no input for now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
+pub enum Backpressure {
+    /// This node's engine has too much work queued.
+    #[error("node {0} has too much work queued; send the batch again shortly")]
+    Backlog(NodeId),
+    /// This many epochs are closed but not announced.
+    #[error("{0} closed epochs are not announced yet; send the batch again shortly")]
+    Unannounced(u64),
+    /// Too few nodes have room on their disks.
+    #[error("the cluster's disks are full; free some space, or bring back the missing nodes")]
+    Disk,
 }

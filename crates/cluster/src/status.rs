@@ -2,13 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_ledger::{GenerationRecord, NodeId, Role, Stage, Standing, State};
 use tidewater_progress::{Epoch, Generation, Seat};
 
-use crate::Backpressure;
 use crate::context::Context;
 use crate::plan::{Plan, first_epoch, workers_of};
+use crate::{Backpressure, Holdup};
 
 /// Why a node cannot vouch for its idea of the latest epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -100,17 +99,6 @@ pub struct CheckpointStatus {
     pub epoch: Epoch,
     /// Its size before coding.
     pub bytes: u64,
-}
-
-/// What holds back the oldest epoch that is closed but not announced.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Holdup {
-    /// That epoch.
-    pub epoch: Epoch,
-    /// In words.
-    pub reason: String,
-    /// The nodes concerned, where known.
-    pub nodes: Vec<NodeId>,
 }
 
 impl GenerationStatus {

@@ -6,7 +6,7 @@ use tidewater_ledger::{self as ledger, Cut, NodeId, Urgency};
 use tidewater_progress::{Generation, WorkerId};
 
 use crate::Seated;
-use crate::lookup::{Answer, Question};
+use crate::question::{Answer, Question};
 
 /// Work for another thread.
 #[derive(Debug)]

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use tidewater_ledger::NodeId;
 
-use super::{Answer, Question, QuestionId};
 use crate::context::Context;
 use crate::message::Body;
+use crate::question::{Answer, Question, QuestionId};
 use crate::seat::Tenure;
 use crate::task::Work;
 

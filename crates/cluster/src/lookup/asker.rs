@@ -8,11 +8,11 @@ use bytes::Bytes;
 use tidewater_ledger::{GenerationRecord, NodeId, Ticket};
 use tidewater_progress::{Generation, WorkerId};
 
-use super::{Answer, Question, QuestionId};
 use crate::announcer::Announcer;
 use crate::context::{Context, Waiter};
 use crate::message::Body;
 use crate::plan::seat_of_worker;
+use crate::question::{Answer, Question, QuestionId};
 use crate::{Ask, Failure, Reply};
 
 /// The wait before asking again. It doubles, since a large answer may simply be on its way.

@@ -17,9 +17,9 @@ use crate::door::Door;
 use crate::leader::{Leader, Reputation};
 use crate::lookup::{Answerer, Asker};
 use crate::overlay::Overlay;
-use crate::pace::Stopwatch;
 use crate::probe::Prober;
 use crate::seat::Tenure;
+use crate::stopwatch::Stopwatch;
 use crate::{
     Announcements, Ask, Backpressure, BuildEngine, CheckpointStatus, Config, Doubt, Failure,
     GenerationStatus, Holdup, NodeStatus, Status,

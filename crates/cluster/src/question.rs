@@ -1,0 +1,46 @@
+//! A look-up on its way to a seat, and that seat's answer.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use tidewater_dataflow::Engine;
+use tidewater_progress::{Generation, WorkerId};
+
+use crate::Ask;
+
+/// Names a look-up at the node that asks, across its restarts too.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub(crate) struct QuestionId(pub u64);
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Question {
+    pub id: QuestionId,
+    pub generation: Generation,
+    pub ask: Ask,
+}
+
+/// The answers of one seat's workers.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Answer {
+    pub id: QuestionId,
+    pub generation: Generation,
+    pub result: Result<Vec<(WorkerId, Bytes)>, String>,
+}
+
+impl Question {
+    /// Takes each worker's lock in turn, so this is not for the control thread.
+    pub fn put_to(&self, engine: &Engine, workers: &[WorkerId]) -> Answer {
+        let Ask { name, epoch, question, .. } = &self.ask;
+        let answers =
+            workers.iter().map(|&worker| match engine.ask(worker, name, *epoch, question) {
+                Ok(answer) => Ok((worker, answer.into())),
+                Err(error) => Err(error.to_string()),
+            });
+        Answer { id: self.id, generation: self.generation, result: answers.collect() }
+    }
+}
+
+impl Answer {
+    pub fn size(&self) -> usize {
+        self.result.iter().flatten().map(|(_, bytes)| 8 + bytes.len()).sum()
+    }
+}
