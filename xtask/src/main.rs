@@ -1,6 +1,7 @@
 //! The project's chores, run as `cargo xtask CHORE`.
 
 mod command;
+mod dependencies;
 mod documents;
 mod prometheus;
 mod test;
@@ -11,7 +12,8 @@ use command::{Outcome, cargo, run};
 
 const USAGE: &str = "\
 usage: cargo xtask test [STEP...]    check formatting and lints, and run every test
-       cargo xtask sim SIMULATOR...  run a simulator; see `cargo xtask sim --help`";
+       cargo xtask sim SIMULATOR...  run a simulator; see `cargo xtask sim --help`
+       cargo xtask audit             look for known vulnerabilities in the dependencies";
 
 /// The feature that compiles in the deliberate bugs with which the simulators are tested.
 const PLANTED_BUGS: &str = "--features=tidewater-sim/planted-bugs";
@@ -21,6 +23,7 @@ fn main() -> ExitCode {
     let outcome = match arguments.split_first() {
         Some((chore, rest)) if chore == "test" => test::run_steps(rest),
         Some((chore, rest)) if chore == "sim" => simulate(rest),
+        Some((chore, [])) if chore == "audit" => dependencies::audit(),
         _ => Err(USAGE.to_owned()),
     };
     match outcome {

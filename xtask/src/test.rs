@@ -17,6 +17,8 @@ const STEPS: &[Step] = &[
     ("prometheus", crate::prometheus::check),
     ("documents", crate::documents::check),
     ("acceptance", acceptance),
+    // After `acceptance`, which installs the Python that this needs.
+    ("dependencies", crate::dependencies::check),
     ("black-box", black_box),
 ];
 
