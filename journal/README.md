@@ -23,6 +23,7 @@ how things work now, see [docs/](../docs), starting with [design.md](../docs/des
 | [workers-and-threads](workers-and-threads.md) | A worker is a shard that any thread may run, not a thread. |
 | [saving-state](saving-state.md) | Cut a checkpoint by changing one number, and copy a key only when it is about to change. |
 | [pacing](pacing.md) | Gather records by machine, relay them only when that saves packets, and rest after a burst. |
+| [last-call](last-call.md) | End the early part of an epoch's input before the close, so that most of its solving is done by then. |
 | [own-jobs](own-jobs.md) | Give a job's author operators that cannot depend on order, and a kit that names the mistake. |
 
 ## Durability and recovery

@@ -200,7 +200,8 @@ impl Tenure {
         } else if self.unfinished > saver.cut.epoch {
             let is_catching_up = self.unfinished.next() < cx.state().open_epoch()
                 && cx.now < self.started_at + CATCH_UP_FIRST_FOR;
-            if saver.is_hurrying(cx) || (announcer.lull.is_now(cx.now) && !is_catching_up) {
+            let is_lull = announcer.lull.is_now(cx.now) && !self.last_call.needs_quiet(cx.now);
+            if saver.is_hurrying(cx) || (is_lull && !is_catching_up) {
                 saver.advance(cx, &self.seated);
             }
             if self.seat == Seat(0) {
@@ -224,7 +225,7 @@ impl Tenure {
                 self.save(cx, announcer);
             }
         }
-        if self.last_call.due_at.take_if(|at| *at <= cx.now).is_some() {
+        if self.last_call.take_due(cx.now) {
             engine.last_call();
         }
         self.overtaken |= self.feeder.read_ahead(cx).is_err();
@@ -232,7 +233,7 @@ impl Tenure {
 
     /// When there is next something to do that no event will prompt.
     pub fn wake_at(&self) -> Option<Duration> {
-        self.last_call.due_at.filter(|_| !self.overtaken)
+        self.last_call.due_at().filter(|_| !self.overtaken)
     }
 
     /// Takes the answer to one of this seat's requests of the ledger.

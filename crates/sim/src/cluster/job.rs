@@ -71,9 +71,15 @@ impl Totals {
     }
 }
 
-pub(super) fn dataflow(cells: u32, saves_loop_state: bool) -> Dataflow {
+pub(super) fn dataflow(cells: u32, in_two_parts: bool, saves_loop_state: bool) -> Dataflow {
     Arc::new(move |scope: &Scope| {
-        let hopped = scope.input::<Token>(INPUT).iterate("hop", |tokens| {
+        let tokens = if in_two_parts {
+            let (early, late) = scope.input_in_two_parts::<Token>(INPUT);
+            early.concat(&late)
+        } else {
+            scope.input(INPUT)
+        };
+        let hopped = tokens.iterate("hop", |tokens| {
             let travelling = tokens.filter(|token| token.hops_left > 0);
             visit(&travelling.exchange(move |token| token.cell(cells)), cells, saves_loop_state)
         });

@@ -62,6 +62,8 @@ pub(super) struct Load {
     pub closers: u32,
     /// Whether each of them votes along with a batch that the epoch must wait for.
     pub votes_early: bool,
+    /// Whether the job takes its input in two parts, so that seats make last calls.
+    pub in_two_parts: bool,
     pub epoch_every: Duration,
 }
 
@@ -97,7 +99,7 @@ pub(super) struct Storm {
 
 impl Scenario {
     /// The edition with every fault that there is.
-    pub const LATEST_EDITION: u32 = 6;
+    pub const LATEST_EDITION: u32 = 7;
 
     pub(super) const SPARES: u32 = 6;
 
@@ -123,6 +125,7 @@ impl Scenario {
             (load.rows, load.cells) = (0..=300, 5000);
         }
         load.votes_early = edition >= 4 && extras.one_in(3);
+        load.in_two_parts = edition >= 7 && Dice::new(seed, "parts").one_in(2);
         let mut scenario = Scenario {
             seed,
             edition,
@@ -157,6 +160,7 @@ impl Scenario {
             cells: 16 * workers,
             closers: 0,
             votes_early: false,
+            in_two_parts: false,
             epoch_every: seconds(1),
         };
         let hardware = Hardware {
@@ -241,6 +245,7 @@ impl Load {
             cells: dice.u32(2..=24),
             closers: dice.pick(&[0, 0, 1, 1, 2]),
             votes_early: false,
+            in_two_parts: false,
             epoch_every: dice.pick(&[millis(300), seconds(1), seconds(1)]),
         }
     }

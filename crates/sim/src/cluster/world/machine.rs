@@ -185,7 +185,11 @@ impl Process {
 
 fn engine_builder(scenario: &Scenario, bells: Arc<Bells>) -> BuildEngine {
     let bug = scenario.bug;
-    let dataflow = job::dataflow(scenario.load.cells, bug != Some(Bug::UnsavedLoopState));
+    let dataflow = job::dataflow(
+        scenario.load.cells,
+        scenario.load.in_two_parts,
+        bug != Some(Bug::UnsavedLoopState),
+    );
     Box::new(move |mut setup| {
         if bug == Some(Bug::StaleGeneration) {
             setup.generation = Generation(0);

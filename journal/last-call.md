@@ -1,0 +1,34 @@
+# A last call before the close
+
+Each node ends the *early part* of an epoch's input a little before it expects the close, so that work which needs a frontier can be done on most of the
+changes while nobody is waiting.
+
+## The problem
+
+Our first run of the full load on real machines (64 of 4 cores, 512 workers) gave these medians, in milliseconds. Each stage is counted from the end of the one before.
+
+| | Close reaches the workers | Loosen | Solve, and any flood | Name | Latency, p50 / worst |
+|---|--:|--:|--:|--:|--:|
+| `payments`, 46 epochs | 45 | 48 | 44 | 4 | 141 / 257 |
+| `identity`, 84 epochs | 41 | 100 | 102 | 17 | 261 / 1,146 |
+
+Loosening already ran as batches arrived. Solving could not: it must see every link of the accounts that it places, which takes a frontier, and an open input holds
+every frontier back. So a whole second's solving came after the close, as one burst of CPU and packets. A burst ends with the slowest machine, and three of the 64 were
+losing 0.5 to 1.6 of their 4 cores to other tenants.
+
+## Options
+
+1. **Make solving cheaper.** Worth doing anyway, and [done](fast-rings.md), but the burst still grows with the rate.
+2. **Solve speculatively,** and undo when a later change touches the piece. Every kind of message would need an inverse. We did not build it.
+3. **Times with a sub-epoch,** so that an input can advance within an epoch. General, but it changes the progress protocol, whose argument is the heart of the product.
+4. **Two inputs.** Batches go through one door until a *last call*, and through another after it. The first door's capability is dropped at the call. To progress
+   tracking these are two ordinary inputs, so nothing in it changes.
+
+We built the fourth: `Scope::input_in_two_parts`. The job runs a whole pass on the early part, and a second on the rest. Nodes need not agree on when the call is, or
+record it, because an epoch's output may not depend on the order of its records anyway. A replay makes no call at all.
+
+## When to call
+
+A node foresees the next close from the median of its last few, and calls three times its usual wait before that, or at most two fifths of a beat. Our first guess was twice.
+That oscillated: a short wait led to a late call, the early pass ran over the close, and the epoch then paid for both passes. With no steady beat there is no call, and
+every batch is early. Checkpoints make way from the call onwards.
