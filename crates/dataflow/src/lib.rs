@@ -80,7 +80,7 @@ pub use state::{Keyed, State};
 pub use step::Step;
 pub use sums::Sums;
 pub use tidewater_progress::{
-    Antichain, Completion, Epoch, Generation, Holds, Seat, Time, WorkerId,
+    Antichain, Completion, Epoch, Generation, Holds, Seat, Time, WorkerId, varint,
 };
 
 /// A description of a dataflow. It is called once for each worker, and must build the same graph.

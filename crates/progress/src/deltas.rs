@@ -64,9 +64,9 @@ impl IntoIterator for Deltas {
 
 impl BorshSerialize for Deltas {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        varint::write(self.sums.len() as u64, writer)?;
+        varint::write(&(self.sums.len() as u64), writer)?;
         self.iter().try_for_each(|(at, delta)| {
-            varint::write(at.location.0, writer)?;
+            varint::write(&at.location.0, writer)?;
             at.time.serialize(writer)?;
             varint::write_signed(delta, writer)
         })

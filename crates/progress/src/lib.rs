@@ -29,7 +29,7 @@ mod root;
 mod time;
 mod tracker;
 mod tree;
-mod varint;
+pub mod varint;
 
 pub use antichain::Antichain;
 pub use deltas::{Deltas, Pointstamp};

@@ -142,16 +142,16 @@ impl fmt::Debug for Time {
 impl BorshSerialize for Time {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let depth = u16::try_from(self.depth()).map_err(io::Error::other)?;
-        varint::write(self.epoch.0, writer)?;
-        varint::write(depth, writer)?;
-        self.iterations.iter().try_for_each(|&iteration| varint::write(iteration, writer))
+        varint::write(&self.epoch.0, writer)?;
+        varint::write(&depth, writer)?;
+        self.iterations.iter().try_for_each(|iteration| varint::write(iteration, writer))
     }
 }
 
 impl BorshDeserialize for Time {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let mut time = Self::new(Epoch(varint::read(reader)?));
-        for _ in 0..varint::read::<u16>(reader)? {
+        for _ in 0..varint::read::<u16, _>(reader)? {
             time.iterations.push(varint::read(reader)?);
         }
         Ok(time)

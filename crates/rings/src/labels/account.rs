@@ -1,10 +1,9 @@
 //! What a worker knows about one of its accounts.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater::WorkerId;
+use tidewater::{WorkerId, varint};
 
 use super::id_map::IdMap;
-use super::varint;
 use crate::change::mix;
 
 /// An account with no record is [`Place::Alone`], and has no links.

@@ -1,12 +1,11 @@
 //! Everything that goes round the loop. Within a stage, messages may arrive in any order.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater::{Router, WorkerId};
+use tidewater::{Router, WorkerId, varint};
 
 use super::account::{Handle, Hold, Mark, Piece, Place, Weight};
 use super::small_ring::SmallRing;
 use super::uproot::Side;
-use super::varint;
 use crate::Change;
 
 /// A message. `to` and `from` are accounts.

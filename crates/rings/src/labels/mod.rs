@@ -20,7 +20,7 @@
 //! | Epoch 0 | `initial` |
 //! | Frontiers and capabilities | `operator`, which alone knows of them |
 //! | Look-ups and the feed | `questions`, `history`, `feed` |
-//! | Storage | `tables`, `id_map`, `page`, `log`, `varint`, `warm` |
+//! | Storage | `tables`, `id_map`, `page`, `log`, `warm` |
 
 mod account;
 #[cfg(test)]
@@ -53,7 +53,6 @@ mod stage;
 mod tables;
 mod tree;
 mod uproot;
-mod varint;
 mod warm;
 mod worker;
 

@@ -7,8 +7,7 @@ use std::io;
 use std::ops::{Deref, DerefMut};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-
-use super::varint;
+use tidewater::varint;
 
 const IN_PLACE: usize = 2;
 
