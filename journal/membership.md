@@ -61,7 +61,8 @@ commands that make a new cluster, and gets one, with another id. The price is on
 The simulator showed how near that lies. In 2 of 1,000 seeds with one founder, the retired node had not heard of its removal when its log was damaged, and it
 refused to start; wiped, it would have formed a cluster. So the commands and the runbook say to delete the service before the folder, and the simulated operator does.
 
-With the refusal taken out, the simulator fails 14, 4 and 1 of 40 seeds with one, two and three founders.
+With the refusal taken out, the simulator fails 14, 4 and 1 of 40 seeds with one, two and three founders. With it, 1,000 seeds of each pass.
+Real processes still grow from 8 to 16 and back under load with no flag, whichever eight leave: 40 of 40 epochs were right both times.
 
 ## Tests
 

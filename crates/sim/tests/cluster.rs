@@ -133,6 +133,16 @@ fn the_seed_whose_replay_once_waited_for_a_repair_passes() {
 }
 
 #[test]
+fn seeds_that_once_failed_with_one_or_two_founders_pass() {
+    for (machines, edition, seed) in [(1, 6, 403), (1, 6, 785), (2, 5, 913)] {
+        let options = Options { machines: Some(machines), ..Options::default() };
+        let arguments =
+            Arguments { options, resize: true, edition: Some(edition), ..Arguments::default() };
+        assert_eq!(run(arguments.scenario(seed, None)).violation, None, "seed {seed}");
+    }
+}
+
+#[test]
 fn a_seed_gives_the_same_run_every_time_and_on_any_thread() {
     let report = |seed| run(Arguments::default().scenario(seed, None));
     let side_by_side: Vec<_> = (0..16).into_par_iter().map(report).collect();
