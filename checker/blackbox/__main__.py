@@ -7,6 +7,7 @@ import signal
 import sys
 import tempfile
 import threading
+import time
 from itertools import chain
 from pathlib import Path
 
@@ -14,7 +15,8 @@ from . import record
 from .clients.connection import Target
 from .clients.crowd import crowd
 from .local.cluster import Cluster
-from .local.faults import FAULTS, Nemesis
+from .local.faults import FAULTS, HARDER, USUAL
+from .local.faults.nemesis import Nemesis
 from .local.firewall import Firewall
 from .local.proxy import Proxy
 from .verify import verdict
@@ -34,9 +36,12 @@ def local(options: argparse.Namespace) -> bool:
         if "full-disk" in options.faults:
             cluster.mount_small_disks()
         cluster.start(cluster.nodes)
+        if options.harder:
+            _crash_while_forming(cluster, random.Random(options.seed))
         run = _run(options, options.nodes)
+        names = [*options.faults, *(HARDER if options.harder else [])] * options.rounds
         with crowd(run, cluster.target, folder, options.program, options.load) as session:
-            Nemesis(cluster, session).run(options.faults * options.rounds)
+            Nemesis(cluster, session).run([(name, FAULTS[name]) for name in names])
     finally:
         cluster.stop()
     for crash in cluster.crashes:
@@ -49,6 +54,12 @@ def local(options: argparse.Namespace) -> bool:
     else:
         shutil.rmtree(folder)
     return True
+
+
+def _crash_while_forming(cluster: Cluster, chance: random.Random) -> None:
+    for _ in range(8):
+        time.sleep(chance.uniform(0, 0.3))
+        cluster.restart(chance.sample(cluster.nodes, chance.randint(1, len(cluster.nodes))))
 
 
 def remote(options: argparse.Namespace) -> bool:
@@ -107,9 +118,8 @@ def _parser() -> argparse.ArgumentParser:
     here.add_argument("--replicas", type=int, default=1)
     here.add_argument("--firewall", action="store_true", help="no proxy, for heavy loads; has TLS")
     here.add_argument("--tls", action="store_true", help="with TLS and tokens")
-    here.add_argument(
-        "--faults", nargs="*", choices=FAULTS, default=sorted(FAULTS.keys() - {"full-disk"})
-    )
+    here.add_argument("--faults", nargs="*", choices=FAULTS, default=sorted(USUAL))
+    here.add_argument("--harder", action="store_true", help=f"add {', '.join(HARDER)}")
     here.add_argument("--rounds", type=int, default=1, help="how often to inflict each fault")
     there.add_argument("--to", required=True, help="every node's HOST:PORT, in order of id")
     there.add_argument("--credentials", type=Path, help="the folder that `tidewater init` wrote")

@@ -4,6 +4,7 @@ import re
 import shutil
 import signal
 import subprocess
+import time
 from collections.abc import Callable, Iterable
 from pathlib import Path
 
@@ -12,6 +13,9 @@ from ..clients.session import PATIENCE
 from .firewall import Firewall
 from .ports import Ports
 from .proxy import Proxy
+
+#: The documents allow three seconds at most. The rest is for a busy machine.
+_TIME_TO_STOP = 15
 
 
 class Cluster:
@@ -52,14 +56,17 @@ class Cluster:
             self._write_configuration(node)
         return new
 
-    def add_guests(self, count: int, meanwhile: Callable[[], None]) -> list[int]:
+    def add_guests(
+        self, count: int, meanwhile: Callable[[], None], replacing: int | None = None
+    ) -> list[int]:
         """Adds nodes that no client talks to, and returns once they are full members."""
-        hosts = [f"127.0.0.1:{port}" for port in self._ports.take(2 * count)[::2]]
-        self._operate("add-node", *hosts, "--no-wait")
+        change = [f"127.0.0.1:{port}" for port in self._ports.take(2 * count)[::2]]
+        change += [] if replacing is None else ["--replacing", str(replacing)]
+        self._operate("add-node", *change, "--no-wait")
         guests = self._take_in(count)
         self.start(guests)
         meanwhile()
-        self._operate("add-node", *hosts)
+        self._operate("add-node", *change)
         return guests
 
     def remove(self, guests: list[int]) -> None:
@@ -81,7 +88,13 @@ class Cluster:
 
         shared = (self._folder / "cluster.toml").read_text()
         own = re.sub(r'peer = "127.0.0.1:(\d+)"', routed, shared)
-        (self._folder / f"cluster-{node}.toml").write_text(own)
+        self.configuration(node).write_text(own)
+
+    def configuration(self, node: int) -> Path:
+        return self._folder / f"cluster-{node}.toml"
+
+    def configurations(self) -> dict[int, str]:
+        return {node: self.configuration(node).read_text() for node in self.nodes}
 
     def data(self, node: int) -> Path:
         return self._folder / f"disk-{node}" / "data"
@@ -101,7 +114,7 @@ class Cluster:
     def start(self, nodes: Iterable[int]) -> None:
         for node in nodes:
             command = [str(self._program), "node", "--id", str(node), "--threads", "2"]
-            command += ["--config", str(self._folder / f"cluster-{node}.toml")]
+            command += ["--config", str(self.configuration(node))]
             command += ["--data", str(self.data(node))]
             with (self._folder / f"node-{node}.log").open("a") as log:
                 self._processes[node] = subprocess.Popen(command, stdout=log, stderr=log)
@@ -118,6 +131,21 @@ class Cluster:
             process.kill()
         for process in doomed.values():
             process.wait()
+
+    def restart(self, nodes: list[int], after: float = 0) -> None:
+        self.kill(nodes)
+        time.sleep(after)
+        self.start(nodes)
+
+    def await_exit(self, node: int) -> int | None:
+        """The exit code of a node that has cause to stop. If it will not, we kill it."""
+        process = self._processes.pop(node)
+        try:
+            return process.wait(_TIME_TO_STOP)
+        except subprocess.TimeoutExpired:
+            process.kill()
+            process.wait()
+            return None
 
     def stop(self) -> None:
         self.kill(list(self._processes))

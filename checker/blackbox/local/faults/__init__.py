@@ -1,0 +1,41 @@
+"""The faults, by name. Each returns once a majority can talk and nothing more will be done."""
+
+from . import damage, disks, network, processes, resizing
+from .nemesis import Harm
+
+#: Run by default. A seed's order of faults depends on this list, so new ones go in `HARDER`.
+USUAL: dict[str, Harm] = {
+    "corrupt": disks.corrupt,
+    "kill-all": processes.kill_all,
+    "kill-during-recovery": processes.kill_during_recovery,
+    "kill-one": processes.kill_one,
+    "partition": network.partition,
+    "partition-one-way": network.partition_one_way,
+    "partition-partly": network.partition_partly,
+    "pause": processes.pause,
+    "resize": resizing.resize,
+    "roll-back": disks.roll_back,
+    "wipe": disks.wipe,
+}
+
+#: Added by `--harder`.
+HARDER: dict[str, Harm] = {
+    "damage-fragments": damage.damage_fragments,
+    "damage-log": damage.damage_log,
+    "flap": processes.flap,
+    "lose-one": processes.lose_one,
+    "outage": processes.outage,
+    "partition-left": network.partition_left,
+    "roll-back-barely-seen": disks.roll_back_barely_seen,
+    "rolling-restart": processes.rolling_restart,
+    "starve": processes.starve,
+}
+
+#: These must be named: one needs root, one can be done only once, and one takes minutes.
+SPECIAL: dict[str, Harm] = {
+    "full-disk": disks.fill,
+    "outgrow-founders": resizing.outgrow_founders,
+    "rot": damage.rot,
+}
+
+FAULTS = USUAL | HARDER | SPECIAL
