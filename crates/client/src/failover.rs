@@ -2,7 +2,8 @@
 //!
 //! A node that fails is left at once. A node that is merely slow is probed: while it answers the
 //! probes, it is busy, and sending the request elsewhere would only add to the load. If it does
-//! not, the request goes to the next node as well, and the first answer wins.
+//! not, the request goes to the next node as well, and the first answer wins. A close does in any
+//! case: a copy costs next to nothing, and the whole epoch waits for it.
 
 use std::error::Error as _;
 use std::sync::atomic::Ordering::Relaxed;
@@ -101,7 +102,7 @@ impl Nodes {
             }
             let (replied, result) = tokio::select! {
                 Some(reply) = attempts.next() => reply,
-                () = self.gone_quiet(node, waiting_on.len()) => {
+                () = self.gone_quiet(node, call, waiting_on.len()) => {
                     node = self.pass_over(node);
                     continue;
                 }
@@ -135,10 +136,11 @@ impl Nodes {
     }
 
     /// Returns once it is no longer worth waiting for `node` alone.
-    async fn gone_quiet(&self, node: usize, unanswered: usize) {
+    async fn gone_quiet(&self, node: usize, call: &Call, unanswered: usize) {
+        // When many nodes are quiet, the whole cluster may be. Do not flood it with copies.
+        let restraint = unanswered.min(6).pow(2) as u32;
         let probing = async {
-            // When many nodes are quiet, the whole cluster may be. Do not flood it with copies.
-            let mut pause = self.quiet / 2 * unanswered.min(6).pow(2) as u32;
+            let mut pause = self.quiet / 2 * restraint;
             loop {
                 sleep(pause).await;
                 let probe = self.http.get(format!("{}readyz", self.urls[node])).timeout(self.quiet);
@@ -148,7 +150,9 @@ impl Nodes {
                 pause = (pause * 2).min(Duration::from_secs(1));
             }
         };
-        let _ = timeout(LONGEST_WAIT, probing).await;
+        let is_close = call.method == Method::POST && call.batch.is_none();
+        let _ =
+            timeout(if is_close { self.quiet * restraint } else { LONGEST_WAIT }, probing).await;
     }
 
     async fn attempt<T, F: Future<Output = reqwest::Result<T>>>(

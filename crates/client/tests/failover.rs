@@ -99,6 +99,14 @@ async fn a_busy_node_is_waited_for_and_not_sent_the_batch_twice() {
 }
 
 #[tokio::test]
+async fn a_close_does_not_wait_for_a_busy_node() {
+    let busy =
+        Router::new().route("/readyz", get(async || ())).fallback(std::future::pending::<()>);
+    let client = Client::new([serve(busy).await, acknowledging().await]).unwrap();
+    client.with_patience(Duration::from_secs(8)).close(4).await.unwrap();
+}
+
+#[tokio::test]
 async fn another_cluster_is_refused() {
     let nodes = [acknowledging().await, replying(200, "b", json!({"epoch": 4})).await];
     let options = Options { quiet: Duration::from_secs(10), ..Options::default() };
