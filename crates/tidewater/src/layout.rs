@@ -9,6 +9,8 @@ use tidewater_server::{Address, CONFIG_FORMAT, Config, EpochEvery, NodeAddresses
 pub(crate) const DEFAULT_PORT: u16 = 7400;
 /// `init` cannot see other machines, so it assumes a small one.
 const ASSUMED_CORES: u32 = 4;
+/// From this size, failures are frequent enough to be worth hiding: see `journal/replicas.md`.
+const HOSTS_FOR_TWO_REPLICAS: usize = 16;
 
 /// The flags that shape a cluster.
 #[derive(clap::Args, Default)]
@@ -25,7 +27,7 @@ pub(crate) struct Layout {
     /// Workers in one replica, for good [default: one for each core, or 4 for each host]
     #[arg(long, value_name = "W")]
     pub(crate) workers: Option<u32>,
-    /// Copies of the computation that race on separate nodes [default: 1]
+    /// Copies of the computation that race on separate nodes [default: 1, or 2 from 16 hosts]
     #[arg(long, value_name = "R")]
     pub(crate) replicas: Option<u32>,
     /// Close epochs on a timer, or only on request [default: 1s]
@@ -43,13 +45,18 @@ impl Layout {
     /// Writes a configuration, and credentials if it needs them, into a folder that has none.
     pub(crate) fn create(&self, dir: &Path) -> Result<Config> {
         let nodes = self.addresses()?;
-        let (count, replicas) = (nodes.len() as u32, self.replicas.unwrap_or(1));
+        let usual_replicas = if self.hosts.len() >= HOSTS_FOR_TWO_REPLICAS { 2 } else { 1 };
+        let (count, replicas) = (nodes.len() as u32, self.replicas.unwrap_or(usual_replicas));
         let cores = std::thread::available_parallelism().map_or(1, usize::from) as u32;
-        let each = if self.hosts.is_empty() { cores.div_ceil(count.max(1)) } else { ASSUMED_CORES };
+        let usual_workers = match self.hosts.is_empty() {
+            true => cores.div_ceil(count.max(1)) * (count / replicas.max(1)).max(1),
+            // When replicas have lost too many nodes, a single one runs on all the rest.
+            false => ASSUMED_CORES * count,
+        };
         let mut config = Config {
             format: CONFIG_FORMAT,
             name: self.name.clone().unwrap_or_else(|| hex::encode(random_bytes::<8>())),
-            workers: self.workers.unwrap_or(each * (count / replicas.max(1)).max(1)),
+            workers: self.workers.unwrap_or(usual_workers),
             replicas,
             epoch_every: self.epoch_every.unwrap_or(EpochEvery::SECOND),
             insecure: self.insecure,
