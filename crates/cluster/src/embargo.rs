@@ -12,8 +12,9 @@ use crate::Announcement;
 use crate::context::Context;
 use crate::outlay::is_bulk_load;
 
-/// A checkpoint that takes longer than this at full speed is finished at the usual pace.
-pub(crate) const MAX_EMBARGO: Duration = Duration::from_secs(20);
+/// A checkpoint is waited for as long as its epoch took to compute, and at least this long. If that
+/// is not enough at full speed, it is finished at the usual pace.
+const LEAST_PATIENCE: Duration = Duration::from_secs(20);
 
 #[derive(Default)]
 pub(crate) struct Embargo {
@@ -28,7 +29,7 @@ impl Embargo {
     pub fn consider(&mut self, cx: &Context, epoch: Epoch, took: Duration) {
         let is_new = self.terms.is_none_or(|(last, _)| last < epoch);
         if is_new && took > cx.config.slow_epoch && is_bulk_load(cx, epoch) {
-            self.terms = Some((epoch, cx.now + MAX_EMBARGO));
+            self.terms = Some((epoch, cx.now + took.max(LEAST_PATIENCE)));
         }
     }
 
@@ -37,6 +38,11 @@ impl Embargo {
         let (epoch, until) = self.terms?;
         let cut = cx.state().pending_checkpoint()?.cut();
         (cut.epoch == epoch && cx.now < until).then_some(epoch)
+    }
+
+    /// When it will end at the latest, if it is in force.
+    pub fn ends_by(&self, cx: &Context) -> Option<Duration> {
+        self.first_withheld(cx).and(self.terms).map(|(_, until)| until)
     }
 
     /// Keeps the announcement for later, if it falls under the embargo.

@@ -174,9 +174,10 @@ impl Tenure {
             && done.iter().any(|announcement| announcement.epoch == saver.cut.epoch)
         {
             let replayed_for = std::mem::take(&mut self.replayed_for);
-            let is_awaited = announcer.embargo.first_withheld(cx).is_some();
-            if is_awaited || replayed_for > REPLAY_WORTH_HURRYING {
-                saver.hurry(cx);
+            if let Some(until) = announcer.embargo.ends_by(cx) {
+                saver.hurry_until = until;
+            } else if replayed_for > REPLAY_WORTH_HURRYING {
+                saver.hurry_until = cx.now + 2 * replayed_for;
             }
         }
     }

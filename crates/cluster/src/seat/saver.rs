@@ -13,7 +13,6 @@ use tidewater_progress::WorkerId;
 use crate::Seated;
 use crate::announcer::Announcer;
 use crate::context::{Context, Waiter};
-use crate::embargo::MAX_EMBARGO;
 use crate::lull::MAX_COURTESY;
 use crate::outlay::Outlay;
 use crate::task::Work;
@@ -29,7 +28,8 @@ pub(super) struct Saver {
     pub cut: Cut,
     began_at: Duration,
     outlay: Outlay,
-    hurry_until: Duration,
+    /// Until when to go at full speed.
+    pub hurry_until: Duration,
     /// The workers with more to save, and the index of each one's next chunk.
     unsaved: VecDeque<(WorkerId, u32)>,
     /// Whether a task is taking a chunk from the first of them.
@@ -64,11 +64,6 @@ impl Saver {
             summary: Summary::Unsent,
             giving_up: false,
         }
-    }
-
-    /// Goes at full speed, for a while.
-    pub fn hurry(&mut self, cx: &Context) {
-        self.hurry_until = cx.now + MAX_EMBARGO;
     }
 
     pub fn is_hurrying(&self, cx: &Context) -> bool {
