@@ -178,6 +178,8 @@ impl Tenure {
                 saver.hurry_until = until;
             } else if replayed_for > REPLAY_WORTH_HURRYING {
                 saver.hurry_until = cx.now + 2 * replayed_for;
+                // A replica with the same replay ahead of it does better to start from here.
+                saver.waits_until = cx.now;
             }
         }
     }

@@ -26,7 +26,8 @@ const MAX_WAIT_FOR_REPLICAS: Duration = Duration::from_secs(60);
 
 pub(super) struct Saver {
     pub cut: Cut,
-    began_at: Duration,
+    /// Until when sealing waits for other replicas.
+    pub waits_until: Duration,
     outlay: Outlay,
     /// Until when to go at full speed.
     pub hurry_until: Duration,
@@ -53,7 +54,7 @@ impl Saver {
     pub fn new(cx: &Context, cut: Cut, workers: &[WorkerId], seats: usize) -> Saver {
         Saver {
             cut,
-            began_at: cx.now,
+            waits_until: cx.now + MAX_WAIT_FOR_REPLICAS,
             outlay: Outlay::of(cx, seats),
             hurry_until: Duration::ZERO,
             unsaved: workers.iter().map(|&worker| (worker, 0)).collect(),
@@ -146,7 +147,7 @@ impl Saver {
         }
         let (cut, workers) = (self.cut, cx.config.workers);
         let all_past = cx.generations().all(|record| announcer.unfinished_in(record) > cut.epoch);
-        if (all_past || cx.now > self.began_at + MAX_WAIT_FOR_REPLICAS)
+        if (all_past || cx.now > self.waits_until)
             && let Some(summary) = announcer.summarize(cx, cut.epoch)
         {
             self.summary =
