@@ -64,11 +64,12 @@ impl Worker<'_> {
             }
             Standing::Dissolved { ring, .. } if ring == hold.ring => self.lose(id, Some(theirs)),
             _ => {
-                if let Some(piece) = theirs.piece() {
-                    self.offer(piece, neighbour, id, self.standing(id, Place::Held(hold)));
-                }
                 if hold.hangs_from(neighbour) {
                     self.orphan(id, hold, Some(theirs));
+                }
+                // If it has been lost in turn, it has told the neighbour so, and has nothing to offer.
+                if let Some(piece) = theirs.piece() {
+                    self.offer(piece, neighbour, id, self.standing(id, self.place(id)));
                 }
             }
         }
