@@ -28,6 +28,7 @@ mod blocking;
 mod cli;
 mod layout;
 pub mod local;
+mod memory;
 mod row;
 mod target;
 pub mod testing;
@@ -40,7 +41,3 @@ pub use tidewater_server::{
     Fields, Invalid, Job, Path, Problem, Query, Row, Snapshot, Workers, compute,
 };
 pub use {axum, tidewater_client as client, utoipa, utoipa_axum};
-
-/// Workers free on one thread what they allocate on another, which the system's allocator does slowly.
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
