@@ -63,10 +63,12 @@ pub fn propagate(messages: &Stream<Message>, store: Store, limits: Limits) -> St
     let mut input = operator.input(messages, Watch::Depth(2));
     let (mut output, caused) = operator.output();
     operator.build(move |step| {
+        let mut arrived = 0;
         for (capability, batch) in &mut input {
+            arrived += batch.len();
             agenda.accept(capability, batch);
         }
-        if let Some(outcome) = agenda.step(&input.frontier()) {
+        if let Some(outcome) = agenda.step(&input.frontier(), arrived) {
             output.send(&outcome.capability, outcome.messages);
             step.add_to_digest(&outcome.capability, outcome.digest_change);
             if outcome.unfinished {
@@ -109,7 +111,10 @@ impl Agenda {
     }
 
     /// Does some of the earliest stage's work, if its turn has come.
-    fn step(&mut self, frontier: &Antichain) -> Option<Outcome> {
+    ///
+    /// It does more than has just `arrived`. Otherwise a backlog would move from the mailbox, where
+    /// the engine sees it and slows the input, into a queue of ours that has no limit.
+    fn step(&mut self, frontier: &Antichain, arrived: usize) -> Option<Outcome> {
         let (&turn, pending) = self.pending.iter_mut().next()?;
         if !before(turn).all(|time| frontier.has_passed(&time)) {
             return None;
@@ -144,7 +149,7 @@ impl Agenda {
             } else if renew {
                 worker.renew_allowance();
             }
-            let unfinished = run(&mut worker, stage, &mut pending.batches);
+            let unfinished = run(&mut worker, stage, &mut pending.batches, 2 * arrived);
             let mut next = None;
             if unfinished {
                 pending.capability = Some(capability.clone());
@@ -167,10 +172,16 @@ impl Agenda {
     }
 }
 
-/// Handles messages, then does chores, up to one step's worth. Returns whether any may be left.
-fn run(worker: &mut Worker<'_>, stage: Stage, batches: &mut VecDeque<Vec<Message>>) -> bool {
+/// Handles messages, then does chores, up to one step's worth, or `extra` more of messages. Returns
+/// whether any may be left.
+fn run(
+    worker: &mut Worker<'_>,
+    stage: Stage,
+    batches: &mut VecDeque<Vec<Message>>,
+    extra: usize,
+) -> bool {
     let mut effort = 0;
-    while effort < worker.limits.step {
+    while effort < worker.limits.step + if batches.is_empty() { 0 } else { extra } {
         if let Some(batch) = batches.pop_front() {
             effort += batch.len();
             let mut messages = batch.into_iter();
