@@ -88,6 +88,14 @@ Reading the code again, we asked what a checksum that holds really proves. Each 
 - **The echo vouches only for the end of the log.** `fjall` can have two journals for a moment, and a cut in the older would lose writes from the middle.
   We have not seen that happen. Each write now carries one checksum over everything that the log holds.
 
+## What the black-box checker then found
+
+- **A deleted data folder looked like a full disk,** because asking for its free space failed, so the node waited for room for ever. We now ask through the open folder.
+- **We watched only the log's files that we write.** With `fjall`'s list of tables deleted, a node said that it was whole, and was a lost disk at its next start.
+  `fjall` changes those files in the background, so a stamp proves nothing; but it always makes a new file when it does. A change without one now
+  has the log closed and read back, which costs only time if we are wrong. In 70 s and 136 MB of writes it never was.
+- **Small fragments were rebuilt at about 40 a second** on a busy machine, 16 at a time. The bound is now on fetches, so a small cluster does up to 128 at a time. We have not timed that.
+
 ## What remains
 
 Rot that changes no stamp is unknown until it is read: within a pass for fragments, and at the next start for the log. So is a write by

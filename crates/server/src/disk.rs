@@ -3,6 +3,7 @@
 //! The log, urgent fragments and bulk fragments each have their own files and thread, so a sync that
 //! a client is waiting for never includes a checkpoint. No write is reported done before its sync.
 
+mod census;
 mod echo;
 mod folder;
 mod fragments;

@@ -11,12 +11,15 @@ use crate::{BlobId, Urgency};
 /// A descriptor commits without the slowest holders, whose fragments may still be on their way.
 const GRACE: Duration = Duration::from_secs(2);
 
-/// Rebuilding a fragment means fetching its whole blob, so only so much is done at once.
-const MAX_BLOBS: usize = 16;
+/// Rebuilding a fragment means fetching its whole blob, so only so much is done at once. Each fetch
+/// costs packets, so a small cluster, whose blobs take few, rebuilds more of them at a time.
+const MAX_FETCHES: u32 = 512;
+const MAX_BLOBS: usize = 128;
 const MAX_BYTES: u64 = 8 << 20;
 
 struct Rebuild {
     len: u64,
+    fetches: u32,
     /// When its place goes to another, and it joins the back of the queue.
     give_up_at: Duration,
 }
@@ -55,7 +58,8 @@ impl Repair {
                 }
                 let give_up_at =
                     now + 2 * GRACE + 4 * context.patience_for(coding.len) + reader.congestion();
-                self.under_way.insert(blob, Rebuild { len: coding.len, give_up_at });
+                self.under_way
+                    .insert(blob, Rebuild { len: coding.len, fetches: coding.needed, give_up_at });
                 reader.read((blob, coding, Urgency::Bulk), None, context);
             }
             self.queue.pop_front();
@@ -64,6 +68,7 @@ impl Repair {
 
     fn has_room(&self) -> bool {
         self.under_way.len() < MAX_BLOBS
+            && self.under_way.values().map(|rebuild| rebuild.fetches).sum::<u32>() < MAX_FETCHES
             && self.under_way.values().map(|rebuild| rebuild.len).sum::<u64>() < MAX_BYTES
     }
 }

@@ -22,7 +22,7 @@ pub(crate) struct Owner {
 /// A data folder that this process alone has open.
 pub(super) struct Folder {
     pub(super) path: PathBuf,
-    _lock: File,
+    lock: File,
 }
 
 impl Folder {
@@ -35,7 +35,7 @@ impl Folder {
             Err(TryLockError::WouldBlock) => bail!("another node is using the data folder {shown}"),
             other => other.with_context(|| format!("cannot lock the data folder {shown}"))?,
         }
-        let folder = Folder { path: path.to_owned(), _lock: lock };
+        let folder = Folder { path: path.to_owned(), lock };
         let found = match fs::read(path.join("owner")) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => None,
             other => unseal(&other.with_context(|| format!("cannot read {shown}/owner"))?),
@@ -79,10 +79,18 @@ impl Folder {
         Ok(())
     }
 
+    /// Whether the folder still says whose it is. If not, its next start would be as a lost disk.
+    pub(super) fn is_claimed(&self) -> bool {
+        match fs::read(self.path.join("owner")) {
+            Ok(sealed) => unseal(&sealed).is_some(),
+            Err(error) => error.kind() != io::ErrorKind::NotFound,
+        }
+    }
+
     /// The bytes that this process could still write. Unknown counts as none.
     pub(super) fn free_bytes(&self) -> u64 {
         let privileged = rustix::process::geteuid().is_root();
-        rustix::fs::statvfs(&self.path).map_or(0, |space| {
+        rustix::fs::fstatvfs(&self.lock).map_or(0, |space| {
             let bytes = |blocks| space.f_frsize.saturating_mul(blocks);
             let for_root = bytes(space.f_bfree).saturating_sub(KEPT_FROM_ROOT_BYTES);
             bytes(space.f_bavail).max(if privileged { for_root } else { 0 })

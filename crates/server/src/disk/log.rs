@@ -10,6 +10,7 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use tidewater_ledger::{DiskError, LogKey};
 
+use super::census::Census;
 use super::folder::{Folder, sync_dir};
 use super::log_store::LogStore;
 
@@ -20,10 +21,12 @@ const BALLAST_BYTES: u64 = 8 << 20;
 const MARGIN_BYTES: u64 = 1 << 20;
 
 pub(super) struct Log {
-    /// `None` from a write that ran out of space until there is room again.
+    /// `None` from a write that ran out of space until there is room again, and when it is to
+    /// be read back.
     store: Option<LogStore>,
     /// The store must have at least so many when it is opened again.
     writes: u64,
+    census: Census,
     has_ballast: bool,
     /// Last, so that the folder stays locked until the store has closed.
     folder: Arc<Folder>,
@@ -44,13 +47,22 @@ impl Log {
             opened.with_context(|| format!("cannot open {}", folder.log().display()))?;
         sync_dir(&folder.path)?;
         let has_ballast = folder.path.join("ballast").exists();
-        let mut log = Log { writes: store.writes(), store: Some(store), has_ballast, folder };
+        let census = Census::of(folder.log());
+        let mut log =
+            Log { census, writes: store.writes(), store: Some(store), has_ballast, folder };
         log.make_room(0);
         Ok((log, contents))
     }
 
     /// Applies all of `changes` or none, and returns once they are durable.
     pub(super) fn write(&mut self, changes: Vec<(LogKey, Option<Bytes>)>) -> Result<(), DiskError> {
+        if !self.folder.is_claimed() {
+            return Err(DiskError::Failed("its folder has been deleted or damaged".into()));
+        }
+        if self.census.finds_trouble() {
+            tracing::warn!("something has changed the log's files; reading it back");
+            self.store = None;
+        }
         // Changes in one batch share a sequence number, so only the last for each key may go in.
         let changes: BTreeMap<LogKey, Option<Bytes>> = changes.into_iter().collect();
         if !self.make_room(changes.values().flatten().map(|value| value.len() as u64).sum()) {
@@ -68,15 +80,20 @@ impl Log {
     }
 
     fn write_to_store(&mut self, changes: BTreeMap<LogKey, Option<Bytes>>) -> fjall::Result<()> {
-        let reopen = || LogStore::open(&self.folder.log()).map(|(store, _)| store);
-        let mut store = self.store.take().map_or_else(reopen, Ok)?;
-        if store.writes() < self.writes {
-            return Err(io::Error::other("it lost writes while it was closed").into());
-        }
+        let mut store = self.store.take().map_or_else(|| self.reopen(), Ok)?;
         store.write(changes)?;
         self.writes = store.writes();
         self.store = Some(store);
         Ok(())
+    }
+
+    fn reopen(&mut self) -> fjall::Result<LogStore> {
+        let (store, _) = LogStore::open(&self.folder.log())?;
+        if store.writes() < self.writes {
+            return Err(io::Error::other("it lost writes while it was closed").into());
+        }
+        self.census = Census::of(self.folder.log());
+        Ok(store)
     }
 
     /// Whether `bytes` will fit, after dropping or restoring the ballast as the free space allows.

@@ -318,3 +318,39 @@ fn a_log_that_lacks_a_write_from_its_middle_is_a_lost_disk() {
     drop(database);
     assert!(open(&dir).stored.log.is_empty());
 }
+
+#[test]
+fn a_log_that_goes_on_taking_writes_is_one_that_a_start_would_find_whole() {
+    let sample = TempDir::new().unwrap();
+    drop(open(&sample));
+    let names = files(sample.path()).into_iter().filter(|path| !path.ends_with("ballast"));
+    let names = names.map(|path| path.strip_prefix(sample.path()).unwrap().to_owned());
+    let damages: [fn(PathBuf) -> std::io::Result<()>; 2] =
+        [fs::remove_file, |it| fs::write(it, [])];
+    let trial = |name: PathBuf, damage: fn(PathBuf) -> std::io::Result<()>| {
+        let dir = TempDir::new().unwrap();
+        let real = open(&dir);
+        real.apply(entry(0));
+        damage(dir.path().join(&name)).unwrap();
+        std::thread::sleep(std::time::Duration::from_millis(600));
+        real.disk.submit(DiskId(0), entry(1));
+        let result = real.results.recv().unwrap();
+        drop(real);
+        let is_whole = || open(&dir).stored.log.len() == 2;
+        assert!(matches!(result, Err(DiskError::Failed(_))) || is_whole(), "{}", name.display());
+    };
+    std::thread::scope(|threads| {
+        for (name, damage) in names.flat_map(|name| damages.map(|it| (name.clone(), it))) {
+            threads.spawn(move || trial(name, damage));
+        }
+    });
+}
+
+#[test]
+fn a_folder_that_has_been_deleted_is_not_taken_for_a_full_one() {
+    let dir = TempDir::new().unwrap();
+    let real = open(&dir);
+    fs::remove_dir_all(dir.path()).unwrap();
+    real.disk.submit(DiskId(0), entry(0));
+    assert!(matches!(real.results.recv().unwrap(), Err(DiskError::Failed(_))));
+}
