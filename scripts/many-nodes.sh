@@ -9,13 +9,14 @@ tidewater=$(dirname "$0")/../target/release/tidewater
 dir=$(mktemp -d)
 # Huge pages triple a small node's memory, and hundreds of nodes then queue for the kernel to zero it.
 export MIMALLOC_ALLOW_THP=0
-trap 'kill -KILL $(jobs -p) 2>/dev/null; wait 2>/dev/null; rm -rf "$dir"' EXIT
+trap 'kill -KILL "${pids[@]}" 2>/dev/null || true; sleep 1; rm -rf "$dir"' EXIT
 
 "$tidewater" init "$dir" --nodes "$nodes" --workers "$workers" --port "$port" --epoch-every manual >/dev/null
 pids=() SECONDS=0
 for ((id = 0; id < nodes; id++)); do
     "$tidewater" node --config "$dir/cluster.toml" --id $id --data "$dir/$id" 2>"$dir/$id.log" &
     pids+=($!)
+    disown
 done
 for ((id = 0; id < nodes; id++)); do
     until curl -sf -m 5 -o /dev/null "127.0.0.1:$((port + id))/readyz"; do
