@@ -11,6 +11,8 @@ use crate::message::Body;
 /// How long a receipt waits for a bundle to ride on.
 const RECEIPT_DELAY: Duration = Duration::from_millis(50);
 
+const MAX_OVERDUE: usize = 32;
+
 /// How the letters of one urgency are sent.
 struct Terms {
     /// The least time between two bundles, unless they are full. A letter after a lull goes at once.
@@ -76,6 +78,8 @@ pub(super) struct Link {
     last_number: u64,
     unconfirmed: Vec<Unconfirmed>,
     is_silent: bool,
+    /// Some of the bundles that have been given up on.
+    overdue: Vec<u64>,
     /// Whether to send a bundle even with no letters, to see if the silence is over.
     must_test: bool,
     receipts: Vec<u64>,
@@ -136,6 +140,11 @@ impl Link {
         }
     }
 
+    /// Whether `bundle` shows that the neighbour was not gone when it was given up on, but late.
+    pub fn was_only_late(&self, bundle: &Bundle) -> bool {
+        bundle.receipts.iter().any(|number| self.overdue.contains(number))
+    }
+
     pub fn receive(&mut self, bundle: Bundle, now: Duration) -> Vec<Letter> {
         let Bundle { number, receipts, mut letters, .. } = bundle;
         let awaited = self.unconfirmed.len();
@@ -155,20 +164,24 @@ impl Link {
         if self.unconfirmed.iter().all(|sent| now < sent.deadline) {
             return Vec::new();
         }
-        self.is_silent = true;
+        if !std::mem::replace(&mut self.is_silent, true) || self.overdue.len() >= MAX_OVERDUE {
+            self.overdue.clear();
+        }
+        self.overdue.extend(self.unconfirmed.first().map(|sent| sent.number));
         self.unconfirmed.drain(..).flat_map(|sent| sent.letters).collect()
     }
 
-    /// The next bundle that is due.
-    pub fn next_bundle(&mut self, now: Duration) -> Option<Bundle> {
+    /// The next bundle that is due. Its receipt may take `slack` longer than usual.
+    pub fn next_bundle(&mut self, now: Duration, slack: Duration) -> Option<Bundle> {
         if let Some(letters) = self.urgent.take(&URGENT, now).or(self.must_test.then(Vec::new)) {
             let kept: Vec<_> = letters.iter().filter(|it| it.insists).cloned().collect();
             let needs_receipt = std::mem::take(&mut self.must_test) || !kept.is_empty();
-            let number = needs_receipt.then(|| self.expect_receipt(now + URGENT.patience, kept));
+            let number =
+                needs_receipt.then(|| self.expect_receipt(now + URGENT.patience + slack, kept));
             Some(self.urgent_bundle(number, letters))
         } else if let Some(letters) = self.bulk.take(&BULK, now) {
             // Receipts cannot ride on these, which may be overtaken for a long time.
-            let number = Some(self.expect_receipt(now + BULK.patience, Vec::new()));
+            let number = Some(self.expect_receipt(now + BULK.patience + slack, Vec::new()));
             Some(Bundle { urgency: Urgency::Bulk, number, receipts: Vec::new(), letters })
         } else {
             self.receipts_due.filter(|&due| due <= now)?;

@@ -35,6 +35,12 @@ use crate::{Effect, Message};
 /// good. Any one member can let it in.
 const STRAY_EVERY: Duration = Duration::from_millis(500);
 
+/// If many neighbours have lately been given up on and then answered, all are overloaded. Going round
+/// them would add copies and connections to the load, so each such neighbour buys the rest time.
+const SLACK_PER_LATECOMER: Duration = Duration::from_millis(150);
+const MOST_SLACK: Duration = Duration::from_secs(3);
+const LATENESS_REMEMBERED_FOR: Duration = Duration::from_secs(8);
+
 /// What the overlay needs to know of the cluster.
 pub(crate) trait Map {
     fn grid(&self) -> &Grid;
@@ -65,14 +71,16 @@ pub(crate) struct Overlay {
     first_number: u64,
     /// The links that have something to do, by when.
     agenda: BTreeSet<(Duration, NodeId)>,
+    /// Until when each counts as one.
+    latecomers: BTreeMap<NodeId, Duration>,
     next_stray: Duration,
     effects: Vec<Effect>,
 }
 
 impl Overlay {
     pub fn new(us: NodeId, seed: u64) -> Overlay {
-        let (links, agenda, next_stray, effects) = Default::default();
-        Overlay { us, links, first_number: seed, agenda, next_stray, effects }
+        let (links, agenda, latecomers, next_stray, effects) = Default::default();
+        Overlay { us, links, first_number: seed, agenda, latecomers, next_stray, effects }
     }
 
     /// Takes the messages that are to be relayed out of `effects`, and adds the bundles that are due.
@@ -114,6 +122,9 @@ impl Overlay {
     /// Does a relay's part, and returns the messages that are for this node, with their senders.
     pub fn receive(&mut self, from: NodeId, bundle: Bundle, now: Duration) -> Vec<(NodeId, Body)> {
         let urgency = bundle.urgency;
+        if self.link(from).was_only_late(&bundle) {
+            self.latecomers.insert(from, now + LATENESS_REMEMBERED_FOR);
+        }
         let mut ours = Vec::new();
         for letter in self.link(from).receive(bundle, now) {
             match (letter.from == self.us, letter.to == self.us) {
@@ -166,9 +177,11 @@ impl Overlay {
     }
 
     fn attend_to(&mut self, to: NodeId, now: Duration) {
+        self.latecomers.retain(|_, until| now < *until);
+        let slack = MOST_SLACK.min(SLACK_PER_LATECOMER * self.latecomers.len() as u32);
         let link = self.links.get_mut(&to).expect("links are never dropped");
         let undelivered = link.give_up(now);
-        while let Some(bundle) = link.next_bundle(now) {
+        while let Some(bundle) = link.next_bundle(now, slack) {
             let (urgency, message) = (bundle.urgency, Message(Wire::Bundle(bundle)));
             self.effects.push(Effect::Send { to, message, urgency });
         }
