@@ -32,6 +32,9 @@ pub(crate) struct Prober {
     unanswered: BTreeMap<NodeId, u32>,
     /// Whether the next round is to go to everyone.
     pub must_sweep: bool,
+    /// Pinging everyone would add to an overload, so a suspicion waits for that to end.
+    pub is_overloaded: bool,
+    has_unswept_suspect: bool,
     pub hears_more_than_the_leader: bool,
 }
 
@@ -61,7 +64,11 @@ impl Prober {
             heard.len() + 1 >= cx.majority() && !heard.iter().all(is_there);
 
         let mut targets: Vec<NodeId> = missed.into_iter().filter(is_there).collect();
-        let has_new_suspect = targets.iter().any(|node| before[node] == PINGS_TO_SUSPECT);
+        let missed_pings = || targets.iter().map(|node| before[node]);
+        self.has_unswept_suspect |= missed_pings().any(|count| count == PINGS_TO_SUSPECT);
+        let has_new_suspect = !self.is_overloaded
+            && std::mem::take(&mut self.has_unswept_suspect)
+            && missed_pings().any(|count| count >= PINGS_TO_SUSPECT);
         if std::mem::take(&mut self.must_sweep) || has_new_suspect {
             targets.extend(&reachable);
         }

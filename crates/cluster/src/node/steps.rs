@@ -136,6 +136,7 @@ impl Node {
         let (cx, tenure) = (&mut self.cx, self.tenure.as_ref());
         // Only a leader can act on what the pings find.
         if cx.ledger.leader().is_some() {
+            self.prober.is_overloaded = self.overlay.is_overloaded(cx.now);
             self.prober.probe(cx, self.stopwatch.pace().innocent_silence(), |cx| match tenure {
                 _ if self.door.cannot_store(cx.now) => {
                     Some(cx.state().membership().nodes().collect())

@@ -39,6 +39,7 @@ const STRAY_EVERY: Duration = Duration::from_millis(500);
 /// them would add copies and connections to the load, so each such neighbour buys the rest time.
 const SLACK_PER_LATECOMER: Duration = Duration::from_millis(150);
 const MOST_SLACK: Duration = Duration::from_secs(3);
+const LATECOMERS_IN_OVERLOAD: usize = 5;
 const LATENESS_REMEMBERED_FOR: Duration = Duration::from_secs(8);
 
 /// What the overlay needs to know of the cluster.
@@ -138,6 +139,11 @@ impl Overlay {
             }
         }
         ours
+    }
+
+    /// Whether silence is, for now, likelier to mean overload than a broken link.
+    pub fn is_overloaded(&self, now: Duration) -> bool {
+        self.latecomers.values().filter(|&&until| now < until).count() >= LATECOMERS_IN_OVERLOAD
     }
 
     /// When to dispatch again at the latest.

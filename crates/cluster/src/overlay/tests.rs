@@ -1,6 +1,6 @@
-//! Overlays alone, on a network that takes a millisecond a hop.
+//! Overlays alone, on a network of fixed delay.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 
 use tidewater_progress::Epoch;
 
@@ -12,6 +12,8 @@ struct Network {
     grid: Grid,
     overlays: Vec<Overlay>,
     now: Duration,
+    delay: Duration,
+    in_flight: VecDeque<(Duration, NodeId, Effect)>,
     cut: BTreeSet<(u32, u32)>,
     unsent: Vec<Vec<Effect>>,
     /// Each packet's two ends, and each delivered message's.
@@ -36,10 +38,20 @@ impl Map for Grid {
 impl Network {
     fn new(nodes: u32) -> Network {
         let ids = || (0..nodes).map(NodeId);
-        let (now, cut, packets, delivered) = Default::default();
+        let (now, delay, in_flight, cut, packets, delivered) = Default::default();
         let overlays = ids().map(|id| Overlay::new(id, 7)).collect();
         let unsent = ids().map(|_| Vec::new()).collect();
-        Network { grid: Grid::new(ids(), 0), overlays, now, cut, unsent, packets, delivered }
+        Network {
+            grid: Grid::new(ids(), 0),
+            overlays,
+            now,
+            delay,
+            in_flight,
+            cut,
+            unsent,
+            packets,
+            delivered,
+        }
     }
 
     fn send(&mut self, from: u32, to: u32, urgency: Urgency) {
@@ -49,14 +61,22 @@ impl Network {
 
     fn run(&mut self, millis: u32) {
         for _ in 0..millis {
-            let mut sent = Vec::new();
             for (overlay, unsent) in self.overlays.iter_mut().zip(&mut self.unsent) {
                 let due = overlay.dispatch(std::mem::take(unsent), &self.grid, self.now);
-                sent.extend(due.into_iter().map(|effect| (overlay.us, effect)));
+                self.in_flight
+                    .extend(due.into_iter().map(|it| (self.now + self.delay, overlay.us, it)));
             }
             self.now += STEP;
-            sent.into_iter().for_each(|(from, effect)| self.carry(from, effect));
+            while let Some((_, from, effect)) = self.in_flight.pop_front_if(|it| it.0 <= self.now) {
+                self.carry(from, effect);
+            }
         }
+    }
+
+    fn keeps_to_the_grid(&self) -> bool {
+        self.packets
+            .iter()
+            .all(|&(from, to)| self.grid.corners(NodeId(from), NodeId(to)).count() == 0)
     }
 
     fn carry(&mut self, from: NodeId, effect: Effect) {
@@ -80,8 +100,7 @@ fn when_all_write_to_all_each_sends_a_few_packets_to_each_neighbour_and_none_to_
         pairs.iter().for_each(|&(from, to)| network.send(from, to, urgency));
         network.run(2000);
         assert_eq!(network.delivered, pairs);
-        let is_near = |&(from, to): &_| network.grid.corners(NodeId(from), NodeId(to)).count() == 0;
-        assert!(network.packets.iter().all(is_near));
+        assert!(network.keeps_to_the_grid());
         assert!(network.packets.len() <= 140 * 22 * 4, "{}", network.packets.len());
     }
 }
@@ -111,4 +130,19 @@ fn no_state_of_the_relays_links_keeps_two_nodes_apart_and_a_mended_relay_is_used
         }
         assert!(network.delivered.contains(&(0, 3)) && !network.packets.contains(&(0, 3)));
     }
+}
+
+#[test]
+fn when_every_link_is_slow_the_relays_are_soon_trusted_again() {
+    let mut network = Network::new(49);
+    network.delay = Duration::from_millis(300);
+    for _ in 0..6 {
+        (network.packets, network.delivered) = Default::default();
+        for (from, to) in (0..49).flat_map(|from| (1..49).map(move |it| (from, (from + it) % 49))) {
+            network.send(from, to, Urgency::Urgent);
+        }
+        network.run(1000);
+    }
+    assert_eq!(network.delivered.len(), 49 * 48);
+    assert!(network.keeps_to_the_grid());
 }
