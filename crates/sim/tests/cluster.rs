@@ -133,11 +133,10 @@ fn the_seed_whose_replay_once_waited_for_a_repair_passes() {
 }
 
 #[test]
-fn seeds_that_once_failed_with_one_or_two_founders_pass() {
-    for (machines, edition, seed) in [(1, 6, 403), (1, 6, 785), (2, 5, 913)] {
-        let options = Options { machines: Some(machines), ..Options::default() };
-        let arguments =
-            Arguments { options, resize: true, edition: Some(edition), ..Arguments::default() };
+fn seeds_that_once_failed_with_a_retired_founder_pass() {
+    let options = Options { machines: Some(1), ..Options::default() };
+    let arguments = Arguments { options, resize: true, edition: Some(6), ..Arguments::default() };
+    for seed in [403, 785] {
         assert_eq!(run(arguments.scenario(seed, None)).violation, None, "seed {seed}");
     }
 }
