@@ -36,8 +36,9 @@ how things work now, see [docs/](../docs), starting with [design.md](../docs/des
 | [finding-damage](finding-damage.md) | Echo each write to the log, watch the files' stamps, and doubt every fragment at the first sign of damage. |
 | [membership](membership.md) | Copy every blob for a new set of nodes before that set has any say. |
 | [generations](generations.md) | Cure every failure by restoring a checkpoint and replaying, after 2.5 s of silence. |
-| [checkpoints](checkpoints.md) | Save the whole state after every 3 s of work, in the quiet part of each second. |
-| [replicas](replicas.md) | Two replicas hide a lost machine, at twice the state. The default stays one. |
+| [checkpoints](checkpoints.md) | Save the whole state after every 1.5 s of work, in the quiet part of each second. |
+| [replicas](replicas.md) | Two replicas hide a lost machine, at twice the state. They are the default from 16 hosts up. |
+| [slow-recoveries](slow-recoveries.md) | Seal a checkpoint before announcing a bulk load, keep queues short, and let catching up come first. |
 | [stragglers](stragglers.md) | Relieve a slow machine by measures that a hot key cannot fake. |
 
 ## The real machine

@@ -128,6 +128,15 @@ Edition 6, seeds 1086, 2335, 2474, 2508, 2744 and 2950: 6 of 3,000, once a disk 
 disagreed, or a node took back announcements. [The log now records what each node has confirmed](old-disks.md#a-disk-that-goes-back-within-one-run).
 With just that check taken out of the fixed code, 1086, 1278, 2474, 2508 and 2950 fail. With it, 8,000 seeds passed, and 3,000 with `--resize`.
 
+## A replay waited for a repair that waited for the replay
+
+Edition 6 with `--straggler`, seed 219. We had just made repair give way to a backlog. One seat could not reach the only holder of a batch, and could read it only once a third node had
+rebuilt its own copy. Repair now [keeps one second in five](slow-recoveries.md).
+
+## A congested seat was fed two batches a second, however small
+
+Edition 5 with `--resize --machines 2`, seed 913: 11 epochs took 30 s to replay. The trickle to a congested engine is now 8 MB/s.
+
 ## Mistakes in the simulator itself
 
 - **A planted bug went unnoticed.** With a wiped node allowed to vote, 200 seeds passed. It takes three faults in a row:

@@ -1,6 +1,6 @@
 # One replica or two
 
-Two replicas hide a lost machine almost completely, for twice the state; the default is one, because we could not test two at full size.
+Two replicas hide a lost machine almost completely, for 1.5 times the CPU and 1.7 times the memory, so they are the default from 16 hosts up.
 
 ## The problem
 
@@ -19,34 +19,39 @@ that it hears of, and compares the digests of the rest.
   when none can run are all the survivors made into one. The three quarters is a guess at how much
   spare memory an operator leaves.
 - **One checkpoint for all.** The replica that is furthest ahead saves it, and any restores from it.
-  Sealing trims the ledger, so it waits up to a minute for a replica that is behind. One that is
+  Sealing trims the ledger, so it waits up to a minute for a replica that is behind, unless the replay is a long one. One that is
   overtaken anyway starts again from the new checkpoint.
 - **The laggard gives way.** It restores between the other's epochs, and its backlog shuts no door.
 
 ## What we measured
 
-The figures are in [docs/benchmarks.md](../docs/benchmarks.md#stragglers). They come from 16 processes on one
-busy machine, at a two-hundredth of the target, because no real machines could be had when we came to it.
+First, 16 processes on one busy machine, at a two-hundredth of the target. A paused follower cost 5,135 ms with one replica and 176 with two. But memory and CPU were mostly each
+process's overhead, which hid the cost, so we kept one replica as the default. Then 16 real machines at their share of the target ([all the figures](../docs/benchmarks.md#stragglers)):
 
 | | One replica | Two |
 |---|--:|--:|
-| Worst epoch when a follower is paused, or killed | 5,135 ms, 4,792 ms | 176 ms, 364 ms |
-| The same for the leader | 3,305 ms, 3,751 ms | 920 ms, 742 ms |
-| Worst epoch when a node is taken back | 519 ms | 74 ms |
-| Memory, all processes | 2.3 GiB | 2.9 GiB |
+| Latency without faults, p50 / worst | 84 / 143 ms | 64 / 109 ms |
+| CPU of all nodes | 5.4 cores | 7.9 cores |
+| Memory of all nodes | 12.8 GiB | 22.0 GiB |
+| Worst epoch when a follower is paused, or killed | 10.5 s, 4.2 s | 192 ms, 107 ms |
+| The same for the leader | 7.9 s, 8.6 s | 1.4 s, 1.0 s |
+| Worst epoch when a node is taken back | 2.6 to 4.6 s | 379 ms |
 
-At this size most of the memory and CPU is each process's overhead, which hides the cost. At full size the state
-and the computing double, and each replica must hold the whole state on three quarters of its share of
-the machines.
+We had expected two replicas to be slower, with twice the work on each node. They were not. These machines are mostly idle, an epoch among 8 nodes has fewer to wait for than among 16,
+and the client gets the quicker of two.
 
 ## The choice
 
-Two is clearly better under faults, and about as fast without them here. We still ship one as the default.
-It is the only choice that keeps the promise that a bare majority's memory is enough with nothing
-more to check, and we have not seen two replicas at full size, where each node computes and saves twice
-as much. Anyone who has the memory, and needs 300 ms through a failure, should pass `--replicas 2`.
+Two, from 16 hosts up. The price is capacity: the state must fit on three eighths of the nodes, not a bare majority, and a cluster that is short of CPU with one replica will be shorter with two.
+There, pass `--replicas 1`. Small clusters keep one, since half of five nodes is no cluster.
 
-## What surprised us
+## What the faults showed
 
-A machine that was stopped for 90 ms of every 100 slowed the epochs of *both* replicas, to about 100 ms.
-It should have held up only its own. The ledger is shared, so we suspect its path, but we did not trace it.
+- **A slow disk costs nothing,** on a follower or the leader.
+- **A slow network cost little until a checkpoint began.** The node sat at about 200 ms an epoch, under the limit. Then the checkpoint filled its link, epochs took 4 s, and waiting for three
+  slow ones took 6 s. Now one stalled epoch is enough, if the node's round trips are 50 ms beyond three times the median.
+- **A leader with a slow network delays both replicas,** because they share the ledger. It resigns, but the others then waited a second for its silence, which made 2.3 s. Now it tells them.
+- **So does a producer's node.** The client had moved its batches off the slow node, but not its closes, because the node still answered probes. That was the epoch of 350 ms. A close now goes to a
+  second node after 100 ms in any case.
+- **With one replica, the replay was the largest part:** 5.7 s of the 10.5. [Checkpoints now come sooner](slow-recoveries.md#making-it-cheaper).
+- **We did not explain the 379 ms,** in which one producer's acknowledgement took 315 ms, nine seconds after a killed node had restarted.

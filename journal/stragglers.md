@@ -25,6 +25,8 @@ its workers). It is relieved only after three epochs in a row over 300 ms, and n
 in eight at a time. The factor of three is a guess, between the tenfold faults that we must catch and
 the ordinary spread between machines.
 
+On real machines three slow epochs took too long, so [a choked link is now acted on sooner](replicas.md#what-the-faults-showed).
+
 A node without workers shows no load, so only a trial can tell whether its processor has recovered.
 Being slow therefore counts as five failures: 40 s before the first trial, and five minutes before the next.
 

@@ -13,7 +13,7 @@ An epoch makes dozens of hops. A 16 MiB fragment ahead of a vote or a progress r
 checkpoints. The most urgent frame goes next, and `TCP_NOTSENT_LOWAT` keeps the kernel from queueing more than 128 KiB that could
 not be overtaken. A connection for each lane would avoid sharing a lost packet's delay, but would quadruple the handshakes and pings,
 and a vote could no longer share a packet with anything. We did not build it. Lanes do nothing about queues in the network itself;
-the pacing of checkpoints has to.
+[a throttle on each lane](slow-recoveries.md#seed-54-congestion-fed-on-itself) came later.
 
 **The sender writes.** The usual async design hands each message to a writer task, which is one more thread to wake on every hop.
 Here the sender tries one non-blocking write itself, through TLS too, and the task takes over only when the socket is full.
