@@ -7,7 +7,7 @@ use std::time::Duration;
 
 /// The longest that background work is put off. An overloaded job needs checkpoints too.
 pub(crate) const MAX_COURTESY: Duration = Duration::from_millis(500);
-/// For how long a recovery comes before checkpoints and repair: as long as it is allowed to take.
+/// For how long a recovery comes before checkpoints: as long as it is allowed to take.
 pub(crate) const CATCH_UP_FIRST_FOR: Duration = Duration::from_secs(30);
 /// How long before a close is due, and after if it does not come, the network is kept clear.
 const MARGIN: Duration = Duration::from_millis(150);

@@ -8,7 +8,6 @@ use tidewater_progress::Seat;
 use super::Node;
 use crate::Effect;
 use crate::leader::Leader;
-use crate::lull::CATCH_UP_FIRST_FOR;
 use crate::report::{Position, Report};
 use crate::seat::Tenure;
 use crate::task::Work;
@@ -153,8 +152,7 @@ impl Node {
         self.kept_up_at = if is_behind { self.kept_up_at } else { cx.now };
         // Repair keeps one second in five. A seat that is cut off from some holders may need it.
         let behind_for = cx.now - self.kept_up_at;
-        cx.ledger
-            .give_way(is_behind && behind_for < CATCH_UP_FIRST_FOR && behind_for.as_secs() % 5 < 4);
+        cx.ledger.give_way(is_behind && behind_for.as_secs() % 5 < 4);
     }
 
     fn tick(&mut self) {
