@@ -45,7 +45,7 @@ Each fix uncovered the next. These runs shared the machine with other work, at l
 4. **Repair crowded out the restore.** Seven wiped nodes each fetch the whole checkpoint to rebuild their share, and that recovery took 95 s. Repair now gives way to a backlog, for up to 30 s, and of two replicas
    that start together one goes first. The simulator at once found a seat that could not replay *until* a repair was done (`--straggler`, seed 219), so repair keeps one second in five.
 
-SEED54
+The runs that followed are in [docs/promises.md](../docs/promises.md#known-to-be-broken).
 
 ## 31 of 64: the survivors saved themselves to death
 
