@@ -10,7 +10,7 @@ Our first run of the full load on real machines (64 of 4 cores, 512 workers) gav
 | | Close reaches the workers | Loosen | Solve, and any flood | Name | Latency, p50 / worst |
 |---|--:|--:|--:|--:|--:|
 | `payments`, 46 epochs | 45 | 48 | 44 | 4 | 141 / 257 |
-| `identity`, 84 epochs | 41 | 100 | 102 | 17 | 261 / 1,146 |
+| `identity`, 84 epochs | 41 | 100 | 102 | 17 | 266 / 1,153 |
 
 Loosening already ran as batches arrived. Solving could not: it must see every link of the accounts that it places, which takes a frontier, and an open input holds
 every frontier back. So a whole second's solving came after the close, as one burst of CPU and packets. A burst ends with the slowest machine, and three of the 64 were
@@ -32,3 +32,15 @@ record it, because an epoch's output may not depend on the order of its records 
 A node foresees the next close from the median of its last few, and calls three times its usual wait before that, or at most two fifths of a beat. Our first guess was twice.
 That oscillated: a short wait led to a late call, the early pass ran over the close, and the epoch then paid for both passes. With no steady beat there is no call, and
 every batch is early. Checkpoints make way from the call onwards.
+
+## What it gained
+
+`identity` at scale 0.25 on 16 machines of 4 cores, which is the load that each of 64 has at scale 1. The epochs of one run took the settings in rotation, 12 each.
+
+| Last call, before the close | None | 120 ms | 200 ms | 350 ms | As chosen above, about 190 ms |
+|---|--:|--:|--:|--:|--:|
+| Latency, p50 / worst, ms | 96 / 137 | 86 / 114 | 76 / 109 | 90 / 114 | 90 / 125 |
+| After the close reaches the workers, p50 | 76 | 60 | 57 | 68 | 64 |
+
+That is a tenth to a fifth, where we had hoped for a third. The two settings that are nearly the same differ by 14 ms, which shows the noise. What is left is mostly hops, which
+a smaller pass does not shorten.

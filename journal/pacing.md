@@ -100,6 +100,26 @@ taking as much CPU as the job. Early work was being sent as urgently as late wor
 - **It sends no progress at all.** Its own open inputs pin every frontier, so no report of its could move one.
 - **Its rests are four times as long** (`Pacing::leisure`).
 
+## With the real job on 64 machines
+
+`identity` at scale 1, 512 workers, at `47c9881`. A patch gave each epoch of one run a different setting, in rotation, so that all met the same machines
+and the same noise. Each row is 12 epochs, timed at one producer.
+
+| Setting | Latency, p50 / worst, ms | Last batch acknowledged, p50 |
+|---|--:|--:|
+| As above | 258 / 523 | 24 |
+| Never relay | 258 / 539 | 34 |
+| No leisure | 264 / 333 | 37 |
+| Leisure of 12 | 276 / 377 | 21 |
+| Rests of 20 µs a packet | 342 / 725 | 30 |
+| **Rests of 150 µs a packet, up to 4 ms** | **232 / 360** | 23 |
+| Reports twice as often | 276 / 1,146 | 24 |
+
+Twelve epochs are few, and the worst of each row says more about which epochs it drew than about the setting. Only the rest shows a trend, and on 16 machines at
+scale 0.25 it pointed the same way (78 against 90 ms). We took 150 µs for 16 to 64 machines. Leisure does what it was meant to, for the ledger, and gives the time back in the loop.
+
+We had expected some setting to be worth a third. None was: the time was in the job's bursts, which led to [the last call](last-call.md).
+
 ## Three grids, not one
 
 We meant to have one overlay for everything that is relayed. There are three: records (`dataflow`), the ledger's fan-outs, and reports to the leader. They have different members and

@@ -35,6 +35,9 @@ impl Pacing {
     /// What suits a generation of this size.
     pub fn for_seats(seats: u32) -> Self {
         let children = Tree::new(seats).children(Seat(0)).len() as u32;
+        // Longer rests measured faster on 16 and 64 machines. We have no figures for more.
+        let (rest_micros, longest_millis) =
+            if (16..=64).contains(&seats) { (150, 4) } else { (60, 2) };
         Self {
             most_direct: match seats {
                 ..=20 => seats,
@@ -42,8 +45,8 @@ impl Pacing {
                 _ => 0,
             },
             fan_in: Tree::max_fan_in(seats),
-            rest_per_packet: Duration::from_micros(60),
-            longest_rest: Duration::from_millis(2),
+            rest_per_packet: Duration::from_micros(rest_micros),
+            longest_rest: Duration::from_millis(longest_millis),
             leisure: 4,
             report_gap: Duration::from_micros(40) * children,
             advance_gap: Duration::from_micros(if children + 1 < seats { 40 } else { 0 })
