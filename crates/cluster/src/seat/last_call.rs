@@ -64,7 +64,8 @@ impl LastCall {
     /// Medians throughout, so that one late close or slow epoch moves nothing.
     fn plan(&self) -> Option<Duration> {
         let gaps = self.closes.iter().zip(self.closes.iter().skip(1)).map(|(a, b)| *b - *a);
-        let beat = median(gaps).filter(|_| self.closes.len() >= 3)?;
+        let beat = median(gaps.clone()).filter(|_| self.closes.len() >= 3)?;
+        median(gaps.map(|gap| gap.abs_diff(beat))).filter(|jitter| *jitter <= beat / 4)?;
         let foreseen = self.closes.iter().rev().take(3).zip(1..).map(|(at, ago)| *at + beat * ago);
         let wait = median(self.waits.iter().copied())?;
         // With no time for two passes, one is cheaper.
@@ -121,6 +122,7 @@ mod tests {
     #[test]
     fn there_is_no_call_without_a_beat_or_without_time_for_two_passes() {
         assert_eq!(due_after(&[1000, 2000], 100), None);
+        assert_eq!(due_after(&[1000, 1400, 2400, 5000], 100), None);
         assert_eq!(due_after(&[1000, 2000, 3000, 4000], 600), None);
     }
 }
