@@ -51,5 +51,5 @@ second on loopback, a fifth of a core at 80 µs each. Attempts now back off, to 
 alone would slow recovery, so two things cut the wait short. A node that starts *knocks* on the peers that should dial it. And reaching
 any one peer again makes a node retry all the others, because that is how a healed partition shows.
 
-Above 128 nodes (at first 256), a connection is made only when there is a message for it, and closed after a minute or two unused. That is tested
-on two transports, not on a cluster of that size.
+Above 128 nodes (at first 256), a connection is made only when there is a message for it, and closed after a minute or two unused. A node that was added later stays
+connected to all, since they may not know its address. [overlay.md](overlay.md) says why few connections are needed.

@@ -1,0 +1,58 @@
+# One grid for all control traffic
+
+Above 128 nodes, every control message goes along a row and down a column, in bundles, and round any relay that gives no receipt.
+
+## The problem
+
+Raft's appends, small fragments and reports each had relays of their own, and the leader's packets grew only as √N. Our first measurement left out checkpoints,
+and so flattered us. With one checkpoint in 20 epochs, in the simulator:
+
+| Machines | 125 | 250 | 500 | 1,000 |
+|---|--:|--:|--:|--:|
+| Machines talked to, by the *median* machine | 124 | 249 | 499 | 999 |
+| Its control messages a second | 243 | 336 | 541 | 935 |
+
+Every writer of a chunk, every reader of a blob, every look-up of the whole feed, every candidate and every starting node wrote to all the others. On real
+processes, an idle cluster of 250 used 2.9 cores, of which 2.2 were the transport's threads, keeping 31,000 connections alive.
+
+## The options
+
+1. **Give each of them a relay of its own,** as we had done three times. Each needs its own way round a dead relay, and the next feature would bring the problem back. Not built.
+2. **Route by the leader's view of who is alive.** It costs no receipts, but there is no such view during an election or a start, which is when it matters. Not built.
+3. **One layer under all of them, with a receipt for each hop.** The ledger and the rest address whom they like, and do not know that it is there.
+
+We took the third ([`overlay/`](../crates/cluster/src/overlay/mod.rs)). A sender whose relay is silent for 0.3 s goes straight to the receiver. A relay whose way on is silent returns the
+letter, and the sender does the same. So whoever could talk before still can, and the argument for "any majority" is unchanged.
+
+The ledger's own relays stay, since they send an entry once for a whole column. They and the reports now take their rows and columns from the same `Grid`. The engine's grid has the same shape but is laid over seats,
+so it shares those connections while every node has a seat, and adds its own after a failure.
+
+Nothing is relayed this way up to 128 nodes. A hop costs 1.2 ms and relaying doubles a checkpoint's bytes, while 127 connections cost little. [docs/scaling.md](../docs/scaling.md) has the result.
+
+## What failed
+
+**Going round relays that had not been started.** A forming cluster is full of silent relays, so the busiest of 250 still talked to 245 as it formed. Now a node that has yet to
+join does not insist, but for one message in half a second. That made it 76.
+
+**Pinging only neighbours when a link is found broken.** This was the last cost that grows as N, so we tried without it. In each run here, just under half of the machines stay half alive:
+
+| Whom a node pings at the first sign | 36 machines, 300 seeds: recovery p99 | 52 machines, 400 seeds: p99 | Missed 30 s |
+|---|--:|--:|--:|
+| Everyone, once | 12.6 s | 13.9 s | 0 |
+| Its row and column | 18.3 s | 22.4 s | 1 |
+
+Each generation has another grid, and finds broken links that the last did not use. We kept the promise and the cost. Pinging only neighbours when *reads* stall did no harm (12.1 and 14.0 s), and that is the case which an ordinary failure sets off.
+
+## What 250 processes on one machine found
+
+We expected some busy loop. There was none: what swamps the machine is a checkpoint, which is 250,000 fragments however small the state. The simulator cannot show what followed, since its packets cost nothing.
+In each case a remedy for loss was applied to lateness, and added load. The machine was busy with other work throughout, so these are single runs and not comparisons of speed.
+
+| What we saw | Why | Now |
+|---|---|---|
+| One node of 140 sent 3.2 GB, in urgent messages of 400 KB | A late request is repeated five times a second, and the leader logged every copy. Raft also resends up to 1 MB whenever a late follower answers a heartbeat. | The leader logs a request once, and spaces resends by their size. We did not see it again. |
+| One node held 21 MB of fragments for a checkpoint of 34 MB | Late holders were written off after a second, and chunks coded again for the few that were left. | A chunk waits 5 s for them. The node then held 1 MB. |
+| No majority for a minute, with every node connected to every other | We believe that every relay seemed silent at once, so letters went twice and everyone pinged everyone. | Each neighbour that proves to have been only late buys the rest 150 ms, and the ping of all waits. |
+| 165 MB a process, and a sixth of the CPU spent zeroing pages | The allocator's huge pages | The script turns them off: 43 MB. |
+
+The first two could happen at any size. Two loops over all nodes also showed in the simulator's profile at 1,000: one for each descriptor applied, and one for each message that a starting node gets. Both are now cheap.
