@@ -59,4 +59,16 @@ Bytes barely improved, so most of them must be reports, and after a later change
 might hide that, but would only buy the figure with latency: the busiest machine handles under 1 MB an epoch.
 A third level would cut the root's children from 32 to 10, but on 64 real machines a second level took ten waits from 43 ms to 73 ([pacing.md](pacing.md)).
 
+## Later: varints, and the third level after all
+
+Times and counts were fixed-width, 26 bytes for a change that needs 5. As varints, the busiest machine's bytes fell from 380,890 to 167,996 an epoch at 125 machines. That alone
+should not change their growth much, so we also capped a deep tree at 24 children, which adds a level above 601 machines and changes nothing below. We did not measure the two apart.
+
+| At 1,000 machines | Messages | Bytes | Growth in bytes from 125 | All 20 epochs, simulated |
+|---|--:|--:|--:|--:|
+| Two levels of 32, fixed widths | 1,347 | 778,987 | 2.05 | 566 ms |
+| Three levels of 10, varints | 1,175 | 286,567 | **1.71** | 573 ms |
+
+The extra hops cost next to nothing here, since ten children need a third of the pacing. But the cluster as a whole sends 2.5 times the progress messages, and no real machines have run it.
+
 [docs/scaling.md](../docs/scaling.md) carries the table on to 1,000 machines, and [docs/progress.md](../docs/progress.md) says why the tree is safe.
