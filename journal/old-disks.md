@@ -81,6 +81,12 @@ A review of that work found that such a machine could still lose acknowledged da
 - **It acknowledged a batch that nobody had.** Holders still had an uncommitted blob of that id, and confirmed it again. A digest in the checksum had made that
   unreadable instead of wrong. Now a hash of the contents is part of the id.
 
+A second review noticed that all those tests restore a follower. **A restored leader is still not safe.** It fills a place in the log a second time in the
+same term, and Raft matches entries by term and index alone. On three nodes it answered "done" to a close that neither of the others had, lacked five
+acknowledged batches, and never stopped. Cut off for 5 s first, it did stop, but kept its false entry through a restart, and then had four batches in the wrong
+epoch and one missing. So the message now asks for an empty folder, and the documents forbid such a restore. A real cure is to match entries by a
+running hash of their contents, which we have not built.
+
 ## What it costs, and what it cannot do
 
 A restart on a bare majority takes 2 s longer, and up to 8 s if the best log's owner answers and then dies.

@@ -165,3 +165,25 @@ fn a_machine_restored_with_its_memory_never_has_old_fragments_confirmed_for_a_ne
     world.kill(victim);
     assert_eq!(world.read_everything(leader), [(201, 0)].into());
 }
+
+/// Its log has an entry that Raft takes for the cluster's, so a plain restart would keep it.
+#[test]
+fn a_restored_leader_that_stops_asks_for_an_empty_folder_and_is_cured_by_one() {
+    let (mut world, mut snapshot) = (World::new(3), World::new(3));
+    let [victim, keeper, _] = roles(&world);
+    (1..=5).for_each(|it| assert_eq!(world.submit(keeper, batch(it, None)), acknowledged(0)));
+    world.run_for(millis(300));
+
+    world.restore_machine(victim, snapshot.machines.swap_remove(victim));
+    world.isolate(&[victim]);
+    world.ask(victim, |ledger, now| ledger.close(Epoch(0), None, now));
+    world.run_for(seconds(5));
+    world.cuts.clear();
+    world.run_for(seconds(8));
+    assert!(world.machines[victim].stopped.take().unwrap().contains("with an empty folder"));
+
+    world.replace_disk(victim, MemoryDisk::default());
+    world.start(victim);
+    world.settle();
+    assert_eq!(world.read_everything(victim), (1..=5).map(|it| (it, 0)).collect());
+}
