@@ -59,8 +59,9 @@ how things work now, see [docs/](../docs), starting with [design.md](../docs/des
 | [first-version](first-version.md) | Start with the smallest id as the label. Renaming the giant ring took seconds. |
 | [fast-rings](fast-rings.md) | Keep small rings whole in one place, and large ones as ranked trees under a handle. |
 | [ranks](ranks.md) | Note neighbours' ranks on links, give hubs slack, and lower a rank only for an orphan. |
-| [rings-waiting](rings-waiting.md) | Run free, work before the close, and wait three times. |
-| [rings-state](rings-state.md) | Pack the state, page the hubs, and fetch for many messages at once. `payments` still takes too much memory. |
+| [rings-waiting](rings-waiting.md) | Run free, work before the close, and wait twice. |
+| [rings-tail](rings-tail.md) | Dissolve a ring in three hops, send a loss straight to one piece, and hurry deep losses after the close. |
+| [rings-state](rings-state.md) | Pack the state, page the hubs, and fetch for many messages at once. `payments` fits in 64 GiB, except while one machine saves it. |
 | [hot-account](hot-account.md) | Keep a hot anchor's links on its neighbours' workers. |
 
 ## Measuring and testing

@@ -1,6 +1,6 @@
 # When the rings job waits
 
-It runs free within a stage, does the first stage as batches arrive, and in an ordinary epoch waits three times.
+It runs free within a stage, does the first stage as batches arrive, and after an ordinary epoch's close waits twice.
 
 On 64 machines [an empty wait takes 4 ms, a wait after an all-to-all hop 15 to 22, and a free hop about 3](pacing.md). We designed
 the job believing that any wait cost 6 to 8 ms, and changed it when those were measured.
@@ -46,6 +46,24 @@ names back for the feed. Each was an all-to-all hop and a wait.
   four messages for each account placed, and all came after the close.
 
 The stages after loosening went from 8 hops to 5 or 6.
+
+## Three waits to two
+
+Homes used to wait for the last tally before naming their rings. On 16 machines that stage took 15 ms of `payments` and 22 of `identity`.
+But sums can be added in any order, and the digest can follow each step, so a home now applies tallies as they come. What does need
+the final figures moved: the feed's renames are worked out when read, and rings are reweighed as the next epoch begins.
+
+The catch was that a flood needs every share of a ring to agree on its weight, and an offer made just before a reweighing carries the old one.
+Tallies already say what weight a share has, so the home corrects it, before the flood can begin.
+After loosening, an epoch went from 5 or 6 hops to 3.
+
+## Two passes
+
+With [a last call](last-call.md) the job runs twice in an epoch. Two things needed care.
+
+- **A worker began the late pass of one epoch while the epoch before was still at work.** It had waited for the stage before, as always. But times are only
+  partially ordered, and `(5, 9)` is not before `(6, 7)`. With one pass, stage 0 had always stood in between. Seven rehearsal tests failed at once.
+- **A close must not cost a second pass** when there was no last call. It books one, so that an idle worker still begins the epoch, and a worker that has begun already drops it.
 
 ## One capability for a stage
 

@@ -6,7 +6,7 @@ On 31 workloads written without a look at our generator we found no wrong digest
 
 The job and its generator grew up together, so good figures on one might only show that they suit each other. We wrote
 [`examples/unseen`](../crates/rings/examples/unseen/shapes.rs) from the table of the two target graphs and from a skewed
-graph that we had simulated before the design. It has 16 plausible workloads, 15 awkward ones, and an oracle of its own. `tests/unseen.rs` runs all of them
+graph that we had simulated before the design. It began with 16 plausible workloads, 15 awkward ones, and an oracle of its own. `tests/unseen.rs` runs all of them
 small, in two seconds. We did read the job first, to know where to aim.
 
 ```text
@@ -99,6 +99,33 @@ same runs differed by up to 48%. So we took it out.
 Then we counted messages, which we should have done first. With the waves, `late-graph` sent 4.1M labels for 2M links, which is
 the least possible. But it sent 28.6M facts and 14.5M unions, forwarded from piece to piece before the first of them spilled.
 
+## After the work on the tail
+
+We added `merchant-closes`, in which a merchant with a quarter of the hot account's links loses them all at once, and `visitor`, in which a tree of 100,000 joins and
+leaves the giant. Scale 0.002, 16 epochs, 2 threads, seed 4, side by side on a busy machine. Cells are CPU ms an epoch, median / worst.
+
+| Workload | Before (`47c9881`) | After (`9c71857`) |
+|---|--:|--:|
+| `merchant-closes` | 15 / 34 | 16 / 43 |
+| `visitor` | 555 / 774 | 361 / 433 |
+| `twins` | 4,034 / 5,116 | 3,632 / 4,299 |
+| `hub-loss` | 27 / 6,711 | 26 / 7,571 |
+| `late-graph` | 15 / 15,476 | 15 / 14,144 |
+| `random-1.5` | 50 / 211 | 76 / 337 |
+| `random-0.6` | 312 / 919 | 182 / 357 |
+| `grid` | 2,993 / 3,840 | 2,194 / 2,723 |
+| `path` | 1,451 / 4,332 | 1,232 / 3,444 |
+| `cliques` | 254 / 468 | 178 / 1,225 |
+| `identity-hubless` | 35 / 43 | 36 / 80 |
+| `identity-stringy` | 39 / 103 | 50 / 88 |
+| `identity-tree` | 43 / 57 | 48 / 110 |
+
+A large merchant closing was never slow, unless it is the anchor. Every change here arrives with the close, so [deep losses are hurried](rings-tail.md#deep-losses), which
+spends CPU to save hops: the worst epochs of several workloads cost about twice what they did. `cliques` was worse in each of three runs, and we have not found out why.
+
+We thought through a cure for a lost anchor, and did not build it. Accounts at the edge of a wide loss would have to hold on as roots of their own, walks up the tree would
+have to prove which offers still lead to the anchor, and ranks would fall without limit, beyond what a link can note.
+
 ## What is still slow
 
 - **A giant ring's anchor loses all its links:** the ring is relabelled, at about twice the cost of loading it, though it has not split.
@@ -110,5 +137,5 @@ the least possible. But it sent 28.6M facts and 14.5M unions, forwarded from pie
 - **A whole graph in one epoch after epoch 0** costs two to five times the same graph in epoch 0, for the forwarding above.
 - **A chain is still flooded a hop a link** beyond two million accounts, or beyond about 260,000 if it arrives in one epoch after
   epoch 0. That follows from the limits; we did not time it.
-- **An idle node keeps its memory.** Two nodes held 1,576 MiB with 3.2M links, 2,484 while all were removed, and 1,751 afterwards. The
+- **An idle node kept its memory.** A node now [gives it back](rings-state.md#giving-memory-back) every ten minutes; we have not repeated this run. Two nodes held 1,576 MiB with 3.2M links, 2,484 while all were removed, and 1,751 afterwards. The
   tables do shrink, so we suspect the allocator, whose idle threads return nothing. Under steady load memory falls from its peak, as in the table.
