@@ -81,11 +81,21 @@ A review of that work found that such a machine could still lose acknowledged da
 - **It acknowledged a batch that nobody had.** Holders still had an uncommitted blob of that id, and confirmed it again. A digest in the checksum had made that
   unreadable instead of wrong. Now a hash of the contents is part of the id.
 
-A second review noticed that all those tests restore a follower. **A restored leader is still not safe.** It fills a place in the log a second time in the
+A second review noticed that all those tests restore a follower. **A restored leader was still not safe.** It fills a place in the log a second time in the
 same term, and Raft matches entries by term and index alone. On three nodes it answered "done" to a close that neither of the others had, lacked five
 acknowledged batches, and never stopped. Cut off for 5 s first, it did stop, but kept its false entry through a restart, and then had four batches in the wrong
-epoch and one missing. So the message now asks for an empty folder, and the documents forbid such a restore. A real cure is to match entries by a
-running hash of their contents, which we have not built.
+epoch and one missing. 
+
+| Cure | Why, or why not |
+|---|---|
+| Match entries by a running hash of their contents | It finds the fork only after it is made, and changes every entry and append. |
+| Watch the wall clock, or the hypervisor's generation id | A pause looks the same to the first, and few machines have the second. |
+| Count messages, and compare counts on reconnecting | The restored process writes into its dead connections until its count has caught up. |
+| **Stamp writes with the time, and have each peer recall the last stamp on reconnecting** | A restored machine's TCP state is stale, so it must reconnect before anyone can hear it. It is exposed before its first message. |
+
+We built the last ([`recall.rs`](../crates/server/src/transport/recall.rs)). It costs 29 bytes on a write with a control message, and one more exchange for each connection.
+The exposed process gives up its log, so that a supervisor's restart cannot bring the false entries back. It is tested over real sockets, by giving a new transport
+an old copy of another's memory. We have not restored a real virtual machine, and the simulator, which has no connections, does not cover it.
 
 ## What it costs, and what it cannot do
 

@@ -73,6 +73,7 @@ impl Control {
                 match event {
                     Event::Message(from, message) => self.node.receive(from, message, now),
                     Event::Refused(node) => self.node.refused(node),
+                    Event::GoneBack(witness) => return self.give_up_disk(witness),
                     Event::Disk(id, result) => self.node.disk_done(id, result, now),
                     Event::DiskAltered => self.node.suspect_disk(),
                     Event::Patrol(reply) => self.patrol(Some(reply)),
@@ -100,6 +101,19 @@ impl Control {
             }
             reply.map(|reply| reply.send(()));
         });
+    }
+
+    /// What this process has written since it went back may contradict the ledger.
+    fn give_up_disk(&self, witness: NodeId) -> Result<()> {
+        let why = format!(
+            "node {} recalls things that this process has forgotten, so its machine has gone back \
+             in time",
+            witness.0
+        );
+        match self.disk.disown() {
+            Ok(()) => bail!("{why}; start it again, and it will rejoin as a lost disk"),
+            Err(error) => bail!("{why}; start it again with an empty folder ({error})"),
+        }
     }
 
     fn step(&mut self) -> Result<()> {

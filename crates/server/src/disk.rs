@@ -138,6 +138,11 @@ impl Disk {
         self.patrol.add(move || report(store.fragments.patrol()));
     }
 
+    /// Makes the next start one on a lost disk.
+    pub(crate) fn disown(&self) -> std::io::Result<()> {
+        self.store.folder.disown()
+    }
+
     /// How many more bytes of fragments would fit.
     pub(crate) fn room_bytes(&self) -> u64 {
         self.store.room_bytes()

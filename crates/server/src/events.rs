@@ -20,6 +20,8 @@ pub(crate) enum Event {
     Message(NodeId, Message),
     /// Nothing is listening at that node's address.
     Refused(NodeId),
+    /// That node recalls something that this process did and has forgotten.
+    GoneBack(NodeId),
     Disk(DiskId, DiskResult),
     /// Something else has changed the fragments' files.
     DiskAltered,

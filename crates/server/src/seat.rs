@@ -127,6 +127,10 @@ impl Inbox for Current {
     fn refused(&self, peer: NodeId) {
         self.signals.events.send(Event::Refused(peer));
     }
+
+    fn gone_back(&self, peer: NodeId) {
+        self.signals.events.send(Event::GoneBack(peer));
+    }
 }
 
 impl Signals {

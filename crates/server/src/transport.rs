@@ -11,6 +11,7 @@ mod fuzz;
 mod handshake;
 mod keeper;
 mod link;
+mod recall;
 #[cfg(test)]
 mod tests;
 mod throttle;
@@ -18,6 +19,7 @@ mod throttle;
 use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -49,6 +51,10 @@ pub(crate) trait Inbox: Send + Sync + 'static {
 
     /// The peer's machine has said that nothing is listening on its port.
     fn refused(&self, _peer: NodeId) {}
+
+    /// The peer has shown that this process has [gone back in time](recall). No connection will
+    /// be opened again.
+    fn gone_back(&self, peer: NodeId);
 }
 
 /// One node's connections to all the others.
@@ -63,6 +69,7 @@ pub(crate) struct Transport {
     pace: Pace,
     /// Raised when a peer is reached after failures.
     peer_returned: Notify,
+    has_gone_back: AtomicBool,
 }
 
 impl Transport {
@@ -70,8 +77,17 @@ impl Transport {
     pub(crate) fn new(identity: Identity, addresses: Vec<Address>, traffic: Traffic) -> Transport {
         let links = (0..MAX_NODES).map(|_| Link::default()).collect();
         let (pace, peer_returned) = (Pace::for_nodes(addresses.len()), Notify::new());
-        let founders = addresses.len() as u32;
-        Transport { identity, addresses, founders, links, traffic, pace, peer_returned }
+        let (founders, has_gone_back) = (addresses.len() as u32, AtomicBool::new(false));
+        Transport {
+            identity,
+            addresses,
+            founders,
+            links,
+            traffic,
+            pace,
+            peer_returned,
+            has_gone_back,
+        }
     }
 
     /// Says that the nodes from this id on were added later.

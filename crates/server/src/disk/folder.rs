@@ -79,6 +79,12 @@ impl Folder {
         Ok(())
     }
 
+    /// Makes the next start one on a lost disk.
+    pub(super) fn disown(&self) -> io::Result<()> {
+        fs::remove_file(self.path.join("owner"))?;
+        sync_dir(&self.path)
+    }
+
     /// Whether the folder still says whose it is. If not, its next start would be as a lost disk.
     pub(super) fn is_claimed(&self) -> bool {
         match fs::read(self.path.join("owner")) {

@@ -155,6 +155,16 @@ fn a_damaged_folder_opens_as_an_old_or_lost_disk_and_never_as_a_wrong_one() {
 }
 
 #[test]
+fn a_disowned_folder_opens_as_a_lost_disk() {
+    let dir = TempDir::new().unwrap();
+    let opened = open(&dir);
+    opened.apply(entry(1));
+    opened.disk.disown().unwrap();
+    drop(opened);
+    assert!(open(&dir).stored.log.is_empty());
+}
+
+#[test]
 fn a_folder_that_is_in_use_or_is_anothers_is_refused() {
     let dir = TempDir::new().unwrap();
     let refusal = |owner| format!("{:#}", open_as(dir.path(), &owner).err().unwrap());

@@ -17,6 +17,7 @@ use tidewater_cluster::Message;
 
 use super::frame::Deframer;
 use super::handshake::HELLO_BYTES;
+use super::recall::RECALL_BYTES;
 use crate::lane::Lane;
 use crate::{Config, Fields, Invalid, Job, Options, Row, Server};
 
@@ -55,7 +56,8 @@ impl Relay {
     }
 
     fn copy(&self, mut from: TcpStream, mut to: TcpStream) {
-        let (mut deframer, mut seen, mut used) = (Deframer::default(), Vec::new(), HELLO_BYTES);
+        let (mut deframer, mut seen, mut used) =
+            (Deframer::default(), Vec::new(), HELLO_BYTES + RECALL_BYTES);
         let (mut buffer, mut random) = ([0; 4096], fastrand::Rng::new());
         to.set_nodelay(true).ok();
         while let Ok(len @ 1..) = from.read(&mut buffer) {

@@ -6,18 +6,19 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::OptionFuture;
 use tidewater_ledger::NodeId;
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use tracing::{debug, info, warn};
 
 use super::connect::PATIENCE;
 use super::link::{Connection, Link};
-use super::{COMPLAIN_EVERY, Inbox, Transport, is_refusal};
+use super::{COMPLAIN_EVERY, Inbox, Transport, is_refusal, recall};
 use crate::security::random_bytes;
 
 const SHORTEST_PAUSE: Duration = Duration::from_millis(50);
@@ -96,7 +97,7 @@ impl Keeper {
         let news = self.transport.peer_returned.notified();
         sleep(pause.min(pace.ping_every)).await;
         if let Some(rest) = pause.checked_sub(pace.ping_every) {
-            tokio::time::timeout(rest, news).await.ok();
+            timeout(rest, news).await.ok();
         }
         if pace.close_idle_after.is_some() {
             self.link().wanted.notified().await;
@@ -127,8 +128,26 @@ impl Keeper {
         None
     }
 
+    /// Whether the peer recalls nothing of this process that the process itself has forgotten.
+    async fn is_in_step(&self, connection: &mut Connection) -> bool {
+        let heard = self.link().memory.lock().heard;
+        let Ok(Ok(recalled)) = timeout(PATIENCE, recall::exchange(connection, heard)).await else {
+            return false;
+        };
+        if self.link().memory.lock().has_forgotten(recalled) {
+            self.transport.has_gone_back.store(true, SeqCst);
+            self.inbox.gone_back(self.peer);
+        }
+        !self.transport.has_gone_back.load(SeqCst)
+    }
+
     /// Returns when the connection has broken, or is no longer needed.
-    async fn serve(&mut self, connection: Connection) {
+    async fn serve(&mut self, mut connection: Connection) {
+        // The connection that this one replaces may still be open.
+        self.link().reopen();
+        if !self.is_in_step(&mut connection).await {
+            return self.link().give_up();
+        }
         if std::mem::replace(&mut self.pause, SHORTEST_PAUSE) > SHORTEST_PAUSE {
             self.transport.peer_returned.notify_waiters();
         }

@@ -17,6 +17,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
 use super::frame::{Deframer, Framer, Sign};
+use super::recall::Memory;
 use crate::lane::Lane;
 
 /// Frames are gathered into writes of about this size. Once gathered they cannot be overtaken.
@@ -36,6 +37,8 @@ pub(super) struct Connection {
 #[derive(Default)]
 pub(super) struct Link {
     state: Mutex<State>,
+    /// Locked after `state`.
+    pub(super) memory: Mutex<Memory>,
     /// Raised when there is something to send and no connection.
     pub(super) wanted: Notify,
     /// Set by every message in either direction.
@@ -93,7 +96,7 @@ impl Link {
         let mut state = self.state.lock();
         let Some(outbox) = state.outbox().filter(|outbox| !outbox.delegated) else { return };
         let waker = outbox.waker.clone();
-        match outbox.poll_write(&mut Context::from_waker(&waker)) {
+        match outbox.poll_write(&mut Context::from_waker(&waker), &self.memory) {
             Poll::Ready(Ok(true)) => return,
             Poll::Ready(Ok(false)) => waker.wake(),
             Poll::Ready(Err(error)) => {
@@ -134,6 +137,14 @@ impl Link {
         *self.state.lock() = State::default();
     }
 
+    /// Makes messages wait for a connection that is about to open.
+    pub(super) fn reopen(&self) {
+        let mut state = self.state.lock();
+        if !matches!(*state, State::Hoping(_)) {
+            *state = State::default();
+        }
+    }
+
     /// Drops what was waiting for a connection, and takes no more until there is one.
     pub(super) fn give_up(&self) {
         *self.state.lock() = State::Down;
@@ -161,7 +172,7 @@ impl Link {
         tokio::select! {
             biased;
             error = poll_fn(|context| self.poll_backlog(context)) => error,
-            Err(error) = receive(reader, SILENCE + ping_every, deliver, |signs| self.heed(signs)) => error,
+            Err(error) = receive(reader, SILENCE + ping_every, deliver, self) => error,
             never = self.ping(ping_every) => match never {},
         }
     }
@@ -181,7 +192,7 @@ impl Link {
             return Poll::Ready(error);
         }
         if outbox.delegated {
-            match ready!(outbox.poll_write(context)) {
+            match ready!(outbox.poll_write(context, &self.memory)) {
                 Ok(true) => outbox.delegated = false,
                 Ok(false) => context.waker().wake_by_ref(),
                 Err(error) => return Poll::Ready(error),
@@ -208,10 +219,15 @@ impl Link {
 
 impl Outbox {
     /// Makes one write, and returns whether everything has now been sent.
-    fn poll_write(&mut self, context: &mut Context<'_>) -> Poll<io::Result<bool>> {
+    fn poll_write(
+        &mut self,
+        context: &mut Context<'_>,
+        memory: &Mutex<Memory>,
+    ) -> Poll<io::Result<bool>> {
         if self.written == self.gathered.len() {
             self.gathered.clear();
             self.written = 0;
+            self.framer.stamp(&mut self.gathered, || memory.lock().stamp());
             self.framer.fill(&mut self.gathered, WRITE_BYTES);
         }
         let unwritten = &self.gathered[self.written..];
@@ -229,7 +245,7 @@ async fn receive(
     mut reader: impl AsyncRead + Unpin,
     patience: Duration,
     mut deliver: impl FnMut(Lane, Bytes) -> io::Result<()>,
-    heed: impl Fn(Vec<Sign>),
+    link: &Link,
 ) -> io::Result<()> {
     let (mut buffer, mut deframer) = (Vec::with_capacity(READ_BYTES), Deframer::default());
     // One timer, moved only when it fires, costs less than a timeout around every read.
@@ -243,10 +259,13 @@ async fn receive(
                     return Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the peer hung up"));
                 }
                 heard_at = Instant::now();
-                let used = deframer.read(&buffer, &mut deliver)?;
-                buffer.drain(..used);
+                let used = deframer.read(&buffer, &mut deliver);
+                if let Some(stamp) = deframer.stamp.take() {
+                    link.memory.lock().heard = stamp;
+                }
+                buffer.drain(..used?);
                 if !deframer.signs.is_empty() {
-                    heed(std::mem::take(&mut deframer.signs));
+                    link.heed(std::mem::take(&mut deframer.signs));
                 }
             }
             () = &mut alarm => {

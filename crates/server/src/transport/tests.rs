@@ -15,12 +15,17 @@ use crate::Config;
 use crate::security::Tls;
 
 const MOMENT: Duration = Duration::from_millis(100);
+const GONE_BACK: &str = "gone back";
 
 type Received = mpsc::UnboundedReceiver<(NodeId, Lane, Bytes)>;
 
 impl Inbox for mpsc::UnboundedSender<(NodeId, Lane, Bytes)> {
     fn receive(&self, from: NodeId, lane: Lane, message: Bytes) -> io::Result<()> {
         self.send((from, lane, message)).map_err(io::Error::other)
+    }
+
+    fn gone_back(&self, peer: NodeId) {
+        self.send((peer, Lane::Control, GONE_BACK.into())).ok();
     }
 }
 
@@ -145,6 +150,44 @@ async fn a_connection_that_goes_silent_is_replaced() {
         sleep(MOMENT).await;
     }
     get_through(&first, 1, &mut at_second, "after").await;
+}
+
+#[tokio::test]
+async fn a_process_resumed_from_a_snapshot_is_exposed_before_it_is_heard() {
+    for is_stale in [false, true] {
+        let (listener, socket) = listen().await;
+        let (_witness, mut heard) = start(plain(0), listener, nowhere());
+        let node = || Transport::new(plain(1), vec![address(socket); 2], Traffic::default());
+        // A runtime of its own lets the original die with all its tasks.
+        let machine = tokio::runtime::Builder::new_multi_thread().enable_all().build().unwrap();
+        let (original, listener) = (node(), listen().await.0);
+        let (original, _replies) = {
+            let _on_it = machine.enter();
+            run(original, listener)
+        };
+        get_through(&original, 0, &mut heard, "before the snapshot").await;
+        let mut snapshot = original.links[0].memory.lock().clone();
+        get_through(&original, 0, &mut heard, "after it").await;
+        machine.shutdown_background();
+        if !is_stale {
+            snapshot = original.links[0].memory.lock().clone();
+        }
+
+        let resumed = node();
+        *resumed.links[0].memory.lock() = snapshot;
+        resumed.send(NodeId(0), Lane::Control, "resumed".into());
+        let (resumed, mut told) = run(resumed, listen().await.0);
+        if is_stale {
+            let (.., news) = timeout(300 * MOMENT, told.recv()).await.unwrap().unwrap();
+            assert_eq!(news, GONE_BACK);
+            resumed.send(NodeId(0), Lane::Control, "resumed".into());
+            sleep(5 * MOMENT).await;
+            assert!(std::iter::from_fn(|| heard.try_recv().ok()).all(|it| it.2 != "resumed"));
+        } else {
+            get_through(&resumed, 0, &mut heard, "resumed").await;
+            assert!(told.is_empty(), "a process that was only paused is not accused");
+        }
+    }
 }
 
 #[tokio::test]
