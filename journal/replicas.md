@@ -26,7 +26,7 @@ that it hears of, and compares the digests of the rest.
 ## What we measured
 
 First, 16 processes on one busy machine, at a two-hundredth of the target. A paused follower cost 5,135 ms with one replica and 176 with two. But memory and CPU were mostly each
-process's overhead, which hid the cost, so we kept one replica as the default. Then 16 real machines at their share of the target ([all the figures](../docs/benchmarks.md#stragglers)):
+process's overhead, which hid the cost, so we kept one replica as the default. Then 16 real machines at their share of the target (`payments` at 0.125, the hot account at 10%, all 635 digests right):
 
 | | One replica | Two |
 |---|--:|--:|
@@ -37,8 +37,11 @@ process's overhead, which hid the cost, so we kept one replica as the default. T
 | The same for the leader | 7.9 s, 8.6 s | 1.4 s, 1.0 s |
 | Worst epoch when a node is taken back | 2.6 to 4.6 s | 379 ms |
 
-We had expected two replicas to be slower, with twice the work on each node. They were not. These machines are mostly idle, an epoch among 8 nodes has fewer to wait for than among 16,
+We had expected two replicas to be slower, with twice the work on each node. Here they were not. These machines are mostly idle, an epoch among 8 nodes has fewer to wait for than among 16,
 and the client gets the quicker of two.
+
+A second visit gave 75 / 143 ms for one replica, 97 / 178 for two and 106 / 230 for four, on machines whose speed changed by nearly half between runs ([all its figures](../docs/benchmarks.md#stragglers)).
+So two may cost some latency after all. Four took 36 GiB against 22, and 56 s to load against 30, and we did not try them under faults: two already hide any one.
 
 ## The choice
 
@@ -47,6 +50,15 @@ There, pass `--replicas 1`. Small clusters keep one, since half of five nodes is
 
 ## What the faults showed
 
+| Fault, in the first run and after the changes below | One replica: back within 300 ms after, s | Two: worst epoch, ms |
+|---|--:|--:|
+| A follower is paused | 14, then 6.8 | 192, then 193 |
+| A follower is killed and restarted | 5, then 4.7 | 379, then 122 |
+| A follower's network is slow | 26, then 10.1 | 350, then 206 |
+| The leader is paused | 9.6, then 7.6 | 1,388, then 1,116 |
+| The leader is killed | 11, then 7.1 | 1,011, then 1,146 |
+| The leader's network is slow | 13, then 8.8 | 2,256, then 304 |
+
 - **A slow disk costs nothing,** on a follower or the leader.
 - **A slow network cost little until a checkpoint began.** The node sat at about 200 ms an epoch, under the limit. Then the checkpoint filled its link, epochs took 4 s, and waiting for three
   slow ones took 6 s. Now one stalled epoch is enough, if the node's round trips are 50 ms beyond three times the median.
@@ -54,4 +66,4 @@ There, pass `--replicas 1`. Small clusters keep one, since half of five nodes is
 - **So does a producer's node.** The client had moved its batches off the slow node, but not its closes, because the node still answered probes. That was the epoch of 350 ms. A close now goes to a
   second node after 100 ms in any case.
 - **With one replica, the replay was the largest part:** 5.7 s of the 10.5. [Checkpoints now come sooner](slow-recoveries.md#making-it-cheaper).
-- **We did not explain the 379 ms,** in which one producer's acknowledgement took 315 ms, nine seconds after a killed node had restarted.
+- **We did not explain the 379 ms,** in which one producer's acknowledgement took 315 ms, nine seconds after a killed node had restarted. It did not recur.

@@ -24,6 +24,7 @@ So seven recoveries in a row loaded the whole graph again, at 25 to 33 s each.
 |---|---|
 | Announce a bulk load only once its checkpoint is sealed, and save that at full speed | The first recoveries were short. Then the same thing happened later: nothing was sealed after epoch 10, and the tenth recovery replayed 300 epochs and took about a minute. We stopped the run. |
 | Also hurry the checkpoint after a replay of over 8 s, compress checkpoints, take them twice as often, and all that is below | **Passed. The longest of 12 recoveries was 12.4 s,** at a load average of 40 to 100. |
+| The same, in the independent check, while other work held the load average at 100 to 600 | Six of 12 took 31 to 44 s. |
 
 Holding back the announcement makes no load faster. A failure *during* a load still repeats it, and may take over 30 s. What it buys is that once the cluster says that it is in service,
 the load is behind it. It also moves the first and worst checkpoint out of the first timed epochs. We considered holding announcements after a long replay as well. That would bound the next
@@ -42,10 +43,18 @@ Each fix uncovered the next. These runs shared the machine with other work, at l
 3. **The queues were not ours.** During a resize, 508 MB sat in the proxy's sockets, and there were 47 terms of office in four minutes. Lanes order messages only until they leave the process.
    So each lane now goes in stretches that the peer echoes, and which shrink while echoes are late ([`throttle.rs`](../crates/server/src/transport/throttle.rs)). With only checkpoints throttled, a replay's records
    still starved single links for over 3.5 s, so every lane but the control lane is. The price is one small frame for each stretch, and that a lone distant link may be only half used.
-4. **Repair crowded out the restore.** Seven wiped nodes each fetch the whole checkpoint to rebuild their share, and that recovery took 95 s. Repair now gives way to a backlog, for up to 30 s, and of two replicas
+4. **Repair crowded out the restore.** Seven wiped nodes each fetch the whole checkpoint to rebuild their share, and that recovery took 95 s. Repair now gives way to a backlog, and of two replicas
    that start together one goes first. The simulator at once found a seat that could not replay *until* a repair was done (`--straggler`, seed 219), so repair keeps one second in five.
 
-The runs that followed are in [docs/promises.md](../docs/promises.md#known-to-be-broken).
+**It now settles every time, but keeps the 30 s only sometimes.** The proxy is a sixteenth of the network that 16 machines would have, and less when the machine is busy. These are all our later runs:
+
+| After | Load average | Result |
+|---|--:|---|
+| All of the above | 60 to 600 | The load's checkpoint missed its 20 s, and three recoveries took about a minute or more. |
+| Waiting for that checkpoint as long as the load took | 25 to 55 | All 12 faults survived; two took 36 and 44 s. Sealing had been waiting for the other replica's long replay. |
+| Sealing without it, after a long replay | 30 to 130 | Copying for a resize starved a replay, and an epoch took 119 s. |
+| The same, run again for the independent check | 20 to 40 | **Passed,** with 18.6 s the longest. |
+| Giving way for as long as there is a backlog, not only 30 s | 20 to 50 | The resize took over the checker's minute, and its backlog 61.5 s. We cannot say that this last change helped. |
 
 ## 31 of 64: the survivors saved themselves to death
 
