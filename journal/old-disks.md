@@ -97,6 +97,9 @@ We built the last ([`recall.rs`](../crates/server/src/transport/recall.rs)). It 
 The exposed process gives up its log, so that a supervisor's restart cannot bring the false entries back. It is tested over real sockets, by giving a new transport
 an old copy of another's memory. We have not restored a real virtual machine, and the simulator, which has no connections, does not cover it.
 
+**A gap remains,** which a review found. The resumed leader may reach a peer that never heard the forgotten writes before it reaches one that did, and leave a false entry there. To close it, a process that has lost all its
+connections at once should send nothing until every former peer has answered, or for longer than a leader lasts without a majority.
+
 ## What it costs, and what it cannot do
 
 A restart on a bare majority takes 2 s longer, and up to 8 s if the best log's owner answers and then dies.
