@@ -14,8 +14,8 @@ POOL = range(10**12, 10**12 + 600)
 _WITNESSES = range(POOL.stop, 2 * 10**12)
 #: Ours too, to try the edges of the type.
 EXTREMES = (2**63, 2**64 - 1)
-#: Finds any of ours in a CSV row. The generated workloads use none of these accounts, so their
-#: digest and ours simply add up.
+#: Finds any of ours in a CSV row, and the rare account of a generated workload that lies among
+#: them. The two share no account that is in use, so their digest and ours simply add up.
 OURS = re.compile(rb",(?:1\d{12}|%d|%d)\b" % EXTREMES)
 
 

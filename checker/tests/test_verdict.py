@@ -4,8 +4,8 @@ import unittest
 from pathlib import Path
 
 from blackbox import accounts
-from blackbox.record import AWAITED, NO_REPLY, Announcement, Batch, Exchange, Fault
-from blackbox.verify import rings, verdict
+from blackbox.record import AWAITED, NO_REPLY, Announcement, Batch, Exchange, Fault, Load
+from blackbox.verify import feed, rings, verdict
 from blackbox.verify.history import History
 
 from .story import Story, rows_of
@@ -95,6 +95,14 @@ class Verdicts(unittest.TestCase):
         story = Story()
         story.events[1] = Fault("partition", 0, 4, cut_off=[0])
         self.assertEqual(kinds(story), {"minority-acknowledged"})
+
+    def test_under_load_only_rows_that_name_none_of_our_accounts_are_passed_over(self) -> None:
+        ours, theirs = str(accounts.POOL[1]), "1908378551891"
+        for row, wrong in [(["7", theirs], False), (["7", ours], True), ([ours, theirs], True)]:
+            story = Story()
+            story.events.append(Load([], {}))
+            story.read("feed", 3).reply.append(["move", *row])
+            self.assertEqual(any(feed.the_feed_leads_to_each_output(History(story.events))), wrong)
 
     def test_a_wrong_look_up_fails(self) -> None:
         story = Story()

@@ -11,6 +11,7 @@ from .input import name
 
 def the_feed_leads_to_each_output(history: History) -> Iterator[Violation]:
     feeds = history.of_kind("feed", 200)
+    ours = {str(a) for batch in history.batches.values() for row in batch.rows for a in row[:2]}
     for feed in feeds:
         epoch, (header, *rows) = feed.ask["epoch"], feed.reply
         kinds = [kind for kind, _, _ in rows]
@@ -18,6 +19,8 @@ def the_feed_leads_to_each_output(history: History) -> Iterator[Violation]:
         if header != ["kind", "subject", "ring"] or kinds != in_order:
             yield Violation("malformed-feed", f"node {feed.node}, epoch {epoch}")
             continue
+        if history.load:  # Now and then one of its random ids looks like one of ours.
+            rows = [row for row in rows if ours.intersection(row[1:])]
         found, right = rings.fold(history.outputs[epoch - 1], rows), history.outputs[epoch]
         if found != right:
             wrong = sorted({account for account, _ in found.items() ^ right.items()})
