@@ -1,7 +1,7 @@
 # Checking the promises from outside
 
-A checker written from the documents alone found three bugs and two limits to recovery that the simulator had not;
-two of the bugs are fixed, and the third can still lose data.
+A checker written from the documents alone found six bugs and two limits to recovery that the simulator had not;
+five of the bugs are fixed, and the sixth loses nothing but needs an operator.
 
 ## The problem
 
@@ -37,6 +37,13 @@ batch sent after the fault. Clients' own timeouts count against the system.
 loss, power loss and clock steps were left to real machines. The proxy chokes on large checkpoints, so heavy runs cut the
 network with nftables instead.
 
+**Make the next fault depend on the repair.** A node that says "no fragments missing" cannot be checked from outside, and a
+quick repair looks just like damage that was never noticed. So the moment that it says so, we wipe as many other disks as the promises allow.
+In the same way, an old disk is tested with as few witnesses as they allow: one, among an odd number of nodes.
+
+**Keep old seeds meaningful.** A seed shuffles the list of faults, so adding one would change every run that ever failed. New
+faults go in a second list, `--harder`.
+
 ## Bugs found
 
 1. **A restarted node went back in time.** A look-up without `?epoch` that arrived while the node was starting waited, and
@@ -56,8 +63,15 @@ network with nftables instead.
    never drawn at a large scale. A test of three nodes and one flipped bit then lost a batch in the same way. A node now reads back every
    fragment after a start, two at a time, and counts each as missing until it has. We had taken the slow scan for enough, thinking only of
    rot, and forgot that operators act on that figure.
+4. **A deleted folder was taken for a full disk.** The node should have stopped. It logged "the disk is full" and stayed up, never ready, both
+   times that we tried. It now stops.
+5. **Harm to the log's lesser files went unnoticed.** With a file under `keyspaces` deleted or cut short, the node stayed ready and counted as sound, four
+   times of four. At its next start it was a lost disk. It now reads the log back when those files change. Both of these showed in the first run of `damage-log`.
+6. **One kind of corrupt log is not recognised as such.** Open. In the last check, flipped bits made `fjall` fail with "Invalid argument", and the
+   node exited at every start. No earlier run of `corrupt` had drawn such a bit.
 
-Two limits to promise 5 are also open.
+It also found two limits to promise 5. [Slow recoveries](slow-recoveries.md) tells what was done about them. Both seeds passed the last check, in 16.0 s and 13.7 s at
+worst, but both had failed again shortly before, on a busier machine.
 
 - **A starved network.** With 16 nodes at scale 0.02 behind our one proxy, a healed partition was followed by 14 generations
   in 90 s and no announcement for 4 minutes. Restoring choked the proxy, nodes suspected each other, and each new generation
@@ -65,6 +79,9 @@ Two limits to promise 5 are also open.
   in the system broke the cycle in time.
 - **Too little machine.** With 16 nodes at scale 0.1 on 32 shared cores, two recoveries took 30.8 s and 34.5 s. On 16 real
   machines of 4 cores, at an earlier commit, the longest was 7.8 s.
+
+With one replica, losing one of 16 real machines took 7.5 to 9.6 s in the last check, against 7.2 to 7.4 s in the first, though on busier hosts.
+Two replicas took 0.4 to 3.2 s.
 
 No run has shown a wrong digest, or a halved or doubled batch. [docs/promises.md](../docs/promises.md) has all the times.
 
@@ -77,3 +94,7 @@ No run has shown a wrong digest, or a halved or doubled batch. [docs/promises.md
 - Two clusters that started together once chose the same free ports. Ports are now locked before they are used.
 - One run of the test failed because the machine's own disk was full, and the record could not be written.
 - On 16 machines the checker kept one core busy, so its times are, if anything, a little long.
+- One run reported 37 wrong replies from the feed. The `identity` load had drawn a random id, 1908378551891, in the range that we took
+  for our own, and we judged its rows by our graph. Under load, a row now counts only if it names an account that one of our batches names. The same record then showed no wrong reply.
+- We saw repairs of a few megabytes take 53 to 58 s, and blamed a pace set for each fragment. Repair was made wider, and the figure stayed: half of
+  them take 2 s, and the rest nearly a minute. Our next guess, untested, is that harmed fragments which no descriptor names are counted until they are swept.
