@@ -121,8 +121,10 @@ impl Log {
 /// Whether the log itself is bad. A full disk or a lack of permission is no reason to give it up.
 fn is_corruption(error: &fjall::Error) -> bool {
     let from_the_system = |cause: &io::Error| {
-        let missing = [io::ErrorKind::NotFound, io::ErrorKind::AlreadyExists];
-        cause.raw_os_error().is_some() && !missing.contains(&cause.kind())
+        // The last is what a seek or a read at a damaged offset gives.
+        let from_the_files =
+            [io::ErrorKind::NotFound, io::ErrorKind::AlreadyExists, io::ErrorKind::InvalidInput];
+        cause.raw_os_error().is_some() && !from_the_files.contains(&cause.kind())
     };
     !matches!(error, fjall::Error::Locked) && !causes(error).any(from_the_system)
 }

@@ -155,6 +155,22 @@ fn a_damaged_folder_opens_as_an_old_or_lost_disk_and_never_as_a_wrong_one() {
 }
 
 #[test]
+fn no_damage_to_the_end_of_a_table_keeps_a_node_from_starting() {
+    for from_end in 1..=40 {
+        let dir = TempDir::new().unwrap();
+        open(&dir).apply(entry(1));
+        let tables = files(&dir.path().join("tidewater-log/keyspaces/0/tables"));
+        assert!(!tables.is_empty());
+        for table in tables {
+            let mut bytes = fs::read(&table).unwrap();
+            *bytes.iter_mut().nth_back(from_end - 1).unwrap() ^= 0x80;
+            fs::write(table, bytes).unwrap();
+        }
+        assert!(open(&dir).stored.log.len() <= 1);
+    }
+}
+
+#[test]
 fn a_disowned_folder_opens_as_a_lost_disk() {
     let dir = TempDir::new().unwrap();
     let opened = open(&dir);
