@@ -1,7 +1,7 @@
 # Checking the promises from outside
 
 A checker written from the documents alone found six bugs and two limits to recovery that the simulator had not;
-five of the bugs are fixed, and the sixth loses nothing but needs an operator.
+the bugs are fixed, and the limits remain on machines that are badly overloaded.
 
 ## The problem
 
@@ -67,8 +67,9 @@ faults go in a second list, `--harder`.
    times that we tried. It now stops.
 5. **Harm to the log's lesser files went unnoticed.** With a file under `keyspaces` deleted or cut short, the node stayed ready and counted as sound, four
    times of four. At its next start it was a lost disk. It now reads the log back when those files change. Both of these showed in the first run of `damage-log`.
-6. **One kind of corrupt log is not recognised as such.** Open. In the last check, flipped bits made `fjall` fail with "Invalid argument", and the
-   node exited at every start. No earlier run of `corrupt` had drawn such a bit.
+6. **One kind of corrupt log was not recognised as such.** In the last check, flipped bits made `fjall` fail with "Invalid argument", and the
+   node exited at every start. No earlier run of `corrupt` had drawn such a bit. Since commit 5d49bb3 that error counts as corruption. We
+   tested that on the folder that had failed, and then with 50 more rounds of `corrupt`.
 
 It also found two limits to promise 5. [Slow recoveries](slow-recoveries.md) tells what was done about them. Both seeds passed the last check, in 16.0 s and 13.7 s at
 worst, but both had failed again shortly before, on a busier machine.
