@@ -39,3 +39,8 @@ Its slow machines, which are slow for a few seconds, caused no relief in 1,500 s
 but it tested nothing. With `--straggler`, one machine's packets are 150 ms late from start to finish:
 it was relieved in 580 of 1,500 runs, and no promise was broken. Most of the simulator's clusters have
 three to seven machines and some already down, and a node is never relieved below a majority.
+
+## At the full load
+
+Relief is a new generation, so it costs what a recovery does. In one run at scale 1 on 20 machines, with one replica, epochs were taking 300 to 600 ms and one machine had lost half its cores. Relieving it
+stalled announcements for 11 s. That pays only if the machine stays slow for minutes. The cure would be to restore the new generation while the old one runs on, which we have not built.
