@@ -119,6 +119,10 @@ impl Control {
     fn step(&mut self) -> Result<()> {
         let effects = self.node.poll(self.now());
         self.publish(&effects);
+        let leads = self.node.ledger().leads_others();
+        if leads {
+            self.transport.take_office();
+        }
         let mut peers = BTreeSet::new();
         for effect in effects {
             match effect {
@@ -142,6 +146,9 @@ impl Control {
             }
         }
         peers.into_iter().for_each(|peer| self.transport.flush(peer));
+        if !leads {
+            self.transport.leave_office();
+        }
         Ok(())
     }
 
@@ -160,8 +167,14 @@ impl Control {
                 return Some(to);
             }
         };
-        let transport = self.transport.clone();
-        self.crew(urgency).add(move || transport.send(to, lane, encode(&message)));
+        let (transport, times_deposed) = (self.transport.clone(), self.transport.times_deposed());
+        self.crew(urgency).add(move || {
+            let bytes = encode(&message);
+            // A leader's entries are urgent, and must not outlast its time in office.
+            if lane == Lane::Bulk || transport.times_deposed() == times_deposed {
+                transport.send(to, lane, bytes);
+            }
+        });
         None
     }
 

@@ -5,6 +5,7 @@
 //! made, breaks, or has too much queued. Sending never blocks.
 
 mod connect;
+mod continuity;
 mod frame;
 #[cfg(test)]
 mod fuzz;
@@ -13,13 +14,15 @@ mod keeper;
 mod link;
 mod recall;
 #[cfg(test)]
+mod resumed;
+#[cfg(test)]
 mod tests;
 mod throttle;
 
 use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -31,6 +34,7 @@ use tokio::time::Instant;
 use tracing::{debug, warn};
 
 pub(crate) use self::connect::Identity;
+use self::continuity::Continuity;
 use self::keeper::Keeper;
 use self::link::Link;
 use crate::config::MAX_NODES;
@@ -70,6 +74,8 @@ pub(crate) struct Transport {
     /// Raised when a peer is reached after failures.
     peer_returned: Notify,
     has_gone_back: AtomicBool,
+    continuity: Continuity,
+    times_deposed: AtomicU64,
 }
 
 impl Transport {
@@ -78,7 +84,10 @@ impl Transport {
         let links = (0..MAX_NODES).map(|_| Link::default()).collect();
         let (pace, peer_returned) = (Pace::for_nodes(addresses.len()), Notify::new());
         let (founders, has_gone_back) = (addresses.len() as u32, AtomicBool::new(false));
+        let peers = (0..founders).map(NodeId).filter(|&peer| peer != identity.node);
         Transport {
+            continuity: Continuity::new(peers.collect()),
+            times_deposed: AtomicU64::new(0),
             identity,
             addresses,
             founders,
@@ -120,6 +129,26 @@ impl Transport {
     pub(crate) fn send(&self, to: NodeId, lane: Lane, message: Bytes) {
         self.queue(to, lane, message);
         self.flush(to);
+    }
+
+    /// Must be called before a leader's messages are queued. See [`continuity`].
+    pub(crate) fn take_office(&self) {
+        self.continuity.set_leads(true);
+    }
+
+    /// If this node was leading, drops all that waits for a connection. Must be called after the
+    /// leader's last message is queued.
+    pub(crate) fn leave_office(&self) {
+        if self.continuity.leads() {
+            self.times_deposed.fetch_add(1, SeqCst);
+            self.links.iter().for_each(Link::drop_waiting);
+            self.continuity.set_leads(false);
+        }
+    }
+
+    /// Lets another thread tell that a message in its hands has been overtaken by that.
+    pub(crate) fn times_deposed(&self) -> u64 {
+        self.times_deposed.load(SeqCst)
     }
 
     pub(crate) fn connected_peers(&self) -> u64 {

@@ -136,7 +136,8 @@ impl Leader {
         let answers = peers().filter(|&node| lease(node) >= recent);
         self.lively = answers.filter(keeps_up).collect();
         self.recent_ends = [self.recent_ends[1], driver.last().index];
-        let kind = Kind::Heartbeat { commit: driver.commit(), reachable: self.reachable.clone() };
+        let kind =
+            Kind::Heartbeat { commit: driver.commit_landmark(), reachable: self.reachable.clone() };
         self.tell(peers(), kind, out);
         for peer in peers().filter(|&peer| !self.reachable.contains(peer)) {
             driver.report_unreachable(peer);
@@ -183,7 +184,7 @@ impl Leader {
             out.spread(driver.propose(encode(&commands)), &self.lively);
         } else if audience.len() > 0 {
             let followers = audience.iter().filter(|&node| node != config.node);
-            self.tell(followers, Kind::Commit(driver.commit()), out);
+            self.tell(followers, Kind::Commit(driver.commit_landmark()), out);
         }
     }
 

@@ -10,27 +10,44 @@ use bytes::Bytes;
 use raft::eraftpb::{ConfState, Entry, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 
+use super::lineage::{Landmark, Lineage};
 use super::wire::raft_id;
 use crate::ids::Position;
 use crate::log_store::{Corrupt, LogWriter, load};
 use crate::{LogKey, NodeId};
 
+const LINEAGE_BYTES: usize = size_of::<u64>();
+
 /// The encoded state after applying the log through `at`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct StoredSnapshot {
     pub at: Position,
-    pub state: Bytes,
+    /// The lineage, then the state. Raft carries just one piece of data.
+    data: Bytes,
 }
 
 impl StoredSnapshot {
+    fn new(Landmark { at, lineage }: Landmark, state: &[u8]) -> Self {
+        Self { at, data: [&lineage.0.to_le_bytes(), state].concat().into() }
+    }
+
+    pub fn landmark(&self) -> Landmark {
+        let lineage = self.data.first_chunk().copied().map_or(0, u64::from_le_bytes);
+        Landmark { at: self.at, lineage: Lineage(lineage) }
+    }
+
+    pub fn state(&self) -> Bytes {
+        self.data.slice(LINEAGE_BYTES.min(self.data.len())..)
+    }
+
     pub fn from_raft(snapshot: &Snapshot) -> Self {
         let metadata = snapshot.get_metadata();
         let at = Position { term: metadata.term, index: metadata.index };
-        Self { at, state: snapshot.data.clone() }
+        Self { at, data: snapshot.data.clone() }
     }
 
     pub fn to_raft(&self, node: NodeId) -> Snapshot {
-        let mut snapshot = Snapshot { data: self.state.clone(), ..Snapshot::default() };
+        let mut snapshot = Snapshot { data: self.data.clone(), ..Snapshot::default() };
         let metadata = snapshot.mut_metadata();
         (metadata.term, metadata.index) = (self.at.term, self.at.index);
         metadata.set_conf_state(placeholder_voters(node));
@@ -51,24 +68,27 @@ pub(crate) struct Log {
     /// a little behind can be sent entries.
     base: Position,
     entries: VecDeque<Entry>,
+    /// That of `base`, then that of each entry.
+    lineages: VecDeque<Lineage>,
     bytes_since_snapshot: usize,
 }
 
 impl Log {
     pub fn empty(node: NodeId) -> Self {
         let (hard_state, snapshot, base, entries) = Default::default();
-        Self { node, hard_state, snapshot, base, entries, bytes_since_snapshot: 0 }
+        let lineages = [Lineage::default()].into();
+        Self { node, hard_state, snapshot, base, entries, lineages, bytes_since_snapshot: 0 }
     }
 
     pub fn load(node: NodeId, stored: &BTreeMap<LogKey, Bytes>) -> Result<Self, Corrupt> {
         let mut log = Self::empty(node);
         log.snapshot = load(stored, LogKey::SNAPSHOT)?.unwrap_or_default();
         log.base = log.snapshot.at;
+        log.lineages = [log.snapshot.landmark().lineage].into();
         let count = stored.range(LogKey::entry(0)..).count();
         for index in (log.base.index + 1..).take(count) {
             let (term, data): (u64, Bytes) = load(stored, LogKey::entry(index))?.ok_or(Corrupt)?;
-            log.bytes_since_snapshot += data.len();
-            log.entries.push_back(Entry { term, index, data, ..Entry::default() });
+            log.push(Entry { term, index, data, ..Entry::default() });
         }
         let (term, vote, commit): (u64, u64, u64) = load(stored, LogKey::VOTE)?.unwrap_or_default();
         if commit > log.last() || term < log.term(log.last()).map_err(|_| Corrupt)? {
@@ -80,8 +100,8 @@ impl Log {
     }
 
     /// The encoded state that the entries follow, unless they start from the beginning.
-    pub fn snapshot_state(&self) -> Option<&Bytes> {
-        (self.snapshot.at.index > 0).then_some(&self.snapshot.state)
+    pub fn snapshot_state(&self) -> Option<Bytes> {
+        (self.snapshot.at.index > 0).then(|| self.snapshot.state())
     }
 
     pub(super) fn snapshot_index(&self) -> u64 {
@@ -98,6 +118,17 @@ impl Log {
 
     pub(super) fn data(&self, index: u64) -> Bytes {
         self.entries[self.offset(index)].data.clone()
+    }
+
+    /// The lineage at `index`, unless that has been trimmed or is yet to come.
+    pub(super) fn lineage(&self, index: u64) -> Option<Lineage> {
+        self.lineages.get(index.checked_sub(self.base.index)? as usize).copied()
+    }
+
+    fn push(&mut self, entry: Entry) {
+        self.lineages.push_back(self.lineages[self.entries.len()].then(&entry.data));
+        self.bytes_since_snapshot += entry.data.len();
+        self.entries.push_back(entry);
     }
 
     pub(super) fn set_hard_state(&mut self, new: HardState, writer: &mut LogWriter) {
@@ -117,10 +148,10 @@ impl Log {
         for replaced in self.entries.drain(self.offset(first.index)..) {
             writer.delete(LogKey::entry(replaced.index));
         }
+        self.lineages.truncate(self.entries.len() + 1);
         for entry in entries {
             writer.put(LogKey::entry(entry.index), &(entry.term, &entry.data));
-            self.bytes_since_snapshot += entry.data.len();
-            self.entries.push_back(entry);
+            self.push(entry);
         }
     }
 
@@ -129,6 +160,7 @@ impl Log {
         let through = self.last();
         self.base = snapshot.at;
         self.entries.clear();
+        self.lineages = [snapshot.landmark().lineage].into();
         self.store_snapshot(snapshot, through, writer);
     }
 
@@ -136,21 +168,24 @@ impl Log {
     /// last one keeps the cost of a large state in proportion to the traffic.
     pub(super) fn wants_snapshot(&self, applied: u64, every: u64, stagger: f64) -> bool {
         (applied - self.snapshot.at.index) as f64 >= every.max(1) as f64 * stagger
-            && self.bytes_since_snapshot as f64 >= self.snapshot.state.len() as f64 * stagger
+            && self.bytes_since_snapshot as f64 >= self.snapshot.data.len() as f64 * stagger
     }
 
     /// Replaces the stored entries through `index` with the state that they led to.
     pub(super) fn compact(
         &mut self,
         index: u64,
-        state: Bytes,
+        state: &[u8],
         forget_through: u64,
         writer: &mut LogWriter,
     ) {
         let term = self.term(index).expect("an entry that was just applied is in the log");
-        self.store_snapshot(StoredSnapshot { at: Position { term, index }, state }, index, writer);
+        let lineage = self.lineage(index).expect("and so is its lineage");
+        let landmark = Landmark { at: Position { term, index }, lineage };
+        self.store_snapshot(StoredSnapshot::new(landmark, state), index, writer);
         while let Some(entry) = self.entries.pop_front_if(|entry| entry.index <= forget_through) {
             self.base = Position { term: entry.term, index: entry.index };
+            self.lineages.pop_front();
         }
     }
 

@@ -4,8 +4,10 @@
 //! give up on a leader, and when a leader gives up on itself.
 
 mod election_timer;
+mod forks;
 mod group_commit;
 mod leader;
+mod lineage;
 mod log;
 mod raft_driver;
 mod voters;
@@ -16,6 +18,7 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 
 use self::election_timer::ElectionTimer;
+pub(crate) use self::forks::GONE_BACK;
 use self::leader::Leader;
 pub(crate) use self::log::Log;
 pub(crate) use self::raft_driver::Committed;
@@ -30,10 +33,6 @@ use crate::outbox::Outbox;
 use crate::relay::Letter;
 use crate::state::{Changes, Command};
 use crate::{Config, Membership, NodeId, State};
-
-const FORKED: &str = "the cluster has gone on with another history than this node's, because a \
-                      majority of its nodes failed at once and lost acknowledged data; keep a copy \
-                      of this folder, then start the node with an empty one";
 
 /// How far this node may take part, given what is known about its disk.
 #[derive(Clone, Copy, Debug)]
@@ -127,15 +126,6 @@ impl Consensus {
         rights.votes_from.is_some_and(|least| last >= least) && !self.lacks_a_commit(last)
     }
 
-    /// Whether a leader has replaced entries that this node has applied. Raft would not notice.
-    fn contradicts_commit(&self, message: &RaftMessage) -> bool {
-        let commit = self.driver.commit();
-        let replaces =
-            |theirs: &Position| theirs.index <= commit.index && theirs.term > commit.term;
-        message.term >= self.term().max(self.latest_teller)
-            && message.positions().iter().any(replaces)
-    }
-
     pub fn entries_since_snapshot(&self) -> u64 {
         self.last().index.saturating_sub(self.driver.log().snapshot_index())
     }
@@ -185,11 +175,11 @@ impl Consensus {
         out: &mut Outbox,
     ) {
         let (term, is_current) = (message.term, message.term >= self.term());
-        if self.contradicts_commit(&message) {
-            return out.stop(FORKED);
+        if self.exposes_a_fork(from, &message, out) {
+            return;
         }
         if let Kind::Commit(commit) | Kind::Heartbeat { commit, .. } = message.kind {
-            self.learn_commit(commit);
+            self.learn_commit(commit.at);
             self.latest_teller = self.latest_teller.max(term);
         }
         match &message.kind {
@@ -223,10 +213,8 @@ impl Consensus {
                 // The candidate may be asking only because it has not heard that the voters changed.
                 // Or it may lack a commit, and be about to win the vote of a disk that has gone back.
                 if (self.membership.version > 0 && rights.follows) || *last < self.driver.commit() {
-                    out.send(
-                        from,
-                        RaftMessage { term: self.term(), kind: Kind::Commit(self.driver.commit()) },
-                    );
+                    let kind = Kind::Commit(self.driver.commit_landmark());
+                    out.send(from, RaftMessage { term: self.term(), kind });
                 }
                 // A node that alone has lost touch with the leader must not be able to depose it.
                 if self.leader(now).is_some() || !self.may_elect(*last, rights) {
@@ -334,7 +322,7 @@ impl Consensus {
         // Were all nodes to write a snapshot at once, the next commit would wait for it.
         let stagger = 1.0 + f64::from(self.config.node.0) / f64::from(4 * self.membership.ids());
         if log.wants_snapshot(state.applied(), every, stagger) {
-            self.driver.compact(state.applied(), encode(state).into(), every / 2, writer);
+            self.driver.compact(state.applied(), &encode(state), every / 2, writer);
         }
     }
 }

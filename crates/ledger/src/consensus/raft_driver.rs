@@ -7,6 +7,7 @@ use bytes::Bytes;
 use raft::eraftpb::{Message, MessageType};
 use raft::{GetEntriesContext, RawNode, Ready, SnapshotStatus, StateRole};
 
+use super::lineage::{Landmark, Lineage};
 use super::log::{Log, StoredSnapshot};
 use super::voters;
 use super::wire::{Kind, RaftMessage, node_id, raft_id};
@@ -37,6 +38,8 @@ pub(super) struct RaftDriver {
     unsynced: VecDeque<Unsynced>,
     /// The highest commit that this node has been told of, which may be beyond its log.
     told: Position,
+    /// The highest that it has been told of with its lineage.
+    shown: Landmark,
     handed_out: u64,
     /// The furthest that this run has found its log, synced it, or told a leader that it has.
     vouched_for: u64,
@@ -57,8 +60,8 @@ impl RaftDriver {
         };
         let logger = slog::Logger::root(slog::Discard, slog::o!());
         let raft = RawNode::new(&settings, log, &logger).expect("the settings are valid");
-        let (unsynced, told) = Default::default();
-        Self { raft, unsynced, told, handed_out: applied, vouched_for: 0 }
+        let (unsynced, told, shown) = Default::default();
+        Self { raft, unsynced, told, shown, handed_out: applied, vouched_for: 0 }
     }
 
     pub fn term(&self) -> u64 {
@@ -77,6 +80,26 @@ impl RaftDriver {
     pub fn commit(&self) -> Position {
         let (index, term) = self.raft.raft.raft_log.commit_info();
         Position { term, index }
+    }
+
+    pub fn commit_landmark(&self) -> Landmark {
+        let at = self.commit();
+        Landmark { at, lineage: self.lineage(at).expect("the last commit is never trimmed") }
+    }
+
+    /// The lineage of this node's entry at that position, if it has one.
+    pub fn lineage(&self, at: Position) -> Option<Lineage> {
+        let log = &self.raft.raft.raft_log;
+        if at.index > log.last_index() || !log.match_term(at.index, at.term) {
+            return None;
+        }
+        // Raft has yet to hand over the newest part of the log.
+        let stored = match &log.unstable.snapshot {
+            Some(snapshot) => StoredSnapshot::from_raft(snapshot).landmark().lineage,
+            None => self.log().lineage(at.index.min(log.unstable.offset - 1))?,
+        };
+        let newest = log.unstable.entries.iter().take_while(|entry| entry.index <= at.index);
+        Some(newest.fold(stored, |lineage, entry| lineage.then(&entry.data)))
     }
 
     /// The latest entry that this node knows to have committed, whether or not it has it.
@@ -107,7 +130,7 @@ impl RaftDriver {
 
     /// Replaces the log through `index` with `state`, but keeps in memory the last `keep` entries
     /// and any that Raft does not know to be applied.
-    pub fn compact(&mut self, index: u64, state: Bytes, keep: u64, writer: &mut LogWriter) {
+    pub fn compact(&mut self, index: u64, state: &[u8], keep: u64, writer: &mut LogWriter) {
         let forget_through = index.saturating_sub(keep).min(self.raft.raft.raft_log.applied);
         self.log_mut().compact(index, state, forget_through, writer);
     }
@@ -143,18 +166,30 @@ impl RaftDriver {
     pub fn propose(&mut self, entry: Vec<u8>) -> Vec<(NodeId, Letter)> {
         self.raft.propose(Vec::new(), entry).expect("a leader takes every proposal");
         let is_append = |message: &mut Message| message.msg_type == MessageType::MsgAppend;
-        let appends = self.raft.raft.msgs.extract_if(.., is_append);
-        let letter = |message: Message| {
-            Some((node_id(message.to), Letter::Raft(RaftMessage::from_raft(message)?)))
-        };
-        appends.filter_map(letter).collect()
+        let appends: Vec<_> = self.raft.raft.msgs.extract_if(.., is_append).collect();
+        let appends = appends.into_iter().filter_map(|message| self.mirror(message));
+        appends.map(|(to, message)| (to, Letter::Raft(message))).collect()
+    }
+
+    fn mirror(&self, message: Message) -> Option<(NodeId, RaftMessage)> {
+        Some((node_id(message.to), RaftMessage::from_raft(message, |at| self.lineage(at))?))
+    }
+
+    fn send(&self, messages: Vec<Message>, out: &mut Outbox) {
+        for (to, message) in messages.into_iter().filter_map(|message| self.mirror(message)) {
+            match message.kind {
+                Kind::Appended { .. } => out.reply(to, Letter::Raft(message)),
+                _ => out.send_as(message.urgency(), to, message),
+            }
+        }
     }
 
     pub fn step(&mut self, from: NodeId, message: RaftMessage, config: &Config) {
-        let mut just_told = Position::default();
+        let mut just_told = Landmark::default();
         match message.kind {
             Kind::Commit(commit) | Kind::Heartbeat { commit, .. } => {
                 just_told = commit;
+                self.shown = std::cmp::max_by_key(self.shown, commit, |it| it.at);
             }
             Kind::Rejected { index, hint } if message.term == self.term() => {
                 self.doubt_follower(from, index, hint);
@@ -166,9 +201,9 @@ impl RaftDriver {
             let _ = self.raft.step(message);
         }
         // Having the committed entry proves that the log before it is the leader's too.
-        for commit in [just_told, self.told] {
-            if !self.leads() && commit.term > 0 {
-                self.raft.raft.raft_log.maybe_commit(commit.index, commit.term);
+        for Landmark { at, lineage } in [just_told, self.shown] {
+            if !self.leads() && self.lineage(at) == Some(lineage) {
+                self.raft.raft.raft_log.maybe_commit(at.index, at.term);
             }
         }
     }
@@ -229,7 +264,7 @@ impl RaftDriver {
                 self.raft.on_persist_ready(synced.number);
                 let confirmed = synced.messages.iter().filter(|it| is_confirmation(it));
                 self.vouched_for = confirmed.map(|it| it.index).fold(self.vouched_for, u64::max);
-                send(synced.messages, out);
+                self.send(synced.messages, out);
             }
             if !self.raft.has_ready() {
                 break;
@@ -260,17 +295,17 @@ impl RaftDriver {
         writer: &mut LogWriter,
         out: &mut Outbox,
     ) {
-        send(ready.take_messages(), out);
         if !ready.snapshot().is_empty() {
             let snapshot = StoredSnapshot::from_raft(ready.snapshot());
             self.handed_out = snapshot.at.index;
-            committed.push(Committed::Snapshot(snapshot.state.clone()));
+            committed.push(Committed::Snapshot(snapshot.state()));
             self.log_mut().install(snapshot, writer);
         }
         self.log_mut().append(ready.take_entries(), writer);
         if let Some(hard_state) = ready.hs() {
             self.log_mut().set_hard_state(hard_state.clone(), writer);
         }
+        self.send(ready.take_messages(), out);
         let messages = ready.take_persisted_messages();
         self.unsynced.push_back(Unsynced { mark: writer.mark(), number: ready.number(), messages });
         self.raft.advance_append_async(ready);
@@ -279,17 +314,4 @@ impl RaftDriver {
 
 fn is_confirmation(message: &Message) -> bool {
     message.msg_type == MessageType::MsgAppendResponse && !message.reject
-}
-
-fn send(messages: Vec<Message>, out: &mut Outbox) {
-    for message in messages {
-        let to = node_id(message.to);
-        match RaftMessage::from_raft(message) {
-            Some(message @ RaftMessage { kind: Kind::Appended { .. }, .. }) => {
-                out.reply(to, Letter::Raft(message))
-            }
-            Some(message) => out.send_as(message.urgency(), to, message),
-            None => {}
-        }
-    }
 }

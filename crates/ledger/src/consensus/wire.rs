@@ -7,6 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use raft::eraftpb::{Entry, Message, MessageType};
 
+use super::lineage::{Landmark, Lineage};
 use super::log::StoredSnapshot;
 use crate::ids::Position;
 use crate::node_set::NodeSet;
@@ -31,7 +32,7 @@ pub(crate) struct RaftMessage {
 pub(super) enum Kind {
     /// Entries, each with its term, that follow `after` in the leader's log.
     Append {
-        after: Position,
+        after: Landmark,
         entries: Vec<(u64, Bytes)>,
         commit: u64,
     },
@@ -52,14 +53,16 @@ pub(super) enum Kind {
         granted: bool,
     },
     Heartbeat {
-        commit: Position,
+        commit: Landmark,
         reachable: NodeSet,
     },
     HeartbeatReply,
     /// Ours, not Raft's, which would send an empty append and have every follower answer it.
-    Commit(Position),
+    Commit(Landmark),
     /// Ours too: the leader has resigned, so nobody need wait for it to fall silent.
     Farewell,
+    /// Ours: the sender has another entry than the leader of this term, in a place that it filled.
+    Contradicted,
 }
 
 impl RaftMessage {
@@ -67,15 +70,18 @@ impl RaftMessage {
         matches!(self.kind, Kind::Commit(_))
     }
 
-    /// The places that a leader's message shows its log to have.
-    pub(super) fn positions(&self) -> Vec<Position> {
+    /// The places that a message shows its sender's log to have.
+    pub(super) fn landmarks(&self) -> Vec<Landmark> {
         match &self.kind {
-            Kind::Heartbeat { commit, .. } => vec![*commit],
-            Kind::Snapshot(snapshot) => vec![snapshot.at],
+            Kind::Heartbeat { commit, .. } | Kind::Commit(commit) => vec![*commit],
+            Kind::Snapshot(snapshot) => vec![snapshot.landmark()],
             Kind::Append { after, entries, .. } => {
-                let terms = [after.term].into_iter().chain(entries.iter().map(|(term, _)| *term));
-                let numbered = terms.zip(after.index..u64::MAX);
-                numbered.map(|(term, index)| Position { term, index }).collect()
+                let next = |last: &mut Landmark, (term, data): &(u64, Bytes)| {
+                    let at = Position { term: *term, index: last.at.index.checked_add(1)? };
+                    *last = Landmark { at, lineage: last.lineage.then(data) };
+                    Some(*last)
+                };
+                [*after].into_iter().chain(entries.iter().scan(*after, next)).collect()
             }
             _ => Vec::new(),
         }
@@ -86,14 +92,21 @@ impl RaftMessage {
     }
 
     /// Mirrors a message that Raft wants sent. Heartbeats are left out: we send our own.
-    pub(super) fn from_raft(mut message: Message) -> Option<Self> {
+    pub(super) fn from_raft(
+        mut message: Message,
+        lineage: impl Fn(Position) -> Option<Lineage>,
+    ) -> Option<Self> {
         use MessageType::*;
         let at = Position { term: message.log_term, index: message.index };
         let kind = match message.msg_type {
             MsgAppend => {
                 let entries = message.take_entries().into_iter();
                 let entries = entries.map(|entry| (entry.term, entry.data)).collect();
-                Kind::Append { after: at, entries, commit: message.commit }
+                Kind::Append {
+                    after: Landmark { at, lineage: lineage(at)? },
+                    entries,
+                    commit: message.commit,
+                }
             }
             MsgAppendResponse if message.reject => {
                 let hint = Position { term: message.log_term, index: message.reject_hint };
@@ -116,7 +129,7 @@ impl RaftMessage {
         let (from, to) = (raft_id(from), raft_id(config.node));
         let mut message = Message { from, to, term: self.term, ..Message::default() };
         message.msg_type = match self.kind {
-            Kind::Append { after, entries, commit } => {
+            Kind::Append { after: Landmark { at: after, .. }, entries, commit } => {
                 (message.log_term, message.index, message.commit) =
                     (after.term, after.index, commit);
                 let numbered = entries.into_iter().zip(after.index.checked_add(1)?..u64::MAX);
@@ -149,7 +162,7 @@ impl RaftMessage {
             // whose disk has gone back in time.
             Kind::Heartbeat { .. } => MsgHeartbeat,
             Kind::HeartbeatReply => MsgHeartbeatResponse,
-            Kind::Commit(_) | Kind::Farewell => return None,
+            Kind::Commit(_) | Kind::Farewell | Kind::Contradicted => return None,
         };
         // Raft would take a term of 0 to mean that the message is its own.
         (self.term > 0).then_some(message)

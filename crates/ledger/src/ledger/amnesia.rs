@@ -3,14 +3,10 @@
 //!
 //! Such a process would number its requests as it did the first time, and take the outcomes of the
 //! old ones for the new. It stops. If it was leading, it may have filled places in its log a second
-//! time, which nothing detects, so it must not be started on that log again.
+//! time, so that log is of no further use.
 
 use super::Ledger;
 use crate::state::Command;
-
-pub(super) const GONE_BACK: &str = "the ledger knows of things that this process did and has \
-                                    forgotten, so its machine has gone back in time; start it again \
-                                    with an empty folder";
 
 impl Ledger {
     /// Whether any of `commands` is a request of this run that it does not remember making.

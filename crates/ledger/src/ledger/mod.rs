@@ -14,7 +14,7 @@ use rand::{Rng, SeedableRng};
 
 use crate::admission::{self, Admission, Identity, RollCall};
 use crate::blobs::{self, Blobs};
-use crate::consensus::{Committed, Consensus, Log, Rights};
+use crate::consensus::{Committed, Consensus, GONE_BACK, Log, Rights};
 use crate::log_store::{Corrupt, LogWriter, load};
 use crate::message::Body;
 use crate::outbox::Outbox;
@@ -281,7 +281,7 @@ impl Ledger {
             }
         }
         if has_forgotten || self.has_forgotten_entries() {
-            self.out.stop(amnesia::GONE_BACK);
+            self.out.stop(GONE_BACK);
             changes.outcomes.clear();
         }
         self.blobs.follow(&changes, &self.state);
@@ -349,6 +349,6 @@ impl Ledger {
 /// The stored log, and the state that its entries follow.
 fn restore(config: &Config, stored: &BTreeMap<LogKey, Bytes>) -> Result<(Log, State), Corrupt> {
     let log = Log::load(config.node, stored)?;
-    let state = log.snapshot_state().map(|state| borsh::from_slice(state)).transpose();
+    let state = log.snapshot_state().map(|state| borsh::from_slice(&state)).transpose();
     Ok((log, state.map_err(|_| Corrupt)?.unwrap_or_else(|| State::new(config.founders))))
 }

@@ -40,6 +40,12 @@ impl Ledger {
         self.consensus.leader(self.now)
     }
 
+    /// Whether this node leads, and will soon leave office unless it hears from others.
+    pub fn leads_others(&self) -> bool {
+        let alone = [self.config.node].into_iter().collect();
+        self.leader() == Some(self.config.node) && !self.state.membership().is_quorum(&alone)
+    }
+
     /// The nodes that the leader has heard from lately, itself included. Empty without a leader.
     pub fn reachable(&self) -> Vec<NodeId> {
         self.leader().map_or(Vec::new(), |_| self.consensus.reachable().iter().collect())

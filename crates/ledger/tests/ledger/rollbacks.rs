@@ -187,3 +187,50 @@ fn a_restored_leader_that_stops_asks_for_an_empty_folder_and_is_cured_by_one() {
     world.settle();
     assert_eq!(world.read_everything(victim), (1..=5).map(|it| (it, 0)).collect());
 }
+
+#[test]
+fn a_restored_leader_is_stopped_by_any_node_that_has_what_it_forgot() {
+    for batches in [1, 5] {
+        let (mut world, mut snapshot) = (World::new(3), World::new(3));
+        let [victim, keeper, _] = roles(&world);
+        (1..=batches).for_each(|it| _ = world.submit(keeper, batch(it, None)).unwrap());
+        world.run_for(millis(300));
+
+        world.restore_machine(victim, snapshot.machines.swap_remove(victim));
+        let asked = world.ask(victim, |ledger, now| ledger.close(Epoch(0), None, now));
+        world.run_for(seconds(8));
+        assert_ne!(world.answers.get(&asked), Some(&Ok(Reply::Done)), "nobody else has that close");
+        assert!(world.machines[victim].stopped.take().unwrap().contains("gone back in time"));
+        assert_eq!(world.read_everything(keeper), (1..=batches).map(|it| (it, 0)).collect());
+    }
+}
+
+/// The transport keeps such an entry from leaving. This is for one that does, or that stays behind
+/// in the leader's own log when it is restarted before anyone has exposed it.
+#[test]
+fn a_false_entry_from_a_restored_leader_is_never_applied() {
+    let (mut world, mut snapshot) = (World::new(5), World::new(5));
+    let [victim, laggard, keeper, ..] = world.leader_first()[..] else { unreachable!() };
+    world.isolate(&[laggard]);
+    (1..=5).for_each(|it| assert_eq!(world.submit(keeper, batch(it, None)), acknowledged(0)));
+    world.run_for(millis(300));
+
+    world.restore_machine(victim, snapshot.machines.swap_remove(victim));
+    world.cuts.clear();
+    world.isolate(&[victim, laggard]);
+    world.ask(victim, |ledger, now| ledger.close(Epoch(0), None, now));
+    world.run_for(millis(500));
+    world.start(victim);
+    world.cuts.clear();
+    world.run_for(seconds(10));
+    for node in world.running() {
+        assert_eq!(world.ledger(node).state().open_epoch(), Epoch(0), "nobody closed it");
+    }
+    for node in [victim, laggard] {
+        assert!(world.machines[node].stopped.take().unwrap().contains("with an empty folder"));
+        world.replace_disk(node, MemoryDisk::default());
+        world.start(node);
+        world.settle();
+        assert_eq!(world.read_everything(node), (1..=5).map(|it| (it, 0)).collect());
+    }
+}

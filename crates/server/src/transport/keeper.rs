@@ -30,6 +30,8 @@ pub(super) struct Keeper {
     /// How long to wait before the next attempt. It doubles with each.
     pause: Duration,
     complain_at: Instant,
+    /// Whether the last connection, or attempt at one, ended other than by lying idle.
+    has_failed: bool,
 }
 
 impl Keeper {
@@ -41,7 +43,7 @@ impl Keeper {
     ) -> mpsc::Sender<Connection> {
         let (accepted, arrivals) = mpsc::channel(4);
         let (pause, complain_at) = (Duration::ZERO, Instant::now());
-        let keeper = Keeper { transport, inbox, peer, pause, complain_at };
+        let keeper = Keeper { transport, inbox, peer, pause, complain_at, has_failed: false };
         match peer < keeper.transport.identity.node {
             true => tokio::spawn(keeper.keep_dialling(arrivals)),
             false => tokio::spawn(keeper.keep_accepting(arrivals)),
@@ -119,17 +121,19 @@ impl Keeper {
             Some(Err(error)) => {
                 debug!(peer, %error, "cannot reach a peer");
                 if error.kind() == io::ErrorKind::ConnectionRefused {
+                    self.transport.continuity.note_answer(self.peer);
                     self.inbox.refused(self.peer);
                 }
             }
             None => {}
         }
+        self.has_failed = true;
         self.link().give_up();
         None
     }
 
-    /// Whether the peer recalls nothing of this process that the process itself has forgotten.
-    async fn is_in_step(&self, connection: &mut Connection) -> bool {
+    /// Whether no peer recalls anything of this process that the process itself has forgotten.
+    async fn is_in_step(&self, connection: &mut Connection, follows_a_failure: bool) -> bool {
         let heard = self.link().memory.lock().heard;
         let Ok(Ok(recalled)) = timeout(PATIENCE, recall::exchange(connection, heard)).await else {
             return false;
@@ -138,6 +142,7 @@ impl Keeper {
             self.transport.has_gone_back.store(true, SeqCst);
             self.inbox.gone_back(self.peer);
         }
+        self.transport.continuity.clear(self.peer, follows_a_failure).await;
         !self.transport.has_gone_back.load(SeqCst)
     }
 
@@ -145,7 +150,8 @@ impl Keeper {
     async fn serve(&mut self, mut connection: Connection) {
         // The connection that this one replaces may still be open.
         self.link().reopen();
-        if !self.is_in_step(&mut connection).await {
+        let follows_a_failure = std::mem::replace(&mut self.has_failed, true);
+        if !self.is_in_step(&mut connection, follows_a_failure).await {
             return self.link().give_up();
         }
         if std::mem::replace(&mut self.pause, SHORTEST_PAUSE) > SHORTEST_PAUSE {
@@ -159,14 +165,18 @@ impl Keeper {
             self.inbox.receive(self.peer, lane, message)
         };
         let idle = OptionFuture::from(pace.close_idle_after.map(|period| link.idle_for(period)));
-        tokio::select! {
-            error = link.serve(connection.reader, pace.ping_every, deliver) => {
+        let continuity = &self.transport.continuity;
+        let has_failed = tokio::select! {
+            error = link.serve(connection.reader, pace.ping_every, continuity, deliver) => {
                 traffic.disconnected();
                 info!(peer = self.peer.0, %error, "lost a connection");
+                // The peer may have been the one to find it idle.
+                pace.close_idle_after.is_none() || error.kind() != io::ErrorKind::UnexpectedEof
             }
-            Some(()) = idle => {}
-        }
+            Some(()) = idle => false,
+        };
         link.close();
+        self.has_failed = has_failed;
     }
 
     fn link(&self) -> &Link {

@@ -16,6 +16,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
+use super::continuity::Continuity;
 use super::frame::{Deframer, Framer, Sign};
 use super::recall::Memory;
 use crate::lane::Lane;
@@ -145,6 +146,12 @@ impl Link {
         }
     }
 
+    pub(super) fn drop_waiting(&self) {
+        if let State::Hoping(framer) = &mut *self.state.lock() {
+            *framer = Framer::default();
+        }
+    }
+
     /// Drops what was waiting for a connection, and takes no more until there is one.
     pub(super) fn give_up(&self) {
         *self.state.lock() = State::Down;
@@ -163,6 +170,7 @@ impl Link {
         &self,
         reader: impl AsyncRead + Unpin,
         ping_every: Duration,
+        continuity: &Continuity,
         mut deliver: impl FnMut(Lane, Bytes) -> io::Result<()>,
     ) -> io::Error {
         let deliver = |lane, message| {
@@ -172,7 +180,7 @@ impl Link {
         tokio::select! {
             biased;
             error = poll_fn(|context| self.poll_backlog(context)) => error,
-            Err(error) = receive(reader, SILENCE + ping_every, deliver, self) => error,
+            Err(error) = receive(reader, SILENCE + ping_every, deliver, self, continuity) => error,
             never = self.ping(ping_every) => match never {},
         }
     }
@@ -246,6 +254,7 @@ async fn receive(
     patience: Duration,
     mut deliver: impl FnMut(Lane, Bytes) -> io::Result<()>,
     link: &Link,
+    continuity: &Continuity,
 ) -> io::Result<()> {
     let (mut buffer, mut deframer) = (Vec::with_capacity(READ_BYTES), Deframer::default());
     // One timer, moved only when it fires, costs less than a timeout around every read.
@@ -259,6 +268,7 @@ async fn receive(
                     return Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the peer hung up"));
                 }
                 heard_at = Instant::now();
+                continuity.note_read();
                 let used = deframer.read(&buffer, &mut deliver);
                 if let Some(stamp) = deframer.stamp.take() {
                     link.memory.lock().heard = stamp;

@@ -32,6 +32,13 @@ pub(super) struct Stamp {
     nanos: u64,
 }
 
+#[cfg(test)]
+impl Stamp {
+    pub(super) fn a_moment_later(self) -> Stamp {
+        Stamp { nanos: self.nanos + 1, ..self }
+    }
+}
+
 /// What this process remembers of its dealings with one peer, across connections.
 #[derive(Clone)]
 pub(super) struct Memory {

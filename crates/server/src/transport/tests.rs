@@ -14,10 +14,10 @@ use super::*;
 use crate::Config;
 use crate::security::Tls;
 
-const MOMENT: Duration = Duration::from_millis(100);
-const GONE_BACK: &str = "gone back";
+pub(super) const MOMENT: Duration = Duration::from_millis(100);
+pub(super) const GONE_BACK: &str = "gone back";
 
-type Received = mpsc::UnboundedReceiver<(NodeId, Lane, Bytes)>;
+pub(super) type Received = mpsc::UnboundedReceiver<(NodeId, Lane, Bytes)>;
 
 impl Inbox for mpsc::UnboundedSender<(NodeId, Lane, Bytes)> {
     fn receive(&self, from: NodeId, lane: Lane, message: Bytes) -> io::Result<()> {
@@ -29,7 +29,7 @@ impl Inbox for mpsc::UnboundedSender<(NodeId, Lane, Bytes)> {
     }
 }
 
-fn address(socket: SocketAddr) -> Address {
+pub(super) fn address(socket: SocketAddr) -> Address {
     socket.to_string().parse().unwrap()
 }
 
@@ -37,13 +37,13 @@ fn nowhere() -> SocketAddr {
     "127.0.0.1:1".parse().unwrap()
 }
 
-async fn listen() -> (TcpListener, SocketAddr) {
+pub(super) async fn listen() -> (TcpListener, SocketAddr) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let socket = listener.local_addr().unwrap();
     (listener, socket)
 }
 
-fn plain(node: u32) -> Identity {
+pub(super) fn plain(node: u32) -> Identity {
     Identity { node: NodeId(node), fingerprint: 7, tls: None }
 }
 
@@ -67,7 +67,7 @@ fn start(
     run(Transport::new(identity, vec![address(other); 2], Traffic::default()), listener)
 }
 
-fn run(transport: Transport, listener: TcpListener) -> (Arc<Transport>, Received) {
+pub(super) fn run(transport: Transport, listener: TcpListener) -> (Arc<Transport>, Received) {
     let transport = Arc::new(transport);
     let (inbox, received) = mpsc::unbounded_channel();
     tokio::spawn(transport.clone().run(listener, Arc::new(inbox)));
@@ -75,7 +75,12 @@ fn run(transport: Transport, listener: TcpListener) -> (Arc<Transport>, Received
 }
 
 /// Sends until something arrives, as the layers above do.
-async fn get_through(from: &Transport, to: u32, received: &mut Received, text: &'static str) {
+pub(super) async fn get_through(
+    from: &Transport,
+    to: u32,
+    received: &mut Received,
+    text: &'static str,
+) {
     for _ in 0..600 {
         from.send(NodeId(to), Lane::Control, text.into());
         while let Ok(Some((.., message))) =

@@ -1,0 +1,57 @@
+//! Notices two histories that Raft would take for one.
+
+use super::Consensus;
+use super::lineage::Landmark;
+use super::wire::{Kind, RaftMessage};
+use crate::NodeId;
+use crate::outbox::Outbox;
+
+pub(crate) const GONE_BACK: &str = "the ledger knows of things that this process did and has \
+                                    forgotten, so its machine has gone back in time; start it again \
+                                    with an empty folder";
+
+const FORKED: &str = "the cluster has gone on with another history than this node's, because a \
+                      majority of its nodes failed at once and lost acknowledged data; keep a copy \
+                      of this folder, then start the node with an empty one";
+
+const MISLED: &str = "this node's log has an entry that the cluster never agreed on, from a leader \
+                      whose machine had gone back in time; start it again with an empty folder";
+
+impl Consensus {
+    /// Whether a message shows that history has forked, and must go no further. Whichever node is
+    /// on the wrong side is stopped.
+    pub(super) fn exposes_a_fork(
+        &self,
+        from: NodeId,
+        message: &RaftMessage,
+        out: &mut Outbox,
+    ) -> bool {
+        let (term, theirs) = (message.term, message.landmarks());
+        let is_current = term >= self.term().max(self.latest_teller);
+        let differs =
+            |it: &&Landmark| self.driver.lineage(it.at).is_some_and(|ours| ours != it.lineage);
+        if message.kind == Kind::Contradicted {
+            if self.leading.as_ref().is_some_and(|leader| leader.term == term) {
+                out.stop(GONE_BACK);
+            }
+        } else if is_current && !message.is_commit() && self.replaces_a_commit(&theirs) {
+            out.stop(FORKED);
+        } else if let Some(place) = theirs.iter().find(differs) {
+            // Only a later leader can say which of the two entries stands.
+            if place.at.term == term {
+                out.send(from, RaftMessage { term, kind: Kind::Contradicted });
+            } else if is_current {
+                out.stop(MISLED);
+            }
+        } else {
+            return false;
+        }
+        true
+    }
+
+    /// Whether a leader has replaced entries that this node has applied.
+    fn replaces_a_commit(&self, theirs: &[Landmark]) -> bool {
+        let commit = self.driver.commit();
+        theirs.iter().any(|it| it.at.index <= commit.index && it.at.term > commit.term)
+    }
+}
