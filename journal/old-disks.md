@@ -97,7 +97,27 @@ We built the last ([`recall.rs`](../crates/server/src/transport/recall.rs)). It 
 The exposed process gives up its log, so that a supervisor's restart cannot bring the false entries back. It is tested over real sockets, by giving a new transport
 an old copy of another's memory. We have not restored a real virtual machine, and the simulator, which has no connections, does not cover it.
 
-**A gap remains,** which a review found. The resumed leader may reach a peer that never heard the forgotten writes before it reaches one that did, and leave a false entry there. To close it, a process that has lost all its
+## The first peer may be the one that cannot tell
+
+A third review found a gap: the resumed leader may reach a peer that never heard the forgotten writes before it reaches one that did. On three nodes
+those two are a majority, and would acknowledge a false entry with a witness one millisecond away.
+
+| Cure | Why, or why not |
+|---|---|
+| Send nothing until every former peer has answered, or for longer than a leader lasts | Our first plan. But a peer that has restarted answers and recalls nothing, a starved leader outlasts any timer, and what it queued meanwhile would still leave. |
+| Only the running hash that we had turned down | The laggard has nothing to compare the false entry with, so the two still commit it. |
+| Leave office at every new connection | An election whenever a follower restarts. |
+| **Open a new connection only when an older one is seen to work. If none does, leave office first, and drop the queue** | Chosen ([`continuity.rs`](../crates/server/src/transport/continuity.rs)). It needs no peer to remember anything. |
+
+A follower is held too, until all have answered or for the 2 s that a starting node waits, lest it vote for the laggard first. A reconnection now takes 20 ms and up
+to a heartbeat longer. A node that was wholly cut off takes 2 s longer to return if some other machine is silent. A failover uses connections that are already open, and is untouched.
+
+Working that through showed two ways round *any* cure in the transport. The leader's false entry stays in its own log if it is restarted before it is exposed. And a peer that
+was frozen all that time still has a good connection. So we built the running hash after all ([`lineage.rs`](../crates/ledger/src/consensus/lineage.rs)). We had overrated its cost: it is
+8 bytes in a message, and nothing in an entry, since each node works it out for itself. The node that has a false entry stops, and does not just drop it: true entries that it
+has confirmed may lie before it in the same term, so it is a lost disk.
+
+With the hash made constant, both new stories of the ledger fail. With the hold taken out, the two tests over sockets that rest on it fail.
 connections at once should send nothing until every former peer has answered, or for longer than a leader lasts without a majority.
 
 ## What it costs, and what it cannot do
