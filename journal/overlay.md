@@ -34,6 +34,19 @@ Nothing is relayed this way up to 128 nodes. A hop costs 1.2 ms and relaying dou
 **Going round relays that had not been started.** A forming cluster is full of silent relays, so the busiest of 250 still talked to 245 as it formed. Now a node that has yet to
 join does not insist, but for one message in half a second. That made it 76.
 
+**Letting any message be that one.** At 1,000 machines the busiest still talked to 381 as they formed, where the median talked to 63. We listed the first packet between each pair. The busiest was
+node 0, which calls every founder, and 310 of its connections were answers that had been their senders' one stray. Forbidding answers to stray was our first cure, and it failed: nodes also
+call back whoever has called them, and those calls strayed instead. Now nothing strays to a node that has written in the last half second ([`newcomer.rs`](../crates/cluster/src/overlay/newcomer.rs)).
+That took away the only way round a broken link on the way back to node 0, so a newcomer's two corners take turns.
+
+| Machines talked to while the cluster forms, by the busiest | 125 | 250 | 500 | 1,000 |
+|---|--:|--:|--:|--:|
+| Any message may stray | 124 | 78 | 137 | 381 |
+| No answer strays | 124 | 83 | 141 | not run |
+| **Nothing strays to a node that has just written** | 124 | 63 | 77 | 102 |
+
+A node that waits for the others to be started still strays twice a second, so a long wait costs connections in step with its length, though not with the cluster's size.
+
 **Pinging only neighbours when a link is found broken.** This was the last cost that grows as N, so we tried without it. In each run here, just under half of the machines stay half alive:
 
 | Whom a node pings at the first sign | 36 machines, 300 seeds: recovery p99 | 52 machines, 400 seeds: p99 | Missed 30 s |

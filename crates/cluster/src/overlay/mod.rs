@@ -13,11 +13,10 @@
 //! receipt in time is *silent* until it does. A sender goes straight to the receiver when its relay
 //! is silent, and a relay whose way on is silent returns the letter, for the sender to do the same.
 //! That needs neither a leader nor any agreement about who is alive.
-//!
-//! Only a node that has yet to join a cluster does not insist like that. Its relays may simply not
-//! have been started, and going round them would connect everyone to everyone.
+//! Only a [`Newcomer`] does not insist like that.
 
 mod link;
+mod newcomer;
 #[cfg(test)]
 mod tests;
 
@@ -28,12 +27,9 @@ use tidewater_ledger::{Grid, Ledger, NodeId, Urgency};
 
 pub(crate) use self::link::Bundle;
 use self::link::{Letter, Link};
+use self::newcomer::Newcomer;
 use crate::message::{Body, Wire};
 use crate::{Effect, Message};
-
-/// How often a node that has yet to join sends one message directly, in case its relays are gone for
-/// good. Any one member can let it in.
-const STRAY_EVERY: Duration = Duration::from_millis(500);
 
 /// If many neighbours have lately been given up on and then answered, all are overloaded. Going round
 /// them would add copies and connections to the load, so each such neighbour buys the rest time.
@@ -74,18 +70,21 @@ pub(crate) struct Overlay {
     agenda: BTreeSet<(Duration, NodeId)>,
     /// Until when each counts as one.
     latecomers: BTreeMap<NodeId, Duration>,
-    next_stray: Duration,
+    /// Present until this node has joined a cluster.
+    newcomer: Option<Newcomer>,
     effects: Vec<Effect>,
 }
 
 impl Overlay {
     pub fn new(us: NodeId, seed: u64) -> Overlay {
-        let (links, agenda, latecomers, next_stray, effects) = Default::default();
-        Overlay { us, links, first_number: seed, agenda, latecomers, next_stray, effects }
+        let (links, agenda, latecomers, effects) = Default::default();
+        let newcomer = Some(Newcomer::default());
+        Overlay { us, links, first_number: seed, agenda, latecomers, newcomer, effects }
     }
 
     /// Takes the messages that are to be relayed out of `effects`, and adds the bundles that are due.
     pub fn dispatch(&mut self, effects: Vec<Effect>, map: &impl Map, now: Duration) -> Vec<Effect> {
+        self.newcomer.take_if(|_| map.has_joined());
         let is_sparse = map.grid().is_sparse();
         if !is_sparse && self.links.is_empty() {
             return effects;
@@ -112,12 +111,10 @@ impl Overlay {
 
     fn choose_relay(&mut self, to: NodeId, map: &impl Map, now: Duration) -> Option<NodeId> {
         let mut corners = map.grid().corners(self.us, to);
-        let relay = corners.clone().find(|&it| map.seems_up(it)).or(corners.next())?;
-        if !map.has_joined() && now >= self.next_stray {
-            self.next_stray = now + STRAY_EVERY;
-            return None;
+        match &mut self.newcomer {
+            Some(newcomer) => newcomer.choose_relay(to, corners, now),
+            None => corners.clone().find(|&it| map.seems_up(it)).or(corners.next()),
         }
-        Some(relay)
     }
 
     /// Does a relay's part, and returns the messages that are for this node, with their senders.
@@ -137,6 +134,9 @@ impl Overlay {
                 }
                 (false, false) => self.give_back(letter, urgency),
             }
+        }
+        if let Some(newcomer) = &mut self.newcomer {
+            ours.iter().for_each(|&(sender, _)| newcomer.hear(sender, now));
         }
         ours
     }

@@ -9,7 +9,7 @@ use super::*;
 const STEP: Duration = Duration::from_millis(1);
 
 struct Network {
-    grid: Grid,
+    chart: Chart,
     overlays: Vec<Overlay>,
     now: Duration,
     delay: Duration,
@@ -21,9 +21,14 @@ struct Network {
     delivered: BTreeSet<(u32, u32)>,
 }
 
-impl Map for Grid {
+struct Chart {
+    grid: Grid,
+    has_formed: bool,
+}
+
+impl Map for Chart {
     fn grid(&self) -> &Grid {
-        self
+        &self.grid
     }
 
     fn seems_up(&self, _: NodeId) -> bool {
@@ -31,7 +36,7 @@ impl Map for Grid {
     }
 
     fn has_joined(&self) -> bool {
-        true
+        self.has_formed
     }
 }
 
@@ -42,7 +47,7 @@ impl Network {
         let overlays = ids().map(|id| Overlay::new(id, 7)).collect();
         let unsent = ids().map(|_| Vec::new()).collect();
         Network {
-            grid: Grid::new(ids(), 0),
+            chart: Chart { grid: Grid::new(ids(), 0), has_formed: true },
             overlays,
             now,
             delay,
@@ -62,7 +67,7 @@ impl Network {
     fn run(&mut self, millis: u32) {
         for _ in 0..millis {
             for (overlay, unsent) in self.overlays.iter_mut().zip(&mut self.unsent) {
-                let due = overlay.dispatch(std::mem::take(unsent), &self.grid, self.now);
+                let due = overlay.dispatch(std::mem::take(unsent), &self.chart, self.now);
                 self.in_flight
                     .extend(due.into_iter().map(|it| (self.now + self.delay, overlay.us, it)));
             }
@@ -76,7 +81,7 @@ impl Network {
     fn keeps_to_the_grid(&self) -> bool {
         self.packets
             .iter()
-            .all(|&(from, to)| self.grid.corners(NodeId(from), NodeId(to)).count() == 0)
+            .all(|&(from, to)| self.chart.grid.corners(NodeId(from), NodeId(to)).count() == 0)
     }
 
     fn carry(&mut self, from: NodeId, effect: Effect) {
@@ -145,4 +150,47 @@ fn when_every_link_is_slow_the_relays_are_soon_trusted_again() {
     }
     assert_eq!(network.delivered.len(), 49 * 48);
     assert!(network.keeps_to_the_grid());
+}
+
+#[test]
+fn a_founder_that_calls_everyone_for_a_minute_is_answered_over_the_grid() {
+    let mut network = Network::new(49);
+    network.chart.has_formed = false;
+    for _ in 0..300 {
+        (1..49).for_each(|node| network.send(0, node, Urgency::Urgent));
+        network.run(10);
+        (1..49).for_each(|node| network.send(node, 0, Urgency::Urgent));
+        network.run(190);
+    }
+    assert_eq!(network.delivered.len(), 2 * 48);
+    let callers = network.packets.iter().filter(|&&(_, to)| to == 0);
+    // Its twelve neighbours, and the one to which its own first call strayed.
+    assert_eq!(callers.collect::<BTreeSet<_>>().len(), 13);
+}
+
+#[test]
+fn a_newcomer_gets_round_one_broken_link_to_a_node_that_keeps_calling_it() {
+    for broken in [(3, 1), (3, 2), (1, 0), (2, 0)] {
+        let mut network = Network::new(4);
+        network.chart.has_formed = false;
+        network.cut.insert(broken);
+        for _ in 0..10 {
+            network.delivered.retain(|_| network.now > Duration::from_millis(500));
+            network.send(0, 3, Urgency::Urgent);
+            network.run(10);
+            network.send(3, 0, Urgency::Urgent);
+            network.run(190);
+        }
+        assert!(network.delivered.contains(&(3, 0)), "{broken:?}");
+    }
+}
+
+#[test]
+fn a_newcomer_whose_relays_are_all_gone_is_still_heard() {
+    let mut network = Network::new(4);
+    network.chart.has_formed = false;
+    network.cut.extend([(3, 1), (3, 2), (0, 1), (0, 2)]);
+    network.send(3, 0, Urgency::Urgent);
+    network.run(10);
+    assert!(network.delivered.contains(&(3, 0)));
 }
