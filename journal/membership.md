@@ -64,6 +64,23 @@ refused to start; wiped, it would have formed a cluster. So the commands and the
 With the refusal taken out, the simulator fails 14, 4 and 1 of 40 seeds with one, two and three founders. With it, 1,000 seeds of each pass.
 Real processes still grow from 8 to 16 and back under load with no flag, whichever eight leave: 40 of 40 epochs were right both times.
 
+### Narrowing what is left
+
+We had turned down two ideas because neither is a proof. But they fail in different cases, and a removed node's service that nobody deleted is an everyday mistake. So we now have both, beside the refusal.
+
+| Defence | Fails when |
+|---|---|
+| A note beside the configuration, left when a node is first added. Any one founder's is enough. | The folder is read-only, or rebuilt. |
+| Node 0 listens for a second, and never forms if a node that it does not list connects | The founders are cut off. |
+| A cluster that such a node reaches later stops, and will not start again | Input was acknowledged meanwhile. |
+
+The second needed almost nothing new: the higher id of each pair dials, for ever, so the running cluster was already knocking at the removed founder's door, and only had nothing to say.
+The note is left on growth and not on forming, so wiping every disk of a cluster that never grew still gives a new one. Only a visitor that has a leader can stop a cluster, or one forgotten node of
+an old cluster could stop its successor. Every new cluster now takes up to a second longer to form.
+
+The case in which all three fail cannot be closed from inside, by the argument above. That is also why a cluster of one still grows only by retiring its founder: otherwise one rebuilt machine
+and one partition, which three nodes promise to survive, would be enough.
+
 ## Tests
 
 Stories grow and shrink between 1 and 16 nodes, and then keep only the worst majority. The ledger's fault test also runs with an

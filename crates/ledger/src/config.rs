@@ -14,6 +14,8 @@ pub struct Config {
     /// How many ids this node's configuration lists. If they are more than the founders, the
     /// cluster has been formed already, and this node never takes part in forming another.
     pub nodes: u32,
+    /// Whether the same is known in some other way.
+    pub has_grown: bool,
     /// A hash of whatever else must be the same on every node, for the cluster's whole life.
     pub fingerprint: u64,
     /// If set, the leader closes an epoch this often.
@@ -78,6 +80,7 @@ impl Config {
             node,
             founders: nodes,
             nodes,
+            has_grown: false,
             fingerprint: 0,
             epoch_every: None,
             retained_epochs: 300,

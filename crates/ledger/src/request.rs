@@ -80,7 +80,9 @@ pub enum Reply {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Standing {
     /// No cluster exists yet, as far as this node knows.
-    #[error("the cluster has not formed yet; start every node in its configuration")]
+    #[error(
+        "the cluster has not formed yet; start every node in its configuration, or if nodes have ever been added, those that have its data"
+    )]
     Forming,
     /// This node may be missing what others have committed.
     #[error("this node is catching up with the ledger; try another node, or try again shortly")]

@@ -2,6 +2,7 @@
 
 mod address;
 mod epoch_every;
+mod growth;
 mod tokens;
 
 use std::collections::HashSet;
@@ -14,6 +15,7 @@ use sha2::{Digest, Sha256};
 
 pub use self::address::Address;
 pub use self::epoch_every::EpochEvery;
+pub(crate) use self::growth::GrowthNote;
 pub(crate) use self::tokens::Role;
 pub use self::tokens::TokenHashes;
 

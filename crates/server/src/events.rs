@@ -20,6 +20,8 @@ pub(crate) enum Event {
     Message(NodeId, Message),
     /// Nothing is listening at that node's address.
     Refused(NodeId),
+    /// That node has connected, and the configuration does not list it.
+    Met(NodeId),
     /// That node recalls something that this process did and has forgotten.
     GoneBack(NodeId),
     Disk(DiskId, DiskResult),

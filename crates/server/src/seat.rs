@@ -128,6 +128,10 @@ impl Inbox for Current {
         self.signals.events.send(Event::Refused(peer));
     }
 
+    fn met(&self, peer: NodeId) {
+        self.signals.events.send(Event::Met(peer));
+    }
+
     fn gone_back(&self, peer: NodeId) {
         self.signals.events.send(Event::GoneBack(peer));
     }

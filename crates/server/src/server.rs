@@ -13,6 +13,7 @@ use tokio::net::TcpListener;
 use tokio::runtime::{self, Runtime};
 use tokio::sync::watch;
 
+use crate::config::GrowthNote;
 use crate::control::Control;
 use crate::crew::{self, Crew};
 use crate::disk::{Disk, Owner};
@@ -135,6 +136,8 @@ impl Parts {
         let transport = Transport::new(identity, peer_addresses, metrics.traffic.clone());
         let transport = Arc::new(transport.founded_by(config.founders()));
         let seat = Seat::spawn(threads, transport.clone(), events.clone());
+        let note = GrowthNote::of(&config, fingerprint);
+        let needs_note = id.0 < config.founders() && !note.exists();
         let control = Control {
             node: build_node(&job, &config, id, stored, &seat)?,
             started: Instant::now(),
@@ -148,6 +151,7 @@ impl Parts {
             view: view.clone(),
             metrics: metrics.clone(),
             waiting: HashMap::new(),
+            growth_note: needs_note.then_some((config.founders(), note)),
         };
 
         tracing::info!(node = id.0, http = %addresses.http, threads, tls = tls.is_some(), "starting");
@@ -185,6 +189,7 @@ fn build_node(job: &Job, config: &Config, id: NodeId, stored: Stored, seat: &Sea
     settings.ledger.founders = config.founders();
     settings.replicas = config.replicas;
     settings.ledger.fingerprint = config.fingerprint(&job.name);
+    settings.ledger.has_grown = GrowthNote::of(config, settings.ledger.fingerprint).exists();
     settings.ledger.epoch_every = config.epoch_every.0;
     settings.ledger.retained_epochs = settings.ledger.retained_epochs.max(PROMISED_FEED_EPOCHS + 1);
     let (dataflow, wake) = (job.dataflow().clone(), seat.wake());

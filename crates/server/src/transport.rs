@@ -56,6 +56,9 @@ pub(crate) trait Inbox: Send + Sync + 'static {
     /// The peer's machine has said that nothing is listening on its port.
     fn refused(&self, _peer: NodeId) {}
 
+    /// A peer whose address is not listed has connected.
+    fn met(&self, _peer: NodeId) {}
+
     /// The peer has shown that this process has [gone back in time](recall). No connection will
     /// be opened again.
     fn gone_back(&self, peer: NodeId);
@@ -164,22 +167,25 @@ impl Transport {
         let (mut handshakes, mut complain_at) = (JoinSet::new(), Instant::now());
         loop {
             tokio::select! {
-                (socket, address) = listen::accept(&listener), if handshakes.len() < MAX_HANDSHAKES => {
-                    let transport = self.clone();
-                    handshakes.spawn(async move { (address, transport.identity.accept(socket).await) });
-                }
-                Some(Ok((address, outcome))) = handshakes.join_next() => match outcome {
-                    Ok((peer, connection)) if is_peer(&peer) => {
-                        // If the keeper is busy, the peer will call again.
-                        keepers.entry(peer).or_insert_with(|| spawn(peer)).try_send(connection).ok();
-                    }
-                    Err(error) if is_refusal(&error) && complain_at <= Instant::now() => {
-                        complain_at = Instant::now() + COMPLAIN_EVERY;
-                        warn!(%address, %error, "turned a peer away");
-                    }
-                    other => debug!(%address, error = ?other.err(), "a handshake failed"),
-                }
+                           (socket, address) = listen::accept(&listener), if handshakes.len() < MAX_HANDSHAKES => {
+                               let transport = self.clone();
+                               handshakes.spawn(async move { (address, transport.identity.accept(socket).await) });
+                           }
+                           Some(Ok((address, outcome))) = handshakes.join_next() => match outcome {
+                               Ok((peer, connection)) if is_peer(&peer) => {
+                                   if peer.index() >= self.addresses.len() {
+            inbox.met(peer);
             }
+                                   // If the keeper is busy, the peer will call again.
+                                   keepers.entry(peer).or_insert_with(|| spawn(peer)).try_send(connection).ok();
+                               }
+                               Err(error) if is_refusal(&error) && complain_at <= Instant::now() => {
+                                   complain_at = Instant::now() + COMPLAIN_EVERY;
+                                   warn!(%address, %error, "turned a peer away");
+                               }
+                               other => debug!(%address, error = ?other.err(), "a handshake failed"),
+                           }
+                       }
         }
     }
 }

@@ -35,6 +35,12 @@ impl Node {
         }
     }
 
+    /// A node that this one's configuration does not list has connected.
+    pub fn meet(&mut self, node: NodeId, now: Duration) {
+        self.cx.now = now;
+        self.cx.ledger.meet(node, now);
+    }
+
     /// The disk has answered an [`Effect::Disk`].
     pub fn disk_done(&mut self, id: DiskId, result: DiskResult, now: Duration) {
         self.cx.now = now;

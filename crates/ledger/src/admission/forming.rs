@@ -3,6 +3,7 @@
 //! a cluster should survive leaves them so.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use super::identity::{Founding, Identity};
 use super::roll_call::Answer;
@@ -23,11 +24,22 @@ pub(super) struct Forming {
     /// Those of them whose folders hold fragments of some cluster.
     bereft: BTreeSet<NodeId>,
     calls: usize,
+    /// Whether anything shows that there are [later nodes](super::later_nodes).
+    pub has_grown: bool,
+    /// Gives any such node time to connect.
+    listen_until: Duration,
 }
 
 impl Forming {
-    pub fn new(fresh_id: ClusterId) -> Self {
-        Self { fresh_id, blank: BTreeMap::new(), bereft: BTreeSet::new(), calls: 0 }
+    pub fn new(fresh_id: ClusterId, config: &Config, now: Duration) -> Self {
+        Self {
+            fresh_id,
+            blank: BTreeMap::new(),
+            bereft: BTreeSet::new(),
+            calls: 0,
+            has_grown: config.has_grown || config.nodes > config.founders,
+            listen_until: now + config.election_timeout,
+        }
     }
 
     pub fn knows_to_be_blank(&self, node: NodeId) -> bool {
@@ -36,6 +48,7 @@ impl Forming {
 
     pub fn hear_blank(&mut self, from: NodeId, answer: &Answer) {
         self.blank.insert(from, answer.token);
+        self.has_grown |= answer.has_grown;
         self.bereft.extend(answer.abstains.then_some(from));
     }
 
@@ -55,10 +68,12 @@ impl Forming {
         &self,
         config: &Config,
         own: &Identity,
+        now: Duration,
     ) -> Option<Result<Founding, &'static str>> {
-        let &Config { node, nodes, founders, .. } = config;
+        let &Config { node, founders, .. } = config;
         let all_are_blank = || self.blank.keys().map(|it| it.0).eq(1..founders);
-        (node == NodeId(0) && nodes == founders && all_are_blank()).then(|| {
+        let may_found = node == NodeId(0) && !self.has_grown && now >= self.listen_until;
+        (may_found && all_are_blank()).then(|| {
             if own.is_lost || !self.bereft.is_empty() {
                 return Err(NO_LOG_LEFT);
             }

@@ -34,6 +34,12 @@ pub enum StartError {
     /// The folder was written by another version.
     #[error("this data folder has format {0}, not {FORMAT}; run the version that wrote it")]
     AnotherFormat(u32),
+    /// Removed founders formed the folder's cluster, and the cluster that removed them found it.
+    #[error(
+        "this node has formed a second cluster from the first one's configuration, and the first \
+         is still running; delete its service, and send the first again whatever this one acknowledged"
+    )]
+    SecondCluster,
     /// The log is damaged, and there is no other node to rebuild it from.
     #[error("this data folder is damaged and is the only copy; restore it, or use an empty folder")]
     Corrupt,
@@ -60,6 +66,8 @@ pub(crate) struct Identity {
     /// Whether the folder is known to lack things that this node once confirmed. It is stored so
     /// that a crash half way through catching up does not make the folder look sound.
     pub(super) is_lost: bool,
+    /// Whether its cluster should [never have been formed](super::later_nodes).
+    pub(super) is_second: bool,
     /// The last incarnation that ran on this folder, and the nonces of all starts since.
     incarnation: Option<Incarnation>,
     starts: Vec<u64>,
@@ -76,6 +84,7 @@ impl Identity {
             token,
             founding: None,
             is_lost: has_fragments,
+            is_second: false,
             incarnation: None,
             starts: Vec::new(),
         }
@@ -88,6 +97,8 @@ impl Identity {
             Err(StartError::AnotherCluster)
         } else if self.node != config.node {
             Err(StartError::AnotherNode(self.node))
+        } else if self.is_second {
+            Err(StartError::SecondCluster)
         } else {
             Ok(())
         }

@@ -12,6 +12,7 @@
 
 mod forming;
 mod identity;
+mod later_nodes;
 mod roll_call;
 
 use std::collections::BTreeSet;
@@ -24,6 +25,7 @@ use self::forming::Forming;
 use self::identity::Founding;
 pub(crate) use self::identity::Identity;
 pub use self::identity::StartError;
+use self::later_nodes::Visitors;
 use self::roll_call::Answer;
 pub(crate) use self::roll_call::RollCall;
 use crate::config::planted;
@@ -68,6 +70,7 @@ pub(crate) struct Admission {
     nonce: u64,
     charter: Charter,
     forming: Forming,
+    visitors: Visitors,
     strangers: BTreeSet<NodeId>,
     /// Those that answered with a lost disk. Two such would call each other back for ever.
     abstainers: BTreeSet<NodeId>,
@@ -93,6 +96,7 @@ impl Admission {
         mut identity: Identity,
         rng: &mut StdRng,
         writer: &mut LogWriter,
+        now: Duration,
     ) -> Self {
         let nonce = rng.r#gen();
         identity.note_start(nonce);
@@ -107,7 +111,8 @@ impl Admission {
                 retained_epochs: config.retained_epochs,
                 max_remembered_batches: config.max_remembered_batches as u64,
             },
-            forming: Forming::new(ClusterId(rng.r#gen())),
+            forming: Forming::new(ClusterId(rng.r#gen()), config, now),
+            visitors: Visitors::default(),
             strangers: BTreeSet::new(),
             abstainers: BTreeSet::new(),
             membership: Membership::of_founders(config.founders),
@@ -214,8 +219,10 @@ impl Admission {
                 context.out.stop(DISMISSED)
             }
             RollCall::Dismissed => {}
-            RollCall::Answer { nonce, answer } => {
-                if nonce == self.nonce && self.incarnation.is_none() {
+            RollCall::Answer { nonce, .. } if nonce != self.nonce => {}
+            RollCall::Answer { answer, .. } => {
+                self.hear_visitor(from, cluster, &answer, context);
+                if self.incarnation.is_none() {
                     self.hear(from, cluster, *answer, context);
                 }
             }
@@ -229,6 +236,8 @@ impl Admission {
             token: self.identity.token,
             founding: caller_is_blank.then(|| self.identity.founding.clone()).flatten(),
             membership: context.state.membership().clone(),
+            has_grown: self.forming.has_grown,
+            has_leader: context.consensus.leader(context.now).is_some(),
             abstains: self.abstains()
                 || (self.identity.is_lost && self.identity.founding.is_none()),
             term: context.consensus.term(),
@@ -240,6 +249,10 @@ impl Admission {
         context.out.send(to, RollCall::Answer { nonce, answer });
     }
 
+    fn is_configured_like(&self, answer: &Answer) -> bool {
+        answer.configuration == (self.config.founders, self.config.fingerprint)
+    }
+
     fn hear(
         &mut self,
         from: NodeId,
@@ -247,8 +260,7 @@ impl Admission {
         answer: Answer,
         context: &mut Context,
     ) {
-        let is_configured_alike =
-            answer.configuration == (self.config.founders, self.config.fingerprint);
+        let is_configured_alike = self.is_configured_like(&answer);
         match (self.identity.cluster(), theirs) {
             (None, None) if is_configured_alike => self.forming.hear_blank(from, &answer),
             (None, Some(_)) if is_configured_alike => {
@@ -313,7 +325,11 @@ impl Admission {
         context.out.cluster = self.identity.cluster();
         self.call_the_roll(context);
         if self.identity.founding.is_none() {
-            return match self.forming.found_if_all_are_blank(&self.config, &self.identity) {
+            return match self.forming.found_if_all_are_blank(
+                &self.config,
+                &self.identity,
+                context.now,
+            ) {
                 Some(Ok(founding)) => self.join(founding, context),
                 Some(Err(why)) => context.out.stop(why),
                 None => {}

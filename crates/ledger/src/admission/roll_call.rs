@@ -30,6 +30,9 @@ pub(crate) struct Answer {
     /// Sent only to a caller that belongs to no cluster yet.
     pub founding: Option<Founding>,
     pub membership: Membership,
+    /// Whether it knows, though it may belong to no cluster, that one has formed and grown.
+    pub has_grown: bool,
+    pub has_leader: bool,
     pub abstains: bool,
     pub term: u64,
     pub last: Position,

@@ -76,7 +76,7 @@ impl Ledger {
             now,
             next_heartbeat: now,
             tickets: 0,
-            admission: Admission::new(&config, identity, &mut rng, &mut writer),
+            admission: Admission::new(&config, identity, &mut rng, &mut writer, now),
             blobs: Blobs::new(&config, stored.fragments, &state, rng.r#gen()),
             consensus: Consensus::new(&config, log, state.membership(), rng, now),
             proposals: Proposals::default(),
@@ -110,6 +110,14 @@ impl Ledger {
             admission.receive(from, cluster, call, &mut context);
         } else if is_ours {
             self.deliver(from, body);
+        }
+    }
+
+    /// Takes word that a node has connected. One that is not listed may have nothing to say.
+    pub fn meet(&mut self, node: NodeId, now: Duration) {
+        self.set_time(now);
+        if self.is_peer(node) && node.0 >= self.config.nodes.max(self.state.membership().ids()) {
+            self.admission.meet_visitor(node, self.now);
         }
     }
 
@@ -227,6 +235,8 @@ impl Ledger {
         let (blobs, mut context) = self.blobs();
         blobs.tend(&mut context);
         self.tend_membership();
+        let (admission, mut context) = self.admission();
+        admission.call_visitors(&mut context);
     }
 
     fn tend_membership(&mut self) {

@@ -86,3 +86,83 @@ fn founders_that_know_of_later_nodes_never_form_a_second_cluster() {
     }
     assert_eq!(ledger.standing(), Standing::Forming);
 }
+
+/// Replaces every founder, and starts them all again, empty and with their first configuration.
+fn with_founders_revived(founders: usize, is_cut_off: bool) -> (World, Vec<usize>) {
+    let mut world = with_batches(founders, 5);
+    let (old, new) = (Vec::from_iter(0..founders), [(); 3].map(|()| world.add_machine()));
+    ask(&mut world, 0, &new, &old).unwrap();
+    await_nodes(&mut world, &new);
+    if is_cut_off {
+        world.isolate(&old);
+    }
+    for &node in &old {
+        world.replace_disk(node, MemoryDisk::default());
+        world.machines[node].stopped = None;
+        world.start(node);
+    }
+    (world, old)
+}
+
+/// The transport of each later node keeps dialling every lower id.
+fn connect(world: &mut World, later: usize, founders: &[usize]) {
+    for &node in founders {
+        world.machines[node].ledger.as_mut().unwrap().meet(NodeId(later as u32), world.now);
+    }
+}
+
+#[test]
+fn removed_founders_that_a_later_node_reaches_never_form_a_second_cluster() {
+    for founders in 1..=3 {
+        let (mut world, old) = with_founders_revived(founders, false);
+        world.run_for(millis(500));
+        connect(&mut world, founders, &old);
+        world.run_for(seconds(5));
+        for node in old {
+            assert!(world.machines[node].stopped.as_ref().unwrap().contains("has been removed"));
+        }
+    }
+}
+
+#[test]
+fn a_second_cluster_that_formed_while_cut_off_stops_for_good_when_the_first_reaches_it() {
+    for founders in 1..=3 {
+        let (mut world, old) = with_founders_revived(founders, true);
+        world.run_for(seconds(5));
+        assert_eq!(world.ledger(0).standing(), Standing::Ready);
+        world.cuts.clear();
+        connect(&mut world, founders, &old);
+        world.run_for(seconds(1));
+        for &node in &old {
+            assert!(world.machines[node].stopped.as_ref().unwrap().contains("a second cluster"));
+            let config = Config { node: NodeId(node as u32), ..world.config.clone() };
+            let again = Ledger::new(config, world.machines[node].disk.stored(), 0, world.now);
+            assert_eq!(again.err(), Some(StartError::SecondCluster));
+        }
+        assert_eq!(world.read_everything(founders).len(), 5);
+    }
+}
+
+#[test]
+fn a_lone_survivor_of_an_old_cluster_cannot_stop_a_new_one() {
+    let (mut world, old) = with_founders_revived(3, true);
+    [4, 5].into_iter().for_each(|node| world.kill(node));
+    world.run_for(seconds(5));
+    world.cuts.clear();
+    connect(&mut world, 3, &old);
+    world.run_for(seconds(5));
+    assert_eq!(world.submit(0, batch(100, None)), acknowledged(0));
+}
+
+#[test]
+fn any_one_founder_that_knows_of_growth_prevents_a_second_cluster() {
+    for knower in 0..3 {
+        let mut world = World::switched_off(3, 0);
+        for node in 0..3 {
+            world.config.has_grown = node == knower;
+            world.start(node);
+        }
+        world.run_for(seconds(30));
+        assert_eq!(world.ledger(0).standing(), Standing::Forming);
+    }
+}

@@ -3,7 +3,7 @@
 use reqwest::Method;
 use serde_json::Value;
 
-use crate::program::{Site, wait_until};
+use crate::program::{Site, status, wait_until};
 
 const CREDENTIALS: &str = "--ca c/ca.pem --token-file c/admin.token";
 
@@ -73,4 +73,35 @@ fn a_cluster_of_one_grows_only_by_retiring_the_node_that_could_form_it_again() {
     drop(returned);
     std::fs::write(site.path("c/cluster.toml"), first_config).unwrap();
     site.refuse("node --config c/cluster.toml --id 3 --data empty", "--id must be from 0 to 0");
+}
+
+#[test]
+fn a_removed_founder_that_is_started_empty_forms_no_second_cluster() {
+    let site = Site::new();
+    let host = |id: u16| format!("127.0.0.1:{}", site.port + 2 * id);
+    site.run(&format!("init c --hosts {} --workers 2 --epoch-every manual --insecure", host(0)));
+    for copy in ["own", "image"] {
+        std::fs::create_dir(site.path(copy)).unwrap();
+        std::fs::copy(site.path("c/cluster.toml"), site.path(copy).join("cluster.toml")).unwrap();
+    }
+    let start =
+        |dir, data| site.spawn(&format!("node --config {dir}/cluster.toml --id 0 --data {data}"));
+    let mut founder = start("own", "first");
+    site.wait_until_ready(0);
+    site.run(&format!("add-node c {} --replacing 0 --no-wait", host(1)));
+    let successor = site.node(1);
+    founder.wait();
+
+    // Its machine is rebuilt from its first image, so only the running cluster can tell it.
+    let mut revived = start("image", "second");
+    revived.wait();
+    assert!(revived.output().contains("has been removed"), "{}", revived.output());
+
+    // Nobody can tell it, so only its own note can.
+    drop(successor);
+    let _revived = start("own", "third");
+    let readiness = || status(site.request(0, Method::GET, "/readyz"));
+    wait_until("it is listening", || readiness() != 0);
+    std::thread::sleep(std::time::Duration::from_secs(4));
+    assert_eq!(readiness(), 503);
 }
