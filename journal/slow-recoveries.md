@@ -71,6 +71,29 @@ We repeated that run at a quarter of the size: 16 real machines, `payments` at 0
 |--:|--:|--:|--:|--:|--:|
 | 3.5 s | 5.2 s | 5.6 s | 13.9 s | 18.5 s | 64 to 142 ms |
 
+## 9 of 20 at the full scale: one machine kept ten waiting
+
+With 9 of 20 machines killed at scale 1, the stalled epoch came after 30.8 s. We suspected the replay: batches not read ahead, or epochs waiting on round trips. **That was wrong.** Each machine's
+counters, sampled every 2 s, gave this:
+
+| From | To | What the survivors did |
+|--:|--:|---|
+| 0 s | 0.8 s | Noticed. The processes were killed, so their machines refused calls. |
+| 0.8 s | about 13 s | Ten of them restored, each sending about 250 MB/s. The eleventh, which was losing two thirds of its processor time to other tenants, sent as much, and restored little. |
+| 13 s | 22 s | Ten were idle, and the eleventh restored. |
+| 22 s | 30.8 s | Replayed 36 epochs. The batches had been read during the restore. |
+| 30.8 s | the end | A hurried checkpoint, 5.5 times its size once coded, filled the network. An epoch of the backlog took 0.5 s, against 0.24 in the replay. |
+
+So a generation's plan now names the slow machines. They are dealt fewer workers, and asked last for fragments. With 33 of 64 left, a chunk needs 29 fragments, so the four slowest need serve none.
+And a checkpoint is hurried only if it could end in the time that it is given.
+
+We judge speed by the kernel's count of stolen time. The share of busy workers, which we had, changes with the number of workers, and so would undo its own cure. Stolen time is worth acting on because it lasts: that machine lost over 0.4
+in every 20 s of two runs, as did one of 64 in nearly all of two earlier ones. Others lost 0.2 to 0.5 for a minute and recovered, which is why workers are not moved merely for that.
+
+With `--starved`, one of the simulator's machines reports such a loss throughout. That failed 40 seeds of 1,000 at first: we had counted stolen time against a node's probation, so after one restart it never got a seat again.
+
+That run was also lucky. Its checkpoints were sealed 33 s apart, so a failure could have had up to 66 epochs to replay.
+
 ## Making it cheaper
 
 | Option | Verdict |

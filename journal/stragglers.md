@@ -44,3 +44,7 @@ three to seven machines and some already down, and a node is never relieved belo
 
 Relief is a new generation, so it costs what a recovery does. In one run at scale 1 on 20 machines, with one replica, epochs were taking 300 to 600 ms and one machine had lost half its cores. Relieving it
 stalled announcements for 11 s. That pays only if the machine stays slow for minutes. The cure would be to restore the new generation while the old one runs on, which we have not built.
+
+So the cost is now weighed first, as in renting skis until the rent would have bought them. A machine that is short of processor time is relieved only once an unbroken run of slow epochs has run over by as long as a restore and a replay
+would take. At that scale, with epochs of 500 ms, that is over a minute. One quick epoch starts the count again. A slow network is still acted on after three epochs, since it is a fault and not a busy neighbour.
+With two replicas, neither is relieved while the other is starting, unless its link is choked. This was argued, and tested in a story, but not measured on real machines.

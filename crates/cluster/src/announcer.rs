@@ -166,6 +166,11 @@ impl Announcer {
         unfinished.is_some_and(|unfinished| unfinished.next() >= cx.state().open_epoch())
     }
 
+    /// Whether a generation other than this one keeps up, and so is serving the clients.
+    pub fn is_covered(&self, cx: &Context, generation: Generation) -> bool {
+        cx.generations().any(|other| other.generation != generation && self.keeps_up(cx, other))
+    }
+
     /// What the epochs since the last checkpoint took, and so about what a replay would.
     pub fn cost_since_checkpoint(&self) -> Duration {
         self.costs.values().sum()

@@ -13,11 +13,14 @@ const TARGET_SECONDS: u64 = 20;
 const STATE_PER_INPUT_BYTE: u64 = 2;
 /// The most that coding multiplies a chunk by, in a cluster that has all its nodes.
 const USUAL_EXPANSION: f64 = 3.0;
+/// What a machine's network is assumed to move, flat out.
+pub(crate) const NETWORK_BYTES_PER_SECOND: f64 = 200e6;
 
 /// One seat's share of a checkpoint.
 #[derive(Clone, Copy)]
 pub(crate) struct Outlay {
     bytes: u64,
+    expansion: f64,
     pub bytes_per_second: f64,
     pub chunk_bytes: usize,
 }
@@ -32,6 +35,7 @@ impl Outlay {
         let slowdown = (expansion(cx) / USUAL_EXPANSION).max(1.0);
         Outlay {
             bytes,
+            expansion: expansion(cx),
             bytes_per_second: policy.bytes_per_second.max(bytes / TARGET_SECONDS) as f64 / slowdown,
             chunk_bytes: (policy.chunk_bytes as f64 / slowdown) as usize,
         }
@@ -39,6 +43,11 @@ impl Outlay {
 
     pub fn duration(self) -> Duration {
         Duration::from_secs_f64(self.bytes as f64 / self.bytes_per_second)
+    }
+
+    /// How long it would take at full speed.
+    pub fn least_duration(self) -> Duration {
+        Duration::from_secs_f64(self.bytes as f64 * self.expansion / NETWORK_BYTES_PER_SECOND)
     }
 }
 

@@ -1,11 +1,15 @@
 //! How fast this node is, in terms that the leader can compare with the others'.
 //!
-//! A slow machine is never silent, so failure detection cannot see it. Both measures are chosen
+//! A slow machine is never silent, so failure detection cannot see it. The measures are chosen
 //! not to depend on where the job's hot keys happen to be: moving those would cure nothing.
 
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+
+/// The speeds below which a machine is given fewer workers, and below which it may lose them all.
+const STARVED_BELOW: f64 = 0.8;
+const CRIPPLED_BELOW: f64 = 0.6;
 
 /// What a node reports of its speed.
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
@@ -16,6 +20,8 @@ pub(crate) struct Pace {
     pub queued_micros: u64,
     /// The usual share of its workers that are running, or waiting for a thread.
     pub load_percent: u64,
+    /// The share of the processor time that it wants which goes to other tenants of its host.
+    pub stolen_percent: u8,
 }
 
 impl Pace {
@@ -27,6 +33,7 @@ impl Pace {
             round_trip_micros: of(|it| it.round_trip_micros),
             queued_micros: of(|it| it.queued_micros),
             load_percent: of(|it| it.load_percent),
+            stolen_percent: of(|it| it.stolen_percent.into()) as u8,
         }
     }
 
@@ -47,9 +54,29 @@ impl Pace {
 
     /// Whether this is both far worse than is `typical`, and bad enough to matter.
     pub fn lags(self, typical: Pace) -> bool {
-        let is_far = typical.round_trip_micros > 0
-            && self.round_trip_micros > 3 * typical.round_trip_micros + 3000;
-        is_far || self.load_percent > (3 * typical.load_percent).max(50)
+        self.is_far(typical) || self.load_percent > (3 * typical.load_percent).max(50)
+    }
+
+    /// Whether its round trips are several times what is `typical`.
+    pub fn is_far(self, typical: Pace) -> bool {
+        typical.round_trip_micros > 0
+            && self.round_trip_micros > 3 * typical.round_trip_micros + 3000
+    }
+
+    /// Whether other tenants slow it by more than machines usually differ.
+    pub fn is_starved(self, typical: Pace) -> bool {
+        self.speed(typical) < STARVED_BELOW
+    }
+
+    /// Whether they slow it so much that slow epochs may be blamed on it.
+    pub fn is_crippled(self, typical: Pace) -> bool {
+        self.speed(typical) < CRIPPLED_BELOW
+    }
+
+    /// How fast its processors run, as a fraction of what is `typical`.
+    pub fn speed(self, typical: Pace) -> f64 {
+        let kept = |pace: Pace| f64::from(100 - pace.stolen_percent.min(99));
+        kept(self) / kept(typical)
     }
 }
 

@@ -5,7 +5,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tidewater_ledger::{BlobId, GenerationRecord, Member, NodeId};
-use tidewater_progress::{Epoch, Seat, WorkerId};
+use tidewater_progress::{Epoch, Seat};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Plan {
@@ -15,6 +15,15 @@ pub(crate) struct Plan {
     pub blamed: Vec<(NodeId, Offence)>,
     /// Why the generation was started, for people.
     pub reason: String,
+    /// The nodes that were slow at the time, seated or not, the worst first.
+    pub laggards: Vec<Laggard>,
+}
+
+/// A slow node, of which little is to be asked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Laggard {
+    pub node: NodeId,
+    pub max_workers: u32,
 }
 
 /// How a node can cost the cluster a generation.
@@ -40,13 +49,24 @@ impl Plan {
     }
 }
 
-/// Workers are dealt from the last seat down, so the root of the progress tree never has extra.
-pub(crate) fn seat_of_worker(worker: WorkerId, seats: usize) -> Seat {
-    Seat((seats - 1 - worker.0 as usize % seats) as u32)
+/// The seat of each worker.
+pub(crate) fn placement(record: &GenerationRecord, workers: u32) -> Vec<Seat> {
+    let laggards = Plan::of(record).laggards;
+    let limit = |member: &Member| {
+        laggards.iter().find(|it| it.node == member.node).map_or(workers, |it| it.max_workers)
+    };
+    deal(&record.members.iter().map(limit).collect::<Vec<_>>(), workers)
 }
 
-pub(crate) fn workers_of(seat: Seat, seats: usize, workers: u32) -> impl Iterator<Item = WorkerId> {
-    ((seats - 1 - seat.index()) as u32..workers).step_by(seats).map(WorkerId)
+/// Deals in rounds, passing over each seat once it has reached its limit, unless all have. Rounds
+/// go from the last seat down, so the root of the progress tree never has extra.
+fn deal(limits: &[u32], workers: u32) -> Vec<Seat> {
+    let highest = limits.iter().copied().max().expect("a generation with workers has seats");
+    let round = |round: u32| {
+        let has_room = move |&seat: &usize| round < limits[seat] || round >= highest;
+        (0..limits.len()).rev().filter(has_room).map(|seat| Seat(seat as u32))
+    };
+    (0..).flat_map(round).take(workers as usize).collect()
 }
 
 /// The first epoch after the checkpoint that a generation starts from.
@@ -69,16 +89,24 @@ pub(crate) fn seat_of_blob(blob: BlobId, is_live: bool, members: &[Member]) -> S
 mod tests {
     use super::*;
 
+    fn counts(limits: &[u32], workers: u32) -> Vec<usize> {
+        let placement = deal(limits, workers);
+        let held = |seat| placement.iter().filter(|it| it.index() == seat).count();
+        (0..limits.len()).map(held).collect()
+    }
+
     #[test]
     fn every_worker_has_one_seat_and_the_root_has_the_fewest() {
         for seats in 1..20 {
-            let held = |seat| {
-                let workers = workers_of(seat, seats, 13);
-                workers.filter(|&worker| seat_of_worker(worker, seats) == seat).count()
-            };
-            let counts: Vec<usize> = (0..seats as u32).map(Seat).map(held).collect();
+            let counts = counts(&vec![13; seats], 13);
             assert_eq!(counts.iter().sum::<usize>(), 13);
             assert!(counts.is_sorted() && counts[seats - 1] - counts[0] <= 1, "{counts:?}");
         }
+    }
+
+    #[test]
+    fn a_limit_holds_unless_no_seat_has_room() {
+        assert_eq!(counts(&[13, 13, 13, 1], 13), [4, 4, 4, 1]);
+        assert_eq!(counts(&[1, 2], 5), [2, 3]);
     }
 }

@@ -37,6 +37,8 @@ pub(crate) struct SeatReport {
     pub overtaken: bool,
     /// How many epochs in a row have been slow.
     pub slow_epochs: u32,
+    /// By how much they were too slow, in all.
+    pub overrun_millis: u64,
     /// From the root alone, while an epoch is stalled.
     pub holdup: Option<Holdup>,
 }

@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 
 use tidewater_ledger::{GenerationRecord, NodeId, Role, Stage, Standing, State};
-use tidewater_progress::{Epoch, Generation, Seat};
+use tidewater_progress::{Epoch, Generation};
 
 use crate::context::Context;
-use crate::plan::{Plan, first_epoch, workers_of};
+use crate::plan::{Plan, first_epoch, placement};
 use crate::{Backpressure, Holdup};
 
 /// Why a node cannot vouch for its idea of the latest epoch.
@@ -131,12 +131,13 @@ impl NodeStatus {
         };
         let mut nodes: BTreeMap<NodeId, NodeStatus> = cx.ids().filter_map(idle).collect();
         for record in cx.generations() {
-            for (seat, member) in (0..).map(Seat).zip(&record.members) {
+            let mut held = vec![0; record.members.len()];
+            placement(record, cx.config.workers).iter().for_each(|seat| held[seat.index()] += 1);
+            for (member, workers) in record.members.iter().zip(held) {
                 let node =
                     nodes.get_mut(&member.node).expect("a node leaves only once it has no seat");
                 node.replica = Some(record.replica);
-                node.workers =
-                    workers_of(seat, record.members.len(), cx.config.workers).count() as u32;
+                node.workers = workers;
             }
         }
         nodes.into_values().collect()

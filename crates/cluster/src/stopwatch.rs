@@ -22,6 +22,7 @@ pub(crate) struct Stopwatch {
     queued: Duration,
     turn: usize,
     load: f64,
+    pub stolen_percent: u8,
 }
 
 impl Stopwatch {
@@ -63,6 +64,7 @@ impl Stopwatch {
             round_trip_micros: usual.as_micros() as u64,
             queued_micros: self.queued.as_micros() as u64,
             load_percent: (self.load * 100.0) as u64,
+            stolen_percent: self.stolen_percent,
         }
     }
 }

@@ -26,6 +26,7 @@ use crate::events::{Answer, Event, Events, Inspection};
 use crate::lane::Lane;
 use crate::metrics::{Metrics, Readings};
 use crate::seat::Seat;
+use crate::steal::Steal;
 use crate::transport::Transport;
 use crate::view::{Health, View};
 
@@ -57,10 +58,12 @@ impl Control {
     /// Runs until told to stop, or until the node finds that it must.
     pub(crate) fn run(&mut self, events: &Receiver<(Instant, Event)>) -> Result<()> {
         let (mut inspections, mut measure_disk_at) = (Vec::<Inspection>::new(), Duration::ZERO);
+        let mut steal = Steal::default();
         loop {
             if self.now() >= measure_disk_at {
                 measure_disk_at = self.now() + MEASURE_DISK_EVERY;
                 self.node.set_free_disk(self.disk.room_bytes());
+                self.node.set_stolen_time(steal.measure());
                 self.patrol(None);
             }
             self.step()?;

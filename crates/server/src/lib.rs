@@ -33,6 +33,7 @@ mod rows;
 mod seat;
 mod security;
 mod server;
+mod steal;
 mod transport;
 mod view;
 mod workers;

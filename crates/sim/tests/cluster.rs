@@ -61,6 +61,11 @@ fn every_promise_holds_while_a_straggler_is_being_relieved() {
 }
 
 #[test]
+fn every_promise_holds_while_workers_are_dealt_unevenly() {
+    assert_eq!(explore(&Arguments { starved: true, ..first_seeds(60) }, None).0, []);
+}
+
+#[test]
 fn founders_that_are_wiped_and_cut_off_never_form_a_second_cluster() {
     let mut plots = 0;
     for machines in 1..=3 {

@@ -5,10 +5,12 @@
 //! leaders at once, or a leader with a wrong idea of who is alive, can only cost time.
 
 mod gossip;
+mod laggards;
 mod planner;
 mod reputation;
 mod roster;
 mod schedule;
+mod straggler;
 
 use std::time::Duration;
 
@@ -109,7 +111,7 @@ impl Leader {
         self.gossip.tick(cx, announcer.retained());
         self.chase_reports(cx);
         self.bulletin = self.write_bulletin(cx);
-        let survey = self.roster.survey(cx, reputation);
+        let survey = self.roster.survey(cx, announcer, reputation);
         if self.is_in_the_way(cx, &survey) {
             return cx.ledger.resign();
         }
@@ -212,11 +214,14 @@ impl Leader {
             let second = 1.min(members.len() - 1);
             members.swap(ours, second);
         }
+        let laggards = laggards::choose(&self.roster.paces(), &members, cx.config.workers);
+        // The last seats are leaves of the progress tree.
+        members.sort_by_key(|member| laggards.iter().any(|it| it.node == member.node));
         let new = NewGeneration {
             replica,
             replaces: cx.state().generation(replica).map(|record| record.generation),
             members,
-            plan: Plan { live_from: cx.state().open_epoch(), blamed, reason }.encode(),
+            plan: Plan { live_from: cx.state().open_epoch(), blamed, reason, laggards }.encode(),
         };
         self.proposing = true;
         cx.request(Waiter::Leader, |ledger, now| ledger.start_generation(new, now));

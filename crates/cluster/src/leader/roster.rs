@@ -3,20 +3,18 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tidewater_ledger::{GenerationRecord, Member, NodeId};
+use tidewater_ledger::{Member, NodeId};
 use tidewater_progress::{Epoch, Generation};
 
 use super::Reputation;
 use super::planner::{Presence, Running, Survey, Vitals};
 use super::schedule::{LONG_REPLAY, bulk_replay_time};
+use super::straggler::{self, Suspect};
 use crate::Holdup;
+use crate::announcer::Announcer;
 use crate::context::Context;
 use crate::pace::Pace;
-use crate::plan::Plan;
 use crate::report::{Position, Report};
-
-/// The slow epochs in a row after which a straggler is looked for.
-const SLOW_EPOCHS: u32 = 3;
 
 pub(super) struct Roster {
     /// By node.
@@ -122,7 +120,10 @@ impl Roster {
                 entry.present_since = cx.now;
             }
             let lags = entry.report.as_ref().is_some_and(|report| report.pace.lags(typical));
-            entry.lagging_since = lags.then(|| entry.lagging_since.unwrap_or(cx.now));
+            // Stolen time alone keeps no node out, since it can come back with fewer workers.
+            let is_crippled = entry.report.as_ref().is_some_and(|it| it.pace.is_crippled(typical));
+            entry.lagging_since =
+                (lags || is_crippled).then(|| entry.lagging_since.unwrap_or(cx.now));
             entry.sound_since = if lags { cx.now } else { entry.sound_since };
             let is_distant = entry.report.as_ref().is_some_and(|it| it.pace.is_distant(typical));
             entry.distant_since = is_distant.then(|| entry.distant_since.unwrap_or(cx.now));
@@ -149,6 +150,10 @@ impl Roster {
     fn reports(&self) -> impl Iterator<Item = (NodeId, &Report)> {
         let entries = (0..).map(NodeId).zip(&self.entries);
         entries.filter_map(|(node, entry)| Some((node, entry.report.as_ref()?)))
+    }
+
+    pub fn paces(&self) -> Vec<(NodeId, Pace)> {
+        self.reports().map(|(node, report)| (node, report.pace)).collect()
     }
 
     pub fn present(&self, cx: &Context) -> usize {
@@ -189,7 +194,7 @@ impl Roster {
         free.get(free.len().saturating_sub(count)).copied().unwrap_or(u64::MAX)
     }
 
-    pub fn survey(&self, cx: &Context, reputation: &Reputation) -> Survey {
+    pub fn survey(&self, cx: &Context, announcer: &Announcer, reputation: &Reputation) -> Survey {
         let vitals = |(node, entry): (NodeId, &Entry)| Vitals {
             incarnation: cx.state().incarnation(node),
             is_voter: cx.state().membership().is_voter(node),
@@ -202,37 +207,29 @@ impl Roster {
             leader: cx.node(),
             nodes: cx.ids().zip(&self.entries).map(vitals).collect(),
             broken_links: self.broken_links(cx),
-            straggler: self.straggler(cx),
+            straggler: self.straggler(cx, announcer),
             replicas: (0..cx.config.replicas).map(|replica| self.running(cx, replica)).collect(),
         }
     }
 
-    /// A node that has lagged for a while, in a generation whose epochs have been slow meanwhile.
-    /// While a bulk load has no checkpoint behind it, starting again would cost more than it saves.
-    fn straggler(&self, cx: &Context) -> Option<NodeId> {
-        let members = |record: &GenerationRecord| -> Vec<(NodeId, &Entry)> {
-            record.members.iter().map(|it| (it.node, &self.entries[it.node.0 as usize])).collect()
-        };
-        if bulk_replay_time(cx) > LONG_REPLAY {
-            return None;
-        }
+    /// A node that holds a generation back by more than starting again without it would.
+    fn straggler(&self, cx: &Context, announcer: &Announcer) -> Option<NodeId> {
+        let typical = Pace::typical(self.reports().map(|(_, report)| report.pace));
         cx.generations().find_map(|record| {
-            let members = members(record);
-            let seats = members.iter().filter_map(|(_, it)| it.report.as_ref()?.seat.as_ref());
-            let mut seats = seats.filter(|seat| seat.generation == record.generation);
-            // Behind a choked link, three epochs would take many seconds to go by.
-            let live_from = Plan::of(record).live_from;
-            let mut holdups = seats.clone().filter_map(|seat| seat.holdup.as_ref());
-            let is_distant = |entry: &Entry| entry.has_been_distant(cx, cx.config.evict_after / 4);
-            if let Some((node, _)) = members.iter().find(|(_, entry)| is_distant(entry))
-                && holdups.any(|holdup| holdup.epoch >= live_from)
-            {
-                return Some(*node);
-            }
-            seats.find(|seat| seat.slow_epochs >= SLOW_EPOCHS)?;
-            let lagging = members.iter().filter_map(|(node, it)| Some((it.lagging_since?, *node)));
-            let (since, node) = lagging.min()?;
-            (cx.now - since >= cx.config.evict_after * 3 / 4).then_some(node)
+            let suspect = |member: &Member| {
+                let entry = &self.entries[member.node.index()];
+                let report = entry.report.as_ref()?;
+                Some(Suspect {
+                    node: member.node,
+                    seat: report.seat.as_ref().filter(|it| it.generation == record.generation),
+                    lagging_for: entry.lagging_since.map(|since| cx.now - since),
+                    is_choked: entry.has_been_distant(cx, cx.config.evict_after / 4),
+                    has_slow_network: report.pace.is_far(typical)
+                        && !report.pace.is_starved(typical),
+                })
+            };
+            let suspects: Vec<Suspect> = record.members.iter().filter_map(suspect).collect();
+            straggler::find(cx, announcer, record, &suspects)
         })
     }
 

@@ -11,7 +11,7 @@ use tidewater_progress::Epoch;
 use super::roster::Roster;
 use crate::announcer::Announcer;
 use crate::context::Context;
-use crate::outlay::{Outlay, input_worth_trimming, is_bulk_load};
+use crate::outlay::{NETWORK_BYTES_PER_SECOND, Outlay, input_worth_trimming, is_bulk_load};
 
 /// No generation is started by choice if it would have more than this to replay.
 pub(super) const LONG_REPLAY: Duration = Duration::from_secs(8);
@@ -34,6 +34,14 @@ pub(super) fn should_checkpoint(
         || announcer.cost_since_checkpoint() >= policy.replay_budget
         // Soon it will not fit, and then nothing could ever be trimmed.
         || input_bytes > slack
+}
+
+/// About how long a new generation on so many seats would take to restore and catch up.
+pub(super) fn recovery_time(cx: &Context, announcer: &Announcer, seats: usize) -> Duration {
+    let bytes = cx.state().checkpoint().map_or(0, |sealed| sealed.bytes()) / seats as u64;
+    // The epochs since the checkpoint may be just the slow ones, which a replay would do faster.
+    Duration::from_secs_f64(bytes as f64 / NETWORK_BYTES_PER_SECOND)
+        + replay_time(cx, announcer).min(LONG_REPLAY)
 }
 
 /// About how long a new generation would take to catch up, after restoring.

@@ -11,7 +11,7 @@ use tidewater_progress::{Generation, WorkerId};
 use crate::announcer::Announcer;
 use crate::context::{Context, Waiter};
 use crate::message::Body;
-use crate::plan::seat_of_worker;
+use crate::plan::placement;
 use crate::question::{Answer, Question, QuestionId};
 use crate::{Ask, Failure, Reply};
 
@@ -116,7 +116,7 @@ impl Lookup {
         }
         let Some(record) = self.choose_generation(cx, announcer) else { return Ok(()) };
         self.attempt.take_if(|attempt| attempt.generation != record.generation);
-        let attempt = self.attempt.get_or_insert_with(|| Attempt::new(&self.ask, record));
+        let attempt = self.attempt.get_or_insert_with(|| Attempt::new(cx, &self.ask, record));
         attempt.retry_at = cx.now + self.patience;
         self.patience *= 2;
         for &node in &attempt.awaited {
@@ -170,10 +170,13 @@ impl Lookup {
 }
 
 impl Attempt {
-    fn new(ask: &Ask, record: &GenerationRecord) -> Attempt {
+    fn new(cx: &Context, ask: &Ask, record: &GenerationRecord) -> Attempt {
         let members = &record.members;
         let awaited = match ask.worker {
-            Some(worker) => [members[seat_of_worker(worker, members.len()).0 as usize].node].into(),
+            Some(worker) => {
+                let seat = placement(record, cx.config.workers)[worker.index()];
+                [members[seat.index()].node].into()
+            }
             None => members.iter().map(|member| member.node).collect(),
         };
         let (generation, answers) = (record.generation, BTreeMap::new());

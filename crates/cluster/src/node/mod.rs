@@ -143,6 +143,12 @@ impl Node {
         self.free_disk = bytes;
     }
 
+    /// Tells the node what share of the processor time that its machine wants goes to other
+    /// tenants, in percent. A machine that loses much is given fewer workers.
+    pub fn set_stolen_time(&mut self, percent: u8) {
+        self.stopwatch.stolen_percent = percent;
+    }
+
     /// The node's copy of the ledger.
     pub fn ledger(&self) -> &Ledger {
         &self.cx.ledger

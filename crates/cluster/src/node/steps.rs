@@ -77,7 +77,8 @@ impl Node {
             return;
         };
         self.joined = Some(record.generation);
-        let effect = match Tenure::begin(cx, record, Seat(seat as u32), &mut self.build) {
+        let record = record.clone();
+        let effect = match Tenure::begin(cx, &record, Seat(seat as u32), &mut self.build) {
             Ok(tenure) => Effect::Seat(Some(self.tenure.insert(tenure).seated.clone())),
             Err(error) => Effect::Stop(format!("the job's dataflow cannot be built: {error}")),
         };

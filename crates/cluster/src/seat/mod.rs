@@ -26,7 +26,7 @@ use crate::context::Context;
 use crate::lull::CATCH_UP_FIRST_FOR;
 use crate::message::Body;
 use crate::neighbourhood::Neighbourhood;
-use crate::plan::{first_epoch, seat_of_worker, workers_of};
+use crate::plan::{Plan, first_epoch, placement};
 use crate::report::SeatReport;
 use crate::{Announcement, BuildEngine, Holdup, Seated};
 
@@ -59,13 +59,15 @@ pub(crate) struct Tenure {
     read_at: Duration,
     /// How many epochs in a row have been slow.
     slow_epochs: u32,
+    /// By how much they were too slow, in all.
+    overrun: Duration,
     /// Another replica's checkpoint trimmed something that this seat still needed.
     overtaken: bool,
 }
 
 impl Tenure {
     pub fn begin(
-        cx: &Context,
+        cx: &mut Context,
         record: &GenerationRecord,
         seat: Seat,
         build: &mut BuildEngine,
@@ -73,15 +75,18 @@ impl Tenure {
         let nodes: Arc<[NodeId]> = record.members.iter().map(|member| member.node).collect();
         let seats = nodes.len();
         let first_epoch = first_epoch(record);
+        let placement = placement(record, cx.config.workers);
+        let dealt = (0..).map(WorkerId).zip(&placement);
+        let workers: Vec<_> = dealt.filter(|&(_, &it)| it == seat).map(|(it, _)| it).collect();
         let engine = build(Setup {
             generation: record.generation,
             seats: seats as u32,
             seat,
-            placement: (0..cx.config.workers).map(|w| seat_of_worker(WorkerId(w), seats)).collect(),
+            placement,
             secret: cx.state().secret(),
             first_epoch,
         })?;
-        let workers: Vec<WorkerId> = workers_of(seat, seats, cx.config.workers).collect();
+        cx.ledger.read_last_from(Plan::of(record).laggards.iter().map(|it| it.node).collect());
         let sealed = cx.state().checkpoint();
         Ok(Tenure {
             seated: Seated { engine: Arc::new(engine), generation: record.generation, nodes },
@@ -97,6 +102,7 @@ impl Tenure {
             progressed_at: cx.now,
             read_at: cx.now,
             slow_epochs: 0,
+            overrun: Duration::ZERO,
             overtaken: sealed.map(|base| base.cut()) != record.base,
             workers,
             seat,
@@ -144,15 +150,12 @@ impl Tenure {
             }
             if live_at.is_none() {
                 self.replayed_for = cx.now - self.started_at;
+            } else {
+                cx.ledger.read_last_from(Vec::new());
             }
             self.digest = self.digest.wrapping_add(completion.digest_change);
             self.unfinished = epoch.next();
-            // Waiting behind a backlog, as after a recovery, is no sign of a slow machine.
-            let is_long_ago = |at: Duration| cx.now - at > cx.config.slow_epoch;
-            self.slow_epochs = match live_at.is_some_and(is_long_ago) {
-                true => self.slow_epochs + u32::from(is_long_ago(self.progressed_at)),
-                false => 0,
-            };
+            self.judge_epoch(cx, live_at);
             self.progressed_at = cx.now;
             live_at.into_iter().for_each(|at| self.last_call.completed(cx.now - at));
             let (digest, iterations) = (self.digest, completion.iterations);
@@ -167,8 +170,21 @@ impl Tenure {
         }
     }
 
+    /// Waiting behind a backlog, as after a recovery, is no sign of a slow machine.
+    fn judge_epoch(&mut self, cx: &Context, live_at: Option<Duration>) {
+        let overrun_since = |at: Duration| (cx.now - at).saturating_sub(cx.config.slow_epoch);
+        let own = overrun_since(self.progressed_at);
+        if live_at.is_none_or(|at| overrun_since(at).is_zero()) {
+            (self.slow_epochs, self.overrun) = (0, Duration::ZERO);
+        } else if !own.is_zero() {
+            self.slow_epochs += 1;
+            self.overrun += own;
+        }
+    }
+
     /// A paced checkpoint takes so long that failures could keep dropping it, while the replay grew
     /// without bound. So one that spares us a bulk load, or a replay found to be long, is hurried.
+    /// Not so if that would only slow the backlog without ending in time, or slow another replica.
     fn consider_hurrying(&mut self, cx: &Context, announcer: &Announcer, done: &[Announcement]) {
         if let Some(saver) = &mut self.saver
             && done.iter().any(|announcement| announcement.epoch == saver.cut.epoch)
@@ -176,7 +192,10 @@ impl Tenure {
             let replayed_for = std::mem::take(&mut self.replayed_for);
             if let Some(until) = announcer.embargo.ends_by(cx) {
                 saver.hurry_until = until;
-            } else if replayed_for > REPLAY_WORTH_HURRYING {
+            } else if replayed_for > REPLAY_WORTH_HURRYING
+                && saver.could_end_within(2 * replayed_for)
+                && !announcer.is_covered(cx, self.seated.generation)
+            {
                 saver.hurry_until = cx.now + 2 * replayed_for;
                 // A replica with the same replay ahead of it does better to start from here.
                 saver.waits_until = cx.now;
@@ -309,6 +328,7 @@ impl Tenure {
             congested: self.is_congested(cx),
             overtaken: self.overtaken,
             slow_epochs: self.slow_epochs,
+            overrun_millis: self.overrun.as_millis() as u64,
             holdup: (self.seat == Seat(0) && self.is_stalled(cx)).then(|| self.holdup()),
         }
     }

@@ -21,7 +21,7 @@ const MAX_IN_FLIGHT: usize = 16;
 /// The same while another replica is serving clients, over the network that we read from.
 const MAX_IN_FLIGHT_GENTLY: usize = 4;
 /// How long a replica waits for an older one to catch up, before it competes for the network.
-const HEAD_START: Duration = Duration::from_secs(10);
+const HEAD_START: Duration = Duration::from_secs(20);
 /// A chunk that takes longer than this to read has spent most of that time in queues.
 const SLOW_READ: Duration = Duration::from_millis(750);
 
@@ -49,8 +49,7 @@ impl Restorer {
 
     /// Starts more reads, and returns whether every chunk is loaded.
     pub fn advance(&mut self, cx: &mut Context, seated: &Seated, announcer: &Announcer) -> bool {
-        let is_covered = (cx.generations())
-            .any(|other| other.generation != seated.generation && announcer.keeps_up(cx, other));
+        let is_covered = announcer.is_covered(cx, seated.generation);
         // Of two replicas that start together, it is better for one to be early than both late.
         let is_second = cx.generations().any(|other| other.generation < seated.generation);
         let limit = match (is_covered, announcer.lull.is_now(cx.now)) {

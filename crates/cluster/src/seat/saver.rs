@@ -67,6 +67,10 @@ impl Saver {
         }
     }
 
+    pub fn could_end_within(&self, time: Duration) -> bool {
+        self.outlay.least_duration() <= time
+    }
+
     pub fn is_hurrying(&self, cx: &Context) -> bool {
         cx.now < self.hurry_until
     }

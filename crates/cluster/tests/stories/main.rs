@@ -238,6 +238,34 @@ fn a_node_with_slow_workers_is_relieved_and_seldom_tried_again() {
 }
 
 #[test]
+fn a_recovery_gives_fewer_workers_to_a_machine_that_is_short_of_processor_time() {
+    let mut world = World::new(4, frequent_checkpoints);
+    world.steal_from(1, 60);
+    world.finish_epochs(0, 8);
+    world.run_for(seconds(5));
+    assert_eq!(world.generations.len(), 1, "epochs are on time, so nothing is moved");
+    world.kill(3);
+    world.finish_epochs(0, 2);
+    let held: Vec<u32> = world.node(0).status().nodes.iter().map(|it| it.workers).collect();
+    assert_eq!(held, [4, 2, 4, 0]);
+    look_up(&mut world, 1, Epoch(8));
+}
+
+#[test]
+fn a_starved_machine_is_borne_until_it_has_cost_as_much_as_a_recovery() {
+    let mut world = World::new(5, |config| {
+        config.slow_epoch = Duration::from_millis(50);
+        config.checkpoints.replay_budget = Duration::MAX;
+    });
+    let leader = world.leader(0);
+    world.steal_from((leader + 1) % 5, 60);
+    world.slow_down((leader + 1) % 5, 1, 47);
+    assert_eq!(seated_after_a_minute(&mut world, leader).len(), 5);
+    seated_after_a_minute(&mut world, leader);
+    assert_eq!(seated_after_a_minute(&mut world, leader).len(), 4);
+}
+
+#[test]
 fn a_node_is_taken_back_even_if_the_others_cannot_keep_up_without_it() {
     let mut world = World::new(3, frequent_checkpoints);
     world.kill(2);

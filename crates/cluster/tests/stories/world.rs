@@ -113,6 +113,11 @@ impl World {
         (machine.computes_every, machine.listens_every) = (computes_every, listens_every);
     }
 
+    /// Has a node's machine say that it loses this much of its processor time.
+    pub fn steal_from(&mut self, node: u32, percent: u8) {
+        self.machines[node as usize].node.as_mut().unwrap().set_stolen_time(percent);
+    }
+
     pub fn node(&self, node: u32) -> &Node {
         self.machines[node as usize].node.as_ref().expect("the node is running")
     }

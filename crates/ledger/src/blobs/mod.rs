@@ -148,6 +148,10 @@ impl Blobs {
         self.serve(Waiter { ticket, name: blob, batch }, context);
     }
 
+    pub fn read_last_from(&mut self, slow: Vec<NodeId>) {
+        self.reader.promptness.known_slow = slow;
+    }
+
     fn serve(&mut self, waiter: Waiter, context: &mut Context) {
         let Some((copy, coding)) = context.state.catalog().locate(waiter.name) else {
             return context.out.answer(waiter.ticket, Err(Failure::Trimmed));

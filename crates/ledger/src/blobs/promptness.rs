@@ -21,6 +21,8 @@ pub(super) struct Promptness {
     /// Urgent fragments overtake the others, so each kind has its own average.
     usual: BTreeMap<Urgency, Duration>,
     shunned_until: BTreeMap<NodeId, Duration>,
+    /// Holders that the ledger's user has named as slow, the worst first.
+    pub known_slow: Vec<NodeId>,
 }
 
 impl Promptness {
@@ -37,6 +39,11 @@ impl Promptness {
 
     pub fn was_late(&mut self, holder: NodeId, now: Duration) {
         self.shunned_until.insert(holder, now + SHUNNED_FOR);
+    }
+
+    /// A rank among the holders known to be slow, which is highest for the worst. Others have 0.
+    pub fn slowness(&self, holder: NodeId) -> usize {
+        self.known_slow.iter().rev().position(|&it| it == holder).map_or(0, |rank| rank + 1)
     }
 
     pub fn is_shunned(&self, holder: NodeId, now: Duration) -> bool {

@@ -53,7 +53,8 @@ impl Read {
         let is_own_copy = |node| self.coding.needed == 1 && node == context.config.node;
         nodes.sort_by_key(|&node| {
             let is_shunned = seen.is_shunned(node, context.now);
-            (!is_own_copy(node), !context.reachable.contains(node), is_shunned)
+            let slowness = if node == context.config.node { 0 } else { seen.slowness(node) };
+            (!is_own_copy(node), !context.reachable.contains(node), is_shunned, slowness)
         });
         self.candidates = nodes.into();
     }
@@ -93,7 +94,7 @@ impl Read {
 #[derive(Default)]
 pub(super) struct Reader {
     reads: BTreeMap<BlobId, Read>,
-    promptness: Promptness,
+    pub promptness: Promptness,
 }
 
 impl Reader {

@@ -209,6 +209,12 @@ impl Ledger {
         self.blobs.gives_way = gives_way;
     }
 
+    /// Has reads ask these nodes for fragments only when the others do not suffice, and the first of
+    /// them last of all. It replaces any earlier list.
+    pub fn read_last_from(&mut self, slow: Vec<NodeId>) {
+        self.blobs.read_last_from(slow);
+    }
+
     /// Makes way for another leader, if this node leads.
     pub fn resign(&mut self) {
         self.consensus.resign(self.now, &mut self.out);

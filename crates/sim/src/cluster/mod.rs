@@ -58,6 +58,9 @@ pub struct Arguments {
     /// Make one machine of each run slow from start to finish
     #[arg(long)]
     pub straggler: bool,
+    /// Have the first machine report that other tenants take most of its processor time
+    #[arg(long)]
+    pub starved: bool,
     /// Add and remove machines during every run [default: during one in six]
     #[arg(long)]
     pub resize: bool,
@@ -83,6 +86,7 @@ impl Arguments {
             Scenario::stormy(seed, edition, self.options.machines, self.options.workers);
         drawn.spares = if self.resize { Scenario::SPARES } else { drawn.spares };
         drawn.hardware.straggler = self.straggler.then_some(NodeId(drawn.machines() - 1));
+        drawn.hardware.starved = self.starved.then_some(NodeId(0));
         drawn.storm.awaits_leader = self.await_leader;
         if self.sparse {
             drawn.config.ledger.mesh_up_to = 0;
@@ -136,6 +140,7 @@ pub fn simulate(arguments: &Arguments) -> Result<bool, String> {
         arguments.await_leader.then(|| " --await-leader".to_owned()),
         arguments.resize.then(|| " --resize".to_owned()),
         arguments.straggler.then(|| " --straggler".to_owned()),
+        arguments.starved.then(|| " --starved".to_owned()),
     ];
     let flags: String = flags.into_iter().flatten().collect();
     summary.print(&format!("cluster{flags}"), options, &failures);

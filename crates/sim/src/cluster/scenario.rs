@@ -82,6 +82,8 @@ pub(super) struct Hardware {
     pub disk_time: Duration,
     /// A machine whose packets are always late, even once the faults have stopped.
     pub straggler: Option<NodeId>,
+    /// A machine that reports stolen processor time, and so is dealt fewer workers.
+    pub starved: Option<NodeId>,
 }
 
 /// The faults that strike.
@@ -172,6 +174,7 @@ impl Scenario {
             step_time: micros(100),
             disk_time: millis(2),
             straggler: None,
+            starved: None,
         };
         let (ending, storm) = (Ending::Destroyed, Storm::default());
         Scenario {
@@ -262,6 +265,7 @@ impl Hardware {
             step_time: dice.spread(micros(20), millis(2)),
             disk_time: dice.spread(micros(200), millis(50)),
             straggler: None,
+            starved: None,
         }
     }
 }

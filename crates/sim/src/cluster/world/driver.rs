@@ -151,6 +151,11 @@ impl World {
         let (now, machine) = (self.now(), &mut self.machines[id.index()]);
         let Some(process) = &mut machine.process else { return Ok(()) };
         process.node.set_free_disk(if now < machine.disk.full_until { 0 } else { 1 << 40 });
+        process.node.set_stolen_time(if self.scenario.hardware.starved == Some(id) {
+            70
+        } else {
+            0
+        });
         let effects = process.node.poll(local);
         process.spins = if process.node.wake_at() <= local { process.spins + 1 } else { 0 };
         Promise::Completion.require(process.spins < MAX_SPINS, || format!("node {id} spins"))?;

@@ -1,0 +1,65 @@
+//! Decides whether a slow machine is worth a new generation to be rid of.
+//!
+//! A slow network is a fault, and seldom passes by itself. A machine that is short of processor time
+//! often recovers within a minute, and may not be the cause of slow epochs at all. So that one is
+//! borne until it has cost as much time as starting again would.
+
+use std::time::Duration;
+
+use tidewater_ledger::{GenerationRecord, NodeId};
+
+use super::schedule::{LONG_REPLAY, bulk_replay_time, recovery_time};
+use crate::announcer::Announcer;
+use crate::context::Context;
+use crate::plan::Plan;
+use crate::report::SeatReport;
+
+/// The slow epochs in a row after which a straggler is looked for.
+const SLOW_EPOCHS: u32 = 3;
+
+/// What is known of one member of a generation.
+pub(super) struct Suspect<'a> {
+    pub node: NodeId,
+    pub seat: Option<&'a SeatReport>,
+    pub lagging_for: Option<Duration>,
+    /// Its round trips have for a while been so long that no epoch could be on time.
+    pub is_choked: bool,
+    /// Its round trips are long, and not for want of processor time.
+    pub has_slow_network: bool,
+}
+
+pub(super) fn find(
+    cx: &Context,
+    announcer: &Announcer,
+    record: &GenerationRecord,
+    suspects: &[Suspect],
+) -> Option<NodeId> {
+    // While a bulk load has no checkpoint behind it, starting again would cost more than it saves.
+    if bulk_replay_time(cx) > LONG_REPLAY {
+        return None;
+    }
+    let seats = suspects.iter().filter_map(|suspect| suspect.seat);
+    let mut holdups = seats.clone().filter_map(|seat| seat.holdup.as_ref());
+    // Behind a choked link, three epochs would take many seconds to go by.
+    if let Some(choked) = suspects.iter().find(|suspect| suspect.is_choked)
+        && holdups.any(|holdup| holdup.epoch >= Plan::of(record).live_from)
+    {
+        return Some(choked.node);
+    }
+    let slow_seats = seats.filter(|seat| seat.slow_epochs >= SLOW_EPOCHS);
+    let overrun = Duration::from_millis(slow_seats.map(|seat| seat.overrun_millis).max()?);
+    let is_worth_it = overrun >= recovery_time(cx, announcer, record.members.len());
+    // A replica that is only slow is better than none.
+    let is_needed = cx.generations().any(|other| is_starting(other, record, announcer));
+    let culprits = suspects.iter().filter(|suspect| {
+        suspect.lagging_for >= Some(cx.config.evict_after * 3 / 4)
+            && (suspect.has_slow_network || is_worth_it)
+    });
+    culprits.max_by_key(|suspect| suspect.lagging_for).filter(|_| !is_needed).map(|it| it.node)
+}
+
+/// Whether `other` is another replica that has yet to replay as far as its own beginning.
+fn is_starting(other: &GenerationRecord, ours: &GenerationRecord, announcer: &Announcer) -> bool {
+    other.generation != ours.generation
+        && announcer.unfinished_in(other) <= Plan::of(other).live_from
+}
