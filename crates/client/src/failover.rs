@@ -3,7 +3,8 @@
 //! A node that fails is left at once. A node that is merely slow is probed: while it answers the
 //! probes, it is busy, and sending the request elsewhere would only add to the load. If it does
 //! not, the request goes to the next node as well, and the first answer wins. A close does in any
-//! case: a copy costs next to nothing, and the whole epoch waits for it.
+//! case: a copy costs next to nothing, and the whole epoch waits for it. So, now and then, does a
+//! batch that is [far later than usual](crate::hedge).
 
 use std::error::Error as _;
 use std::sync::atomic::Ordering::Relaxed;
@@ -13,7 +14,7 @@ use bytes::Bytes;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use reqwest::header::{CONTENT_TYPE, RETRY_AFTER};
 use reqwest::{Method, Response, StatusCode};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::nodes::Nodes;
 use crate::{Batch, Error, Problem};
@@ -62,6 +63,14 @@ impl Call {
     pub fn new(method: Method, path: String) -> Self {
         Self { method, path, batch: None }
     }
+
+    fn is_batch(&self) -> bool {
+        self.method == Method::PUT
+    }
+
+    fn is_close(&self) -> bool {
+        self.method == Method::POST && self.batch.is_none()
+    }
 }
 
 impl Nodes {
@@ -76,8 +85,14 @@ impl Nodes {
         read: impl Fn(Response) -> F,
     ) -> Result<T, Failure> {
         let mut history = History { in_doubt: 0, last_failure: "no reply".into() };
+        let began = Instant::now();
         let error = match timeout(self.patience, self.persist(call, &read, &mut history)).await {
-            Ok(Ok(answer)) => return Ok(answer),
+            Ok(Ok(answer)) => {
+                if call.is_batch() {
+                    self.hedge.acknowledged(began.elapsed());
+                }
+                return Ok(answer);
+            }
             Ok(Err(error)) => error,
             Err(_) => Error::Unavailable { patience: self.patience, last: history.last_failure },
         };
@@ -150,9 +165,18 @@ impl Nodes {
                 pause = (pause * 2).min(Duration::from_secs(1));
             }
         };
-        let is_close = call.method == Method::POST && call.batch.is_none();
-        let _ =
-            timeout(if is_close { self.quiet * restraint } else { LONGEST_WAIT }, probing).await;
+        let longest = if call.is_close() { self.quiet * restraint } else { LONGEST_WAIT };
+        tokio::select! {
+            _ = timeout(longest, probing) => {}
+            true = self.deserves_copy(call), if unanswered == 1 && self.urls.len() > 1 => {}
+        }
+    }
+
+    /// Waits until `call` is late, and says whether another node should then be sent it too.
+    async fn deserves_copy(&self, call: &Call) -> bool {
+        let Some(late_after) = self.hedge.late_after() else { return false };
+        sleep(late_after).await;
+        call.is_close() || call.is_batch() && self.hedge.take_copy()
     }
 
     async fn attempt<T, F: Future<Output = reqwest::Result<T>>>(

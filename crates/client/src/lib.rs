@@ -20,6 +20,7 @@ mod batch;
 mod client;
 mod error;
 mod failover;
+mod hedge;
 mod nodes;
 mod producer;
 

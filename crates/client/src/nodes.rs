@@ -8,6 +8,7 @@ use reqwest::header::{AUTHORIZATION, HeaderMap, HeaderValue};
 use reqwest::{Certificate, Url};
 
 use crate::Error;
+use crate::hedge::Hedge;
 
 /// How to reach a cluster, and how long to keep trying.
 #[derive(Clone)]
@@ -40,6 +41,7 @@ pub(crate) struct Nodes {
     pub quiet: Duration,
     /// The node that the next request tries first.
     pub preferred: Arc<AtomicUsize>,
+    pub hedge: Arc<Hedge>,
     cluster: Arc<OnceLock<String>>,
 }
 
@@ -56,7 +58,8 @@ impl Nodes {
         }
         let Options { patience, quiet, .. } = options;
         let http = http_client(options)?;
-        Ok(Self { http, urls, patience, quiet, preferred: Arc::default(), cluster: Arc::default() })
+        let (preferred, hedge, cluster) = Default::default();
+        Ok(Self { http, urls, patience, quiet, preferred, hedge, cluster })
     }
 
     /// The same nodes, but preferring one that is `steps` further down the list.

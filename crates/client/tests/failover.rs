@@ -99,6 +99,27 @@ async fn a_busy_node_is_waited_for_and_not_sent_the_batch_twice() {
 }
 
 #[tokio::test]
+async fn a_batch_that_is_far_later_than_usual_goes_to_a_second_node() {
+    let puts = Arc::new(AtomicUsize::new(0));
+    let stalling = async move || {
+        if puts.fetch_add(1, SeqCst) >= 40 {
+            std::future::pending::<()>().await;
+        }
+        r#"{"epoch": 3}"#
+    };
+    let stalling = Router::new().route("/readyz", get(async || ())).fallback(any(stalling));
+    let nodes = [serve(stalling).await, acknowledging().await];
+    let options = Options { quiet: Duration::from_secs(60), ..Options::default() };
+    // Less than a node that answers its probes may keep a batch.
+    let client =
+        Client::with_options(nodes, options).unwrap().with_patience(Duration::from_secs(8));
+    for _ in 0..40 {
+        send(&client).await.unwrap();
+    }
+    assert_eq!(send(&client).await.unwrap(), 4);
+}
+
+#[tokio::test]
 async fn a_close_does_not_wait_for_a_busy_node() {
     let busy =
         Router::new().route("/readyz", get(async || ())).fallback(std::future::pending::<()>);
