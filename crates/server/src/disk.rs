@@ -89,15 +89,20 @@ impl Disk {
         let (report, timer) = (store.report.clone(), syncs.log.clone());
         let body = move || write_log(log, &writes, &report, &timer);
         let mut writers = vec![crew::spawn("disk-log", Priority::Prompt, body)];
-        let mut fragment_writer = |name, priority, timer: &Histogram| {
+        let mut fragment_writer = |name, urgency, timer: &Histogram| {
+            let priority = match urgency {
+                Urgency::Urgent => Priority::Prompt,
+                Urgency::Bulk => Priority::Background,
+            };
             let ((sender, writes), store, timer) = (mpsc::channel(), store.clone(), timer.clone());
-            writers.push(crew::spawn(name, priority, move || store.write_all(&writes, &timer)));
+            let body = move || store.write_all(urgency, &writes, &timer);
+            writers.push(crew::spawn(name, priority, body));
             sender
         };
         let disk = Disk {
             log: log_writes,
-            urgent: fragment_writer("disk-urgent", Priority::Prompt, &syncs.urgent),
-            bulk: fragment_writer("disk-bulk", Priority::Background, &syncs.bulk),
+            urgent: fragment_writer("disk-urgent", Urgency::Urgent, &syncs.urgent),
+            bulk: fragment_writer("disk-bulk", Urgency::Bulk, &syncs.bulk),
             _writers: Writers(writers),
             readers: Crew::spawn("disk-read", READERS, Priority::Prompt),
             checkers: Crew::spawn("disk-check", CHECKERS, Priority::Background),
@@ -161,7 +166,7 @@ fn write_log(mut log: Log, writes: &Receiver<LogWrite>, report: &Report, timer: 
 
 impl Store {
     /// Whatever arrives during one sync shares the next.
-    fn write_all(&self, writes: &Receiver<FragmentWrite>, timer: &Histogram) {
+    fn write_all(&self, urgency: Urgency, writes: &Receiver<FragmentWrite>, timer: &Histogram) {
         let mut tail = Tail::default();
         for first in writes {
             let (mut ids, mut group, mut size) = (Vec::new(), Vec::new(), 0);
@@ -179,6 +184,10 @@ impl Store {
                 timed(timer, || self.fragments.put(&mut tail, &group)).map_err(disk_error)
             };
             ids.into_iter().for_each(|id| (self.report)(id, result.clone().map(|()| None)));
+            // A batch is about to be read by another replica. Most checkpoints never are.
+            if urgency == Urgency::Bulk {
+                tail.uncache();
+            }
         }
     }
 

@@ -50,6 +50,17 @@ pub(super) struct Tail {
     len: u64,
 }
 
+impl Tail {
+    /// Has the kernel drop its copy of what has been written and synced. The next write then reuses
+    /// those pages, which costs a third as much as finding fresh ones.
+    pub(super) fn uncache(&self) {
+        if let Some(segment) = self.segment.upgrade() {
+            segment.uncache();
+            Segment::release(segment);
+        }
+    }
+}
+
 impl Fragments {
     /// Indexes the segments in `dir`.
     pub(super) fn open(dir: PathBuf) -> io::Result<Fragments> {

@@ -91,6 +91,14 @@ impl Segment {
         File::open(&self.path)?.read_exact_at(&mut bytes, offset).map(|()| bytes)
     }
 
+    /// Only a hint, so a failure does not matter.
+    pub(super) fn uncache(&self) {
+        #[cfg(target_os = "linux")]
+        if let Ok(file) = File::open(&self.path) {
+            rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed).ok();
+        }
+    }
+
     /// Reads what the device holds, and leaves the page cache as it is, if the file system can.
     #[cfg(target_os = "linux")]
     pub(super) fn read_past_cache(&self, offset: u64, len: usize) -> io::Result<Vec<u8>> {
