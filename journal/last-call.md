@@ -33,6 +33,13 @@ A node foresees the next close from the median of its last few, and calls three 
 That oscillated: a short wait led to a late call, the early pass ran over the close, and the epoch then paid for both passes. With no steady beat there is no call, and
 every batch is early. Checkpoints make way from the call onwards.
 
+Later runs of `identity` at scale 1, on 18 machines of 8 cores, tested that limit. The early pass was still at work after the close in 2 of 77 epochs with one replica, and 2 of 67 with two, so we left it.
+But finding the beat took three epochs, which had no call, and the first was the slowest of one run (305 ms) and the fifth slowest of the other (355). So the beat now belongs to the node, where it outlasts a generation. After a silence
+it is counted from the first batch, and for one epoch it is guessed to be what it was, or a second. A seat with no epoch timed yet calls as early as it may.
+
+Checkpoints used to foresee the next close from the last gap alone, so one close 100 ms late moved their margin 200 ms, past the next. They now use the same medians. With two replicas they make way for the call of the one
+that is winning, since that is the one that clients wait for.
+
 ## What it gained
 
 `identity` at scale 0.25 on 16 machines of 4 cores, which is the load that each of 64 has at scale 1. The epochs of one run took the settings in rotation, 12 each.

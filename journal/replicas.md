@@ -18,7 +18,8 @@ that it hears of, and compares the digests of the rest.
 - **Stop, don't merge.** A replica with under three quarters of its home stops, and its nodes idle. Only
   when none can run are all the survivors made into one. The three quarters is a guess at how much
   spare memory an operator leaves.
-- **One checkpoint for all.** The replica that is furthest ahead saves it, and any restores from it.
+- **One checkpoint for all.** Any replica restores from it. At first the one furthest ahead saved it, which between epochs is a tie, and so was nearly always the last.
+  If the other had a slow machine, both were handicapped. Now the one that was first in the fewest of the last 32 epochs saves, if it keeps up.
   Sealing trims the ledger, so it waits up to a minute for a replica that is behind, unless the replay is a long one. One that is
   overtaken anyway starts again from the new checkpoint.
 - **The laggard gives way.** It restores between the other's epochs, and its backlog shuts no door.

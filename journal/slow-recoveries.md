@@ -90,6 +90,16 @@ And a checkpoint is hurried only if it could end in the time that it is given.
 We judge speed by the kernel's count of stolen time. The share of busy workers, which we had, changes with the number of workers, and so would undo its own cure. Stolen time is worth acting on because it lasts: that machine lost over 0.4
 in every 20 s of two runs, as did one of 64 in nearly all of two earlier ones. Others lost 0.2 to 0.5 for a minute and recovered, which is why workers are not moved merely for that.
 
+We tried it once each way on one 32-core machine: 16 processes with a core each, two replicas, `payments` at 0.1, seed 901, 7 killed, and one survivor stopped for 6 ms in every 10 and shown counters to match.
+Other work held the load average at 50 to 70, so this shows only that it works. All answers were right.
+
+| | That survivor's workers | Noticing | Restoring and replaying 25 epochs | An epoch of the backlog |
+|---|--:|--:|--:|--:|
+| Before | 14 | 1.2 s | 13.0 s | 255 ms |
+| After | 3 | 4.0 s | 10.9 s | 180 ms |
+
+The second run seems to have killed the leader too, whose successor gave the other dead nodes their full 2.5 s, though they had been refusing its calls. It now remembers that.
+
 With `--starved`, one of the simulator's machines reports such a loss throughout. That failed 40 seeds of 1,000 at first: we had counted stolen time against a node's probation, so after one restart it never got a seat again.
 
 That run was also lucky. Its checkpoints were sealed 33 s apart, so a failure could have had up to 66 epochs to replay.

@@ -5,7 +5,7 @@
 //! or a checkpoint. If two of them ever differ, the job has broken its contract, and the only
 //! safe thing is to stop announcing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -20,11 +20,17 @@ use crate::message::Body;
 use crate::plan::first_epoch;
 use crate::{Announcement, Announcements, Effect, Timing};
 
+const WINNERS_REMEMBERED: usize = 32;
+
 #[derive(Default)]
 pub(crate) struct Announcer {
     retained: Announcements,
     /// The first epoch that each current generation has not completed, as far as we have heard.
     unfinished: BTreeMap<Generation, Epoch>,
+    /// The generation that was first to complete each recent epoch.
+    winners: VecDeque<Generation>,
+    /// The last epoch that was seen to have a batch while it was open.
+    opened: Option<Epoch>,
     /// The checkpoint whose summary we have taken in.
     checkpoint: Option<Cut>,
     /// When each unannounced epoch was closed, and then fed.
@@ -52,6 +58,17 @@ impl Announcer {
         if epoch >= self.retained.unannounced() {
             self.clocks.insert(epoch, (now, None));
             self.lull.closed(now);
+        } else {
+            self.lull.beat.closed(now);
+        }
+    }
+
+    /// Notes when the open epoch gets its first batch.
+    pub fn follow_input(&mut self, cx: &Context) {
+        let open = cx.state().open_epoch();
+        let has_batch = cx.state().epoch(open).is_some_and(|record| !record.batches.is_empty());
+        if has_batch && self.opened.replace(open) != Some(open) {
+            self.lull.beat.opened(cx.now);
         }
     }
 
@@ -67,6 +84,10 @@ impl Announcer {
             self.unfinished.retain(|&known, _| cx.generation(known).is_some());
             let unfinished = self.unfinished.entry(generation).or_insert(Epoch(0));
             *unfinished = last.epoch.next().max(*unfinished);
+            if last.epoch >= self.retained.unannounced() {
+                self.winners.push_front(generation);
+                self.winners.truncate(WINNERS_REMEMBERED);
+            }
         }
         self.learn(cx, list);
     }
@@ -132,7 +153,7 @@ impl Announcer {
             self.costs.insert(announcement.epoch, cx.now - began_at.max(self.last_announced_at));
         }
         if announcement.epoch.next() >= cx.state().open_epoch() {
-            self.lull.all_announced();
+            self.lull.all_announced(cx.now);
         }
         self.last_announced_at = cx.now;
         self.retained.push(announcement);
@@ -164,6 +185,11 @@ impl Announcer {
     pub fn keeps_up(&self, cx: &Context, record: &GenerationRecord) -> bool {
         let unfinished = self.unfinished.get(&record.generation);
         unfinished.is_some_and(|unfinished| unfinished.next() >= cx.state().open_epoch())
+    }
+
+    /// How many recent epochs this generation was the first to complete.
+    pub fn recent_wins(&self, generation: Generation) -> usize {
+        self.winners.iter().filter(|&&winner| winner == generation).count()
     }
 
     /// Whether a generation other than this one keeps up, and so is serving the clients.

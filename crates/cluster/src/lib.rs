@@ -24,6 +24,7 @@
 
 mod announcements;
 mod announcer;
+mod beat;
 mod config;
 mod context;
 mod courier;

@@ -5,43 +5,74 @@
 
 use std::time::Duration;
 
+use crate::beat::{Beat, Recent};
+
 /// The longest that background work is put off. An overloaded job needs checkpoints too.
 pub(crate) const MAX_COURTESY: Duration = Duration::from_millis(500);
 /// For how long a recovery comes before checkpoints: as long as it is allowed to take.
 pub(crate) const CATCH_UP_FIRST_FOR: Duration = Duration::from_secs(30);
 /// How long before a close is due, and after if it does not come, the network is kept clear.
 const MARGIN: Duration = Duration::from_millis(150);
+/// How long before a last call background work stops, so that what it has begun can end.
+const NOTICE: Duration = Duration::from_millis(40);
+/// How much of each beat it keeps in any case.
+const SHORTEST_LULL: Duration = Duration::from_millis(400);
 
 #[derive(Default)]
 pub(crate) struct Lull {
+    pub beat: Beat,
     last_close: Duration,
-    beat: Duration,
-    /// Since when some closed epoch has been unannounced.
+    last_gap: Duration,
+    /// Since when some closed epoch has been unannounced, or none has.
     busy_since: Option<Duration>,
+    idle_since: Duration,
+    /// How long clients have waited for whichever replica was first.
+    waits: Recent,
+    /// When that replica will make its next last call, if the job has them.
+    last_call_at: Option<Duration>,
 }
 
 impl Lull {
     pub fn closed(&mut self, now: Duration) {
-        self.beat = now - std::mem::replace(&mut self.last_close, now);
+        self.beat.closed(now);
+        self.last_gap = now - std::mem::replace(&mut self.last_close, now);
         self.busy_since.get_or_insert(now);
     }
 
-    /// The time between the last two closes.
-    pub fn beat(&self) -> Duration {
-        self.beat
+    /// The time between closes: the usual one, or else the last.
+    pub fn period(&self) -> Duration {
+        self.beat.forecast().map_or(self.last_gap, |forecast| forecast.period)
     }
 
-    pub fn all_announced(&mut self) {
-        self.busy_since = None;
+    pub fn all_announced(&mut self, now: Duration) {
+        if self.busy_since.take().is_some() {
+            let forecast = self.beat.forecast();
+            self.idle_since = now;
+            if forecast.is_some() {
+                self.waits.push(now - self.last_close);
+            }
+            self.last_call_at =
+                forecast.zip(self.waits.median()).and_then(|(it, wait)| it.last_call_at(wait));
+        }
     }
 
     pub fn is_now(&self, now: Duration) -> bool {
+        let close_at =
+            self.beat.forecast().map_or(self.last_close + self.last_gap, |it| it.close_at);
         match self.busy_since {
             Some(since) => now - since >= MAX_COURTESY,
             // On a faster beat than this, the margins might leave no time at all.
-            None if self.beat < MAX_COURTESY + 2 * MARGIN => true,
-            None => now.abs_diff(self.last_close + self.beat) > MARGIN,
+            None if self.period() < MAX_COURTESY + 2 * MARGIN => true,
+            None => now.abs_diff(close_at) > MARGIN,
         }
+    }
+
+    /// Whether a job with last calls is working through an early part, or is about to.
+    pub fn is_early_pass(&self, now: Duration) -> bool {
+        let is_in = |call: Duration| call <= now + NOTICE && now < call + MAX_COURTESY;
+        self.busy_since.is_none()
+            && now >= self.idle_since + SHORTEST_LULL
+            && self.last_call_at.is_some_and(is_in)
     }
 }
 
@@ -49,17 +80,39 @@ impl Lull {
 mod tests {
     use super::*;
 
+    /// After epochs that closed at these times, and were each announced 100 ms later.
+    fn after(closes: &[u64]) -> Lull {
+        let mut lull = Lull::default();
+        for close in closes.iter().copied().map(Duration::from_millis) {
+            lull.closed(close);
+            lull.all_announced(close + Duration::from_millis(100));
+        }
+        lull
+    }
+
     #[test]
     fn work_avoids_the_time_around_each_close_but_is_never_starved() {
-        let (mut lull, at) = (Lull::default(), Duration::from_millis);
-        lull.closed(at(5000));
-        lull.all_announced();
+        let (mut lull, at) = (after(&[5000]), Duration::from_millis);
         lull.closed(at(6000));
         assert!(!lull.is_now(at(6200)), "a client is waiting");
         assert!(lull.is_now(at(6600)), "it has waited long already");
-        lull.all_announced();
+        lull.all_announced(at(6700));
         assert!(lull.is_now(at(6800)));
         assert!(!lull.is_now(at(6900)), "the next close is near");
         assert!(lull.is_now(at(7200)), "it never came");
+    }
+
+    #[test]
+    fn one_late_close_does_not_let_work_run_into_the_next() {
+        assert!(!after(&[1000, 2000, 3000, 4100]).is_now(Duration::from_millis(4950)));
+    }
+
+    #[test]
+    fn work_makes_way_for_the_early_part_but_is_never_starved() {
+        let (steady, at) = (after(&[1000, 2000, 3000]), Duration::from_millis);
+        assert!(!steady.is_early_pass(at(3600)));
+        assert!(steady.is_early_pass(at(3800)));
+        assert!(!steady.is_early_pass(at(4300)), "the close never came");
+        assert!(!after(&[300, 600, 900]).is_early_pass(at(1150)), "the beat is too fast");
     }
 }

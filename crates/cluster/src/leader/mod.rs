@@ -12,6 +12,7 @@ mod roster;
 mod schedule;
 mod straggler;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidewater_ledger::{Cut, NewGeneration, NodeId};
@@ -38,6 +39,8 @@ const SHORT_REPLAY: Duration = Duration::from_secs(1);
 const MAX_WAIT_FOR_CHECKPOINT: Duration = Duration::from_secs(60);
 /// How long it waits for a backlog to clear. One that lasts longer needs the nodes on offer.
 const MAX_WAIT_FOR_BACKLOG: Duration = Duration::from_secs(30);
+/// How long it spares the only replica that keeps up. A large state takes a minute to restore gently.
+const MAX_WAIT_FOR_COVER: Duration = Duration::from_secs(300);
 
 /// One node's term as leader.
 pub(crate) struct Leader {
@@ -65,9 +68,13 @@ struct Wish {
 }
 
 impl Leader {
-    pub fn new(cx: &Context, predecessor: Option<NodeId>) -> Leader {
+    pub fn new(
+        cx: &Context,
+        predecessor: Option<NodeId>,
+        refusals: &BTreeMap<NodeId, Duration>,
+    ) -> Leader {
         Leader {
-            roster: Roster::new(cx, predecessor),
+            roster: Roster::new(cx, predecessor, refusals),
             gossip: Gossip::default(),
             proposing: false,
             wish: None,
@@ -196,13 +203,16 @@ impl Leader {
             pending.cut().epoch < state.open_epoch() && waited < 2 * MAX_WAIT_FOR_CHECKPOINT
         });
         // Neither add to a backlog, nor restart one replica while another is still catching up.
-        let keeps_up = announcer.retained().unannounced().next() >= state.open_epoch()
-            && (cx.generations().filter(|other| other.replica != wish.replica))
-                .all(|other| announcer.unfinished_in(other).next() >= state.open_epoch());
+        let has_backlog = announcer.retained().unannounced().next() < state.open_epoch();
+        let is_covered = (cx.generations().filter(|other| other.replica != wish.replica))
+            .all(|other| announcer.unfinished_in(other).next() >= state.open_epoch());
         let is_cheap = replay <= SHORT_REPLAY
             || state.checkpoint().map(|sealed| sealed.cut()) != wish.checkpoint
             || (waited >= MAX_WAIT_FOR_CHECKPOINT && replay <= schedule::LONG_REPLAY);
-        let may_disturb = keeps_up || waited >= MAX_WAIT_FOR_BACKLOG;
+        let may_disturb = match has_backlog {
+            true => waited >= MAX_WAIT_FOR_BACKLOG,
+            false => is_covered || waited >= MAX_WAIT_FOR_COVER,
+        };
         waited >= cx.config.evict_after && may_disturb && is_cheap && !is_saving
     }
 
@@ -245,8 +255,7 @@ impl Leader {
                 && wish.checkpoint == sealed
                 && schedule::replay_time(cx, announcer) > SHORT_REPLAY
         });
-        let furthest = cx.generations().max_by_key(|record| announcer.unfinished_in(record));
-        if let Some(generation) = furthest.map(|record| record.generation)
+        if let Some(generation) = schedule::choose_saver(cx, announcer)
             && schedule::should_checkpoint(cx, announcer, &self.roster, is_wished)
         {
             self.proposing = true;

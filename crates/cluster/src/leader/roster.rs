@@ -1,6 +1,6 @@
 //! The leader's picture of every node, built from their reports.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidewater_ledger::{Member, NodeId};
@@ -47,13 +47,22 @@ struct Entry {
 }
 
 impl Roster {
-    pub fn new(cx: &Context, predecessor: Option<NodeId>) -> Roster {
+    pub fn new(
+        cx: &Context,
+        predecessor: Option<NodeId>,
+        refusals: &BTreeMap<NodeId, Duration>,
+    ) -> Roster {
         let mut roster =
             Roster { entries: Vec::new(), ticked_at: cx.now, patience: cx.config.evict_after };
         roster.enrol_new_nodes(cx);
         // The old leader has been silent for an election already.
         if let Some(entry) = predecessor.and_then(|node| roster.entries.get_mut(node.index())) {
             entry.heard_at = cx.now.saturating_sub(cx.config.evict_after * 2 / 3);
+        }
+        // Nodes may have ended along with it. Without a predecessor, they may only be starting.
+        for (node, entry) in cx.ids().zip(&mut roster.entries).filter(|_| predecessor.is_some()) {
+            entry.has_refused =
+                refusals.get(&node).is_some_and(|&at| cx.now < at + cx.config.evict_after);
         }
         roster
     }

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use tidewater_ledger::{State, Urgency, fragments_needed, holders_required};
-use tidewater_progress::Epoch;
+use tidewater_progress::{Epoch, Generation};
 
 use super::roster::Roster;
 use crate::announcer::Announcer;
@@ -34,6 +34,14 @@ pub(super) fn should_checkpoint(
         || announcer.cost_since_checkpoint() >= policy.replay_budget
         // Soon it will not fit, and then nothing could ever be trimmed.
         || input_bytes > slack
+}
+
+/// Which generation is to save. Of those that keep up, the one that is seldom first has least to lose.
+pub(super) fn choose_saver(cx: &Context, announcer: &Announcer) -> Option<Generation> {
+    let keeping_up = cx.generations().filter(|record| announcer.keeps_up(cx, record));
+    let furthest = || cx.generations().max_by_key(|record| announcer.unfinished_in(record));
+    let loser = keeping_up.min_by_key(|record| announcer.recent_wins(record.generation));
+    loser.or_else(furthest).map(|record| record.generation)
 }
 
 /// About how long a new generation on so many seats would take to restore and catch up.
@@ -67,7 +75,7 @@ fn input_while_saving(cx: &Context, announcer: &Announcer, roster: &Roster) -> u
     let outlay = Outlay::of(cx, roster.present(cx));
     let last_closed = cx.state().open_epoch().0.checked_sub(1).map(Epoch);
     let Some(epoch) = last_closed.filter(|&epoch| !is_bulk_load(cx, epoch)) else { return 0 };
-    let beat = announcer.lull.beat().max(Duration::from_secs(1));
+    let beat = announcer.lull.period().max(Duration::from_secs(1));
     let bytes = cx.state().epoch(epoch).map_or(0, |record| record.bytes);
     (bytes as f64 * outlay.duration().div_duration_f64(beat)) as u64
 }

@@ -16,6 +16,8 @@ use crate::report::SeatReport;
 
 /// The slow epochs in a row after which a straggler is looked for.
 const SLOW_EPOCHS: u32 = 3;
+/// A generation that costs no more than this may be started on a likely guess.
+const CHEAP_RECOVERY: Duration = Duration::from_secs(5);
 
 /// What is known of one member of a generation.
 pub(super) struct Suspect<'a> {
@@ -40,21 +42,24 @@ pub(super) fn find(
     }
     let seats = suspects.iter().filter_map(|suspect| suspect.seat);
     let mut holdups = seats.clone().filter_map(|seat| seat.holdup.as_ref());
-    // Behind a choked link, three epochs would take many seconds to go by.
-    if let Some(choked) = suspects.iter().find(|suspect| suspect.is_choked)
+    let has_lagged = |it: &Suspect| it.lagging_for >= Some(cx.config.evict_after * 3 / 4);
+    let cost = recovery_time(cx, announcer, record.members.len());
+    // Behind a choked link, three epochs would take many seconds to go by. A link that was slow
+    // already has very likely just been choked, and its round trips take a while to show that.
+    let is_choked = |it: &&Suspect| {
+        it.is_choked || (it.has_slow_network && has_lagged(it) && cost <= CHEAP_RECOVERY)
+    };
+    if let Some(choked) = suspects.iter().find(is_choked)
         && holdups.any(|holdup| holdup.epoch >= Plan::of(record).live_from)
     {
         return Some(choked.node);
     }
     let slow_seats = seats.filter(|seat| seat.slow_epochs >= SLOW_EPOCHS);
     let overrun = Duration::from_millis(slow_seats.map(|seat| seat.overrun_millis).max()?);
-    let is_worth_it = overrun >= recovery_time(cx, announcer, record.members.len());
     // A replica that is only slow is better than none.
     let is_needed = cx.generations().any(|other| is_starting(other, record, announcer));
-    let culprits = suspects.iter().filter(|suspect| {
-        suspect.lagging_for >= Some(cx.config.evict_after * 3 / 4)
-            && (suspect.has_slow_network || is_worth_it)
-    });
+    let culprits =
+        suspects.iter().filter(|it| has_lagged(it) && (it.has_slow_network || overrun >= cost));
     culprits.max_by_key(|suspect| suspect.lagging_for).filter(|_| !is_needed).map(|it| it.node)
 }
 

@@ -30,6 +30,7 @@ impl Node {
     /// A connection to `node` was refused, so its process has probably ended. It is only a hint,
     /// which saves waiting out the silence.
     pub fn refused(&mut self, node: NodeId) {
+        self.refusals.insert(node, self.cx.now);
         if let Some(leader) = &mut self.leader {
             leader.refused(node);
         }

@@ -3,6 +3,7 @@
 mod events;
 mod steps;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidewater_ledger::{
@@ -50,6 +51,8 @@ pub struct Node {
     leader: Option<Leader>,
     /// The last leader that this node followed, or was.
     last_leader: Option<NodeId>,
+    /// When each node last refused a connection, in case this one comes to lead.
+    refusals: BTreeMap<NodeId, Duration>,
     /// The epoch that was open when this start was recorded. Any earlier one may have been
     /// announced to a client before then, by this node or another.
     open_at_start: Option<Epoch>,
@@ -89,6 +92,7 @@ impl Node {
             joined: None,
             leader: None,
             last_leader: None,
+            refusals: BTreeMap::new(),
             open_at_start: None,
             kept_up_at: now,
             free_disk: u64::MAX,

@@ -26,6 +26,7 @@ impl Node {
                 self.open_at_start.get_or_insert(self.cx.state().open_epoch());
                 self.announcer.follow_checkpoint(&mut self.cx);
                 self.announcer.lift_embargo(&mut self.cx);
+                self.announcer.follow_input(&self.cx);
                 self.follow_generations();
                 self.follow_leader();
                 self.advance_seat();
@@ -91,7 +92,8 @@ impl Node {
         if current != Some(us) {
             self.leader = None;
         } else if self.leader.is_none() {
-            self.leader = Some(Leader::new(&self.cx, self.last_leader.filter(|&last| last != us)));
+            let predecessor = self.last_leader.filter(|&last| last != us);
+            self.leader = Some(Leader::new(&self.cx, predecessor, &self.refusals));
         }
         if current.is_some() && current != self.last_leader {
             self.last_leader = current;

@@ -156,8 +156,11 @@ impl Tenure {
             self.digest = self.digest.wrapping_add(completion.digest_change);
             self.unfinished = epoch.next();
             self.judge_epoch(cx, live_at);
+            // Without a beat this may be a bulk load, which says nothing of the epochs to come.
+            if let Some(at) = live_at.filter(|_| announcer.lull.beat.forecast().is_some()) {
+                self.last_call.completed(cx.now - at.max(self.progressed_at));
+            }
             self.progressed_at = cx.now;
-            live_at.into_iter().for_each(|at| self.last_call.completed(cx.now - at));
             let (digest, iterations) = (self.digest, completion.iterations);
             list.push(Announcement { epoch, digest, batches, changes, iterations });
         }
@@ -222,7 +225,9 @@ impl Tenure {
         } else if self.unfinished > saver.cut.epoch {
             let is_catching_up = self.unfinished.next() < cx.state().open_epoch()
                 && cx.now < self.started_at + CATCH_UP_FIRST_FOR;
-            let is_lull = announcer.lull.is_now(cx.now) && !self.last_call.needs_quiet(cx.now);
+            let is_early_pass =
+                self.seated.engine.wants_last_calls() && announcer.lull.is_early_pass(cx.now);
+            let is_lull = announcer.lull.is_now(cx.now) && !is_early_pass;
             if saver.is_hurrying(cx) || (is_lull && !is_catching_up) {
                 saver.advance(cx, &self.seated);
             }
@@ -237,9 +242,8 @@ impl Tenure {
         while let Some(closed) = self.feeder.feed(cx, &engine, self.unfinished, congested) {
             announcer.fed(closed.epoch, cx.now);
             self.closed.push_back(closed);
-            if let Some(at) = closed.live_at.filter(|_| engine.wants_last_calls()) {
-                self.last_call.closed(at);
-            }
+            let is_newest = closed.epoch.next() == cx.state().open_epoch();
+            self.last_call.moved_on(is_newest && engine.wants_last_calls());
             if closed.is_cut {
                 let cut = Cut { generation: self.seated.generation, epoch: closed.epoch };
                 self.saver = Some(Saver::new(cx, cut, &self.workers, self.seated.nodes.len()));
@@ -247,7 +251,9 @@ impl Tenure {
                 self.save(cx, announcer);
             }
         }
-        if self.last_call.take_due(cx.now) {
+        // Behind a backlog, a second pass would only add to it.
+        if self.last_call.take_due(cx.now, announcer.lull.beat.forecast()) && self.closed.len() <= 1
+        {
             engine.last_call();
         }
         self.overtaken |= self.feeder.read_ahead(cx).is_err();

@@ -100,6 +100,17 @@ fn a_node_that_refuses_connections_is_given_up_within_a_second() {
 }
 
 #[test]
+fn a_new_leader_believes_the_refusals_that_came_before_its_election() {
+    let mut world = World::new(5, frequent_checkpoints);
+    let (old, client) = (world.leader(0), (world.leader(0) + 2) % 5);
+    world.finish_epochs(client, 2);
+    [old, (old + 1) % 5].into_iter().for_each(|node| world.kill_process(node));
+    world.run_until(|world| world.node(client).status().leader.is_some_and(|new| new.0 != old));
+    world.run_for(seconds(1));
+    assert_eq!(world.seated(client).len(), 3);
+}
+
+#[test]
 fn a_bulk_load_is_saved_at_full_speed_and_announced_only_then() {
     let mut world = World::new(3, |config| {
         config.slow_epoch = Duration::ZERO;
@@ -316,6 +327,21 @@ fn with_two_replicas_a_paused_follower_delays_no_epoch() {
         world.run_for(seconds(1));
     }
     assert_eq!(world.seated(leader).len(), 8);
+}
+
+#[test]
+fn the_slower_replica_saves_the_checkpoints() {
+    for slower in 0..2 {
+        let mut world = World::new(6, |config| {
+            two_replicas(config);
+            config.checkpoints.every_epochs = 10;
+        });
+        (0..3).for_each(|node| world.slow_down(2 * node + slower, 20, 1));
+        seated_after_a_minute(&mut world, 0);
+        let state = world.node(0).ledger().state();
+        let saved_by = state.checkpoint().unwrap().cut().generation;
+        assert_eq!(saved_by, state.generation(slower).unwrap().generation);
+    }
 }
 
 #[test]
