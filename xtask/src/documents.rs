@@ -2,7 +2,7 @@
 //!
 //! A document's `sh` and `console` blocks run in one shell, in order. In a `console` block a command
 //! follows `$ ` and the other lines are what it must print, where `…` stands for anything.
-//! Two things differ from a reader's run: the development build is used, and the port is a free one.
+//! Two things differ from a reader's run: the tests' programs are not built again, and the port is a free one.
 
 use std::fs;
 use std::net::TcpListener;
@@ -34,11 +34,16 @@ pub fn check() -> Outcome {
     {
         return Err(format!("the guide quotes code that is not in the example:\n{}", stale.1));
     }
-    DOCUMENTS.into_iter().try_for_each(|path| follow(path).map_err(|why| format!("{path}: {why}")))
+    let programs = crate::programs::build()?;
+    let follow = |path| follow(path, &programs).map_err(|why| format!("{path}: {why}"));
+    DOCUMENTS.into_iter().try_for_each(follow)
 }
 
-fn follow(path: &str) -> Outcome {
-    let text = read(path)?.replace(" --release", "").replace("target/release", "target/debug");
+fn follow(path: &str, programs: &str) -> Outcome {
+    let text = read(path)?
+        .replace("cargo run --release --", &format!("'{programs}/tidewater'"))
+        .replace("cargo build --quiet --release --bin hops", "true")
+        .replace("$PWD/target/release", programs);
     let steps = steps(&text.replace(PORT, &free_ports()?.to_string()));
     let mut script =
         "set -eo pipefail; trap 'kill $(jobs -p) 2>/dev/null || true' EXIT\n".to_owned();

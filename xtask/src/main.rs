@@ -3,6 +3,7 @@
 mod command;
 mod dependencies;
 mod documents;
+mod programs;
 mod prometheus;
 mod test;
 

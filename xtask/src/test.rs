@@ -1,10 +1,9 @@
 //! The one test command. To add a check, write a function and list it in [`STEPS`].
 
-use std::process::Command;
 use std::time::Instant;
 
 use crate::PLANTED_BUGS;
-use crate::command::{Outcome, cargo, output, run};
+use crate::command::{Outcome, cargo, command, output, run};
 
 type Step = (&'static str, fn() -> Outcome);
 
@@ -52,7 +51,9 @@ fn product_has_no_planted_bugs() -> Outcome {
 }
 
 fn lints() -> Outcome {
-    run(&mut cargo(&["clippy", "--workspace", "--all-targets", PLANTED_BUGS, "--", "-Dwarnings"]))
+    run(&mut cargo(&["clippy", "--workspace", "--all-targets", PLANTED_BUGS, "--", "-Dwarnings"]))?;
+    // No other step sees the product as it ships, without the features that the tests turn on.
+    run(&mut cargo(&["clippy", "--", "-Dwarnings"]))
 }
 
 fn tests() -> Outcome {
@@ -61,10 +62,15 @@ fn tests() -> Outcome {
 
 /// The Python client, the Kafka connector and the console, each against the real thing.
 fn acceptance() -> Outcome {
-    run(&mut Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../acceptance/run")))
+    run_script("acceptance/run")
 }
 
 /// Real processes under faults, judged by a checker that shares no code with them.
 fn black_box() -> Outcome {
-    run(&mut Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../checker/test")))
+    run_script("checker/test")
+}
+
+fn run_script(path: &str) -> Outcome {
+    let program = format!("{}/tidewater", crate::programs::build()?);
+    run(command("bash", &[path]).env("TIDEWATER_PROGRAM", program))
 }

@@ -5,10 +5,6 @@ use std::process::ExitCode;
 use clap::Parser;
 use tidewater_sim::{Options, cluster, progress};
 
-/// A run at 1,000 machines spends a fifth of its time in the system's allocator.
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 /// Runs the shipping code in a deterministic simulation, and checks its promises.
 #[derive(Parser)]
 #[command(bin_name = "cargo xtask sim")]

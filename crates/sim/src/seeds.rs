@@ -47,10 +47,10 @@ pub struct Summary {
     pub seeds: u64,
     /// How many of them broke a promise.
     pub violations: usize,
-    /// Progress messages that the busiest machine sent and received, without faults.
-    pub progress_messages_per_epoch: f64,
+    /// Progress messages that the busiest machine sent and received, without faults, if measured.
+    pub progress_messages_per_epoch: Option<f64>,
     /// The bytes in those messages.
-    pub progress_bytes_per_epoch: f64,
+    pub progress_bytes_per_epoch: Option<f64>,
     /// Whatever else this simulator measured.
     #[serde(flatten)]
     pub more: Map<String, Value>,
@@ -72,13 +72,13 @@ impl Summary {
             return;
         }
         self.more.iter().for_each(|(name, value)| println!("{}: {value}", name.replace('_', " ")));
-        println!(
-            "{} seeds, {} violations; the busiest machine handles {:.0} progress messages and \
-             {:.0} bytes an epoch",
-            self.seeds,
-            self.violations,
-            self.progress_messages_per_epoch,
-            self.progress_bytes_per_epoch
-        );
+        let traffic = self.progress_messages_per_epoch.zip(self.progress_bytes_per_epoch);
+        let traffic = traffic.map_or(String::new(), |(messages, bytes)| {
+            format!(
+                "; the busiest machine handles {messages:.0} progress messages and {bytes:.0} \
+                 bytes an epoch"
+            )
+        });
+        println!("{} seeds, {} violations{traffic}", self.seeds, self.violations);
     }
 }

@@ -129,8 +129,8 @@ pub fn simulate(arguments: &Arguments) -> Result<bool, String> {
     let summary = Summary {
         seeds: options.seed_range().count() as u64,
         violations: failures.len(),
-        progress_messages_per_epoch: traffic.as_ref().map_or(f64::NAN, |it| it.progress_messages),
-        progress_bytes_per_epoch: traffic.as_ref().map_or(f64::NAN, |it| it.progress_bytes),
+        progress_messages_per_epoch: traffic.as_ref().map(|it| it.progress_messages),
+        progress_bytes_per_epoch: traffic.as_ref().map(|it| it.progress_bytes),
         more,
     };
     let flags = [

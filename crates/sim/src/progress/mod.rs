@@ -101,8 +101,8 @@ pub fn simulate(options: &Options) -> Result<bool, String> {
     let summary = Summary {
         seeds: seeds.end - seeds.start,
         violations: failures.len(),
-        progress_messages_per_epoch: busiest.messages.round(),
-        progress_bytes_per_epoch: busiest.bytes.round(),
+        progress_messages_per_epoch: Some(busiest.messages.round()),
+        progress_bytes_per_epoch: Some(busiest.bytes.round()),
         more: coverage(&reached.into_inner()),
     };
     summary.print("progress", options, &failures);
