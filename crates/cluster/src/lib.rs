@@ -21,6 +21,13 @@
 //! A [`Node`] has no sockets, disks, clocks or threads. Events and the time go in, [`Effect`]s
 //! come out, and so the simulator runs the very code that ships. `docs/recovery.md` tells the
 //! same story for operators.
+//!
+//! A good order to read in: `node/steps.rs` for one poll, `seat` for one generation's work, `leader`
+//! for who gets a seat, and then `announcer` and `lookup`. The rest serve one of three ends:
+//!
+//! - noticing a node that is gone, cut off or slow: `report`, `probe`, `pace` and `stopwatch`;
+//! - timing background work: `beat`, `lull`, `outlay` and `embargo`;
+//! - sparing a large cluster packets: `neighbourhood`, `courier` and `overlay`.
 
 mod announcements;
 mod announcer;
