@@ -100,3 +100,11 @@ Reading the code again, we asked what a checksum that holds really proves. Each 
 
 Rot that changes no stamp is unknown until it is read: within a pass for fragments, and at the next start for the log. So is a write by
 another program that lands during one of our own to the same file.
+
+## Orphans kept a repaired node counted as failed
+
+Some small repairs showed missing fragments for nearly a minute, which is how long an orphan lives: a fragment whose writer died, or tried again, before its descriptor committed.
+Damage puts those in doubt too, since the descriptor may yet commit and count on them. But the checksum needs the descriptor, so only the sweep ended the doubt.
+
+Simply not counting them would let an operator move on to the next disk, and a late descriptor then rest on a lost fragment. So the node takes its confirmation back, in the log: one number for each
+node, the tick through which it is not to be counted on. In a story with one orphan, the count now reaches 0 within 8 s. A second story has the late descriptor refused.

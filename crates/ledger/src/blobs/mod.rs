@@ -222,6 +222,10 @@ impl Blobs {
         self.shelf.suspect(state);
     }
 
+    pub fn due_to_disavow(&self, state: &State) -> Option<u64> {
+        self.shelf.due_to_disavow(state)
+    }
+
     /// The work of each heartbeat.
     pub fn tend(&mut self, context: &mut Context) {
         self.writer.tend(context);
@@ -250,10 +254,10 @@ impl Blobs {
         written
     }
 
-    pub fn statistics(&self, now: Duration) -> Statistics {
+    pub fn statistics(&self, state: &State, now: Duration) -> Statistics {
         Statistics {
             fragments: self.shelf.held() as u64,
-            missing_fragments: self.shelf.in_doubt() as u64,
+            missing_fragments: self.shelf.in_doubt(state) as u64,
             scan_age: self.scan.age(now),
             repaired: self.shelf.repaired,
             pending_bytes: self.writer.pending_bytes() as u64,

@@ -10,10 +10,14 @@ use bytes::Bytes;
 
 use super::checks::Checks;
 use super::task::Work;
+use super::writer::LIFETIME_TICKS;
 use super::{Context, FragmentMessage, Task};
 use crate::config::planted;
 use crate::relay::Letter;
 use crate::{BlobId, DiskError, DiskId, DiskRequest, DiskResult, NodeId, State, Urgency};
+
+/// A fragment that is still unclaimed at this age is probably an orphan.
+const ORPHAN_TICKS: u64 = 5;
 
 /// What the disk is doing with a blob's fragment.
 enum Job {
@@ -58,8 +62,20 @@ impl Shelf {
     }
 
     /// How many fragments this node lacks or cannot yet vouch for. At 0, it counts as sound.
-    pub fn in_doubt(&self) -> usize {
-        self.missing.union(self.checks.doubted()).count()
+    pub fn in_doubt(&self, state: &State) -> usize {
+        let matters = |blob: &&BlobId| {
+            state.coding(**blob).is_some() || blob.expires > state.disavowed_through(self.node)
+        };
+        self.missing.union(self.checks.doubted()).filter(matters).count()
+    }
+
+    /// A fragment cannot be checked until its descriptor commits, and an orphan's never does. This
+    /// is the tick through which to disavow such fragments, so that they need not count as missing.
+    pub fn due_to_disavow(&self, state: &State) -> Option<u64> {
+        let old =
+            state.disavowed_through(self.node) + 1..=state.clock() + LIFETIME_TICKS - ORPHAN_TICKS;
+        let unclaimed = self.unclaimed.keys().filter(|blob| self.checks.doubted().contains(blob));
+        unclaimed.map(|blob| blob.expires).filter(|expires| old.contains(expires)).max()
     }
 
     pub fn is_busy_with(&self, blob: BlobId) -> bool {

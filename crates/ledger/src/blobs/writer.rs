@@ -18,7 +18,7 @@ use crate::state::Action;
 use crate::{BlobId, Failure, Incarnation, NewBatch, NodeId, Ticket, Urgency};
 
 /// For how many ticks of the ledger's clock a blob's descriptor may commit.
-const LIFETIME_TICKS: u64 = 60;
+pub(super) const LIFETIME_TICKS: u64 = 60;
 
 /// A group takes batches until it is this large.
 const GROUP_BYTES: usize = 1 << 20;

@@ -240,9 +240,19 @@ impl Ledger {
         self.proposals.tend(&self.config, self.now, &mut self.out);
         let (blobs, mut context) = self.blobs();
         blobs.tend(&mut context);
+        self.disavow_orphans();
         self.tend_membership();
         let (admission, mut context) = self.admission();
         admission.call_visitors(&mut context);
+    }
+
+    fn disavow_orphans(&mut self) {
+        if self.standing() == Standing::Ready
+            && let Some(through) = self.blobs.due_to_disavow(&self.state)
+        {
+            let action = Action::Disavow { node: self.config.node, through };
+            self.proposals.push(action, Vec::new(), self.now + self.config.election_timeout);
+        }
     }
 
     fn tend_membership(&mut self) {

@@ -68,7 +68,7 @@ impl Ledger {
             applied: self.state.applied(),
             log_entries: self.consensus.entries_since_snapshot(),
             blobs: self.state.catalog().copies().len() as u64,
-            ..self.blobs.statistics(self.now)
+            ..self.blobs.statistics(&self.state, self.now)
         }
     }
 }

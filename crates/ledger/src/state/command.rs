@@ -66,6 +66,11 @@ pub(crate) enum Action {
         name: BlobId,
         descriptor: Descriptor,
     },
+    /// Takes back this run's confirmations of the unclaimed blobs that expire by that tick.
+    Disavow {
+        node: NodeId,
+        through: u64,
+    },
 }
 
 /// The claim that a blob's fragments are on disk.

@@ -213,6 +213,10 @@ impl State {
         self.confirmations.of(node)
     }
 
+    pub(crate) fn disavowed_through(&self, node: NodeId) -> u64 {
+        self.runs.get(&node).map_or(0, |run| run.disavowed_through)
+    }
+
     pub(crate) fn has_spoken(&self, node: NodeId) -> bool {
         self.runs.get(&node).is_some_and(Run::has_spoken)
     }
@@ -286,6 +290,12 @@ impl State {
                 self.catalog.release_if_unused(descriptor.blob, changes);
                 result
             }
+            Action::Disavow { node, through } => {
+                let raise =
+                    |run: &mut Run| run.disavowed_through = through.max(run.disavowed_through);
+                self.runs.entry(node).and_modify(raise);
+                Ok(())
+            }
             Action::Abandon(cut) => {
                 self.abandon(cut, changes);
                 Ok(())
@@ -295,14 +305,16 @@ impl State {
     }
 
     /// Fragments land before their descriptor, and can be gone by the time it commits: swept as
-    /// orphans, or lost with the disk of a holder that has restarted since.
+    /// orphans, or lost with the disk of a holder that has restarted or found damage since.
     fn holders_of(&self, descriptor: &Descriptor) -> NodeSet {
         if self.clock > descriptor.blob.expires {
             return NodeSet::default();
         }
         // Every node does this for every blob, so it is one pass and not a search for each holder.
-        let unbroken =
-            self.runs.iter().filter(|(_, it)| it.start.incarnation.0 <= descriptor.as_of);
+        let unbroken = self.runs.iter().filter(|(_, it)| {
+            it.start.incarnation.0 <= descriptor.as_of
+                && it.disavowed_through < descriptor.blob.expires
+        });
         unbroken.map(|(&node, _)| node).filter(|&node| descriptor.holders.contains(node)).collect()
     }
 

@@ -20,13 +20,15 @@ pub(crate) struct Start {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct Run {
     pub start: Start,
+    /// No descriptor may count on it for a blob that expires by this tick.
+    pub disavowed_through: u64,
     floor: u64,
     applied: BTreeSet<u64>,
 }
 
 impl Run {
     pub fn new(start: Start) -> Self {
-        Self { start, floor: 0, applied: BTreeSet::new() }
+        Self { start, disavowed_through: 0, floor: 0, applied: BTreeSet::new() }
     }
 
     /// Whether any request has come from it, which shows that it has caught up.

@@ -96,3 +96,33 @@ fn another_nodes_fragments_are_never_taken_for_this_ones() {
     world.run_until("the node to be whole", |world| missing(world) == 0);
     assert!(world.machines[1].disk.fragments == sound);
 }
+
+/// Its descriptor could commit for a minute, and would count on it unless the ledger is told.
+#[test]
+fn a_lost_fragment_that_no_descriptor_has_claimed_does_not_count_as_missing_for_long() {
+    let mut world = World::new(3);
+    let writer = *world.leader_first()[1..].iter().find(|&&node| node != 1).unwrap();
+    world.ask(writer, |ledger, now| ledger.submit(batch(1, None), now));
+    world.run_for(millis(3) / 2);
+    world.kill(writer);
+    world.run_until("the fragment", |world| !world.machines[1].disk.fragments.is_empty());
+    world.machines[1].disk.fragments.clear();
+    suspect_disk(&mut world);
+    assert_eq!(missing(&world), 1);
+    world.run_for(seconds(8));
+    assert_eq!(missing(&world), 0);
+}
+
+#[test]
+fn a_descriptor_does_not_count_on_a_fragment_that_its_holder_has_stopped_counting() {
+    let mut world = World::with(3, 0, |config| config.request_timeout = seconds(20));
+    let [leader, writer, holder] = world.leader_first()[..] else { unreachable!() };
+    world.cuts.insert((writer, leader));
+    let asked = world.ask(writer, |ledger, now| ledger.submit(batch(1, None), now));
+    world.run_for(millis(200));
+    assert!(!std::mem::take(&mut world.machines[holder].disk.fragments).is_empty());
+    world.machines[holder].ledger.as_mut().unwrap().suspect_disk();
+    world.run_until("it is whole", |it| it.ledger(holder).statistics().missing_fragments == 0);
+    world.cuts.clear();
+    assert_eq!(world.await_answer(asked), Err(Failure::NotStored { disks_full: false }));
+}
