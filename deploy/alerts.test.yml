@@ -11,6 +11,7 @@ tests:
       - {series: 'tidewater_closed_epochs{job="tidewater", instance="a"}', values: 1+15x120}
       - {series: 'tidewater_announced_epochs{job="tidewater", instance="a"}', values: 0+15x120}
       - {series: 'tidewater_refusing_input{job="tidewater", instance="a"}', values: 0x120}
+      - {series: 'tidewater_cannot_checkpoint{job="tidewater", instance="a"}', values: 0x120}
       - {series: 'tidewater_epoch_latency_seconds_bucket{job="tidewater", instance="a", le="0.3"}', values: 0+15x120}
       - {series: 'tidewater_epoch_latency_seconds_bucket{job="tidewater", instance="a", le="1.0"}', values: 0+15x120}
       - {series: 'tidewater_epoch_latency_seconds_bucket{job="tidewater", instance="a", le="+Inf"}', values: 0+15x120}
@@ -32,6 +33,7 @@ tests:
       - {series: 'tidewater_closed_epochs{job="tidewater", instance="a"}', values: 8x120}
       - {series: 'tidewater_announced_epochs{job="tidewater", instance="a"}', values: 7x120}
       - {series: 'tidewater_refusing_input{job="tidewater", instance="a"}', values: 1x120}
+      - {series: 'tidewater_cannot_checkpoint{job="tidewater", instance="a"}', values: 1x120}
       - {series: 'tidewater_epoch_latency_seconds_bucket{job="tidewater", instance="a", le="0.3"}', values: 0+14x120}
       - {series: 'tidewater_epoch_latency_seconds_bucket{job="tidewater", instance="a", le="1.0"}', values: 0+15x120}
       - {series: 'tidewater_epoch_latency_seconds_bucket{job="tidewater", instance="a", le="+Inf"}', values: 0+15x120}
@@ -47,6 +49,7 @@ tests:
           - {labels: '{alertname="TidewaterNoMajority"}', value: 1}
           - {labels: '{alertname="TidewaterEpochStalled"}', value: 1}
           - {labels: '{alertname="TidewaterRefusingInput"}', value: 1}
+          - {labels: '{alertname="TidewaterCannotCheckpoint"}', value: 1}
           - {labels: '{alertname="TidewaterEpochsSlow"}', value: 1}
           - {labels: '{alertname="TidewaterNodeDown"}', value: 1}
           - {labels: '{alertname="TidewaterRebuildStuck"}', value: 1}

@@ -27,6 +27,14 @@ groups:
           summary: The cluster is behind or short of disk, and is mostly answering 429.
           runbook: docs/runbook.md#input-is-refused
 
+      - alert: TidewaterCannotCheckpoint
+        expr: max by (job) (tidewater_cannot_checkpoint) == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: No checkpoint fits, so the disks are filling. Bring back or remove any dead nodes.
+          runbook: docs/runbook.md#no-checkpoint-fits
+
       - alert: TidewaterEpochsSlow
         expr: |
           histogram_quantile(0.99, sum by (job, le) (rate(tidewater_epoch_latency_seconds_bucket[10m]))) > 0.3

@@ -81,6 +81,15 @@ an old cluster could stop its successor. Every new cluster now takes up to a sec
 The case in which all three fail cannot be closed from inside, by the argument above. That is also why a cluster of one still grows only by retiring its founder: otherwise one rebuilt machine
 and one partition, which three nodes promise to survive, would be enough.
 
+## Room to remove the dead
+
+At a bare majority a large checkpoint does not fit, nothing is trimmed, and the disks fill. Our advice was to remove the dead. A story with 9 nodes of 16 and disks of 10 MiB showed that the advice
+failed just when it was needed: by the time input was refused, there was no room for the second copy that a removal makes, and the change stalled.
+
+Deleting each old copy as its new one is made would need no room, but the old set could then no longer read it. So while no checkpoint fits, and removing the dead would code data more finely, the leader
+refuses input early, with room for that copy and an eighth more. It also raises a warning from the moment that no checkpoint fits. The story now removes the seven, and takes input again. We have not run this at the full load.
+Our first rule wanted that room on nearly every survivor, and seed 610 of the simulator showed three full disks of eleven shutting the door for good. Room on any majority is now enough.
+
 ## Tests
 
 Stories grow and shrink between 1 and 16 nodes, and then keep only the worst majority. The ledger's fault test also runs with an

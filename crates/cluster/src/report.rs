@@ -65,6 +65,8 @@ impl Position {
 pub(crate) struct Bulletin {
     /// Refuse input.
     pub door: Option<Backpressure>,
+    /// The disks have no room for a checkpoint.
+    pub cannot_checkpoint: bool,
     /// The generations with a congested seat, which are to be fed gently.
     pub congested: Vec<Generation>,
     /// Some node has seen two digests for this epoch: announce no more.

@@ -82,6 +82,8 @@ pub enum Backpressure {
     #[error("{0} closed epochs are not announced yet; send the batch again shortly")]
     Unannounced(u64),
     /// Too few nodes have room on their disks.
-    #[error("the cluster's disks are full; free some space, or bring back the missing nodes")]
+    #[error(
+        "the cluster's disks are full; free some space, or bring back or remove any dead nodes"
+    )]
     Disk,
 }

@@ -52,6 +52,8 @@ pub struct Status {
     pub checkpoint: Option<CheckpointStatus>,
     /// The epoch of the checkpoint that is planned or being saved.
     pub checkpointing: Option<Epoch>,
+    /// Whether the disks have no room for a checkpoint, so that no input can be trimmed.
+    pub cannot_checkpoint: bool,
     /// Absent when every closed epoch is announced.
     pub holding_back: Option<Holdup>,
     /// The work queued in this node's engine.

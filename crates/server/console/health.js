@@ -22,9 +22,10 @@ function showHealth(status) {
     `Epoch ${status.open_epoch} is open.`,
     holdup ? `Epoch ${holdup.epoch} is held back: ${holdup.reason}.` : "Nothing is held back.",
     status.refusing_input && `Input is being refused: ${status.refusing_input}.`,
+    status.warning && `Warning: ${status.warning}.`,
     down > 0 && `${down} of ${status.nodes.length} nodes ${down === 1 ? "is" : "are"} down.`,
   ];
-  showVerdict(sentences.filter(Boolean).join(" "), stalled || down > 0 || Boolean(status.refusing_input));
+  showVerdict(sentences.filter(Boolean).join(" "), stalled || down > 0 || Boolean(status.refusing_input || status.warning));
 
   const tile = ({ id, address, state, workers }) => {
     const holding = stalled && holdup.nodes.includes(id) ? " holding" : "";

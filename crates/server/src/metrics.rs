@@ -206,6 +206,7 @@ impl Collector for Readings {
         let gauges = [
             ("ready", "1 if this node vouches for its answers", status.doubt.is_none().into()),
             ("refusing_input", "1 under backpressure", status.door.is_some().into()),
+            ("cannot_checkpoint", "1 if no checkpoint fits", status.cannot_checkpoint.into()),
             ("closed_epochs", "Epochs closed", status.open_epoch.0),
             ("announced_epochs", "Epochs announced", announced),
             ("checkpointed_epochs", "Epochs saved", checkpoint.map_or(0, |it| it.epoch.0 + 1)),

@@ -117,7 +117,7 @@ impl Leader {
         self.roster.tick(cx);
         self.gossip.tick(cx, announcer.retained());
         self.chase_reports(cx);
-        self.bulletin = self.write_bulletin(cx);
+        self.bulletin = self.write_bulletin(cx, announcer);
         let survey = self.roster.survey(cx, announcer, reputation);
         if self.is_in_the_way(cx, &survey) {
             return cx.ledger.resign();
@@ -161,11 +161,15 @@ impl Leader {
         }
     }
 
-    fn write_bulletin(&self, cx: &Context) -> Bulletin {
+    fn write_bulletin(&self, cx: &Context, announcer: &Announcer) -> Bulletin {
         let generations = cx.generations().map(|record| record.generation);
         let (congested, nodes): (Vec<_>, Vec<_>) =
             generations.filter_map(|it| Some((it, self.roster.congested_in(it)?))).unzip();
-        let door = if self.roster.free_disk_of(cx, cx.majority()) < MIN_FREE_DISK {
+        let cannot_checkpoint = cx.state().pending_checkpoint().is_none()
+            && schedule::slack(cx, announcer, &self.roster).is_none();
+        let is_full = self.roster.free_disk_of(cx, cx.majority()) < MIN_FREE_DISK
+            || (cannot_checkpoint && schedule::is_last_chance_to_shrink(cx, &self.roster));
+        let door = if is_full {
             Some(Backpressure::Disk)
         } else {
             // A congested replica does not shut the door while another keeps up.
@@ -174,6 +178,7 @@ impl Leader {
         };
         Bulletin {
             door,
+            cannot_checkpoint,
             congested,
             mismatch: self.roster.mismatch(),
             holdup: self.roster.holdup(cx),

@@ -26,8 +26,7 @@ pub(super) fn should_checkpoint(
 ) -> bool {
     let (state, policy) = (cx.state(), &cx.config.checkpoints);
     let input_bytes = state.retained_batch_bytes();
-    let needed = expected_checkpoint_bytes(state) + input_while_saving(cx, announcer, roster);
-    let Some(slack) = room(cx, roster).checked_sub(needed) else { return false };
+    let Some(slack) = slack(cx, announcer, roster) else { return false };
     is_wished
         || state.open_epoch().next().0 - state.first_epoch().0 >= policy.every_epochs
         || input_bytes >= input_worth_trimming(cx)
@@ -61,6 +60,29 @@ pub(super) fn replay_time(cx: &Context, announcer: &Announcer) -> Duration {
 pub(super) fn bulk_replay_time(cx: &Context) -> Duration {
     let per_node = cx.state().retained_batch_bytes() as f64 / f64::from(cx.voters());
     Duration::from_secs_f64(per_node / REPLAY_BYTES_PER_SECOND)
+}
+
+/// The room that the next checkpoint would leave, if it would fit.
+pub(super) fn slack(cx: &Context, announcer: &Announcer, roster: &Roster) -> Option<u64> {
+    let needed = expected_checkpoint_bytes(cx.state()) + input_while_saving(cx, announcer, roster);
+    room(cx, roster).checked_sub(needed)
+}
+
+/// Whether the dead nodes could soon no longer be removed. That would make room, since data is then
+/// coded more finely, but it first takes a second copy of everything.
+pub(super) fn is_last_chance_to_shrink(cx: &Context, roster: &Roster) -> bool {
+    let (state, present) = (cx.state(), roster.present(cx) as u32);
+    let bytes =
+        state.checkpoint().map_or(0, |sealed| sealed.bytes()) + state.retained_batch_bytes();
+    let k_among = |nodes: u32| fragments_needed(nodes, present.min(nodes), Urgency::Bulk);
+    let could_shrink_to = |nodes| {
+        let k = k_among(nodes).unwrap_or(1);
+        let free = roster.free_disk_of(cx, holders_required(nodes, k) as usize);
+        free >= (bytes + bytes / 8) / u64::from(k)
+    };
+    let would_help = k_among(cx.voters()).is_some_and(|k| k_among(present) > Some(k));
+    // A minority whose disks are full must not shut the door. They could be removed as well.
+    would_help && !could_shrink_to(present) && !could_shrink_to(cx.majority() as u32)
 }
 
 /// A guess at the next checkpoint's size: the last one's, or more if much input has come since.

@@ -218,6 +218,7 @@ impl Node {
                 bytes: sealed.bytes(),
             }),
             checkpointing: state.pending_checkpoint().map(|pending| pending.cut().epoch),
+            cannot_checkpoint: self.door.bulletin().cannot_checkpoint,
             holding_back: is_waiting
                 .then(|| Holdup::find(unannounced, &nodes, embargo.or_else(at_work))),
             backlog_bytes: tenure.map_or(0, |tenure| tenure.seated.engine.backlog_bytes() as u64),

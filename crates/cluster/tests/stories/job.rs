@@ -20,6 +20,7 @@ pub fn counting_by(stride: u64) -> Dataflow {
             history.lock().iter().filter(|(epoch, _)| **epoch <= as_of).map(|(_, rows)| rows).sum()
         });
         let mut waiting = Waiting::<Vec<u64>>::default();
+        scope.input::<u64>("ballast");
         let keys = scope.input::<u64>("keys").exchange(|key| *key);
         keys.unary::<()>("count", Watch::Exact, move |input, _, step| {
             input.by_ref().for_each(|(capability, keys)| waiting.at(capability).extend(keys));
@@ -46,6 +47,19 @@ pub fn batches(epoch: Epoch) -> impl Iterator<Item = NewBatch> {
         rows: KEYS,
         payload: encode_batch(&(0..KEYS).collect::<Vec<_>>()),
     })
+}
+
+/// Half a mebibyte that takes up disk, and changes no answer.
+pub fn ballast(sequence: u64) -> NewBatch {
+    let (rows, payload) = (1 << 16, encode_batch(&vec![sequence; 1 << 16]));
+    NewBatch {
+        input: "ballast".into(),
+        producer: "story".into(),
+        sequence,
+        epoch: None,
+        rows,
+        payload,
+    }
 }
 
 pub fn digest(epoch: Epoch) -> u64 {

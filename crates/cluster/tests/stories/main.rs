@@ -2,6 +2,7 @@
 //! checked against the digest that its epoch must have.
 
 mod job;
+mod space;
 mod world;
 
 use std::time::Duration;

@@ -28,6 +28,8 @@ struct Machine {
     inbox: VecDeque<(NodeId, Packet)>,
     answers: BTreeMap<Ticket, Result<Reply, Failure>>,
     paused: bool,
+    /// The most bytes of fragments that its disk holds.
+    capacity: Option<usize>,
     /// See [`World::slow_down`].
     computes_every: u64,
     listens_every: u64,
@@ -101,6 +103,10 @@ impl World {
         self.step();
         let others = self.machines.iter_mut().flat_map(|machine| &mut machine.node);
         others.for_each(|other| other.refused(NodeId(node)));
+    }
+
+    pub fn limit_disks(&mut self, bytes: usize) {
+        self.machines.iter_mut().for_each(|machine| machine.capacity = Some(bytes));
     }
 
     pub fn pause(&mut self, node: u32, paused: bool) {
@@ -227,9 +233,17 @@ impl Machine {
                 sent.push((seated.node_of(seat), Packet::Dataflow(bytes)));
             }
         }
+        let used = || self.disk.fragments.values().map(Bytes::len).sum();
+        let room = self.capacity.map_or(usize::MAX, |capacity| capacity.saturating_sub(used()));
+        node.set_free_disk(room as u64);
         for effect in node.poll(now) {
             match effect {
                 Effect::Send { to, message, .. } => sent.push((to, Packet::Control(message))),
+                Effect::Disk { id, request: DiskRequest::PutFragment { bytes, .. } }
+                    if bytes.len() > room =>
+                {
+                    node.disk_done(id, Err(DiskError::Full), now);
+                }
                 Effect::Disk { id, request } => node.disk_done(id, self.disk.apply(request), now),
                 Effect::Run(task) => node.task_done(task.run(), now),
                 Effect::Answer { ticket, result } => drop(self.answers.insert(ticket, result)),

@@ -14,6 +14,9 @@ use utoipa::ToSchema;
 use super::Api;
 use crate::problem::Problem;
 
+const CANNOT_CHECKPOINT: &str = "no checkpoint fits on the disks, so they are filling and a recovery \
+                                 takes ever longer; bring back or remove any dead nodes, or free some space";
+
 /// The cluster, as one node sees it.
 #[derive(Serialize, ToSchema)]
 pub(super) struct Status {
@@ -43,6 +46,8 @@ pub(super) struct Status {
     holding_back: Option<Holdup>,
     /// Why input is being refused, if it is.
     refusing_input: Option<String>,
+    /// Something that will get input refused unless an operator acts.
+    warning: Option<&'static str>,
     checkpoint: Option<Checkpoint>,
     /// The epoch whose checkpoint is being saved.
     checkpointing: Option<u64>,
@@ -148,6 +153,7 @@ fn describe(api: &Api, status: cluster::Status) -> Status {
         resizing: status.resizing,
         holding_back: status.holding_back.map(holdup),
         refusing_input: status.door.map(|why| why.to_string()),
+        warning: status.cannot_checkpoint.then_some(CANNOT_CHECKPOINT),
         checkpoint: status.checkpoint.map(|it| Checkpoint { epoch: it.epoch.0, bytes: it.bytes }),
         checkpointing: status.checkpointing.map(|epoch| epoch.0),
         backlog_bytes: status.backlog_bytes,

@@ -28,6 +28,7 @@ struct Report {
     nodes: Vec<Node>,
     holding_back: Option<Holdup>,
     refusing_input: Option<String>,
+    warning: Option<String>,
     resizing: Option<String>,
     checkpoint: Option<Checkpoint>,
 }
@@ -86,6 +87,9 @@ impl Report {
         }
         if let Some(why) = &self.refusing_input {
             writeln!(out, "Input is being refused: {why}")?;
+        }
+        if let Some(warning) = &self.warning {
+            writeln!(out, "Warning: {warning}.")?;
         }
         if let Some(step) = &self.resizing {
             writeln!(out, "The set of nodes is changing: {step}.")?;

@@ -1,0 +1,38 @@
+//! Disks that fill because too few nodes are left for a checkpoint to fit.
+
+use tidewater_cluster::ledger::Resize;
+use tidewater_cluster::{Backpressure, NodeId};
+
+use crate::world::World;
+use crate::{job, look_up, seconds};
+
+#[test]
+fn a_bare_majority_warns_then_refuses_input_while_there_is_still_room_to_remove_the_dead() {
+    let mut world = World::new(16, |config| config.checkpoints.replay_budget = seconds(1000));
+    world.limit_disks(10 << 20);
+    let mut ballast = (0..).map(job::ballast);
+    let mut send_ballast = |world: &mut World| {
+        world.request(0, |node, now| node.submit(ballast.next().unwrap(), now)).unwrap();
+    };
+    (0..32).for_each(|_| send_ballast(&mut world));
+    world.finish_epochs(0, 1);
+    assert!(!world.node(0).status().cannot_checkpoint);
+
+    (9..16).for_each(|node| world.kill(node));
+    world.run_for(seconds(10));
+    assert!(world.node(0).status().cannot_checkpoint && world.node(0).door().is_ok());
+    while world.node(0).door().is_ok() {
+        send_ballast(&mut world);
+        world.run_for(seconds(2));
+    }
+    assert_eq!(world.node(0).door(), Err(Backpressure::Disk));
+
+    let change = Resize { add: Vec::new(), remove: (9..16).map(NodeId).collect() };
+    world.request(0, |node, now| node.resize(change, now)).unwrap();
+    world.run_until(|world| world.node(0).status().nodes.len() == 9);
+    world.finish_epochs(0, 3);
+    send_ballast(&mut world);
+    world.run_until(|world| !world.node(0).status().cannot_checkpoint);
+    let latest = world.node(0).status().announced_epoch.unwrap();
+    look_up(&mut world, 0, latest);
+}
