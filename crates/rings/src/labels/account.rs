@@ -35,8 +35,9 @@ pub enum Place {
     Small(u64),
     /// It is in the tree of a large ring.
     Held(Hold),
-    /// It fell out of a large ring, or was woken, and has been gathered into the loss of this id.
-    Lost(u64),
+    /// It fell out of a large ring, or was woken, and has been gathered into the piece of this
+    /// origin and id. The id is in bytes, or padding would make every account larger.
+    Lost(Origin, [u8; 8]),
     /// It is in a region too large to gather, and will take its label from a flood.
     Adrift,
     /// It is in the initial graph, and nothing has reached it yet.
@@ -95,15 +96,26 @@ pub struct Piece {
     pub id: u64,
 }
 
-/// What a piece starts from. When two pieces unite, the kind with less to send goes to the other.
+/// What a piece starts from. When two pieces unite, the earlier kind sends its facts to the later.
+/// So they are in order of how many they are likely to have, and a large piece seldom moves.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum Origin {
     /// An account that was alone.
     Alone,
-    /// The account at which a loss began.
-    Loss,
     /// The small ring of that name.
     SmallRing,
+    /// The account at which a loss began, and roughly how high in its tree it stood.
+    Loss { height: u8 },
+    /// The anchor of a ring that was dissolved.
+    LargeRing(Weight),
+}
+
+impl Origin {
+    /// A loss that begins at this rank. It meets the losses that began below it, and should outrank
+    /// them. There are few heights, because facts may be forwarded once for each.
+    pub fn loss(rank: u32) -> Self {
+        Self::Loss { height: 15u32.saturating_sub(rank / 4) as u8 }
+    }
 }
 
 impl Link {
@@ -148,7 +160,7 @@ impl Place {
             Self::Alone | Self::Dormant => Some(Label::Name(id)),
             Self::Small(name) => Some(Label::Name(name)),
             Self::Held(hold) => Some(Label::Handle(hold.ring)),
-            Self::Lost(_) | Self::Adrift => None,
+            Self::Lost(..) | Self::Adrift => None,
         }
     }
 
@@ -157,7 +169,7 @@ impl Place {
         match *self {
             Self::Alone => Some(Piece { origin: Origin::Alone, id }),
             Self::Small(name) => Some(Piece { origin: Origin::SmallRing, id: name }),
-            Self::Lost(id) => Some(Piece { origin: Origin::Loss, id }),
+            Self::Lost(origin, id) => Some(Piece { origin, id: u64::from_le_bytes(id) }),
             Self::Held(_) | Self::Adrift | Self::Dormant => None,
         }
     }

@@ -1,8 +1,9 @@
 //! Brings each connected region of loose accounts together on one worker.
 //!
-//! This is union-find by post. Of two pieces that touch, the one that comes first in a fixed,
-//! seemingly random order sends all it has to the other, and forwards whatever comes later. A new
-//! chain of `n` accounts is therefore gathered in about `log n` hops, not `n`.
+//! This is union-find by post. Of two pieces that touch, the one that comes first in a fixed
+//! order sends all it has to the other, and forwards whatever comes later. The order is by
+//! [`Origin`], and then as if at random. A new chain of `n` accounts is therefore gathered in about
+//! `log n` hops, not `n`.
 //!
 //! Gathering too much is harmless, since the solver looks at which links really exist. So nothing
 //! is ever undone, and all of it can happen before the epoch closes.
@@ -123,7 +124,7 @@ impl Worker<'_> {
     pub(super) fn first_fact(&self, piece: Piece) -> Option<Fact> {
         match piece.origin {
             Origin::Alone => Some(Fact::Alone(piece.id)),
-            Origin::Loss => None,
+            Origin::Loss { .. } | Origin::LargeRing(_) => None,
             Origin::SmallRing => {
                 let ring = self.tables.small_rings.get(&piece.id);
                 Some(Fact::SmallRing(ring.expect("a ring is kept where its name is").clone()))

@@ -107,7 +107,7 @@ impl Worker<'_> {
         let children = u32::try_from(self.degree(id).max(2) - 1).unwrap_or(u32::MAX);
         let (piece, spread) = match cause {
             Some(Standing::Woken { piece, spread }) => (piece, spread.saturating_mul(children)),
-            _ => (Piece { origin: Origin::Loss, id }, children),
+            _ => (Piece { origin: Origin::loss(0), id }, children),
         };
         if spread <= self.limits.spread {
             Standing::Woken { piece, spread }

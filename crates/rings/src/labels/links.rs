@@ -55,7 +55,7 @@ impl Worker<'_> {
                 self.send(Message::Rank { to: keeper, from: id, ring: hold.ring, rank: hold.rank })
             }
             // The keeper may have noted this account's rank, and missed its fall.
-            (Place::Lost(_) | Place::Adrift, _) => {
+            (Place::Lost(..) | Place::Adrift, _) => {
                 let standing = self.standing(id, place);
                 self.send(Message::Meet { to: keeper, from: id, standing });
             }

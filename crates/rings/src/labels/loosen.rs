@@ -10,7 +10,7 @@
 //! So when this stage is over, each connected region of accounts that are not held has either
 //! been gathered in one place, with an offer for each link that leaves it, or is wholly adrift.
 
-use super::account::{Hold, Origin, Piece, Place};
+use super::account::{Hold, Piece, Place};
 use super::message::{Fact, Message, Offer, Standing};
 use super::uproot::Side;
 use super::worker::Worker;
@@ -18,16 +18,13 @@ use super::worker::Worker;
 impl Worker<'_> {
     /// What the account `id` has to tell its neighbours.
     pub(super) fn standing(&self, id: u64, place: Place) -> Standing {
+        let piece = || place.piece(id).expect("these places are loose");
         match place {
-            Place::Alone | Place::Small(_) => {
-                Standing::Small(place.piece(id).expect("these places are loose"))
-            }
+            Place::Alone | Place::Small(_) => Standing::Small(piece()),
             Place::Held(hold) => {
                 Standing::Held { ring: hold.ring, weight: self.weight(id, &hold), rank: hold.rank }
             }
-            Place::Lost(id) => {
-                Standing::Lost { piece: Piece { origin: Origin::Loss, id }, depth: 0 }
-            }
+            Place::Lost(..) => Standing::Lost { piece: piece(), depth: 0 },
             Place::Adrift => Standing::Adrift,
             Place::Dormant => Standing::Dormant,
         }

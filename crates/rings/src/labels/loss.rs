@@ -23,7 +23,9 @@ impl Worker<'_> {
             false => self.standing_when_lost(id, cause),
         };
         let Some(piece) = standing.piece() else { return self.set_adrift(id) };
-        if let Some(Label::Handle(ring)) = self.leave_place(id, Place::Lost(piece.id)) {
+        if let Some(Label::Handle(ring)) =
+            self.leave_place(id, Place::Lost(piece.origin, piece.id.to_le_bytes()))
+        {
             self.work.lost_from.insert(id, ring);
             if let Standing::Lost { depth, .. } = standing {
                 self.consider_uprooting(ring, self.overdue(depth));
@@ -65,7 +67,10 @@ impl Worker<'_> {
                 true => Standing::Lost { piece, depth: depth.saturating_add(1) },
                 false => Standing::Adrift,
             },
-            _ => Standing::Lost { piece: Piece { origin: Origin::Loss, id }, depth: 0 },
+            _ => {
+                let rank = if let Place::Held(hold) = self.place(id) { hold.rank } else { 0 };
+                Standing::Lost { piece: Piece { origin: Origin::loss(rank), id }, depth: 0 }
+            }
         }
     }
 

@@ -31,7 +31,7 @@ pub enum Message {
     /// Asks a ring's home to dissolve it, or else to see that a flood crosses `bridge`.
     Uproot { ring: Handle, most: u64, bridge: Option<(u64, u64)> },
     /// The ring is to be gathered whole.
-    Dissolve { worker: WorkerId, ring: Handle, anchor: u64 },
+    Dissolve { worker: WorkerId, ring: Handle, piece: Piece },
     /// An account higher up the same chain has been lost into this piece.
     Fall { to: u64, piece: Piece },
     /// Something that a piece needs to know.

@@ -25,7 +25,7 @@ impl Worker<'_> {
     /// The old label goes into the history first, so no look-up ever sees unfinished work.
     pub(super) fn leave_place(&mut self, id: u64, place: Place) -> Option<Label> {
         let label = match self.set_place(id, place) {
-            Place::Lost(_) => {
+            Place::Lost(..) => {
                 return Some(
                     self.work.lost_from.remove(&id).map_or(Label::Name(id), Label::Handle),
                 );

@@ -50,9 +50,10 @@ impl Worker<'_> {
     pub(super) fn uproot(&mut self, handle: Handle, most: u64, bridge: Option<(u64, u64)>) {
         let ring = self.tables.large_rings.get(&handle).expect("a ring with members has a home");
         if ring.summary.size <= most && self.work.uprooted.insert(handle) {
-            let (anchor, workers) = (ring.anchor, ring.workers());
-            for worker in workers {
-                self.send(Message::Dissolve { worker, ring: handle, anchor });
+            let origin = Origin::LargeRing(Weight::of(ring.summary.size));
+            let piece = Piece { origin, id: ring.anchor };
+            for worker in ring.workers() {
+                self.send(Message::Dissolve { worker, ring: handle, piece });
             }
         } else if let Some((to, from)) = bridge.filter(|_| !self.work.uprooted.contains(&handle)) {
             self.send(Message::Bridge { to, from });
@@ -60,10 +61,9 @@ impl Worker<'_> {
     }
 
     /// Loses this worker's members of a ring, all into one piece.
-    pub(super) fn dissolve(&mut self, ring: Handle, anchor: u64) {
+    pub(super) fn dissolve(&mut self, ring: Handle, piece: Piece) {
         let share = self.tables.shares.get(&ring).expect("a home knows where its shares are");
         let members = share.members.starting_at(ring.0, self.tables.member_pages, 0);
-        let piece = Piece { origin: Origin::Loss, id: anchor };
         for id in members.map(|member| member.0).collect::<Vec<_>>() {
             if matches!(self.place(id), Place::Held(_)) {
                 self.lose(id, Some(Standing::Dissolved { piece, ring }));

@@ -155,7 +155,7 @@ impl Worker<'_> {
             Message::Unlinked { to, from, small } => self.unlinked(to, from, small),
             Message::Meet { to, from, standing } => self.meet(to, self.place(to), from, standing),
             Message::Rank { to, from, ring, rank } => self.hear_rank(to, from, ring, rank),
-            Message::Dissolve { ring, anchor, .. } => self.dissolve(ring, anchor),
+            Message::Dissolve { ring, piece, .. } => self.dissolve(ring, piece),
             Message::Uproot { ring, most, bridge } => self.uproot(ring, most, bridge),
             Message::Gather { piece, fact } => self.gather(piece, fact),
             Message::Unite { low, high } => self.give_way(low, high),
