@@ -29,7 +29,7 @@ pub struct Gathering {
     pub origin: Origin,
     /// The size of all the facts that have come here, whether kept or forwarded.
     size: usize,
-    /// How many of those facts were of lost accounts with two links.
+    /// How many lost accounts with two links were among them.
     chained: u32,
     /// The heaviest ring that has made it an offer.
     suitor: Option<Side>,
@@ -58,8 +58,7 @@ impl Worker<'_> {
         let gathering = self.gathering(piece);
         gathering.size += fact.size();
         // A flood takes a hop for each link of a chain, so the first few million are gathered free.
-        let is_chained = matches!(&fact, Fact::Lost { links, .. } if links.len() == THIN);
-        gathering.chained = gathering.chained.saturating_add(is_chained.into());
+        gathering.chained = gathering.chained.saturating_add(fact.chained() as u32);
         let free = CHAINED_SIZE * (gathering.chained as usize).min(limit.saturating_mul(4));
         // Forwarders count too, so that a region of any size sends little to any one worker.
         let overflows = gathering.size.saturating_sub(free) > limit;
@@ -133,11 +132,16 @@ impl Worker<'_> {
     }
 
     fn release(&mut self, fact: &Fact) {
-        if let Fact::SmallRing(ring) = fact {
-            self.send(Message::Keep { name: ring.members[0], ring: None });
-        }
-        for &to in fact.members() {
-            self.send(Message::Release { to });
+        match fact {
+            &Fact::Alone(to) => self.send(Message::Release { to }),
+            Fact::SmallRing(ring) => {
+                self.send(Message::Keep { name: ring.members[0], ring: None });
+                ring.members.iter().for_each(|&to| self.send(Message::Release { to }));
+            }
+            Fact::Lost(losses) => {
+                losses.iter().for_each(|(to, _)| self.send(Message::Release { to }));
+            }
+            Fact::Link { .. } | Fact::Offer(_) => {}
         }
     }
 

@@ -4,7 +4,7 @@
 //! wasteful when there was no need. So all the rules here are about cost, and none about answers.
 
 use super::account::{Label, Origin, Piece, Place};
-use super::message::{Fact, Message, Standing};
+use super::message::{Message, Standing};
 use super::shortcuts::THIN;
 use super::worker::Worker;
 
@@ -32,12 +32,12 @@ impl Worker<'_> {
             }
         }
         self.take_shortcuts(id, piece);
-        let links: Box<[u64]> = self.neighbours(id, 0).collect();
+        let mut links = std::mem::take(&mut self.work.neighbours);
+        links.extend(self.neighbours(id, 0));
         self.work.allowance = self.work.allowance.saturating_sub(links.len());
-        for &to in &links {
-            self.send(Message::Meet { to, from: id, standing });
-        }
-        self.send(Message::Gather { piece, fact: Fact::Lost { account: id, links } });
+        self.report_later(piece, id, &links);
+        links.drain(..).for_each(|to| self.send(Message::Meet { to, from: id, standing }));
+        self.work.neighbours = links;
     }
 
     /// By how many hops a loss that has gone so deep is holding up the epoch. Until the close it is

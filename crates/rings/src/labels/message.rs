@@ -3,7 +3,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater::{Router, WorkerId, varint};
 
-use super::account::{Handle, Hold, Mark, Piece, Place, Weight};
+use super::account::{Handle, Hold, Piece, Place, Weight};
+use super::bulk::{Attachment, Losses};
+use super::shortcuts::THIN;
 use super::small_ring::SmallRing;
 use super::uproot::Side;
 use crate::Change;
@@ -47,14 +49,9 @@ pub enum Message {
     /// The account's small ring, or none if it is now alone.
     Settle { to: u64, name: Option<u64> },
     /// The account's place in a large ring.
-    Attach {
-        to: u64,
-        ring: Handle,
-        weight: Weight,
-        parent: Mark,
-        #[borsh(serialize_with = "varint::write", deserialize_with = "varint::read")]
-        rank: u32,
-    },
+    Attach { ring: Handle, weight: Weight, place: Attachment },
+    /// The same, for many accounts of one worker.
+    AttachAll { worker: WorkerId, ring: Handle, weight: Weight, places: Box<[Attachment]> },
     /// The accounts further down this one's chain that should fall when it does.
     Shortcuts { to: u64, posts: Box<[u64]> },
     /// A post of the initial graph, of this rank, makes itself known up its chain.
@@ -122,8 +119,8 @@ pub enum Fact {
     Alone(u64),
     /// Members, and the links that they had when their piece began.
     SmallRing(SmallRing),
-    /// A member, and the links that it had when it was lost.
-    Lost { account: u64, links: Box<[u64]> },
+    /// Members that were lost.
+    Lost(Losses),
     /// A link of a member has since come (1) or gone (-1).
     Link { account: u64, neighbour: u64, delta: i8 },
     /// A member's neighbour was held.
@@ -172,6 +169,7 @@ impl Message {
             Self::Uproot { ring, .. } => ring.home(router.workers()),
             Self::Tally(tally) => tally.ring.home(router.workers()),
             Self::Reweigh { worker, .. }
+            | Self::AttachAll { worker, .. }
             | Self::Dissolve { worker, .. }
             | Self::Follow { worker, .. }
             | Self::Spread { worker, .. }
@@ -212,7 +210,7 @@ impl Message {
             | Self::Shortcuts { to, .. }
             | Self::Survey { to, .. }
             | Self::Settle { to, .. }
-            | Self::Attach { to, .. }
+            | Self::Attach { place: Attachment { to, .. }, .. }
             | Self::Label { to, .. } => Some(to),
             _ => None,
         }
@@ -260,7 +258,7 @@ impl Fact {
     pub fn size(&self) -> usize {
         match self {
             Self::SmallRing(ring) => ring.members.len() + ring.links.len(),
-            Self::Lost { links, .. } => 1 + links.len(),
+            Self::Lost(losses) => losses.iter().map(|(_, links)| 1 + links.len()).sum(),
             Self::Alone(_) | Self::Link { .. } | Self::Offer(_) => 1,
         }
     }
@@ -271,12 +269,9 @@ impl Fact {
         Some(Side { ring, weight, rank })
     }
 
-    /// The accounts that this brings into its piece.
-    pub fn members(&self) -> &[u64] {
-        match self {
-            Self::SmallRing(ring) => &ring.members,
-            Self::Alone(account) | Self::Lost { account, .. } => std::slice::from_ref(account),
-            Self::Link { .. } | Self::Offer(_) => &[],
-        }
+    /// How many of the accounts that this brings into its piece were lost from chains.
+    pub fn chained(&self) -> usize {
+        let Self::Lost(losses) = self else { return 0 };
+        losses.iter().filter(|(_, links)| links.len() == THIN).count()
     }
 }

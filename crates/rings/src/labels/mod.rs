@@ -13,7 +13,7 @@
 //! |---|---|
 //! | The vocabulary | `account`, `message`, `stage` |
 //! | Loosening | `links`, `ranks`, `loosen`, `loss`, `shortcuts`, `gather`, `uproot` |
-//! | Solving | `region`, `tree`, `solve`, `small_ring` |
+//! | Solving | `region`, `tree`, `solve`, `small_ring`, `bulk` |
 //! | Flooding | `flood`, `broadcast` |
 //! | Counting and naming | `moves`, `large_ring` |
 //! | Hot accounts | `hubs` |
@@ -26,6 +26,7 @@ mod account;
 #[cfg(test)]
 mod audit;
 mod broadcast;
+mod bulk;
 mod feed;
 mod flood;
 mod gather;

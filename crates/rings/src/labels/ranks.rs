@@ -16,6 +16,9 @@ use super::worker::Worker;
 /// How many of a hub's links are compared after the first that would do.
 const SECOND_THOUGHTS: usize = 8;
 
+/// The most that [`rank_below`] adds.
+pub const LONGEST_STEP: u32 = 5;
+
 /// The rank that an account with so many links takes below a parent of rank `parents`.
 ///
 /// An account with many children stands further down than it must, so that many of its neighbours
@@ -25,7 +28,7 @@ pub fn rank_below(parents: u32, degree: usize) -> u32 {
     parents.saturating_add(match degree {
         0..=5 => 1,
         // Below the children of the greatest hubs, which are most of the ring.
-        6..=512 => 5,
+        6..=512 => LONGEST_STEP,
         // It has so many neighbours that some are always near the anchor.
         _ => 2,
     })

@@ -1,6 +1,7 @@
 //! The graph of one gathered piece, and its connected parts. This is plain sequential code.
 
 use hashbrown::HashMap;
+use smallvec::SmallVec;
 use tidewater::SecretHasher;
 
 use super::message::{Fact, Offer};
@@ -11,6 +12,9 @@ const SEARCHED: usize = 512;
 
 /// A position in [`Region::members`].
 pub type Member = u32;
+
+/// A lost account, and its neighbours.
+type Loss<'a> = (u64, &'a [u64]);
 
 /// Where a member was when it was gathered.
 #[derive(Clone, Copy, PartialEq)]
@@ -65,10 +69,18 @@ impl Region {
             _ => None,
         });
         let rings = here.into_iter().chain(sent);
-        self.read_members(rings.clone(), facts.clone());
+        let mut lost: SmallVec<[Loss<'_>; 8]> = SmallVec::new();
+        for fact in facts.clone() {
+            if let Fact::Lost(losses) = fact {
+                lost.extend(losses.iter());
+            }
+        }
+        // Their links then come out in order too, and later sorts have little to do.
+        lost.sort_unstable_by_key(|loss| loss.0);
+        self.read_members(rings.clone(), &lost, facts.clone());
         self.links.clear();
         rings.for_each(|ring| self.read_ring_links(ring));
-        self.read_other_links(facts.clone());
+        self.read_other_links(&lost, facts.clone());
         self.read_offers(facts);
         self.find_parts();
     }
@@ -106,6 +118,7 @@ impl Region {
     fn read_members<'a>(
         &mut self,
         rings: impl Iterator<Item = &'a SmallRing>,
+        lost: &[Loss<'_>],
         facts: impl Iterator<Item = &'a Fact>,
     ) {
         self.members.clear();
@@ -114,9 +127,9 @@ impl Region {
         }
         self.members.extend(facts.filter_map(|fact| match *fact {
             Fact::Alone(id) => Some((id, Was::Alone)),
-            Fact::Lost { account, .. } => Some((account, Was::Lost)),
             _ => None,
         }));
+        self.members.extend(lost.iter().map(|loss| (loss.0, Was::Lost)));
         self.members.sort_by_key(|member| member.0);
         if self.members.len() > SEARCHED {
             self.index.clear();
@@ -137,18 +150,15 @@ impl Region {
         self.links.extend(ring.links.iter().map(|&(a, b)| ((at(a), at(b)), 1)));
     }
 
-    fn read_other_links<'a>(&mut self, facts: impl Iterator<Item = &'a Fact>) {
+    fn read_other_links<'a>(&mut self, lost: &[Loss<'_>], facts: impl Iterator<Item = &'a Fact>) {
         self.exits.clear();
+        for &(account, neighbours) in lost {
+            let member = self.member(account);
+            neighbours.iter().for_each(|&neighbour| self.add_link(member, neighbour, 1));
+        }
         for fact in facts {
-            match *fact {
-                Fact::Lost { account, ref links } => {
-                    let member = self.member(account);
-                    links.iter().for_each(|&neighbour| self.add_link(member, neighbour, 1));
-                }
-                Fact::Link { account, neighbour, delta } => {
-                    self.add_link(self.member(account), neighbour, delta.into())
-                }
-                Fact::Alone(_) | Fact::SmallRing(_) | Fact::Offer(_) => {}
+            if let Fact::Link { account, neighbour, delta } = *fact {
+                self.add_link(self.member(account), neighbour, delta.into());
             }
         }
         keep_positive_sums(&mut self.links, |(a, b)| u64::from(a) << 32 | u64::from(b));
@@ -157,6 +167,8 @@ impl Region {
 
     fn add_link(&mut self, member: Member, neighbour: u64, delta: i32) {
         match self.find(neighbour) {
+            // Both ends report a link of a lost account, and the word of the lower is enough.
+            Some(other) if other < member && self.members[member as usize].1 == Was::Lost => {}
             Some(other) => self.links.push(((member.min(other), member.max(other)), delta)),
             None => self.exits.push(((member, neighbour), delta)),
         }

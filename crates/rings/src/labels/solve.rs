@@ -4,11 +4,11 @@
 //! to. With no such link it becomes a lone account, a small ring or a new large ring, by its size.
 //! Either way its accounts hear in one hop.
 
-use super::account::{Handle, Hold, Mark, Origin, Place, Weight};
+use super::account::{Handle, Hold, Origin, Place, Weight};
 use super::message::Message;
 use super::region::{Part, Region, Was};
 use super::small_ring::SmallRing;
-use super::tree::{Placed, Tree};
+use super::tree::Tree;
 use super::worker::Worker;
 
 impl Worker<'_> {
@@ -89,7 +89,7 @@ impl Worker<'_> {
         for &(member, offer) in part.offers {
             let position = region.positions[member as usize];
             if offer.ring == ring {
-                tree.offer(position, offer.parent, offer.rank, None);
+                tree.offer(position, offer);
             } else {
                 self.send(Message::Bridge { to: offer.account, from: offer.parent });
             }
@@ -107,9 +107,7 @@ impl Worker<'_> {
 
     fn grow(&mut self, tree: &mut Tree, ring: Handle, weight: Weight) {
         tree.grow();
-        for &Placed { id, rank, parent, .. } in &tree.placed {
-            self.send(Message::Attach { to: id, ring, weight, parent: Mark::of(parent), rank });
-        }
+        self.send_places(&tree.placed, ring, weight);
         self.make_shortcuts(&tree.placed);
     }
 }

@@ -112,6 +112,7 @@ impl Worker<'_> {
         match stage {
             Stage::Loosen => self
                 .wake_one()
+                .or_else(|| self.report_losses())
                 .or_else(|| self.greet_one())
                 .or_else(|| self.hand_over_some())
                 .or_else(|| self.broadcast(stage)),

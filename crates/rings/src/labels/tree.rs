@@ -1,11 +1,17 @@
 //! Makes one connected part of a region into a tree, with each member at the lowest rank that it
-//! can have. This is plain sequential code, and Dijkstra's search.
+//! can have. This is plain sequential code: a search that visits members in order of rank.
+//!
+//! How far a member stands below its parent depends only on the member. So the first neighbour to
+//! reach it is its best parent, and no place is ever revised.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
 
-use super::ranks::rank_below;
+use super::message::Offer;
+use super::ranks::{LONGEST_STEP, rank_below};
 use super::region::{Part, Region};
+
+/// How many ranks may be waiting at once.
+const RANKS_AHEAD: usize = LONGEST_STEP as usize + 1;
 
 /// Its buffers are used again for the next part. Members go by their positions within the part.
 #[derive(Default)]
@@ -13,14 +19,16 @@ pub struct Tree {
     nodes: Vec<Node>,
     /// The neighbours of each member in turn.
     neighbours: Vec<u32>,
-    /// A rank above a position, for each member that has been reached. Some are out of date.
-    reached: BinaryHeap<Reverse<u64>>,
-    /// The members that are settled, parents before their children.
+    /// Members, and the places that they have been offered.
+    offers: Vec<(u32, Offer)>,
+    /// By rank, in rotation: the position and turn of each member that has yet to be visited.
+    waiting: [Vec<(u32, u32)>; RANKS_AHEAD],
+    /// The members that have their places, parents before their children.
     pub placed: Vec<Placed>,
 }
 
 /// A member, and its place in the tree.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 pub struct Placed {
     pub id: u64,
     pub degree: u32,
@@ -32,31 +40,31 @@ pub struct Placed {
 
 #[derive(Default)]
 struct Node {
-    /// The best place so far, if it has been reached.
-    best: Placed,
-    is_reached: bool,
+    id: u64,
+    degree: u32,
+    is_placed: bool,
     /// Its part of [`Tree::neighbours`].
     start: u32,
     end: u32,
 }
 
 impl Tree {
-    /// Starts afresh, with no member reached.
+    /// Starts afresh, with no member placed.
     pub fn read(&mut self, region: &Region, part: &Part<'_>) {
         let at = |member: u32| region.positions[member as usize];
-        let node = |&member| Node {
-            best: Placed { id: region.id(member), ..Placed::default() },
-            ..Node::default()
-        };
+        let node = |&member| Node { id: region.id(member), ..Node::default() };
         self.placed.clear();
+        self.placed.reserve(part.members.len());
+        self.offers.clear();
+        self.waiting.iter_mut().for_each(Vec::clear);
         self.nodes.clear();
         self.nodes.extend(part.members.iter().map(node));
         let ends = part.links.iter().flat_map(|&((a, b), _)| [(at(a), at(b)), (at(b), at(a))]);
-        ends.clone().for_each(|(end, _)| self.nodes[end as usize].best.degree += 1);
+        ends.clone().for_each(|(end, _)| self.nodes[end as usize].degree += 1);
         let mut start = 0;
         for node in &mut self.nodes {
             (node.start, node.end) = (start, start);
-            start += node.best.degree;
+            start += node.degree;
         }
         self.neighbours.resize(start as usize, 0);
         ends.for_each(|(end, other)| {
@@ -64,38 +72,56 @@ impl Tree {
             self.neighbours[node.end as usize] = other;
             node.end += 1;
         });
-        part.offers.iter().for_each(|offer| self.nodes[at(offer.0) as usize].best.degree += 1);
+        part.offers.iter().for_each(|offer| self.nodes[at(offer.0) as usize].degree += 1);
     }
 
     /// Makes the best linked member the anchor, since it is the likeliest to last.
     pub fn anchor(&mut self) {
-        let busiest = (0..).zip(&mut self.nodes).max_by_key(|(_, node)| node.best.degree);
+        let busiest = (0..).zip(&mut self.nodes).max_by_key(|(_, node)| node.degree);
         let (position, node) = busiest.expect("a part has members");
-        node.is_reached = true;
-        self.reached.push(Reverse(position));
+        let Node { id, degree, .. } = *node;
+        node.is_placed = true;
+        self.waiting[0].push((position, 0));
+        self.placed.push(Placed { id, degree, rank: 0, parent: 0, parents_turn: None });
     }
 
-    /// The member at `position` could hang from `parent`.
-    pub fn offer(&mut self, position: u32, parent: u64, parents_rank: u32, turn: Option<u32>) {
-        let node = &mut self.nodes[position as usize];
-        let rank = rank_below(parents_rank, node.best.degree as usize);
-        if !std::mem::replace(&mut node.is_reached, true) || rank < node.best.rank {
-            node.best = Placed { rank, parent, parents_turn: turn, ..node.best };
-            self.reached.push(Reverse(u64::from(rank) << 32 | u64::from(position)));
-        }
+    /// The member at `position` could hang from an account that is held.
+    pub fn offer(&mut self, position: u32, offer: Offer) {
+        self.offers.push((position, offer));
     }
 
-    /// Settles every member.
+    /// Places every member.
     pub fn grow(&mut self) {
-        while let Some(Reverse(next)) = self.reached.pop() {
-            let Node { best, start, end, .. } = self.nodes[next as u32 as usize];
-            if u64::from(best.rank) == next >> 32 {
-                let turn = Some(self.placed.len() as u32);
-                self.placed.push(best);
+        self.offers.sort_unstable_by_key(|(_, offer)| Reverse(offer.rank));
+        let mut rank = 0;
+        while self.placed.len() < self.nodes.len() {
+            if self.waiting.iter().all(Vec::is_empty) {
+                rank = self.offers.last().expect("a part is connected").1.rank;
+            }
+            while let Some((position, offer)) = self.offers.pop_if(|offer| offer.1.rank == rank) {
+                self.reach(position, offer.parent, rank, None);
+            }
+            while let Some((position, turn)) = self.waiting[rank as usize % RANKS_AHEAD].pop() {
+                let Node { id, start, end, .. } = self.nodes[position as usize];
                 for link in start..end {
-                    self.offer(self.neighbours[link as usize], best.id, best.rank, turn);
+                    self.reach(self.neighbours[link as usize], id, rank, Some(turn));
                 }
             }
+            rank = rank.saturating_add(1);
         }
+    }
+
+    fn reach(&mut self, position: u32, parent: u64, parents_rank: u32, parents_turn: Option<u32>) {
+        let node = &mut self.nodes[position as usize];
+        if std::mem::replace(&mut node.is_placed, true) {
+            return;
+        }
+        let Node { id, degree, .. } = *node;
+        let rank = rank_below(parents_rank, degree as usize);
+        // Most have no link but the one to their parent.
+        if degree > 1 {
+            self.waiting[rank as usize % RANKS_AHEAD].push((position, self.placed.len() as u32));
+        }
+        self.placed.push(Placed { id, degree, rank, parent, parents_turn });
     }
 }

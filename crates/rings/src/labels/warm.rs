@@ -98,7 +98,7 @@ fn touch_ring(ring: &SmallRing) {
 fn touch_fact(fact: &Fact) {
     match fact {
         Fact::SmallRing(ring) => touch_ring(ring),
-        Fact::Lost { links, .. } => _ = black_box(links.first().copied()),
+        Fact::Lost(losses) => _ = black_box(losses.iter().next()),
         Fact::Alone(_) | Fact::Link { .. } | Fact::Offer(_) => {}
     }
 }

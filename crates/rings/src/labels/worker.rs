@@ -4,6 +4,7 @@ use hashbrown::{HashMap, HashSet};
 use tidewater::{Epoch, Router, SecretHasher, WorkerId};
 
 use super::account::{Handle, Hold, Label, Link, Piece, Place};
+use super::bulk::{Attachment, Unreported};
 use super::flood::Floods;
 use super::gather::{Facts, Gathering};
 use super::hubs::Hubs;
@@ -50,6 +51,7 @@ pub struct Work {
     pub lost_from: HashMap<u64, Handle, SecretHasher>,
     /// By the id of a loss, a measure of the accounts that it has taken from this worker.
     pub sent_to_pieces: HashMap<u64, usize, SecretHasher>,
+    pub unreported: Unreported,
     /// By the id of the piece.
     pub gatherings: HashMap<u64, Gathering, SecretHasher>,
     /// Accounts that are adrift and have not told their neighbours.
@@ -100,6 +102,7 @@ impl Work {
             fallen: HashSet::with_hasher(hasher),
             lost_from: HashMap::with_hasher(hasher),
             sent_to_pieces: HashMap::with_hasher(hasher),
+            unreported: Unreported::default(),
             gatherings: HashMap::with_hasher(hasher),
             untold: Vec::new(),
             uprooted: HashSet::with_hasher(hasher),
@@ -165,8 +168,11 @@ impl Worker<'_> {
             Message::Survey { to, post, rank } => self.survey(to, post, rank),
             Message::Release { to } => self.set_adrift(to),
             Message::Settle { to, name } => self.settle(to, name),
-            Message::Attach { to, ring, weight, parent, rank } => {
+            Message::Attach { ring, weight, place: Attachment { to, parent, rank } } => {
                 self.take_hold(to, Hold { ring, parent, rank, flooding: None }, weight);
+            }
+            Message::AttachAll { ring, weight, places, .. } => {
+                self.take_places(&places, ring, weight);
             }
             Message::Keep { name, ring } => self.keep(name, ring),
             Message::Bridge { to, from } => self.work.bridges.push((to, from)),

@@ -1,0 +1,132 @@
+//! Lets a large piece hear of its accounts, and place them, a list at a time.
+//!
+//! Every worker has some of a large piece's accounts, but one worker solves it. Making, routing and
+//! decoding a message for each account would cost that one more than the solving does.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater::{WorkerId, varint};
+
+use super::account::{Handle, Mark, Piece, Weight};
+use super::message::{Fact, Message};
+use super::tree::Placed;
+use super::worker::Worker;
+
+/// Accounts, and the links that they had when they were lost: runs, each of an account, a count,
+/// and so many neighbours in ascending order.
+#[derive(Clone, Debug, Default)]
+pub struct Losses(Vec<u64>);
+
+/// The accounts that this worker has lost, but not yet reported to their pieces.
+#[derive(Default)]
+pub struct Unreported {
+    losses: Losses,
+    /// The piece of each.
+    pieces: Vec<Piece>,
+}
+
+/// An account's place in a tree.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Attachment {
+    pub to: u64,
+    pub parent: Mark,
+    #[borsh(serialize_with = "varint::write", deserialize_with = "varint::read")]
+    pub rank: u32,
+}
+
+impl Losses {
+    /// Each account, with its neighbours.
+    pub fn iter(&self) -> impl Iterator<Item = (u64, &[u64])> + Clone {
+        let mut runs = &self.0[..];
+        std::iter::from_fn(move || {
+            let [account, count, rest @ ..] = runs else { return None };
+            let neighbours;
+            (neighbours, runs) = rest.split_at(*count as usize);
+            Some((*account, neighbours))
+        })
+    }
+
+    fn push(&mut self, account: u64, neighbours: &[u64]) {
+        self.0.extend([account, neighbours.len() as u64]);
+        self.0.extend(neighbours);
+    }
+}
+
+impl Worker<'_> {
+    /// The piece will hear of this account once the messages at hand have been handled.
+    pub(super) fn report_later(&mut self, piece: Piece, account: u64, neighbours: &[u64]) {
+        let unreported = &mut self.work.unreported;
+        unreported.losses.push(account, neighbours);
+        unreported.pieces.push(piece);
+        if unreported.losses.0.len() >= self.limits.step {
+            self.report_losses();
+        }
+    }
+
+    /// Sends each piece one list of its newly lost accounts, if there are any.
+    pub(super) fn report_losses(&mut self) -> Option<usize> {
+        let Unreported { losses, pieces } = std::mem::take(&mut self.work.unreported);
+        let mut rows: Vec<_> = pieces.into_iter().zip(losses.iter()).collect();
+        rows.sort_unstable_by_key(|(piece, _)| piece.id);
+        for rows in rows.chunk_by(|a, b| a.0 == b.0) {
+            let words = rows.iter().map(|(_, (_, neighbours))| 2 + neighbours.len()).sum();
+            let mut losses = Losses(Vec::with_capacity(words));
+            rows.iter().for_each(|&(_, (account, neighbours))| losses.push(account, neighbours));
+            self.send(Message::Gather { piece: rows[0].0, fact: Fact::Lost(losses) });
+        }
+        Some(rows.len()).filter(|&count| count > 0)
+    }
+
+    /// Tells accounts their places in `ring`: in lists, if the workers have several each.
+    pub(super) fn send_places(&mut self, placed: &[Placed], ring: Handle, weight: Weight) {
+        let places = placed.iter().map(|&Placed { id, parent, rank, .. }| Attachment {
+            to: id,
+            parent: Mark::of(parent),
+            rank,
+        });
+        let workers = self.router.workers() as usize;
+        if placed.len() < 2 * workers {
+            return places.for_each(|place| self.send(Message::Attach { ring, weight, place }));
+        }
+        let mut lists = vec![Vec::new(); workers];
+        places.for_each(|place| lists[self.router.worker_for(&place.to).index()].push(place));
+        for (worker, list) in (0..).map(WorkerId).zip(lists) {
+            for places in list.chunks(self.limits.step).map(Box::from) {
+                self.send(Message::AttachAll { worker, ring, weight, places });
+            }
+        }
+    }
+
+    /// They go through this worker's own queue, which warms their accounts.
+    pub(super) fn take_places(&mut self, places: &[Attachment], ring: Handle, weight: Weight) {
+        self.to_self.extend(places.iter().map(|&place| Message::Attach { ring, weight, place }));
+    }
+}
+
+impl BorshSerialize for Losses {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        varint::write(&(self.0.len() as u64), writer)?;
+        self.iter().try_for_each(|(account, neighbours)| {
+            account.serialize(writer)?;
+            varint::write(&(neighbours.len() as u64), writer)?;
+            neighbours.iter().try_for_each(|neighbour| neighbour.serialize(writer))
+        })
+    }
+}
+
+impl BorshDeserialize for Losses {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let words: usize = varint::read(reader)?;
+        // The length is believed only as far as it is harmless.
+        let mut runs = Vec::with_capacity(words.min(1 << 13));
+        while runs.len() < words {
+            let (account, count) = (u64::deserialize_reader(reader)?, varint::read(reader)?);
+            runs.extend([account, count]);
+            for _ in 0..count {
+                runs.push(u64::deserialize_reader(reader)?);
+            }
+        }
+        Ok(Self(runs))
+    }
+}
