@@ -106,15 +106,15 @@ pub enum Origin {
     SmallRing,
     /// The account at which a loss began, and roughly how high in its tree it stood.
     Loss { height: u8 },
-    /// The anchor of a ring that was dissolved.
-    LargeRing(Weight),
+    /// The anchor of a ring that was dissolved, or the account that took a branch with it.
+    Group(Weight),
 }
 
 impl Origin {
     /// A loss that begins at this rank. It meets the losses that began below it, and should outrank
     /// them. There are few heights, because facts may be forwarded once for each.
     pub fn loss(rank: u32) -> Self {
-        Self::Loss { height: 15u32.saturating_sub(rank / 4) as u8 }
+        Self::Loss { height: 31u32.saturating_sub(rank / 4) as u8 }
     }
 }
 

@@ -9,6 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater::{WorkerId, varint};
 
 use super::account::{Handle, Mark, Piece, Weight};
+use super::branches::Division;
 use super::message::{Fact, Message};
 use super::tree::Placed;
 use super::worker::Worker;
@@ -33,6 +34,15 @@ pub struct Attachment {
     pub parent: Mark,
     #[borsh(serialize_with = "varint::write", deserialize_with = "varint::read")]
     pub rank: u32,
+}
+
+/// The places of some accounts of one worker.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Attachments {
+    ring: Handle,
+    weight: Weight,
+    branch: Option<Handle>,
+    places: Vec<Attachment>,
 }
 
 impl Losses {
@@ -78,28 +88,40 @@ impl Worker<'_> {
         Some(rows.len()).filter(|&count| count > 0)
     }
 
-    /// Tells accounts their places in `ring`: in lists, if the workers have several each.
+    /// Tells accounts their places in `ring`: in lists, if there are many.
     pub(super) fn send_places(&mut self, placed: &[Placed], ring: Handle, weight: Weight) {
         let places = placed.iter().map(|&Placed { id, parent, rank, .. }| Attachment {
             to: id,
             parent: Mark::of(parent),
             rank,
         });
-        let workers = self.router.workers() as usize;
-        if placed.len() < 2 * workers {
+        if placed.len() < self.limits.branch {
             return places.for_each(|place| self.send(Message::Attach { ring, weight, place }));
         }
-        let mut lists = vec![Vec::new(); workers];
-        places.for_each(|place| lists[self.router.worker_for(&place.to).index()].push(place));
-        for (worker, list) in (0..).map(WorkerId).zip(lists) {
-            for places in list.chunks(self.limits.step).map(Box::from) {
-                self.send(Message::AttachAll { worker, ring, weight, places });
+        let Division { branches, branch_of } = self.make_branches(placed);
+        // A row of lists for each branch, and a last one for the accounts that are in none.
+        let workers = self.router.workers() as usize;
+        let mut lists = vec![Vec::new(); (branches.len() + 1) * workers];
+        for (place, branch) in places.zip(branch_of) {
+            let row = branch.map_or(branches.len(), usize::from);
+            lists[row * workers + self.router.worker_for(&place.to).index()].push(place);
+        }
+        for (index, list) in lists.iter().enumerate() {
+            let worker = WorkerId((index % workers) as u32);
+            let branch = branches.get(index / workers).copied();
+            for places in list.chunks(self.limits.step).map(Vec::from) {
+                let all = Box::new(Attachments { ring, weight, branch, places });
+                self.send(Message::AttachAll { worker, all });
             }
         }
     }
 
     /// They go through this worker's own queue, which warms their accounts.
-    pub(super) fn take_places(&mut self, places: &[Attachment], ring: Handle, weight: Weight) {
+    pub(super) fn take_places(&mut self, all: Attachments) {
+        let Attachments { ring, weight, branch, places } = all;
+        if let Some(branch) = branch {
+            self.note_members(branch, ring, places.iter().map(|place| place.to));
+        }
         self.to_self.extend(places.iter().map(|&place| Message::Attach { ring, weight, place }));
     }
 }

@@ -123,7 +123,7 @@ impl Worker<'_> {
     pub(super) fn first_fact(&self, piece: Piece) -> Option<Fact> {
         match piece.origin {
             Origin::Alone => Some(Fact::Alone(piece.id)),
-            Origin::Loss { .. } | Origin::LargeRing(_) => None,
+            Origin::Loss { .. } | Origin::Group(_) => None,
             Origin::SmallRing => {
                 let ring = self.tables.small_rings.get(&piece.id);
                 Some(Fact::SmallRing(ring.expect("a ring is kept where its name is").clone()))

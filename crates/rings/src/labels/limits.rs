@@ -14,6 +14,8 @@ pub struct Limits {
     pub deep: u32,
     /// How many hops deep a loss may go before it is hurried, once its epoch has closed.
     pub patience: u8,
+    /// How many accounts must be attached together to be told in lists, and remembered as a branch.
+    pub branch: usize,
     /// The most ids under one key of the state: at least 2.
     pub page: usize,
     /// How many links an anchor must have to be spread over all workers.
@@ -34,6 +36,7 @@ impl Default for Limits {
             spread: 1 << 14,
             deep: 2048,
             patience: 6,
+            branch: 512,
             page: 64,
             hub: 1 << 17,
             in_flight: 1 << 25,
@@ -53,6 +56,7 @@ impl Limits {
             spread: one_of(&[0, 6, 600, 10_000]) as u32,
             deep: one_of(&[0, 6, 10_000]) as u32,
             patience: one_of(&[0, 2, 255]) as u8,
+            branch: one_of(&[1, 2, 5, 10_000]),
             page: one_of(&[2, 5, 96]),
             hub: one_of(&[2, 5, 20, 10_000]),
             in_flight: one_of(&[1, 50, 10_000, 10_000]),

@@ -32,6 +32,7 @@ impl Worker<'_> {
             }
         }
         self.take_shortcuts(id, piece);
+        self.break_stem(id, piece);
         let mut links = std::mem::take(&mut self.work.neighbours);
         links.extend(self.neighbours(id, 0));
         self.work.allowance = self.work.allowance.saturating_sub(links.len());
@@ -60,10 +61,11 @@ impl Worker<'_> {
     /// loss has gone. If the loss is surely too much to gather, the account goes adrift instead.
     fn standing_when_lost(&mut self, id: u64, cause: Option<Standing>) -> Standing {
         let degree = self.degree(id);
-        match cause {
+        match (cause, self.piece_for_branch(id)) {
             _ if degree >= self.limits.piece || self.work.allowance == 0 => Standing::Adrift,
-            Some(same @ (Standing::Dissolved { .. } | Standing::Adrift)) => same,
-            Some(Standing::Lost { piece, depth }) => match self.has_room(piece, degree) {
+            (Some(same @ (Standing::Dissolved { .. } | Standing::Adrift)), _) => same,
+            (_, Some(piece)) => Standing::Lost { piece, depth: 0 },
+            (Some(Standing::Lost { piece, depth }), _) => match self.has_room(piece, degree) {
                 true => Standing::Lost { piece, depth: depth.saturating_add(1) },
                 false => Standing::Adrift,
             },

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater::{Router, WorkerId, varint};
 
 use super::account::{Handle, Hold, Piece, Place, Weight};
-use super::bulk::{Attachment, Losses};
+use super::bulk::{Attachment, Attachments, Losses};
 use super::shortcuts::THIN;
 use super::small_ring::SmallRing;
 use super::uproot::Side;
@@ -36,6 +36,8 @@ pub enum Message {
     Dissolve { worker: WorkerId, ring: Handle, piece: Piece },
     /// An account higher up the same chain has been lost into this piece.
     Fall { to: u64, piece: Piece },
+    /// An account in the stem of this branch has been lost into this piece.
+    Lop { worker: WorkerId, branch: Handle, piece: Piece },
     /// Something that a piece needs to know.
     Gather { piece: Piece, fact: Fact },
     /// Two pieces touch. `low` comes before `high`, and is the one to give way.
@@ -51,7 +53,9 @@ pub enum Message {
     /// The account's place in a large ring.
     Attach { ring: Handle, weight: Weight, place: Attachment },
     /// The same, for many accounts of one worker.
-    AttachAll { worker: WorkerId, ring: Handle, weight: Weight, places: Box<[Attachment]> },
+    AttachAll { worker: WorkerId, all: Box<Attachments> },
+    /// Most of this branch hangs from the account.
+    Stem { to: u64, branch: Handle, weight: Weight },
     /// The accounts further down this one's chain that should fall when it does.
     Shortcuts { to: u64, posts: Box<[u64]> },
     /// A post of the initial graph, of this rank, makes itself known up its chain.
@@ -170,6 +174,7 @@ impl Message {
             Self::Tally(tally) => tally.ring.home(router.workers()),
             Self::Reweigh { worker, .. }
             | Self::AttachAll { worker, .. }
+            | Self::Lop { worker, .. }
             | Self::Dissolve { worker, .. }
             | Self::Follow { worker, .. }
             | Self::Spread { worker, .. }
@@ -208,6 +213,7 @@ impl Message {
             | Self::Release { to }
             | Self::Fall { to, .. }
             | Self::Shortcuts { to, .. }
+            | Self::Stem { to, .. }
             | Self::Survey { to, .. }
             | Self::Settle { to, .. }
             | Self::Attach { place: Attachment { to, .. }, .. }

@@ -12,7 +12,7 @@
 //! | To see | Read |
 //! |---|---|
 //! | The vocabulary | `account`, `message`, `stage` |
-//! | Loosening | `links`, `ranks`, `loosen`, `loss`, `shortcuts`, `gather`, `uproot` |
+//! | Loosening | `links`, `ranks`, `loosen`, `loss`, `shortcuts`, `branches`, `gather`, `uproot` |
 //! | Solving | `region`, `tree`, `solve`, `small_ring`, `bulk` |
 //! | Flooding | `flood`, `broadcast` |
 //! | Counting and naming | `moves`, `large_ring` |
@@ -25,6 +25,7 @@
 mod account;
 #[cfg(test)]
 mod audit;
+mod branches;
 mod broadcast;
 mod bulk;
 mod feed;

@@ -10,6 +10,7 @@ use tidewater::{
     Antichain, Capability, Epoch, Router, SecretHasher, Stream, Time, Watch, WorkerId,
 };
 
+use super::branches::Branches;
 use super::limits::Limits;
 use super::message::Message;
 use super::stage::{Part, Stage};
@@ -37,6 +38,7 @@ struct Agenda {
     limits: Limits,
     store: Store,
     work: Work,
+    branches: Branches,
     pending: BTreeMap<Turn, Pending>,
     begun: Option<Turn>,
     /// The last epoch whose close this worker has heard of.
@@ -55,9 +57,10 @@ struct Outcome {
 pub fn propagate(messages: &Stream<Message>, store: Store, limits: Limits) -> Stream<Message> {
     let scope = messages.scope();
     let (id, router, hasher) = (scope.worker(), scope.router(), scope.hasher());
-    let (work, pending) = (Work::new(hasher), BTreeMap::new());
+    let (work, branches, pending) = (Work::new(hasher), Branches::new(hasher), BTreeMap::new());
+    let (begun, closed) = (None, None);
     let mut agenda =
-        Agenda { id, router, hasher, limits, store, work, pending, begun: None, closed: None };
+        Agenda { id, router, hasher, limits, store, work, branches, pending, begun, closed };
 
     let mut operator = scope.operator("propagate");
     let mut input = operator.input(messages, Watch::Depth(2));
@@ -137,6 +140,7 @@ impl Agenda {
                 is_closed: self.closed >= Some(epoch),
                 tables,
                 work,
+                branches: &mut self.branches,
                 to_self,
                 to_others,
                 digest: 0,

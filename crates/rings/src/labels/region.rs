@@ -80,8 +80,9 @@ impl Region {
         self.read_members(rings.clone(), &lost, facts.clone());
         self.links.clear();
         rings.for_each(|ring| self.read_ring_links(ring));
-        self.read_other_links(&lost, facts.clone());
-        self.read_offers(facts);
+        self.read_offers(facts.clone());
+        self.read_other_links(&lost, facts);
+        self.drop_stale_offers();
         self.find_parts();
     }
 
@@ -152,9 +153,18 @@ impl Region {
 
     fn read_other_links<'a>(&mut self, lost: &[Loss<'_>], facts: impl Iterator<Item = &'a Fact>) {
         self.exits.clear();
+        // All three lists are in the same order.
+        let (mut member, mut offer) = (0, 0);
         for &(account, neighbours) in lost {
-            let member = self.member(account);
-            neighbours.iter().for_each(|&neighbour| self.add_link(member, neighbour, 1));
+            while self.id(member) != account {
+                member += 1;
+            }
+            // A lower neighbour reports the link itself, unless it is held and has made an offer.
+            offer += self.offers[offer..].iter().take_while(|offer| offer.0 < member).count();
+            let has_offer = self.offers.get(offer).is_some_and(|offer| offer.0 == member);
+            for &neighbour in neighbours.iter().filter(|&&id| has_offer || id > account) {
+                self.add_link(member, neighbour, 1);
+            }
         }
         for fact in facts {
             if let Fact::Link { account, neighbour, delta } = *fact {
@@ -174,17 +184,20 @@ impl Region {
         }
     }
 
-    /// An offer is good if its link is an exit. Had its maker been lost, it would be a member.
     fn read_offers<'a>(&mut self, facts: impl Iterator<Item = &'a Fact>) {
         self.offers.clear();
         for fact in facts {
             if let Fact::Offer(offer) = *fact {
-                let exit = (self.member(offer.account), offer.parent);
-                if self.exits.binary_search_by_key(&exit, |exit| exit.0).is_ok() {
-                    self.offers.push((exit.0, offer));
-                }
+                self.offers.push((self.member(offer.account), offer));
             }
         }
+        self.offers.sort_unstable_by_key(|offer| offer.0);
+    }
+
+    /// An offer is good if its link is an exit. Had its maker been lost, it would be a member.
+    fn drop_stale_offers(&mut self) {
+        let is_exit = |link| self.exits.binary_search_by_key(&link, |exit| exit.0).is_ok();
+        self.offers.retain(|(member, offer)| is_exit((*member, offer.parent)));
         debug_assert!(self.exits.len() <= self.offers.len(), "every exit has made an offer");
     }
 

@@ -14,35 +14,44 @@ use super::worker::Worker;
 /// The most links that an account in a chain has.
 pub const THIN: usize = 2;
 const POST_EVERY: u32 = 3;
+/// Only a chain with three posts has a shortcut.
+const SHORTEST_CHAIN: u32 = 2 * POST_EVERY + 1;
 const MOST_POSTS: u32 = 16;
 const MOST_LEVELS: u32 = 4;
 
 impl Worker<'_> {
     /// Finds the chains among `placed`, in which parents come before their children.
     pub(super) fn make_shortcuts(&mut self, placed: &[Placed]) {
-        // Only a chain with three posts has a shortcut.
-        if placed.len() <= 2 * POST_EVERY as usize {
+        if placed.len() < SHORTEST_CHAIN as usize {
             return;
         }
-        let mut posts_below = vec![Vec::new(); placed.len()];
-        for (position, account) in placed.iter().enumerate().rev() {
-            let mut posts = std::mem::take(&mut posts_below[position]);
-            if account.degree as usize > THIN {
-                continue;
+        // For each account, how much of a chain ends there, as far as that matters.
+        let mut lengths: Vec<u8> = Vec::with_capacity(placed.len());
+        for account in placed {
+            let above = account.parents_turn.map_or(0, |parent| lengths[parent as usize]);
+            lengths.push(if account.degree as usize > THIN { 0 } else { above.saturating_add(1) });
+        }
+        for end in (0..placed.len()).rev() {
+            let mut next = Some(end).filter(|&end| u32::from(lengths[end]) >= SHORTEST_CHAIN);
+            let mut posts = Vec::new();
+            while let Some(turn) = next.filter(|&turn| std::mem::take(&mut lengths[turn]) > 0) {
+                self.make_post(&placed[turn], &mut posts);
+                next = placed[turn].parents_turn.map(|parent| parent as usize);
             }
-            if account.rank % POST_EVERY == 0 {
-                posts.retain(|post: &&Placed| post.rank - account.rank <= reach(post.rank));
-                let farthest = account.rank.saturating_add(reach(account.rank));
-                let known = posts.partition_point(|post| post.rank <= farthest);
-                if known > 1 {
-                    let posts = posts[..known].iter().map(|post| post.id).collect();
-                    self.send(Message::Shortcuts { to: account.id, posts });
-                }
-                posts.insert(0, account);
+        }
+    }
+
+    /// Takes one step up a chain. `posts` are those below `account` that may be known from there.
+    fn make_post<'a>(&mut self, account: &'a Placed, posts: &mut Vec<&'a Placed>) {
+        if account.rank.is_multiple_of(POST_EVERY) {
+            posts.retain(|post| post.rank - account.rank <= reach(post.rank));
+            let farthest = account.rank.saturating_add(reach(account.rank));
+            let known = posts.partition_point(|post| post.rank <= farthest);
+            if known > 1 {
+                let posts = posts[..known].iter().map(|post| post.id).collect();
+                self.send(Message::Shortcuts { to: account.id, posts });
             }
-            if let Some(parent) = account.parents_turn {
-                posts_below[parent as usize] = posts;
-            }
+            posts.insert(0, account);
         }
     }
 

@@ -50,7 +50,7 @@ impl Worker<'_> {
     pub(super) fn uproot(&mut self, handle: Handle, most: u64, bridge: Option<(u64, u64)>) {
         let ring = self.tables.large_rings.get(&handle).expect("a ring with members has a home");
         if ring.summary.size <= most && self.work.uprooted.insert(handle) {
-            let origin = Origin::LargeRing(Weight::of(ring.summary.size));
+            let origin = Origin::Group(Weight::of(ring.summary.size));
             let piece = Piece { origin, id: ring.anchor };
             for worker in ring.workers() {
                 self.send(Message::Dissolve { worker, ring: handle, piece });

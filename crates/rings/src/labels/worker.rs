@@ -4,6 +4,7 @@ use hashbrown::{HashMap, HashSet};
 use tidewater::{Epoch, Router, SecretHasher, WorkerId};
 
 use super::account::{Handle, Hold, Label, Link, Piece, Place};
+use super::branches::Branches;
 use super::bulk::{Attachment, Unreported};
 use super::flood::Floods;
 use super::gather::{Facts, Gathering};
@@ -27,6 +28,7 @@ pub struct Worker<'a> {
     pub is_closed: bool,
     pub tables: Tables<'a>,
     pub work: &'a mut Work,
+    pub branches: &'a mut Branches,
     /// What this step has sent to this same worker.
     pub to_self: Vec<Message>,
     /// What this step has sent to the others.
@@ -164,6 +166,7 @@ impl Worker<'_> {
             Message::Unite { low, high } => self.give_way(low, high),
             Message::Spill { piece } => self.spill(piece),
             Message::Fall { to, piece } => self.fall(to, piece),
+            Message::Lop { branch, piece, .. } => self.lop(branch, piece),
             Message::Shortcuts { to, posts } => _ = self.tables.shortcuts.insert(to, posts),
             Message::Survey { to, post, rank } => self.survey(to, post, rank),
             Message::Release { to } => self.set_adrift(to),
@@ -171,9 +174,8 @@ impl Worker<'_> {
             Message::Attach { ring, weight, place: Attachment { to, parent, rank } } => {
                 self.take_hold(to, Hold { ring, parent, rank, flooding: None }, weight);
             }
-            Message::AttachAll { ring, weight, places, .. } => {
-                self.take_places(&places, ring, weight);
-            }
+            Message::AttachAll { all, .. } => self.take_places(*all),
+            Message::Stem { to, branch, weight } => self.note_stem(to, branch, weight),
             Message::Keep { name, ring } => self.keep(name, ring),
             Message::Bridge { to, from } => self.work.bridges.push((to, from)),
             Message::Label { to, from, ring, weight, rank } => {
