@@ -56,7 +56,7 @@ between a half and a third, and the worst epoch by 29% to 65%; loading became sl
 
 - **Large pieces.** At scale 1, a group of 25,000 to 100,000 accounts is cut off or joined in 39 `identity` epochs of 70, and in 19 that was in the late part.
   We rewrote the solver for them, with an index and no sort of the tree's links. It takes 0.5 to 0.8 µs an account, on one worker, and such an epoch took up to 334 ms after the close.
-  Next we would keep such a group's tree, and only shift its ranks and change its label, which every worker could do at once.
+  Next we would keep such a group's tree, and only shift its ranks and change its label, which every worker could do at once. (We [did something else](large-pieces.md).)
 - **The first three epochs** after a load have no last call, and are now the slowest.
 - **Uniting a new chain** takes about 13 hops, which is now the median. Shortening the paths by which pieces forward would cost about three times the messages; we did not build it.
 - **Solving's CPU time is flat:** no function has over 11% of it, and most of it is cache misses.

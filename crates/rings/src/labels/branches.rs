@@ -17,6 +17,8 @@ use super::worker::Worker;
 
 /// The most branches that one tree is given.
 const MOST_BRANCHES: usize = 8;
+/// A group hangs by threads if it has at least so many accounts for each link to its ring.
+const ACCOUNTS_FOR_AN_OFFER: usize = 32;
 /// The most accounts in a stem. Each may send a message to every worker.
 const LONGEST_STEM: usize = 12;
 /// A worker's notes may have one word for so many of its accounts.
@@ -50,7 +52,11 @@ impl Branches {
 
 impl Worker<'_> {
     /// Finds the branches among `placed`, in which parents come first, and tells their stems.
-    pub(super) fn make_branches(&mut self, placed: &[Placed]) -> Division {
+    pub(super) fn make_branches(&mut self, placed: &[Placed], offers: usize) -> Division {
+        // With no offer it is a ring of its own. With many, most of it would survive any one cut.
+        if !(1..=1 + placed.len() / ACCOUNTS_FOR_AN_OFFER).contains(&offers) {
+            return Division { branches: Vec::new(), branch_of: vec![None; placed.len()] };
+        }
         let mut sizes = vec![1u32; placed.len()];
         for (turn, account) in placed.iter().enumerate().rev() {
             account.parents_turn.inspect(|&parent| sizes[parent as usize] += sizes[turn]);
@@ -61,8 +67,7 @@ impl Worker<'_> {
         for (account, &size) in placed.iter().zip(&sizes) {
             let branch = match account.parents_turn {
                 Some(parent) => branch_of[parent as usize],
-                // A ring's anchor is lost only with the whole ring.
-                None if account.rank == 0 || (size as usize) < least => None,
+                None if (size as usize) < least => None,
                 None => {
                     branches.push(self.new_handle());
                     stems.push((size, Vec::new()));

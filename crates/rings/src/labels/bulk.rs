@@ -14,6 +14,9 @@ use super::message::{Fact, Message};
 use super::tree::Placed;
 use super::worker::Worker;
 
+/// A lost account, and its neighbours.
+pub type Loss<'a> = (u64, &'a [u64]);
+
 /// Accounts, and the links that they had when they were lost: runs, each of an account, a count,
 /// and so many neighbours in ascending order.
 #[derive(Clone, Debug, Default)]
@@ -46,8 +49,7 @@ pub struct Attachments {
 }
 
 impl Losses {
-    /// Each account, with its neighbours.
-    pub fn iter(&self) -> impl Iterator<Item = (u64, &[u64])> + Clone {
+    pub fn iter(&self) -> impl Iterator<Item = Loss<'_>> + Clone {
         let mut runs = &self.0[..];
         std::iter::from_fn(move || {
             let [account, count, rest @ ..] = runs else { return None };
@@ -89,7 +91,13 @@ impl Worker<'_> {
     }
 
     /// Tells accounts their places in `ring`: in lists, if there are many.
-    pub(super) fn send_places(&mut self, placed: &[Placed], ring: Handle, weight: Weight) {
+    pub(super) fn send_places(
+        &mut self,
+        placed: &[Placed],
+        offers: usize,
+        ring: Handle,
+        weight: Weight,
+    ) {
         let places = placed.iter().map(|&Placed { id, parent, rank, .. }| Attachment {
             to: id,
             parent: Mark::of(parent),
@@ -98,7 +106,7 @@ impl Worker<'_> {
         if placed.len() < self.limits.branch {
             return places.for_each(|place| self.send(Message::Attach { ring, weight, place }));
         }
-        let Division { branches, branch_of } = self.make_branches(placed);
+        let Division { branches, branch_of } = self.make_branches(placed, offers);
         // A row of lists for each branch, and a last one for the accounts that are in none.
         let workers = self.router.workers() as usize;
         let mut lists = vec![Vec::new(); (branches.len() + 1) * workers];

@@ -13,7 +13,7 @@
 //! |---|---|
 //! | The vocabulary | `account`, `message`, `stage` |
 //! | Loosening | `links`, `ranks`, `loosen`, `loss`, `shortcuts`, `branches`, `gather`, `uproot` |
-//! | Solving | `region`, `tree`, `solve`, `small_ring`, `bulk` |
+//! | Solving | `region`, `leaves`, `tree`, `solve`, `small_ring`, `bulk` |
 //! | Flooding | `flood`, `broadcast` |
 //! | Counting and naming | `moves`, `large_ring` |
 //! | Hot accounts | `hubs` |
@@ -36,6 +36,7 @@ mod hubs;
 mod id_map;
 mod initial;
 mod large_ring;
+mod leaves;
 mod limits;
 mod links;
 mod log;

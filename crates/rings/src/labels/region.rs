@@ -1,9 +1,10 @@
 //! The graph of one gathered piece, and its connected parts. This is plain sequential code.
 
 use hashbrown::HashMap;
-use smallvec::SmallVec;
 use tidewater::SecretHasher;
 
+use super::bulk::Loss;
+use super::leaves;
 use super::message::{Fact, Offer};
 use super::small_ring::SmallRing;
 
@@ -12,9 +13,6 @@ const SEARCHED: usize = 512;
 
 /// A position in [`Region::members`].
 pub type Member = u32;
-
-/// A lost account, and its neighbours.
-type Loss<'a> = (u64, &'a [u64]);
 
 /// Where a member was when it was gathered.
 #[derive(Clone, Copy, PartialEq)]
@@ -32,9 +30,13 @@ pub struct Region {
     index: HashMap<u64, Member, SecretHasher>,
     /// Links between members, lower first, with their sums.
     links: Vec<((Member, Member), i32)>,
-    /// Links from members to accounts that are held, with their sums.
+    /// Links from members to accounts that are held, or to leaves, with their sums.
     exits: Vec<((Member, u64), i32)>,
     offers: Vec<(Member, Offer)>,
+    /// Accounts that are not members, because they only hang from one, and that member.
+    leaves: Vec<(Member, u64)>,
+    /// How many accounts must have been lost for their leaves to be set aside.
+    leafy: usize,
     /// For each member, an earlier one in its part: in the end, the first.
     firsts: Vec<Member>,
     /// The members, part by part.
@@ -49,13 +51,22 @@ pub struct Part<'a> {
     pub links: &'a [((Member, Member), i32)],
     /// Only those that are still good.
     pub offers: &'a [(Member, Offer)],
+    pub leaves: &'a [(Member, u64)],
+}
+
+impl Part<'_> {
+    /// How many accounts it has.
+    pub fn size(&self) -> usize {
+        self.members.len() + self.leaves.len()
+    }
 }
 
 impl Region {
-    pub fn new(hasher: SecretHasher) -> Self {
-        let (members, links, exits, offers, firsts, by_part, positions) = Default::default();
+    pub fn new(hasher: SecretHasher, leafy: usize) -> Self {
+        let (members, links, exits, offers, leaves) = Default::default();
+        let (firsts, by_part, positions) = Default::default();
         let index = HashMap::with_hasher(hasher);
-        Self { members, index, links, exits, offers, firsts, by_part, positions }
+        Self { members, index, links, exits, offers, leaves, leafy, firsts, by_part, positions }
     }
 
     /// Makes this the region of the ring `here`, if its piece started from one, and of `facts`.
@@ -69,15 +80,21 @@ impl Region {
             _ => None,
         });
         let rings = here.into_iter().chain(sent);
-        let mut lost: SmallVec<[Loss<'_>; 8]> = SmallVec::new();
+        let mut lost = Vec::new();
         for fact in facts.clone() {
             if let Fact::Lost(losses) = fact {
                 lost.extend(losses.iter());
             }
         }
-        // Their links then come out in order too, and later sorts have little to do.
-        lost.sort_unstable_by_key(|loss| loss.0);
-        self.read_members(rings.clone(), &lost, facts.clone());
+        let leaves = match lost.len() > self.leafy {
+            true => leaves::pluck(&mut lost, facts.clone(), *self.index.hasher()),
+            false => Vec::new(),
+        };
+        self.read_members(rings.clone(), &mut lost, facts.clone());
+        if !self.hang(&leaves) {
+            lost.extend(leaves.iter().map(|leaf| (leaf.0, std::slice::from_ref(&leaf.1))));
+            self.read_members(rings.clone(), &mut lost, facts.clone());
+        }
         self.links.clear();
         rings.for_each(|ring| self.read_ring_links(ring));
         self.read_offers(facts.clone());
@@ -89,14 +106,13 @@ impl Region {
     /// The connected parts, in order of their smallest accounts.
     pub fn parts(&self) -> impl Iterator<Item = Part<'_>> {
         let (mut links, mut offers) = (&self.links[..], &self.offers[..]);
+        let mut leaves = &self.leaves[..];
         let first = |member: Member| self.firsts[member as usize];
-        self.by_part.chunk_by(move |&a, &b| first(a) == first(b)).map(move |members| {
-            let (own_links, own_offers);
-            (own_links, links) =
-                links.split_at(links.partition_point(|link| first(link.0.0) == members[0]));
-            (own_offers, offers) =
-                offers.split_at(offers.partition_point(|offer| first(offer.0) == members[0]));
-            Part { members, links: own_links, offers: own_offers }
+        self.by_part.chunk_by(move |&a, &b| first(a) == first(b)).map(move |members| Part {
+            members,
+            links: take_while(&mut links, |link| first(link.0.0) == members[0]),
+            offers: take_while(&mut offers, |offer| first(offer.0) == members[0]),
+            leaves: take_while(&mut leaves, |leaf| first(leaf.0) == members[0]),
         })
     }
 
@@ -119,7 +135,7 @@ impl Region {
     fn read_members<'a>(
         &mut self,
         rings: impl Iterator<Item = &'a SmallRing>,
-        lost: &[Loss<'_>],
+        lost: &mut [Loss<'_>],
         facts: impl Iterator<Item = &'a Fact>,
     ) {
         self.members.clear();
@@ -130,12 +146,23 @@ impl Region {
             Fact::Alone(id) => Some((id, Was::Alone)),
             _ => None,
         }));
+        // Their links then come out in order too, and later sorts have little to do.
+        lost.sort_unstable_by_key(|loss| loss.0);
         self.members.extend(lost.iter().map(|loss| (loss.0, Was::Lost)));
         self.members.sort_by_key(|member| member.0);
         if self.members.len() > SEARCHED {
             self.index.clear();
             self.index.extend(self.members.iter().map(|member| member.0).zip(0..));
         }
+    }
+
+    /// Finds each leaf's neighbour. It fails, and keeps none, if two leaves have only each other.
+    fn hang(&mut self, leaves: &[(u64, u64)]) -> bool {
+        let mut hung = Vec::with_capacity(leaves.len());
+        hung.extend(leaves.iter().map_while(|&(id, neighbour)| Some((self.find(neighbour)?, id))));
+        let are_all_hung = hung.len() == leaves.len();
+        self.leaves = if are_all_hung { hung } else { Vec::new() };
+        are_all_hung
     }
 
     fn read_ring_links(&mut self, ring: &SmallRing) {
@@ -198,7 +225,10 @@ impl Region {
     fn drop_stale_offers(&mut self) {
         let is_exit = |link| self.exits.binary_search_by_key(&link, |exit| exit.0).is_ok();
         self.offers.retain(|(member, offer)| is_exit((*member, offer.parent)));
-        debug_assert!(self.exits.len() <= self.offers.len(), "every exit has made an offer");
+        debug_assert!(
+            self.exits.len() <= self.offers.len() || !self.leaves.is_empty(),
+            "every exit has made an offer"
+        );
     }
 
     fn find_parts(&mut self) {
@@ -216,11 +246,19 @@ impl Region {
         self.by_part.sort_by_key(|&member| firsts[member as usize]);
         self.links.sort_by_key(|link| firsts[link.0.0 as usize]);
         self.offers.sort_by_key(|offer| firsts[offer.0 as usize]);
+        self.leaves.sort_by_key(|leaf| firsts[leaf.0 as usize]);
         self.positions.resize(firsts.len(), 0);
         for part in self.by_part.chunk_by(|&a, &b| firsts[a as usize] == firsts[b as usize]) {
             (0..).zip(part).for_each(|(at, &member)| self.positions[member as usize] = at);
         }
     }
+}
+
+/// Takes from the front of `items` those that are `wanted`, which must all be there.
+fn take_while<'a, T>(items: &mut &'a [T], wanted: impl Fn(&T) -> bool) -> &'a [T] {
+    let taken;
+    (taken, *items) = items.split_at(items.partition_point(wanted));
+    taken
 }
 
 /// Union-find: puts two members in one part.

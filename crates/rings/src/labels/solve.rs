@@ -15,7 +15,8 @@ impl Worker<'_> {
     /// Solves one piece. Returns how much work that was.
     pub(super) fn solve_one(&mut self) -> Option<usize> {
         let (piece, facts) = self.work.unsolved.pop()?;
-        let fresh = || Box::new((Region::new(self.hasher), Tree::default()));
+        let leafy = self.limits.branch + self.limits.small_ring;
+        let fresh = || Box::new((Region::new(self.hasher, leafy), Tree::default()));
         let mut solver = self.work.solver.take().unwrap_or_else(fresh);
         let (region, tree) = &mut *solver;
         match piece.origin {
@@ -23,13 +24,15 @@ impl Worker<'_> {
             _ => region.read(None, self.first_fact(piece).iter().chain(&facts)),
         }
         for part in region.parts() {
-            let small = (2..=self.limits.small_ring).contains(&part.members.len());
+            // A small part with leaves is rare. It is made a large ring, and dissolved next epoch.
+            let small =
+                part.leaves.is_empty() && (2..=self.limits.small_ring).contains(&part.size());
             let (first, was) = region.members[part.members[0] as usize];
             if part.offers.is_empty() && small {
                 self.keep_small(region, &part);
             } else if !part.offers.is_empty() {
                 self.attach(region, &part, tree);
-            } else if part.members.len() > 1 {
+            } else if part.size() > 1 {
                 self.found(region, &part, tree);
             } else if was != Was::Alone {
                 self.send(Message::Settle { to: first, name: None });
@@ -94,7 +97,7 @@ impl Worker<'_> {
                 self.send(Message::Bridge { to: offer.account, from: offer.parent });
             }
         }
-        self.grow(tree, ring, weight);
+        self.grow(tree, part, ring, weight);
     }
 
     /// Starts a large ring.
@@ -102,12 +105,12 @@ impl Worker<'_> {
         tree.read(region, part);
         tree.anchor();
         let ring = self.new_handle();
-        self.grow(tree, ring, Weight::of(part.members.len() as u64));
+        self.grow(tree, part, ring, Weight::of(part.size() as u64));
     }
 
-    fn grow(&mut self, tree: &mut Tree, ring: Handle, weight: Weight) {
+    fn grow(&mut self, tree: &mut Tree, part: &Part<'_>, ring: Handle, weight: Weight) {
         tree.grow();
-        self.send_places(&tree.placed, ring, weight);
+        self.send_places(&tree.placed, part.offers.len(), ring, weight);
         self.make_shortcuts(&tree.placed);
     }
 }

@@ -21,8 +21,10 @@ pub struct Tree {
     neighbours: Vec<u32>,
     /// Members, and the places that they have been offered.
     offers: Vec<(u32, Offer)>,
-    /// By rank, in rotation: the position and turn of each member that has yet to be visited.
-    waiting: [Vec<(u32, u32)>; RANKS_AHEAD],
+    /// Members, and the leaves that hang from them.
+    leaves: Vec<(u32, u64)>,
+    /// By rank, in rotation: the members that have yet to be visited.
+    waiting: [Vec<u32>; RANKS_AHEAD],
     /// The members that have their places, parents before their children.
     pub placed: Vec<Placed>,
 }
@@ -42,7 +44,8 @@ pub struct Placed {
 struct Node {
     id: u64,
     degree: u32,
-    is_placed: bool,
+    /// Where it is in [`Tree::placed`].
+    turn: Option<u32>,
     /// Its part of [`Tree::neighbours`].
     start: u32,
     end: u32,
@@ -54,7 +57,7 @@ impl Tree {
         let at = |member: u32| region.positions[member as usize];
         let node = |&member| Node { id: region.id(member), ..Node::default() };
         self.placed.clear();
-        self.placed.reserve(part.members.len());
+        self.placed.reserve(part.size());
         self.offers.clear();
         self.waiting.iter_mut().for_each(Vec::clear);
         self.nodes.clear();
@@ -73,6 +76,9 @@ impl Tree {
             node.end += 1;
         });
         part.offers.iter().for_each(|offer| self.nodes[at(offer.0) as usize].degree += 1);
+        self.leaves.clear();
+        self.leaves.extend(part.leaves.iter().map(|&(member, id)| (at(member), id)));
+        self.leaves.iter().for_each(|leaf| self.nodes[leaf.0 as usize].degree += 1);
     }
 
     /// Makes the best linked member the anchor, since it is the likeliest to last.
@@ -80,8 +86,8 @@ impl Tree {
         let busiest = (0..).zip(&mut self.nodes).max_by_key(|(_, node)| node.degree);
         let (position, node) = busiest.expect("a part has members");
         let Node { id, degree, .. } = *node;
-        node.is_placed = true;
-        self.waiting[0].push((position, 0));
+        node.turn = Some(0);
+        self.waiting[0].push(position);
         self.placed.push(Placed { id, degree, rank: 0, parent: 0, parents_turn: None });
     }
 
@@ -90,7 +96,7 @@ impl Tree {
         self.offers.push((position, offer));
     }
 
-    /// Places every member.
+    /// Places every member, and then the leaves.
     pub fn grow(&mut self) {
         self.offers.sort_unstable_by_key(|(_, offer)| Reverse(offer.rank));
         let mut rank = 0;
@@ -101,27 +107,27 @@ impl Tree {
             while let Some((position, offer)) = self.offers.pop_if(|offer| offer.1.rank == rank) {
                 self.reach(position, offer.parent, rank, None);
             }
-            while let Some((position, turn)) = self.waiting[rank as usize % RANKS_AHEAD].pop() {
-                let Node { id, start, end, .. } = self.nodes[position as usize];
+            while let Some(position) = self.waiting[rank as usize % RANKS_AHEAD].pop() {
+                let Node { id, turn, start, end, .. } = self.nodes[position as usize];
                 for link in start..end {
-                    self.reach(self.neighbours[link as usize], id, rank, Some(turn));
+                    self.reach(self.neighbours[link as usize], id, rank, turn);
                 }
             }
             rank = rank.saturating_add(1);
+        }
+        for &(position, id) in &self.leaves {
+            let Node { id: parent, turn, .. } = self.nodes[position as usize];
+            let rank = rank_below(self.placed[turn.expect("all are placed") as usize].rank, 1);
+            self.placed.push(Placed { id, degree: 1, rank, parent, parents_turn: turn });
         }
     }
 
     fn reach(&mut self, position: u32, parent: u64, parents_rank: u32, parents_turn: Option<u32>) {
         let node = &mut self.nodes[position as usize];
-        if std::mem::replace(&mut node.is_placed, true) {
-            return;
-        }
-        let Node { id, degree, .. } = *node;
+        let Node { id, degree, turn: None, .. } = *node else { return };
+        node.turn = Some(self.placed.len() as u32);
         let rank = rank_below(parents_rank, degree as usize);
-        // Most have no link but the one to their parent.
-        if degree > 1 {
-            self.waiting[rank as usize % RANKS_AHEAD].push((position, self.placed.len() as u32));
-        }
+        self.waiting[rank as usize % RANKS_AHEAD].push(position);
         self.placed.push(Placed { id, degree, rank, parent, parents_turn });
     }
 }
