@@ -76,7 +76,7 @@ pub use rehearsal::Rehearsal;
 pub use scope::{Scope, Stream};
 pub use scratch::Scratch;
 pub use setup::Setup;
-pub use state::{Keyed, State};
+pub use state::{Keyed, Packing, State};
 pub use step::Step;
 pub use sums::Sums;
 pub use tidewater_progress::{

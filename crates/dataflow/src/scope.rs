@@ -12,7 +12,7 @@ use tidewater_progress::{Epoch, Graph, Holds, Location, ScopeId, WorkerId};
 use crate::blueprint::{Blueprint, Surroundings};
 use crate::channel::Channel;
 use crate::port::Consumers;
-use crate::{BuildError, Record, Router, SecretHasher, State};
+use crate::{BuildError, Packing, Record, Router, SecretHasher, State};
 
 /// The top level of a dataflow, or a loop within it, as one worker builds it.
 #[derive(Clone)]
@@ -74,9 +74,18 @@ impl Scope {
     /// It is the only memory that survives a failure. An operator may keep anything else only
     /// while it holds a capability, or as a cache that it can do without.
     pub fn keyed<K: Record + Hash + Eq, V: Record>(&self, name: &str) -> State<K, V> {
+        self.keyed_with(name, Packing::plain())
+    }
+
+    /// Like [`Scope::keyed`], with an encoding of your own for checkpoints.
+    pub fn keyed_with<K: Record + Hash + Eq, V: Record>(
+        &self,
+        name: &str,
+        packing: Packing<K, V>,
+    ) -> State<K, V> {
         let mut blueprint = self.blueprint();
         let hasher = SecretHasher::new(blueprint.surroundings.secret, 2);
-        let state = State::new(hasher, blueprint.surroundings.cut.clone());
+        let state = State::new(hasher, packing, blueprint.surroundings.cut.clone());
         let taken = blueprint.reachable.states.insert(name.into(), Box::new(state.clone()));
         blueprint.refuse_if(taken.is_some(), name);
         state

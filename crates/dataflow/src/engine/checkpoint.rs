@@ -14,6 +14,10 @@ use super::Engine;
 use crate::encode;
 use crate::state::NO_CUT;
 
+/// A chunk is given its room at once, since doubling at the very end would copy all of it.
+const MOST_RESERVED: usize = 16 << 20;
+const OVERSHOOT: usize = 256 << 10;
+
 /// The next piece of a worker's checkpoint.
 #[derive(Debug)]
 pub enum Saved {
@@ -21,7 +25,7 @@ pub enum Saved {
     NotYet,
     /// Bytes for [`Engine::restore`].
     Chunk {
-        /// They may exceed the size asked for, by about 64 KiB for each keyed state.
+        /// They may exceed the size asked for, by 64 KiB and a few entries for each keyed state.
         bytes: Bytes,
         /// Whether the worker has now been saved in full.
         last: bool,
@@ -54,7 +58,7 @@ impl Engine {
             return Saved::NotYet;
         }
         let Some(slot) = self.slot(worker) else { return Saved::Abandoned };
-        let mut chunk = Vec::new();
+        let mut chunk = Vec::with_capacity(max_bytes.min(MOST_RESERVED) + OVERSHOOT);
         // What has been set aside goes first, or it would pile up until its own state's turn came.
         for (name, state) in &slot.reachable.states {
             let (empty, start) = (chunk.len(), begin_section(name, &mut chunk));

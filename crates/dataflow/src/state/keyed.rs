@@ -6,14 +6,12 @@
 
 use std::hash::{BuildHasher, Hash};
 use std::hint::black_box;
-use std::io;
 
-use borsh::BorshSerialize;
 use tidewater_progress::Epoch;
 
 use super::owed::Owed;
 use super::segment::Segment;
-use crate::{Record, SecretHasher, encode};
+use crate::{Packing, Record, SecretHasher};
 
 const SEGMENTS: usize = 256;
 
@@ -23,16 +21,21 @@ const PREFETCHED: usize = 32;
 /// About how much one call of `save_some` writes before it lets go of the lock.
 const SAVE_BYTES: usize = 64 << 10;
 
+/// The most entries that are packed together.
+const RUN: usize = 16;
+
 /// One worker's part of a keyed state. Keep each value small, a few KiB at most: a value is
 /// copied whole when it changes during a checkpoint.
 pub struct Keyed<K, V> {
     hasher: SecretHasher,
     segments: Vec<Segment<K, V>>,
     len: usize,
-    saving: Option<Saving>,
+    packing: Packing<K, V>,
+    saving: Option<Saving<K, V>>,
 }
 
-struct Saving {
+struct Saving<K, V> {
+    packing: Packing<K, V>,
     cut: Epoch,
     /// By segment, the entries that have been neither saved nor set aside. The last segment is
     /// saved first, and then dropped from this list.
@@ -41,14 +44,14 @@ struct Saving {
     set_aside: Vec<Vec<u8>>,
 }
 
-impl Saving {
+impl<K, V> Saving<K, V> {
     /// Sets an entry aside, if the checkpoint still needs it.
     #[inline]
-    fn before_change(&mut self, segment: usize, position: usize, entry: &impl BorshSerialize) {
+    fn before_change(&mut self, segment: usize, position: usize, entry: &(K, V)) {
         if self.owed.get_mut(segment).is_some_and(|owed| owed.take(position)) {
             match self.set_aside.last_mut().filter(|block| block.len() < SAVE_BYTES) {
-                Some(block) => encode(entry, block),
-                None => encode(entry, self.set_aside.push_mut(Vec::new())),
+                Some(block) => (self.packing.pack)(&[entry], block),
+                None => (self.packing.pack)(&[entry], self.set_aside.push_mut(Vec::new())),
             }
         }
     }
@@ -64,11 +67,12 @@ fn segment_of(hash: u64) -> usize {
 }
 
 impl<K: Record + Hash + Eq, V: Record> Keyed<K, V> {
-    pub(crate) fn new(hasher: SecretHasher) -> Self {
+    pub(crate) fn new(hasher: SecretHasher, packing: Packing<K, V>) -> Self {
         Self {
             hasher,
             segments: (0..SEGMENTS).map(|_| Segment::new()).collect(),
             len: 0,
+            packing,
             saving: None,
         }
     }
@@ -178,7 +182,9 @@ impl<K: Record + Hash + Eq, V: Record> Keyed<K, V> {
     pub(super) fn follow_cut(&mut self, cut: Option<Epoch>) {
         if cut != self.saving.as_ref().map(|saving| saving.cut) {
             let owed = || self.segments.iter().map(|it| Owed::all(it.entries().len())).collect();
-            self.saving = cut.map(|cut| Saving { cut, owed: owed(), set_aside: Vec::new() });
+            let packing = self.packing;
+            self.saving =
+                cut.map(|cut| Saving { packing, cut, owed: owed(), set_aside: Vec::new() });
         }
     }
 
@@ -192,33 +198,43 @@ impl<K: Record + Hash + Eq, V: Record> Keyed<K, V> {
         let enough = entries.len() + SAVE_BYTES;
         self.save_set_aside(cut, entries);
         let saving = self.saving.as_mut().filter(|saving| saving.cut == cut)?;
+        let mut run = Vec::with_capacity(RUN);
         while entries.len() < enough
             && let Some(last) = saving.owed.len().checked_sub(1)
         {
-            match saving.owed[last].pop() {
-                Some(position) => encode(&self.segments[last].entries()[position], entries),
-                None => saving.owed.truncate(last),
+            let positions = std::iter::from_fn(|| saving.owed[last].pop()).take(RUN);
+            run.extend(positions.map(|position| &self.segments[last].entries()[position]));
+            if run.len() < RUN {
+                saving.owed.truncate(last);
             }
+            if !run.is_empty() {
+                (self.packing.pack)(&run, entries);
+            }
+            run.clear();
         }
         Some(saving.owed.is_empty() && saving.set_aside.is_empty())
     }
 
-    pub(super) fn restore(&mut self, mut entries: &[u8]) -> io::Result<()> {
-        while !entries.is_empty() {
-            let (key, value) = borsh::BorshDeserialize::deserialize(&mut entries)?;
-            self.insert(key, value);
+    /// Takes in all of `entries`. They were saved a segment at a time, so most segments grow once.
+    pub(super) fn restore(&mut self, entries: &mut Vec<(K, V)>) {
+        let (hasher, mut counts) = (self.hasher, [0; SEGMENTS]);
+        entries.iter().for_each(|entry| counts[segment_of(hasher.hash_one(&entry.0))] += 1);
+        for (segment, count) in self.segments.iter_mut().zip(counts) {
+            segment.reserve(count, |key| hasher.hash_one(key));
         }
-        Ok(())
+        entries.drain(..).for_each(|(key, value)| drop(self.insert(key, value)));
     }
 }
 
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeMap;
+    use std::sync::Arc;
 
     use proptest::prelude::*;
 
     use super::*;
+    use crate::state::{NO_CUT, Saveable, State};
 
     type Map = Keyed<u16, Vec<u8>>;
 
@@ -241,7 +257,7 @@ mod tests {
             before in prop::collection::vec((0..5u8, 0..200u16, any::<u8>()), 0..400),
             during in prop::collection::vec((0..5u8, 0..200u16, any::<u8>()), 0..400),
         ) {
-            let (mut map, mut model) = (Map::new(SecretHasher::new(1, 2)), BTreeMap::new());
+            let (mut map, mut model) = (Map::new(SecretHasher::new(1, 2), Packing::plain()), BTreeMap::new());
             before.into_iter().for_each(|step| change(&mut map, &mut model, step));
             let at_cut = model.clone();
             map.follow_cut(Some(Epoch(3)));
@@ -250,8 +266,9 @@ mod tests {
                 during.by_ref().take(30).for_each(|step| change(&mut map, &mut model, step));
                 done = map.save_some(Epoch(3), chunks.push_mut(Vec::new())).unwrap();
             }
-            let mut restored = Map::new(SecretHasher::new(1, 2));
+            let restored = State::new(SecretHasher::new(1, 2), Packing::plain(), Arc::new(NO_CUT.into()));
             chunks.iter().rev().for_each(|chunk| restored.restore(chunk).unwrap());
+            let restored: &Map = &restored.lock();
             let written: usize = chunks.iter().map(Vec::len).sum();
             let once: usize = at_cut.values().map(|value| 2 + 4 + value.len()).sum();
             prop_assert_eq!(written, once);

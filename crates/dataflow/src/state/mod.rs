@@ -6,6 +6,7 @@
 
 mod keyed;
 mod owed;
+mod packing;
 mod segment;
 
 use std::hash::Hash;
@@ -15,6 +16,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 pub use keyed::Keyed;
+pub use packing::Packing;
 use parking_lot::Mutex;
 use tidewater_progress::Epoch;
 
@@ -23,12 +25,16 @@ use crate::{Record, SecretHasher};
 /// The value of the engine's cut while no checkpoint is being saved.
 pub(crate) const NO_CUT: u64 = u64::MAX;
 
+/// Several segments' worth of entries, and few enough to stay in the cache.
+const RESTORED_AT_ONCE: usize = 1 << 14;
+
 /// A handle on one worker's part of a map that the engine saves and restores.
 ///
 /// Clones share the map, so several operators and answers of one worker can use it.
 pub struct State<K, V> {
     map: Arc<Mutex<Keyed<K, V>>>,
     cut: Arc<AtomicU64>,
+    packing: Packing<K, V>,
 }
 
 /// A [`State`] of any type.
@@ -45,8 +51,8 @@ pub(crate) trait Saveable: Send + Sync {
 }
 
 impl<K: Record + Hash + Eq, V: Record> State<K, V> {
-    pub(crate) fn new(hasher: SecretHasher, cut: Arc<AtomicU64>) -> Self {
-        Self { map: Arc::new(Mutex::new(Keyed::new(hasher))), cut }
+    pub(crate) fn new(hasher: SecretHasher, packing: Packing<K, V>, cut: Arc<AtomicU64>) -> Self {
+        Self { map: Arc::new(Mutex::new(Keyed::new(hasher, packing))), cut, packing }
     }
 
     /// The map. Lock it once for a batch, and do not keep it locked from one run to the next.
@@ -67,13 +73,21 @@ impl<K: Record + Hash + Eq, V: Record> Saveable for State<K, V> {
         self.lock().save_set_aside(epoch, entries)
     }
 
-    fn restore(&self, entries: &[u8]) -> io::Result<()> {
-        self.lock().restore(entries)
+    fn restore(&self, mut bytes: &[u8]) -> io::Result<()> {
+        // Most of the work is unpacking, which needs no lock, so several threads can load one map.
+        let mut entries = Vec::new();
+        while !bytes.is_empty() {
+            (self.packing.unpack)(&mut bytes, &mut entries)?;
+            if entries.len() >= RESTORED_AT_ONCE || bytes.is_empty() {
+                self.lock().restore(&mut entries);
+            }
+        }
+        Ok(())
     }
 }
 
 impl<K, V> Clone for State<K, V> {
     fn clone(&self) -> Self {
-        Self { map: self.map.clone(), cut: self.cut.clone() }
+        Self { map: self.map.clone(), cut: self.cut.clone(), packing: self.packing }
     }
 }

@@ -36,6 +36,15 @@ impl<K: Eq, V> Segment<K, V> {
         &mut self.entries[position].1
     }
 
+    /// Makes room for so many more entries, and a little over if it has to grow for them.
+    pub fn reserve(&mut self, more: usize, hash_of: impl Fn(&K) -> u64) {
+        let len = self.entries.len();
+        if len + more > self.entries.capacity() {
+            self.entries.reserve_exact((more + (len + more) / 32).max(len / 8));
+        }
+        self.positions.reserve(more, |&at| hash_of(&self.entries[at as usize].0));
+    }
+
     /// Adds a key that is not here, and returns its position.
     pub fn push(&mut self, hash: u64, entry: (K, V), hash_of: impl Fn(&K) -> u64) -> usize {
         let position = self.entries.len();

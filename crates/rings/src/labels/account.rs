@@ -63,7 +63,7 @@ pub struct Hold {
 /// Sixteen bits of an account's id. They are enough to remember a parent by: a neighbour that is
 /// mistaken for it only makes its would-be child choose a parent again, which is always safe.
 #[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
-pub struct Mark(u16);
+pub struct Mark(pub u16);
 
 /// Identifies a large ring whatever its members, so that a new name need not reach them.
 /// No handle is ever used twice.

@@ -43,7 +43,10 @@ impl Tables<'_> {
         for run in accounts.chunks(LONGEST_RUN) {
             let chunk = self.arrivals.room_for(part, 2 + run.len());
             chunk.extend([ring.0, run.len() as u64]);
+            let start = chunk.len();
             chunk.extend(run);
+            // In order they take a third less of a checkpoint.
+            chunk[start..].sort_unstable();
         }
     }
 
@@ -130,7 +133,7 @@ impl SomeMoves {
 }
 
 /// Each ring in a list of arrivals, and the accounts that came to it.
-fn runs(mut arrivals: &[u64]) -> impl Iterator<Item = (Handle, &[u64])> {
+pub fn runs(mut arrivals: &[u64]) -> impl Iterator<Item = (Handle, &[u64])> {
     std::iter::from_fn(move || {
         let [ring, count, rest @ ..] = arrivals else { return None };
         let accounts;

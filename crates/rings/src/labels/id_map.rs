@@ -17,7 +17,7 @@ impl<V: Record + Copy + Default + PartialEq> Value for V {}
 pub struct Entry<V> {
     id: [u8; 8],
     /// The default only in a directory, where `id` is the lowest that a page may hold.
-    value: V,
+    pub value: V,
 }
 
 /// Entries in ascending order.
@@ -28,14 +28,14 @@ pub type Pages<V> = Keyed<(u64, u64), Page<V>>;
 
 /// Either the entries themselves, or a directory whose first page starts at id 0.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
-pub struct IdMap<V: Copy + Default>(Page<V>);
+pub struct IdMap<V: Copy + Default>(pub Page<V>);
 
 impl<V: Value> Entry<V> {
-    fn new(id: u64, value: V) -> Self {
+    pub fn new(id: u64, value: V) -> Self {
         Self { id: id.to_le_bytes(), value }
     }
 
-    fn id(&self) -> u64 {
+    pub fn id(&self) -> u64 {
         u64::from_le_bytes(self.id)
     }
 }

@@ -20,7 +20,7 @@
 //! | Epoch 0 | `initial` |
 //! | Frontiers and capabilities | `operator`, which alone knows of them |
 //! | Look-ups and the feed | `questions`, `history`, `feed` |
-//! | Storage | `tables`, `id_map`, `page`, `log`, `warm` |
+//! | Storage | `tables`, `id_map`, `page`, `log`, `warm`, `packing` |
 
 mod account;
 #[cfg(test)]
@@ -45,6 +45,7 @@ mod loss;
 mod message;
 mod moves;
 mod operator;
+mod packing;
 mod page;
 mod questions;
 mod ranks;

@@ -50,7 +50,8 @@ impl<T: Copy + Default> Page<T> {
         }
     }
 
-    fn blank(len: usize) -> Self {
+    /// So many default items.
+    pub fn blank(len: usize) -> Self {
         match Self::room_for(len) {
             IN_PLACE => Self::InPlace { len: len as u8, items: Default::default() },
             room => Self::Boxed { len: len as u32, items: vec![T::default(); room].into() },

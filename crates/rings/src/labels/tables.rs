@@ -7,6 +7,7 @@ use super::id_map::{Page, Pages};
 use super::large_ring::{Changed, LargeRing, Summary};
 use super::log::Log;
 use super::moves::Share;
+use super::packing::packing;
 use super::small_ring::SmallRing;
 use super::stage::Part;
 
@@ -77,15 +78,15 @@ pub struct Store {
 impl Store {
     pub fn new(scope: &Scope) -> Self {
         Self {
-            accounts: scope.keyed("accounts"),
-            link_pages: scope.keyed("link pages"),
+            accounts: scope.keyed_with("accounts", packing()),
+            link_pages: scope.keyed_with("link pages", packing()),
             excess: scope.keyed("excess"),
             shortcuts: scope.keyed("shortcuts"),
             hubs: scope.keyed("hubs"),
-            small_rings: scope.keyed("small rings"),
+            small_rings: scope.keyed_with("small rings", packing()),
             large_rings: scope.keyed("large rings"),
             shares: scope.keyed("shares"),
-            member_pages: scope.keyed("member pages"),
+            member_pages: scope.keyed_with("member pages", packing()),
             changed_rings: scope.keyed("changed rings"),
             placed: scope.keyed("placed"),
             handles_made: scope.keyed("handles made"),
@@ -96,7 +97,7 @@ impl Store {
             renames: scope.keyed("renames"),
             names: scope.keyed("names"),
             moves: scope.keyed("moves"),
-            arrivals: scope.keyed("arrivals"),
+            arrivals: scope.keyed_with("arrivals", packing()),
         }
     }
 
