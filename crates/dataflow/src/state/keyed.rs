@@ -13,7 +13,7 @@ use super::owed::Owed;
 use super::segment::Segment;
 use crate::{Packing, Record, SecretHasher};
 
-const SEGMENTS: usize = 256;
+const SEGMENTS: usize = 128;
 
 /// How many keys are fetched side by side.
 const PREFETCHED: usize = 32;
@@ -98,7 +98,7 @@ impl<K: Record + Hash + Eq, V: Record> Keyed<K, V> {
     /// Brings the entries of `keys` into the cache, several times faster than looking them up one
     /// by one would. Call it with a few dozen keys just before using them.
     pub fn prefetch(&self, keys: &[K]) {
-        // A look-up is three cache misses, each leading to the next. Every loop here takes one of
+        // A look-up is four cache misses, each leading to the next. Every loop here takes one of
         // them for all the keys, and never branches on what it reads, so the misses overlap.
         let segment = |hash| &self.segments[segment_of(hash)];
         for keys in keys.chunks(PREFETCHED) {
@@ -112,8 +112,13 @@ impl<K: Record + Hash + Eq, V: Record> Keyed<K, V> {
                 *position = segment(hash).candidates(hash).next().unwrap_or(&0);
             }
             let positions = black_box(positions.map(|position| *position as usize));
-            for ((key, hash), position) in keys.iter().zip(hashes).zip(positions) {
-                black_box(segment(hash).entries().get(position).map(|entry| entry.0 == *key));
+            let mut entries = [None; PREFETCHED];
+            for ((entry, &hash), at) in entries.iter_mut().zip(&hashes[..keys.len()]).zip(positions)
+            {
+                *entry = segment(hash).entries().get(at);
+            }
+            for (key, entry) in keys.iter().zip(black_box(entries)) {
+                black_box(entry.map(|entry| entry.0 == *key));
             }
         }
     }
@@ -159,7 +164,7 @@ impl<K: Record + Hash + Eq, V: Record> Keyed<K, V> {
         if let Some(saving) = &mut self.saving {
             saving.before_change(number, position, &entry);
             if let Some(owed) = saving.owed.get_mut(number) {
-                owed.follow(segment.entries().len(), position);
+                owed.follow(segment.len(), position);
             }
         }
         self.len -= 1;
@@ -168,7 +173,7 @@ impl<K: Record + Hash + Eq, V: Record> Keyed<K, V> {
 
     /// Every entry, in an order that means nothing and may differ after a restore.
     pub fn iter(&self) -> impl Iterator<Item = (&K, &V)> {
-        self.segments.iter().flat_map(Segment::entries).map(|(key, value)| (key, value))
+        self.segments.iter().flat_map(|it| it.entries().iter()).map(|(key, value)| (key, value))
     }
 
     #[inline]
@@ -181,7 +186,7 @@ impl<K: Record + Hash + Eq, V: Record> Keyed<K, V> {
 
     pub(super) fn follow_cut(&mut self, cut: Option<Epoch>) {
         if cut != self.saving.as_ref().map(|saving| saving.cut) {
-            let owed = || self.segments.iter().map(|it| Owed::all(it.entries().len())).collect();
+            let owed = || self.segments.iter().map(|it| Owed::all(it.len())).collect();
             let packing = self.packing;
             self.saving =
                 cut.map(|cut| Saving { packing, cut, owed: owed(), set_aside: Vec::new() });

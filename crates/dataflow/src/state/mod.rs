@@ -4,6 +4,7 @@
 //! engine makes it by changing one number. Each map notices when it is next locked, and from then
 //! on keeps the old value of any key that changes before it has been saved. The job never waits.
 
+mod blocks;
 mod keyed;
 mod owed;
 mod packing;

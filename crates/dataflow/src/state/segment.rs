@@ -5,17 +5,23 @@
 
 use hashbrown::HashTable;
 
+use super::blocks::Blocks;
+
 pub(super) struct Segment<K, V> {
     positions: HashTable<u32>,
-    entries: Vec<(K, V)>,
+    entries: Blocks<(K, V)>,
 }
 
 impl<K: Eq, V> Segment<K, V> {
     pub fn new() -> Self {
-        Self { positions: HashTable::new(), entries: Vec::new() }
+        Self { positions: HashTable::new(), entries: Blocks::new() }
     }
 
-    pub fn entries(&self) -> &[(K, V)] {
+    pub fn len(&self) -> usize {
+        self.positions.len()
+    }
+
+    pub fn entries(&self) -> &Blocks<(K, V)> {
         &self.entries
     }
 
@@ -36,22 +42,14 @@ impl<K: Eq, V> Segment<K, V> {
         &mut self.entries[position].1
     }
 
-    /// Makes room for so many more entries, and a little over if it has to grow for them.
+    /// Makes room for so many more entries.
     pub fn reserve(&mut self, more: usize, hash_of: impl Fn(&K) -> u64) {
-        let len = self.entries.len();
-        if len + more > self.entries.capacity() {
-            self.entries.reserve_exact((more + (len + more) / 32).max(len / 8));
-        }
         self.positions.reserve(more, |&at| hash_of(&self.entries[at as usize].0));
     }
 
     /// Adds a key that is not here, and returns its position.
     pub fn push(&mut self, hash: u64, entry: (K, V), hash_of: impl Fn(&K) -> u64) -> usize {
-        let position = self.entries.len();
-        if position == self.entries.capacity() {
-            // Doubling would waste what the layout saves. A segment is small, so copying is brief.
-            self.entries.reserve_exact(1 + position / 8);
-        }
+        let position = self.len();
         self.entries.push(entry);
         let short = u32::try_from(position).expect("a worker holds fewer than 2^40 keys");
         self.positions.insert_unique(hash, short, |&at| hash_of(&self.entries[at as usize].0));
@@ -68,13 +66,12 @@ impl<K: Eq, V> Segment<K, V> {
         let found = self.positions.find_entry(hash, |&at| self.entries[at as usize].0 == *key);
         let (position, _) = found.ok()?.remove();
         let entry = self.entries.swap_remove(position as usize);
-        let last = self.entries.len();
+        let last = self.len();
         if let Some((moved, _)) = self.entries.get(position as usize) {
             let stale = self.positions.find_mut(hash_of(moved), |&at| at as usize == last);
             *stale.expect("every entry has a position") = position;
         }
-        if last * 4 + 16 < self.entries.capacity() {
-            self.entries.shrink_to(last * 2);
+        if last * 8 + 16 < self.positions.capacity() {
             self.positions.shrink_to(last * 2, |&at| hash_of(&self.entries[at as usize].0));
         }
         Some((position as usize, entry))
