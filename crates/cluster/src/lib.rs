@@ -32,6 +32,7 @@
 mod announcements;
 mod announcer;
 mod beat;
+mod compression;
 mod config;
 mod context;
 mod courier;

@@ -6,6 +6,7 @@ use tidewater_ledger::{self as ledger, Cut, NodeId, Urgency};
 use tidewater_progress::{Generation, WorkerId};
 
 use crate::Seated;
+use crate::compression::{compress, decompress};
 use crate::question::{Answer, Question};
 
 /// Work for another thread.
@@ -60,9 +61,8 @@ impl Task {
             },
             Work::Save { seated, cut, worker, max_bytes } => {
                 let mut saved = seated.engine.save(worker, cut.epoch, max_bytes);
-                // Coding and sending a byte costs several times what compressing it does.
                 if let Saved::Chunk { bytes, .. } = &mut saved {
-                    *bytes = lz4_flex::compress_prepend_size(bytes).into();
+                    *bytes = compress(std::mem::take(bytes));
                 }
                 Outcome::Saved { cut, worker, saved }
             }
@@ -98,6 +98,5 @@ impl Task {
 }
 
 fn restore(seated: &Seated, worker: WorkerId, chunk: &[u8]) -> Result<(), String> {
-    let chunk = lz4_flex::decompress_size_prepended(chunk).map_err(|error| error.to_string())?;
-    seated.engine.restore(worker, &chunk).map_err(|error| error.to_string())
+    seated.engine.restore(worker, &decompress(chunk)?).map_err(|error| error.to_string())
 }
