@@ -81,35 +81,40 @@ impl Coding {
 
     /// Joins `parts` into a payload, and returns it with each node's fragment.
     pub fn encode(self, blob: BlobId, parts: &[Bytes]) -> (Bytes, Vec<Bytes>) {
-        let (len, shard_len) = (self.len as usize, self.shard_len());
-        let padded_len = shard_len * self.needed as usize;
-        let mut padded = Vec::with_capacity(padded_len + CHECKSUM_BYTES);
-        parts.iter().for_each(|part| padded.extend_from_slice(part));
-        assert_eq!(padded.len(), len, "the coding describes these parts");
+        let len: usize = parts.iter().map(Bytes::len).sum();
+        assert_eq!(len as u64, self.len, "the coding describes these parts");
+        let join = || {
+            let mut joined = Vec::with_capacity(len + CHECKSUM_BYTES);
+            parts.iter().for_each(|part| joined.extend_from_slice(part));
+            joined
+        };
         if self.needed == 1 {
-            let fragment = self.seal(blob, 0, padded);
+            let fragment = self.seal(blob, 0, join());
             return (fragment.slice(..len), vec![fragment; self.nodes as usize]);
         }
-        padded.resize(padded_len, 0);
+        let payload = if let [only] = parts { only.clone() } else { join().into() };
         let mut fragments: Vec<_> = self
-            .shards(&padded)
+            .shards(&payload)
             .enumerate()
             .map(|(number, shard)| self.seal(blob, number, shard))
             .collect();
         fragments.rotate_right(self.first_holder(blob) as usize);
-        (Bytes::from(padded).slice(..len), fragments)
+        (payload, fragments)
     }
 
-    fn shards(self, padded: &[u8]) -> impl Iterator<Item = Vec<u8>> {
+    fn shards(self, payload: &[u8]) -> impl Iterator<Item = Vec<u8>> {
         let ((plain, parity), shard_len) = (self.counts(), self.shard_len());
         let empty = |_| Vec::with_capacity(shard_len + CHECKSUM_BYTES);
         let mut shards: Vec<Vec<u8>> = (0..plain + parity).map(empty).collect();
         let mut encoder = ReedSolomonEncoder::new(plain, parity, BLOCK_BYTES).expect(SUPPORTED);
         for stripe in self.stripes() {
             encoder.reset(plain, parity, stripe.len()).expect(SUPPORTED);
-            for (shard, source) in shards.iter_mut().zip(padded.chunks(shard_len)) {
-                shard.extend_from_slice(&source[stripe.clone()]);
-                encoder.add_original_shard(&source[stripe.clone()]).expect(SUPPORTED);
+            for (number, shard) in shards[..plain].iter_mut().enumerate() {
+                let rest = payload.get(number * shard_len + stripe.start..).unwrap_or_default();
+                shard.extend_from_slice(&rest[..rest.len().min(stripe.len())]);
+                // Zeros stand for what is past the payload's end.
+                shard.resize(stripe.end, 0);
+                encoder.add_original_shard(&shard[stripe.clone()]).expect(SUPPORTED);
             }
             let encoded = encoder.encode().expect(SUPPORTED);
             for (shard, piece) in shards[plain..].iter_mut().zip(encoded.recovery_iter()) {
