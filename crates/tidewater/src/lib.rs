@@ -24,6 +24,7 @@
 //! arrive.** That is what lets Tidewater compute it again after a fault and get the same answer.
 //! [`testing`] checks that it does, and `docs/guide.md` builds a job with a loop, step by step.
 
+mod allocator;
 mod blocking;
 mod cli;
 mod layout;

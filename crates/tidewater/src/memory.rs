@@ -1,4 +1,4 @@
-//! The allocator, and when a node gives free memory back to the system.
+//! When a node gives free memory back to the system.
 //!
 //! Left alone, mimalloc gives back whatever has been free for a second, from whichever thread next
 //! calls it. An epoch's buffers are free for about that long, so workers would give them back and
@@ -11,10 +11,6 @@ use std::{env, fs, thread};
 
 use libmimalloc_sys::{mi_collect, mi_option_set, mi_option_t};
 
-/// Workers free on one thread what they allocate on another, which the system's allocator does slowly.
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 /// `mi_option_purge_delay`, for which the bindings have no name.
 const PURGE_DELAY: mi_option_t = 15;
 /// A day. With "never", mimalloc would not even note what could be given back.
@@ -23,7 +19,7 @@ const LONG_DELAY_MS: c_long = 86_400_000;
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 const AT_LEAST_EVERY: Duration = Duration::from_secs(600);
 /// The growth that is tolerated: this much, or this part of the whole, whichever is more.
-const LEAST_GROWTH_KIB: u64 = 256 << 10;
+const LEAST_GROWTH_KIB: u64 = 64 << 10;
 const GROWTH_DIVISOR: u64 = 16;
 
 /// Takes the decision over from mimalloc, unless an operator has set `MIMALLOC_PURGE_DELAY`, or
