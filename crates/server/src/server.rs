@@ -9,6 +9,7 @@ use std::time::Instant;
 use anyhow::{Context, Result, anyhow, ensure};
 use tidewater_cluster::{Node, NodeId, Stored};
 use tidewater_dataflow::Engine;
+use tidewater_progress::Epoch;
 use tokio::net::TcpListener;
 use tokio::runtime::{self, Runtime};
 use tokio::sync::watch;
@@ -42,6 +43,7 @@ pub struct Options {
 /// A running node. Dropping it stops the node at once, which is always safe.
 pub struct Server {
     stopper: Stopper,
+    view: watch::Receiver<View>,
     thread: Option<JoinHandle<Result<()>>>,
 }
 
@@ -63,19 +65,24 @@ impl Server {
         let handles = stopper.clone();
         let thread = crew::spawn("control", Priority::Prompt, move || {
             let mut parts = Parts::assemble(job, config, &options, handles)?;
-            started.send(()).ok();
+            started.send(parts.control.view.subscribe()).ok();
             parts.control.run(&queue)
         });
-        let server = Server { stopper, thread: Some(thread) };
         match outcome.recv() {
-            Ok(()) => Ok(server),
-            Err(_) => Err(server.wait().err().unwrap_or_else(|| anyhow!("the node did not start"))),
+            Ok(view) => Ok(Server { stopper, view, thread: Some(thread) }),
+            Err(_) => Err(join(thread).err().unwrap_or_else(|| anyhow!("the node did not start"))),
         }
     }
 
     /// For stopping the node while another thread [waits](Server::wait).
     pub fn stopper(&self) -> Stopper {
         self.stopper.clone()
+    }
+
+    /// A function that tells any thread the last epoch that the node has announced.
+    pub fn last_announced(&self) -> impl Fn() -> Option<Epoch> + Send + use<> {
+        let view = self.view.clone();
+        move || view.borrow().latest()
     }
 
     /// Whether [`Server::wait`] would return at once.
@@ -85,9 +92,12 @@ impl Server {
 
     /// Waits for the node to stop. An error says why it could not go on.
     pub fn wait(mut self) -> Result<()> {
-        let thread = self.thread.take().expect("only dropping or waiting takes the thread");
-        thread.join().map_err(|_| anyhow!("the control thread panicked"))?
+        join(self.thread.take().expect("only dropping or waiting takes the thread"))
     }
+}
+
+fn join(control: JoinHandle<Result<()>>) -> Result<()> {
+    control.join().map_err(|_| anyhow!("the control thread panicked"))?
 }
 
 impl Drop for Server {

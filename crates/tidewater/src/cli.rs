@@ -59,10 +59,7 @@ impl Command {
     pub fn run(self, job: &Job) -> Result<()> {
         match self {
             Command::Init(init) => init.run(),
-            Command::Node(node) => {
-                crate::memory::give_back_seldom();
-                node.run(job)
-            }
+            Command::Node(node) => node.run(job),
             Command::Up(up) => up.run(),
             Command::AddNode(add) => block_on(add.run()),
             Command::RemoveNode(remove) => block_on(remove.run()),

@@ -3,13 +3,15 @@
 //! Left alone, mimalloc gives back whatever has been free for a second, from whichever thread next
 //! calls it. An epoch's buffers are free for about that long, so workers would give them back and
 //! fault them in again all the time. But a node that never gives any back keeps all that loading
-//! left over. So it is done apart from the workers, when the process has grown, and now and then.
+//! left over. So it is done apart from the workers: when the process has grown, when a load is
+//! over, and now and then.
 
 use std::ffi::c_long;
 use std::time::{Duration, Instant};
 use std::{env, fs, thread};
 
 use libmimalloc_sys::{mi_collect, mi_option_set, mi_option_t};
+use tidewater_dataflow::Epoch;
 
 /// `mi_option_purge_delay`, for which the bindings have no name.
 const PURGE_DELAY: mi_option_t = 15;
@@ -21,29 +23,56 @@ const AT_LEAST_EVERY: Duration = Duration::from_secs(600);
 /// The growth that is tolerated: this much, or this part of the whole, whichever is more.
 const LEAST_GROWTH_KIB: u64 = 64 << 10;
 const GROWTH_DIVISOR: u64 = 16;
+/// Growth by this part of the whole is taken for a load or a restore, which leave much behind.
+const LOAD_DIVISOR: u64 = 4;
 
-/// Takes the decision over from mimalloc, unless an operator has set `MIMALLOC_PURGE_DELAY`, or
-/// this system does not say how large a process is.
-#[allow(unsafe_code, reason = "the mimalloc crate wraps neither call")]
-pub(crate) fn give_back_seldom() {
-    let (None, Some(mut kept)) = (env::var_os("MIMALLOC_PURGE_DELAY"), resident_kib()) else {
-        return;
-    };
-    // SAFETY: it only stores a number, and a node calls this before it starts any other thread.
-    unsafe { mi_option_set(PURGE_DELAY, LONG_DELAY_MS) };
-    thread::spawn(move || {
-        let mut given_at = Instant::now();
-        loop {
-            let resident = resident_kib().unwrap_or(kept);
-            let has_grown = resident > kept + LEAST_GROWTH_KIB.max(kept / GROWTH_DIVISOR);
-            if has_grown || given_at.elapsed() > AT_LEAST_EVERY {
-                // SAFETY: any thread may call it at any time, and it touches only free memory.
-                unsafe { mi_collect(true) };
-                (kept, given_at) = (resident_kib().unwrap_or(resident), Instant::now());
+/// The right to decide when free memory is given back.
+pub(crate) struct FreeMemory {
+    /// The process's size when that was last done, and when it was last done after a load.
+    kept_kib: u64,
+    settled_kib: u64,
+    given_at: Instant,
+}
+
+#[allow(unsafe_code, reason = "the bindings wrap neither call")]
+impl FreeMemory {
+    /// Takes the decision over from mimalloc, unless an operator has set `MIMALLOC_PURGE_DELAY`, or
+    /// this system does not say how large a process is.
+    pub(crate) fn take_over() -> Option<FreeMemory> {
+        let size = resident_kib().filter(|_| env::var_os("MIMALLOC_PURGE_DELAY").is_none())?;
+        // SAFETY: it only stores a number, and a node calls this before it starts any other thread.
+        unsafe { mi_option_set(PURGE_DELAY, LONG_DELAY_MS) };
+        Some(FreeMemory { kept_kib: size, settled_kib: size, given_at: Instant::now() })
+    }
+
+    /// Starts the thread that does it. An announcement tells it that a load is over.
+    pub(crate) fn give_back_seldom(
+        mut self,
+        last_announced: impl Fn() -> Option<Epoch> + Send + 'static,
+    ) {
+        thread::spawn(move || {
+            loop {
+                let before = last_announced();
+                thread::sleep(LOOK_EVERY);
+                self.look(last_announced() != before);
             }
-            thread::sleep(LOOK_EVERY);
+        });
+    }
+
+    fn look(&mut self, has_announced: bool) {
+        let Some(resident) = resident_kib() else { return };
+        let has_grown = |from: u64, divisor| resident > from + LEAST_GROWTH_KIB.max(from / divisor);
+        let has_loaded = has_announced && has_grown(self.settled_kib, LOAD_DIVISOR);
+        let is_due = self.given_at.elapsed() > AT_LEAST_EVERY;
+        if has_loaded || is_due || has_grown(self.kept_kib, GROWTH_DIVISOR) {
+            // SAFETY: any thread may call it at any time, and it touches only free memory.
+            unsafe { mi_collect(true) };
+            (self.kept_kib, self.given_at) = (resident_kib().unwrap_or(resident), Instant::now());
         }
-    });
+        if has_loaded {
+            self.settled_kib = self.kept_kib;
+        }
+    }
 }
 
 fn resident_kib() -> Option<u64> {

@@ -9,6 +9,7 @@ use tidewater_server::{Config, Options, Server};
 use tracing_subscriber::EnvFilter;
 
 use crate::Job;
+use crate::memory::FreeMemory;
 
 #[derive(clap::Args)]
 pub struct Node {
@@ -37,6 +38,7 @@ pub struct Node {
 
 impl Node {
     pub(super) fn run(self, job: &Job) -> Result<()> {
+        let memory = FreeMemory::take_over();
         let mut config = Config::load(&self.config)?;
         config.insecure |= self.insecure;
         self.start_logging();
@@ -46,6 +48,9 @@ impl Node {
         let threads = self.threads.map(usize::from);
         let server =
             Server::start(job, &config, &Options { id: self.id, data: self.data, threads })?;
+        if let Some(memory) = memory {
+            memory.give_back_seldom(server.last_announced());
+        }
         let stopper = server.stopper();
         super::signals::on_stop_signal(move || stopper.stop())?;
         if self.supervised {
