@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 /// Appends bits to some bytes. It must be finished.
 pub struct Writer<'a> {
     bytes: &'a mut Vec<u8>,
-    /// The bits that do not yet fill a byte, and how many they are.
+    /// The bits that do not yet fill a word, and how many they are.
     rest: u64,
     rest_width: u32,
 }
@@ -42,7 +42,13 @@ impl<'a> Writer<'a> {
     #[inline]
     pub fn bits(&mut self, number: u64, width: u32) {
         debug_assert!(width_of([number]) <= width);
-        self.append(number.into(), width);
+        let room = u64::BITS - self.rest_width;
+        self.rest |= number << self.rest_width;
+        if width >= room {
+            self.bytes.extend_from_slice(&self.rest.to_le_bytes());
+            self.rest = number.unbounded_shr(room);
+        }
+        self.rest_width = (self.rest_width + width) % u64::BITS;
     }
 
     /// Elias's gamma code: one bit for 0, three for 1 and 2, five up to 6, and so on.
@@ -50,7 +56,12 @@ impl<'a> Writer<'a> {
     pub fn small(&mut self, number: u32) {
         let number = u64::from(number) + 1;
         let width = number.ilog2();
-        self.append(u128::from((number ^ 1 << width) << 1 | 1) << width, 2 * width + 1);
+        if width < u32::BITS {
+            self.bits(((number ^ 1 << width) << 1 | 1) << width, 2 * width + 1);
+        } else {
+            self.bits(1 << width, 2 * width);
+            self.bits(0, 1);
+        }
     }
 
     /// The width of some ids, which is usually near 64.
@@ -74,18 +85,8 @@ impl<'a> Writer<'a> {
     }
 
     pub fn finish(self) {
-        self.bytes.extend((self.rest_width > 0).then_some(self.rest as u8));
-    }
-
-    /// Writing too much and taking some back is quicker than a branch that cannot be predicted.
-    #[inline]
-    fn append(&mut self, bits: u128, width: u32) {
-        let (all, width) =
-            (u128::from(self.rest) | bits << self.rest_width, self.rest_width + width);
-        let len = self.bytes.len() + width as usize / 8;
-        self.bytes.extend_from_slice(&all.to_le_bytes());
-        self.bytes.truncate(len);
-        (self.rest, self.rest_width) = ((all >> (width & !7)) as u64, width & 7);
+        self.bytes
+            .extend_from_slice(&self.rest.to_le_bytes()[..self.rest_width.div_ceil(8) as usize]);
     }
 }
 
