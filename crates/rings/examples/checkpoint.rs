@@ -1,0 +1,90 @@
+//! Weighs and times one checkpoint of the job, with no ledger or network around it.
+//!
+//! `cargo run --release --example checkpoint -- SHAPE SCALE WORKERS BEFORE DURING [SEED]`
+//!
+//! The cut is made after `BEFORE` epochs, and saved only after `DURING` more. It is then restored
+//! into a second engine. All the times are those of one thread.
+
+use std::collections::BTreeMap;
+use std::error::Error;
+use std::time::{Duration, Instant};
+use std::{env, thread};
+
+use borsh::BorshDeserialize;
+use tidewater::{Epoch, Saved, WorkerId};
+use tidewater_pool::Standalone;
+use tidewater_rings::{Change, LINKS, dataflow};
+use tidewater_workload::{Part, Recipe, Workload};
+
+const BACKLOG_BYTES: usize = 64 << 20;
+const THREADS: usize = 4;
+
+fn main() -> Result<(), Box<dyn Error>> {
+    let arguments: Vec<String> = env::args().skip(1).collect();
+    let [shape, scale, workers, before, during, seed @ ..] = &arguments[..] else {
+        return Err("give SHAPE SCALE WORKERS BEFORE DURING [SEED]".into());
+    };
+    let seed = seed.first().map_or(Ok(1), |seed| seed.parse())?;
+    let workload = Workload::new(Recipe::new(shape.parse()?, scale.parse()?, seed))?;
+    let (workers, cut) = (workers.parse()?, Epoch(before.parse()?));
+    let run = Standalone::start(dataflow, workers, THREADS)?;
+    for epoch in 0..=cut.0 + during.parse::<u64>()? {
+        feed(&run, &workload, epoch);
+        run.engine().close(Epoch(epoch), epoch == cut.0);
+        run.wait_for(Epoch(epoch));
+    }
+
+    let started = Instant::now();
+    let chunks: Vec<_> = (0..workers).map(|it| save(&run, WorkerId(it), cut)).collect();
+    println!("saved in {:.2?}", started.elapsed());
+    weigh(&chunks)?;
+
+    let (second, started) = (Standalone::start(dataflow, workers, 1)?, Instant::now());
+    for (worker, chunk) in (0..).map(WorkerId).zip(&chunks) {
+        second.engine().restore(worker, chunk.as_ref())?;
+    }
+    println!("restored in {:.2?}", started.elapsed());
+    Ok(())
+}
+
+fn feed(run: &Standalone, workload: &Workload, epoch: u64) {
+    for piece in workload.pieces(epoch, Part::WHOLE, 50_000) {
+        while run.engine().backlog_bytes() > BACKLOG_BYTES {
+            thread::sleep(Duration::from_millis(1));
+        }
+        let changes = workload.changes(epoch, piece).into_iter();
+        let changes = changes.map(|it| Change { from: it.from, to: it.to, delta: it.delta });
+        run.feed(LINKS, Epoch(epoch), &changes.collect::<Vec<_>>());
+    }
+}
+
+/// One worker's state, as one chunk.
+fn save(run: &Standalone, worker: WorkerId, cut: Epoch) -> impl AsRef<[u8]> + use<> {
+    match run.engine().save(worker, cut, usize::MAX) {
+        Saved::Chunk { bytes, last: true } => bytes,
+        other => panic!("a complete epoch is saved whole, but this gave {other:?}"),
+    }
+}
+
+/// Prints the bytes of each keyed state, and of its entries that have changed since the cut.
+fn weigh(chunks: &[impl AsRef<[u8]>]) -> std::io::Result<()> {
+    let mut states = BTreeMap::<String, (u64, u64)>::new();
+    for mut chunk in chunks.iter().map(AsRef::as_ref) {
+        let mut earlier = BTreeMap::new();
+        while !chunk.is_empty() {
+            let (name, length) = <(String, u64)>::deserialize(&mut chunk)?;
+            chunk = &chunk[length as usize..];
+            // If a state has two sections, the first is what was set aside.
+            let changed = earlier.insert(name.clone(), length).unwrap_or(0);
+            for sums in [name, "~ in all".into()] {
+                let sums = states.entry(sums).or_default();
+                *sums = (sums.0 + length, sums.1 + changed);
+            }
+        }
+    }
+    for (name, (all, changed)) in states.into_iter().filter(|state| state.1.0 >= 100_000) {
+        let [all, changed] = [all, changed].map(|bytes| bytes as f64 / 1e6);
+        println!("{name:>16} {all:8.1} MB, of which {changed:6.1} changed");
+    }
+    Ok(())
+}
