@@ -102,7 +102,11 @@ The second run seems to have killed the leader too, whose successor gave the oth
 
 With `--starved`, one of the simulator's machines reports such a loss throughout. That failed 40 seeds of 1,000 at first: we had counted stolen time against a node's probation, so after one restart it never got a seat again.
 
-That run was also lucky. Its checkpoints were sealed 33 s apart, so a failure could have had up to 66 epochs to replay.
+That run was also lucky. Its checkpoints were sealed 33 s apart, so a failure could have had up to 66 epochs to replay. Worse, that much retained input passed for a bulk load, during which a silent node is given longer: over 5 s at that size.
+Input now counts as bulk only from half a checkpoint's size.
+
+We were tempted to save half as often with two replicas, since epochs are about 45 ms slower during a checkpoint. But on 30 machines of 4 cores, `identity` at scale 1 restored in about 10 s and replayed only about 2.6 epochs a second, with the starved machines
+flat out (judged from their traffic). After noticing, that leaves time for some 42 epochs, and saves of 20 s back to back already make up to 40. So the pace stays, and a seat that is behind with its share no longer makes way for the early pass.
 
 ## Making it cheaper
 

@@ -48,3 +48,11 @@ stalled announcements for 11 s. That pays only if the machine stays slow for min
 So the cost is now weighed first, as in renting skis until the rent would have bought them. A machine that is short of processor time is relieved only once an unbroken run of slow epochs has run over by as long as a restore and a replay
 would take. At that scale, with epochs of 500 ms, that is over a minute. One quick epoch starts the count again. A slow network is still acted on after three epochs, since it is a fault and not a busy neighbour.
 With two replicas, neither is relieved while the other is starting, unless its link is choked. This was argued, and tested in a story, but not measured on real machines.
+
+## With two replicas, relief did harm
+
+In two runs of `identity` at scale 1 on 60 machines of 4 cores, under the old rule, the losing replica was relieved of a machine whose slowness no client had seen. It then restored for about 10 s and replayed for over 20, and meanwhile the other
+had to serve its fragments, save the checkpoints and win every epoch. In one run the median epoch went from about 190 ms to about 240. Both times a *second* machine was then relieved, before the replica had caught up. We think that its backlog did that:
+a replayed epoch took about 400 ms, as none of its work had been done early, and so counted as slow.
+
+Now an epoch that gains on the backlog of a recovery is never slow, and a replica that keeps up is left alone while another does.

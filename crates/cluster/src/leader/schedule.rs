@@ -53,11 +53,17 @@ pub(super) fn recovery_time(cx: &Context, announcer: &Announcer, seats: usize) -
 
 /// About how long a new generation would take to catch up, after restoring.
 pub(super) fn replay_time(cx: &Context, announcer: &Announcer) -> Duration {
-    announcer.cost_since_checkpoint().max(bulk_replay_time(cx))
+    announcer.cost_since_checkpoint().max(input_replay_time(cx))
+}
+
+/// The same for a bulk load that has no checkpoint behind it. Steady input is none, however heavy.
+pub(super) fn bulk_replay_time(cx: &Context) -> Duration {
+    let is_bulk = cx.state().retained_batch_bytes() >= input_worth_trimming(cx);
+    if is_bulk { input_replay_time(cx) } else { Duration::ZERO }
 }
 
 /// The same, judged by the amount of input alone.
-pub(super) fn bulk_replay_time(cx: &Context) -> Duration {
+fn input_replay_time(cx: &Context) -> Duration {
     let per_node = cx.state().retained_batch_bytes() as f64 / f64::from(cx.voters());
     Duration::from_secs_f64(per_node / REPLAY_BYTES_PER_SECOND)
 }

@@ -3,6 +3,9 @@
 //! A slow network is a fault, and seldom passes by itself. A machine that is short of processor time
 //! often recovers within a minute, and may not be the cause of slow epochs at all. So that one is
 //! borne until it has cost as much time as starting again would.
+//!
+//! While another replica keeps up, clients lose nothing by a slow one, and would lose much by its
+//! restore. It is left alone for as long as it keeps up too, and could take over.
 
 use std::time::Duration;
 
@@ -42,12 +45,19 @@ pub(super) fn find(
     }
     let seats = suspects.iter().filter_map(|suspect| suspect.seat);
     let mut holdups = seats.clone().filter_map(|seat| seat.holdup.as_ref());
-    let has_lagged = |it: &Suspect| it.lagging_for >= Some(cx.config.evict_after * 3 / 4);
+    let is_covered = announcer.is_covered(cx, record.generation);
+    if is_covered && announcer.keeps_up(cx, record) {
+        return None;
+    }
+    let patience =
+        if is_covered { cx.config.evict_after * 4 } else { cx.config.evict_after * 3 / 4 };
+    let has_lagged = |it: &Suspect| it.lagging_for >= Some(patience);
     let cost = recovery_time(cx, announcer, record.members.len());
     // Behind a choked link, three epochs would take many seconds to go by. A link that was slow
     // already has very likely just been choked, and its round trips take a while to show that.
     let is_choked = |it: &&Suspect| {
-        it.is_choked || (it.has_slow_network && has_lagged(it) && cost <= CHEAP_RECOVERY)
+        (it.is_choked && (!is_covered || has_lagged(it)))
+            || (it.has_slow_network && has_lagged(it) && cost <= CHEAP_RECOVERY)
     };
     if let Some(choked) = suspects.iter().find(is_choked)
         && holdups.any(|holdup| holdup.epoch >= Plan::of(record).live_from)

@@ -7,6 +7,7 @@ mod feeder;
 mod last_call;
 mod restorer;
 mod saver;
+mod tardiness;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -20,10 +21,11 @@ use self::feeder::{Closed, Feeder};
 use self::last_call::LastCall;
 use self::restorer::Restorer;
 use self::saver::Saver;
+use self::tardiness::{Lap, Tardiness};
 use crate::announcements::summary_of;
 use crate::announcer::Announcer;
 use crate::context::Context;
-use crate::lull::CATCH_UP_FIRST_FOR;
+use crate::lull::{CATCH_UP_FIRST_FOR, Lull};
 use crate::message::Body;
 use crate::neighbourhood::Neighbourhood;
 use crate::plan::{Plan, first_epoch, placement};
@@ -57,10 +59,7 @@ pub(crate) struct Tenure {
     progressed_at: Duration,
     /// The last time that a read succeeded.
     read_at: Duration,
-    /// How many epochs in a row have been slow.
-    slow_epochs: u32,
-    /// By how much they were too slow, in all.
-    overrun: Duration,
+    tardiness: Tardiness,
     /// Another replica's checkpoint trimmed something that this seat still needed.
     overtaken: bool,
 }
@@ -101,8 +100,7 @@ impl Tenure {
             digest: sealed.and_then(|base| summary_of(base).pop()).map_or(0, |last| last.digest),
             progressed_at: cx.now,
             read_at: cx.now,
-            slow_epochs: 0,
-            overrun: Duration::ZERO,
+            tardiness: Tardiness::default(),
             overtaken: sealed.map(|base| base.cut()) != record.base,
             workers,
             seat,
@@ -148,18 +146,14 @@ impl Tenure {
                 // The engine has only now made a cut that was dropped while it was on its way.
                 self.seated.engine.abandon_checkpoint();
             }
-            if live_at.is_none() {
-                self.replayed_for = cx.now - self.started_at;
-            } else {
+            if let Some(closed_at) = live_at {
+                self.time_live_epoch(cx, &announcer.lull, closed_at);
                 cx.ledger.read_last_from(Vec::new());
+            } else {
+                self.replayed_for = cx.now - self.started_at;
             }
             self.digest = self.digest.wrapping_add(completion.digest_change);
             self.unfinished = epoch.next();
-            self.judge_epoch(cx, live_at);
-            // Without a beat this may be a bulk load, which says nothing of the epochs to come.
-            if let Some(at) = live_at.filter(|_| announcer.lull.beat.forecast().is_some()) {
-                self.last_call.completed(cx.now - at.max(self.progressed_at));
-            }
             self.progressed_at = cx.now;
             let (digest, iterations) = (self.digest, completion.iterations);
             list.push(Announcement { epoch, digest, batches, changes, iterations });
@@ -173,15 +167,12 @@ impl Tenure {
         }
     }
 
-    /// Waiting behind a backlog, as after a recovery, is no sign of a slow machine.
-    fn judge_epoch(&mut self, cx: &Context, live_at: Option<Duration>) {
-        let overrun_since = |at: Duration| (cx.now - at).saturating_sub(cx.config.slow_epoch);
-        let own = overrun_since(self.progressed_at);
-        if live_at.is_none_or(|at| overrun_since(at).is_zero()) {
-            (self.slow_epochs, self.overrun) = (0, Duration::ZERO);
-        } else if !own.is_zero() {
-            self.slow_epochs += 1;
-            self.overrun += own;
+    fn time_live_epoch(&mut self, cx: &Context, lull: &Lull, closed_at: Duration) {
+        let lap = Lap { closed_at, free_at: self.progressed_at, completed_at: cx.now };
+        self.tardiness.judge(&lap, cx.config.slow_epoch, lull.period());
+        // Without a beat this may be a bulk load, which says nothing of the epochs to come.
+        if lull.beat.forecast().is_some() {
+            self.last_call.completed(cx.now - closed_at.max(lap.free_at));
         }
     }
 
@@ -227,7 +218,7 @@ impl Tenure {
                 && cx.now < self.started_at + CATCH_UP_FIRST_FOR;
             let is_early_pass =
                 self.seated.engine.wants_last_calls() && announcer.lull.is_early_pass(cx.now);
-            let is_lull = announcer.lull.is_now(cx.now) && !is_early_pass;
+            let is_lull = announcer.lull.is_now(cx.now) && (!is_early_pass || saver.is_overdue(cx));
             if saver.is_hurrying(cx) || (is_lull && !is_catching_up) {
                 saver.advance(cx, &self.seated);
             }
@@ -333,8 +324,8 @@ impl Tenure {
             generation: self.seated.generation,
             congested: self.is_congested(cx),
             overtaken: self.overtaken,
-            slow_epochs: self.slow_epochs,
-            overrun_millis: self.overrun.as_millis() as u64,
+            slow_epochs: self.tardiness.epochs,
+            overrun_millis: self.tardiness.overrun.as_millis() as u64,
             holdup: (self.seat == Seat(0) && self.is_stalled(cx)).then(|| self.holdup()),
         }
     }

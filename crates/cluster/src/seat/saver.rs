@@ -28,6 +28,7 @@ pub(super) struct Saver {
     pub cut: Cut,
     /// Until when sealing waits for other replicas.
     pub waits_until: Duration,
+    began_at: Duration,
     outlay: Outlay,
     /// Until when to go at full speed.
     pub hurry_until: Duration,
@@ -55,6 +56,7 @@ impl Saver {
         Saver {
             cut,
             waits_until: cx.now + MAX_WAIT_FOR_REPLICAS,
+            began_at: cx.now,
             outlay: Outlay::of(cx, seats),
             hurry_until: Duration::ZERO,
             unsaved: workers.iter().map(|&worker| (worker, 0)).collect(),
@@ -69,6 +71,11 @@ impl Saver {
 
     pub fn could_end_within(&self, time: Duration) -> bool {
         self.outlay.least_duration() <= time
+    }
+
+    /// Whether this seat is taking longer than planned, and so is making a replay longer too.
+    pub fn is_overdue(&self, cx: &Context) -> bool {
+        cx.now > self.began_at + self.outlay.duration() + MAX_COURTESY
     }
 
     pub fn is_hurrying(&self, cx: &Context) -> bool {

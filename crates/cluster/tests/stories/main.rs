@@ -331,6 +331,19 @@ fn with_two_replicas_a_paused_follower_delays_no_epoch() {
 }
 
 #[test]
+fn a_slow_replica_is_left_alone_while_the_other_serves_unless_it_falls_behind() {
+    let mut world = World::new(8, |config| {
+        config.replicas = 2;
+        config.slow_epoch = Duration::from_millis(50);
+    });
+    let leader = world.leader(0);
+    world.slow_down((leader + 1) % 8, 1, 47);
+    assert_eq!(seated_after_a_minute(&mut world, leader).len(), 8);
+    world.slow_down((leader + 1) % 8, 1, 347);
+    assert_eq!(seated_after_a_minute(&mut world, leader).len(), 7);
+}
+
+#[test]
 fn the_slower_replica_saves_the_checkpoints() {
     for slower in 0..2 {
         let mut world = World::new(6, |config| {
