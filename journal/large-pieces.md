@@ -42,6 +42,11 @@ At scale 1, with tracing on and before leaves were set aside, 70 epochs had an e
 Eighteen of the [unseen workloads](unseen-workloads.md) ran before and after (scale 0.002, 10 epochs, seed 7). No median CPU time rose by more than 36%, and no worst by more than 37% but one: `random-1.5` had an epoch of 1,545 ms against 184.
 Its worst epoch varies widely. In six further pairs of 20 epochs it was 169 to 733 ms before, and 94 to 175 after.
 
+**The hot account** joins or leaves the island of 100,000 in one epoch of 40. `BIG=1 hops payments 0.03 170 64 6 312 512` had four such epochs. In the one whose solving came after the close, the busiest seat's excess fell from 51 to 26 ms.
+In the three early ones it fell from 83 to 150 ms to 26 to 40, and the bytes from 8 to 34 MB to 4.3. Other epochs were unchanged.
+
+Since a solver is now quicker, a ring of up to 175,000 accounts is dissolved in a merge, and not 130,000. We saw pieces of 127,000, where two groups hung together. The new limit is a judgement, and was not measured.
+
 ## What we did not keep, or did not build
 
 - **Flooding a large piece** spreads the work, but takes a hop a level again, and two more waits. The losses above showed 20 to 45 levels, which at 3 ms each is more than solving now costs. Not built.
@@ -51,3 +56,11 @@ Its worst epoch varies widely. In six further pairs of 20 epochs it was 169 to 7
 - **Less patience with deep losses.** With 40% of changes at the close (`hops identity 0.06 100 16 40 302 64`), a depth of 3 in place of 6 saved one hop of 20 at the median and none at p99, for 60% more bytes.
   Dissolving rings four times as large as well saved two, for 124% more.
 - **Shorter paths between pieces.** In a model of 120 new chains, pointing a piece at the latest that it had heard of left the slowest at 13 hops. The time is in the requests to unite, not in the facts that follow.
+- **Solving a large piece while the rest is still loosening,** and again if it changes. A worker cannot tell when its piece has gone quiet, and a wasted try would hold up the stage. Not built.
+
+## What is left
+
+- **The median epoch still takes over 20 hops.** At scale 1 three things end at about the same time: pieces uniting (hop 16), rings that a deep loss had dissolved (16), and losses in rings too large to dissolve (17).
+  Curing one alone gains little.
+- **One worker still solves a piece,** in about 25 ms for 100,000 accounts.
+- **Branches must be learned.** A group's first loss after epoch 0, or after a recovery, is as slow as before.

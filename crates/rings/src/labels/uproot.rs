@@ -32,7 +32,7 @@ impl Worker<'_> {
         let [lighter, heavier] = sides;
         // A very deep ring is mostly chains, of which a piece holds more.
         let piece = self.limits.piece as u64;
-        let most = if lighter.rank > self.limits.deep { piece * 4 } else { piece / 4 };
+        let most = if lighter.rank > self.limits.deep { piece * 4 } else { piece / 3 };
         self.send(Message::Uproot { ring: lighter.ring, most, bridge });
         heavier
     }
