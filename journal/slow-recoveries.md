@@ -102,7 +102,10 @@ The second run seems to have killed the leader too, whose successor gave the oth
 
 With `--starved`, one of the simulator's machines reports such a loss throughout. That failed 40 seeds of 1,000 at first: we had counted stolen time against a node's probation, so after one restart it never got a seat again.
 
-That run was also lucky. Its checkpoints were sealed 33 s apart, so a failure could have had up to 66 epochs to replay. Worse, that much retained input passed for a bulk load, during which a silent node is given longer: over 5 s at that size.
+We also froze 31 of 64 processes on that machine, four times, with `identity` at 0.005 to 0.02 and a load average over 100. In the two runs that we watched, the leader was among them, and the survivors had one generation after 4.1 and 4.3 s, with no other tried first.
+The worst epochs took 4.4, 4.8, 5.9 and 10.7 s, all with right answers. In the last, the first stalled epoch came after 5.5 s and the next 6 s later. We suspect the client, which waits longer for each silent node that it has tried, but did not catch it again.
+
+That run at the full scale was also lucky. Its checkpoints were sealed 33 s apart, so a failure could have had up to 66 epochs to replay. Worse, that much retained input passed for a bulk load, during which a silent node is given longer: over 5 s at that size.
 Input now counts as bulk only from half a checkpoint's size.
 
 We were tempted to save half as often with two replicas, since epochs are about 45 ms slower during a checkpoint. But on 30 machines of 4 cores, `identity` at scale 1 restored in about 10 s and replayed only about 2.6 epochs a second, with the starved machines
