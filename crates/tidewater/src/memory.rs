@@ -23,6 +23,9 @@ const AT_LEAST_EVERY: Duration = Duration::from_secs(600);
 /// The growth that is tolerated: this much, or this part of the whole, whichever is more.
 const LEAST_GROWTH_KIB: u64 = 64 << 10;
 const GROWTH_DIVISOR: u64 = 16;
+/// A load would soon take back what it gave, but in small pages, which cost the job a tenth of its
+/// speed for good.
+const LEAST_GROWTH_IN_A_LOAD_KIB: u64 = 1 << 20;
 /// Growth by this part of the whole is taken for a load or a restore, which leave much behind.
 const LOAD_DIVISOR: u64 = 4;
 
@@ -61,7 +64,8 @@ impl FreeMemory {
 
     fn look(&mut self, has_announced: bool) {
         let Some(resident) = resident_kib() else { return };
-        let has_grown = |from: u64, divisor| resident > from + LEAST_GROWTH_KIB.max(from / divisor);
+        let least = if has_announced { LEAST_GROWTH_KIB } else { LEAST_GROWTH_IN_A_LOAD_KIB };
+        let has_grown = |from: u64, divisor| resident > from + least.max(from / divisor);
         let has_loaded = has_announced && has_grown(self.settled_kib, LOAD_DIVISOR);
         let is_due = self.given_at.elapsed() > AT_LEAST_EVERY;
         if has_loaded || is_due || has_grown(self.kept_kib, GROWTH_DIVISOR) {

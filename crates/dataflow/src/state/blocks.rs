@@ -5,7 +5,8 @@
 
 use std::ops::{Index, IndexMut};
 
-const BLOCK: usize = 256;
+/// Few enough that an allocator takes a block for small, and so keeps it apart from passing buffers.
+const BLOCK: usize = 128;
 
 /// Every block is full but the last, which is not empty.
 pub(super) struct Blocks<T>(Vec<Vec<T>>);

@@ -18,7 +18,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 pub use keyed::Keyed;
 pub use packing::Packing;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tidewater_progress::Epoch;
 
 use crate::{Record, SecretHasher};
@@ -58,6 +58,18 @@ impl<K: Record + Hash + Eq, V: Record> State<K, V> {
 
     /// The map. Lock it once for a batch, and do not keep it locked from one run to the next.
     pub fn lock(&self) -> impl DerefMut<Target = Keyed<K, V>> + '_ {
+        self.guard()
+    }
+
+    /// Saving comes straight back for the lock, so it is handed to a worker that is waiting.
+    fn briefly<R>(&self, task: impl FnOnce(&mut Keyed<K, V>) -> R) -> R {
+        let mut map = self.guard();
+        let result = task(&mut map);
+        MutexGuard::unlock_fair(map);
+        result
+    }
+
+    fn guard(&self) -> MutexGuard<'_, Keyed<K, V>> {
         let mut map = self.map.lock();
         let cut = self.cut.load(Ordering::Acquire);
         map.follow_cut((cut != NO_CUT).then_some(Epoch(cut)));
@@ -67,11 +79,11 @@ impl<K: Record + Hash + Eq, V: Record> State<K, V> {
 
 impl<K: Record + Hash + Eq, V: Record> Saveable for State<K, V> {
     fn save_some(&self, epoch: Epoch, entries: &mut Vec<u8>) -> Option<bool> {
-        self.lock().save_some(epoch, entries)
+        self.briefly(|map| map.save_some(epoch, entries))
     }
 
     fn save_set_aside(&self, epoch: Epoch, entries: &mut Vec<u8>) -> bool {
-        self.lock().save_set_aside(epoch, entries)
+        self.briefly(|map| map.save_set_aside(epoch, entries))
     }
 
     fn restore(&self, mut bytes: &[u8]) -> io::Result<()> {

@@ -140,6 +140,9 @@ impl PackedValue for bool {
     }
 }
 
+// A new field would be lost without a word.
+const _: () = assert!(size_of::<Link>() == 2);
+
 impl PackedValue for Link {
     #[inline]
     fn pack(self, out: &mut Writer) {
