@@ -117,6 +117,10 @@ was frozen all that time still has a good connection. So we built the running ha
 8 bytes in a message, and nothing in an entry, since each node works it out for itself. The node that has a false entry stops, and does not just drop it: true entries that it
 has confirmed may lie before it in the same term, so it is a lost disk.
 
+One more: a whole site loses power, one machine is resumed and the rest boot. Nobody recalls anything, so the resumed follower is not accused, and it may elect a laggard that cannot reach the witness.
+So the start of each connection now also carries the latest commit that each end knows of ([`testimony.rs`](../crates/ledger/src/ledger/testimony.rs)). Sent as a message, it would race the request for a vote.
+We do not also insist on the best *log*, as the roll call does: a dying leader's last entries could then hold up a failover for 8 s. That leaves [a narrow case](../docs/durability.md#limits).
+
 With the hash made constant, both new stories of the ledger fail. With the hold taken out, the two tests over sockets that rest on it fail.
 connections at once should send nothing until every former peer has answered, or for longer than a leader lasts without a majority.
 

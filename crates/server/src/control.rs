@@ -81,6 +81,7 @@ impl Control {
                     Event::Message(from, message) => self.node.receive(from, message, now),
                     Event::Refused(node) => self.node.refused(node),
                     Event::Met(node) => self.node.meet(node, now),
+                    Event::Testimony(theirs) => self.node.hear_testimony(theirs),
                     Event::GoneBack(witness) => return self.give_up_disk(witness),
                     Event::Disk(id, result) => self.node.disk_done(id, result, now),
                     Event::DiskAltered => self.node.suspect_disk(),
@@ -134,6 +135,7 @@ impl Control {
     fn step(&mut self) -> Result<()> {
         let effects = self.node.poll(self.now());
         self.publish(&effects);
+        self.transport.testify(self.node.ledger().testimony());
         let leads = self.node.ledger().leads_others();
         if leads {
             self.transport.take_office();

@@ -8,6 +8,7 @@ use tidewater_cluster::{
     DiskId, DiskResult, Failure, Message, Node, NodeId, Reply, TaskDone, Ticket,
 };
 use tidewater_dataflow::Engine;
+use tidewater_ledger::Testimony;
 use tokio::sync::oneshot;
 
 use crate::metrics::Readings;
@@ -22,6 +23,7 @@ pub(crate) enum Event {
     Refused(NodeId),
     /// That node has connected, and the configuration does not list it.
     Met(NodeId),
+    Testimony(Testimony),
     /// That node recalls something that this process did and has forgotten.
     GoneBack(NodeId),
     Disk(DiskId, DiskResult),

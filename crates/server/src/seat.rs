@@ -132,6 +132,10 @@ impl Inbox for Current {
         self.signals.events.send(Event::Met(peer));
     }
 
+    fn testified(&self, testimony: tidewater_ledger::Testimony) {
+        self.signals.events.send(Event::Testimony(testimony));
+    }
+
     fn gone_back(&self, peer: NodeId) {
         self.signals.events.send(Event::GoneBack(peer));
     }

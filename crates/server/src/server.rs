@@ -165,6 +165,7 @@ impl Parts {
         };
 
         tracing::info!(node = id.0, http = %addresses.http, threads, tls = tls.is_some(), "starting");
+        transport.testify(control.node.ledger().testimony());
         let peers = runtime("peers", threads.div_ceil(8))?;
         peers.spawn(transport.run(register(for_peers, &peers)?, control.seat.inbox()));
         let clients = runtime("clients", threads.div_ceil(4).clamp(2, 4))?;

@@ -26,7 +26,8 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewater_ledger::NodeId;
+use parking_lot::Mutex;
+use tidewater_ledger::{NodeId, Testimony};
 use tokio::net::TcpListener;
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
@@ -59,6 +60,9 @@ pub(crate) trait Inbox: Send + Sync + 'static {
     /// A peer whose address is not listed has connected.
     fn met(&self, _peer: NodeId) {}
 
+    /// Comes before any message on a new connection.
+    fn testified(&self, _testimony: Testimony) {}
+
     /// The peer has shown that this process has [gone back in time](recall). No connection will
     /// be opened again.
     fn gone_back(&self, peer: NodeId);
@@ -79,6 +83,7 @@ pub(crate) struct Transport {
     has_gone_back: AtomicBool,
     continuity: Continuity,
     times_deposed: AtomicU64,
+    testimony: Mutex<Testimony>,
 }
 
 impl Transport {
@@ -91,6 +96,7 @@ impl Transport {
         Transport {
             continuity: Continuity::new(peers.collect()),
             times_deposed: AtomicU64::new(0),
+            testimony: Mutex::default(),
             identity,
             addresses,
             founders,
@@ -132,6 +138,11 @@ impl Transport {
     pub(crate) fn send(&self, to: NodeId, lane: Lane, message: Bytes) {
         self.queue(to, lane, message);
         self.flush(to);
+    }
+
+    /// Sets what each new connection begins by saying.
+    pub(crate) fn testify(&self, testimony: Testimony) {
+        *self.testimony.lock() = testimony;
     }
 
     /// Must be called before a leader's messages are queued. See [`continuity`].

@@ -42,6 +42,11 @@ impl Node {
         self.cx.ledger.meet(node, now);
     }
 
+    /// A peer has connected, and said what it knows to have committed.
+    pub fn hear_testimony(&mut self, testimony: tidewater_ledger::Testimony) {
+        self.cx.ledger.hear_testimony(testimony);
+    }
+
     /// The disk has answered an [`Effect::Disk`].
     pub fn disk_done(&mut self, id: DiskId, result: DiskResult, now: Duration) {
         self.cx.now = now;

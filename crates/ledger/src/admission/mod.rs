@@ -128,6 +128,11 @@ impl Admission {
         }
     }
 
+    /// The cluster's id, which may not be on disk yet.
+    pub fn cluster(&self) -> Option<ClusterId> {
+        self.identity.cluster()
+    }
+
     pub fn incarnation(&self) -> Option<Incarnation> {
         self.incarnation
     }

@@ -2,6 +2,7 @@
 
 mod amnesia;
 mod requests;
+mod testimony;
 mod views;
 
 use std::collections::BTreeMap;
@@ -12,6 +13,7 @@ use bytes::Bytes;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
+pub use self::testimony::Testimony;
 use crate::admission::{self, Admission, Identity, RollCall};
 use crate::blobs::{self, Blobs};
 use crate::consensus::{Committed, Consensus, GONE_BACK, Log, Rights};

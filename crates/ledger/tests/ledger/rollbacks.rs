@@ -234,3 +234,25 @@ fn a_false_entry_from_a_restored_leader_is_never_applied() {
         assert_eq!(world.read_everything(node), (1..=5).map(|it| (it, 0)).collect());
     }
 }
+
+/// The keeper has restarted, so it recalls nothing of the victim, and is heard just once.
+#[test]
+fn a_restored_follower_that_has_reached_a_witness_does_not_vote_its_commits_away() {
+    let (mut world, mut snapshot) = (World::new(3), World::new(3));
+    let nodes @ [keeper, victim, _] = roles(&world);
+    commit_without_the_laggard(&mut world, nodes);
+    world.run_for(seconds(2));
+    world.start(keeper);
+    let testimony = world.ledger(keeper).testimony();
+    world.kill(keeper);
+    world.run_for(millis(10));
+
+    world.restore_machine(victim, snapshot.machines.swap_remove(victim));
+    world.machines[victim].ledger.as_mut().unwrap().hear_testimony(testimony);
+    world.cuts.clear();
+    world.run_for(seconds(60));
+    assert!(world.running().into_iter().all(|node| world.ledger(node).leader().is_none()));
+    world.start(keeper);
+    world.start(victim);
+    assert_eq!(world.read_everything(keeper).get(&1), Some(&0));
+}

@@ -80,7 +80,7 @@ impl Relay {
 }
 
 /// Repeats a request until it gets `200`, and returns the body.
-fn insist(config: &Config, request: &str, body: &str) -> String {
+pub(super) fn insist(config: &Config, request: &str, body: &str) -> String {
     let deadline = Instant::now() + Duration::from_secs(120);
     loop {
         let mut socket = TcpStream::connect(config.nodes[0].http.to_string()).unwrap();

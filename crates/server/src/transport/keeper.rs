@@ -135,13 +135,17 @@ impl Keeper {
     /// Whether no peer recalls anything of this process that the process itself has forgotten.
     async fn is_in_step(&self, connection: &mut Connection, follows_a_failure: bool) -> bool {
         let heard = self.link().memory.lock().heard;
-        let Ok(Ok(recalled)) = timeout(PATIENCE, recall::exchange(connection, heard)).await else {
+        let ours = (heard, *self.transport.testimony.lock());
+        let Ok(Ok((recalled, testimony))) =
+            timeout(PATIENCE, recall::exchange(connection, ours)).await
+        else {
             return false;
         };
         if self.link().memory.lock().has_forgotten(recalled) {
             self.transport.has_gone_back.store(true, SeqCst);
             self.inbox.gone_back(self.peer);
         }
+        self.inbox.testified(testimony);
         self.transport.continuity.clear(self.peer, follows_a_failure).await;
         !self.transport.has_gone_back.load(SeqCst)
     }

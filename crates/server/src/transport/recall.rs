@@ -13,6 +13,7 @@ use std::io;
 use std::time::Instant;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_ledger::Testimony;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use super::link::Connection;
@@ -20,8 +21,11 @@ use crate::security::random_bytes;
 
 /// Far more than are written to a connection between its breaking and our noticing.
 const KEPT_STAMPS: usize = 4096;
-/// A stamp and its checksum.
-pub(super) const RECALL_BYTES: usize = 20;
+/// A [`Recollection`] and its checksum.
+pub(super) const RECALL_BYTES: usize = 16 + Testimony::BYTES + 4;
+
+/// The last stamp that one end had from the other, and what its ledger knows.
+type Recollection = (Stamp, Testimony);
 
 /// Tells one write from every other, in this history or a forgotten one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -72,14 +76,17 @@ impl Memory {
     }
 }
 
-/// Tells the peer the last stamp that we had from it, and returns the last that it had from us.
-pub(super) async fn exchange(connection: &mut Connection, heard: Stamp) -> io::Result<Stamp> {
-    let checksum = |stamp: Stamp| borsh::to_vec(&stamp).map(|bytes| crc32fast::hash(&bytes));
-    connection.writer.write_all(&borsh::to_vec(&(heard, checksum(heard)?))?).await?;
+/// Tells the peer what we recall, and returns what it does.
+pub(super) async fn exchange(
+    connection: &mut Connection,
+    ours: Recollection,
+) -> io::Result<Recollection> {
+    let checksum = |it: Recollection| borsh::to_vec(&it).map(|bytes| crc32fast::hash(&bytes));
+    connection.writer.write_all(&borsh::to_vec(&(ours, checksum(ours)?))?).await?;
     connection.writer.flush().await?;
     let mut bytes = [0; RECALL_BYTES];
     connection.reader.read_exact(&mut bytes).await?;
-    let (recalled, sum): (Stamp, u32) = borsh::from_slice(&bytes)?;
+    let (recalled, sum): (Recollection, u32) = borsh::from_slice(&bytes)?;
     if checksum(recalled)? != sum {
         return Err(io::Error::other("the start of the connection was damaged"));
     }

@@ -22,7 +22,7 @@ async fn take_call(identity: &Identity, listener: &TcpListener, heard: Stamp) ->
     loop {
         let (socket, _) = listener.accept().await.unwrap();
         if let Ok((_, mut connection)) = identity.accept(socket).await
-            && recall::exchange(&mut connection, heard).await.is_ok()
+            && recall::exchange(&mut connection, (heard, Testimony::default())).await.is_ok()
         {
             return connection;
         }
@@ -146,4 +146,24 @@ async fn an_exposed_node_stops_and_its_next_start_is_as_a_lost_disk() {
     let (_disk, stored) =
         crate::disk::Disk::open(&options.data, &owner, &syncs, |_, _| {}).unwrap();
     assert!(!stored.log.contains_key(&tidewater_ledger::LogKey(0)), "its identity has gone");
+}
+
+#[tokio::test]
+async fn a_node_that_has_restarted_testifies_from_its_disk_at_its_first_connection() {
+    let dir = TempDir::new().unwrap();
+    let (config, job) = (Config::for_tests(2, dir.path()), Job::new("idle", |_| {}));
+    let start = |id: u32| {
+        let options = Options { id, data: dir.path().join(id.to_string()), threads: Some(1) };
+        Server::start(&job, &config, &options).unwrap()
+    };
+    let servers = [start(0), start(1)];
+    super::fuzz::insist(&config, "POST /v1/epochs/0/close", "");
+    drop(servers);
+
+    let listener = TcpListener::bind(config.nodes[0].peer.to_string()).await.unwrap();
+    let _restarted = start(1);
+    let peer = Identity { fingerprint: config.fingerprint("idle"), ..plain(0) };
+    let (_, mut connection) = peer.accept(listener.accept().await.unwrap().0).await.unwrap();
+    let (stamp, testimony) = recall::exchange(&mut connection, Default::default()).await.unwrap();
+    assert!(stamp == Stamp::default() && testimony != Testimony::default());
 }
