@@ -194,7 +194,9 @@ fn a_folder_that_is_in_use_or_is_anothers_is_refused() {
     let future = "format 99\n";
     let sealed = format!("{future}checksum {:08x}\n", crc32fast::hash(future.as_bytes()));
     fs::write(dir.path().join("owner"), sealed).unwrap();
-    assert!(refusal(owner()).contains("format 99, not format 8; run the build that wrote it"));
+    let advice =
+        format!("format 99, not format {}; run the build that wrote it", folder::DISK_FORMAT);
+    assert!(refusal(owner()).contains(&advice));
 }
 
 #[test]
