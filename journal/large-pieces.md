@@ -37,6 +37,9 @@ built just before we stopped making branches of groups with many offers.
 
 Step by step, on seed 301, the busiest seat's bytes at p99 were 30.2 MB, then 7.0 with the new order, and 4.7 with lists, over 70 epochs. Over those epochs the most hops went from 58 to 54, and with branches to 41.
 
+Over 1,000 epochs (seed 321, at `441ac20`, every digest right) the estimate from the close was 91 / 126 / **171** / 312 ms, the hops 19 / 23 / 29 / 47, and the early pass 127 / 194 / 276 / 329 ms.
+The ordinary work at this scale is an eighth of the real thing, so add to these.
+
 At scale 1, with tracing on and before leaves were set aside, 70 epochs had an estimate of 170 ms at the median and 291 at worst, and 291 and 420 for the early pass. That run was stopped before its digests were checked.
 
 Eighteen of the [unseen workloads](unseen-workloads.md) ran before and after (scale 0.002, 10 epochs, seed 7). No median CPU time rose by more than 36%, and no worst by more than 37% but one: `random-1.5` had an epoch of 1,545 ms against 184.
