@@ -1,4 +1,4 @@
-"""The command line: `local`, `record` and `verify`."""
+"""The command line: `local`, `refound`, `record` and `verify`."""
 
 import argparse
 import random
@@ -18,7 +18,9 @@ from .local.cluster import Cluster
 from .local.faults import FAULTS, HARDER, USUAL
 from .local.faults.nemesis import Nemesis
 from .local.firewall import Firewall
+from .local.machines import Machines
 from .local.proxy import Proxy
+from .local.refounding import Refounding
 from .verify import verdict
 from .verify.history import History
 
@@ -28,9 +30,7 @@ def local(options: argparse.Namespace) -> bool:
     folder = options.out or Path(tempfile.mkdtemp(prefix="tidewater-checker-"))
     flags = ["--workers", str(options.nodes + 2), "--replicas", str(options.replicas)]
     flags += ["--epoch-every", f"{round(options.period * 1000)}ms" if options.timer else "manual"]
-    network = Firewall() if options.firewall else Proxy()
-    tls = options.tls or options.firewall
-    cluster = Cluster(options.program, folder, options.nodes, tls, flags, network)
+    cluster = _cluster(options, folder, flags)
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     try:
         if "full-disk" in options.faults:
@@ -56,10 +56,36 @@ def local(options: argparse.Namespace) -> bool:
     return True
 
 
+def _cluster(options: argparse.Namespace, folder: Path, flags: list[str]) -> Cluster:
+    if options.kernel:
+        return Machines(options.program, folder, options.nodes, flags, options.kernel)
+    network = Firewall() if options.firewall else Proxy()
+    tls = options.tls or options.firewall
+    return Cluster(options.program, folder, options.nodes, tls, flags, network)
+
+
 def _crash_while_forming(cluster: Cluster, chance: random.Random) -> None:
     for _ in range(8):
         time.sleep(chance.uniform(0, 0.3))
         cluster.restart(chance.sample(cluster.nodes, chance.randint(1, len(cluster.nodes))))
+
+
+def refound(options: argparse.Namespace) -> bool:
+    """Replaces all of a cluster's founders, and tempts them to form a second cluster."""
+    folder = Path(tempfile.mkdtemp(prefix="tidewater-checker-"))
+    network = Firewall() if options.firewall else Proxy()
+    cluster = Cluster(options.program, folder, options.nodes, True, ["--workers", "4"], network)
+    try:
+        found = list(Refounding(cluster, folder).violations())
+    finally:
+        cluster.stop()
+    found += cluster.crashes
+    print(*(f"VIOLATION {each}" for each in found), f"{len(found)} violations", sep="\n")
+    if found:
+        print(f"the record, logs and data are in {folder}")
+    else:
+        shutil.rmtree(folder)
+    return not found
 
 
 def remote(options: argparse.Namespace) -> bool:
@@ -99,13 +125,15 @@ def _absolute(path: str) -> Path:
 def _parser() -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(prog="checker/run", description=__doc__)
     commands = parser.add_subparsers(required=True)
-    here, there, check = (
-        commands.add_parser(name, help=action.__doc__, description=action.__doc__)
-        for name, action in [("local", local), ("record", remote), ("verify", verify)]
-    )
-    for command, action in [(here, local), (there, remote), (check, verify)]:
+    actions = {"local": local, "refound": refound, "record": remote, "verify": verify}
+    for name, action in actions.items():
+        command = commands.add_parser(name, help=action.__doc__, description=action.__doc__)
         command.set_defaults(action=action)
         command.add_argument("--program", type=_absolute, default="target/release/tidewater")
+    here, again, there, check = commands.choices.values()
+    for command, nodes in [(here, 5), (again, 3)]:
+        command.add_argument("--nodes", type=int, default=nodes)
+        command.add_argument("--firewall", action="store_true", help="no proxy; has TLS")
     for command in (here, there):
         add = command.add_argument
         add("--seed", type=int, default=random.randrange(10**6), help="random by default")
@@ -114,9 +142,8 @@ def _parser() -> argparse.ArgumentParser:
         closer = command.add_mutually_exclusive_group().add_argument
         closer("--timer", action="store_true", help="the cluster closes epochs on its own timer")
         closer("--load", type=str.split, default=[], help="`tidewater bench`'s workload flags")
-    here.add_argument("--nodes", type=int, default=5)
     here.add_argument("--replicas", type=int, default=1)
-    here.add_argument("--firewall", action="store_true", help="no proxy, for heavy loads; has TLS")
+    here.add_argument("--kernel", type=_absolute, help="run each node in a virtual machine")
     here.add_argument("--tls", action="store_true", help="with TLS and tokens")
     here.add_argument("--faults", nargs="*", choices=FAULTS, default=sorted(USUAL))
     here.add_argument("--harder", action="store_true", help=f"add {', '.join(HARDER)}")

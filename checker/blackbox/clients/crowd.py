@@ -8,6 +8,7 @@ from functools import partial
 from pathlib import Path
 
 from ..record import Recorder, Run, Trouble, now
+from . import intruder
 from .closer import Closer, close_needlessly
 from .connection import Target
 from .load import run_load
@@ -30,6 +31,8 @@ def crowd(
     nodes = range(run.nodes)
     if not wait_until(lambda: all(target.probe(node, "/readyz") for node in nodes)):
         raise SystemExit("error: the cluster did not form; read its nodes' logs")
+    for complaint in intruder.complaints(target, session.random("intruder").choice(nodes)):
+        session.recorder.note(Trouble(now(), complaint))
     others: list[Callable[[], None]]
     others = [partial(follow_feed, session), partial(close_needlessly, session)]
     others += [partial(subscribe, session, node) for node in nodes]

@@ -5,7 +5,7 @@ import shutil
 import signal
 import subprocess
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
 
 from ..clients.connection import Target
@@ -57,13 +57,14 @@ class Cluster:
         return new
 
     def add_guests(
-        self, count: int, meanwhile: Callable[[], None], replacing: int | None = None
+        self, count: int, meanwhile: Callable[[], None], replacing: Sequence[int] = ()
     ) -> list[int]:
-        """Adds nodes that no client talks to, and returns once they are full members."""
-        change = [f"127.0.0.1:{port}" for port in self._ports.take(2 * count)[::2]]
-        change += [] if replacing is None else ["--replacing", str(replacing)]
+        """Adds nodes that the usual clients ignore, and returns once they are full members."""
+        addresses = [f"127.0.0.1:{port}" for port in self._ports.take(2 * count)[::2]]
+        change = addresses + (["--replacing", ",".join(map(str, replacing))] if replacing else [])
         self._operate("add-node", *change, "--no-wait")
         guests = self._take_in(count)
+        self.target.addresses += addresses
         self.start(guests)
         meanwhile()
         self._operate("add-node", *change)
@@ -71,7 +72,11 @@ class Cluster:
 
     def remove(self, guests: list[int]) -> None:
         self._operate("remove-node", *map(str, guests))
-        for process in filter(None, (self._processes.pop(guest, None) for guest in guests)):
+        self.discard(guests)
+
+    def discard(self, nodes: list[int]) -> None:
+        """Kills nodes that may well have stopped by themselves."""
+        for process in filter(None, (self._processes.pop(node, None) for node in nodes)):
             process.kill()
             process.wait()
 

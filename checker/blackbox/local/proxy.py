@@ -24,6 +24,12 @@ class Proxy:
             self._cuts.clear()
             self._changed.notify_all()
 
+    def mend(self, a: int, b: int) -> None:
+        """Heals one link, both ways."""
+        with self._changed:
+            self._cuts -= {(a, b), (b, a)}
+            self._changed.notify_all()
+
     def route(self, dialler: int, listener: int, port: int) -> str:
         """The address for `listener`, which is really on `port`, in `dialler`'s configuration."""
         if dialler == listener:

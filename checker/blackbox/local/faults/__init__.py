@@ -1,6 +1,6 @@
 """The faults, by name. Each returns once a majority can talk and nothing more will be done."""
 
-from . import damage, disks, network, processes, resizing
+from . import damage, disks, network, processes, resizing, snapshots
 from .nemesis import Harm
 
 #: Run by default. A seed's order of faults depends on this list, so new ones go in `HARDER`.
@@ -31,10 +31,11 @@ HARDER: dict[str, Harm] = {
     "starve": processes.starve,
 }
 
-#: These must be named: one needs root, one can be done only once, and one takes minutes.
+#: These must be named: they need root or virtual machines, work only once, or take minutes.
 SPECIAL: dict[str, Harm] = {
     "full-disk": disks.fill,
     "outgrow-founders": resizing.outgrow_founders,
+    "resume-snapshot": snapshots.resume_snapshot,
     "rot": damage.rot,
 }
 

@@ -64,10 +64,10 @@ class Nemesis:
     def complain(self, text: str) -> None:
         self._session.recorder.note(Trouble(now(), f"{self.fault.name}: {text}"))
 
-    def victims(self, count: int) -> list[int]:
-        """Half of the time, the leader is among them."""
+    def victims(self, count: int, leader: float = 0.5) -> list[int]:
+        """`leader` is how often we see to it that the leader is among them."""
         nodes = self.random.sample(self.cluster.nodes, len(self.cluster.nodes))
-        if self.random.random() < 0.5:
+        if self.random.random() < leader:
             status = json.loads(self._session.target.probe(nodes[0], "/v1/status") or "{}")
             nodes.sort(key=lambda node: node != status.get("leader"))
         self.fault.name += f" {sorted(nodes[:count])}"

@@ -29,7 +29,7 @@ def outgrow_founders(nemesis: Nemesis) -> None:
         return nemesis.complain("the founders were allowed to become a minority")
     nemesis.fault.lost = [retired] = nemesis.victims(1)
     try:
-        guests = cluster.add_guests(count, lambda: _crash(nemesis, retired), replacing=retired)
+        guests = cluster.add_guests(count, lambda: _crash(nemesis, retired), [retired])
     except subprocess.SubprocessError as error:
         return nemesis.complain(f"{error}; see operator.log")
     if cluster.await_exit(retired) is None:
