@@ -16,7 +16,7 @@ const LONGEST_STRETCH: usize = 4 << 20;
 pub(super) struct Throttle {
     stretch: usize,
     shortest_stretch: usize,
-    /// An echo is late if it takes this much longer than the quickest has.
+    /// An echo is late if it takes this much longer than the quickest has, and half as long again.
     tolerated_queue: Duration,
     /// The bytes sent since the last mark.
     sent: usize,
@@ -31,7 +31,7 @@ impl Throttle {
         let (stretch, tolerated_millis) = match lane {
             Lane::Control => (usize::MAX, 0),
             Lane::Dataflow | Lane::Payload => (256 << 10, 200),
-            Lane::Bulk => (64 << 10, 40),
+            Lane::Bulk => (32 << 10, 8),
         };
         Throttle {
             stretch,
@@ -62,7 +62,7 @@ impl Throttle {
         let was_open = self.is_open();
         let Some(took) = self.marks.pop_front().map(|sent_at| now - sent_at) else { return };
         self.quickest = self.quickest.min(took);
-        if took > self.quickest + self.tolerated_queue {
+        if took > self.quickest * 3 / 2 + self.tolerated_queue {
             self.stretch = (self.stretch * 3 / 4).max(self.shortest_stretch);
         } else if !was_open {
             self.stretch = (self.stretch + self.stretch / 4).min(LONGEST_STRETCH);
