@@ -35,13 +35,16 @@ impl Pacing {
     /// What suits a generation of this size.
     pub fn for_seats(seats: u32) -> Self {
         let children = Tree::new(seats).children(Seat(0)).len() as u32;
-        // Longer rests measured faster on 16 and 64 machines. We have no figures for more.
-        let (rest_micros, longest_millis) =
-            if (16..=64).contains(&seats) { (150, 4) } else { (60, 2) };
+        // Measured with the main job on 16, 30 and 64 machines. We have no figures for more.
+        let (rest_micros, longest_millis) = match seats {
+            21..=32 => (250, 6),
+            16..=20 | 33..=64 => (150, 4),
+            _ => (60, 2),
+        };
         Self {
             most_direct: match seats {
-                ..=20 => seats,
-                21..=128 => super::grid::neighbours(seats),
+                ..=32 => seats,
+                33..=128 => super::grid::neighbours(seats),
                 _ => 0,
             },
             fan_in: Tree::max_fan_in(seats),
