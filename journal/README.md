@@ -49,6 +49,7 @@ how things work now, see [docs/](../docs), starting with [design.md](../docs/des
 | [transport](transport.md) | One connection for each pair, with four lanes, given up after two seconds of silence. |
 | [disk](disk.md) | The log goes in `fjall`, and fragments in plain append-only files. |
 | [threads](threads.md) | Threads that pass messages on ask for short time slices. |
+| [crowded-machines](crowded-machines.md) | Copy a late batch to a second node, and keep checkpoints out of queues and caches. Keeping cores awake was much slower. |
 | [security](security.md) | TLS between hosts by default, since it costs 1 to 4% of the CPU. |
 | [kafka](kafka.md) | Write down a batch's offsets before sending it, to apply each record exactly once. |
 

@@ -43,7 +43,7 @@ that the main job could afford.
 | 2 phases of 20,000 (second set) | **86** / 240 | 105 / 133 |
 
 Neither wins everywhere. Relaying costs a hop and doubles the bytes, so it loses when there are few packets anyway, and when they are already full.
-The engine therefore chooses at each flush: it relays only if it has small parcels for more machines than the grid has neighbours. Up to 20 machines it never
+The engine therefore chooses at each flush: it relays only if it has small parcels for more machines than the grid has neighbours. Up to 20 machines ([later 32](crowded-machines.md)) it never
 relays. Above 128 it always does, to bound the number of connections.
 
 ### Resting between flushes (first set, relayed)

@@ -238,7 +238,8 @@ mod tests {
         framer.push(Lane::Bulk, vec![7; 1 << 20].into());
         framer.fill(&mut wire, 1);
         framer.push(Lane::Control, "vote".into());
-        framer.fill(&mut wire, FRAME_BYTES + HEADER_BYTES + 1);
+        let one_frame_more = wire.len() + 1;
+        framer.fill(&mut wire, one_frame_more);
         assert_eq!(deframe(&wire, 999).unwrap(), [(Lane::Control, "vote".into())]);
     }
 
