@@ -38,6 +38,7 @@ how things work now, see [docs/](../docs), starting with [design.md](../docs/des
 | [membership](membership.md) | Copy every blob for a new set of nodes before that set has any say. |
 | [generations](generations.md) | Cure every failure by restoring a checkpoint and replaying, after 2.5 s of silence. |
 | [checkpoints](checkpoints.md) | Save the whole state after every 1.5 s of work, in the quiet part of each second. |
+| [smaller-checkpoints](smaller-checkpoints.md) | Let the job pack its own tables, and go on saving them whole. |
 | [replicas](replicas.md) | Two replicas hide a lost machine, at twice the state. They are the default from 16 hosts up. |
 | [slow-recoveries](slow-recoveries.md) | Seal a checkpoint before announcing a bulk load, keep queues short, and let catching up come first. |
 | [stragglers](stragglers.md) | Relieve a slow machine by measures that a hot key cannot fake. |
@@ -50,6 +51,7 @@ how things work now, see [docs/](../docs), starting with [design.md](../docs/des
 | [disk](disk.md) | The log goes in `fjall`, and fragments in plain append-only files. |
 | [threads](threads.md) | Threads that pass messages on ask for short time slices. |
 | [crowded-machines](crowded-machines.md) | Copy a late batch to a second node, and keep checkpoints out of queues and caches. Keeping cores awake was much slower. |
+| [node-memory](node-memory.md) | Stop the allocator rounding up and hoarding, and give memory back after a load, not during it. |
 | [security](security.md) | TLS between hosts by default, since it costs 1 to 4% of the CPU. |
 | [kafka](kafka.md) | Write down a batch's offsets before sending it, to apply each record exactly once. |
 

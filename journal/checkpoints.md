@@ -15,7 +15,7 @@ This was argued, not measured. At 2M changes a second, up to 120M accounts are t
 400M. Increments would be perhaps a quarter of the size. They would make a restore read more, need
 compacting, and tie each to the line of execution before it, which a new generation or another
 replica breaks. We save the whole state. Increments are the first thing to try if the state grows
-much larger than the changes to it.
+much larger than the changes to it. [We later measured them](smaller-checkpoints.md#increments).
 
 ## When
 

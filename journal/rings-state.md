@@ -70,4 +70,4 @@ mimalloc returns whatever has been free for a second, which describes an epoch's
 
 The machine was virtual, and waited for its host's cores for 52, 2 and 218 core-seconds in these runs, so the times say less than the faults do. The last run also had half
 the facts in its large pieces. "Never" is the quickest to load, but it keeps every peak for good: `payments` at scale 0.05 ended at 3,702 MiB, against 2,732.
-`MIMALLOC_PURGE_DELAY=-1` chooses it, for a node with memory to spare.
+`MIMALLOC_PURGE_DELAY=-1` chooses it, for a node with memory to spare. [A later entry](node-memory.md) changes the rule, for clusters of small nodes.
