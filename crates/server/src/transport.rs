@@ -178,25 +178,25 @@ impl Transport {
         let (mut handshakes, mut complain_at) = (JoinSet::new(), Instant::now());
         loop {
             tokio::select! {
-                           (socket, address) = listen::accept(&listener), if handshakes.len() < MAX_HANDSHAKES => {
-                               let transport = self.clone();
-                               handshakes.spawn(async move { (address, transport.identity.accept(socket).await) });
-                           }
-                           Some(Ok((address, outcome))) = handshakes.join_next() => match outcome {
-                               Ok((peer, connection)) if is_peer(&peer) => {
-                                   if peer.index() >= self.addresses.len() {
-            inbox.met(peer);
+                (socket, address) = listen::accept(&listener), if handshakes.len() < MAX_HANDSHAKES => {
+                    let transport = self.clone();
+                    handshakes.spawn(async move { (address, transport.identity.accept(socket).await) });
+                }
+                Some(Ok((address, outcome))) = handshakes.join_next() => match outcome {
+                    Ok((peer, connection)) if is_peer(&peer) => {
+                        if peer.index() >= self.addresses.len() {
+                            inbox.met(peer);
+                        }
+                        // If the keeper is busy, the peer will call again.
+                        keepers.entry(peer).or_insert_with(|| spawn(peer)).try_send(connection).ok();
+                    }
+                    Err(error) if is_refusal(&error) && complain_at <= Instant::now() => {
+                        complain_at = Instant::now() + COMPLAIN_EVERY;
+                        warn!(%address, %error, "turned a peer away");
+                    }
+                    other => debug!(%address, error = ?other.err(), "a handshake failed"),
+                }
             }
-                                   // If the keeper is busy, the peer will call again.
-                                   keepers.entry(peer).or_insert_with(|| spawn(peer)).try_send(connection).ok();
-                               }
-                               Err(error) if is_refusal(&error) && complain_at <= Instant::now() => {
-                                   complain_at = Instant::now() + COMPLAIN_EVERY;
-                                   warn!(%address, %error, "turned a peer away");
-                               }
-                               other => debug!(%address, error = ?other.err(), "a handshake failed"),
-                           }
-                       }
         }
     }
 }
