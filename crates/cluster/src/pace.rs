@@ -63,6 +63,11 @@ impl Pace {
             && self.round_trip_micros > 3 * typical.round_trip_micros + 3000
     }
 
+    /// Whether they are longer still, by more than a busy machine's jitter.
+    pub fn is_very_far(self, typical: Pace) -> bool {
+        self.is_far(typical) && self.round_trip_micros > 3 * typical.round_trip_micros + 8000
+    }
+
     /// Whether other tenants slow it by more than machines usually differ.
     pub fn is_starved(self, typical: Pace) -> bool {
         self.speed(typical) < STARVED_BELOW

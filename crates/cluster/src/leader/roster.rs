@@ -235,6 +235,7 @@ impl Roster {
                     is_choked: entry.has_been_distant(cx, cx.config.evict_after / 4),
                     has_slow_network: report.pace.is_far(typical)
                         && !report.pace.is_starved(typical),
+                    is_very_far: report.pace.is_very_far(typical),
                 })
             };
             let suspects: Vec<Suspect> = record.members.iter().filter_map(suspect).collect();

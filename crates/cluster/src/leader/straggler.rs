@@ -31,6 +31,7 @@ pub(super) struct Suspect<'a> {
     pub is_choked: bool,
     /// Its round trips are long, and not for want of processor time.
     pub has_slow_network: bool,
+    pub is_very_far: bool,
 }
 
 pub(super) fn find(
@@ -55,14 +56,19 @@ pub(super) fn find(
     let cost = recovery_time(cx, announcer, record.members.len());
     // Behind a choked link, three epochs would take many seconds to go by. A link that was slow
     // already has very likely just been choked, and its round trips take a while to show that.
-    let is_choked = |it: &&Suspect| {
-        (it.is_choked && (!is_covered || has_lagged(it)))
-            || (it.has_slow_network && has_lagged(it) && cost <= CHEAP_RECOVERY)
-    };
+    let is_cheap_to_lose =
+        |it: &Suspect| it.has_slow_network && has_lagged(it) && cost <= CHEAP_RECOVERY;
+    let is_choked =
+        |it: &&Suspect| (it.is_choked && (!is_covered || has_lagged(it))) || is_cheap_to_lose(it);
     if let Some(choked) = suspects.iter().find(is_choked)
         && holdups.any(|holdup| holdup.epoch >= Plan::of(record).live_from)
     {
         return Some(choked.node);
+    }
+    // The next checkpoint is likely to choke such a link, and by then a replay will be longer.
+    let is_doomed = |it: &&Suspect| it.is_very_far && is_cheap_to_lose(it) && !is_covered;
+    if let Some(doomed) = suspects.iter().find(is_doomed) {
+        return Some(doomed.node);
     }
     let slow_seats = seats.filter(|seat| seat.slow_epochs >= SLOW_EPOCHS);
     let overrun = Duration::from_millis(slow_seats.map(|seat| seat.overrun_millis).max()?);

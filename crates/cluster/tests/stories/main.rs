@@ -241,6 +241,16 @@ fn a_node_with_a_slow_network_is_relieved_until_it_is_well() {
 }
 
 #[test]
+fn a_very_slow_network_is_not_left_until_it_stalls_an_epoch() {
+    let mut world = World::new(5, |_| {});
+    let leader = world.leader(0);
+    world.finish_epochs(leader, 2);
+    world.slow_down((leader + 1) % 5, 1, 47);
+    world.run_for(seconds(6));
+    assert!(!world.seated(leader).contains(&((leader + 1) % 5)));
+}
+
+#[test]
 fn a_node_with_slow_workers_is_relieved_and_seldom_tried_again() {
     let mut world = World::new(3, |_| {});
     world.slow_down(2, 700, 1);
