@@ -41,8 +41,9 @@ process's overhead, which hid the cost, so we kept one replica as the default. T
 We had expected two replicas to be slower, with twice the work on each node. Here they were not. These machines are mostly idle, an epoch among 8 nodes has fewer to wait for than among 16,
 and the client gets the quicker of two.
 
-A second visit gave 75 / 143 ms for one replica, 97 / 178 for two and 106 / 230 for four, on machines whose speed changed by nearly half between runs ([all its figures](../docs/benchmarks.md#stragglers)).
+A second visit gave 75 / 143 ms for one replica, 97 / 178 for two and 106 / 230 for four, on machines whose speed changed by nearly half between runs. A node's median CPU was 38, 54 and 68% of a core.
 So two may cost some latency after all. Four took 36 GiB against 22, and 56 s to load against 30, and we did not try them under faults: two already hide any one.
+[A third visit](../docs/benchmarks.md#stragglers) had two no slower than one. At the full load on busy hosts they were [far better in the tail](crowded-machines.md).
 
 ## The choice
 

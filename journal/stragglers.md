@@ -56,3 +56,11 @@ had to serve its fragments, save the checkpoints and win every epoch. In one run
 a replayed epoch took about 400 ms, as none of its work had been done early, and so counted as slow.
 
 Now an epoch that gains on the backlog of a recovery is never slow, and a replica that keeps up is left alone while another does.
+
+## Not waiting for the stall
+
+On 16 machines with one replica, we slowed a follower's network tenfold. For 12 s, epochs took about 110 ms instead of 50, so by our own rule nothing was wrong. Then one stalled, and the relief cost 4.4 s.
+An earlier run had gone the same way when a checkpoint began. Waiting saved nothing, and let the replay grow.
+
+So a node whose round trips have been over three times the median plus 8 ms for 2 s is now relieved without any stall, if recovery is cheap and no other replica is serving. The price is a needless stall
+of a few seconds where a link has only become longer, and not narrower.
