@@ -69,3 +69,14 @@ In each case a remedy for loss was applied to lateness, and added load. The mach
 | 165 MB a process, and a sixth of the CPU spent zeroing pages | The allocator's huge pages | The script turns them off: 43 MB. |
 
 The first two could happen at any size. Two loops over all nodes also showed in the simulator's profile at 1,000: one for each descriptor applied, and one for each message that a starting node gets. Both are now cheap.
+
+These were all the runs of `scripts/many-nodes.sh 250 1000 81` along the way, on 32 cores, latest first. The first row had the quietest machine as well as the latest code, so it did not show that the cures worked.
+[Three later runs](../docs/scaling.md#250-real-processes), on only 20 cores, all caught up.
+
+| Code | Load average before | All ready in | Digests checked, wrong | Latency before the kill | From the kill to the stalled epoch | Latency after |
+|---|--:|--:|--:|---|--:|---|
+| `8f6df2f` | 17 | 5 s | 40, 0 | 97 to 139 ms; 883 ms in one epoch | 5 s | 53 to 87 ms; 808 ms in one epoch |
+| `a962dae` | 22 | 4 s | 40, 0 | Up to 66 s | 5 s | Never caught up |
+| `a962dae` | 39 | 7 s | 40, 0 | Up to 14 s | 16 s | Never caught up |
+| With the grid, before any cure for overload | 39 | 7 s | | No majority for two minutes; gave up | | |
+| `6d5c387`, before the grid | | 14 s | 40, 0 | 5 to 10 s | About 25 s | Never caught up |
