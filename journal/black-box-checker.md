@@ -56,7 +56,7 @@ faults go in a second list, `--harder`.
    half a second. It failed at once on ext4 when the filler took every 4 KiB block, every 50 ms. That is now the fault `full-disk`.
    The node had counted on 16 MiB of "free" space that ext4 gives to nobody. Since commit 132206b it allows for that, and a log
    that runs out of room is closed and reopened when there is some.
-3. **A damaged node looked rebuilt, and data was lost.** The last check flipped bits on 7 disks of 16, waited until
+3. **A damaged node looked rebuilt, and data was lost.** One check flipped bits on 7 disks of 16, waited until
    those nodes were ready with no missing fragments, as the documents say to, and killed 7 others. The checkpoint was never
    restored. Only the damaged nodes were left with fragments that they could not rebuild, one to four each. We infer that they
    had not yet found their damage: each held about 1 GB, and scans at 2 MB/s. It takes that rare order of faults, which we had
@@ -67,11 +67,11 @@ faults go in a second list, `--harder`.
    times that we tried. It now stops.
 5. **Harm to the log's lesser files went unnoticed.** With a file under `keyspaces` deleted or cut short, the node stayed ready and counted as sound, four
    times of four. At its next start it was a lost disk. It now reads the log back when those files change. Both of these showed in the first run of `damage-log`.
-6. **One kind of corrupt log was not recognised as such.** In the last check, flipped bits made `fjall` fail with "Invalid argument", and the
+6. **One kind of corrupt log was not recognised as such.** At 311b2dd, flipped bits made `fjall` fail with "Invalid argument", and the
    node exited at every start. No earlier run of `corrupt` had drawn such a bit. Since commit 5d49bb3 that error counts as corruption. We
    tested that on the folder that had failed, and then with 50 more rounds of `corrupt`.
 
-It also found two limits to promise 5. [Slow recoveries](slow-recoveries.md) tells what was done about them. Both seeds passed the last check, in 16.0 s and 13.7 s at
+It also found two limits to promise 5. [Slow recoveries](slow-recoveries.md) tells what was done about them. Both seeds passed at 311b2dd, in 16.0 s and 13.7 s at
 worst, but both had failed again shortly before, on a busier machine.
 
 - **A starved network.** With 16 nodes at scale 0.02 behind our one proxy, a healed partition was followed by 14 generations
@@ -81,8 +81,8 @@ worst, but both had failed again shortly before, on a busier machine.
 - **Too little machine.** With 16 nodes at scale 0.1 on 32 shared cores, two recoveries took 30.8 s and 34.5 s. On 16 real
   machines of 4 cores, at an earlier commit, the longest was 7.8 s.
 
-With one replica, losing one of 16 real machines took 7.5 to 9.6 s in the last check, against 7.2 to 7.4 s in the first, though on busier hosts.
-Two replicas took 0.4 to 3.2 s.
+With one replica, losing one of 16 real machines took 7.5 to 9.6 s at 311b2dd, against 7.2 to 7.4 s in the first, though on busier hosts.
+Two replicas took 0.4 to 3.2 s then, and 0.4 to 1.5 s at 876f93d. That check, with 22 faults on 16 machines and eight runs on one, found no new bug.
 
 No run has shown a wrong digest, or a halved or doubled batch. [docs/promises.md](../docs/promises.md) has all the times.
 
