@@ -41,6 +41,13 @@ network with nftables instead.
 quick repair looks just like damage that was never noticed. So the moment that it says so, we wipe as many other disks as the promises allow.
 In the same way, an old disk is tested with as few witnesses as they allow: one, among an odd number of nodes.
 
+**Real virtual machines for snapshots.** A process can be saved and restored with CRIU, but Debian's would not start on our kernel. Nor would it
+have been faithful: a copied folder has new inodes, which the node notices for another reason. So each node can run in an emulated QEMU machine, whose
+snapshot holds memory, disk, clock and sockets. All 21 machines that we put back stopped by themselves, and no other did. In 15 of those, the machine could at first reach only a node that knew nothing.
+
+**Take away one warning at a time.** Three things each keep removed founders from forming again, so a test that leaves all three tests none. `checker/run refound`
+leaves one at a time, and then none. The founders must then really form a cluster, which shows that the test can see one.
+
 **Keep old seeds meaningful.** A seed shuffles the list of faults, so adding one would change every run that ever failed. New
 faults go in a second list, `--harder`.
 

@@ -95,7 +95,7 @@ epoch and one missing.
 
 We built the last ([`recall.rs`](../crates/server/src/transport/recall.rs)). It costs 29 bytes on a write with a control message, and one more exchange for each connection.
 The exposed process gives up its log, so that a supervisor's restart cannot bring the false entries back. It is tested over real sockets, by giving a new transport
-an old copy of another's memory. We have not restored a real virtual machine, and the simulator, which has no connections, does not cover it.
+an old copy of another's memory. The simulator, which has no connections, does not cover it. [The checker](black-box-checker.md) has since put back real virtual machines.
 
 ## The first peer may be the one that cannot tell
 
