@@ -124,7 +124,11 @@ impl Nodes {
             };
             waiting_on.retain(|&other| other != replied);
             let miss = match result {
-                Ok(answer) => return Ok(answer),
+                Ok(answer) => {
+                    // Those that were turned to meanwhile may all be dead.
+                    self.preferred.store(replied, Relaxed);
+                    return Ok(answer);
+                }
                 Err(miss) => miss,
             };
             history.in_doubt -= usize::from(miss.harmless);
@@ -153,9 +157,9 @@ impl Nodes {
     /// Returns once it is no longer worth waiting for `node` alone.
     async fn gone_quiet(&self, node: usize, call: &Call, unanswered: usize) {
         // When many nodes are quiet, the whole cluster may be. Do not flood it with copies.
-        let restraint = unanswered.min(6).pow(2) as u32;
+        let restraint = unanswered.min(6) as u32;
         let probing = async {
-            let mut pause = self.quiet / 2 * restraint;
+            let mut pause = self.quiet / 2 * restraint.pow(2);
             loop {
                 sleep(pause).await;
                 let probe = self.http.get(format!("{}readyz", self.urls[node])).timeout(self.quiet);

@@ -128,6 +128,20 @@ async fn a_close_does_not_wait_for_a_busy_node() {
 }
 
 #[tokio::test]
+async fn a_node_that_answers_late_is_preferred_to_those_that_never_did() {
+    let slowly = async || tokio::time::sleep(Duration::from_millis(250)).await;
+    let mut nodes = vec![serve(Router::new().fallback(any(slowly))).await];
+    for _ in 0..60 {
+        nodes.push(paused().await);
+    }
+    // Far too little to come round to the first node again.
+    let client = Client::new(nodes).unwrap().with_patience(Duration::from_secs(8));
+    for epoch in 0..3 {
+        client.close(epoch).await.unwrap();
+    }
+}
+
+#[tokio::test]
 async fn another_cluster_is_refused() {
     let nodes = [acknowledging().await, replying(200, "b", json!({"epoch": 4})).await];
     let options = Options { quiet: Duration::from_secs(10), ..Options::default() };
