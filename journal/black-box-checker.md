@@ -90,6 +90,7 @@ worst, but both had failed again shortly before, on a busier machine.
 
 With one replica, losing one of 16 real machines took 7.5 to 9.6 s at 311b2dd, against 7.2 to 7.4 s in the first, though on busier hosts.
 Two replicas took 0.4 to 3.2 s then, and 0.4 to 1.5 s at 876f93d. That check, with 22 faults on 16 machines and eight runs on one, found no new bug.
+Nor did a shorter one on 16 machines at febc250, after the last fix to the Rust client.
 
 No run has shown a wrong digest, or a halved or doubled batch. [docs/promises.md](../docs/promises.md) has all the times.
 
