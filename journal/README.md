@@ -65,7 +65,7 @@ how things work now, see [docs/](../docs), starting with [design.md](../docs/des
 | [rings-waiting](rings-waiting.md) | Run free, work before the close, and wait twice. |
 | [rings-tail](rings-tail.md) | Dissolve a ring in three hops, send a loss straight to one piece, and hurry deep losses after the close. |
 | [large-pieces](large-pieces.md) | Let the larger piece stay put, drop a remembered branch in one hop, and talk to a solver in lists. |
-| [rings-state](rings-state.md) | Pack the state, page the hubs, and fetch for many messages at once. `payments` fits in 64 GiB, except while one machine saves it. |
+| [rings-state](rings-state.md) | Pack the state, page the hubs, and fetch for many messages at once. |
 | [hot-account](hot-account.md) | Keep a hot anchor's links on its neighbours' workers. |
 
 ## Measuring and testing

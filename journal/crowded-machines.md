@@ -72,3 +72,15 @@ It is the worst that we have seen without a fault. Several machines lost a core 
 which had almost stopped, and that cost **73 s**: the checkpoint was by then 80 epochs old, and two more machines had slowed, so replay ran at 1.6 epochs a second. A checkpoint there took 30 to 50 s, not the 20 that we plan for.
 
 Thirty such machines are under a quarter of the target's cores. They can carry its load, but have nothing to spare for a recovery.
+
+## Where that left us
+
+On 30 machines of 8 cores with two replicas, 1,000 epochs of `identity` had [p50 / p99 of 119 / 184 ms](../docs/benchmarks.md#on-30-machines-of-8-cores). On 18 such machines we had begun with 155 / 305, in 70 epochs. The machines differed, so
+that is no measure of these changes. We would have chosen 64 of 4 cores, which are nearer the target and harder, but they could not be had again.
+
+## A client that kept leaving the living
+
+At the end of the long `payments` run, 13 of 28 nodes fell silent. The cluster recovered in 26 s, and yet epochs were then up to **40 s** late, because one close in every few took 7 to 9 s.
+
+When a request is late, the client turns to another node, and *prefers* that one from then on. It did so even if the first then answered. A close is often late behind a backlog, so the client kept
+moving from a live node to dead ones, and waited longer at each of those, by the square of their number. Copying sooner had made this likelier. Now the node that answers becomes the preferred one, and a close's waits grow only in proportion.

@@ -64,3 +64,5 @@ An earlier run had gone the same way when a checkpoint began. Waiting saved noth
 
 So a node whose round trips have been over three times the median plus 8 ms for 2 s is now relieved without any stall, if recovery is cheap and no other replica is serving. The price is a needless stall
 of a few seconds where a link has only become longer, and not narrower.
+
+With the change, latency was back after 7.2 s instead of 17.3. For the leader it was 9.0 s instead of 10.7, but there it is a poor bargain: the worst epoch took 5 s, where bearing the slow link had cost 650 ms.
