@@ -166,6 +166,14 @@ fn a_machine_restored_with_its_memory_never_has_old_fragments_confirmed_for_a_ne
     assert_eq!(world.read_everything(leader), [(201, 0)].into());
 }
 
+fn is_cured_by_the_empty_folder_that_it_asks_for(world: &mut World, node: usize) {
+    assert!(world.machines[node].stopped.take().unwrap().contains("with an empty folder"));
+    world.replace_disk(node, MemoryDisk::default());
+    world.start(node);
+    world.settle();
+    assert_eq!(world.read_everything(node), (1..=5).map(|it| (it, 0)).collect());
+}
+
 /// Its log has an entry that Raft takes for the cluster's, so a plain restart would keep it.
 #[test]
 fn a_restored_leader_that_stops_asks_for_an_empty_folder_and_is_cured_by_one() {
@@ -180,12 +188,7 @@ fn a_restored_leader_that_stops_asks_for_an_empty_folder_and_is_cured_by_one() {
     world.run_for(seconds(5));
     world.cuts.clear();
     world.run_for(seconds(8));
-    assert!(world.machines[victim].stopped.take().unwrap().contains("with an empty folder"));
-
-    world.replace_disk(victim, MemoryDisk::default());
-    world.start(victim);
-    world.settle();
-    assert_eq!(world.read_everything(victim), (1..=5).map(|it| (it, 0)).collect());
+    is_cured_by_the_empty_folder_that_it_asks_for(&mut world, victim);
 }
 
 #[test]
@@ -227,11 +230,7 @@ fn a_false_entry_from_a_restored_leader_is_never_applied() {
         assert_eq!(world.ledger(node).state().open_epoch(), Epoch(0), "nobody closed it");
     }
     for node in [victim, laggard] {
-        assert!(world.machines[node].stopped.take().unwrap().contains("with an empty folder"));
-        world.replace_disk(node, MemoryDisk::default());
-        world.start(node);
-        world.settle();
-        assert_eq!(world.read_everything(node), (1..=5).map(|it| (it, 0)).collect());
+        is_cured_by_the_empty_folder_that_it_asks_for(&mut world, node);
     }
 }
 
