@@ -32,7 +32,7 @@ The node takes no entries until its start has committed. That commit needed a ma
 forgotten vote could still have won is now lost. It votes once it has applied the record.
 
 Only if nothing is known against its disk may it go ahead without that commit: at once if everyone has answered, or 2 s after a
-majority has. For 8 s it then elects only a node whose log is as good as the best it has heard of. That covers commits of which
+majority has. It then elects only a node whose log is as good as [those it has heard of](#a-commit-that-no-disk-knows-of). That covers commits of which
 no news was stored before a power cut.
 
 A founder that has not yet heard of the founding also has an empty log. It tells itself from a wiped node by a token that it
@@ -119,14 +119,44 @@ has confirmed may lie before it in the same term, so it is a lost disk.
 
 One more: a whole site loses power, one machine is resumed and the rest boot. Nobody recalls anything, so the resumed follower is not accused, and it may elect a laggard that cannot reach the witness.
 So the start of each connection now also carries the latest commit that each end knows of ([`testimony.rs`](../crates/ledger/src/ledger/testimony.rs)). Sent as a message, it would race the request for a vote.
-We do not also insist on the best *log*, as the roll call does: a dying leader's last entries could then hold up a failover for 8 s. That leaves [a narrow case](../docs/durability.md#limits).
+At first we did not also insist on the best *log*, as the roll call does, lest a dying leader's last entries hold up a failover for 8 s.
 
 With the hash made constant, both new stories of the ledger fail. With the hold taken out, the two tests over sockets that rest on it fail.
-connections at once should send nothing until every former peer has answered, or for longer than a leader lasts without a majority.
+
+## A commit that no disk knows of
+
+That was a mistake. A and B commit a batch, the power fails before either stores the news, and B is resumed from before it. A names no such commit, so B elects C.
+We had listed this as a limit, but only one node has failed. The fear was wrong too: a log's end is named only when a connection is made, and a failover makes none.
+
+Writing it as a test ([`witnesses.rs`](../crates/ledger/tests/ledger/witnesses.rs)) showed four more ways to lose such an entry. All five tests failed before the change.
+
+- **The 8 s ran out on a witness that was still answering,** if a partition kept it from winning.
+- **They ran out on all witnesses together.** Of five nodes, the best log's owner answered and died. The rest refused the second best for 8 s, and then took anyone.
+- **A resumed leader filled the forgotten place again,** so that its log looked the best. The witness voted for it, and was then stopped for having the true entry.
+- **So did a frozen follower that took those false entries,** on five nodes, where the two of them are a minority.
+
+| Cure | Why, or why not |
+|---|---|
+| Name what the resumed node is known to have confirmed | That record trails the commit, so it says no more. |
+| Sync the commit before acknowledging | A second sync in every commit, and on a majority, or the leader's death undoes it. |
+| Insist on the best log for 8 s, as the roll call did | Leaves the four above. |
+| Insist on it for ever | Its owner may die with an entry that never left it. Breaks promise 5. |
+| Copy the witness's entries, and then stand | It alone would also carry on through the partition. But it is a second way to replicate, with snapshots, and false entries could spread by it. |
+| **Insist on each witness's log for as long as it answers** | Chosen ([`witnesses.rs`](../crates/ledger/src/admission/witnesses.rs)), for starts and connections alike. |
+
+A leader also compares the hash at the end of each peer's log with its own, and gives up its disk if the entry is of its own term and it does not have it.
+A request for a vote carries the hashes of the last two entries, which is as far as a leader gets alone, and a node that has others in those places refuses. It says so,
+and the candidate then counts as no witness, or those who wait for it would wait for ever.
+
+It costs 28 bytes for each connection, 52 for each request for a vote, and nothing in a commit. A failover takes the same time, to the nanosecond in the test. It takes 8 s longer if a node connects, names an entry
+that nobody else has, and dies. Beyond 128 nodes a candidate makes connections, and may learn that it should leave the election to a better log.
+And a witness that reaches a needed voter but no majority now stalls the cluster until that partition changes. We would rather refuse input than lose it.
+
+We found no cure for frozen peers that make a majority with the resumed leader. They are in just the state that they once really had, and an ordinary commit does not wait for the rest.
 
 ## What it costs, and what it cannot do
 
-A restart on a bare majority takes 2 s longer, and up to 8 s if the best log's owner answers and then dies.
+A restart on a bare majority takes 2 s longer, and about 8 s if the best log's owner answers and then dies.
 
 If a disk goes back, and every node that knows of anything it forgot is unreachable, the survivors are indistinguishable from a sound
 majority that we have promised to carry on with. That is a majority failed; [the documents](../docs/durability.md#what-cannot-be-detected)

@@ -81,6 +81,9 @@ impl Control {
                     Event::Message(from, message) => self.node.receive(from, message, now),
                     Event::Refused(node) => self.node.refused(node),
                     Event::Met(node) => self.node.meet(node, now),
+                    Event::Testimony(theirs) if self.node.ledger().is_exposed_by(theirs) => {
+                        return self.give_up_disk(theirs.node());
+                    }
                     Event::Testimony(theirs) => self.node.hear_testimony(theirs),
                     Event::GoneBack(witness) => return self.give_up_disk(witness),
                     Event::Disk(id, result) => self.node.disk_done(id, result, now),

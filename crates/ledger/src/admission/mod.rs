@@ -14,6 +14,7 @@ mod forming;
 mod identity;
 mod later_nodes;
 mod roll_call;
+mod witnesses;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -28,6 +29,7 @@ pub use self::identity::StartError;
 use self::later_nodes::Visitors;
 use self::roll_call::Answer;
 pub(crate) use self::roll_call::RollCall;
+use self::witnesses::Witnesses;
 use crate::config::planted;
 use crate::consensus::{Consensus, Rights};
 use crate::ids::Position;
@@ -39,10 +41,6 @@ use crate::{ClusterId, Config, Incarnation, LogKey, Membership, NodeId, Stage, S
 
 /// For how many election timeouts a bare majority waits to hear from the rest.
 const WAIT_FOR_ALL: u32 = 2;
-
-/// For how many it elects only a node with the best log that anyone answered with. That covers
-/// commits of which no news was stored. It cannot last, as that log's owner may be gone for good.
-const WAIT_FOR_BEST_LOG: u32 = 8;
 
 /// Spaces out a large cluster's roll calls, so that a starting node's calls a second stay the same.
 const PAUSE_PER_NODE_CALLED: Duration = Duration::from_millis(1);
@@ -76,9 +74,9 @@ pub(crate) struct Admission {
     abstainers: BTreeSet<NodeId>,
     /// The latest membership that anyone has reported. This node's log may be far behind it.
     membership: Membership,
-    /// Those that answered and have no reason to doubt their disks, and the best of their logs.
+    /// Those that answered and have no reason to doubt their disks.
     sound: BTreeSet<NodeId>,
-    best_log: Position,
+    witnesses: Witnesses,
     majority_since: Option<Duration>,
     /// This node's latest start that anyone has reported.
     recorded: Option<Start>,
@@ -117,7 +115,7 @@ impl Admission {
             abstainers: BTreeSet::new(),
             membership: Membership::of_founders(config.founders),
             sound: BTreeSet::new(),
-            best_log: Position::default(),
+            witnesses: Witnesses::default(),
             majority_since: None,
             recorded: None,
             next_call: Duration::ZERO,
@@ -177,11 +175,17 @@ impl Admission {
         self.recorded.is_some_and(|start| start.nonce == self.nonce)
     }
 
+    fn is_stalled(&self, writer: &LogWriter, now: Duration) -> bool {
+        writer.stalled_for(now) > WAIT_FOR_DISK * self.config.election_timeout
+    }
+
     pub fn rights(&self, writer: &LogWriter, now: Duration) -> Rights {
         let timeout = self.config.election_timeout;
-        let is_stalled = writer.stalled_for(now) > WAIT_FOR_DISK * timeout;
-        if self.incarnation.is_some() || planted!(self.config, WipedNodeVotes) {
+        let is_stalled = self.is_stalled(writer, now);
+        if planted!(self.config, WipedNodeVotes) {
             return Rights { follows: true, votes_from: Some(Position::default()), is_stalled };
+        } else if self.incarnation.is_some() {
+            return Rights { follows: true, votes_from: Some(self.witnesses.best), is_stalled };
         }
         let waited =
             |timeouts| self.majority_since.is_some_and(|at| now >= at + timeouts * timeout);
@@ -192,10 +196,9 @@ impl Admission {
         };
         let is_presumed_sound =
             !self.abstains() && (waited(WAIT_FOR_ALL) || (waited(0) && all_answered()));
-        let best_log = Some(self.best_log).filter(|_| !waited(WAIT_FOR_BEST_LOG));
         Rights {
             follows: is_presumed_sound || self.start_is_committed(),
-            votes_from: is_presumed_sound.then(|| best_log.unwrap_or_default()),
+            votes_from: is_presumed_sound.then_some(self.witnesses.best),
             is_stalled,
         }
     }
@@ -227,6 +230,9 @@ impl Admission {
             RollCall::Answer { nonce, .. } if nonce != self.nonce => {}
             RollCall::Answer { answer, .. } => {
                 self.hear_visitor(from, cluster, &answer, context);
+                if answer.could_lead && cluster.is_some() && cluster == self.identity.cluster() {
+                    self.hear_witness(from, answer.last);
+                }
                 if self.incarnation.is_none() {
                     self.hear(from, cluster, *answer, context);
                 }
@@ -245,6 +251,10 @@ impl Admission {
             has_leader: context.consensus.leader(context.now).is_some(),
             abstains: self.abstains()
                 || (self.identity.is_lost && self.identity.founding.is_none()),
+            could_lead: !self.abstains()
+                && !self.is_stalled(context.writer, context.now)
+                && !context.consensus.is_disputed()
+                && self.membership.may_lead(self.config.node),
             term: context.consensus.term(),
             last: context.consensus.last(),
             commit: context.consensus.known_commit(),
@@ -284,9 +294,8 @@ impl Admission {
         self.learn_membership(&answer.membership);
         if answer.abstains {
             self.abstainers.insert(from);
-        } else {
-            self.sound.insert(from);
-            self.best_log = self.best_log.max(answer.last);
+        } else if self.sound.insert(from) {
+            self.hear_witness(from, answer.last);
         }
         self.recorded = self.recorded.max(answer.callers_start);
         let is_old = answer.callers_start.is_some_and(|start| self.identity.is_older_than(start))

@@ -34,6 +34,8 @@ pub(crate) struct Answer {
     pub has_grown: bool,
     pub has_leader: bool,
     pub abstains: bool,
+    /// Whether it would stand if there were no better log, and so is worth waiting for.
+    pub could_lead: bool,
     pub term: u64,
     pub last: Position,
     /// The latest entry that it knows to have committed.

@@ -28,15 +28,13 @@ impl Consensus {
     ) -> bool {
         let (term, theirs) = (message.term, message.landmarks());
         let is_current = term >= self.term().max(self.latest_teller);
-        let differs =
-            |it: &&Landmark| self.driver.lineage(it.at).is_some_and(|ours| ours != it.lineage);
         if message.kind == Kind::Contradicted {
             if self.leading.as_ref().is_some_and(|leader| leader.term == term) {
                 out.stop(GONE_BACK);
             }
         } else if is_current && !message.is_commit() && self.replaces_a_commit(&theirs) {
             out.stop(FORKED);
-        } else if let Some(place) = theirs.iter().find(differs) {
+        } else if let Some(place) = theirs.iter().find(|it| self.differs_from(it)) {
             // Only a later leader can say which of the two entries stands.
             if place.at.term == term {
                 out.send(from, RaftMessage { term, kind: Kind::Contradicted });
@@ -47,6 +45,23 @@ impl Consensus {
             return false;
         }
         true
+    }
+
+    /// Whether this node has another entry of that term in that place.
+    pub(super) fn differs_from(&self, theirs: &Landmark) -> bool {
+        self.driver.lineage(theirs.at).is_some_and(|ours| ours != theirs.lineage)
+    }
+
+    /// Whether a voter has refused this log for that reason, so that it may never win.
+    pub fn is_disputed(&self) -> bool {
+        self.disputed == Some(self.last())
+    }
+
+    /// Whether a peer's entry is one that only this run can have written, though it has no memory of
+    /// that. Once out of office, it can tell only if it has filled the place again.
+    pub fn has_forgotten_writing(&self, theirs: Landmark) -> bool {
+        let is_yet_to_come = self.leading.is_some() && theirs.at > self.last();
+        self.led_in == Some(theirs.at.term) && (is_yet_to_come || self.differs_from(&theirs))
     }
 
     /// Whether a leader has replaced entries that this node has applied.

@@ -11,7 +11,7 @@ use crate::ids::Position;
 
 /// A hash of the contents of every entry up to some index.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(super) struct Lineage(pub u64);
+pub(crate) struct Lineage(pub u64);
 
 impl Lineage {
     /// The lineage of the next entry.
@@ -22,7 +22,7 @@ impl Lineage {
 
 /// A place in one particular log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(super) struct Landmark {
+pub(crate) struct Landmark {
     pub at: Position,
     pub lineage: Lineage,
 }

@@ -20,6 +20,7 @@ use rand::rngs::StdRng;
 use self::election_timer::ElectionTimer;
 pub(crate) use self::forks::GONE_BACK;
 use self::leader::Leader;
+pub(crate) use self::lineage::Landmark;
 pub(crate) use self::log::Log;
 pub(crate) use self::raft_driver::Committed;
 use self::raft_driver::RaftDriver;
@@ -64,6 +65,9 @@ pub(crate) struct Consensus {
     heard: Heard,
     /// The latest term of any node that has told this one of a commit.
     latest_teller: u64,
+    /// The latest term in which this run has led.
+    led_in: Option<u64>,
+    disputed: Option<Position>,
 }
 
 impl Consensus {
@@ -82,6 +86,8 @@ impl Consensus {
             leading: None,
             heard: Heard::default(),
             latest_teller: 0,
+            led_in: None,
+            disputed: None,
         };
         consensus.reconfigure(membership);
         consensus
@@ -101,6 +107,11 @@ impl Consensus {
 
     pub fn last(&self) -> Position {
         self.driver.last()
+    }
+
+    pub fn last_landmark(&self) -> Landmark {
+        let at = self.last();
+        Landmark { at, lineage: self.driver.lineage(at).expect("the last entry is never trimmed") }
     }
 
     pub fn known_commit(&self) -> Position {
@@ -209,7 +220,11 @@ impl Consensus {
                     }
                 }
             }
-            Kind::AskVote { last, trial } => {
+            Kind::AskVote { last, tail, .. } if tail.iter().any(|it| self.differs_from(it)) => {
+                return out.send(from, RaftMessage { term, kind: Kind::Disputed(*last) });
+            }
+            Kind::Disputed(last) => self.disputed = Some(*last),
+            Kind::AskVote { last, trial, .. } => {
                 // The candidate may be asking only because it has not heard that the voters changed.
                 // Or it may lack a commit, and be about to win the vote of a disk that has gone back.
                 if (self.membership.version > 0 && rights.follows) || *last < self.driver.commit() {
@@ -225,7 +240,7 @@ impl Consensus {
                     if *trial { self.timer.make_way(now) } else { self.timer.arm(now) }
                 }
             }
-            Kind::Vote { granted: true, .. } if self.lacks_a_commit(self.last()) => return,
+            Kind::Vote { granted: true, .. } if !self.may_elect(self.last(), rights) => return,
             _ => {}
         }
         if rights.follows {
@@ -255,7 +270,7 @@ impl Consensus {
             let presumed = self.heard.reachable.iter().filter(|&node| Some(node) != predecessor);
             let mut leader = Leader::new(self.term(), &presumed.collect(), &self.config, now);
             leader.heartbeat(&mut self.driver, &self.membership, &self.config, now, out);
-            self.leading = Some(leader);
+            (self.leading, self.led_in) = (Some(leader), Some(self.term()));
         }
     }
 

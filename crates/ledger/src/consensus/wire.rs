@@ -47,6 +47,8 @@ pub(super) enum Kind {
     AskVote {
         trial: bool,
         last: Position,
+        /// Its last two entries. A leader gets no further than that without a majority.
+        tail: Vec<Landmark>,
     },
     Vote {
         trial: bool,
@@ -63,6 +65,8 @@ pub(super) enum Kind {
     Farewell,
     /// Ours: the sender has another entry than the leader of this term, in a place that it filled.
     Contradicted,
+    /// Ours: the same, of a candidate's log that ends here. Neither can tell which entry is false.
+    Disputed(Position),
 }
 
 impl RaftMessage {
@@ -98,6 +102,11 @@ impl RaftMessage {
     ) -> Option<Self> {
         use MessageType::*;
         let at = Position { term: message.log_term, index: message.index };
+        let tail = || {
+            let places =
+                (at.index.saturating_sub(1)..=at.index).map(|index| Position { index, ..at });
+            places.filter_map(|at| Some(Landmark { at, lineage: lineage(at)? })).collect()
+        };
         let kind = match message.msg_type {
             MsgAppend => {
                 let entries = message.take_entries().into_iter();
@@ -114,8 +123,8 @@ impl RaftMessage {
             }
             MsgAppendResponse => Kind::Appended { index: message.index },
             MsgSnapshot => Kind::Snapshot(StoredSnapshot::from_raft(message.get_snapshot())),
-            MsgRequestVote => Kind::AskVote { trial: false, last: at },
-            MsgRequestPreVote => Kind::AskVote { trial: true, last: at },
+            MsgRequestVote => Kind::AskVote { trial: false, last: at, tail: tail() },
+            MsgRequestPreVote => Kind::AskVote { trial: true, last: at, tail: tail() },
             MsgRequestVoteResponse => Kind::Vote { trial: false, granted: !message.reject },
             MsgRequestPreVoteResponse => Kind::Vote { trial: true, granted: !message.reject },
             _ => return None,
@@ -150,7 +159,7 @@ impl RaftMessage {
                 message.set_snapshot(snapshot.to_raft(config.node));
                 MsgSnapshot
             }
-            Kind::AskVote { trial, last } => {
+            Kind::AskVote { trial, last, .. } => {
                 (message.log_term, message.index) = (last.term, last.index);
                 if trial { MsgRequestPreVote } else { MsgRequestVote }
             }
@@ -162,7 +171,9 @@ impl RaftMessage {
             // whose disk has gone back in time.
             Kind::Heartbeat { .. } => MsgHeartbeat,
             Kind::HeartbeatReply => MsgHeartbeatResponse,
-            Kind::Commit(_) | Kind::Farewell | Kind::Contradicted => return None,
+            Kind::Commit(_) | Kind::Farewell | Kind::Contradicted | Kind::Disputed(_) => {
+                return None;
+            }
         };
         // Raft would take a term of 0 to mean that the message is its own.
         (self.term > 0).then_some(message)

@@ -246,6 +246,7 @@ impl Ledger {
         self.tend_membership();
         let (admission, mut context) = self.admission();
         admission.call_visitors(&mut context);
+        admission.call_witnesses(&mut context);
     }
 
     fn disavow_orphans(&mut self) {

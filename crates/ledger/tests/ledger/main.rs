@@ -10,4 +10,5 @@ mod random_faults;
 mod resizing;
 mod rollbacks;
 mod rot;
+mod witnesses;
 mod world;

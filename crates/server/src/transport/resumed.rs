@@ -167,3 +167,44 @@ async fn a_node_that_has_restarted_testifies_from_its_disk_at_its_first_connecti
     let (stamp, testimony) = recall::exchange(&mut connection, Default::default()).await.unwrap();
     assert!(stamp == Stamp::default() && testimony != Testimony::default());
 }
+
+#[tokio::test]
+async fn a_leader_gives_up_its_disk_to_a_restarted_peer_that_has_an_entry_which_it_forgot() {
+    let dir = TempDir::new().unwrap();
+    let (config, job) = (Config::for_tests(2, dir.path()), Job::new("idle", |_| {}));
+    let start = |id: u32| {
+        let options = Options { id, data: dir.path().join(id.to_string()), threads: Some(1) };
+        Server::start(&job, &config, &options).unwrap()
+    };
+    let mut servers = vec![start(0), start(1)];
+    super::fuzz::insist(&config, "POST /v1/epochs/0/close", "");
+    let status = super::fuzz::insist(&config, "GET /v1/status", "");
+    let status: serde_json::Value = serde_json::from_str(&status).unwrap();
+    let id = status["leader"].as_u64().unwrap() as u32;
+    let leader = servers.swap_remove(id as usize);
+    drop(servers);
+
+    let peer = Identity { fingerprint: config.fingerprint("idle"), ..plain(1 - id) };
+    let listener =
+        TcpListener::bind(config.nodes[peer.node.index()].peer.to_string()).await.unwrap();
+    let testify = async |ours: Testimony| loop {
+        let connection = match id {
+            0 => peer.dial(NodeId(0), &config.nodes[0].peer, MOMENT).await,
+            _ => peer.accept(listener.accept().await.unwrap().0).await.map(|it| it.1),
+        };
+        if let Ok(mut connection) = connection
+            && let Ok((_, theirs)) =
+                recall::exchange(&mut connection, (Stamp::default(), ours)).await
+        {
+            break (theirs, connection);
+        }
+    };
+    // The leader's own words, from the other node, and with another hash of the log.
+    let mut bytes = borsh::to_vec(&testify(Testimony::default()).await.0).unwrap();
+    for place in [size_of::<u128>(), Testimony::BYTES - 1] {
+        bytes[place] ^= 1;
+    }
+    let _connection = testify(borsh::from_slice(&bytes).unwrap()).await;
+    until(|| leader.has_stopped()).await;
+    assert!(leader.wait().unwrap_err().to_string().contains("rejoin as a lost disk"));
+}

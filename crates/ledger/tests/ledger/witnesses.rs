@@ -1,0 +1,218 @@
+//! An entry commits just before a power cut, so that no disk says that it did. Then one of the nodes
+//! that had it goes back in time, and the others that have it are its only witnesses.
+
+use tidewater_ledger::*;
+use tidewater_progress::Epoch;
+
+use crate::world::*;
+
+/// The leader comes first. Two worlds with one seed are alike, so the second is a snapshot.
+fn twins<const N: usize>(seed: u64) -> (World, World, [usize; N]) {
+    let [world, snapshot] = [(); 2].map(|()| {
+        let mut world = World::with(N, seed, |_| {});
+        world.run_for(millis(300));
+        world
+    });
+    let nodes = world.leader_first().try_into().unwrap();
+    (world, snapshot, nodes)
+}
+
+/// Commits a batch without the laggards, and cuts everyone's power at the acknowledgement.
+fn commit_and_cut_the_power(world: &mut World, leader: usize, laggards: &[usize]) {
+    world.isolate(laggards);
+    assert_eq!(world.submit(leader, batch(1, None)), acknowledged(0));
+    cut_the_power(world);
+}
+
+fn cut_the_power(world: &mut World) {
+    world.running().into_iter().for_each(|node| world.kill(node));
+    world.run_for(millis(10));
+    world.cuts.clear();
+}
+
+fn cut(world: &mut World, one: usize, others: &[usize]) {
+    world.cuts.extend(others.iter().flat_map(|&other| [(one, other), (other, one)]));
+}
+
+/// Does what a server does when `witness` connects to `node`.
+fn testify(world: &mut World, witness: usize, node: usize) {
+    let testimony = world.ledger(witness).testimony();
+    if world.ledger(node).is_exposed_by(testimony) {
+        return world.replace_disk(node, MemoryDisk::default());
+    }
+    world.machines[node].ledger.as_mut().unwrap().hear_testimony(testimony);
+}
+
+/// Brings the victim back as it was, either running or with just its disk.
+fn go_back(world: &mut World, mut snapshot: World, victim: usize, witnesses: &[usize], runs: bool) {
+    world.restore_machine(victim, snapshot.machines.swap_remove(victim));
+    match runs {
+        true => witnesses.iter().for_each(|&witness| testify(world, witness, victim)),
+        false => world.start(victim),
+    }
+    // That has it polled.
+    world.ask(victim, Ledger::catch_up);
+}
+
+/// Heals the network, and gives the number of batches and the open epoch that `witness` ends with.
+fn what_is_kept(mut world: World, witness: usize) -> (usize, Epoch) {
+    world.cuts.clear();
+    world.run_for(seconds(10));
+    assert_eq!(world.machines[witness].stopped, None);
+    (world.read_everything(witness).len(), world.ledger(witness).state().open_epoch())
+}
+
+#[test]
+fn a_resumed_follower_does_not_vote_away_an_entry_that_nobody_knows_to_have_committed() {
+    for seed in 0..20 {
+        let (mut world, snapshot, [keeper, victim, laggard]) = twins(seed);
+        commit_and_cut_the_power(&mut world, keeper, &[laggard]);
+        cut(&mut world, keeper, &[laggard]);
+        [keeper, laggard].into_iter().for_each(|node| world.start(node));
+        go_back(&mut world, snapshot, victim, &[keeper], true);
+        world.run_for(seconds(20));
+        assert_eq!(what_is_kept(world, keeper), (1, Epoch(0)));
+    }
+}
+
+/// It fills the forgotten places again, so its log soon looks better than the witness's.
+#[test]
+fn a_resumed_leader_does_not_pass_off_its_new_entries_for_those_that_it_forgot() {
+    for (seed, witness_comes_at) in (0..21).zip([0, 1, 14].into_iter().cycle()) {
+        let (mut world, mut snapshot, [victim, keeper, laggard]) = twins(seed);
+        commit_and_cut_the_power(&mut world, victim, &[laggard]);
+        [keeper, laggard].into_iter().for_each(|node| world.start(node));
+        // The transport lets nothing out until it has left office.
+        world.isolate(&[victim]);
+        world.restore_machine(victim, snapshot.machines.swap_remove(victim));
+        for moment in 0..15 {
+            if moment == witness_comes_at {
+                testify(&mut world, keeper, victim);
+            }
+            if world.machines[victim].ledger.is_some() {
+                world.ask(victim, |ledger, now| match moment {
+                    0 => ledger.catch_up(now),
+                    _ => ledger.close(Epoch(0), None, now),
+                });
+            }
+            world.run_for(millis(100));
+        }
+        assert_eq!(what_is_kept(world, keeper), (1, Epoch(0)));
+    }
+}
+
+/// The frozen node kept its connection to the leader, so the transport holds nothing back from it.
+#[test]
+fn a_node_that_took_false_entries_from_a_resumed_leader_is_not_elected_for_them() {
+    for (seed, reconnects) in (0..20).zip([false, true].into_iter().cycle()) {
+        let (mut world, mut snapshot, [victim, frozen, laggard, keepers @ ..]) = twins::<5>(seed);
+        world.isolate(&[frozen, laggard]);
+        assert_eq!(world.close(victim, 0), Ok(Reply::Done));
+        world.run_for(millis(10));
+        world.cuts.clear();
+        world.isolate(&[victim, frozen]);
+        world.restore_machine(victim, snapshot.machines.swap_remove(victim));
+        world.ask(victim, Ledger::catch_up);
+        world.run_for(millis(10));
+        world.ask(victim, |ledger, now| ledger.close(Epoch(0), None, now));
+        world.run_for(millis(10));
+        world.kill(victim);
+        for node in keepers.into_iter().chain([laggard]).filter(|_| reconnects) {
+            testify(&mut world, frozen, node);
+        }
+        assert_eq!(what_is_kept(world, keepers[0]).1, Epoch(1));
+    }
+}
+
+#[test]
+fn a_witness_that_cannot_win_is_waited_for_as_long_as_it_answers() {
+    for (seed, runs) in (0..10).zip([false, true].into_iter().cycle()) {
+        let (mut world, snapshot, [leader, keeper, victim, laggards @ ..]) = twins::<5>(seed);
+        world.isolate(&laggards);
+        assert_eq!(world.close(leader, 0), Ok(Reply::Done));
+        cut_the_power(&mut world);
+        cut(&mut world, keeper, &laggards);
+        laggards.into_iter().chain([keeper]).for_each(|node| world.start(node));
+        go_back(&mut world, snapshot, victim, &[keeper], runs);
+        world.run_for(seconds(60));
+        assert_eq!(what_is_kept(world, keeper).1, Epoch(1));
+    }
+}
+
+/// Two of five have failed: the leader, and the victim.
+#[test]
+fn when_the_best_log_dies_the_next_best_is_still_insisted_on() {
+    for (seed, runs) in (0..20).zip([false, true].into_iter().cycle()) {
+        let (mut world, snapshot, [leader, keeper, victim, laggards @ ..]) = twins::<5>(seed);
+        world.isolate(&laggards);
+        let asked = world.ask(leader, |ledger, now| ledger.close(Epoch(0), None, now));
+        // Another entry follows that one into the leader's log, and gets no further.
+        world.cuts.extend([(leader, keeper), (leader, victim)]);
+        world.ask(leader, |ledger, now| ledger.close(Epoch(0), None, now));
+        assert_eq!(world.await_answer(asked), Ok(Reply::Done));
+        cut_the_power(&mut world);
+        laggards.into_iter().chain([leader, keeper]).for_each(|node| world.start(node));
+        go_back(&mut world, snapshot, victim, &[leader, keeper], runs);
+        world.run_for(millis(30));
+        world.kill(leader);
+        world.run_for(seconds(20));
+        assert_eq!(what_is_kept(world, keeper).1, Epoch(1));
+    }
+}
+
+/// Leaves the leader cut off, with an entry that nobody else has.
+fn write_alone(world: &mut World, leader: usize) {
+    world.isolate(&[leader]);
+    world.ask(leader, Ledger::catch_up);
+    world.run_for(millis(50));
+}
+
+/// Kills or disables the leader, and says how long the others take to elect another.
+fn failover(mut world: World, fail: impl FnOnce(&mut World, usize)) -> std::time::Duration {
+    let (nodes, since) = (world.leader_first(), world.now);
+    fail(&mut world, nodes[0]);
+    let is_new = |leader: NodeId| leader.index() != nodes[0];
+    world.run_until("a leader", |world| world.ledger(nodes[1]).leader().is_some_and(is_new));
+    world.now - since
+}
+
+#[test]
+fn a_witness_that_dies_or_whose_disk_hangs_holds_up_a_sound_majority_only_briefly() {
+    for (seed, dies) in (0..10).zip([false, true].into_iter().cycle()) {
+        let (world, _, [_, followers @ ..]) = twins::<3>(seed);
+        let took = failover(world, |world, leader| {
+            world.machines[leader].log_fails = Some(DiskError::Full);
+            write_alone(world, leader);
+            world.run_for(millis(500));
+            followers.into_iter().for_each(|node| testify(world, leader, node));
+            match dies {
+                true => world.kill(leader),
+                // It hears and answers, but only once it has left office.
+                false => {
+                    world.run_for(seconds(2));
+                    world.cuts.clear();
+                }
+            }
+        });
+        assert!(seconds(8) < took && took < seconds(13), "{took:?}");
+    }
+}
+
+#[test]
+fn what_was_said_at_earlier_connections_does_not_slow_a_failover() {
+    for seed in 0..10 {
+        let (mut told, mut untold, [leader, followers @ ..]) = twins::<3>(seed);
+        for world in [&mut told, &mut untold] {
+            world.ask(leader, Ledger::catch_up);
+        }
+        followers.into_iter().for_each(|node| testify(&mut told, leader, node));
+        let [told, untold] = [told, untold].map(|world| {
+            failover(world, |world, leader| {
+                world.run_for(millis(5));
+                write_alone(world, leader);
+                world.kill(leader);
+            })
+        });
+        assert_eq!(told, untold);
+    }
+}
