@@ -5,6 +5,9 @@
 //! not, the request goes to the next node as well, and the first answer wins. A close does in any
 //! case: a copy costs next to nothing, and the whole epoch waits for it. So, now and then, does a
 //! batch that is [far later than usual](crate::hedge).
+//!
+//! Once two nodes are quiet, nearly half may be. Waiting for each in turn would take seconds, so
+//! the next is whichever of several first answers a probe.
 
 use std::error::Error as _;
 use std::sync::atomic::Ordering::Relaxed;
@@ -24,6 +27,8 @@ const FIRST_BACKOFF: Duration = Duration::from_millis(5);
 const LONGEST_BACKOFF: Duration = Duration::from_millis(500);
 /// How long even a node that answers probes may keep a request to itself.
 const LONGEST_WAIT: Duration = Duration::from_secs(10);
+/// How many nodes are probed together. With half of them gone, all these seldom are.
+const SCOUTED: usize = 8;
 
 /// A request that is safe to repeat.
 pub(crate) struct Call {
@@ -117,8 +122,8 @@ impl Nodes {
             }
             let (replied, result) = tokio::select! {
                 Some(reply) = attempts.next() => reply,
-                () = self.gone_quiet(node, call, waiting_on.len()) => {
-                    node = self.pass_over(node);
+                next = self.successor(node, call, &waiting_on) => {
+                    node = next;
                     continue;
                 }
             };
@@ -148,10 +153,39 @@ impl Nodes {
 
     /// The node to try after `node`, which other calls will now prefer too.
     pub(crate) fn pass_over(&self, node: usize) -> usize {
-        let next = (node + stride(self.urls.len())) % self.urls.len();
+        self.move_on(node, (node + stride(self.urls.len())) % self.urls.len())
+    }
+
+    fn move_on(&self, node: usize, next: usize) -> usize {
         // If another call has already moved on, its choice stands.
         let _ = self.preferred.compare_exchange(node, next, Relaxed, Relaxed);
         next
+    }
+
+    /// The node to turn to, once `node` has been waited for long enough.
+    async fn successor(&self, node: usize, call: &Call, waiting_on: &[usize]) -> usize {
+        self.gone_quiet(node, call, waiting_on.len()).await;
+        let found = if waiting_on.len() > 1 { self.scout(node, waiting_on).await } else { None };
+        found.map_or_else(|| self.pass_over(node), |next| self.move_on(node, next))
+    }
+
+    /// The first to show that it is ready, of the next few nodes that have not been tried.
+    async fn scout(&self, node: usize, tried: &[usize]) -> Option<usize> {
+        let (nodes, stride) = (self.urls.len(), stride(self.urls.len()));
+        let ahead = (1..nodes).map(|steps| (node + steps * stride) % nodes);
+        let probe = async |other| self.is_ready(other).await.then_some(other);
+        let mut probes: FuturesUnordered<_> =
+            ahead.filter(|other| !tried.contains(other)).take(SCOUTED).map(probe).collect();
+        loop {
+            if let ready @ Some(_) = probes.next().await? {
+                return ready;
+            }
+        }
+    }
+
+    async fn is_ready(&self, node: usize) -> bool {
+        let probe = self.http.get(format!("{}readyz", self.urls[node])).timeout(self.quiet);
+        probe.send().await.is_ok_and(|reply| reply.status().is_success())
     }
 
     /// Returns once it is no longer worth waiting for `node` alone.
@@ -162,8 +196,7 @@ impl Nodes {
             let mut pause = self.quiet / 2 * restraint.pow(2);
             loop {
                 sleep(pause).await;
-                let probe = self.http.get(format!("{}readyz", self.urls[node])).timeout(self.quiet);
-                if !probe.send().await.is_ok_and(|reply| reply.status().is_success()) {
+                if !self.is_ready(node).await {
                     return;
                 }
                 pause = (pause * 2).min(Duration::from_secs(1));

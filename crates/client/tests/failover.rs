@@ -142,6 +142,27 @@ async fn a_node_that_answers_late_is_preferred_to_those_that_never_did() {
 }
 
 #[tokio::test]
+async fn a_run_of_silent_nodes_is_not_sent_the_batch_one_by_one() {
+    let puts = Arc::new(AtomicUsize::new(0));
+    let counted = puts.clone();
+    let swallow = async move || {
+        counted.fetch_add(1, SeqCst);
+        std::future::pending::<()>().await;
+    };
+    let silent = Router::new().route("/readyz", get(std::future::pending::<()>));
+    let silent = silent.fallback(any(swallow));
+    let mut nodes = Vec::new();
+    for _ in 0..8 {
+        nodes.push(serve(silent.clone()).await);
+    }
+    // The client takes them three apart, so this one comes last.
+    nodes[5] = acknowledging().await;
+    let options = Options { quiet: Duration::from_millis(500), ..Options::default() };
+    send(&Client::with_options(nodes, options).unwrap()).await.unwrap();
+    assert_eq!(puts.load(SeqCst), 2);
+}
+
+#[tokio::test]
 async fn another_cluster_is_refused() {
     let nodes = [acknowledging().await, replying(200, "b", json!({"epoch": 4})).await];
     let options = Options { quiet: Duration::from_secs(10), ..Options::default() };
