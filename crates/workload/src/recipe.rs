@@ -17,8 +17,15 @@ pub struct Recipe {
     pub rate: f64,
     /// How much of the traffic goes to one account.
     pub hot: Hot,
+    /// Multiplies that account's links, up to half of the largest ring. At 8, scale 0.125 has all 5M.
+    #[serde(default = "usual_hot_size")]
+    pub hot_size: f64,
     /// Whether the largest ring is renamed now and then. See [`crate::Upheaval`].
     pub upheavals: bool,
+}
+
+fn usual_hot_size() -> f64 {
+    1.0
 }
 
 /// The kind of graph.
@@ -51,7 +58,7 @@ pub struct BadRecipe(&'static str);
 impl Recipe {
     /// The standard workload of this shape and size.
     pub fn new(shape: Shape, scale: f64, seed: u64) -> Self {
-        Self { shape, scale, seed, rate: 1.0, hot: Hot::Varying, upheavals: true }
+        Self { shape, scale, seed, rate: 1.0, hot: Hot::Varying, hot_size: 1.0, upheavals: true }
     }
 
     pub(crate) fn validate(&self) -> Result<(), BadRecipe> {
@@ -60,6 +67,9 @@ impl Recipe {
         }
         if !(0.01..=100.0).contains(&self.rate) {
             return Err(BadRecipe("choose a rate from 0.01 to 100"));
+        }
+        if !(1.0..=100.0).contains(&self.hot_size) {
+            return Err(BadRecipe("choose a size for the hot account from 1 to 100"));
         }
         match self.hot {
             Hot::Fixed(share) if !(0.0..=0.5).contains(&share) => {

@@ -93,6 +93,18 @@ fn traffic_is_uneven_and_the_hot_account_surges() {
 }
 
 #[test]
+fn a_larger_hot_account_has_more_links_and_the_same_share_of_the_changes() {
+    let usual = Recipe::new(Shape::Payments, 0.001, 11);
+    let workload = Workload::new(Recipe { hot: Hot::Fixed(0.1), hot_size: 8.0, ..usual }).unwrap();
+    let hot = workload.hot_account();
+    let graph = graph_at(&workload, 50);
+    let links = graph.links().filter(|link| link.0 == hot || link.1 == hot);
+    assert_near("hot links", links.count(), 40e3, 0.05);
+    let changes = (1..=50).flat_map(|epoch| workload.changes(epoch, Part::WHOLE));
+    assert_near("hot changes", changes.filter(|change| change.to == hot).count() / 50, 200.0, 0.1);
+}
+
+#[test]
 fn upheavals_rename_the_largest_ring_in_the_stated_epochs() {
     for shape in SHAPES {
         let workload = workload(shape, 0.0001);
@@ -128,6 +140,7 @@ fn recipes() -> impl Strategy<Value = Recipe> {
             seed,
             rate,
             hot,
+            hot_size: 1.0,
             upheavals,
         },
     )

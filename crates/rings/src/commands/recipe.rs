@@ -23,6 +23,9 @@ pub struct RecipeFlags {
     /// The hot account's share of changes: `varying` (1%, at times 10%), `none`, or such as 0.1.
     #[arg(long, default_value = "varying")]
     hot: Hot,
+    /// Multiplies the hot account's links, which are 5M at scale 1.
+    #[arg(long, default_value_t = 1.0)]
+    hot_size: f64,
     /// Leave out the changes that rename the largest ring every 20 epochs.
     #[arg(long)]
     no_upheavals: bool,
@@ -30,7 +33,8 @@ pub struct RecipeFlags {
 
 impl RecipeFlags {
     pub fn workload(&self) -> Result<Workload, BadRecipe> {
-        let Self { shape, scale, seed, rate, hot, .. } = *self;
-        Workload::new(Recipe { shape, scale, seed, rate, hot, upheavals: !self.no_upheavals })
+        let Self { shape, scale, seed, rate, hot, hot_size, .. } = *self;
+        let upheavals = !self.no_upheavals;
+        Workload::new(Recipe { shape, scale, seed, rate, hot, hot_size, upheavals })
     }
 }

@@ -21,13 +21,15 @@ pub(super) fn windows(
     }
     // Random partners sometimes coincide, so it takes more draws than that to have so many links.
     let among = mainland as f64 / recipe.scale;
-    let draws = -among * libm::log(1.0 - LINKS / among);
+    let links = (LINKS * recipe.hot_size).min(among / 2.0);
+    let draws = -among * libm::log(1.0 - links / among);
     let window = |(cohort, index)| {
         let dice = dice.numbered(index);
         Window::new(Clock::Hot(recipe), cohort, move |item, emit| {
             emit(accounts.resident(dice.numbered(item).below(mainland)), accounts.hot());
         })
     };
-    let cohorts = cohorts(ADDS_A_SECOND * recipe.scale, draws / ADDS_A_SECOND, LONGEST_LIFE);
+    let longest = LONGEST_LIFE * recipe.hot_size;
+    let cohorts = cohorts(ADDS_A_SECOND * recipe.scale, draws / ADDS_A_SECOND, longest);
     cohorts.into_iter().zip(0..).map(window).collect()
 }
