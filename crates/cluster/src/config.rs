@@ -56,7 +56,8 @@ pub struct CheckpointPolicy {
     /// size: there is no gain in rewriting a large state to trim a little input.
     pub every_bytes_per_node: u64,
     /// The time that the epochs since the last checkpoint took after their closes. Replaying them
-    /// takes up to twice that, since it includes what was done while they were open.
+    /// takes up to twice that, since it includes what was done while they were open. A state that is
+    /// slow to restore gets less.
     pub replay_budget: Duration,
     /// The most state that is saved in one step, under one worker's lock.
     pub chunk_bytes: usize,

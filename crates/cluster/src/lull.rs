@@ -8,7 +8,7 @@ use std::time::Duration;
 use crate::beat::{Beat, Recent};
 
 /// The longest that background work is put off. An overloaded job needs checkpoints too.
-pub(crate) const MAX_COURTESY: Duration = Duration::from_millis(500);
+const MAX_COURTESY: Duration = Duration::from_millis(500);
 /// For how long a recovery comes before checkpoints: as long as it is allowed to take.
 pub(crate) const CATCH_UP_FIRST_FOR: Duration = Duration::from_secs(30);
 /// How long before a close is due, and after if it does not come, the network is kept clear.
@@ -17,6 +17,14 @@ const MARGIN: Duration = Duration::from_millis(150);
 const NOTICE: Duration = Duration::from_millis(40);
 /// How much of each beat it keeps in any case.
 const SHORTEST_LULL: Duration = Duration::from_millis(400);
+
+/// How a seat stands with its share of a checkpoint.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Lateness {
+    OnPace,
+    Behind,
+    FarBehind,
+}
 
 #[derive(Default)]
 pub(crate) struct Lull {
@@ -67,8 +75,24 @@ impl Lull {
         }
     }
 
+    /// Whether a seat may start on a chunk. One that is behind does not make way for an early pass.
+    /// One that is far behind makes way for nothing, if another replica is serving the clients.
+    pub fn allows_saving(
+        &self,
+        now: Duration,
+        lateness: Lateness,
+        has_last_calls: bool,
+        is_covered: bool,
+    ) -> bool {
+        match lateness {
+            Lateness::OnPace => self.is_now(now) && !(has_last_calls && self.is_early_pass(now)),
+            Lateness::Behind => self.is_now(now),
+            Lateness::FarBehind => self.is_now(now) || is_covered,
+        }
+    }
+
     /// Whether a job with last calls is working through an early part, or is about to.
-    pub fn is_early_pass(&self, now: Duration) -> bool {
+    fn is_early_pass(&self, now: Duration) -> bool {
         let is_in = |call: Duration| call <= now + NOTICE && now < call + MAX_COURTESY;
         self.busy_since.is_none()
             && now >= self.idle_since + SHORTEST_LULL
@@ -105,6 +129,20 @@ mod tests {
     #[test]
     fn one_late_close_does_not_let_work_run_into_the_next() {
         assert!(!after(&[1000, 2000, 3000, 4100]).is_now(Duration::from_millis(4950)));
+    }
+
+    #[test]
+    fn a_late_checkpoint_delays_a_close_only_if_another_replica_is_serving() {
+        let lull = after(&[1000, 2000, 3000]);
+        // In the lull, in the early pass, and just before the close.
+        let allowed = |lateness, is_covered| {
+            [3400, 3800, 3950]
+                .map(|at| lull.allows_saving(Duration::from_millis(at), lateness, true, is_covered))
+        };
+        assert_eq!(allowed(Lateness::OnPace, true), [true, false, false]);
+        assert_eq!(allowed(Lateness::Behind, true), [true, true, false]);
+        assert_eq!(allowed(Lateness::FarBehind, false), [true, true, false]);
+        assert_eq!(allowed(Lateness::FarBehind, true), [true, true, true]);
     }
 
     #[test]

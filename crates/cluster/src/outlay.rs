@@ -26,11 +26,12 @@ pub(crate) struct Outlay {
 }
 
 impl Outlay {
-    pub fn of(cx: &Context, seats: usize) -> Outlay {
+    /// For a seat that holds this `share` of the workers.
+    pub fn of(cx: &Context, share: f64) -> Outlay {
         let (state, policy) = (cx.state(), &cx.config.checkpoints);
         let guess = || STATE_PER_INPUT_BYTE * state.retained_batch_bytes();
         let bytes = state.checkpoint().map_or(0, |sealed| sealed.bytes()).max(guess());
-        let bytes = bytes / seats.max(1) as u64;
+        let bytes = (bytes as f64 * share) as u64;
         // With 65 nodes of 128 left, a chunk costs 32 times its size. The network is no faster.
         let slowdown = (expansion(cx) / USUAL_EXPANSION).max(1.0);
         Outlay {

@@ -17,6 +17,9 @@ use crate::outlay::{NETWORK_BYTES_PER_SECOND, Outlay, input_worth_trimming, is_b
 pub(super) const LONG_REPLAY: Duration = Duration::from_secs(8);
 /// How fast one node is assumed to replay input that has not been timed.
 const REPLAY_BYTES_PER_SECOND: f64 = 10e6;
+/// A restore this long leaves a recovery no time to spare, so the replay gets its least budget.
+const LONGEST_RESTORE: Duration = Duration::from_secs(10);
+const LEAST_LEFT_FOR_REPLAY: f64 = 0.25;
 
 pub(super) fn should_checkpoint(
     cx: &Context,
@@ -27,12 +30,22 @@ pub(super) fn should_checkpoint(
     let (state, policy) = (cx.state(), &cx.config.checkpoints);
     let input_bytes = state.retained_batch_bytes();
     let Some(slack) = slack(cx, announcer, roster) else { return false };
+    let saved_bytes = state.checkpoint().map_or(0, |sealed| sealed.bytes());
+    let left = left_for_replay(saved_bytes, cx.majority());
     is_wished
         || state.open_epoch().next().0 - state.first_epoch().0 >= policy.every_epochs
         || input_bytes >= input_worth_trimming(cx)
-        || announcer.cost_since_checkpoint() >= policy.replay_budget
+        || announcer.cost_since_checkpoint().div_f64(left) >= policy.replay_budget
         // Soon it will not fit, and then nothing could ever be trimmed.
         || input_bytes > slack
+}
+
+/// The part of the replay's budget that remains, once a bare majority has fetched so large a
+/// checkpoint from each other.
+fn left_for_replay(saved_bytes: u64, majority: usize) -> f64 {
+    let fetched_by_each = saved_bytes as f64 * (majority - 1) as f64 / majority.pow(2) as f64;
+    let restore_seconds = fetched_by_each / NETWORK_BYTES_PER_SECOND;
+    (1.0 - restore_seconds / LONGEST_RESTORE.as_secs_f64()).max(LEAST_LEFT_FOR_REPLAY)
 }
 
 /// Which generation is to save. Of those that keep up, the one that is seldom first has least to lose.
@@ -100,7 +113,7 @@ fn expected_checkpoint_bytes(state: &State) -> u64 {
 /// The input that will need room before the checkpoint can trim any. It matters when so few nodes
 /// are left that saving takes minutes.
 fn input_while_saving(cx: &Context, announcer: &Announcer, roster: &Roster) -> u64 {
-    let outlay = Outlay::of(cx, roster.present(cx));
+    let outlay = Outlay::of(cx, 1.0 / roster.present(cx).max(1) as f64);
     let last_closed = cx.state().open_epoch().0.checked_sub(1).map(Epoch);
     let Some(epoch) = last_closed.filter(|&epoch| !is_bulk_load(cx, epoch)) else { return 0 };
     let beat = announcer.lull.period().max(Duration::from_secs(1));
@@ -113,4 +126,20 @@ fn input_while_saving(cx: &Context, announcer: &Announcer, roster: &Roster) -> u
 fn room(cx: &Context, roster: &Roster) -> u64 {
     let k = fragments_needed(cx.voters(), roster.present(cx) as u32, Urgency::Bulk).unwrap_or(1);
     roster.free_disk_of(cx, holders_required(cx.voters(), k) as usize).saturating_mul(k.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_longer_a_restore_would_take_the_sooner_a_checkpoint_is_due() {
+        let percent = |gigabytes: u64, majority| {
+            (100.0 * left_for_replay(gigabytes * 1_000_000_000, majority)).round()
+        };
+        assert_eq!(percent(21, 1), 100.0, "one node fetches nothing");
+        assert_eq!(percent(21, 65), 84.0);
+        assert_eq!(percent(21, 15), 35.0);
+        assert_eq!(percent(500, 15), 25.0, "an idle job is not saved without end");
+    }
 }

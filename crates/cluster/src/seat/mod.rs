@@ -216,10 +216,13 @@ impl Tenure {
         } else if self.unfinished > saver.cut.epoch {
             let is_catching_up = self.unfinished.next() < cx.state().open_epoch()
                 && cx.now < self.started_at + CATCH_UP_FIRST_FOR;
-            let is_early_pass =
-                self.seated.engine.wants_last_calls() && announcer.lull.is_early_pass(cx.now);
-            let is_lull = announcer.lull.is_now(cx.now) && (!is_early_pass || saver.is_overdue(cx));
-            if saver.is_hurrying(cx) || (is_lull && !is_catching_up) {
+            let is_allowed = announcer.lull.allows_saving(
+                cx.now,
+                saver.lateness(cx),
+                self.seated.engine.wants_last_calls(),
+                announcer.is_covered(cx, self.seated.generation),
+            );
+            if saver.is_hurrying(cx) || (is_allowed && !is_catching_up) {
                 saver.advance(cx, &self.seated);
             }
             if self.seat == Seat(0) {
@@ -237,7 +240,7 @@ impl Tenure {
             self.last_call.moved_on(is_newest && engine.wants_last_calls());
             if closed.is_cut {
                 let cut = Cut { generation: self.seated.generation, epoch: closed.epoch };
-                self.saver = Some(Saver::new(cx, cut, &self.workers, self.seated.nodes.len()));
+                self.saver = Some(Saver::new(cx, cut, &self.workers));
                 // The cut may have been dropped already, and a later one be next in line.
                 self.save(cx, announcer);
             }

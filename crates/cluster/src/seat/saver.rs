@@ -2,6 +2,9 @@
 //!
 //! Saving competes with the job for locks, cores and the network. So it goes at a steady pace,
 //! and only in a [lull](crate::lull). It hurries only when a failure would cost far more than that.
+//!
+//! A checkpoint ends with its slowest seat, and the next recovery grows until then. So a seat that
+//! falls behind its pace keeps more chunks on their way, and is less courteous.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -13,13 +16,20 @@ use tidewater_progress::WorkerId;
 use crate::Seated;
 use crate::announcer::Announcer;
 use crate::context::{Context, Waiter};
-use crate::lull::MAX_COURTESY;
+use crate::lull::Lateness;
 use crate::outlay::Outlay;
 use crate::task::Work;
 
-/// The chunks' worth of bytes, and the number of chunks however small, being stored at once.
-const MAX_STORING_CHUNKS_WORTH: usize = 3;
+/// The chunks' worth of bytes on their way to the disks at once: usually, and when behind.
+const SENT_AT_ONCE: usize = 3;
+const SENT_AT_ONCE_IF_BEHIND: usize = 5;
+/// The chunks, however small, that have yet to commit.
 const MAX_STORING: usize = 16;
+/// How late the next chunk is when a seat counts as behind. Courtesy alone costs it under a second.
+const BEHIND: Duration = Duration::from_millis(1500);
+const FAR_BEHIND: Duration = Duration::from_secs(3);
+/// The most lost time that is made up. A long delay must not end in a long flood.
+const MADE_UP_AT_MOST: Duration = Duration::from_secs(4);
 const RETRY_AFTER: Duration = Duration::from_millis(200);
 /// How long sealing, which trims the ledger, waits for a replica that is behind.
 const MAX_WAIT_FOR_REPLICAS: Duration = Duration::from_secs(60);
@@ -28,7 +38,6 @@ pub(super) struct Saver {
     pub cut: Cut,
     /// Until when sealing waits for other replicas.
     pub waits_until: Duration,
-    began_at: Duration,
     outlay: Outlay,
     /// Until when to go at full speed.
     pub hurry_until: Duration,
@@ -52,12 +61,12 @@ enum Summary {
 }
 
 impl Saver {
-    pub fn new(cx: &Context, cut: Cut, workers: &[WorkerId], seats: usize) -> Saver {
+    pub fn new(cx: &Context, cut: Cut, workers: &[WorkerId]) -> Saver {
+        let share = workers.len() as f64 / f64::from(cx.config.workers);
         Saver {
             cut,
             waits_until: cx.now + MAX_WAIT_FOR_REPLICAS,
-            began_at: cx.now,
-            outlay: Outlay::of(cx, seats),
+            outlay: Outlay::of(cx, share),
             hurry_until: Duration::ZERO,
             unsaved: workers.iter().map(|&worker| (worker, 0)).collect(),
             taking: false,
@@ -73,9 +82,12 @@ impl Saver {
         self.outlay.least_duration() <= time
     }
 
-    /// Whether this seat is taking longer than planned, and so is making a replay longer too.
-    pub fn is_overdue(&self, cx: &Context) -> bool {
-        cx.now > self.began_at + self.outlay.duration() + MAX_COURTESY
+    pub fn lateness(&self, cx: &Context) -> Lateness {
+        match cx.now.saturating_sub(self.not_before) {
+            late if late >= FAR_BEHIND => Lateness::FarBehind,
+            late if late >= BEHIND => Lateness::Behind,
+            _ => Lateness::OnPace,
+        }
     }
 
     pub fn is_hurrying(&self, cx: &Context) -> bool {
@@ -98,16 +110,18 @@ impl Saver {
         }
         if let Some(&(worker, _)) = self.unsaved.front()
             && !self.taking
-            && self.has_room(max_bytes)
+            && self.has_room(cx)
         {
             self.taking = true;
             cx.run(Work::Save { seated: seated.clone(), cut, worker, max_bytes });
         }
     }
 
-    fn has_room(&self, chunk_bytes: usize) -> bool {
-        let bytes: usize = self.storing.values().map(|chunk| chunk.bytes.len()).sum();
-        self.storing.len() < MAX_STORING && bytes < MAX_STORING_CHUNKS_WORTH * chunk_bytes
+    fn has_room(&self, cx: &Context) -> bool {
+        let is_behind = self.lateness(cx) != Lateness::OnPace && !self.is_hurrying(cx);
+        let chunks = if is_behind { SENT_AT_ONCE_IF_BEHIND } else { SENT_AT_ONCE };
+        self.storing.len() < MAX_STORING
+            && cx.ledger.pending_chunk_bytes() < chunks * self.outlay.chunk_bytes
     }
 
     pub fn saved(&mut self, cx: &mut Context, worker: WorkerId, saved: Saved) {
@@ -121,9 +135,8 @@ impl Saver {
                     // Taking turns keeps any one worker's lock from being taken twice running.
                     self.unsaved.push_back((worker, index + 1));
                 }
-                // Time lost to courtesy may be made up, but only that much.
                 let paced_bytes = if self.is_hurrying(cx) { 0 } else { bytes.len() };
-                self.not_before = self.not_before.max(cx.now.saturating_sub(MAX_COURTESY))
+                self.not_before = self.not_before.max(cx.now.saturating_sub(MADE_UP_AT_MOST))
                     + Duration::from_secs_f64(paced_bytes as f64 / self.outlay.bytes_per_second);
                 self.store(cx, NewChunk { cut: self.cut, worker, index, last, bytes });
             }

@@ -254,6 +254,10 @@ impl Blobs {
         written
     }
 
+    pub fn pending_chunk_bytes(&self) -> usize {
+        self.writer.pending_chunk_bytes()
+    }
+
     pub fn statistics(&self, state: &State, now: Duration) -> Statistics {
         Statistics {
             fragments: self.shelf.held() as u64,

@@ -79,10 +79,13 @@ impl Writer {
         Self { batches, batch_bytes: 0, unplaced, writes, serial, peers, high_water, written }
     }
 
-    fn groups(&self) -> impl Iterator<Item = &[(Ticket, NewBatch)]> {
+    fn contents(&self) -> impl Iterator<Item = &Content> {
         let unplaced = self.unplaced.iter().map(|(content, _)| content);
-        let contents = self.writes.values().map(|write| &write.content).chain(unplaced);
-        contents.filter_map(|content| match content {
+        self.writes.values().map(|write| &write.content).chain(unplaced)
+    }
+
+    fn groups(&self) -> impl Iterator<Item = &[(Ticket, NewBatch)]> {
+        self.contents().filter_map(|content| match content {
             Content::Batches(batches) => Some(batches.as_slice()),
             Content::Chunk(..) | Content::Replacement(..) => None,
         })
@@ -91,6 +94,15 @@ impl Writer {
     /// How much input this node holds that is not yet stored.
     pub fn pending_bytes(&self) -> usize {
         self.batch_bytes + self.groups().flatten().map(|(_, batch)| weight(batch)).sum::<usize>()
+    }
+
+    /// The same for the chunks of checkpoints.
+    pub fn pending_chunk_bytes(&self) -> usize {
+        let bytes = |content: &Content| match content {
+            Content::Chunk(_, chunk) => chunk.bytes.len(),
+            Content::Batches(_) | Content::Replacement(..) => 0,
+        };
+        self.contents().map(bytes).sum()
     }
 
     pub fn submit(&mut self, ticket: Ticket, batch: NewBatch, context: &mut Context) {

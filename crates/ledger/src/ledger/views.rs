@@ -61,6 +61,12 @@ impl Ledger {
         &self.out.grid
     }
 
+    /// How much of this node's chunks is still on its way to the disks. Those that only wait for
+    /// their commit cost the network nothing, and do not count.
+    pub fn pending_chunk_bytes(&self) -> usize {
+        self.blobs.pending_chunk_bytes()
+    }
+
     /// Figures for monitoring.
     pub fn statistics(&self) -> Statistics {
         Statistics {
