@@ -141,7 +141,7 @@ Writing it as a test ([`witnesses.rs`](../crates/ledger/tests/ledger/witnesses.r
 | Sync the commit before acknowledging | A second sync in every commit, and on a majority, or the leader's death undoes it. |
 | Insist on the best log for 8 s, as the roll call did | Leaves the four above. |
 | Insist on it for ever | Its owner may die with an entry that never left it. Breaks promise 5. |
-| Copy the witness's entries, and then stand | It alone would also carry on through the partition. But it is a second way to replicate, with snapshots, and false entries could spread by it. |
+| Copy the witness's entries, and then stand | It alone would also carry on through the partition. But it is a second way to replicate, with snapshots, and false entries could spread by it. [We came back to it.](#waiting-broke-promise-5) |
 | **Insist on each witness's log for as long as it answers** | Chosen ([`witnesses.rs`](../crates/ledger/src/admission/witnesses.rs)), for starts and connections alike. |
 
 A leader also compares the hash at the end of each peer's log with its own, and gives up its disk if the entry is of its own term and it does not have it.
@@ -150,9 +150,23 @@ and the candidate then counts as no witness, or those who wait for it would wait
 
 It costs 28 bytes for each connection, 52 for each request for a vote, and nothing in a commit. A failover takes the same time, to the nanosecond in the test. It takes 8 s longer if a node connects, names an entry
 that nobody else has, and dies. Beyond 128 nodes a candidate makes connections, and may learn that it should leave the election to a better log.
-And a witness that reaches a needed voter but no majority now stalls the cluster until that partition changes. We would rather refuse input than lose it.
 
 We found no cure for frozen peers that make a majority with the resumed leader. They are in just the state that they once really had, and an ordinary commit does not wait for the rest.
+
+## Waiting broke promise 5
+
+A witness that reached a needed voter, but no majority, now stalled the cluster for as long as that partition lasted. We wrote that down as a trade-off, and 500 seeds of the simulator passed.
+Then `cargo xtask sim cluster --starved --seed 133` failed: four sound nodes of seven elected nobody for 30 s, with no disk gone back at all. **It was a bug and no trade-off,** since any majority must do.
+
+| Cure | Verdict |
+|---|---|
+| Give up on a witness 8 s after a majority without it has answered | Keeps promise 5. But it loses an acknowledged entry that a live node still has and can send, so a test would have had to go. |
+| **Borrow the witness's log** ([`loan.rs`](../crates/ledger/src/consensus/loan.rs)) | Keeps both, and no test changed. |
+
+A loan is an ordinary append or snapshot, taken only if it leaves the log better, and confirmed to nobody. It comes after 4 s without a leader, by when a false log has usually been disputed, and is not lent.
+
+Our first version lent only from a node that might vote. But a witness that reaches too few has not finished its roll call either, which is the very case. A new story and `--straggler --seed 369` both found that.
+After it, 3,000 seeds in each of seven modes of the simulator passed.
 
 ## What it costs, and what it cannot do
 

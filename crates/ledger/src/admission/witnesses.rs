@@ -4,6 +4,7 @@
 //! no news of that on any disk. So it elects no log that is worse than a witness's. That cannot
 //! block a majority that reach each other, since the best of their logs satisfies them all. A witness
 //! may be gone for good, though, so each is called while there is no leader, and given up if silent.
+//! One that answers and yet does not win may reach too few nodes, so its log is borrowed.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -18,6 +19,9 @@ const CALLS_PER_TIMEOUT: u32 = 2;
 /// Counted in calls and not in time, so that a pause of this node gives nobody up.
 const PATIENCE: u32 = 8 * CALLS_PER_TIMEOUT;
 
+/// After so many calls a witness has had time to win, and its log is asked for; and again as often.
+const BORROW_EVERY: u32 = 4 * CALLS_PER_TIMEOUT;
+
 struct Witness {
     last: Position,
     unanswered: u32,
@@ -29,6 +33,8 @@ pub(super) struct Witnesses {
     /// The best of their logs.
     pub best: Position,
     next_call: Duration,
+    /// Since there was last a leader.
+    calls: u32,
 }
 
 impl Admission {
@@ -40,15 +46,21 @@ impl Admission {
 
     /// The work of each heartbeat.
     pub fn call_witnesses(&mut self, context: &mut Context) {
-        let Witnesses { nodes, best, next_call } = &mut self.witnesses;
+        let Witnesses { nodes, best, next_call, calls } = &mut self.witnesses;
         let own = context.consensus.last();
         nodes.retain(|_, witness| witness.last > own && witness.unanswered <= PATIENCE);
         *best = nodes.values().map(|witness| witness.last).max().unwrap_or_default();
-        if context.now >= *next_call
-            && context.consensus.leader(context.now).is_none()
-            && context.writer.is_durable(self.silent_until)
-        {
+        if nodes.is_empty() || context.consensus.leader(context.now).is_some() {
+            *calls = 0;
+        } else if context.now >= *next_call && context.writer.is_durable(self.silent_until) {
             *next_call = context.now + self.config.election_timeout / CALLS_PER_TIMEOUT;
+            *calls += 1;
+            let answering = nodes.iter().filter(|(_, it)| it.unanswered <= CALLS_PER_TIMEOUT);
+            if calls.is_multiple_of(BORROW_EVERY)
+                && let Some((&lender, _)) = answering.max_by_key(|(_, witness)| witness.last)
+            {
+                context.consensus.borrow_from(lender, context.out);
+            }
             for (&node, witness) in nodes {
                 witness.unanswered += 1;
                 context.out.send(node, RollCall::Call { nonce: self.nonce });

@@ -104,6 +104,10 @@ impl Log {
         (self.snapshot.at.index > 0).then(|| self.snapshot.state())
     }
 
+    pub(super) fn stored_snapshot(&self) -> &StoredSnapshot {
+        &self.snapshot
+    }
+
     pub(super) fn snapshot_index(&self) -> u64 {
         self.snapshot.at.index
     }

@@ -8,6 +8,7 @@ mod forks;
 mod group_commit;
 mod leader;
 mod lineage;
+mod loan;
 mod log;
 mod raft_driver;
 mod voters;
@@ -186,6 +187,14 @@ impl Consensus {
         out: &mut Outbox,
     ) {
         let (term, is_current) = (message.term, message.term >= self.term());
+        match message.kind {
+            Kind::Borrow(after) => return self.lend(from, after, out),
+            Kind::Lent(loan) => {
+                let loan = RaftMessage { term, kind: loan.into() };
+                return self.take_loan(from, loan, rights, now, out);
+            }
+            _ => {}
+        }
         if self.exposes_a_fork(from, &message, out) {
             return;
         }

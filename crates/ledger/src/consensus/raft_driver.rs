@@ -10,7 +10,7 @@ use raft::{GetEntriesContext, RawNode, Ready, SnapshotStatus, StateRole};
 use super::lineage::{Landmark, Lineage};
 use super::log::{Log, StoredSnapshot};
 use super::voters;
-use super::wire::{Kind, RaftMessage, node_id, raft_id};
+use super::wire::{Kind, Loan, RaftMessage, node_id, raft_id};
 use crate::ids::Position;
 use crate::log_store::{LogWriter, Mark};
 use crate::node_set::NodeSet;
@@ -206,6 +206,26 @@ impl RaftDriver {
                 self.raft.raft.raft_log.maybe_commit(at.index, at.term);
             }
         }
+    }
+
+    /// What would bring a log that has committed up to `at` nearer to this one.
+    pub fn log_after(&self, at: Position) -> Option<Loan> {
+        let log = &self.raft.raft.raft_log;
+        let Some(lineage) = self.lineage(at) else {
+            let snapshot = self.log().stored_snapshot();
+            return (snapshot.at.index > at.index).then(|| Loan::Snapshot(snapshot.clone()));
+        };
+        let entries = log.entries(at.index + 1, None, GetEntriesContext::empty(false)).ok()?;
+        let entries = entries.into_iter().map(|entry| (entry.term, entry.data)).collect();
+        Some(Loan::Entries { after: Landmark { at, lineage }, entries, commit: log.committed })
+    }
+
+    /// Takes an append or a snapshot as if from this term's leader, and then forgets that.
+    pub fn take_unconfirmed(&mut self, from: NodeId, kind: Kind, config: &Config) {
+        let unsent = self.raft.raft.msgs.len();
+        self.step(from, RaftMessage { term: self.term(), kind }, config);
+        self.raft.raft.msgs.truncate(unsent);
+        self.stand_down(0);
     }
 
     /// Raft assumes that a follower keeps what it has confirmed, and would ignore one that says

@@ -67,6 +67,25 @@ pub(super) enum Kind {
     Contradicted,
     /// Ours: the same, of a candidate's log that ends here. Neither can tell which entry is false.
     Disputed(Position),
+    /// Ours: a request for the receiver's log after this commit, and the [answer](super::loan).
+    Borrow(Position),
+    Lent(Loan),
+}
+
+/// All the rest of a log, or else the snapshot that has replaced the start of it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) enum Loan {
+    Entries { after: Landmark, entries: Vec<(u64, Bytes)>, commit: u64 },
+    Snapshot(StoredSnapshot),
+}
+
+impl From<Loan> for Kind {
+    fn from(loan: Loan) -> Kind {
+        match loan {
+            Loan::Entries { after, entries, commit } => Kind::Append { after, entries, commit },
+            Loan::Snapshot(snapshot) => Kind::Snapshot(snapshot),
+        }
+    }
 }
 
 impl RaftMessage {
@@ -92,7 +111,10 @@ impl RaftMessage {
     }
 
     pub(super) fn urgency(&self) -> Urgency {
-        if matches!(self.kind, Kind::Snapshot(_)) { Urgency::Bulk } else { Urgency::Urgent }
+        match self.kind {
+            Kind::Snapshot(_) | Kind::Lent(_) => Urgency::Bulk,
+            _ => Urgency::Urgent,
+        }
     }
 
     /// Mirrors a message that Raft wants sent. Heartbeats are left out: we send our own.
@@ -171,7 +193,12 @@ impl RaftMessage {
             // whose disk has gone back in time.
             Kind::Heartbeat { .. } => MsgHeartbeat,
             Kind::HeartbeatReply => MsgHeartbeatResponse,
-            Kind::Commit(_) | Kind::Farewell | Kind::Contradicted | Kind::Disputed(_) => {
+            Kind::Commit(_)
+            | Kind::Farewell
+            | Kind::Contradicted
+            | Kind::Disputed(_)
+            | Kind::Borrow(_)
+            | Kind::Lent(_) => {
                 return None;
             }
         };

@@ -139,6 +139,24 @@ fn a_witness_that_cannot_win_is_waited_for_as_long_as_it_answers() {
     }
 }
 
+/// It reaches just one node, whose vote the rest need. If its log is trimmed, it lends a snapshot first.
+#[test]
+fn a_witness_that_cannot_win_lends_its_log_and_a_sound_majority_carries_on() {
+    for (seed, snapshot_every) in (0..20).zip([4096, 4].into_iter().cycle()) {
+        let mut world = World::with(5, seed, |config| config.snapshot_every = snapshot_every);
+        let [witness, _dead, holder, bridge, laggard] = world.leader_first().try_into().unwrap();
+        world.isolate(&[bridge, laggard]);
+        (0..40).for_each(|epoch| assert_eq!(world.close(witness, epoch), Ok(Reply::Done)));
+        write_alone(&mut world, witness);
+        cut_the_power(&mut world);
+        cut(&mut world, witness, &[holder, laggard]);
+        [witness, holder, bridge, laggard].into_iter().for_each(|node| world.start(node));
+        world.run_for(seconds(15));
+        assert_eq!(world.ledger(laggard).state().open_epoch(), Epoch(40));
+        assert_eq!(world.close(laggard, 40), Ok(Reply::Done));
+    }
+}
+
 /// Two of five have failed: the leader, and the victim.
 #[test]
 fn when_the_best_log_dies_the_next_best_is_still_insisted_on() {
