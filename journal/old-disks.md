@@ -168,6 +168,9 @@ A loan is an ordinary append or snapshot, taken only if it leaves the log better
 Our first version lent only from a node that might vote. But a witness that reaches too few has not finished its roll call either, which is the very case. A new story and `--straggler --seed 369` both found that.
 After it, 3,000 seeds in each of seven modes of the simulator passed.
 
+A review then had nodes borrow at every chance. That made 7,600 loans in 2,500 seeds, and lost nothing. It found one more stall: a link that worked for one second in four kept a witness from being given up,
+and missed every request for its log. After 8 s a node now asks at every call, and the lender holds back copies of a large loan.
+
 ## What it costs, and what it cannot do
 
 A restart on a bare majority takes 2 s longer, and about 8 s if the best log's owner answers and then dies.

@@ -55,8 +55,10 @@ impl Admission {
         } else if context.now >= *next_call && context.writer.is_durable(self.silent_until) {
             *next_call = context.now + self.config.election_timeout / CALLS_PER_TIMEOUT;
             *calls += 1;
-            let answering = nodes.iter().filter(|(_, it)| it.unanswered <= CALLS_PER_TIMEOUT);
-            if calls.is_multiple_of(BORROW_EVERY)
+            let is_overdue = *calls > PATIENCE + 1;
+            let answering =
+                nodes.iter().filter(|(_, it)| is_overdue || it.unanswered <= CALLS_PER_TIMEOUT);
+            if (is_overdue || calls.is_multiple_of(BORROW_EVERY))
                 && let Some((&lender, _)) = answering.max_by_key(|(_, witness)| witness.last)
             {
                 context.consensus.borrow_from(lender, context.out);

@@ -15,6 +15,9 @@ use crate::NodeId;
 use crate::ids::Position;
 use crate::outbox::Outbox;
 
+/// A loan is not repeated until it could have crossed a link this slow, or copies would queue up.
+const SLOW_BYTES_PER_SECOND: f64 = 1e6;
+
 impl Consensus {
     /// Asks for all that a peer has beyond this node's last commit.
     pub fn borrow_from(&self, peer: NodeId, out: &mut Outbox) {
@@ -22,11 +25,15 @@ impl Consensus {
     }
 
     /// Even a node that may not vote lends. An old disk lacks entries, but those that it has are real.
-    pub(super) fn lend(&self, to: NodeId, after: Position, out: &mut Outbox) {
+    pub(super) fn lend(&mut self, to: NodeId, after: Position, now: Duration, out: &mut Outbox) {
         if !self.is_disputed()
+            && self.loans.get(&to).is_none_or(|&(last, until)| last != after || now >= until)
             && let Some(loan) = self.driver.log_after(after)
         {
             let message = RaftMessage { term: self.term(), kind: Kind::Lent(loan) };
+            let bytes = borsh::object_length(&message).unwrap_or(0) as f64;
+            let until = now + Duration::from_secs_f64(bytes / SLOW_BYTES_PER_SECOND);
+            self.loans.insert(to, (after, until));
             out.send_as(message.urgency(), to, message);
         }
     }

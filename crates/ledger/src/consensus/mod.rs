@@ -14,6 +14,7 @@ mod raft_driver;
 mod voters;
 mod wire;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::rngs::StdRng;
@@ -69,6 +70,8 @@ pub(crate) struct Consensus {
     /// The latest term in which this run has led.
     led_in: Option<u64>,
     disputed: Option<Position>,
+    /// What each peer last asked to borrow, and until when that may still be on its way.
+    loans: BTreeMap<NodeId, (Position, Duration)>,
 }
 
 impl Consensus {
@@ -89,6 +92,7 @@ impl Consensus {
             latest_teller: 0,
             led_in: None,
             disputed: None,
+            loans: BTreeMap::new(),
         };
         consensus.reconfigure(membership);
         consensus
@@ -188,7 +192,7 @@ impl Consensus {
     ) {
         let (term, is_current) = (message.term, message.term >= self.term());
         match message.kind {
-            Kind::Borrow(after) => return self.lend(from, after, out),
+            Kind::Borrow(after) => return self.lend(from, after, now, out),
             Kind::Lent(loan) => {
                 let loan = RaftMessage { term, kind: loan.into() };
                 return self.take_loan(from, loan, rights, now, out);

@@ -234,3 +234,30 @@ fn what_was_said_at_earlier_connections_does_not_slow_a_failover() {
         assert_eq!(told, untold);
     }
 }
+
+/// Its one link is up for a second, or half, in every four: enough to answer, but not to lend.
+#[test]
+fn a_witness_that_answers_now_and_then_does_not_stall_a_sound_majority() {
+    let mut stalled = Vec::new();
+    for (seed, up) in [4, 2].into_iter().flat_map(|up| (0..16).map(move |seed| (seed, up))) {
+        let mut world = World::with(5, seed, |_| {});
+        let [witness, _dead, holder, bridge, laggard] = world.leader_first().try_into().unwrap();
+        write_alone(&mut world, witness);
+        cut_the_power(&mut world);
+        cut(&mut world, witness, &[holder, laggard]);
+        [witness, holder, bridge, laggard].into_iter().for_each(|node| world.start(node));
+        world.run_for(millis(500));
+        for tick in 0..240 {
+            world.cuts.clear();
+            cut(&mut world, witness, &[holder, laggard]);
+            if (tick + seed) % 16 >= up {
+                cut(&mut world, witness, &[bridge]);
+            }
+            world.run_for(millis(250));
+        }
+        if world.ledger(laggard).leader().is_none() {
+            stalled.push((seed, up));
+        }
+    }
+    assert!(stalled.is_empty(), "no leader after 60 s: {stalled:?}");
+}
