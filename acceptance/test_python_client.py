@@ -1,5 +1,6 @@
 """The Python client, as installed by pip, against real nodes."""
 
+import socket
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -86,6 +87,14 @@ def test_every_batch_counts_once_when_the_node_in_use_fails(start_cluster, fault
     assert [it.epoch for it in heard] == list(range(max(epochs) + 1))
     assert [it.changes for it in heard] == [epochs.count(it.epoch) for it in heard]
     assert client.ring(0).size == 301
+
+
+def test_a_silent_half_of_the_list_is_not_tried_one_by_one(start_cluster):
+    living = start_cluster().addresses * 22
+    with socket.create_server(("127.0.0.1", 0), backlog=128) as silent:
+        lost = [f"127.0.0.1:{silent.getsockname()[1]}"] * 63
+        # Far too little to wait for each of them.
+        assert tidewater.Client(lost + living, patience=30, quiet=1).send([(1, 2, 1)]) == 0
 
 
 def test_a_new_cluster_at_the_same_addresses_is_refused(start_cluster):

@@ -35,7 +35,7 @@ class Ring:
 class Client:
     """A connection to a cluster through any of its nodes. Threads may share it; processes not.
 
-    A request moves to the next node when one fails or is silent for `quiet` seconds, and gives up
+    A request moves to another node when one fails or is silent for `quiet` seconds, and gives up
     after `patience` seconds. With `ca`, the path of the cluster's ``ca.pem``, it uses TLS.
     """
 

@@ -1,6 +1,7 @@
 """One request, tried on node after node until one gives a final answer."""
 
 import json
+import math
 import os
 import time
 from collections.abc import Sequence
@@ -35,10 +36,11 @@ class Nodes:
         self._patience = patience
         self._quiet = quiet
         self._preferred = 0
+        self._stride = _stride(len(addresses))
 
     def move_on(self) -> None:
-        """Prefer the next node from now on."""
-        self._preferred = (self._preferred + 1) % len(self._urls)
+        """Prefer another node from now on."""
+        self._preferred = (self._preferred + self._stride) % len(self._urls)
 
     def request(
         self,
@@ -98,6 +100,12 @@ class Nodes:
             if found != expected:
                 raise ClusterChanged(f"cluster {found} has replaced cluster {expected}")
         return response
+
+
+def _stride(nodes: int) -> int:
+    """How far down the list to move on. Neighbours often fail together. This reaches all in turn."""
+    strides = range(max(1, nodes * 3 // 8), nodes)
+    return next((stride for stride in strides if math.gcd(stride, nodes) == 1), 1)
 
 
 def _problem(response: urllib3.BaseHTTPResponse) -> dict[str, Any]:
