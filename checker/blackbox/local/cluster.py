@@ -104,6 +104,9 @@ class Cluster:
     def data(self, node: int) -> Path:
         return self._folder / f"disk-{node}" / "data"
 
+    def output(self, node: int) -> Path:
+        return self._folder / f"node-{node}.log"
+
     def mount_small_disks(self) -> None:
         """Needs root. They are ext4, because a full tmpfs is kinder than a full disk."""
         for node in self.nodes:
@@ -121,7 +124,7 @@ class Cluster:
             command = [str(self._program), "node", "--id", str(node), "--threads", "2"]
             command += ["--config", str(self.configuration(node))]
             command += ["--data", str(self.data(node))]
-            with (self._folder / f"node-{node}.log").open("a") as log:
+            with self.output(node).open("a") as log:
                 self._processes[node] = subprocess.Popen(command, stdout=log, stderr=log)
 
     def send(self, number: signal.Signals, nodes: Iterable[int]) -> None:

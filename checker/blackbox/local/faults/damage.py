@@ -1,6 +1,7 @@
 """Disks that are harmed under a running node. It is paused just while we do it."""
 
 import os
+import re
 import shutil
 import time
 from collections.abc import Callable
@@ -65,32 +66,55 @@ def _rely_on_the_repair(nemesis: Nemesis) -> None:
 
 
 def damage_log(nemesis: Nemesis) -> None:
-    """Each node must stop by itself, and be mended by nothing more than starting it again."""
+    """Each node must stop by itself, and be mended by nothing more than starting it again.
+
+    Only if the file was an outdated list of tables may it carry on. It must then have noticed and
+    read its log back, and its next start must find that log sound.
+    """
     cluster = nemesis.cluster
     nodes = nemesis.damaged = nemesis.minority()
     disks.back_up(nemesis, nodes)
     time.sleep(1)
     cluster.send(SIGSTOP, nodes)
     harms = [_harm_log(nemesis, cluster.data(node)) for node in nodes]
+    said_before = {node: cluster.output(node).stat().st_size for node in nodes}
     cluster.send(SIGCONT, nodes)
-    for node, harm in zip(nodes, harms):
+    carried_on = {}
+    for node, (harm, was_outdated) in zip(nodes, harms):
         if cluster.await_exit(node) is None:
-            nemesis.complain(f"node {node} did not stop after {harm}")
+            if was_outdated:
+                carried_on[node] = harm
+            else:
+                nemesis.complain(f"node {node} did not stop after {harm}")
         shutil.rmtree(f"{cluster.data(node)}.old", ignore_errors=True)
     cluster.start(nodes)
+    if carried_on and nemesis.await_repair():
+        for node, harm in carried_on.items():
+            said = cluster.output(node).read_bytes()[said_before[node] :]
+            if b"reading it back" not in said:
+                nemesis.complain(f"node {node} did not notice {harm}")
+            if b"cannot read the log" in said:
+                nemesis.complain(f"node {node} carried on with a bad log after {harm}")
 
 
-def _harm_log(nemesis: Nemesis, folder: Path) -> str:
-    """Harms the whole folder or one file of the log, and says how."""
+def _is_outdated_list(path: Path) -> bool:
+    """The lists of tables are v0, v1 and so on, and only the latest is ever read."""
+    lists = [other.name for other in path.parent.iterdir() if re.fullmatch(r"v\d+", other.name)]
+    return path.name in lists and any(int(name[1:]) > int(path.name[1:]) for name in lists)
+
+
+def _harm_log(nemesis: Nemesis, folder: Path) -> tuple[str, bool]:
+    """Harms the whole folder or one file of the log. Says how, and whether that was outdated."""
     chance = nemesis.random
     if chance.random() < 0.3:
         files.restore(folder)
-        return "its folder was replaced with an old copy"
+        return "its folder was replaced with an old copy", False
     if chance.random() < 0.2:
         shutil.rmtree(folder)
-        return "its folder was deleted"
+        return "its folder was deleted", False
     log = [path for path in files.under(folder / "tidewater-log") if files.used_length(path)]
     journals = [path for path in log if path.suffix == ".jnl"]
     harm, path = chance.choice(_HARMS), chance.choice(chance.choice([log, journals]))
+    was_outdated = _is_outdated_list(path)
     harm(path, chance)
-    return f"{harm.__name__} on {path.relative_to(folder)}"
+    return f"{harm.__name__} on {path.relative_to(folder)}", was_outdated
