@@ -39,3 +39,12 @@ load, was most of what a surge cost. We have not timed either change on many mac
 - A hub that is not its ring's anchor stays on one worker. So does an account that becomes hot in a ring that already has an anchor.
 - When a spread hub is relabelled, its deputies share the broadcast. But its links then all go back to its own worker in the same epoch,
   which we expect to take longer than the sharing saves. We have not measured such an epoch at full size.
+
+## On real machines
+
+Our first pair, at scale 1 on 16 machines, gave a p99 of 139 ms with the account and 77 without. That is 1.8 times, and the aim is 1.25. We suspected the extra orphans, since a tenth of all changes then touch the anchor.
+But each run had 100 epochs, so its p99 was its second worst, and the hosts took twice as much processor time during the first.
+
+So we measured before changing anything: three pairs in turn, 300 epochs each, at 16 machines' share of the load. The generator scaled the account down with the graph, so it gained `--hot-size`, which keeps all 5M links.
+[Over the 900 epochs](../docs/benchmarks.md#the-hot-account) the p99 was 117 ms against 99, or 1.18 times, and the medians were the same. The single pairs gave 0.91, 1.64 and 0.79.
+**One pair says more about the hosts than about the account,** and we should not have drawn a conclusion from one. What the account does cost shows in CPU, 2 to 19% at the median node.
