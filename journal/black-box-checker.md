@@ -107,3 +107,10 @@ No run has shown a wrong digest, or a halved or doubled batch. [docs/promises.md
   for our own, and we judged its rows by our graph. Under load, a row now counts only if it names an account that one of our batches names. The same record then showed no wrong reply.
 - We saw repairs of a few megabytes take 53 to 58 s, and blamed a pace set for each fragment. Repair was made wider, and the figure stayed: half of
   them take 2 s, and the rest nearly a minute. Our next guess, untested, is that harmed fragments which no descriptor names are counted until they are swept.
+
+## A test that demanded too much
+
+After 47c518e, `damage-log` flipped bits in `v0`, a list of tables that `fjall` had outgrown. The node noticed, read its log back and carried on, and the test complained that it had not stopped.
+We could have made it stop at any unexplained change. But `fjall` deletes and finishes files in its own time, so sound nodes would stop too. The documents had always said what it does, so we replaced the test.
+
+Our replacement was weaker than we thought. A review found that it started the 30 s late, and took a log that had vanished for a sound one. With both mended, it fails on each of those.

@@ -76,6 +76,7 @@ def damage_log(nemesis: Nemesis) -> None:
     disks.back_up(nemesis, nodes)
     time.sleep(1)
     cluster.send(SIGSTOP, nodes)
+    born = {node: _birth_of_log(cluster.data(node)) for node in nodes}
     harms = [_harm_log(nemesis, cluster.data(node)) for node in nodes]
     said_before = {node: cluster.output(node).stat().st_size for node in nodes}
     cluster.send(SIGCONT, nodes)
@@ -88,13 +89,20 @@ def damage_log(nemesis: Nemesis) -> None:
                 nemesis.complain(f"node {node} did not stop after {harm}")
         shutil.rmtree(f"{cluster.data(node)}.old", ignore_errors=True)
     cluster.start(nodes)
-    if carried_on and nemesis.await_repair():
+    if not carried_on:
+        return
+    nemesis.leave_unmended("  read back")
+    if nemesis.await_repair():
         for node, harm in carried_on.items():
             said = cluster.output(node).read_bytes()[said_before[node] :]
             if b"reading it back" not in said:
                 nemesis.complain(f"node {node} did not notice {harm}")
-            if b"cannot read the log" in said:
+            if b"cannot read the log" in said or _birth_of_log(cluster.data(node)) != born[node]:
                 nemesis.complain(f"node {node} carried on with a bad log after {harm}")
+
+
+def _birth_of_log(folder: Path) -> int:
+    return (folder / "tidewater-log/version").stat().st_mtime_ns
 
 
 def _is_outdated_list(path: Path) -> bool:
