@@ -54,7 +54,24 @@ The same run took these settings in rotation, one checkpoint each. The hosts gre
 
 We left out packing two at once, since packing was never the wait.
 
+## What it gave
+
+[At scale 1 on 28 machines](../docs/benchmarks.md#the-present-code), on hosts that took twice as much as before:
+
+| | Before | After |
+|---|--:|--:|
+| Epochs between checkpoints, `payments`; `identity` | 31 to 46; 18 to 53 | 21 to 38; 22 to 42 |
+| The oldest that a checkpoint got | About 100, by estimate | 73 |
+| Recoveries, s (age of the checkpoint) | 22.5 (42), 26.4 (61), 21.0 (38) | 22.1 (30), 26.7 (59) |
+| The unluckiest recovery, by estimate, s | 40 | 33 |
+| p99, ms, `payments`; `identity` | 115; 184 | 224; 239 |
+
+**We had hoped for saves of 22 s and an age of 45, and missed.** Even with no courtesy left, a starved seat can take 40 s. The tail is longer too, and we do not know how much of that is this change. We kept it because the 30 s is a promise,
+and the p99 is still within its target. If it must go further, the next step is to have a quick machine code and send a slow one's chunks.
+
 ## The client
 
-After 13 of 28 nodes fell silent, one close had taken over 6 s to find a living node. The client tried one node after another, and waited longer at each. Now, after two quiet nodes, it probes eight at once and goes to the first that answers.
+After 13 of 28 nodes fell silent, one close had taken over 6 s, and we blamed the search for a living node. The client did try one node after another, and waited longer at each. Now, after two quiet nodes, it probes eight at once and goes to the first that answers.
 In a test with seven silent nodes in its way, it sent the batch to two of them instead of all seven, which had taken 35 s at that test's timeouts.
+
+**That was probably not the 6 s.** With the change, the first close after the fault took 1.2 to 1.6 s, and yet one took 6.8 s, 21 epochs later. That is when the cluster starts to refuse input, as it is meant to with over 20 epochs unannounced, and its log said so.

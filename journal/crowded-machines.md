@@ -84,4 +84,4 @@ At the end of the long `payments` run, 13 of 28 nodes fell silent. The cluster r
 
 When a request is late, the client turns to another node, and *prefers* that one from then on. It did so even if the first then answered. A close is often late behind a backlog, so the client kept
 moving from a live node to dead ones, and waited longer at each of those, by the square of their number. Copying sooner had made this likelier. Now the node that answers becomes the preferred one, and a close's waits grow only in proportion.
-We then lost the same 13 nodes again, earlier in the run. The backlog fell steadily, from 21 s to nothing, though one close still took over 6 s to find a living node.
+We then lost the same 13 nodes again, earlier in the run. The backlog fell steadily, from 21 s to nothing, though one close still took over 6 s. [We misread that.](checkpoint-age.md#the-client)
