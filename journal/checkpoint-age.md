@@ -66,7 +66,7 @@ We left out packing two at once, since packing was never the wait.
 | The unluckiest recovery, by estimate, s | 40 | 33 |
 | p99, ms, `payments`; `identity` | 115; 184 | 224; 239 |
 
-**We had hoped for saves of 22 s and an age of 45, and missed.** Even with no courtesy left, a starved seat can take 40 s. The tail is longer too, and we do not know how much of that is this change. We kept it because the 30 s is a promise,
+**We had hoped for saves of 22 s and an age of 45, and missed.** Some saves still took 40 s. We take that to be a starved seat, but did not log the seats in these runs. The tail is longer too, and we do not know how much of that is this change. We kept it because the 30 s is a promise,
 and the p99 is still within its target. If it must go further, the next step is to have a quick machine code and send a slow one's chunks.
 
 ## The client
