@@ -8,6 +8,7 @@ mod epochs;
 mod extract;
 mod guard;
 mod nodes;
+mod parameters;
 mod status;
 
 use std::sync::Arc;
@@ -25,6 +26,7 @@ use utoipa_axum::routes;
 
 pub(crate) use self::connections::serve;
 pub use self::extract::{Path, Query};
+use self::parameters::Parameters;
 use crate::gateway::Gateway;
 use crate::metrics::Metrics;
 use crate::problem::{Code, Problem};
@@ -62,11 +64,13 @@ impl Api {
             .routes(routes!(status::readyz))
             .merge(self.job.routes.clone().with_state(Workers(self.gateway.clone())))
             .split_for_parts();
+        let parameters = Arc::new(Parameters::described_in(&description));
         let description =
             ([(header::CONTENT_TYPE, "application/json")], self.describe(description));
         router
             .route("/openapi.json", get(description))
             .route("/", get(console::page))
+            .route_layer(middleware::from_fn_with_state(parameters, parameters::check))
             .fallback(async |uri: Uri| {
                 Problem::not_found(format!("nothing is at {}; see /openapi.json", uri.path()))
             })

@@ -72,7 +72,8 @@ impl Job {
     }
 
     /// Adds routes, which appear in `/openapi.json`. On a secured cluster, `GET` needs a read token
-    /// and any other method an admin token.
+    /// and any other method an admin token. A route takes only the query parameters that its
+    /// description lists, and a request with any other gets `400`.
     #[must_use]
     pub fn routes(mut self, routes: OpenApiRouter<Workers>) -> Job {
         self.routes = self.routes.merge(routes);

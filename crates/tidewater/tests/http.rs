@@ -172,6 +172,48 @@ fn bad_input_is_refused_whole_and_told_why() {
 }
 
 #[test]
+fn an_unknown_query_parameter_is_refused_on_every_route() {
+    #[utoipa::path(get, path = "/described", params(("epoch" = Option<u64>, Query)))]
+    async fn described() -> &'static str {
+        "answered"
+    }
+    let routes = utoipa_axum::router::OpenApiRouter::new()
+        .routes(utoipa_axum::routes!(described))
+        .route("/undescribed", axum::routing::get(async || "answered"));
+    let cluster = Cluster::running(&Job::new("routes", |_| {}).routes(routes), 1);
+
+    let description = cluster.get(0, "/openapi.json").1;
+    let mut routes = Vec::from(["/", "/openapi.json", "/undescribed"].map(|path| ("get", path)));
+    for (path, methods) in description["paths"].as_object().unwrap() {
+        routes.extend(methods.as_object().unwrap().keys().map(|method| (&**method, &**path)));
+    }
+    for (method, path) in routes {
+        let steps = path.split('/').map(|step| if step.starts_with('{') { "0" } else { step });
+        let path = format!("{}?epcoh=0", Vec::from_iter(steps).join("/"));
+        let method = method.to_uppercase().parse().unwrap();
+        let (status, problem) = reply(cluster.request(0, method, &path));
+        assert_eq!(status, 400, "{path}: {problem}");
+        assert!(problem["detail"].as_str().unwrap().contains("`epcoh`"), "{path}: {problem}");
+    }
+    for (path, status) in [
+        ("/described?epoch=0", 200),
+        ("/described?%65poch=0&", 200),
+        ("/described?", 200),
+        ("/described?epoch=0&epcoh", 400),
+        ("/described?Epoch=0", 400),
+        // Names that the route takes elsewhere than in its query, or that only another route takes.
+        ("/v1/announcements?Last-Event-ID=0", 400),
+        ("/undescribed?epoch=0", 400),
+        ("/nowhere?epoch=0", 404),
+        ("/v1/epochs/0/close?part=0/1", 405),
+    ] {
+        for method in [Method::GET, Method::HEAD] {
+            assert_eq!(reply(cluster.request(0, method, path)).0, status, "{path}");
+        }
+    }
+}
+
+#[test]
 fn a_batch_of_sixteen_mebibytes_is_taken() {
     let cluster = Cluster::of(3);
     let body = format!("for,weight\n{}", "10000000000000000000,0000000001\n".repeat(1 << 19));

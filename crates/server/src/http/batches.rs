@@ -36,10 +36,8 @@ pub(super) struct BatchId {
     sequence: u64,
 }
 
-/// A misspelt `epoch` would put the batch in the wrong one, so unknown parameters are refused.
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
-#[serde(deny_unknown_fields)]
 pub(super) struct Destination {
     /// The batch joins this epoch or none. By default it joins the open epoch.
     epoch: Option<u64>,

@@ -25,10 +25,8 @@ const MAX_PARTS: u32 = 4096;
 /// A feed up to this size is gathered before any of it is sent. A longer one is streamed.
 const WHOLE_FEED_BYTES: usize = 32 << 20;
 
-/// A misspelt `part` would close the epoch on the other producers, so unknown parameters are refused.
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
-#[serde(deny_unknown_fields)]
 pub(super) struct Vote {
     /// `I/K`: producer `I`, from 0, is done. The epoch closes when all `K` are.
     part: Option<String>,

@@ -10,7 +10,8 @@ use crate::problem::Problem;
 #[derive(Debug)]
 pub struct Path<T>(pub T);
 
-/// The parameters after the `?`.
+/// The parameters after the `?`. The route's description must list them, under `params` and with
+/// `parameter_in = Query`: a request that has any other gets `400`.
 #[derive(Debug)]
 pub struct Query<T>(pub T);
 
