@@ -64,8 +64,7 @@ pub use borsh::{self, BorshDeserialize, BorshSerialize};
 pub use builder::{OperatorBuilder, Watch};
 pub use capability::Capability;
 pub use engine::{
-    AskError, Engine, Flush, Holdup, Milestone, Pacing, Polled, RestoreError, Saved, Traffic, Wake,
-    Wire,
+    AskError, Engine, Flush, Holdup, Milestone, Pacing, Polled, Saved, Traffic, Wake, Wire,
 };
 pub use hash::{Router, SecretHasher};
 pub use operators::{FEED, FEED_EPOCHS, Feedback, Waiting, digest_of_change};
@@ -76,7 +75,7 @@ pub use rehearsal::Rehearsal;
 pub use scope::{Scope, Stream};
 pub use scratch::Scratch;
 pub use setup::Setup;
-pub use state::{Keyed, Packing, State};
+pub use state::{Keyed, Packing, Placement, RestoreError, State};
 pub use step::Step;
 pub use sums::Sums;
 pub use tidewater_progress::{

@@ -12,7 +12,8 @@ use tidewater_progress::{Epoch, Graph, Holds, Location, ScopeId, WorkerId};
 use crate::blueprint::{Blueprint, Surroundings};
 use crate::channel::Channel;
 use crate::port::Consumers;
-use crate::{BuildError, Packing, Record, Router, SecretHasher, State};
+use crate::state::Ownership;
+use crate::{BuildError, Packing, Placement, Record, Router, SecretHasher, State};
 
 /// The top level of a dataflow, or a loop within it, as one worker builds it.
 #[derive(Clone)]
@@ -73,19 +74,30 @@ impl Scope {
     ///
     /// It is the only memory that survives a failure. An operator may keep anything else only
     /// while it holds a capability, or as a cache that it can do without.
+    ///
+    /// A worker may hold only the keys that [`Stream::exchange`] sends to it. That is checked when a
+    /// key is added, and when it is restored.
     pub fn keyed<K: Record + Hash + Eq, V: Record>(&self, name: &str) -> State<K, V> {
-        self.keyed_with(name, Packing::plain())
+        self.keyed_with(name, Placement::ByKey, Packing::plain())
     }
 
-    /// Like [`Scope::keyed`], with an encoding of your own for checkpoints.
+    /// Like [`Scope::keyed`], but the map is this worker's alone, and may hold any key.
+    pub fn local<K: Record + Hash + Eq, V: Record>(&self, name: &str) -> State<K, V> {
+        self.keyed_with(name, Placement::Local, Packing::plain())
+    }
+
+    /// Like [`Scope::keyed`], with a placement of your own, or your own encoding for checkpoints.
     pub fn keyed_with<K: Record + Hash + Eq, V: Record>(
         &self,
         name: &str,
+        placement: Placement<K>,
         packing: Packing<K, V>,
     ) -> State<K, V> {
+        let (router, worker) = (self.router(), self.worker());
+        let ownership = Ownership { name: name.into(), placement, router, worker };
         let mut blueprint = self.blueprint();
         let hasher = SecretHasher::new(blueprint.surroundings.secret, 2);
-        let state = State::new(hasher, packing, blueprint.surroundings.cut.clone());
+        let state = State::new(hasher, ownership, packing, blueprint.surroundings.cut.clone());
         let taken = blueprint.reachable.states.insert(name.into(), Box::new(state.clone()));
         blueprint.refuse_if(taken.is_some(), name);
         state

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -14,7 +15,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 /// sums.extend([('b', -1), ('c', 2), ('a', 1), ('b', 1)]);
 /// assert!(sums.present().eq(&['a', 'c']));
 /// ```
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Sums<T: Ord>(BTreeMap<T, i64>);
 
 impl<T: Ord> Sums<T> {
@@ -33,6 +34,19 @@ impl<T: Ord> Sums<T> {
     /// The items whose sums are above zero, smallest first.
     pub fn present(&self) -> impl Iterator<Item = &T> {
         self.0.iter().filter(|(_, sum)| **sum > 0).map(|(item, _)| item)
+    }
+}
+
+/// It is saved as a list of pairs, because borsh refuses a map whose keys take no room, like `()`.
+impl<T: Ord + BorshSerialize> BorshSerialize for Sums<T> {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        Vec::from_iter(&self.0).serialize(writer)
+    }
+}
+
+impl<T: Ord + BorshDeserialize> BorshDeserialize for Sums<T> {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        Vec::<(T, i64)>::deserialize_reader(reader).map(|sums| Self(sums.into_iter().collect()))
     }
 }
 

@@ -30,7 +30,7 @@ fn totals_here(amounts: &Stream<Pair>, mut add: impl FnMut(u8, u32) -> u32 + Sen
 }
 
 fn add_in_keyed_state(scope: &Scope) -> impl FnMut(u8, u32) -> u32 + Send + use<> {
-    let totals = scope.keyed::<u8, u32>("totals");
+    let totals = scope.local::<u8, u32>("totals");
     move |key, amount| {
         let mut totals = totals.lock();
         let total = totals.get_or_insert_with(key, || 0);

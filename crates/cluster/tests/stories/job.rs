@@ -14,7 +14,7 @@ pub const ROWS_PER_EPOCH: u64 = BATCHES_PER_EPOCH * KEYS;
 pub fn counting_by(stride: u64) -> Dataflow {
     Arc::new(move |scope: &Scope| {
         let counts = scope.keyed::<u64, u64>("counts");
-        let rows_by_epoch = scope.keyed::<Epoch, u64>("rows");
+        let rows_by_epoch = scope.local::<Epoch, u64>("rows");
         let history = rows_by_epoch.clone();
         scope.answer("rows", move |as_of, (): ()| -> u64 {
             history.lock().iter().filter(|(epoch, _)| **epoch <= as_of).map(|(_, rows)| rows).sum()

@@ -11,8 +11,8 @@ use bytes::Bytes;
 use tidewater_progress::{Epoch, WorkerId};
 
 use super::Engine;
-use crate::encode;
 use crate::state::NO_CUT;
+use crate::{RestoreError, encode};
 
 /// A chunk is given its room at once, since doubling at the very end would copy all of it.
 const MOST_RESERVED: usize = 16 << 20;
@@ -32,20 +32,6 @@ pub enum Saved {
     },
     /// The checkpoint was given up, or a later one has replaced it.
     Abandoned,
-}
-
-/// Why a chunk cannot be restored.
-#[derive(Debug, thiserror::Error)]
-pub enum RestoreError {
-    /// The worker is on another seat.
-    #[error("worker {0} is not on this node")]
-    Elsewhere(WorkerId),
-    /// The checkpoint has a keyed state that the dataflow does not.
-    #[error("the checkpoint holds state `{0}`, which this job lacks: run the job that wrote it")]
-    UnknownState(String),
-    /// The entries are not of the dataflow's types.
-    #[error("the checkpoint cannot be read ({0}): run the build of the job that wrote it")]
-    Unreadable(#[from] io::Error),
 }
 
 impl Engine {

@@ -32,7 +32,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
 pub use ask::AskError;
 use bytes::Bytes;
-pub use checkpoint::{RestoreError, Saved};
+pub use checkpoint::Saved;
 pub use flush::{Flush, Traffic};
 pub use holdup::Holdup;
 pub use pacing::Pacing;

@@ -1,7 +1,6 @@
 //! Operators that move records between workers.
 
-use std::hash::Hash;
-
+use borsh::BorshSerialize;
 use tidewater_progress::WorkerId;
 
 use crate::parcel::Label;
@@ -9,7 +8,7 @@ use crate::{Record, Stream, Watch};
 
 impl<T: Record> Stream<T> {
     /// Sends each record to the worker that its key belongs to.
-    pub fn exchange<K: Hash>(&self, key: impl Fn(&T) -> K + Send + 'static) -> Stream<T> {
+    pub fn exchange<K: BorshSerialize>(&self, key: impl Fn(&T) -> K + Send + 'static) -> Stream<T> {
         let router = self.scope.router();
         self.post("exchange", move |record| [router.worker_for(&key(record))])
     }

@@ -1,7 +1,6 @@
 //! The default way for a job to publish its result: a feed of `(row, delta)`, and a digest.
 
 use std::collections::BTreeMap;
-use std::hash::BuildHasher;
 
 use crate::{Epoch, Record, SecretHasher, Stream, Waiting, Watch, encode};
 
@@ -15,14 +14,14 @@ pub const FEED_EPOCHS: u64 = 384;
 /// Rows to a value, so that no value is large.
 const PAGE: usize = 4096;
 
-impl<Row: Record + std::hash::Hash> Stream<(Row, i64)> {
+impl<Row: Record> Stream<(Row, i64)> {
     /// Makes this stream of changes the job's output.
     ///
     /// Each epoch's changes to a row are summed, and those that do not cancel form its feed. The
     /// digest is the sum over the output of a hash of each row, so it does not depend on order.
     pub fn output(&self) {
         let scope = &self.scope;
-        let pages = scope.keyed::<(Epoch, u32), Vec<(Row, i64)>>(FEED);
+        let pages = scope.local::<(Epoch, u32), Vec<(Row, i64)>>(FEED);
         let kept = pages.clone();
         scope.answer(FEED, move |epoch, (): ()| {
             let kept = kept.lock();
@@ -45,7 +44,7 @@ impl<Row: Record + std::hash::Hash> Stream<(Row, i64)> {
                 }
             }
             while let Some((capability, sums)) = waiting.next_passed(&[&changes.frontier()]) {
-                let terms = sums.iter().map(|(row, (_, delta))| digest_term(row, *delta));
+                let terms = sums.values().map(|(row, delta)| digest_of_change(row, *delta));
                 step.add_to_digest(&capability, terms.fold(0, u64::wrapping_add));
 
                 let feed: Vec<_> = sums.into_values().filter(|(_, delta)| *delta != 0).collect();
@@ -64,13 +63,8 @@ impl<Row: Record + std::hash::Hash> Stream<(Row, i64)> {
 }
 
 /// What one change of a feed adds, wrapping, to the digest. With it, anyone can check a digest.
+///
+/// It uses no secret, so that clusters can be compared with each other.
 pub fn digest_of_change(row: &impl Record, delta: i64) -> u64 {
-    let mut encoded = Vec::new();
-    encode(row, &mut encoded);
-    digest_term(&encoded, delta)
-}
-
-/// Uses no secret, so that clusters can be compared with each other.
-fn digest_term(row: &[u8], delta: i64) -> u64 {
-    SecretHasher::new(0, 0).hash_one(row).wrapping_mul(delta as u64)
+    SecretHasher::new(0, 0).stable_hash(row).wrapping_mul(delta as u64)
 }

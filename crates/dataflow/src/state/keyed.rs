@@ -6,10 +6,12 @@
 
 use std::hash::{BuildHasher, Hash};
 use std::hint::black_box;
+use std::sync::Arc;
 
 use tidewater_progress::Epoch;
 
 use super::owed::Owed;
+use super::placement::Ownership;
 use super::segment::Segment;
 use crate::{Packing, Record, SecretHasher};
 
@@ -26,8 +28,12 @@ const RUN: usize = 16;
 
 /// One worker's part of a keyed state. Keep each value small, a few KiB at most: a value is
 /// copied whole when it changes during a checkpoint.
+///
+/// Adding a key panics if the state's [`Placement`](crate::Placement) gives it to another worker.
 pub struct Keyed<K, V> {
+    /// Lays the map out in memory. Nothing that is saved depends on it.
     hasher: SecretHasher,
+    ownership: Arc<Ownership<K>>,
     segments: Vec<Segment<K, V>>,
     len: usize,
     packing: Packing<K, V>,
@@ -50,8 +56,8 @@ impl<K, V> Saving<K, V> {
     fn before_change(&mut self, segment: usize, position: usize, entry: &(K, V)) {
         if self.owed.get_mut(segment).is_some_and(|owed| owed.take(position)) {
             match self.set_aside.last_mut().filter(|block| block.len() < SAVE_BYTES) {
-                Some(block) => (self.packing.pack)(&[entry], block),
-                None => (self.packing.pack)(&[entry], self.set_aside.push_mut(Vec::new())),
+                Some(block) => self.packing.write_run(&[entry], block),
+                None => self.packing.write_run(&[entry], self.set_aside.push_mut(Vec::new())),
             }
         }
     }
@@ -67,9 +73,14 @@ fn segment_of(hash: u64) -> usize {
 }
 
 impl<K: Record + Hash + Eq, V: Record> Keyed<K, V> {
-    pub(crate) fn new(hasher: SecretHasher, packing: Packing<K, V>) -> Self {
+    pub(crate) fn new(
+        hasher: SecretHasher,
+        ownership: Arc<Ownership<K>>,
+        packing: Packing<K, V>,
+    ) -> Self {
         Self {
             hasher,
+            ownership,
             segments: (0..SEGMENTS).map(|_| Segment::new()).collect(),
             len: 0,
             packing,
@@ -142,6 +153,7 @@ impl<K: Record + Hash + Eq, V: Record> Keyed<K, V> {
         let (hash, hasher) = (self.hasher.hash_one(&key), self.hasher);
         let segment = &mut self.segments[segment_of(hash)];
         let position = segment.find(hash, &key).unwrap_or_else(|| {
+            self.ownership.assert_owns(&key);
             self.len += 1;
             segment.push(hash, (key, default()), |key| hasher.hash_one(key))
         });
@@ -213,7 +225,7 @@ impl<K: Record + Hash + Eq, V: Record> Keyed<K, V> {
                 saving.owed.truncate(last);
             }
             if !run.is_empty() {
-                (self.packing.pack)(&run, entries);
+                self.packing.write_run(&run, entries);
             }
             run.clear();
         }
@@ -234,14 +246,19 @@ impl<K: Record + Hash + Eq, V: Record> Keyed<K, V> {
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeMap;
-    use std::sync::Arc;
 
     use proptest::prelude::*;
 
     use super::*;
     use crate::state::{NO_CUT, Saveable, State};
+    use crate::{Placement, Router, WorkerId};
 
     type Map = Keyed<u16, Vec<u8>>;
+
+    fn ownership() -> Ownership<u16> {
+        let (placement, router) = (Placement::ByKey, Router::new(1, 1));
+        Ownership { name: "map".into(), placement, router, worker: WorkerId(0) }
+    }
 
     /// Values are large enough that saving takes many calls.
     fn change(map: &mut Map, model: &mut BTreeMap<u16, Vec<u8>>, (kind, key, byte): (u8, u16, u8)) {
@@ -262,7 +279,8 @@ mod tests {
             before in prop::collection::vec((0..5u8, 0..200u16, any::<u8>()), 0..400),
             during in prop::collection::vec((0..5u8, 0..200u16, any::<u8>()), 0..400),
         ) {
-            let (mut map, mut model) = (Map::new(SecretHasher::new(1, 2), Packing::plain()), BTreeMap::new());
+            let (hasher, packing, mut model) = (SecretHasher::new(1, 2), Packing::plain(), BTreeMap::new());
+            let mut map = Map::new(hasher, ownership().into(), packing);
             before.into_iter().for_each(|step| change(&mut map, &mut model, step));
             let at_cut = model.clone();
             map.follow_cut(Some(Epoch(3)));
@@ -271,12 +289,16 @@ mod tests {
                 during.by_ref().take(30).for_each(|step| change(&mut map, &mut model, step));
                 done = map.save_some(Epoch(3), chunks.push_mut(Vec::new())).unwrap();
             }
-            let restored = State::new(SecretHasher::new(1, 2), Packing::plain(), Arc::new(NO_CUT.into()));
+            let restored = State::new(hasher, ownership(), packing, Arc::new(NO_CUT.into()));
             chunks.iter().rev().for_each(|chunk| restored.restore(chunk).unwrap());
             let restored: &Map = &restored.lock();
-            let written: usize = chunks.iter().map(Vec::len).sum();
-            let once: usize = at_cut.values().map(|value| 2 + 4 + value.len()).sum();
-            prop_assert_eq!(written, once);
+            let mut written = Vec::new();
+            for mut bytes in chunks.iter().map(Vec::as_slice) {
+                while !bytes.is_empty() {
+                    packing.read_run(&mut bytes, &mut written).unwrap();
+                }
+            }
+            prop_assert_eq!(written.len(), at_cut.len());
             let restored = restored.iter().map(|(key, value)| (*key, value.clone()));
             prop_assert_eq!(restored.collect::<BTreeMap<_, _>>(), at_cut);
         }

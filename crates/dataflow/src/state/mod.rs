@@ -8,10 +8,11 @@ mod blocks;
 mod keyed;
 mod owed;
 mod packing;
+mod placement;
+mod restore_error;
 mod segment;
 
 use std::hash::Hash;
-use std::io;
 use std::ops::DerefMut;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -19,6 +20,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 pub use keyed::Keyed;
 pub use packing::Packing;
 use parking_lot::{Mutex, MutexGuard};
+pub(crate) use placement::Ownership;
+pub use placement::Placement;
+pub use restore_error::RestoreError;
 use tidewater_progress::Epoch;
 
 use crate::{Record, SecretHasher};
@@ -36,6 +40,7 @@ pub struct State<K, V> {
     map: Arc<Mutex<Keyed<K, V>>>,
     cut: Arc<AtomicU64>,
     packing: Packing<K, V>,
+    ownership: Arc<Ownership<K>>,
 }
 
 /// A [`State`] of any type.
@@ -48,12 +53,19 @@ pub(crate) trait Saveable: Send + Sync {
     /// were any.
     fn save_set_aside(&self, epoch: Epoch, entries: &mut Vec<u8>) -> bool;
 
-    fn restore(&self, entries: &[u8]) -> io::Result<()>;
+    fn restore(&self, entries: &[u8]) -> Result<(), RestoreError>;
 }
 
 impl<K: Record + Hash + Eq, V: Record> State<K, V> {
-    pub(crate) fn new(hasher: SecretHasher, packing: Packing<K, V>, cut: Arc<AtomicU64>) -> Self {
-        Self { map: Arc::new(Mutex::new(Keyed::new(hasher, packing))), cut, packing }
+    pub(crate) fn new(
+        hasher: SecretHasher,
+        ownership: Ownership<K>,
+        packing: Packing<K, V>,
+        cut: Arc<AtomicU64>,
+    ) -> Self {
+        let ownership = Arc::new(ownership);
+        let map = Arc::new(Mutex::new(Keyed::new(hasher, ownership.clone(), packing)));
+        Self { map, cut, packing, ownership }
     }
 
     /// The map. Lock it once for a batch, and do not keep it locked from one run to the next.
@@ -67,6 +79,16 @@ impl<K: Record + Hash + Eq, V: Record> State<K, V> {
         let result = task(&mut map);
         MutexGuard::unlock_fair(map);
         result
+    }
+
+    fn check_owners(&self, entries: &[(K, V)]) -> Result<(), RestoreError> {
+        let Ownership { name, worker, .. } = &*self.ownership;
+        match entries.iter().find_map(|(key, _)| self.ownership.other_owner(key)) {
+            None => Ok(()),
+            Some(owner) => {
+                Err(RestoreError::Misplaced { state: name.clone(), holder: *worker, owner })
+            }
+        }
     }
 
     fn guard(&self) -> MutexGuard<'_, Keyed<K, V>> {
@@ -86,12 +108,13 @@ impl<K: Record + Hash + Eq, V: Record> Saveable for State<K, V> {
         self.briefly(|map| map.save_set_aside(epoch, entries))
     }
 
-    fn restore(&self, mut bytes: &[u8]) -> io::Result<()> {
+    fn restore(&self, mut bytes: &[u8]) -> Result<(), RestoreError> {
         // Most of the work is unpacking, which needs no lock, so several threads can load one map.
         let mut entries = Vec::new();
         while !bytes.is_empty() {
-            (self.packing.unpack)(&mut bytes, &mut entries)?;
+            self.packing.read_run(&mut bytes, &mut entries)?;
             if entries.len() >= RESTORED_AT_ONCE || bytes.is_empty() {
+                self.check_owners(&entries)?;
                 self.lock().restore(&mut entries);
             }
         }
@@ -101,6 +124,7 @@ impl<K: Record + Hash + Eq, V: Record> Saveable for State<K, V> {
 
 impl<K, V> Clone for State<K, V> {
     fn clone(&self) -> Self {
-        Self { map: self.map.clone(), cut: self.cut.clone(), packing: self.packing }
+        let Self { map, cut, packing, ownership } = self;
+        Self { map: map.clone(), cut: cut.clone(), packing: *packing, ownership: ownership.clone() }
     }
 }

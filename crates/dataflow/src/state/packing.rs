@@ -1,6 +1,11 @@
 //! How the entries of a keyed state are written into a checkpoint.
+//!
+//! Each run of entries follows one byte that counts them. An entry may encode to no bytes at all,
+//! as `((), ())` does, so the count alone says how many there are.
 
 use std::io;
+
+use borsh::BorshDeserialize;
 
 use crate::{Record, encode};
 
@@ -19,13 +24,34 @@ type Unpack<T> = fn(&mut &[u8], &mut Vec<T>) -> io::Result<()>;
 
 impl<K: Record, V: Record> Packing<K, V> {
     /// Entries end to end, so that they can be read back one at a time.
-    pub(crate) fn plain() -> Self {
+    pub fn plain() -> Self {
         Self {
             pack: |run, bytes| run.iter().for_each(|entry| encode(entry, bytes)),
             unpack: |bytes, entries| {
-                borsh::BorshDeserialize::deserialize(bytes).map(|entry| entries.push(entry))
+                BorshDeserialize::deserialize(bytes).map(|entry| entries.push(entry))
             },
         }
+    }
+}
+
+impl<K, V> Packing<K, V> {
+    /// Appends a run of 1 to 255 entries.
+    pub(super) fn write_run(&self, run: &[&(K, V)], bytes: &mut Vec<u8>) {
+        bytes.push(u8::try_from(run.len()).expect("runs are short"));
+        (self.pack)(run, bytes);
+    }
+
+    /// Takes one run from the front of `bytes`.
+    pub(super) fn read_run(&self, bytes: &mut &[u8], entries: &mut Vec<(K, V)>) -> io::Result<()> {
+        let end = entries.len() + usize::from(u8::deserialize(bytes)?);
+        while entries.len() < end {
+            let before = entries.len();
+            (self.unpack)(bytes, entries)?;
+            if !(before + 1..=end).contains(&entries.len()) {
+                return Err(io::Error::other("a run has the wrong number of entries"));
+            }
+        }
+        Ok(())
     }
 }
 

@@ -173,7 +173,7 @@ mod tests {
         ) {
             // Keyed state exists only inside a dataflow.
             let check = move |scope: &tidewater::Scope| {
-                let pages = scope.keyed("pages");
+                let pages = scope.local("pages");
                 let (pages, mut map) = (&mut *pages.lock(), IdMap::default());
                 let mut model = BTreeMap::new();
                 let clear = changes.iter().map(|&(id, _)| (id, 0));

@@ -1,6 +1,6 @@
 //! All that a worker keeps from one epoch to the next. The engine saves and restores it.
 
-use tidewater::{Epoch, Keyed, Scope, State};
+use tidewater::{Epoch, Keyed, Placement, Scope, State};
 
 use super::account::{Account, Handle, Label, Link, Weight};
 use super::id_map::{Page, Pages};
@@ -78,26 +78,27 @@ pub struct Store {
 impl Store {
     pub fn new(scope: &Scope) -> Self {
         Self {
-            accounts: scope.keyed_with("accounts", packing()),
-            link_pages: scope.keyed_with("link pages", packing()),
-            excess: scope.keyed("excess"),
-            shortcuts: scope.keyed("shortcuts"),
-            hubs: scope.keyed("hubs"),
-            small_rings: scope.keyed_with("small rings", packing()),
-            large_rings: scope.keyed("large rings"),
-            shares: scope.keyed("shares"),
-            member_pages: scope.keyed_with("member pages", packing()),
-            changed_rings: scope.keyed("changed rings"),
-            placed: scope.keyed("placed"),
-            handles_made: scope.keyed("handles made"),
-            newest_epoch: scope.keyed("newest epoch"),
-            old_labels: scope.keyed("old labels"),
-            old_summaries: scope.keyed("old summaries"),
-            crossings: scope.keyed("crossings"),
-            renames: scope.keyed("renames"),
-            names: scope.keyed("names"),
-            moves: scope.keyed("moves"),
-            arrivals: scope.keyed_with("arrivals", packing()),
+            // Every worker has an entry for each hub that is spread.
+            accounts: scope.keyed_with("accounts", Placement::Local, packing()),
+            link_pages: scope.keyed_with("link pages", Placement::Local, packing()),
+            excess: scope.local("excess"),
+            shortcuts: scope.local("shortcuts"),
+            hubs: scope.local("hubs"),
+            small_rings: scope.keyed_with("small rings", Placement::ByKey, packing()),
+            large_rings: scope.local("large rings"),
+            shares: scope.local("shares"),
+            member_pages: scope.keyed_with("member pages", Placement::Local, packing()),
+            changed_rings: scope.local("changed rings"),
+            placed: scope.local("placed"),
+            handles_made: scope.local("handles made"),
+            newest_epoch: scope.local("newest epoch"),
+            old_labels: scope.local("old labels"),
+            old_summaries: scope.local("old summaries"),
+            crossings: scope.local("crossings"),
+            renames: scope.local("renames"),
+            names: scope.local("names"),
+            moves: scope.local("moves"),
+            arrivals: scope.keyed_with("arrivals", Placement::Local, packing()),
         }
     }
 

@@ -10,7 +10,7 @@ use crate::security::Stream;
 
 const MAGIC: [u8; 8] = *b"tidewatr";
 /// Covers the frames and every message inside them. Raise it when any of those changes.
-const WIRE_FORMAT: u32 = 13;
+const WIRE_FORMAT: u32 = 14;
 pub(super) const HELLO_BYTES: usize = 28;
 
 /// Its layout never changes, so that any two builds can tell each other that they differ.

@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_dataflow::{Dataflow, Epoch, Scope, Stream, Waiting, Watch};
+use tidewater_dataflow::{Dataflow, Epoch, Packing, Placement, Scope, Stream, Waiting, Watch};
 
 pub(super) const INPUT: &str = "tokens";
 
@@ -89,7 +89,8 @@ pub(super) fn dataflow(cells: u32, in_two_parts: bool, saves_loop_state: bool) -
 }
 
 fn visit(tokens: &Stream<Token>, cells: u32, saves_loop_state: bool) -> Stream<Token> {
-    let saved = tokens.scope().keyed::<Slot, Totals>("totals");
+    let by_cell = Placement::By(|router, (cell, _)| router.worker_for(cell));
+    let saved = tokens.scope().keyed_with::<Slot, Totals>("totals", by_cell, Packing::plain());
     let mut unsaved = BTreeMap::<Slot, Totals>::new();
     let answers = saved.clone();
     tokens.scope().answer(TOTAL, move |epoch, slot: Slot| {

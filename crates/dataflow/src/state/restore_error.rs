@@ -1,0 +1,32 @@
+//! The reasons for which a checkpoint is refused.
+
+use std::io;
+
+use tidewater_progress::WorkerId;
+
+/// Why a chunk cannot be restored.
+#[derive(Debug, thiserror::Error)]
+pub enum RestoreError {
+    /// The worker is on another seat.
+    #[error("worker {0} is not on this node")]
+    Elsewhere(WorkerId),
+    /// The checkpoint has a keyed state that the dataflow does not.
+    #[error("the checkpoint holds state `{0}`, which this job lacks: run the job that wrote it")]
+    UnknownState(String),
+    /// The job that wrote the checkpoint had another [`Placement`](crate::Placement).
+    #[error(
+        "the checkpoint holds a key of state `{state}` on worker {holder}, but this job places it \
+         on worker {owner}: run a job that places keys as the one that wrote it did"
+    )]
+    Misplaced {
+        /// The name of the keyed state.
+        state: String,
+        /// The worker whose chunk has the key.
+        holder: WorkerId,
+        /// The worker on which this job would look for it.
+        owner: WorkerId,
+    },
+    /// The entries are not of the dataflow's types.
+    #[error("the checkpoint cannot be read ({0}): run the build of the job that wrote it")]
+    Unreadable(#[from] io::Error),
+}
