@@ -5,10 +5,11 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
-use tidewater_progress::{Epoch, Graph, Location, StuckCycle, WatchId, WorkerId};
+use tidewater_progress::{Epoch, Graph, Location, ScopeId, StuckCycle, WatchId, WorkerId};
 
 use crate::capability::Holder;
 use crate::channel::Arrivals;
+use crate::limit::LoopLimit;
 use crate::port::SharedFrontier;
 use crate::state::Saveable;
 use crate::step_log::SharedLog;
@@ -92,6 +93,7 @@ pub(crate) struct Blueprint {
     pub operators: Vec<Operator>,
     pub channels: Vec<Box<dyn Arrivals>>,
     pub watchers: Vec<Watcher>,
+    pub limits: BTreeMap<ScopeId, LoopLimit>,
     pub mistake: Option<BuildError>,
 }
 
@@ -120,6 +122,7 @@ impl Blueprint {
             operators: Vec::new(),
             channels: Vec::new(),
             watchers: Vec::new(),
+            limits: BTreeMap::new(),
             mistake: None,
         }
     }

@@ -4,11 +4,11 @@
 //! once for each worker. This one counts the steps of the Collatz sequence from each number given:
 //!
 //! ```
-//! use tidewater_dataflow::{Rehearsal, Scope};
+//! use tidewater_dataflow::{Limit, Rehearsal, Scope};
 //!
 //! fn collatz(scope: &Scope) {
 //!     let starts = scope.input::<u64>("numbers").map(|start| (start, start, 0u32));
-//!     let visited = starts.iterate("collatz", |walks| {
+//!     let visited = starts.iterate("collatz", Limit::AtMost(1000), |walks| {
 //!         walks.exchange(|walk| walk.1).filter(|walk| walk.1 > 1).map(|(start, n, steps)| {
 //!             (start, if n % 2 == 0 { n / 2 } else { 3 * n + 1 }, steps + 1)
 //!         })
@@ -41,6 +41,7 @@ mod capability;
 mod channel;
 mod engine;
 mod hash;
+mod limit;
 mod operators;
 mod parcel;
 mod port;
@@ -67,6 +68,7 @@ pub use engine::{
     AskError, Engine, Flush, Holdup, Milestone, Pacing, Polled, Saved, Traffic, Wake, Wire,
 };
 pub use hash::{Router, SecretHasher};
+pub use limit::Limit;
 pub use operators::{FEED, FEED_EPOCHS, Feedback, Waiting, digest_of_change};
 pub use port::{Input, Output};
 pub(crate) use record::encode;

@@ -11,9 +11,10 @@ use tidewater_progress::{Epoch, Graph, Holds, Location, ScopeId, WorkerId};
 
 use crate::blueprint::{Blueprint, Surroundings};
 use crate::channel::Channel;
+use crate::limit::LoopLimit;
 use crate::port::Consumers;
 use crate::state::Ownership;
-use crate::{BuildError, Packing, Placement, Record, Router, SecretHasher, State};
+use crate::{BuildError, Limit, Packing, Placement, Record, Router, SecretHasher, State};
 
 /// The top level of a dataflow, or a loop within it, as one worker builds it.
 #[derive(Clone)]
@@ -65,8 +66,9 @@ impl Scope {
 
     /// Opens a loop inside this scope. Times in it have one more coordinate.
     /// [`Stream::iterate`] does this for the common case.
-    pub fn new_loop(&self, name: &str) -> Scope {
+    pub fn new_loop(&self, name: &str, limit: Limit) -> Scope {
         let id = self.blueprint().shape.graph.add_loop(self.id, name);
+        self.blueprint().limits.insert(id, LoopLimit { name: name.into(), limit });
         self.with_id(id)
     }
 

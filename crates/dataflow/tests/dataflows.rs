@@ -64,11 +64,12 @@ fn the_digest_depends_on_the_output_alone() {
 
 /// Tokens go round a loop inside a loop; worker 0 counts them once for each exact time.
 fn census(scope: &Scope) {
-    let (outer, tokens) = (scope.new_loop("outer"), scope.input::<(u32, u32)>("tokens"));
+    let (outer, tokens) =
+        (scope.new_loop("outer", Limit::Unlimited), scope.input::<(u32, u32)>("tokens"));
     let (feedback, again) = outer.feedback();
     let entering = tokens.enter(&outer).concat(&again);
     let mut counts = None;
-    entering.iterate("inner", |tokens| {
+    entering.iterate("inner", Limit::Unlimited, |tokens| {
         let mut waiting = Waiting::<usize>::default();
         let gathered = tokens.send_to(|_| WorkerId(0));
         counts = Some(gathered.unary("count", Watch::Exact, move |input, output, _| {
@@ -127,13 +128,13 @@ fn relay(stream: &Stream<u8>, name: &str) -> Stream<u8> {
 #[test]
 fn a_cycle_that_does_not_advance_time_is_refused_by_name() {
     let standing_still = refusal(|scope| {
-        let (feedback, again) = scope.new_loop("loop").feedback_by(0);
+        let (feedback, again) = scope.new_loop("loop", Limit::Unlimited).feedback_by(0);
         feedback.connect(&relay(&relay(&again, "ping"), "pong"));
     });
     assert!(standing_still.contains("feedback -> ping -> pong -> feedback"), "{standing_still}");
 
     let round_the_outside = refusal(|scope| {
-        let inner = scope.new_loop("inner");
+        let inner = scope.new_loop("inner", Limit::Unlimited);
         let (feedback, again) = inner.feedback();
         feedback.connect(&relay(&again.leave(), "outside").enter(&inner));
     });
@@ -187,7 +188,7 @@ fn a_capability_cannot_leave_its_epoch() {
 fn a_stuck_epoch_is_explained_by_operator_time_and_node() {
     run_one_record(|scope| {
         let (mut hoard, bytes) = (Vec::new(), scope.input::<u8>("bytes").send_to(|_| WorkerId(1)));
-        let inside = bytes.enter(&scope.new_loop("loop"));
+        let inside = bytes.enter(&scope.new_loop("loop", Limit::Unlimited));
         inside.unary::<u8>("hoarder", Watch::Nothing, move |input, _, _| hoard.extend(input));
     });
 }
@@ -203,7 +204,7 @@ fn an_unreadable_batch_stalls_its_epoch_instead_of_being_lost() {
 fn a_stuck_loop_is_blamed_before_the_output_that_waits_for_it() {
     let hoarding = |scope: &Scope| {
         let mut hoard = Vec::new();
-        let result = scope.input::<(u8, i64)>("rows").iterate("loop", |rows| {
+        let result = scope.input::<(u8, i64)>("rows").iterate("loop", Limit::Unlimited, |rows| {
             rows.unary("hoard", Watch::Nothing, move |input, _, _| hoard.extend(input))
         });
         result.concat(&scope.input("more rows")).output();

@@ -17,10 +17,10 @@ use crate::{Bell, Pool};
 /// One engine, its pool, and a thread to flush it.
 ///
 /// ```
-/// use tidewater_dataflow::{Epoch, Scope};
+/// use tidewater_dataflow::{Epoch, Limit, Scope};
 ///
 /// let countdown = |scope: &Scope| {
-///     scope.input::<u32>("starts").iterate("countdown", |numbers| {
+///     scope.input::<u32>("starts").iterate("countdown", Limit::Unlimited, |numbers| {
 ///         numbers.exchange(|n| *n).filter(|n| *n > 0).map(|n| n - 1)
 ///     });
 /// };

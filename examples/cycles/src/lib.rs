@@ -20,7 +20,7 @@ mod smallest;
 
 use std::ops::ControlFlow::{self, Break, Continue};
 
-use tidewater::{Job, Scope, Stream};
+use tidewater::{Job, Limit, Scope, Stream};
 
 use crate::smallest::smallest_upstream;
 
@@ -39,7 +39,7 @@ pub fn job() -> Job {
 pub fn dataflow(scope: &Scope) {
     let payments = scope.input::<Payment>("payments").filter(|it| it.from != it.to);
     let links = payments.map(|it| ((it.from, it.to), it.delta.into())).whole("links");
-    links.repeat("rounds", round).changes("cycles").output();
+    links.repeat("rounds", Limit::Unlimited, round).changes("cycles").output();
 }
 
 /// Settles some links as `(account, cycle)`, drops others, and sends the rest round again.

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use tidewater::{Stream, Time, Watch};
+use tidewater::{Limit, Stream, Time, Watch};
 
 use crate::Link;
 
@@ -24,7 +24,7 @@ struct Graph(HashMap<u64, Account>);
 
 /// For each account of `links`, the smallest account from which it can be reached.
 pub fn smallest_upstream(name: &str, links: &Stream<Link>) -> Stream<Offer> {
-    let inner = links.scope().new_loop(name);
+    let inner = links.scope().new_loop(name, Limit::Unlimited);
     let (feedback, offers) = inner.feedback::<Offer>();
     let entered = links.exchange(|link| link.0).enter(&inner);
 

@@ -3,7 +3,7 @@
 use std::ops::ControlFlow::{self, Break, Continue};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater::{Job, Scope, Sums};
+use tidewater::{Job, Limit, Scope, Sums};
 
 tidewater::row! { pub struct Payment { from: u64, to: u64, delta: i8 } }
 tidewater::row! { pub struct Flag { account: u64, delta: i8 } }
@@ -27,7 +27,8 @@ pub fn dataflow(scope: &Scope) {
     let (payments, flags) = (scope.input::<Payment>("payments"), scope.input::<Flag>("flags"));
     let payments = payments.map(|it| (it.from, (Fact::Pays(it.to), it.delta.into())));
     let flags = flags.map(|it| (it.account, (Fact::Within(0), it.delta.into())));
-    payments.concat(&flags).repeat("spread", |news| news.by_key("facts", learn)).output();
+    let news = payments.concat(&flags);
+    news.repeat("spread", Limit::AtMost(100), |news| news.by_key("facts", learn)).output();
 }
 
 /// Takes back what an account concluded before the news, and says what it concludes after.

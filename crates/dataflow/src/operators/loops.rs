@@ -8,7 +8,8 @@
 //!            └────────────────────────────────────┘
 //! ```
 //!
-//! Queues are unbounded, so a feedback edge never blocks and a loop cannot deadlock.
+//! Queues are unbounded, so a feedback edge never blocks and a loop cannot deadlock. Each feedback
+//! edge enforces its loop's [`Limit`].
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
@@ -16,7 +17,7 @@ use std::sync::Arc;
 use tidewater_progress::{ScopeId, Summary};
 
 use crate::port::{Passage, Queue};
-use crate::{Scope, Stream};
+use crate::{Limit, Scope, Stream};
 
 /// The open end of a feedback edge.
 #[must_use = "nothing goes round the loop until its feedback is connected"]
@@ -57,8 +58,15 @@ impl Scope {
         let mut input = operator.loose_input(from, passage);
         let (mut output, stream) = operator.output();
         let queue = input.queue.clone();
+        let is_feedback = matches!(passage, Passage::Within(_));
+        let limit = self.blueprint().limits.get(&self.id).filter(|_| is_feedback).cloned();
         operator.build(move |_| {
-            input.by_ref().for_each(|(capability, batch)| output.send(&capability, batch));
+            for (capability, batch) in &mut input {
+                if let Some(limit) = &limit {
+                    limit.enforce(capability.time());
+                }
+                output.send(&capability, batch);
+            }
         });
         (queue, stream)
     }
@@ -83,8 +91,13 @@ impl<T: Clone + Send + 'static> Stream<T> {
 
     /// Puts these records through `body`, and what comes out through `body` again, until nothing
     /// does. The result is everything that came out, at any iteration.
-    pub fn iterate(&self, name: &str, body: impl FnOnce(&Stream<T>) -> Stream<T>) -> Stream<T> {
-        let inner = self.scope.new_loop(name);
+    pub fn iterate(
+        &self,
+        name: &str,
+        limit: Limit,
+        body: impl FnOnce(&Stream<T>) -> Stream<T>,
+    ) -> Stream<T> {
+        let inner = self.scope.new_loop(name, limit);
         let (feedback, again) = inner.feedback();
         let produced = body(&self.enter(&inner).concat(&again));
         feedback.connect(&produced);
@@ -96,9 +109,10 @@ impl<T: Clone + Send + 'static> Stream<T> {
     pub fn repeat<U: Clone + Send + 'static>(
         &self,
         name: &str,
+        limit: Limit,
         body: impl FnOnce(&Stream<T>) -> Stream<ControlFlow<U, T>>,
     ) -> Stream<U> {
-        let inner = self.scope.new_loop(name);
+        let inner = self.scope.new_loop(name, limit);
         let (feedback, again) = inner.feedback();
         let produced = body(&self.enter(&inner).concat(&again));
         feedback.connect(&produced.flat_map(ControlFlow::continue_value));

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use tidewater_dataflow::{Capability, Epoch, Scope, Watch};
+use tidewater_dataflow::{Capability, Epoch, Limit, Scope, Watch};
 use tidewater_pool::Standalone;
 use timely::container::CapacityContainerBuilder;
 use timely::dataflow::channels::pact::Pipeline;
@@ -30,7 +30,7 @@ pub fn on_tidewater(threads: usize) -> Duration {
 }
 
 fn barrier(scope: &Scope, finished: Arc<AtomicU64>) {
-    let inner = scope.new_loop("rounds");
+    let inner = scope.new_loop("rounds", Limit::Unlimited);
     let (feedback, again) = inner.feedback::<()>();
     let mut operator = inner.operator("barrier");
     let mut start = operator.input(&scope.epochs().enter(&inner), Watch::Nothing);

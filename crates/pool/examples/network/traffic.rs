@@ -1,6 +1,6 @@
 //! A dataflow that computes nothing, and only sends what an epoch of a graph job would.
 
-use tidewater_dataflow::{Scope, Time, Waiting, Watch};
+use tidewater_dataflow::{Limit, Scope, Time, Waiting, Watch};
 
 /// The traffic of one epoch.
 #[derive(Clone, Copy)]
@@ -21,8 +21,8 @@ pub struct Traffic {
 type Token = (u64, u32, [u8; 12]);
 
 pub fn build(scope: &Scope, traffic: Traffic) {
-    let phases = scope.new_loop("phases");
-    let hops = phases.new_loop("hops");
+    let phases = scope.new_loop("phases", Limit::Unlimited);
+    let hops = phases.new_loop("hops", Limit::Unlimited);
     let (feedback, arrived) = hops.feedback::<Token>();
     let watch = if traffic.lock_step { Watch::Exact } else { Watch::Depth(1) };
     let mut operator = hops.operator("relay");

@@ -62,7 +62,7 @@ mod worker;
 
 pub use limits::Limits;
 pub use questions::{feed, members, ring_of};
-use tidewater::{Scope, Stream};
+use tidewater::{Limit, Scope, Stream};
 
 use self::message::Message;
 use self::stage::Part;
@@ -83,9 +83,10 @@ pub fn dataflow_within(scope: &Scope, limits: Limits) {
 
 /// Puts `body` in the loop. It is given each message at its worker, and returns those it causes.
 fn connect(scope: &Scope, body: impl FnOnce(&Stream<Message>) -> Stream<Message>) {
-    let stages = scope.new_loop("stages");
-    let rounds = stages.new_loop("rounds");
-    let hops = rounds.new_loop("hops");
+    // These loops always end, and a limit would let whoever chooses the links stop the job.
+    let stages = scope.new_loop("stages", Limit::Unlimited);
+    let rounds = stages.new_loop("rounds", Limit::Unlimited);
+    let hops = rounds.new_loop("hops", Limit::Unlimited);
     let (early, late) = scope.input_in_two_parts::<Change>(LINKS);
     let late = late.map(Message::Input).concat(&scope.epochs().map(|()| Message::Close));
     let (skip, skipped) = stages.feedback_by(Part::Late.first_iteration());

@@ -14,7 +14,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_dataflow::{Dataflow, Epoch, Packing, Placement, Scope, Stream, Waiting, Watch};
+use tidewater_dataflow::{
+    Dataflow, Epoch, Limit, Packing, Placement, Scope, Stream, Waiting, Watch,
+};
 
 pub(super) const INPUT: &str = "tokens";
 
@@ -79,7 +81,7 @@ pub(super) fn dataflow(cells: u32, in_two_parts: bool, saves_loop_state: bool) -
         } else {
             scope.input(INPUT)
         };
-        let hopped = tokens.iterate("hop", |tokens| {
+        let hopped = tokens.iterate("hop", Limit::Unlimited, |tokens| {
             let travelling = tokens.filter(|token| token.hops_left > 0);
             visit(&travelling.exchange(move |token| token.cell(cells)), cells, saves_loop_state)
         });

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use fastrand::Rng;
 use parking_lot::Mutex;
 use tidewater_dataflow::{
-    Antichain, Capability, Input, Output, Scope, Step, Stream, Time, Watch, WorkerId,
+    Antichain, Capability, Input, Limit, Output, Scope, Step, Stream, Time, Watch, WorkerId,
 };
 
 use super::Scenario;
@@ -69,7 +69,7 @@ pub fn build(top: &Scope, scenario: &Arc<Scenario>, world: &Weak<Mutex<World>>) 
     let plan = &scenario.plan;
     let mut scopes = vec![top.clone()];
     for (scope, parent) in plan.parents.iter().enumerate().skip(1) {
-        scopes.push(scopes[*parent].new_loop(&format!("loop {scope}")));
+        scopes.push(scopes[*parent].new_loop(&format!("loop {scope}"), Limit::Unlimited));
     }
     let begin = |(index, operator): (usize, &Operator)| {
         let (scenario, world, worker) = (scenario.clone(), world.clone(), top.worker());
