@@ -27,6 +27,12 @@ pub enum BuildError {
     /// Two inputs, two keyed states or two answers share a name.
     #[error("the name `{0}` is used twice: give each input, keyed state and answer its own")]
     NameTaken(String),
+    /// [`Stream::by_key`](crate::Stream::by_key) was given a state inside a loop.
+    #[error(
+        "`{0}` is a `by_key` that keeps state inside a loop, so its answers could be wrong after a \
+         removal: use `reduce`, or solve each epoch afresh with `whole`"
+    )]
+    StateInLoop(String),
     /// The graph depends on which worker it was built for.
     #[error("worker {0} built a different graph: the dataflow must have one shape on every worker")]
     Uneven(WorkerId),

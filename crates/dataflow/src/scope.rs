@@ -125,6 +125,10 @@ impl Scope {
         self.blueprint.borrow_mut()
     }
 
+    pub(crate) fn is_loop(&self) -> bool {
+        self.id != Graph::TOP
+    }
+
     pub(crate) fn with_id(&self, id: ScopeId) -> Scope {
         Scope { blueprint: self.blueprint.clone(), id }
     }

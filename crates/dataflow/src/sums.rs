@@ -31,6 +31,16 @@ impl<T: Ord> Sums<T> {
         }
     }
 
+    /// Whether every sum is zero.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Every item whose sum is not zero, with that sum, smallest first.
+    pub fn iter(&self) -> impl Iterator<Item = (&T, i64)> {
+        self.0.iter().map(|(item, sum)| (item, *sum))
+    }
+
     /// The items whose sums are above zero, smallest first.
     pub fn present(&self) -> impl Iterator<Item = &T> {
         self.0.iter().filter(|(_, sum)| **sum > 0).map(|(item, _)| item)
@@ -46,7 +56,7 @@ impl<T: Ord + BorshSerialize> BorshSerialize for Sums<T> {
 
 impl<T: Ord + BorshDeserialize> BorshDeserialize for Sums<T> {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        Vec::<(T, i64)>::deserialize_reader(reader).map(|sums| Self(sums.into_iter().collect()))
+        Vec::<(T, i64)>::deserialize_reader(reader).map(Self::from_iter)
     }
 }
 
@@ -59,6 +69,14 @@ impl<T: Ord> Default for Sums<T> {
 impl<T: Ord> Extend<(T, i64)> for Sums<T> {
     fn extend<I: IntoIterator<Item = (T, i64)>>(&mut self, changes: I) {
         changes.into_iter().for_each(|(item, delta)| self.add(item, delta));
+    }
+}
+
+impl<T: Ord> FromIterator<(T, i64)> for Sums<T> {
+    fn from_iter<I: IntoIterator<Item = (T, i64)>>(changes: I) -> Self {
+        let mut sums = Self::default();
+        sums.extend(changes);
+        sums
     }
 }
 

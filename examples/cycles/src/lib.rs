@@ -46,10 +46,11 @@ pub fn dataflow(scope: &Scope) {
 fn round(links: &Stream<Link>) -> Stream<ControlFlow<(u64, u64), Link>> {
     let upstream = smallest_upstream("upstream", links);
     let downstream = smallest_upstream("downstream", &links.map(|(from, to)| (to, from)));
-    let marks = upstream.join(&downstream, "marks");
+    let marks = upstream.join_same_time(&downstream, "marks");
 
-    let at_payee = links.join(&marks, "payers").map(|(from, (to, marks))| (to, (from, marks)));
-    at_payee.join(&marks, "payees").flat_map(|(to, ((from, at_from), at_to))| {
+    let at_payee =
+        links.join_same_time(&marks, "payers").map(|(from, (to, marks))| (to, (from, marks)));
+    at_payee.join_same_time(&marks, "payees").flat_map(|(to, ((from, at_from), at_to))| {
         let (upstream, downstream): Marks = at_to;
         let settled = upstream == downstream;
         let fate = if settled { Break((to, upstream)) } else { Continue((from, to)) };

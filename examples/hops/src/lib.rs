@@ -1,6 +1,6 @@
 //! How many payments separate each account from a flagged one, up to ten.
 
-use std::ops::ControlFlow::{self, Break, Continue};
+use std::ops::ControlFlow::{Break, Continue};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater::{Job, Limit, Scope, Sums};
@@ -15,8 +15,12 @@ enum Fact {
     Pays(u64),
 }
 
-/// A change to a row of the output, or to a fact about some account.
-type Step = ControlFlow<((u64, u8), i64), (u64, (Fact, i64))>;
+/// A row of the output, or a distance that is offered to a payee.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+enum Conclusion {
+    Row(u64, u8),
+    Offer(u64, u8),
+}
 
 pub fn job() -> Job {
     let job = Job::new("hops", dataflow).input::<Payment>("payments").input::<Flag>("flags");
@@ -25,32 +29,23 @@ pub fn job() -> Job {
 
 pub fn dataflow(scope: &Scope) {
     let (payments, flags) = (scope.input::<Payment>("payments"), scope.input::<Flag>("flags"));
-    let payments = payments.map(|it| (it.from, (Fact::Pays(it.to), it.delta.into())));
-    let flags = flags.map(|it| (it.account, (Fact::Within(0), it.delta.into())));
-    let news = payments.concat(&flags);
-    news.repeat("spread", Limit::AtMost(100), |news| news.by_key("facts", learn)).output();
+    let payments = payments.map(|it| ((it.from, Fact::Pays(it.to)), it.delta.into()));
+    let flags = flags.map(|it| ((it.account, Fact::Within(0)), it.delta.into()));
+    let rows = payments.concat(&flags).repeat("spread", Limit::AtMost(100), |facts| {
+        facts.reduce("facts", conclude).map(|(conclusion, delta)| match conclusion {
+            Conclusion::Row(account, hops) => Break(((account, hops), delta)),
+            Conclusion::Offer(payee, hops) => Continue(((payee, Fact::Within(hops)), delta)),
+        })
+    });
+    rows.output();
 }
 
-/// Takes back what an account concluded before the news, and says what it concludes after.
-fn learn(&account: &u64, facts: &mut Sums<Fact>, news: Vec<(Fact, i64)>) -> Vec<Step> {
-    let mut changes = Sums::default();
-    conclude(facts, -1, &mut changes);
-    facts.extend(news);
-    conclude(facts, 1, &mut changes);
-    let step = |((payee, hops), delta)| match payee {
-        None => Break(((account, hops), delta)),
-        Some(payee) => Continue((payee, (Fact::Within(hops), delta))),
-    };
-    changes.into_iter().map(step).collect()
-}
-
-/// Counts the account's own distance (`None`), and the distance that it gives each payee.
-fn conclude(facts: &Sums<Fact>, delta: i64, conclusions: &mut Sums<(Option<u64>, u8)>) {
-    let Some(&Fact::Within(hops)) = facts.present().next() else { return };
-    conclusions.add((None, hops), delta);
-    for fact in facts.present() {
-        if let (&Fact::Pays(payee), ..10) = (fact, hops) {
-            conclusions.add((Some(payee), hops + 1), delta);
-        }
-    }
+/// The account's own distance, and the distance that it gives each payee.
+fn conclude(&account: &u64, facts: &Sums<Fact>) -> Vec<Conclusion> {
+    let Some(&Fact::Within(hops)) = facts.present().next() else { return Vec::new() };
+    let offers = facts.present().filter_map(|fact| match *fact {
+        Fact::Pays(payee) if hops < 10 => Some(Conclusion::Offer(payee, hops + 1)),
+        _ => None,
+    });
+    offers.chain([Conclusion::Row(account, hops)]).collect()
 }

@@ -2,16 +2,8 @@
 
 use std::hash::Hash;
 
-use borsh::{BorshDeserialize, BorshSerialize};
-
-use crate::{Record, Stream, Waiting, Watch};
-
-/// Which stream of a join a value came from.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-enum Side<L, R> {
-    Left(L),
-    Right(R),
-}
+use super::side::Side;
+use crate::{BuildError, Record, Stream};
 
 impl<K: Record + Hash + Ord, V: Record + Ord> Stream<(K, V)> {
     /// Gathers each key's values for each time, and hands them to `logic` with that key's state.
@@ -23,6 +15,10 @@ impl<K: Record + Hash + Ord, V: Record + Ord> Stream<(K, V)> {
     ///
     /// The state is saved under `name`. It starts as `S::default()`, and takes no room while it
     /// equals that. For plain grouping, make it `()`.
+    ///
+    /// Inside a loop it must be `()`, or the dataflow is refused. One state for all iterations would
+    /// show an epoch's first iteration what the epoch before concluded in its last. Conclusions
+    /// could then support each other after their cause was removed. Use [`reduce`](Self::reduce).
     ///
     /// ```
     /// # use tidewater_dataflow::*;
@@ -43,30 +39,22 @@ impl<K: Record + Hash + Ord, V: Record + Ord> Stream<(K, V)> {
         S: Record + Default + PartialEq,
         I: IntoIterator<Item: Clone + Send + 'static>,
     {
-        let states = self.scope.keyed::<K, S>(name);
-        let mut waiting = Waiting::<Vec<(K, V)>>::default();
-        self.exchange(|(key, _)| key.clone()).unary(name, Watch::Exact, move |input, output, _| {
-            input.by_ref().for_each(|(capability, batch)| waiting.at(capability).extend(batch));
-            while let Some((capability, mut records)) = waiting.next_in_order(&input.frontier()) {
-                records.sort_unstable();
-                let (mut states, mut produced) = (states.lock(), Vec::new());
-                for records in records.chunk_by(|one, other| one.0 == other.0) {
-                    let key = &records[0].0;
-                    let values = records.iter().map(|(_, value)| value.clone()).collect();
-                    let state = states.get_or_insert_with(key.clone(), S::default);
-                    produced.extend(logic(key, state, values));
-                    if *state == S::default() {
-                        states.remove(key);
-                    }
-                }
-                output.send(&capability, produced);
-            }
+        if size_of::<S>() > 0 && self.scope.is_loop() {
+            self.scope.blueprint().mistake.get_or_insert(BuildError::StateInLoop(name.into()));
+        }
+        self.in_order(name, move |time, key, state, values, effects| {
+            effects.send(time.clone(), logic(key, state, values));
         })
     }
 
-    /// Pairs each value with each of `other`'s that has the same key and the same time.
-    /// Nothing is remembered from one time to the next.
-    pub fn join<W: Record + Ord>(&self, other: &Stream<(K, W)>, name: &str) -> Stream<(K, (V, W))> {
+    /// Pairs each value with each of `other`'s that has the same key and the same time: the same
+    /// epoch, and in a loop the same iteration. Nothing is remembered from one time to the next, so
+    /// this suits sets that are sent [`whole`](Self::whole). For changes, use [`join`](Self::join).
+    pub fn join_same_time<W: Record + Ord>(
+        &self,
+        other: &Stream<(K, W)>,
+        name: &str,
+    ) -> Stream<(K, (V, W))> {
         let left = self.map(|(key, value)| (key, Side::Left(value)));
         let right = other.map(|(key, value)| (key, Side::Right(value)));
         left.concat(&right).by_key(name, |key, (): &mut (), values| {

@@ -3,9 +3,12 @@
 mod by_key;
 mod custom;
 mod exchange;
+mod in_order;
+mod incremental;
 mod input;
 mod loops;
 mod output;
+mod side;
 mod transform;
 mod waiting;
 mod whole;
