@@ -25,6 +25,7 @@ pub struct Rehearsal {
     now: Duration,
     open: Epoch,
     completed: Vec<Completion>,
+    max_steps: u64,
 }
 
 impl Rehearsal {
@@ -54,9 +55,16 @@ impl Rehearsal {
             now: Duration::ZERO,
             open: Epoch(0),
             completed: Vec::new(),
+            max_steps: u64::MAX,
         };
         rehearsal.begin_generation(&[])?;
         Ok(rehearsal)
+    }
+
+    /// Makes every wait panic after so many steps, where a loop that never ends would hang it. A
+    /// step is one run of a worker or one move of a packet.
+    pub fn give_up_after(&mut self, steps: u64) {
+        self.max_steps = steps;
     }
 
     /// Adds `records` to the open epoch, in batches of random sizes on random nodes, with some
@@ -76,7 +84,7 @@ impl Rehearsal {
     /// Left alone, nodes make their [last calls](Scope::input_in_two_parts) at random.
     pub fn last_call(&mut self) {
         self.engines.iter().for_each(Engine::last_call);
-        while self.turn() {}
+        self.run_until(|_| false);
     }
 
     /// Closes the open epoch without waiting for it, so that several can be in flight.
@@ -89,9 +97,8 @@ impl Rehearsal {
     /// # Panics
     /// If it never will be, saying what holds it back.
     pub fn wait_for(&mut self, epoch: Epoch) -> Completion {
-        while self.completed.len() <= epoch.index() {
-            assert!(self.turn(), "epoch {epoch} is stuck: {}", self.explain());
-        }
+        let is_complete = self.run_until(|run| run.completed.len() > epoch.index());
+        assert!(is_complete, "epoch {epoch} is stuck: {}", self.explain());
         self.completed[epoch.index()]
     }
 
@@ -204,6 +211,25 @@ impl Rehearsal {
 
     fn run_a_little(&mut self) {
         (0..self.random.usize(..4 * self.engines.len())).for_each(|_| _ = self.turn());
+    }
+
+    /// Returns false if there was nothing left to do first.
+    fn run_until(&mut self, is_done: impl Fn(&Self) -> bool) -> bool {
+        for _ in 0..self.max_steps {
+            if is_done(self) || !self.turn() {
+                return is_done(self);
+            }
+        }
+        let holdups = self.engines[0].holdups();
+        let culprit = holdups.iter().find_map(|holdup| holdup.in_loop.as_ref());
+        let culprit = culprit.map_or("the dataflow".into(), |name| format!("loop `{name}`"));
+        panic!(
+            "{culprit} has not ended in epoch {} after {} steps: make it run out of records, or \
+             allow more steps ({})",
+            self.completed.len(),
+            self.max_steps,
+            self.explain(),
+        )
     }
 
     /// Does one thing, chosen at random. Returns false if there was nothing to do.

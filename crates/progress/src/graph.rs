@@ -190,6 +190,11 @@ impl Graph {
         self.scope_depth(self.scope(location))
     }
 
+    /// The name of the loop that `scope` is, unless it is the top.
+    pub fn loop_name(&self, scope: ScopeId) -> Option<&str> {
+        self.parent(scope).map(|_| self.scopes[scope.0].name.as_str())
+    }
+
     /// The scope directly around `scope`, unless that is the top.
     pub fn parent(&self, scope: ScopeId) -> Option<ScopeId> {
         self.scopes[scope.0].parent

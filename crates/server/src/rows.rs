@@ -35,6 +35,17 @@ pub trait Row: BorshSerialize + Sized + 'static {
 
     /// Reads the fields in the order of [`Row::COLUMNS`]. An error is blamed on the last one read.
     fn read(row: &mut impl Fields) -> Result<Self, Invalid>;
+
+    /// For a row that is a change: how many times it adds the rest of itself, or removes it if
+    /// negative. Implement this together with [`Row::with_delta`], so that the test kit can sum rows.
+    fn delta(&self) -> Option<i64> {
+        None
+    }
+
+    /// The same change with another delta, if the row can hold that.
+    fn with_delta(&self, _delta: i64) -> Option<Self> {
+        None
+    }
 }
 
 /// The fields of one row. Each call takes the next column.

@@ -13,6 +13,9 @@ use crate::{Fields, Invalid};
 ///
 /// Each field is a [`Column`], and a value that does not fit its type refuses the whole batch.
 /// To check more than that, implement `Row` by hand.
+///
+/// An integer field called `delta` makes each row a change, which adds the rest of the row that many
+/// times, or removes it if negative.
 #[macro_export]
 macro_rules! row {
     ($(#[$about:meta])* $visibility:vis struct $name:ident { $($field:ident: $kind:ty),+ $(,)? }) => {
@@ -29,14 +32,38 @@ macro_rules! row {
             fn read(row: &mut impl $crate::Fields) -> Result<Self, $crate::Invalid> {
                 Ok(Self { $($field: $crate::Column::read(row)?),+ })
             }
+
+            $($crate::row!(@change $field);)+
         }
     };
+    (@change delta) => {
+        fn delta(&self) -> Option<i64> {
+            $crate::Column::to_delta(&self.delta)
+        }
+
+        fn with_delta(&self, delta: i64) -> Option<Self> {
+            let mut row = self.clone();
+            row.delta = $crate::Column::from_delta(delta)?;
+            Some(row)
+        }
+    };
+    (@change $other:ident) => {};
 }
 
 /// A type that one column can hold: an integer of up to 64 bits, `f64` or `String`.
 pub trait Column: Sized {
     /// Takes the row's next field.
     fn read(row: &mut impl Fields) -> Result<Self, Invalid>;
+
+    /// This value as a row's [delta](crate::Row::delta), if it is an integer.
+    fn to_delta(&self) -> Option<i64> {
+        None
+    }
+
+    /// The value that stands for `delta`, if there is one.
+    fn from_delta(_delta: i64) -> Option<Self> {
+        None
+    }
 }
 
 macro_rules! integer_columns {
@@ -47,6 +74,14 @@ macro_rules! integer_columns {
                 Self::try_from(value).map_err(|_| {
                     Invalid::new(format!("must be from {} to {}, not {value}", Self::MIN, Self::MAX))
                 })
+            }
+
+            fn to_delta(&self) -> Option<i64> {
+                i64::try_from(*self).ok()
+            }
+
+            fn from_delta(delta: i64) -> Option<Self> {
+                Self::try_from(delta).ok()
             }
         }
     )+};

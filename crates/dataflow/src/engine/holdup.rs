@@ -12,6 +12,8 @@ use super::Engine;
 pub struct Holdup {
     /// The operator that has the work, or that it is on its way to.
     pub operator: String,
+    /// The innermost loop around that operator.
+    pub in_loop: Option<String>,
     /// The time of the work.
     pub time: Time,
     /// Whether it is an open input, capabilities held, or records on their way.
@@ -38,7 +40,15 @@ impl Engine {
             if !is_epoch_door || self.shape.inputs.is_empty() {
                 let operator = graph.name(pointstamp.location).into();
                 let seats = if holds == Holds::Records { overdue.clone() } else { seats };
-                holdups.push(Holdup { operator, time: pointstamp.time, holds, count, seats });
+                let in_loop = graph.loop_name(graph.scope(pointstamp.location)).map(Into::into);
+                holdups.push(Holdup {
+                    operator,
+                    in_loop,
+                    time: pointstamp.time,
+                    holds,
+                    count,
+                    seats,
+                });
             }
         }
         holdups.sort_by_cached_key(Holdup::turn);

@@ -25,13 +25,25 @@ impl Divergence {
         plain: &[Observed<R>],
         strained: &[Observed<R>],
     ) -> Option<Self> {
-        let epoch = plain.iter().zip(strained).position(|(one, other)| one != other)?;
-        Some(Self {
-            epoch: Epoch(epoch as u64),
-            strain: schedule.strain?,
-            seed: schedule.seed,
-            plain: describe(&plain[epoch], &strained[epoch]),
-            strained: describe(&strained[epoch], &plain[epoch]),
+        let (strain, mut epochs) = (schedule.strain?, (0..).zip(plain.iter().zip(strained)));
+        epochs.find_map(|(epoch, (plain, strained))| {
+            Self::between(Epoch(epoch), strain, schedule.seed, plain, strained)
+        })
+    }
+
+    pub(super) fn between<R: Ord + Debug>(
+        epoch: Epoch,
+        strain: Strain,
+        seed: u64,
+        plain: &Observed<R>,
+        strained: &Observed<R>,
+    ) -> Option<Self> {
+        (plain != strained).then(|| Self {
+            epoch,
+            strain,
+            seed,
+            plain: describe(plain, strained),
+            strained: describe(strained, plain),
         })
     }
 }
@@ -66,6 +78,12 @@ impl Display for Divergence {
             Strain::Restart => (
                 "workers are restored from a checkpoint",
                 "Something is remembered from epoch to epoch outside `scope.keyed`.",
+            ),
+            Strain::FromScratch => (
+                "it is computed from scratch on the summed input",
+                "Something outlives the removal of its cause, or an earlier epoch is forgotten. \
+                 `reduce` and `join` do neither. If the output is meant to depend on when rows \
+                 came, say so with `Script::depends_on_history`.",
             ),
         };
         let Self { epoch, seed, plain, strained, .. } = self;

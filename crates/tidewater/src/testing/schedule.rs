@@ -1,6 +1,6 @@
 //! One way of running a script.
 
-use super::Insertion;
+use super::input::Insertion;
 use crate::{Dataflow, Epoch, Rehearsal};
 
 /// Something that a cluster will do to a job. Each is tried on top of those before it, so the
@@ -15,6 +15,9 @@ pub enum Strain {
     Overlap,
     /// Workers are thrown away, and restored from a checkpoint.
     Restart,
+    /// The input so far is summed, and given to a fresh job as one epoch. This is tried by itself,
+    /// once the others have passed.
+    FromScratch,
 }
 
 #[derive(Clone, Copy)]
@@ -48,17 +51,19 @@ impl Schedule {
         self,
         dataflow: &Dataflow,
         epochs: &[Vec<Insertion>],
+        max_steps: u64,
         changes: fn(&Rehearsal, Epoch) -> Vec<(R, i64)>,
     ) -> Vec<Observed<R>> {
         let mut random = fastrand::Rng::with_seed(self.seed);
         let mut run = self.start(dataflow.clone(), &mut random);
+        run.give_up_after(max_steps);
         let mut observed = Vec::new();
         for (number, records) in epochs.iter().enumerate() {
             let mut records: Vec<&Insertion> = records.iter().collect();
             if self.has(Strain::Order) {
                 random.shuffle(&mut records);
             }
-            records.into_iter().for_each(|insert| insert(&mut run));
+            records.into_iter().for_each(|record| record.feed(&mut run));
 
             let may_overlap = number + 1 < epochs.len().min(observed.len() + MOST_IN_FLIGHT);
             if self.has(Strain::Restart) && random.bool() {

@@ -1,16 +1,22 @@
 //! The test kit catches each way of breaking a job's contract, names it, and passes a sound job.
 
+mod from_scratch;
+
 use std::collections::HashMap;
 
 use tidewater::testing::{Script, Strain};
-use tidewater::{Scope, Stream, Waiting, Watch};
+use tidewater::{Limit, Scope, Stream, Waiting, Watch};
 
 /// Each job outputs `(key, total)` for every total that a key has ever had.
 type Pair = (u8, u32);
 
+// It is encoded as a `Pair` is.
+tidewater::row! { struct Amount { key: u8, amount: u32 } }
+
 fn script() -> Script {
-    let epoch = |epoch| (0..6).map(move |number| (number as u8 % 2, 10 * epoch + number));
-    (0..5u32).fold(Script::default(), |script, number| script.feed("in", epoch(number)).close())
+    let epoch = |epoch| (0..6).map(move |n| Amount { key: n as u8 % 2, amount: 10 * epoch + n });
+    let script = Script::default().depends_on_history();
+    (0..5u32).fold(script, |script, number| script.feed("in", epoch(number)).close())
 }
 
 /// Adds up each epoch's amounts for each key, on whichever worker they are.
@@ -108,4 +114,15 @@ fn by_key_makes_even_a_fold_that_depends_on_order_safe() {
         scope.input::<Pair>("in").by_key("fold", fold).output();
     });
     assert_eq!(outputs.unwrap()[0], [(0, 66), (1, 50)]);
+}
+
+#[test]
+#[should_panic(expected = "loop `for ever` has not ended in epoch 0 after 20000 steps")]
+fn a_loop_that_does_not_end_is_reported() {
+    _ = script().max_steps(20_000).check::<Pair>(|scope| {
+        let circling = by_key(scope).iterate("for ever", Limit::Unlimited, |pairs| {
+            pairs.exchange(|pair| pair.1).map(|(key, amount)| (key, amount + 1))
+        });
+        circling.filter(|_| false).map(|pair| (pair, 1)).output();
+    });
 }
