@@ -60,6 +60,9 @@ class Cluster:
         flags = ["--config", self.folder / "cluster.toml", "--data", self.folder / f"data-{node}"]
         self.processes[node] = subprocess.Popen([PROGRAM, "node", "--id", str(node), *flags])
 
+    def form(self):
+        subprocess.run([PROGRAM, "form", self.folder], check=True)
+
     def pause(self, node):
         self.processes[node].send_signal(signal.SIGSTOP)
 

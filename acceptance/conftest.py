@@ -12,6 +12,7 @@ def start_cluster(tmp_path):
         clusters.append(cluster)
         for node in range(3):
             cluster.start(node)
+        cluster.form()
         cluster.client().status()
         return cluster
 

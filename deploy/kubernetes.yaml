@@ -29,7 +29,7 @@ spec:
   serviceName: tidewater
   # As many as cluster.toml names. Scaling this does not resize the cluster.
   replicas: 5
-  # A cluster forms only when all of its nodes are up.
+  # No pod is ready until the cluster has formed, and `form` needs them all to be up.
   podManagementPolicy: Parallel
   minReadySeconds: 30
   selector:

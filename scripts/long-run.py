@@ -54,6 +54,7 @@ def run(options, folder, cleanup):
     start("init", folder, "--nodes=3", "--port", options.port, "--epoch-every=manual", **quiet).wait()
     config = f"--config={folder}/cluster.toml"
     nodes = [start("node", config, f"--id={it}", f"--data={folder}/{it}", **quiet) for it in NODES]
+    start("form", folder, **quiet).wait()
     addresses = [f"127.0.0.1:{options.port + node}" for node in NODES]
     flags = [f"--{it}={vars(options)[it]}" for it in ("shape", "scale", "epochs", "seed", "epoch-every")]
     with open(f"{folder}/bench.jsonl", "w") as record:

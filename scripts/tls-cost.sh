@@ -21,6 +21,7 @@ measure() (
     "$tidewater" node --config "$dir/cluster.toml" --id $id --data "$dir/$id" --threads 4 2>/dev/null &
     pids+=($!)
   done
+  "$tidewater" form "$dir" >/dev/null
   to=(127.0.0.1:{$port,$((port + 2)),$((port + 4))})
   echo "== $1"
   "$tidewater" bench --to "$(IFS=,; echo "${to[*]}")" "${flags[@]}" --json "${@:2}" | tail -1

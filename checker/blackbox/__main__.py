@@ -38,6 +38,7 @@ def local(options: argparse.Namespace) -> bool:
         cluster.start(cluster.nodes)
         if options.harder:
             _crash_while_forming(cluster, random.Random(options.seed))
+        cluster.form()
         run = _run(options, options.nodes)
         names = [*options.faults, *(HARDER if options.harder else [])] * options.rounds
         with crowd(run, cluster.target, folder, options.program, options.load) as session:
@@ -66,12 +67,16 @@ def _cluster(options: argparse.Namespace, folder: Path, flags: list[str]) -> Clu
 
 def _crash_while_forming(cluster: Cluster, chance: random.Random) -> None:
     for _ in range(8):
+        commands = [cluster.begin_forming(), cluster.begin_forming()]
         time.sleep(chance.uniform(0, 0.3))
         cluster.restart(chance.sample(cluster.nodes, chance.randint(1, len(cluster.nodes))))
+        for command in commands:
+            command.kill()
+            command.wait()
 
 
 def refound(options: argparse.Namespace) -> bool:
-    """Replaces all of a cluster's founders, and tempts them to form a second cluster."""
+    """Replaces all of a cluster's initial nodes, and tempts them to form a second cluster."""
     folder = Path(tempfile.mkdtemp(prefix="tidewater-checker-"))
     network = Firewall() if options.firewall else Proxy()
     cluster = Cluster(options.program, folder, options.nodes, True, ["--workers", "4"], network)

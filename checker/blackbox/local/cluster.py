@@ -5,7 +5,7 @@ import shutil
 import signal
 import subprocess
 import time
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable
 from pathlib import Path
 
 from ..clients.connection import Target
@@ -56,23 +56,33 @@ class Cluster:
             self._write_configuration(node)
         return new
 
-    def add_guests(
-        self, count: int, meanwhile: Callable[[], None], replacing: Sequence[int] = ()
-    ) -> list[int]:
+    def form(self) -> None:
+        self._operate("form")
+
+    def begin_forming(self) -> subprocess.Popen[bytes]:
+        """Starts a `form` that the caller is to kill."""
+        with (self._folder / "operator.log").open("a") as log:
+            line = [str(self._program), "form", str(self._folder)]
+            return subprocess.Popen(line, stdout=log, stderr=log)
+
+    def add_guests(self, count: int, meanwhile: Callable[[], None]) -> list[int]:
         """Adds nodes that the usual clients ignore, and returns once they are full members."""
         addresses = [f"127.0.0.1:{port}" for port in self._ports.take(2 * count)[::2]]
-        change = addresses + (["--replacing", ",".join(map(str, replacing))] if replacing else [])
-        self._operate("add-node", *change, "--no-wait")
+        self._operate("add-node", *addresses, "--no-wait")
         guests = self._take_in(count)
         self.target.addresses += addresses
         self.start(guests)
         meanwhile()
-        self._operate("add-node", *change)
+        self._operate("add-node", *addresses)
         return guests
 
     def remove(self, guests: list[int]) -> None:
-        self._operate("remove-node", *map(str, guests))
+        self.dismiss(guests)
         self.discard(guests)
+
+    def dismiss(self, nodes: list[int]) -> None:
+        """Removes nodes from the cluster, and leaves them to stop by themselves."""
+        self._operate("remove-node", *map(str, nodes))
 
     def discard(self, nodes: list[int]) -> None:
         """Kills nodes that may well have stopped by themselves."""

@@ -1,6 +1,6 @@
-"""Every founder is removed, and then started again with an empty folder.
+"""Every initial node is removed, and then started again with an empty folder.
 
-None of them may acknowledge a batch, but in the one case that durability.md gives under Limits.
+None of them may acknowledge a batch, whatever its configuration and whoever can reach it.
 The usual clients cannot follow a cluster to all new addresses, so this has a small one of its own.
 """
 
@@ -23,7 +23,7 @@ _LONG_ABSENCE = 40
 
 class Refounding:
     def __init__(self, cluster: Cluster, folder: Path) -> None:
-        self._cluster, self._folder = cluster, folder
+        self._cluster = cluster
         self._founders, self._first = cluster.nodes, cluster.configurations()
         self._caller = Caller(cluster.target, Recorder(folder / "record.jsonl"), timeout=1)
         self._heirs: list[int] = []
@@ -32,29 +32,29 @@ class Refounding:
         """Each step takes away one more of the things that tell a founder of its past."""
         cluster, founders = self._cluster, self._founders
         cluster.start(founders)
+        cluster.form()
         if not wait_until(lambda: self._acknowledges(founders)):
             raise SystemExit("error: the cluster did not form; read its nodes' logs")
         cluster_id = self._put(founders[0]).cluster
-        self._heirs = cluster.add_guests(len(founders), lambda: None, replacing=founders)
+        self._heirs = cluster.add_guests(len(founders), lambda: None)
+        newer = cluster.configurations()
+        cluster.dismiss(founders)
         yield from self._must_stop("once removed")
-        notes = {note: note.read_bytes() for note in self._folder.glob("grown-*")}
         self._cut_off()
-        yield from self._tempt("with a newer cluster.toml", cluster.configurations(), {})
-        yield from self._tempt("with the note", self._first, notes)
+        yield from self._tempt("with a newer cluster.toml", newer)
+        yield from self._tempt("with nothing to warn them", self._first)
         cluster.network.heal()
         for absence in (0, 0, 3, _LONG_ABSENCE):
             time.sleep(absence)
-            yield from self._tempt(f"within reach after {absence} s", self._first, {}, stop=True)
-        yield from self._second_cluster_stops_for_good()
+            yield from self._tempt(f"within reach after {absence} s", self._first)
+        yield from self._tempt("when they asked the first cluster", newer, stop=True)
         if not wait_until(lambda: self._put(self._heirs[0]).cluster == cluster_id):
             yield "the first cluster no longer answers"
         if (ring := self._ring_of_2()) != "1":
             yield f"the first cluster lost the founders' batch: account 2 is in ring {ring}"
 
-    def _tempt(
-        self, how: str, configurations: dict[int, str], notes: dict[Path, bytes], stop: bool = False
-    ) -> Iterator[str]:
-        self._start_empty(configurations, notes)
+    def _tempt(self, how: str, configurations: dict[int, str], stop: bool = False) -> Iterator[str]:
+        self._start_empty(configurations)
         if wait_until(lambda: self._acknowledges(self._founders), _TEMPTED_FOR):
             yield f"the founders formed a second cluster {how}"
         if stop:
@@ -62,24 +62,7 @@ class Refounding:
         else:
             self._cluster.discard(self._founders)
 
-    def _second_cluster_stops_for_good(self) -> Iterator[str]:
-        self._cut_off()
-        self._start_empty(self._first, {})
-        if not wait_until(lambda: self._acknowledges(self._founders)):
-            yield "with nothing to warn them the founders did not form, so this run proves nothing"
-        self._cluster.network.heal()
-        yield from self._must_stop("when the first cluster reached the second")
-        self._cut_off()
-        self._cluster.start(self._founders)
-        if wait_until(lambda: self._acknowledges(self._founders), _TEMPTED_FOR):
-            yield "the second cluster was stopped, but went on after a restart"
-        self._cluster.discard(self._founders)
-
-    def _start_empty(self, configurations: dict[int, str], notes: dict[Path, bytes]) -> None:
-        for note in self._folder.glob("grown-*"):
-            note.unlink()
-        for note, text in notes.items():
-            note.write_bytes(text)
+    def _start_empty(self, configurations: dict[int, str]) -> None:
         for node in self._founders:
             shutil.rmtree(self._cluster.data(node), ignore_errors=True)
             self._cluster.configuration(node).write_text(configurations[node])

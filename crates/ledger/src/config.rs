@@ -10,12 +10,9 @@ pub struct Config {
     /// This node.
     pub node: NodeId,
     /// How many nodes the cluster was formed with. The state says which it has now.
-    pub founders: u32,
-    /// How many ids this node's configuration lists. If they are more than the founders, the
-    /// cluster has been formed already, and this node never takes part in forming another.
+    pub initial_nodes: u32,
+    /// How many ids this node's configuration lists, counting any that were added later.
     pub nodes: u32,
-    /// Whether the same is known in some other way.
-    pub has_grown: bool,
     /// A hash of whatever else must be the same on every node, for the cluster's whole life.
     pub fingerprint: u64,
     /// If set, the leader closes an epoch this often.
@@ -78,9 +75,8 @@ impl Config {
     pub fn new(node: NodeId, nodes: u32) -> Self {
         Self {
             node,
-            founders: nodes,
+            initial_nodes: nodes,
             nodes,
-            has_grown: false,
             fingerprint: 0,
             epoch_every: None,
             retained_epochs: 300,

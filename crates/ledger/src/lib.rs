@@ -14,9 +14,9 @@
 //! [`Effect`]s come out, so a simulator can run the very code that ships.
 //!
 //! Read `state` first for what is agreed, then `consensus` for how, `blobs` for the payloads, and
-//! `admission` for how a starting node finds out whether its disk can be trusted. `membership`,
-//! `grid` and `relay` matter only to clusters that change or are large. `docs/durability.md` is the
-//! overview.
+//! `admission` for how a starting node finds out whether its disk can be trusted. `formation` says
+//! how a cluster begins. `membership`, `grid` and `relay` matter only to clusters that change or are
+//! large. `docs/durability.md` is the overview.
 
 mod admission;
 mod blobs;
@@ -25,6 +25,7 @@ mod config;
 mod consensus;
 mod disk;
 mod effect;
+mod formation;
 mod grid;
 mod ids;
 mod ledger;
@@ -48,6 +49,7 @@ pub use config::Config;
 pub use config::PlantedBug;
 pub use disk::{DiskError, DiskId, DiskRequest, DiskResult, LogKey, MemoryDisk, Stored};
 pub use effect::Effect;
+pub use formation::{Folder, FolderId, FormError};
 pub use grid::Grid;
 pub use ids::{BlobId, ClusterId, Incarnation, Member, NodeId, Ticket};
 pub use ledger::{Ledger, Testimony};

@@ -10,9 +10,6 @@
 //! ```
 //!
 //! An id is never used again once its node has left, so a removed node that wakes up is harmless.
-//!
-//! Founders that have all lost their disks cannot tell that they ever formed a cluster, and will form
-//! another. So while the cluster has all of them, it stays too small to survive that loss.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -57,14 +54,12 @@ pub struct Membership {
     /// The other of the two.
     others: NodeSet,
     ids: u32,
-    /// The ids below this formed the cluster.
-    founders: u32,
 }
 
 impl Membership {
-    pub(crate) fn of_founders(count: u32) -> Self {
+    pub(crate) fn initial(count: u32) -> Self {
         let (voters, others) = ((0..count).map(NodeId).collect(), NodeSet::default());
-        Self { version: 0, stage: Stage::Stable, voters, others, ids: count, founders: count }
+        Self { version: 0, stage: Stage::Stable, voters, others, ids: count }
     }
 
     /// How far any change has come.
@@ -104,18 +99,6 @@ impl Membership {
             (true, false) => Some(Role::Joining),
             (false, _) => self.contains(node).then_some(Role::Leaving),
         }
-    }
-
-    /// Whether a cluster of `nodes` would have every founder, and yet promise to survive the loss of
-    /// all their disks. Forming takes every founder, so one that has left prevents it for good.
-    pub fn would_outgrow_founders(&self, nodes: &[NodeId]) -> bool {
-        let has_them_all = (0..self.founders).all(|id| nodes.contains(&NodeId(id)));
-        has_them_all && nodes.len() as u32 > self.max_size_with_all_founders()
-    }
-
-    /// Half of the disks are more than a cluster may lose, except that a pair may lose either.
-    pub(crate) fn max_size_with_all_founders(&self) -> u32 {
-        if self.founders == 1 { 1 } else { 2 * self.founders }
     }
 
     pub(crate) fn has_left(&self, node: NodeId) -> bool {

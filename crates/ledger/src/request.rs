@@ -79,9 +79,10 @@ pub enum Reply {
 /// Whether a node can take requests.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Standing {
-    /// No cluster exists yet, as far as this node knows.
+    /// This node has found no cluster to join.
     #[error(
-        "the cluster has not formed yet; start every node in its configuration, or if nodes have ever been added, those that have its data"
+        "this node has joined no cluster; if the cluster is new, start every node and run `form`, \
+         and otherwise bring back the nodes that have its data"
     )]
     Forming,
     /// This node may be missing what others have committed.
@@ -185,17 +186,6 @@ pub enum Objection {
         up: u32,
         /// How many would remain.
         of: u32,
-    },
-    /// The nodes that formed the cluster would be so few of it that they could all lose their disks.
-    #[error(
-        "the cluster may have no more than {most} node(s) while it has every node that it was formed \
-         with: if those lost their disks and were cut off, they would form a second cluster; retire \
-         one of them in the same change, as with `add-node --replacing 0`, and the limit is gone for \
-         good; its machine can then be added again"
-    )]
-    OutgrowsFounders {
-        /// How many nodes it may have until a founder leaves.
-        most: u32,
     },
     /// An earlier change is past the point of no return.
     #[error("another change of membership is finishing; ask again when it has")]

@@ -2,7 +2,6 @@
 
 mod address;
 mod epoch_every;
-mod growth;
 mod tokens;
 
 use std::collections::HashSet;
@@ -15,12 +14,11 @@ use sha2::{Digest, Sha256};
 
 pub use self::address::Address;
 pub use self::epoch_every::EpochEvery;
-pub(crate) use self::growth::GrowthNote;
 pub(crate) use self::tokens::Role;
 pub use self::tokens::TokenHashes;
 
 /// The version of `cluster.toml` that this build reads and writes.
-pub const CONFIG_FORMAT: u32 = 1;
+pub const CONFIG_FORMAT: u32 = 2;
 pub(crate) const MAX_NODES: usize = tidewater_ledger::MAX_NODES as usize;
 const MAX_WORKERS: u32 = 16_384;
 
@@ -46,7 +44,7 @@ pub struct Config {
     pub tokens: Option<TokenHashes>,
     /// How many nodes the cluster was formed with, once others have been added.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub founders: Option<u32>,
+    pub initial_nodes: Option<u32>,
     /// The nodes, by id.
     #[serde(rename = "node")]
     pub nodes: Vec<NodeAddresses>,
@@ -111,8 +109,8 @@ impl Config {
         );
         let mut seen = HashSet::new();
         ensure!(
-            (1..=nodes).contains(&(self.founders() as usize)),
-            "`founders` must be 1 to {nodes}"
+            (1..=nodes).contains(&(self.initial_nodes() as usize)),
+            "`initial_nodes` must be 1 to {nodes}"
         );
         for address in
             self.nodes.iter().filter(|node| !node.removed).flat_map(|node| [&node.http, &node.peer])
@@ -123,8 +121,8 @@ impl Config {
     }
 
     /// How many nodes the cluster was formed with.
-    pub fn founders(&self) -> u32 {
-        self.founders.unwrap_or(self.nodes.len() as u32)
+    pub fn initial_nodes(&self) -> u32 {
+        self.initial_nodes.unwrap_or(self.nodes.len() as u32)
     }
 
     /// Where [`Config::save`] writes.
@@ -157,8 +155,10 @@ impl Config {
     /// A hash of everything that must match on all nodes, for the cluster's life.
     pub(crate) fn fingerprint(&self, job: &str) -> u64 {
         let Config { name, workers, replicas, .. } = self;
-        let hash =
-            Sha256::digest(format!("{name:?} {job:?} {workers} {replicas} {}", self.founders()));
+        let hash = Sha256::digest(format!(
+            "{name:?} {job:?} {workers} {replicas} {}",
+            self.initial_nodes()
+        ));
         u64::from_le_bytes(hash[..8].try_into().expect("a SHA-256 hash has 32 bytes"))
     }
 }
@@ -201,7 +201,7 @@ impl Config {
             epoch_every: EpochEvery(None),
             insecure: false,
             tokens: None,
-            founders: None,
+            initial_nodes: None,
             nodes: (0..nodes)
                 .map(|_| NodeAddresses { http: free(), peer: free(), removed: false })
                 .collect(),
@@ -214,7 +214,7 @@ impl Config {
 mod tests {
     use super::*;
 
-    const GOOD: &str = "format = 1\nname = 'a'\nworkers = 4\nreplicas = 1\nepoch_every = '1s'\n\
+    const GOOD: &str = "format = 2\nname = 'a'\nworkers = 4\nreplicas = 1\nepoch_every = '1s'\n\
                         [[node]]\nhttp = '[::1]:1'\npeer = 'localhost:2'\n";
 
     #[test]
@@ -229,7 +229,7 @@ mod tests {
     #[test]
     fn a_mistake_is_explained_on_one_line() {
         for (from, to, expected) in [
-            ("format = 1", "format = 2\nnovelty = 1", "it has format 2"),
+            ("format = 2", "format = 3\nnovelty = 1", "it has format 3"),
             ("'1s'", "'soon'", "line 5: `soon` is neither"),
             ("workers = 4", "workers = 0", "`workers` must be"),
             ("workers", "wrokers", "line 3: unknown field `wrokers`"),

@@ -19,7 +19,6 @@ use tidewater_cluster::{Effect, Message, Node, NodeId, Seated, Task, Ticket, Urg
 use tokio::sync::{oneshot, watch};
 use tracing::{debug, info, warn};
 
-use crate::config::GrowthNote;
 use crate::crew::Crew;
 use crate::disk::Disk;
 use crate::events::{Answer, Event, Events, Inspection};
@@ -50,8 +49,6 @@ pub(crate) struct Control {
     pub(crate) view: watch::Sender<View>,
     pub(crate) metrics: Arc<Metrics>,
     pub(crate) waiting: HashMap<Ticket, oneshot::Sender<Answer>>,
-    /// To be left when the cluster has more ids than this.
-    pub(crate) growth_note: Option<(u32, GrowthNote)>,
 }
 
 impl Control {
@@ -67,7 +64,6 @@ impl Control {
                 self.patrol(None);
             }
             self.step()?;
-            self.note_growth();
             inspections.drain(..).for_each(|inspection| self.answer(inspection));
 
             let patience = self.node.wake_at().saturating_sub(self.now());
@@ -80,7 +76,7 @@ impl Control {
                 match event {
                     Event::Message(from, message) => self.node.receive(from, message, now),
                     Event::Refused(node) => self.node.refused(node),
-                    Event::Met(node) => self.node.meet(node, now),
+                    Event::Form(folders, reply) => _ = reply.send(self.node.form(folders)),
                     Event::Testimony(theirs) if self.node.ledger().is_exposed_by(theirs) => {
                         return self.give_up_disk(theirs.node());
                     }
@@ -113,13 +109,6 @@ impl Control {
             }
             reply.map(|reply| reply.send(()));
         });
-    }
-
-    fn note_growth(&mut self) {
-        let ids = self.node.ledger().state().membership().ids();
-        if let Some((_, note)) = self.growth_note.take_if(|(founders, _)| ids > *founders) {
-            self.urgent.add(move || note.leave());
-        }
     }
 
     /// What this process has written since it went back may contradict the ledger.
@@ -229,6 +218,7 @@ impl Control {
         let ledger = self.node.ledger();
         let health = Health {
             cluster: ledger.cluster(),
+            folder: ledger.folder(),
             secret: ledger.incarnation().map(|_| ledger.state().secret()),
             doubt: self.node.vouches().err(),
             door: self.node.door().err(),

@@ -8,7 +8,7 @@ use tidewater_cluster::{
     DiskId, DiskResult, Failure, Message, Node, NodeId, Reply, TaskDone, Ticket,
 };
 use tidewater_dataflow::Engine;
-use tidewater_ledger::Testimony;
+use tidewater_ledger::{FolderId, FormError, Testimony};
 use tokio::sync::oneshot;
 
 use crate::metrics::Readings;
@@ -21,8 +21,6 @@ pub(crate) enum Event {
     Message(NodeId, Message),
     /// Nothing is listening at that node's address.
     Refused(NodeId),
-    /// That node has connected, and the configuration does not list it.
-    Met(NodeId),
     Testimony(Testimony),
     /// That node recalls something that this process did and has forgotten.
     GoneBack(NodeId),
@@ -35,6 +33,8 @@ pub(crate) enum Event {
     /// The engine has completed an epoch.
     Completed,
     Request(Request, oneshot::Sender<Answer>),
+    /// An operator wants a cluster of these folders.
+    Form(Vec<FolderId>, oneshot::Sender<Result<(), FormError>>),
     Inspect(Inspection),
     Stop,
 }
@@ -62,6 +62,13 @@ impl Events {
         let (reply, answer) = oneshot::channel();
         self.send(Event::Request(Box::new(request), reply));
         answer.await.ok()
+    }
+
+    /// Has the node form a cluster. `None` if it stops first.
+    pub(crate) async fn form(&self, folders: Vec<FolderId>) -> Option<Result<(), FormError>> {
+        let (reply, outcome) = oneshot::channel();
+        self.send(Event::Form(folders, reply));
+        outcome.await.ok()
     }
 
     /// The node's state after its next step. `None` if it stops first.

@@ -6,6 +6,7 @@ mod connections;
 mod console;
 mod epochs;
 mod extract;
+mod formation;
 mod guard;
 mod nodes;
 mod parameters;
@@ -56,6 +57,7 @@ impl Api {
             .routes(routes!(epochs::changes))
             .routes(routes!(announcements::subscribe))
             .routes(routes!(status::status))
+            .routes(routes!(formation::read, formation::form))
             .routes(routes!(nodes::change))
             .routes(routes!(console::timings))
             .routes(routes!(console::dataflow))

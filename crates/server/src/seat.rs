@@ -128,10 +128,6 @@ impl Inbox for Current {
         self.signals.events.send(Event::Refused(peer));
     }
 
-    fn met(&self, peer: NodeId) {
-        self.signals.events.send(Event::Met(peer));
-    }
-
     fn testified(&self, testimony: tidewater_ledger::Testimony) {
         self.signals.events.send(Event::Testimony(testimony));
     }

@@ -14,7 +14,6 @@ use tokio::net::TcpListener;
 use tokio::runtime::{self, Runtime};
 use tokio::sync::watch;
 
-use crate::config::GrowthNote;
 use crate::control::Control;
 use crate::crew::{self, Crew};
 use crate::disk::{Disk, Owner};
@@ -144,10 +143,8 @@ impl Parts {
         let identity = Identity { node: id, fingerprint, tls: tls.clone() };
         let peer_addresses = config.nodes.iter().map(|node| node.peer.clone()).collect();
         let transport = Transport::new(identity, peer_addresses, metrics.traffic.clone());
-        let transport = Arc::new(transport.founded_by(config.founders()));
+        let transport = Arc::new(transport.with_initial_nodes(config.initial_nodes()));
         let seat = Seat::spawn(threads, transport.clone(), events.clone());
-        let note = GrowthNote::of(&config, fingerprint);
-        let needs_note = id.0 < config.founders() && !note.exists();
         let control = Control {
             node: build_node(&job, &config, id, stored, &seat)?,
             started: Instant::now(),
@@ -161,7 +158,6 @@ impl Parts {
             view: view.clone(),
             metrics: metrics.clone(),
             waiting: HashMap::new(),
-            growth_note: needs_note.then_some((config.founders(), note)),
         };
 
         tracing::info!(node = id.0, http = %addresses.http, threads, tls = tls.is_some(), "starting");
@@ -197,10 +193,9 @@ fn credentials(config: &Config, id: NodeId) -> Result<Option<Tls>> {
 fn build_node(job: &Job, config: &Config, id: NodeId, stored: Stored, seat: &Seat) -> Result<Node> {
     let mut settings =
         tidewater_cluster::Config::new(id, config.nodes.len() as u32, config.workers);
-    settings.ledger.founders = config.founders();
+    settings.ledger.initial_nodes = config.initial_nodes();
     settings.replicas = config.replicas;
     settings.ledger.fingerprint = config.fingerprint(&job.name);
-    settings.ledger.has_grown = GrowthNote::of(config, settings.ledger.fingerprint).exists();
     settings.ledger.epoch_every = config.epoch_every.0;
     settings.ledger.retained_epochs = settings.ledger.retained_epochs.max(PROMISED_FEED_EPOCHS + 1);
     let (dataflow, wake) = (job.dataflow().clone(), seat.wake());

@@ -57,9 +57,6 @@ pub(crate) trait Inbox: Send + Sync + 'static {
     /// The peer's machine has said that nothing is listening on its port.
     fn refused(&self, _peer: NodeId) {}
 
-    /// A peer whose address is not listed has connected.
-    fn met(&self, _peer: NodeId) {}
-
     /// Comes before any message on a new connection.
     fn testified(&self, _testimony: Testimony) {}
 
@@ -73,7 +70,7 @@ pub(crate) struct Transport {
     identity: Identity,
     addresses: Vec<Address>,
     /// How many nodes every configuration lists. The others' addresses may be unknown to some.
-    founders: u32,
+    initial_nodes: u32,
     /// One for every possible id, since a node that is not listed may call.
     links: Vec<Link>,
     traffic: Traffic,
@@ -91,15 +88,15 @@ impl Transport {
     pub(crate) fn new(identity: Identity, addresses: Vec<Address>, traffic: Traffic) -> Transport {
         let links = (0..MAX_NODES).map(|_| Link::default()).collect();
         let (pace, peer_returned) = (Pace::for_nodes(addresses.len()), Notify::new());
-        let (founders, has_gone_back) = (addresses.len() as u32, AtomicBool::new(false));
-        let peers = (0..founders).map(NodeId).filter(|&peer| peer != identity.node);
+        let (initial_nodes, has_gone_back) = (addresses.len() as u32, AtomicBool::new(false));
+        let peers = (0..initial_nodes).map(NodeId).filter(|&peer| peer != identity.node);
         Transport {
             continuity: Continuity::new(peers.collect()),
             times_deposed: AtomicU64::new(0),
             testimony: Mutex::default(),
             identity,
             addresses,
-            founders,
+            initial_nodes,
             links,
             traffic,
             pace,
@@ -109,13 +106,13 @@ impl Transport {
     }
 
     /// Says that the nodes from this id on were added later.
-    pub(crate) fn founded_by(self, founders: u32) -> Transport {
-        Transport { founders, ..self }
+    pub(crate) fn with_initial_nodes(self, initial_nodes: u32) -> Transport {
+        Transport { initial_nodes, ..self }
     }
 
     /// A node that was added later stays connected to all, since they may be unable to call it.
     fn pace_with(&self, peer: NodeId) -> Pace {
-        let can_both_call = peer.max(self.identity.node).0 < self.founders;
+        let can_both_call = peer.max(self.identity.node).0 < self.initial_nodes;
         Pace { close_idle_after: self.pace.close_idle_after.filter(|_| can_both_call), ..self.pace }
     }
 
@@ -184,9 +181,6 @@ impl Transport {
                 }
                 Some(Ok((address, outcome))) = handshakes.join_next() => match outcome {
                     Ok((peer, connection)) if is_peer(&peer) => {
-                        if peer.index() >= self.addresses.len() {
-                            inbox.met(peer);
-                        }
                         // If the keeper is busy, the peer will call again.
                         keepers.entry(peer).or_insert_with(|| spawn(peer)).try_send(connection).ok();
                     }

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use tidewater_cluster::{Announcement, Backpressure, ClusterId, Doubt, Standing};
+use tidewater_ledger::Folder;
 use tidewater_progress::Epoch;
 
 /// How far behind the latest announcement a client may ask for announcements and the feed.
@@ -25,6 +26,7 @@ pub(crate) struct View {
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) struct Health {
     pub(crate) cluster: Option<ClusterId>,
+    pub(crate) folder: Option<Folder>,
     /// Seeds the hashing of keys to workers.
     pub(crate) secret: Option<u64>,
     pub(crate) doubt: Option<Doubt>,
@@ -34,7 +36,7 @@ pub(crate) struct Health {
 impl Default for Health {
     fn default() -> Health {
         let doubt = Some(Doubt::Ledger(Standing::Forming));
-        Health { cluster: None, secret: None, doubt, door: None }
+        Health { cluster: None, folder: None, secret: None, doubt, door: None }
     }
 }
 

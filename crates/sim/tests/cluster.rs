@@ -66,14 +66,14 @@ fn every_promise_holds_while_workers_are_dealt_unevenly() {
 }
 
 #[test]
-fn founders_that_are_wiped_and_cut_off_never_form_a_second_cluster() {
+fn initial_nodes_that_are_wiped_and_cut_off_never_form_a_second_cluster() {
     let mut plots = 0;
     for machines in 1..=3 {
         let mut arguments = Arguments { resize: true, ..first_seeds(40) };
         arguments.options.machines = Some(machines);
         let (failures, coverage) = explore(&arguments, None);
-        assert_eq!(failures, [], "with {machines} founders");
-        plots += coverage.runs_with("plots against the founders");
+        assert_eq!(failures, [], "with {machines} initial nodes");
+        plots += coverage.runs_with("plots against the initial nodes");
     }
     assert!(plots > 0);
 }
@@ -138,7 +138,7 @@ fn the_seed_whose_replay_once_waited_for_a_repair_passes() {
 }
 
 #[test]
-fn seeds_that_once_failed_with_a_retired_founder_pass() {
+fn seeds_that_once_failed_with_a_retired_initial_node_pass() {
     let options = Options { machines: Some(1), ..Options::default() };
     let arguments = Arguments { options, resize: true, edition: Some(6), ..Arguments::default() };
     for seed in [403, 785] {
@@ -205,6 +205,14 @@ mod planted {
     #[test]
     fn a_descriptor_that_commits_after_its_fragments_were_swept_is_caught() {
         assert!(is_caught(Bug::CommitAfterSweep, Promise::Durability));
+    }
+
+    #[test]
+    fn initial_nodes_that_form_a_second_cluster_are_caught() {
+        let mut arguments = Arguments { resize: true, ..first_seeds(40) };
+        arguments.options.machines = Some(1);
+        let (failures, _) = explore(&arguments, Some(Bug::InitialNodesFormAgain));
+        assert!(format!("{failures:?}").contains("is in a second cluster"));
     }
 
     #[test]

@@ -1,5 +1,6 @@
 //! The commands that every job's program has.
 
+mod form;
 mod init;
 mod node;
 mod resize;
@@ -42,6 +43,8 @@ pub enum Command {
     Init(init::Init),
     /// Run one node in the foreground
     Node(node::Node),
+    /// Make a cluster of nodes that are all up and empty. Safe to repeat
+    Form(form::Form),
     /// Run every node of a cluster on this machine, until Ctrl-C
     Up(up::Up),
     /// Add nodes to a running cluster
@@ -60,6 +63,7 @@ impl Command {
         match self {
             Command::Init(init) => init.run(),
             Command::Node(node) => node.run(job),
+            Command::Form(form) => block_on(form.run()),
             Command::Up(up) => up.run(),
             Command::AddNode(add) => block_on(add.run()),
             Command::RemoveNode(remove) => block_on(remove.run()),

@@ -61,7 +61,7 @@ impl Layout {
             epoch_every: self.epoch_every.unwrap_or(EpochEvery::SECOND),
             insecure: self.insecure,
             tokens: None,
-            founders: None,
+            initial_nodes: None,
             nodes,
             dir: dir.to_owned(),
         };

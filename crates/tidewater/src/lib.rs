@@ -1,7 +1,7 @@
 //! Streaming dataflows with loops, that say exactly when a result is final.
 //!
 //! Describe a [`Job`] and hand it to [`main`]. The program then has the commands `init`, `node`,
-//! `up`, `add-node`, `remove-node`, `status` and `watch`, and its clusters have durable input,
+//! `form`, `up`, `add-node`, `remove-node`, `status` and `watch`, and its clusters have durable input,
 //! recovery, announcements and a feed of changes.
 //!
 //! ```no_run
@@ -27,6 +27,7 @@
 mod allocator;
 mod blocking;
 mod cli;
+mod formation;
 mod layout;
 pub mod local;
 mod memory;

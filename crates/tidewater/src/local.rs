@@ -14,6 +14,7 @@ use tidewater_server::{Config, EpochEvery, random_bytes};
 
 use self::node::{Launcher, LocalNode};
 use crate::blocking::block_on;
+use crate::formation::{Formation, FormedNote, Progress};
 use crate::layout::Layout;
 use crate::{Job, Target};
 
@@ -85,6 +86,7 @@ impl LocalCluster {
         };
         let mut cluster = LocalCluster::launch(launcher, layout.create(&dir)?)?;
         cluster.temporary = temporary;
+        cluster.form()?;
         cluster.wait_until_ready()?;
         Ok(cluster)
     }
@@ -131,6 +133,18 @@ impl LocalCluster {
         let started = self.launcher.start(&self.config, node, self.data_dir(node))?;
         self.nodes[usize::from(node)] = Some(started);
         Ok(())
+    }
+
+    /// Does what the `form` command does. A new cluster has had that done for it.
+    pub fn form(&mut self) -> Result<()> {
+        let (mut formation, deadline) =
+            (Formation::new(&self.config)?, Instant::now() + READY_WITHIN);
+        while let Progress::Waiting(why) = block_on(formation.attempt())? {
+            self.check_alive()?;
+            ensure!(Instant::now() < deadline, "no cluster formed within {READY_WITHIN:?}: {why}");
+            std::thread::sleep(Duration::from_millis(20));
+        }
+        FormedNote::of(&self.config).leave()
     }
 
     /// Waits until every running node vouches for its answers. Fails if one stops by itself.

@@ -4,6 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use tidewater_server::Config;
 
 use crate::client::{Client, Options};
 use crate::layout::DEFAULT_PORT;
@@ -23,6 +24,12 @@ pub struct Target {
 }
 
 impl Target {
+    /// These nodes, with the administrator's credentials from the folder that `init` wrote.
+    pub(crate) fn admin_of(config: &Config, to: Vec<String>) -> Target {
+        let file = |name| config.tokens.as_ref().map(|_| config.dir.join(name));
+        Target { to, ca: file("ca.pem"), token_file: file("admin.token") }
+    }
+
     /// The nodes that were named, or else the default one.
     pub fn addresses(&self) -> Vec<String> {
         if self.to.is_empty() { vec![format!("127.0.0.1:{DEFAULT_PORT}")] } else { self.to.clone() }

@@ -3,7 +3,6 @@
 import shutil
 import subprocess
 import time
-from contextlib import suppress
 
 from .nemesis import HOLD, Nemesis
 
@@ -21,26 +20,19 @@ def resize(nemesis: Nemesis) -> None:
 
 
 def outgrow_founders(nemesis: Nemesis) -> None:
-    """Growth that leaves the founders a minority must be refused, unless it retires one of them."""
+    """The cluster grows until its initial nodes are a minority, and they then lose their disks."""
     cluster = nemesis.cluster
     count, first_configurations = len(cluster.nodes) + 1, cluster.configurations()
-    with suppress(subprocess.CalledProcessError):
-        cluster.add_guests(count, meanwhile=lambda: None)
-        return nemesis.complain("the founders were allowed to become a minority")
-    nemesis.fault.lost = [retired] = nemesis.victims(1)
     try:
-        guests = cluster.add_guests(count, lambda: _crash(nemesis, retired), [retired])
+        guests = cluster.add_guests(count, lambda: _crash(nemesis))
     except subprocess.SubprocessError as error:
         return nemesis.complain(f"{error}; see operator.log")
-    if cluster.await_exit(retired) is None:
-        nemesis.complain(f"node {retired} was removed, and did not stop")
-    cluster.nodes.remove(retired)
-    nemesis.leave_unmended("  the other founders wiped, and cut off")
+    nemesis.leave_unmended("  every initial node wiped, and cut off")
     _tempt_to_found_again(nemesis, guests, first_configurations)
 
 
 def _tempt_to_found_again(nemesis: Nemesis, guests: list[int], first: dict[int, str]) -> None:
-    """All is as at their first start, but that one founder is missing."""
+    """All is as at their first start, and someone even runs `form` again."""
     cluster, founders = nemesis.cluster, nemesis.cluster.nodes
     cluster.kill(founders)
     cluster.network.cut(founders, guests)
@@ -51,7 +43,10 @@ def _tempt_to_found_again(nemesis: Nemesis, guests: list[int], first: dict[int, 
         shutil.rmtree(cluster.data(node))
         cluster.configuration(node).write_text(first[node])
     cluster.start(founders)
+    forming = cluster.begin_forming()
     time.sleep(2 * HOLD)
+    forming.kill()
+    forming.wait()
     for node in founders:
         cluster.configuration(node).write_text(latest[node])
     cluster.network.heal()
@@ -59,6 +54,6 @@ def _tempt_to_found_again(nemesis: Nemesis, guests: list[int], first: dict[int, 
     nemesis.damaged = []
 
 
-def _crash(nemesis: Nemesis, *spared: int) -> None:
+def _crash(nemesis: Nemesis) -> None:
     time.sleep(nemesis.random.uniform(0, 1.5))
-    nemesis.cluster.restart([node for node in nemesis.minority() if node not in spared])
+    nemesis.cluster.restart(nemesis.minority())

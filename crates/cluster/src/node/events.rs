@@ -36,12 +36,6 @@ impl Node {
         }
     }
 
-    /// A node that this one's configuration does not list has connected.
-    pub fn meet(&mut self, node: NodeId, now: Duration) {
-        self.cx.now = now;
-        self.cx.ledger.meet(node, now);
-    }
-
     /// A peer has connected, and said what it knows to have committed.
     pub fn hear_testimony(&mut self, testimony: tidewater_ledger::Testimony) {
         self.cx.ledger.hear_testimony(testimony);

@@ -7,7 +7,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidewater_ledger::{
-    Ledger, NewBatch, NodeId, Part, Resize, Standing, StartError, Stored, Ticket,
+    FolderId, FormError, Ledger, NewBatch, NodeId, Part, Resize, Standing, StartError, Stored,
+    Ticket,
 };
 use tidewater_progress::{Epoch, Generation};
 
@@ -100,6 +101,11 @@ impl Node {
             next_tick: now,
             next_report: now,
         })
+    }
+
+    /// Forms a cluster, as [`Ledger::form`] does. The outcome is known at once.
+    pub fn form(&mut self, folders: Vec<FolderId>) -> Result<(), FormError> {
+        self.cx.ledger.form(folders)
     }
 
     /// Offers a batch. The answer is [`Reply::Acknowledged`](crate::Reply::Acknowledged).

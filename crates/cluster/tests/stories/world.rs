@@ -43,7 +43,7 @@ pub struct World {
     pub generations: BTreeSet<Generation>,
     machines: Vec<Machine>,
     tune: fn(&mut Config),
-    founders: u32,
+    initial_nodes: u32,
     starts: u64,
     /// The digest that each closed epoch must have.
     expected: Vec<u64>,
@@ -57,12 +57,17 @@ impl World {
             generations: BTreeSet::new(),
             machines: (0..nodes).map(|_| Machine::default()).collect(),
             tune,
-            founders: nodes,
+            initial_nodes: nodes,
             starts: 0,
             expected: Vec::new(),
         };
         (0..nodes).for_each(|node| world.start(node));
+        let folder = |world: &World, node| world.node(node).ledger().folder()?.if_empty();
+        world.run_until(|world| (0..nodes).all(|node| folder(world, node).is_some()));
+        let folders = (0..nodes).flat_map(|node| folder(&world, node)).collect();
+        world.machines[0].node.as_mut().unwrap().form(folders).unwrap();
         world.run_until(|world| world.machines.iter().all(|machine| machine.seated.is_some()));
+        world.run_until(|world| (0..nodes).all(|node| world.node(node).vouches().is_ok()));
         world
     }
 
@@ -73,7 +78,7 @@ impl World {
     pub fn start_running(&mut self, node: u32, dataflow: Dataflow) {
         let mut config = Config::new(NodeId(node), self.machines.len() as u32, WORKERS);
         config.checkpoints.chunk_bytes = 256;
-        config.ledger.founders = self.founders;
+        config.ledger.initial_nodes = self.initial_nodes;
         (self.tune)(&mut config);
         let build: BuildEngine = Box::new(move |setup| {
             Engine::new(&dataflow, setup, Arc::new(Polled)).map_err(|it| it.to_string())

@@ -2,11 +2,12 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::formation::{Folder, FolderId, Formation};
 use crate::state::Start;
 use crate::{ClusterId, Config, Incarnation, NodeId};
 
 /// The version of all that the ledger stores.
-const FORMAT: u32 = 6;
+const FORMAT: u32 = 7;
 
 /// The most unrecorded starts to remember. One that is dropped can only make a disk look old.
 const MAX_STARTS: usize = 1024;
@@ -34,40 +35,25 @@ pub enum StartError {
     /// The folder was written by another version.
     #[error("this data folder has format {0}, not {FORMAT}; run the version that wrote it")]
     AnotherFormat(u32),
-    /// Removed founders formed the folder's cluster, and the cluster that removed them found it.
-    #[error(
-        "this node has formed a second cluster from the first one's configuration, and the first \
-         is still running; delete its service, and send the first again whatever this one acknowledged"
-    )]
-    SecondCluster,
     /// The log is damaged, and there is no other node to rebuild it from.
-    #[error("this data folder is damaged and is the only copy; restore it, or use an empty folder")]
+    #[error(
+        "this data folder is damaged and is the only copy; restore it, or if nodes have been added, \
+         give this one the current cluster.toml"
+    )]
     Corrupt,
-}
-
-/// How a cluster came to be.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Founding {
-    pub cluster: ClusterId,
-    /// The token of each node's folder at the time.
-    pub folders: Vec<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Identity {
     format: u32,
     node: NodeId,
-    founders: u32,
+    initial_nodes: u32,
     fingerprint: u64,
-    /// Drawn when the folder was found empty. It tells a founder that has yet to hear of the
-    /// founding from a node that has lost its disk since.
-    pub(super) token: u64,
-    pub(super) founding: Option<Founding>,
+    folder: FolderId,
+    pub(super) formation: Option<Formation>,
     /// Whether the folder is known to lack things that this node once confirmed. It is stored so
     /// that a crash half way through catching up does not make the folder look sound.
     pub(super) is_lost: bool,
-    /// Whether its cluster should [never have been formed](super::later_nodes).
-    pub(super) is_second: bool,
     /// The last incarnation that ran on this folder, and the nonces of all starts since.
     incarnation: Option<Incarnation>,
     starts: Vec<u64>,
@@ -75,16 +61,15 @@ pub(crate) struct Identity {
 
 impl Identity {
     /// For a folder with no usable log. Any fragments in it show that it once had one.
-    pub fn blank(config: &Config, token: u64, has_fragments: bool) -> Self {
+    pub fn blank(config: &Config, folder: FolderId, has_fragments: bool) -> Self {
         Self {
             format: FORMAT,
             node: config.node,
-            founders: config.founders,
+            initial_nodes: config.initial_nodes,
             fingerprint: config.fingerprint,
-            token,
-            founding: None,
+            folder,
+            formation: None,
             is_lost: has_fragments,
-            is_second: false,
             incarnation: None,
             starts: Vec::new(),
         }
@@ -93,19 +78,27 @@ impl Identity {
     pub fn check(&self, config: &Config) -> Result<(), StartError> {
         if self.format != FORMAT {
             Err(StartError::AnotherFormat(self.format))
-        } else if (self.founders, self.fingerprint) != (config.founders, config.fingerprint) {
+        } else if (self.initial_nodes, self.fingerprint)
+            != (config.initial_nodes, config.fingerprint)
+        {
             Err(StartError::AnotherCluster)
         } else if self.node != config.node {
             Err(StartError::AnotherNode(self.node))
-        } else if self.is_second {
-            Err(StartError::SecondCluster)
         } else {
             Ok(())
         }
     }
 
     pub(super) fn cluster(&self) -> Option<ClusterId> {
-        self.founding.as_ref().map(|founding| founding.cluster)
+        self.formation.as_ref().map(|formation| formation.cluster)
+    }
+
+    pub(super) fn folder(&self) -> Folder {
+        match self.cluster() {
+            Some(cluster) => Folder::Joined(cluster),
+            None if self.is_lost => Folder::Orphaned,
+            None => Folder::Empty(self.folder),
+        }
     }
 
     pub(super) fn note_start(&mut self, nonce: u64) {
@@ -115,9 +108,9 @@ impl Identity {
         self.starts.push(nonce);
     }
 
-    pub(super) fn join(&mut self, founding: Founding) {
-        self.is_lost = founding.folders.get(self.node.index()) != Some(&self.token);
-        self.founding = Some(founding);
+    pub(super) fn join(&mut self, formation: Formation) {
+        self.is_lost = formation.folders.get(self.node.index()) != Some(&self.folder);
+        self.formation = Some(formation);
     }
 
     /// Whether the ledger knows of a start that this folder has never seen.

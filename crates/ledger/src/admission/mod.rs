@@ -1,4 +1,4 @@
-//! How a cluster forms, and how a starting node earns its vote.
+//! How a starting node finds its cluster, and earns its vote.
 //!
 //! Raft is safe only if nodes remember their votes and entries, and a starting node cannot tell
 //! whether its disk is the one that it left. So it calls the roll and keeps out of Raft while the
@@ -10,9 +10,7 @@
 //! start that the disk does not, or of an entry that the node confirmed and the disk lacks. A disk
 //! that is empty, corrupt or shown to be old is never presumed sound.
 
-mod forming;
 mod identity;
-mod later_nodes;
 mod roll_call;
 mod witnesses;
 
@@ -22,16 +20,14 @@ use std::time::Duration;
 use rand::Rng;
 use rand::rngs::StdRng;
 
-use self::forming::Forming;
-use self::identity::Founding;
 pub(crate) use self::identity::Identity;
 pub use self::identity::StartError;
-use self::later_nodes::Visitors;
 use self::roll_call::Answer;
 pub(crate) use self::roll_call::RollCall;
 use self::witnesses::Witnesses;
 use crate::config::planted;
 use crate::consensus::{Consensus, Rights};
+use crate::formation::{Folder, FolderId, FormError, Formation};
 use crate::ids::Position;
 use crate::log_store::{LogWriter, Mark};
 use crate::message::Body;
@@ -47,6 +43,9 @@ const PAUSE_PER_NODE_CALLED: Duration = Duration::from_millis(1);
 
 /// After how many election timeouts a log write that has not finished means that the disk is stalled.
 const WAIT_FOR_DISK: u32 = 3;
+
+/// How many nodes one that has joined no cluster calls at a time. Any one member can let it in.
+const MAX_CALLS_TO_JOIN: usize = 8;
 
 const DISMISSED: &str =
     "this node has been removed from the cluster; delete its service, and then its folder";
@@ -67,8 +66,10 @@ pub(crate) struct Admission {
     silent_until: Mark,
     nonce: u64,
     charter: Charter,
-    forming: Forming,
-    visitors: Visitors,
+    /// The id that the cluster gets if this node forms it.
+    fresh_id: ClusterId,
+    /// How many calls it has made to find a cluster.
+    calls_to_join: usize,
     strangers: BTreeSet<NodeId>,
     /// Those that answered with a lost disk. Two such would call each other back for ever.
     abstainers: BTreeSet<NodeId>,
@@ -94,7 +95,6 @@ impl Admission {
         mut identity: Identity,
         rng: &mut StdRng,
         writer: &mut LogWriter,
-        now: Duration,
     ) -> Self {
         let nonce = rng.r#gen();
         identity.note_start(nonce);
@@ -109,11 +109,11 @@ impl Admission {
                 retained_epochs: config.retained_epochs,
                 max_remembered_batches: config.max_remembered_batches as u64,
             },
-            forming: Forming::new(ClusterId(rng.r#gen()), config, now),
-            visitors: Visitors::default(),
+            fresh_id: ClusterId(rng.r#gen()),
+            calls_to_join: 0,
             strangers: BTreeSet::new(),
             abstainers: BTreeSet::new(),
-            membership: Membership::of_founders(config.founders),
+            membership: Membership::initial(config.initial_nodes),
             sound: BTreeSet::new(),
             witnesses: Witnesses::default(),
             majority_since: None,
@@ -129,6 +129,21 @@ impl Admission {
     /// The cluster's id, which may not be on disk yet.
     pub fn cluster(&self) -> Option<ClusterId> {
         self.identity.cluster()
+    }
+
+    /// What the folder holds, once that is on disk.
+    pub fn folder(&self, writer: &LogWriter) -> Option<Folder> {
+        writer.is_durable(self.silent_until).then(|| self.identity.folder())
+    }
+
+    /// Forms a cluster of these folders, unless this node has joined one.
+    pub fn form(&mut self, folders: Vec<FolderId>, context: &mut Context) -> Result<(), FormError> {
+        if self.identity.formation.is_none() {
+            let formation = Formation { cluster: self.fresh_id, folders };
+            formation.check(&self.config, self.folder(context.writer))?;
+            self.join(formation, context);
+        }
+        Ok(())
     }
 
     pub fn incarnation(&self) -> Option<Incarnation> {
@@ -216,10 +231,11 @@ impl Admission {
         context.out.cluster = self.identity.cluster();
         match message {
             RollCall::Call { nonce } => {
-                self.answer(from, nonce, cluster.is_none(), context);
-                // The caller has come up or moved on, so there may be more to hear from it. Only
-                // one side calls back at a time, or two blank nodes would never stop.
-                if cluster.is_some() || !self.forming.knows_to_be_blank(from) {
+                if self.identity.formation.is_some() {
+                    self.answer(from, nonce, cluster.is_none(), context);
+                }
+                // The caller has come up or moved on, so there may be more to hear from it.
+                if cluster.is_some() {
                     self.call_back(from, context.now);
                 }
             }
@@ -229,7 +245,6 @@ impl Admission {
             RollCall::Dismissed => {}
             RollCall::Answer { nonce, .. } if nonce != self.nonce => {}
             RollCall::Answer { answer, .. } => {
-                self.hear_visitor(from, cluster, &answer, context);
                 if answer.could_lead && cluster.is_some() && cluster == self.identity.cluster() {
                     self.hear_witness(from, answer.last);
                 }
@@ -243,14 +258,10 @@ impl Admission {
     /// Answers a call, or tells a node unasked that its start is committed.
     pub fn answer(&self, to: NodeId, nonce: u64, caller_is_blank: bool, context: &mut Context) {
         let answer = Box::new(Answer {
-            configuration: (self.config.founders, self.config.fingerprint),
-            token: self.identity.token,
-            founding: caller_is_blank.then(|| self.identity.founding.clone()).flatten(),
+            configuration: (self.config.initial_nodes, self.config.fingerprint),
+            formation: caller_is_blank.then(|| self.identity.formation.clone()).flatten(),
             membership: context.state.membership().clone(),
-            has_grown: self.forming.has_grown,
-            has_leader: context.consensus.leader(context.now).is_some(),
-            abstains: self.abstains()
-                || (self.identity.is_lost && self.identity.founding.is_none()),
+            abstains: self.abstains(),
             could_lead: !self.abstains()
                 && !self.is_stalled(context.writer, context.now)
                 && !context.consensus.is_disputed()
@@ -264,10 +275,6 @@ impl Admission {
         context.out.send(to, RollCall::Answer { nonce, answer });
     }
 
-    fn is_configured_like(&self, answer: &Answer) -> bool {
-        answer.configuration == (self.config.founders, self.config.fingerprint)
-    }
-
     fn hear(
         &mut self,
         from: NodeId,
@@ -275,12 +282,12 @@ impl Admission {
         answer: Answer,
         context: &mut Context,
     ) {
-        let is_configured_alike = self.is_configured_like(&answer);
+        let is_configured_alike =
+            answer.configuration == (self.config.initial_nodes, self.config.fingerprint);
         match (self.identity.cluster(), theirs) {
-            (None, None) if is_configured_alike => self.forming.hear_blank(from, &answer),
             (None, Some(_)) if is_configured_alike => {
                 self.learn_membership(&answer.membership);
-                answer.founding.into_iter().for_each(|founding| self.join(founding, context));
+                answer.formation.into_iter().for_each(|formation| self.join(formation, context));
             }
             (Some(ours), Some(theirs)) if ours == theirs => self.hear_peer(from, &answer, context),
             (_, Some(_)) => self.hear_stranger(from, context),
@@ -317,8 +324,8 @@ impl Admission {
         }
     }
 
-    fn join(&mut self, founding: Founding, context: &mut Context) {
-        self.identity.join(founding);
+    fn join(&mut self, formation: Formation, context: &mut Context) {
+        self.identity.join(formation);
         context.writer.put(LogKey::IDENTITY, &self.identity);
         self.silent_until = context.writer.mark();
         self.next_call = Duration::ZERO;
@@ -338,16 +345,8 @@ impl Admission {
         }
         context.out.cluster = self.identity.cluster();
         self.call_the_roll(context);
-        if self.identity.founding.is_none() {
-            return match self.forming.found_if_all_are_blank(
-                &self.config,
-                &self.identity,
-                context.now,
-            ) {
-                Some(Ok(founding)) => self.join(founding, context),
-                Some(Err(why)) => context.out.stop(why),
-                None => {}
-            };
+        if self.identity.formation.is_none() {
+            return;
         }
         if self.majority_since.is_none() && self.has_heard_a_quorum() {
             self.majority_since = Some(context.now);
@@ -381,7 +380,7 @@ impl Admission {
         let mut peers: Vec<NodeId> = callers.into_iter().flat_map(|(_, callers)| callers).collect();
         if context.now >= self.next_call {
             let ids = self.config.nodes.max(self.membership.ids());
-            let full_round = self.identity.founding.as_ref().map(|_| PAUSE_PER_NODE_CALLED * ids);
+            let full_round = self.identity.formation.as_ref().map(|_| PAUSE_PER_NODE_CALLED * ids);
             self.next_call =
                 context.now + full_round.unwrap_or_default().max(2 * self.config.heartbeat);
             peers.retain(|peer| peer.0 >= ids);
@@ -391,8 +390,11 @@ impl Admission {
         let may_be_stale = self.majority_since.is_none() && self.membership.stage() == Stage::Joint;
         peers
             .retain(|&peer| peer != self.config.node && (may_be_stale || !self.has_answered(peer)));
-        if self.identity.founding.is_none() {
-            self.forming.choose_whom_to_call(self.config.node, &mut peers);
+        if self.identity.formation.is_none() && peers.len() > MAX_CALLS_TO_JOIN {
+            let first = (self.config.node.index() + self.calls_to_join) % peers.len();
+            self.calls_to_join += MAX_CALLS_TO_JOIN;
+            peers.rotate_left(first);
+            peers.truncate(MAX_CALLS_TO_JOIN);
         }
         for peer in peers {
             context.out.send(peer, RollCall::Call { nonce: self.nonce });

@@ -2,8 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::identity::Founding;
 use crate::Membership;
+use crate::formation::Formation;
 use crate::ids::Position;
 use crate::state::Start;
 
@@ -23,16 +23,11 @@ pub(crate) enum RollCall {
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Answer {
-    /// The number of founders and the fingerprint, as configured on the answering node.
+    /// The number of initial nodes and the fingerprint, as configured on the answering node.
     pub configuration: (u32, u64),
-    /// The token of its folder.
-    pub token: u64,
     /// Sent only to a caller that belongs to no cluster yet.
-    pub founding: Option<Founding>,
+    pub formation: Option<Formation>,
     pub membership: Membership,
-    /// Whether it knows, though it may belong to no cluster, that one has formed and grown.
-    pub has_grown: bool,
-    pub has_leader: bool,
     pub abstains: bool,
     /// Whether it would stand if there were no better log, and so is worth waiting for.
     pub could_lead: bool,

@@ -24,8 +24,8 @@ use crate::proposals::Proposals;
 use crate::relay::Letter;
 use crate::state::{Action, Changes, Command};
 use crate::{
-    Config, DiskId, DiskResult, Effect, Fact, Grid, LogKey, MAX_NODES, Member, Message, NodeId,
-    Role, Standing, StartError, State, Stored, TaskDone,
+    Config, DiskId, DiskResult, Effect, Fact, FolderId, FormError, Grid, LogKey, MAX_NODES, Member,
+    Message, NodeId, Role, Standing, StartError, State, Stored, TaskDone,
 };
 
 /// One node's share of the ledger.
@@ -70,15 +70,15 @@ impl Ledger {
             // No part of a damaged log can be trusted, so it is treated as a lost disk.
             _ => {
                 stored.log.keys().for_each(|&key| writer.delete(key));
-                let nothing = (Log::empty(config.node), State::new(config.founders));
-                (Identity::blank(&config, rng.r#gen(), has_fragments), nothing)
+                let nothing = (Log::empty(config.node), State::new(config.initial_nodes));
+                (Identity::blank(&config, FolderId(rng.r#gen()), has_fragments), nothing)
             }
         };
         Ok(Self {
             now,
             next_heartbeat: now,
             tickets: 0,
-            admission: Admission::new(&config, identity, &mut rng, &mut writer, now),
+            admission: Admission::new(&config, identity, &mut rng, &mut writer),
             blobs: Blobs::new(&config, stored.fragments, &state, rng.r#gen()),
             consensus: Consensus::new(&config, log, state.membership(), rng, now),
             proposals: Proposals::default(),
@@ -115,12 +115,11 @@ impl Ledger {
         }
     }
 
-    /// Takes word that a node has connected. One that is not listed may have nothing to say.
-    pub fn meet(&mut self, node: NodeId, now: Duration) {
-        self.set_time(now);
-        if self.is_peer(node) && node.0 >= self.config.nodes.max(self.state.membership().ids()) {
-            self.admission.meet_visitor(node, self.now);
-        }
+    /// Forms a cluster of the nodes whose [folders](Ledger::folder) these are, in order. It is a
+    /// request for node 0, and changes nothing if that node has joined a cluster.
+    pub fn form(&mut self, folders: Vec<FolderId>) -> Result<(), FormError> {
+        let (admission, mut context) = self.admission();
+        admission.form(folders, &mut context)
     }
 
     fn deliver(&mut self, from: NodeId, body: Body) {
@@ -245,7 +244,6 @@ impl Ledger {
         self.disavow_orphans();
         self.tend_membership();
         let (admission, mut context) = self.admission();
-        admission.call_visitors(&mut context);
         admission.call_witnesses(&mut context);
     }
 
@@ -379,5 +377,5 @@ impl Ledger {
 fn restore(config: &Config, stored: &BTreeMap<LogKey, Bytes>) -> Result<(Log, State), Corrupt> {
     let log = Log::load(config.node, stored)?;
     let state = log.snapshot_state().map(|state| borsh::from_slice(&state)).transpose();
-    Ok((log, state.map_err(|_| Corrupt)?.unwrap_or_else(|| State::new(config.founders))))
+    Ok((log, state.map_err(|_| Corrupt)?.unwrap_or_else(|| State::new(config.initial_nodes))))
 }

@@ -1,7 +1,7 @@
 //! What a ledger knows, as of the last event or poll.
 
 use super::Ledger;
-use crate::{ClusterId, Grid, Incarnation, NodeId, Standing, State, Statistics};
+use crate::{ClusterId, Folder, Grid, Incarnation, NodeId, Standing, State, Statistics};
 
 impl Ledger {
     /// What this node has applied. It may lag the cluster: see [`Ledger::catch_up`].
@@ -28,6 +28,11 @@ impl Ledger {
     /// The cluster's id, once it is on this node's disk.
     pub fn cluster(&self) -> Option<ClusterId> {
         self.out.cluster
+    }
+
+    /// What this node's folder holds, unless that is just being written.
+    pub fn folder(&self) -> Option<Folder> {
+        self.admission.folder(&self.writer)
     }
 
     /// This run's incarnation, once [`Ledger::state`] holds all that was committed before it began.

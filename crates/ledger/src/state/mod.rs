@@ -105,12 +105,12 @@ pub struct State {
 }
 
 impl State {
-    pub(crate) fn new(founders: u32) -> Self {
+    pub(crate) fn new(initial_nodes: u32) -> Self {
         Self {
             applied: 0,
             clock: 0,
             charter: Charter::default(),
-            membership: Membership::of_founders(founders),
+            membership: Membership::initial(initial_nodes),
             addresses: BTreeMap::new(),
             runs: BTreeMap::new(),
             confirmations: Confirmations::default(),

@@ -43,11 +43,6 @@ impl State {
         if target.is_empty() {
             return Err(Objection::NoMajority { up: 0, of: 0 });
         }
-        let target = Vec::from_iter(target);
-        if membership.would_outgrow_founders(&target) {
-            let most = membership.max_size_with_all_founders();
-            return Err(Objection::OutgrowsFounders { most });
-        }
         Ok(target.into_iter().collect())
     }
 

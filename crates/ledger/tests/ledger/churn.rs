@@ -70,14 +70,9 @@ impl Churn {
         let mut staying = self.target();
         staying.retain(|node| !self.doomed.contains(node));
         let count = world.rng.gen_range(0..=staying.len().saturating_sub(3));
-        let mut remove = staying.iter().copied().choose_multiple(&mut world.rng, count);
+        let remove = staying.iter().copied().choose_multiple(&mut world.rng, count);
         let count = if staying.len() < 8 { world.rng.gen_range(0..4) } else { 0 };
         let add: Vec<_> = (0..count).map(|_| world.add_machine()).collect();
-        let kept = self.target().into_iter().filter(|node| !remove.contains(node));
-        let nodes: Vec<_> = kept.chain(add.clone()).map(|node| NodeId(node as u32)).collect();
-        if self.latest.1.would_outgrow_founders(&nodes) {
-            remove.push(0);
-        }
         self.doomed.extend(&remove);
         world.ask(via, |ledger, now| ledger.resize(resize(&add, &remove), now));
     }

@@ -236,9 +236,11 @@ fn no_new_cluster_forms_over_the_fragments_of_an_old_one() {
         (0..3).for_each(|node| world.replace_disk(node, MemoryDisk::default()));
         world.machines[damaged].disk.fragments = fragments.clone();
         (0..3).for_each(|node| world.start(node));
+        world.form();
         world.run_for(seconds(120));
         assert_eq!(world.machines[damaged].disk.fragments, fragments);
-        assert!(world.machines[0].stopped.as_ref().unwrap().contains("empty every folder"));
+        assert_eq!(world.ledger(damaged).folder(), Some(Folder::Orphaned));
+        assert!((0..3).all(|node| world.ledger(node).cluster().is_none()));
     }
 }
 

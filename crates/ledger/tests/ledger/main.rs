@@ -4,7 +4,7 @@ mod batches;
 mod checkpoints;
 mod churn;
 mod disks;
-mod founders;
+mod forming;
 mod majorities;
 mod random_faults;
 mod resizing;

@@ -1,32 +1,9 @@
-//! Forming a cluster, and carrying on with any majority of it.
+//! Carrying on with any majority of a cluster.
 
 use rand::seq::SliceRandom;
 use tidewater_ledger::*;
 
 use crate::world::*;
-
-#[test]
-fn a_cluster_forms_only_once_every_node_is_up() {
-    let mut world = World::switched_off(3, 0);
-    (0..2).for_each(|node| world.start(node));
-    world.run_for(seconds(20));
-    assert_eq!(world.submit(0, batch(1, None)), Err(Failure::Unavailable(Standing::Forming)));
-    world.start(2);
-    world.settle();
-    assert_ne!(world.ledger(0).cluster(), World::with(3, 1, |_| {}).ledger(0).cluster());
-}
-
-#[test]
-fn forming_survives_a_crash_at_any_moment() {
-    for moment in 0..150 {
-        let mut world = World::switched_off(3, moment);
-        (0..3).for_each(|node| world.start(node));
-        world.run_for(millis(2 * moment));
-        (0..3).filter(|node| (1 + moment % 7) >> node & 1 == 1).for_each(|node| world.start(node));
-        world.settle();
-        assert_eq!(world.submit(1, batch(1, None)), acknowledged(0));
-    }
-}
 
 #[test]
 fn any_bare_majority_reads_everything_and_takes_more_even_after_a_power_cut() {
@@ -114,15 +91,5 @@ fn a_leader_whose_followers_cannot_reach_each_other_does_without_relays() {
     for sequence in 0..20 {
         assert_eq!(world.submit(nodes[0], batch(sequence, None)), acknowledged(0));
         assert_eq!(world.ledger(nodes[0]).reachable().len(), 16);
-    }
-}
-
-#[test]
-fn a_cluster_forms_however_slow_its_disks() {
-    for seed in 0..3000 {
-        let mut world = World::switched_off(1 + seed as usize % 3, seed);
-        world.slowest_sync = millis(1 << (seed / 3 % 11));
-        (0..world.machines.len()).for_each(|node| world.start(node));
-        world.settle();
     }
 }

@@ -29,8 +29,10 @@ pub fn await_nodes(world: &mut World, nodes: &[usize]) {
 
 #[test]
 fn after_growing_a_majority_of_mostly_new_nodes_reads_everything() {
-    // Growing beyond the founders' limit retires node 0.
-    for (from, nodes) in [(1, 1..3), (1, 1..4), (2, 0..4), (2, 1..6), (3, 1..8), (8, 0..16)] {
+    let keeping_node_0 = [(1, 0..2), (1, 0..3), (2, 0..4), (3, 0..8), (8, 0..16)];
+    for (from, nodes) in
+        [(1, 1..3), (1, 1..4), (2, 1..6), (3, 1..8)].into_iter().chain(keeping_node_0)
+    {
         let mut world = with_batches(from, 40);
         let added: Vec<_> = (from..nodes.end).map(|_| world.add_machine()).collect();
         ask(&mut world, 0, &added, &Vec::from_iter(0..nodes.start)).unwrap();
@@ -81,7 +83,7 @@ fn removing_the_dead_lets_the_survivors_lose_more_and_store_less() {
 }
 
 #[test]
-fn every_founder_can_be_replaced_and_a_new_node_can_lose_its_disk() {
+fn every_initial_node_can_be_replaced_and_a_new_node_can_lose_its_disk() {
     let mut world = with_batches(3, 20);
     let added = [(); 3].map(|()| world.add_machine());
     ask(&mut world, 0, &added, &[0, 1, 2]).unwrap();

@@ -94,6 +94,7 @@ impl World {
         let mut world = Self::switched_off(nodes, seed);
         configure(&mut world.config);
         (0..nodes).for_each(|node| world.start(node));
+        world.form();
         world.settle();
         world
     }
@@ -117,13 +118,34 @@ impl World {
 
     pub fn start(&mut self, node: usize) {
         // A node's configuration is never brought up to date, so it knows of no later nodes.
-        let nodes = self.config.founders.max(node as u32 + 1);
+        let nodes = self.config.initial_nodes.max(node as u32 + 1);
         let config = Config { node: NodeId(node as u32), nodes, ..self.config.clone() };
         let stored = self.machines[node].disk.stored();
         let ledger = Ledger::new(config, stored, self.rng.r#gen(), self.now).unwrap();
         self.kill(node);
         self.machines[node].ledger = Some(ledger);
         self.poll(node);
+    }
+
+    /// The id of each machine's folder, if all are running and empty.
+    pub fn empty_folders(&self) -> Option<Vec<FolderId>> {
+        self.machines.iter().map(|it| it.ledger.as_ref()?.folder()?.if_empty()).collect()
+    }
+
+    pub fn ask_to_form(&mut self, node: usize, folders: &[FolderId]) -> Result<(), FormError> {
+        let outcome = self.machines[node].ledger.as_mut().unwrap().form(folders.to_vec());
+        self.poll(node);
+        outcome
+    }
+
+    /// Does what the `form` command does, with every machine running.
+    pub fn form(&mut self) {
+        self.run_until("every folder to be read", |world| {
+            (0..world.machines.len()).all(|node| world.ledger(node).folder().is_some())
+        });
+        if let Some(folders) = self.empty_folders() {
+            self.ask_to_form(0, &folders).unwrap();
+        }
     }
 
     /// Starts a machine that the cluster has never heard of.

@@ -43,7 +43,7 @@ fn a_node_that_cannot_start_says_why_in_one_line() {
     site.refuse("node --config c/cluster.toml --id 1 --data x", "belongs to node 0, not node 1");
     site.refuse("node --config other/cluster.toml --id 0 --data x", "belongs to cluster");
 
-    std::fs::write(site.path("c/cluster.toml"), "format = 1\nworkers = [").unwrap();
+    std::fs::write(site.path("c/cluster.toml"), "format = 2\nworkers = [").unwrap();
     site.refuse("node --config c/cluster.toml --id 0 --data x", "not valid: line 2");
     site.refuse("status --to 127.0.0.1:PORT", "127.0.0.1");
 }

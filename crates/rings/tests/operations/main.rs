@@ -1,6 +1,7 @@
 //! The `tidewater` program as an operator meets it: starting, stopping, securing and monitoring.
 
 mod commands;
+mod forming;
 mod hostile;
 mod monitoring;
 mod program;

@@ -78,7 +78,11 @@ impl Site {
         client.build().unwrap().request(method, url).header("content-type", "text/csv")
     }
 
+    /// The first time, this also forms the cluster in `c`, so every node must have been started.
     pub fn wait_until_ready(&self, offset: u16) {
+        if !self.path("c/formed").exists() {
+            self.run("form c");
+        }
         wait_until("a node is ready", || {
             status(self.request(offset, Method::GET, "/readyz")) == 200
         });

@@ -47,61 +47,39 @@ fn every_node_is_replaced_under_load_and_every_answer_is_right() {
 }
 
 #[test]
-fn a_cluster_of_one_grows_only_by_retiring_the_node_that_could_form_it_again() {
+fn a_cluster_of_one_grows_and_its_first_node_wiped_and_alone_forms_no_second_cluster() {
     let site = Site::new();
     let host = |id: u16| format!("127.0.0.1:{}", site.port + 2 * id);
     site.run(&format!("init c --hosts {} --workers 2 --epoch-every manual --insecure", host(0)));
-    let (mut founder, first_config) = (site.node(0), site.read("c/cluster.toml"));
+    std::fs::create_dir(site.path("image")).unwrap();
+    std::fs::copy(site.path("c/cluster.toml"), site.path("image/cluster.toml")).unwrap();
+    let first = site.node(0);
     site.wait_until_ready(0);
     site.load();
 
     let add = format!("add-node c {} {}", host(1), host(2));
-    site.refuse(&add, "would form a second cluster; retire one of them in the same change");
-    assert_eq!(site.read("c/cluster.toml"), first_config);
-    site.run(&format!("{add} --replacing 0 --no-wait"));
-    let _added = [site.node(1), site.node(2)];
-    assert!(site.run(&format!("{add} --replacing 0")).contains("has 2 nodes"));
-    founder.wait();
+    site.run(&format!("{add} --no-wait"));
+    let added = [site.node(1), site.node(2)];
+    assert!(site.run(&add).contains("has 3 nodes"));
 
-    // Its machine comes back under an id that the first configuration does not have.
-    site.run(&format!("add-node c {} --no-wait", host(0)));
-    let returned = site.node(3);
-    assert!(site.run(&format!("add-node c {}", host(0))).contains("has 3 nodes"));
+    // Its machine is rebuilt from its first image, so all is as on its first day.
+    drop((first, added));
+    let mut rebuilt = site.spawn("node --config image/cluster.toml --id 0 --data empty");
+    let readiness = || status(site.request(0, Method::GET, "/readyz"));
+    wait_until("it is listening", || readiness() != 0);
+    let form = site.spawn("form c");
+    std::thread::sleep(std::time::Duration::from_secs(4));
+    assert_eq!(readiness(), 503, "{}", form.output());
+
+    let _added = [site.node(1), site.node(2)];
     site.wait_until_ready(0);
     let account = site.request(0, Method::GET, "/v1/accounts/3?epoch=0").send().unwrap();
     assert!(account.text().unwrap().contains(r#""ring":"1""#));
-    drop(returned);
-    std::fs::write(site.path("c/cluster.toml"), first_config).unwrap();
-    site.refuse("node --config c/cluster.toml --id 3 --data empty", "--id must be from 0 to 0");
-}
 
-#[test]
-fn a_removed_founder_that_is_started_empty_forms_no_second_cluster() {
-    let site = Site::new();
-    let host = |id: u16| format!("127.0.0.1:{}", site.port + 2 * id);
-    site.run(&format!("init c --hosts {} --workers 2 --epoch-every manual --insecure", host(0)));
-    for copy in ["own", "image"] {
-        std::fs::create_dir(site.path(copy)).unwrap();
-        std::fs::copy(site.path("c/cluster.toml"), site.path(copy).join("cluster.toml")).unwrap();
-    }
-    let start =
-        |dir, data| site.spawn(&format!("node --config {dir}/cluster.toml --id 0 --data {data}"));
-    let mut founder = start("own", "first");
-    site.wait_until_ready(0);
-    site.run(&format!("add-node c {} --replacing 0 --no-wait", host(1)));
-    let successor = site.node(1);
-    founder.wait();
-
-    // Its machine is rebuilt from its first image, so only the running cluster can tell it.
-    let mut revived = start("image", "second");
+    // Once it has been removed, any node that it reaches tells it so, even if it is empty again.
+    assert!(site.run("remove-node c 0").contains("has 2 nodes"));
+    rebuilt.wait();
+    let mut revived = site.spawn("node --config c/cluster.toml --id 0 --data empty-again");
     revived.wait();
     assert!(revived.output().contains("has been removed"), "{}", revived.output());
-
-    // Nobody can tell it, so only its own note can.
-    drop(successor);
-    let _revived = start("own", "third");
-    let readiness = || status(site.request(0, Method::GET, "/readyz"));
-    wait_until("it is listening", || readiness() != 0);
-    std::thread::sleep(std::time::Duration::from_secs(4));
-    assert_eq!(readiness(), 503);
 }

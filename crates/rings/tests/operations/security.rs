@@ -27,6 +27,8 @@ fn a_client_gets_only_what_its_token_allows() {
         (Method::PUT, BATCH, [401, 401, 403, 200, 200]),
         (Method::POST, "/v1/epochs/0/close", [401, 401, 403, 200, 200]),
         (Method::GET, "/v1/accounts/3?epoch=0", [401, 401, 200, 200, 200]),
+        (Method::GET, "/v1/formation", [401, 401, 200, 200, 200]),
+        (Method::POST, "/v1/formation", [401, 401, 403, 403, 400]),
         (Method::DELETE, "/v1/accounts/3", [401, 401, 403, 403, 405]),
     ] {
         let ask =

@@ -87,6 +87,7 @@ fn a_cluster_takes_no_write_that_was_meant_for_the_one_that_it_replaced() {
     cluster.kill(0);
     fs::remove_dir_all(cluster.data_dir(0)).unwrap();
     cluster.start(0).unwrap();
+    cluster.form().unwrap();
     let newcomer = Client::new(cluster.addresses()).unwrap();
     block_on(newcomer.status()).unwrap();
 

@@ -116,7 +116,7 @@ impl Owner {
         let advice = [
             "run the build that wrote it",
             "give each cluster its own folders",
-            "the job and the numbers of founders, workers and replicas are fixed for a cluster's life",
+            "the job and the numbers of initial nodes, workers and replicas are fixed for a cluster's life",
             "check --id and --data",
         ];
         let ours = self.describe();

@@ -79,6 +79,17 @@ impl Relay {
     }
 }
 
+/// Forms a cluster of nodes that have just been started.
+pub(super) fn form(config: &Config) {
+    let folder = |node: &crate::NodeAddresses| {
+        let only = Config { nodes: vec![node.clone()], ..config.clone() };
+        let reply = insist(&only, "GET /v1/formation", "");
+        serde_json::from_str::<serde_json::Value>(&reply).unwrap()["empty_folder"].take()
+    };
+    let folders = Vec::from_iter(config.nodes.iter().map(folder));
+    insist(config, "POST /v1/formation", &serde_json::json!({ "folders": folders }).to_string());
+}
+
 /// Repeats a request until it gets `200`, and returns the body.
 pub(super) fn insist(config: &Config, request: &str, body: &str) -> String {
     let deadline = Instant::now() + Duration::from_secs(120);
@@ -109,6 +120,7 @@ fn bad_bytes_between_nodes_cause_no_crash_and_no_wrong_answer() {
     let (relay, address) = Relay::spawn(config.nodes[0].peer.to_string().parse().unwrap());
     config.nodes[0].peer.port = address.port();
     let second = start(&config, 1);
+    form(&config);
 
     for epoch in 0..12 {
         insist(&config, &format!("PUT /v1/inputs/n/batches/a/{epoch}?epoch={epoch}"), ROWS);

@@ -157,6 +157,7 @@ async fn a_node_that_has_restarted_testifies_from_its_disk_at_its_first_connecti
         Server::start(&job, &config, &options).unwrap()
     };
     let servers = [start(0), start(1)];
+    super::fuzz::form(&config);
     super::fuzz::insist(&config, "POST /v1/epochs/0/close", "");
     drop(servers);
 
@@ -177,6 +178,7 @@ async fn a_leader_gives_up_its_disk_to_a_restarted_peer_that_has_an_entry_which_
         Server::start(&job, &config, &options).unwrap()
     };
     let mut servers = vec![start(0), start(1)];
+    super::fuzz::form(&config);
     super::fuzz::insist(&config, "POST /v1/epochs/0/close", "");
     let status = super::fuzz::insist(&config, "GET /v1/status", "");
     let status: serde_json::Value = serde_json::from_str(&status).unwrap();

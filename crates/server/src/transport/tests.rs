@@ -243,7 +243,7 @@ async fn a_node_that_is_not_listed_can_call_and_be_answered() {
         let (old, _replies) = start(plain(0), listener, nowhere());
         let mut addresses = vec![address(nowhere()); nodes];
         addresses[0] = address(socket);
-        let new = Transport::new(plain(2), addresses, Traffic::default()).founded_by(2);
+        let new = Transport::new(plain(2), addresses, Traffic::default()).with_initial_nodes(2);
         let (_new, mut received) = run(new, listen().await.0);
         get_through(&old, 2, &mut received, "welcome").await;
     }

@@ -1,6 +1,6 @@
 //! Bugs planted on purpose, to show that the checkers can fail.
 //!
-//! Four are in the ledger, behind a feature that the product never has. The other two need no
+//! Four are in the ledger, behind a feature that the product never has. The others need no
 //! code outside the simulator.
 
 use std::fmt;
@@ -23,17 +23,20 @@ pub enum Bug {
     StaleGeneration,
     /// The job keeps its loop's state where no checkpoint sees it.
     UnsavedLoopState,
+    /// A cluster is formed whenever the initial nodes are all empty, whatever other nodes hold.
+    InitialNodesFormAgain,
 }
 
 impl Bug {
     /// Every one of them.
-    pub const ALL: [Bug; 6] = [
+    pub const ALL: [Bug; 7] = [
         Bug::AckBeforeSync,
         Bug::TooFewFragments,
         Bug::WipedNodeVotes,
         Bug::CommitAfterSweep,
         Bug::StaleGeneration,
         Bug::UnsavedLoopState,
+        Bug::InitialNodesFormAgain,
     ];
 
     pub(super) fn named(name: &str) -> Result<Bug, String> {
@@ -52,7 +55,7 @@ impl Bug {
             Bug::TooFewFragments => Some(PlantedBug::TooFewFragments),
             Bug::WipedNodeVotes => Some(PlantedBug::WipedNodeVotes),
             Bug::CommitAfterSweep => Some(PlantedBug::CommitAfterSweep),
-            Bug::StaleGeneration | Bug::UnsavedLoopState => None,
+            Bug::StaleGeneration | Bug::UnsavedLoopState | Bug::InitialNodesFormAgain => None,
         };
     }
 

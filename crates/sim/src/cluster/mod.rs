@@ -18,6 +18,7 @@ mod clients;
 mod coverage;
 mod dice;
 mod faults;
+mod forming;
 mod history;
 mod job;
 mod model;

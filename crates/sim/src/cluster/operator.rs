@@ -11,7 +11,6 @@ use tidewater_cluster::ledger::{Membership, Resize, Stage};
 
 use super::Scenario;
 use super::dice::{Dice, seconds};
-use super::faults::FOR_GOOD;
 use super::world::{Event, World};
 
 /// The fewest nodes that are left in the cluster.
@@ -19,6 +18,13 @@ const MIN_NODES: usize = 3;
 
 pub(super) fn majority_of(set: &[NodeId]) -> usize {
     set.len() / 2 + 1
+}
+
+/// Growth past this size once had to retire an initial node, and in older editions it still does.
+fn outgrows_initial_nodes(target: &[NodeId], scenario: &Scenario) -> bool {
+    let initial = scenario.machines();
+    let most = if initial == 1 { 1 } else { 2 * initial };
+    target.len() as u32 > most && (0..initial).all(|id| target.contains(&NodeId(id)))
 }
 
 pub(super) struct Operator {
@@ -31,10 +37,8 @@ pub(super) struct Operator {
     /// The latest change that was asked for.
     pub change: Resize,
     pub removed: BTreeSet<NodeId>,
-    /// The membership in the furthest ledger.
-    latest: Option<Membership>,
     /// How many machines have been put to use.
-    used: u32,
+    pub used: u32,
     dice: Dice,
 }
 
@@ -46,7 +50,6 @@ impl Operator {
             former: None,
             change: Resize::default(),
             removed: BTreeSet::new(),
-            latest: None,
             used: scenario.machines(),
             dice: Dice::new(scenario.seed, "operator"),
         }
@@ -84,7 +87,6 @@ impl Operator {
     /// Takes in the furthest ledger's membership. Returns whether the change has just ended.
     pub fn follow(&mut self, membership: &Membership) -> bool {
         self.voters = membership.nodes().filter(|&node| membership.is_voter(node)).collect();
-        self.latest = Some(membership.clone());
         let is_reached = |target: &mut Vec<NodeId>| *target == self.voters;
         let has_ended =
             membership.stage() == Stage::Stable && self.target.take_if(is_reached).is_some();
@@ -93,7 +95,8 @@ impl Operator {
     }
 
     /// Nodes that were added last time stay, so that a late copy of that request changes nothing.
-    fn draw_change(&mut self, machines: u32) -> Resize {
+    fn draw_change(&mut self, scenario: &Scenario) -> Resize {
+        let machines = scenario.nodes().len() as u32;
         let count = self.dice.u32(..=(machines - self.used).min(4));
         let add = (self.used..self.used + count).map(|id| (NodeId(id), format!("host-{id}")));
         let is_new = |node: &NodeId| self.change.add.iter().any(|(added, _)| added == node);
@@ -103,9 +106,7 @@ impl Operator {
         let most = (self.voters.len() + count as usize).saturating_sub(MIN_NODES);
         remove.truncate(self.dice.usize(..=most));
         let mut change = Resize { add: add.collect(), remove };
-        // It goes by the ledger's own rule, so that a rule which allows too much is put to the test.
-        let target = self.target_of(&change);
-        if self.latest.as_ref().is_some_and(|it| it.would_outgrow_founders(&target)) {
+        if scenario.edition < 8 && outgrows_initial_nodes(&self.target_of(&change), scenario) {
             change.remove.push(NodeId(0));
         }
         change
@@ -121,7 +122,7 @@ impl World {
     /// Now and then begins a change. Returns whether one is to be asked for, or asked for again.
     pub(super) fn wants_resize(&mut self) -> bool {
         if self.is_storming() && !self.operator.is_changing() && self.operator.dice.one_in(20) {
-            let change = self.operator.draw_change(self.machines.len() as u32);
+            let change = self.operator.draw_change(&self.scenario);
             self.begin_change(change);
         }
         self.operator.is_changing()
@@ -150,11 +151,7 @@ impl World {
     pub(super) fn end_change(&mut self) {
         self.coverage.count("resizes finished");
         self.tell(format_args!("the nodes are now {:?}", self.operator.voters));
-        // As the runbook says: by its own configuration, a retired sole founder is a whole cluster.
-        if self.scenario.machines() == 1 && self.operator.removed.contains(&NodeId(0)) {
-            self.crash(NodeId(0), FOR_GOOD);
-        }
-        self.plot_against_founders();
+        self.plot_against_initial_nodes();
     }
 
     /// How many ids the configuration lists that a machine is given.

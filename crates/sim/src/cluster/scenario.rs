@@ -31,7 +31,7 @@ pub struct Scenario {
     pub ending: Ending,
     /// Node 0's. The others differ only in their id.
     pub(super) config: Config,
-    /// Machines beyond the founders. If there are any, nodes are added and removed.
+    /// Machines beyond the initial ones. If there are any, nodes are added and removed.
     pub(super) spares: u32,
     pub(super) load: Load,
     pub(super) hardware: Hardware,
@@ -101,7 +101,7 @@ pub(super) struct Storm {
 
 impl Scenario {
     /// The edition with every fault that there is.
-    pub const LATEST_EDITION: u32 = 7;
+    pub const LATEST_EDITION: u32 = 8;
 
     pub(super) const SPARES: u32 = 6;
 

@@ -35,6 +35,7 @@ impl Init {
         } else {
             println!("On each host, with I from 0 to {last}, run:");
             println!("  {program} node --config {} --id I --data PATH", path.display());
+            println!("Then, here, once: {program} form {dir}");
         }
         if config.tokens.is_some() {
             println!("Node I needs cluster.toml, ca.pem, node-I.pem and node-I.key from {dir}.");

@@ -26,10 +26,6 @@ pub struct AddNode {
     /// One new node on each. It also uses the next port up
     #[arg(value_name = "HOST[:PORT]", required = true)]
     hosts: Vec<String>,
-    /// Remove these nodes in the same change. A cluster must retire one of the nodes that it was
-    /// formed with to grow beyond twice their number, or to grow at all from one node
-    #[arg(long, value_name = "ID,…", value_delimiter = ',')]
-    replacing: Vec<u32>,
 }
 
 #[derive(clap::Args)]
@@ -68,7 +64,7 @@ impl AddNode {
     pub(super) async fn run(self) -> Result<()> {
         let (mut config, client) = self.resizing.open()?;
         let (listed, mut ids) = (config.nodes.len(), Vec::new());
-        config.founders = Some(config.founders());
+        config.initial_nodes = Some(config.initial_nodes());
         for node in (Layout { hosts: self.hosts, ..Layout::default() }).addresses()? {
             let known = config.nodes.iter().position(|it| it.http == node.http && !it.removed);
             ids.push(known.unwrap_or_else(|| {
@@ -76,11 +72,6 @@ impl AddNode {
                 config.nodes.len() - 1
             }));
         }
-        ensure!(
-            !self.replacing.iter().any(|&id| ids.contains(&(id as usize))),
-            "a node cannot replace itself; give the new one another port, or add its machine again \
-             once the old one has been removed"
-        );
         config.check()?;
         ensure!(
             config.tokens.is_some() || config.insecure || config.is_loopback(),
@@ -92,11 +83,11 @@ impl AddNode {
         }
         let describe = |&id: &usize| json!({ "id": id, "address": config.nodes[id].http });
         let add = Vec::from_iter(ids.iter().map(describe));
-        client.post("/v1/nodes", &json!({ "add": add, "remove": self.replacing })).await?;
+        client.post("/v1/nodes", &json!({ "add": add })).await?;
         config.save()?;
         self.resizing.tell(&json!({ "adding": ids }), &instructions(&config, &ids));
         let added = Vec::from_iter(ids.iter().map(|&id| id as u32));
-        self.resizing.see_through(config, &client, &added, &self.replacing).await
+        self.resizing.see_through(config, &client, &added, &[]).await
     }
 }
 
@@ -126,8 +117,7 @@ impl Resizing {
         let config = Config::load(&self.dir.join("cluster.toml"))?;
         let nodes = config.nodes.iter().filter(|node| !node.removed);
         let to = nodes.map(|node| node.http.to_string()).collect();
-        let file = |name| config.tokens.as_ref().map(|_| self.dir.join(name));
-        let client = Target { to, ca: file("ca.pem"), token_file: file("admin.token") }.client()?;
+        let client = Target::admin_of(&config, to).client()?;
         Ok((config, client))
     }
 

@@ -2,14 +2,19 @@
 
 use std::path::PathBuf;
 use std::sync::mpsc::{self, RecvTimeoutError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use tidewater_server::Config;
 
 use super::program;
+use crate::blocking::block_on;
+use crate::formation::{Formation, FormedNote, Progress};
 use crate::layout::Layout;
 use crate::local::LocalCluster;
+
+/// How long a cluster that has formed before may take to be ready, before that is worth a word.
+const USUAL_START: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Up {
@@ -28,15 +33,24 @@ impl Up {
         let (stop, stopped) = mpsc::channel();
         super::signals::on_stop_signal(move || _ = stop.send(()))?;
         let mut cluster = LocalCluster::supervise(&std::env::current_exe()?, config.clone())?;
-        let mut greeted = false;
+        let (note, mut greeted) = (FormedNote::of(&config), false);
+        let mut formation = (!note.exists()).then(|| Formation::new(&config)).transpose()?;
+        let mut explain_at = note.exists().then(|| Instant::now() + USUAL_START);
         while stopped.recv_timeout(Duration::from_millis(50)) == Err(RecvTimeoutError::Timeout) {
             if let Err(death) = cluster.check_alive() {
                 ensure!(greeted && cluster.running() > 0, death);
                 eprintln!("{death:#}; the other nodes carry on");
             }
-            if !greeted && cluster.is_ready() {
+            if let Some(unfinished) = &mut formation {
+                if let Progress::Formed { .. } = block_on(unfinished.attempt())? {
+                    note.leave()?;
+                    formation = None;
+                }
+            } else if !greeted && cluster.is_ready() {
                 greeted = true;
                 self.greet(&config, &cluster.addresses());
+            } else if !greeted && explain_at.take_if(|at| *at <= Instant::now()).is_some() {
+                self.explain_wait();
             }
         }
         cluster.stop();
@@ -51,6 +65,14 @@ impl Up {
             bail!("{flag} differs from {}; drop the flag, or use a new folder", path.display());
         }
         Ok(config)
+    }
+
+    fn explain_wait(&self) {
+        let (program, dir) = (program(), self.dir.display());
+        eprintln!(
+            "The nodes are not ready yet; their logs in {dir} say why. If all their data has been \
+             deleted, they wait until `{program} form {dir}` makes a new cluster."
+        );
     }
 
     fn greet(&self, config: &Config, addresses: &[String]) {

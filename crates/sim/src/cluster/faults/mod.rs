@@ -118,15 +118,15 @@ impl World {
         }
     }
 
-    /// Wipes every founder that is left and cuts them off together, if the cluster has grown enough
-    /// to survive that. Their configuration is the one that they formed it with.
-    pub fn plot_against_founders(&mut self) {
+    /// Wipes every initial node that is left and cuts them off together, if the cluster has grown
+    /// enough to survive that. Their configuration is the one that they formed it with.
+    pub fn plot_against_initial_nodes(&mut self) {
         let mut victims = self.operator.members();
         victims.retain(|node| node.0 < self.scenario.machines());
         let wipe = Fault { kind: Kind::Wiped, victims, lasts: millis(100) };
         let is_possible = !wipe.victims.is_empty() && self.is_within_promises(Some(&wipe));
         if self.scenario.edition >= 6 && self.is_storming() && is_possible {
-            self.coverage.count("plots against the founders");
+            self.coverage.count("plots against the initial nodes");
             let cut = Fault { kind: Kind::Partition, lasts: seconds(8), ..wipe.clone() };
             for fault in [cut, wipe] {
                 self.agenda.after(Duration::ZERO, Event::Strike(fault.into()));

@@ -84,6 +84,7 @@ impl World {
             self.coverage.count("leaders");
             self.notice(Moment::Elected, id);
         }
+        self.check_cluster_id(id)?;
         self.check_first_words(id)?;
         self.note_if_rebuilt(id)?;
         self.compare_ledger(id)

@@ -7,7 +7,7 @@
 //! | 3, correctness | `outputs`: digests, feeds and look-ups equal the model's; `told`: in order |
 //! | 4, atomicity | `outputs`: an epoch holds whole batches, once, and none that was refused |
 //! | 5, completion | `run`: any bare majority finishes within 30 seconds, with no operator |
-//! | consistency | `told`: no answer contradicts an earlier one |
+//! | consistency | `told`: no answer contradicts an earlier one; `forming`: there is only one cluster |
 
 mod audit;
 mod outputs;

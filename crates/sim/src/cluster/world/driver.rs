@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_cluster::{Effect, NodeId, Seated};
+use tidewater_cluster::{Effect, NodeId, Seated, StartError};
 
 use super::machine::{Packet, Process};
 use super::{Event, Input, Trace, World};
@@ -18,12 +18,20 @@ const MAX_SPINS: u32 = 1000;
 
 impl World {
     pub(super) fn boot(&mut self, id: NodeId) -> Verdict {
-        let config = self.scenario.config_of(id, self.ids_known_to(id));
+        let (listed, current) = (self.ids_known_to(id), self.operator.used);
         let (now, machine) = (self.now(), &mut self.machines[id.index()]);
         if machine.process.is_some() || now < machine.down_until {
             return Ok(());
         }
-        let started = Process::start((&self.scenario, config), &machine.disk, now, &mut self.dice);
+        let mut start = |ids| {
+            let config = self.scenario.config_of(id, ids);
+            Process::start((&self.scenario, config), &machine.disk, now, &mut self.dice)
+        };
+        let started = match start(listed) {
+            // A damaged node that knows of no other asks for the current configuration.
+            Err(StartError::Corrupt) => start(current),
+            started => started,
+        };
         let refused =
             |error| Promise::Completion.broken(format!("node {id} will not start: {error}"));
         let process = machine.process.insert(started.map_err(refused)?);

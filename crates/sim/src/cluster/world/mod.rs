@@ -10,6 +10,7 @@ mod network;
 use std::fmt;
 use std::time::Duration;
 
+use tidewater_cluster::ledger::FolderId;
 use tidewater_cluster::{Node, NodeId, Seated};
 
 pub(super) use self::clock::TRUE_RATE;
@@ -22,6 +23,7 @@ use self::network::Network;
 use super::clients::Clients;
 use super::dice::Dice;
 use super::faults::{Fault, Nemesis};
+use super::forming::Forming;
 use super::history::History;
 use super::operator::Operator;
 use super::promises::{Audit, Verdict};
@@ -49,6 +51,10 @@ pub(super) enum Event {
     Resume(NodeId),
     /// A client's turn has come, if it is still waiting for the turn of this number.
     Client(usize, u64),
+    /// The operator runs `form`.
+    ReadFolders,
+    /// The request that it made reaches node 0.
+    Form(Vec<FolderId>),
     /// It is time to choose a fault.
     Plot,
     Strike(Box<Fault>),
@@ -62,6 +68,7 @@ pub(super) struct World {
     pub nemesis: Nemesis,
     pub clients: Clients,
     pub operator: Operator,
+    pub forming: Forming,
     pub history: History,
     pub audit: Audit,
     pub coverage: Coverage,
@@ -77,6 +84,7 @@ impl World {
         for node in operator.members() {
             agenda.after(dice.up_to(Duration::from_millis(300)), Event::Boot(node));
         }
+        agenda.after(Duration::ZERO, Event::ReadFolders);
         World {
             agenda,
             machines: scenario.nodes().map(|_| Machine::default()).collect(),
@@ -84,6 +92,7 @@ impl World {
             nemesis: Nemesis::new(&scenario),
             clients: Clients::new(&scenario),
             operator,
+            forming: Forming::new(&scenario),
             history: History::new(&scenario),
             audit: Audit::default(),
             coverage: Coverage::default(),
@@ -106,6 +115,8 @@ impl World {
                 Event::Step(node) => self.step(node)?,
                 Event::Resume(node) => self.resume(node)?,
                 Event::Client(client, turn) => self.take_turn(client, turn)?,
+                Event::ReadFolders => self.read_folders(),
+                Event::Form(folders) => self.ask_to_form(folders),
                 Event::Plot => self.plot(),
                 Event::Strike(fault) => self.strike(*fault)?,
             }

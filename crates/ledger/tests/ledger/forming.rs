@@ -1,0 +1,138 @@
+//! A cluster forms once, on an operator's command. Empty nodes only ever join.
+
+use tidewater_ledger::*;
+
+use crate::resizing::{ask, await_nodes, with_batches};
+use crate::world::*;
+
+/// Nodes that are all up and empty, and the ids of their folders.
+fn waiting(nodes: usize, seed: u64) -> (World, Vec<FolderId>) {
+    let mut world = World::switched_off(nodes, seed);
+    (0..nodes).for_each(|node| world.start(node));
+    world.run_until("empty folders", |world| world.empty_folders().is_some());
+    let folders = world.empty_folders().unwrap();
+    (world, folders)
+}
+
+/// Wipes these nodes, and starts them with their first configuration.
+fn wipe(world: &mut World, nodes: &[usize]) {
+    nodes.iter().for_each(|&node| world.replace_disk(node, MemoryDisk::default()));
+    nodes.iter().for_each(|&node| world.start(node));
+}
+
+fn any_acknowledges(world: &mut World, nodes: &[usize]) -> bool {
+    world.run_for(seconds(30));
+    nodes.iter().any(|&node| world.submit(node, batch(100, None)).is_ok())
+}
+
+#[test]
+fn a_cluster_forms_only_on_command_and_has_a_fresh_id() {
+    for nodes in 1..=3 {
+        let (mut world, _) = waiting(nodes, 0);
+        world.run_for(seconds(20));
+        assert_eq!(world.submit(0, batch(1, None)), Err(Failure::Unavailable(Standing::Forming)));
+        world.form();
+        world.settle();
+        assert_ne!(world.ledger(0).cluster(), World::with(nodes, 1, |_| {}).ledger(0).cluster());
+    }
+}
+
+#[test]
+fn only_node_0_forms_a_cluster_and_only_of_every_node() {
+    let (mut world, folders) = waiting(3, 0);
+    assert_eq!(world.ask_to_form(1, &folders), Err(FormError::NotFirstNode));
+    assert_eq!(world.ask_to_form(0, &folders[..2]), Err(FormError::OtherNodes));
+    assert_eq!(world.ask_to_form(0, &[]), Err(FormError::OtherNodes));
+    assert!(!any_acknowledges(&mut world, &[0, 1, 2]));
+}
+
+#[test]
+fn forming_survives_a_crash_of_any_nodes_at_any_moment() {
+    for (moment, victims) in (0..150).flat_map(|moment| (1..8).map(move |it| (moment, it))) {
+        let (mut world, folders) = waiting(3, moment);
+        world.ask_to_form(0, &folders).unwrap();
+        // The first few milliseconds hold most of the steps.
+        world.run_for(millis(moment * moment) / 75);
+        let known = world.ledger(0).cluster();
+        (0..3).filter(|node| victims >> node & 1 == 1).for_each(|node| world.start(node));
+        world.form();
+        world.settle();
+        assert_eq!(world.submit(1, batch(1, None)), acknowledged(0));
+        assert!(known.is_none() || known == world.ledger(1).cluster());
+    }
+}
+
+#[test]
+fn a_cluster_forms_however_slow_its_disks() {
+    for seed in 0..3000 {
+        let mut world = World::switched_off(1 + seed as usize % 3, seed);
+        world.slowest_sync = millis(1 << (seed / 3 % 11));
+        (0..world.machines.len()).for_each(|node| world.start(node));
+        world.form();
+        world.settle();
+    }
+}
+
+#[test]
+fn a_request_that_is_repeated_at_any_later_time_changes_nothing() {
+    let (mut world, folders) = waiting(3, 0);
+    while world.ledger(0).standing() != Standing::Ready {
+        world.ask_to_form(0, &folders).unwrap();
+        world.run_for(millis(1));
+    }
+    world.settle();
+    world.submit(0, batch(1, None)).unwrap();
+    let cluster = world.ledger(0).cluster();
+
+    world.isolate(&[0]);
+    wipe(&mut world, &[0]);
+    world.run_for(seconds(1));
+    assert_eq!(world.ask_to_form(0, &folders), Err(FormError::OtherFolder));
+    world.cuts.clear();
+    assert_eq!(world.read_everything(0).len(), 1);
+    assert_eq!(world.ledger(0).cluster(), cluster);
+}
+
+#[test]
+fn folders_that_were_replaced_after_they_were_read_cannot_make_a_majority() {
+    let (mut world, folders) = waiting(3, 0);
+    wipe(&mut world, &[1, 2]);
+    world.ask_to_form(0, &folders).unwrap();
+    assert!(!any_acknowledges(&mut world, &[0, 1, 2]));
+}
+
+#[test]
+fn any_growth_is_allowed_and_none_lets_a_loss_of_disks_make_a_second_cluster() {
+    for (from, to) in (1..=4).flat_map(|from| (from + 1..=10).map(move |to| (from, to))) {
+        let mut world = with_batches(from, 1);
+        let added: Vec<_> = (from..to).map(|_| world.add_machine()).collect();
+        ask(&mut world, 0, &added, &[]).unwrap();
+        await_nodes(&mut world, &Vec::from_iter(0..to));
+        let initial = Vec::from_iter(0..from);
+        world.isolate(&initial);
+        wipe(&mut world, &initial);
+        assert!(!any_acknowledges(&mut world, &initial), "{from} to {to}");
+
+        // A pair survives the loss of either disk, too.
+        if from <= ((to - 1) / 2).max(1) {
+            world.cuts.clear();
+            assert_eq!(world.read_everything(0).len(), 1, "{from} to {to}");
+        }
+    }
+}
+
+#[test]
+fn removed_nodes_that_are_started_empty_never_form_a_second_cluster() {
+    for (initial, is_cut_off) in (1..=3).flat_map(|count| [(count, false), (count, true)]) {
+        let mut world = with_batches(initial, 5);
+        let (old, new) = (Vec::from_iter(0..initial), [(); 3].map(|()| world.add_machine()));
+        ask(&mut world, 0, &new, &old).unwrap();
+        await_nodes(&mut world, &new);
+        if is_cut_off {
+            world.isolate(&old);
+        }
+        wipe(&mut world, &old);
+        assert!(!any_acknowledges(&mut world, &old));
+        assert_eq!(world.read_everything(initial).len(), 5);
+    }
+}

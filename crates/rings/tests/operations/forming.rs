@@ -1,0 +1,95 @@
+//! A cluster forms when `form` is run, and at no other time.
+
+use std::fs;
+use std::time::Duration;
+
+use reqwest::Method;
+use serde_json::Value;
+
+use crate::program::{BATCH, DIGEST, LINKS, Site, status, wait_until};
+
+/// Several times as long as empty nodes once took to form a cluster by themselves.
+const TEMPTED_FOR: Duration = Duration::from_secs(4);
+
+/// Runs `form`, and returns the cluster's id.
+fn form(site: &Site) -> String {
+    id_in(&site.run("form c --json"))
+}
+
+fn id_in(output: &str) -> String {
+    let last: Value = serde_json::from_str(output.lines().last().unwrap()).unwrap();
+    last["cluster"].as_str().unwrap().to_owned()
+}
+
+#[test]
+fn nodes_that_have_all_lost_their_disks_form_no_second_cluster_until_they_are_told_to() {
+    let site = Site::new();
+    let mut up = site.spawn("up c --nodes 2 --workers 2 --port PORT --epoch-every manual");
+    wait_until("up is ready", || up.output().contains("2 nodes are ready"));
+    site.load();
+    let first = id_in(&site.run("status --to 127.0.0.1:PORT --json"));
+    up.signal("INT");
+    up.wait();
+    (0..2).for_each(|id| fs::remove_dir_all(site.path(&format!("c/node-{id}"))).unwrap());
+
+    let up = site.spawn("up c");
+    let is_listening = |offset| status(site.request(offset, Method::GET, "/healthz")) == 200;
+    wait_until("both are listening", || is_listening(0) && is_listening(1));
+    std::thread::sleep(TEMPTED_FOR);
+    assert_eq!(status(site.request(0, Method::PUT, BATCH).body(LINKS)), 503);
+    wait_until("up says why it waits", || up.output().contains("form c"));
+
+    assert_ne!(form(&site), first);
+    wait_until("up is ready", || up.output().contains("2 nodes are ready"));
+}
+
+#[test]
+fn form_waits_for_every_node_and_may_be_killed_repeated_and_run_twice_at_once() {
+    let site = Site::new();
+    site.run("init c --nodes 3 --workers 3 --port PORT --epoch-every manual");
+    let mut nodes = vec![site.node(0), site.node(1)];
+    let killed = site.spawn("form c");
+    wait_until("it says whom it waits for", || killed.output().contains("node 2"));
+    assert_eq!(status(site.request(0, Method::PUT, BATCH).body(LINKS)), 503);
+
+    let mut rivals = [site.spawn("form c --json"), site.spawn("form c --json")];
+    nodes.push(site.node(2));
+    drop(killed);
+    let ids = rivals.each_mut().map(|rival| {
+        assert!(rival.wait().success(), "{}", rival.output());
+        id_in(&rival.output())
+    });
+    assert_eq!(ids[0], ids[1]);
+    site.load();
+
+    // Node 0 is the one that forms clusters. First it is down, and then it is empty.
+    drop(nodes.remove(0));
+    assert_eq!(form(&site), ids[0]);
+    fs::remove_dir_all(site.path("data-0")).unwrap();
+    nodes.push(site.node(0));
+    assert_eq!(form(&site), ids[0]);
+    assert!(site.run("watch --to 127.0.0.1:PORT --from 0 --count 1").contains(DIGEST));
+}
+
+#[test]
+fn form_refuses_nodes_that_disagree_or_that_hold_what_is_left_of_another_cluster() {
+    let site = Site::new();
+    site.run("init c --nodes 2 --workers 2 --port PORT --epoch-every manual");
+    let other = site.read("c/cluster.toml").replace("workers = 2", "workers = 3");
+    fs::write(site.path("other.toml"), other).unwrap();
+    let (first, misfit) = (site.node(0), site.spawn("node --config other.toml --id 1 --data x"));
+    let mut refused = site.spawn("form c");
+    assert!(!refused.wait().success() && refused.output().contains("another cluster.toml"));
+
+    drop(misfit);
+    let nodes = [first, site.node(1)];
+    form(&site);
+    site.load();
+    drop(nodes);
+    (0..2).for_each(|id| {
+        fs::remove_dir_all(site.path(&format!("data-{id}/tidewater-log"))).unwrap();
+    });
+    let _nodes = [site.node(0), site.node(1)];
+    let mut refused = site.spawn("form c");
+    assert!(!refused.wait().success() && refused.output().contains("data of an earlier cluster"));
+}

@@ -1,0 +1,78 @@
+//! The two requests that the `form` command makes. Unlike most, they need no cluster.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::State;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidewater_cluster::ledger::{Folder, FolderId};
+use utoipa::ToSchema;
+
+use super::Api;
+use crate::problem::Problem;
+
+/// What one node's data folder holds.
+#[derive(Serialize, ToSchema)]
+pub(super) struct Holdings {
+    /// The node that answered.
+    node: u32,
+    /// A hash of the settings that all of a cluster's nodes must share.
+    settings: String,
+    /// The folder's random id, if it is empty.
+    empty_folder: Option<String>,
+    /// The cluster that the node has joined. If both are null, the folder has data but no log.
+    cluster: Option<String>,
+    /// Why the node cannot vouch for its answers, if it cannot.
+    doubt: Option<String>,
+}
+
+/// The `empty_folder` of every node, in order.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(super) struct EmptyFolders {
+    folders: Vec<String>,
+}
+
+/// Read what this node's folder holds
+#[utoipa::path(
+    get, path = "/v1/formation", operation_id = "get_formation",
+    responses(
+        (status = 200, body = Holdings),
+        (status = 503, body = Problem, content_type = "application/problem+json"),
+    ),
+)]
+pub(super) async fn read(State(api): State<Arc<Api>>) -> Result<Json<Holdings>, Problem> {
+    let health = api.gateway.view.borrow().health;
+    let folder = health.folder.ok_or_else(|| Problem::unavailable("this node is starting"))?;
+    Ok(Json(Holdings {
+        node: api.node.0,
+        settings: format!("{:016x}", api.config.fingerprint(&api.job.name)),
+        empty_folder: folder.if_empty().map(|id| format!("{:016x}", id.0)),
+        cluster: if let Folder::Joined(id) = folder { Some(id.to_string()) } else { None },
+        doubt: health.doubt.map(|doubt| doubt.to_string()),
+    }))
+}
+
+/// Form a cluster
+///
+/// Only node 0 takes this, and it changes nothing once that node has joined a cluster. The cluster
+/// exists when the nodes report it. The command `form` calls this, and waits for that.
+#[utoipa::path(
+    post, path = "/v1/formation", operation_id = "form", request_body = EmptyFolders,
+    responses(
+        (status = 200, description = "The node has joined a cluster, or is about to"),
+        (status = "default", body = Problem, content_type = "application/problem+json"),
+    ),
+)]
+pub(super) async fn form(State(api): State<Arc<Api>>, body: Bytes) -> Result<(), Problem> {
+    let malformed =
+        |why: String| Problem::bad_request(format!("this is no list of folders: {why}"));
+    let EmptyFolders { folders } =
+        serde_json::from_slice(&body).map_err(|error| malformed(error.to_string()))?;
+    let folders = folders.iter().map(|id| u64::from_str_radix(id, 16).map(FolderId));
+    let folders =
+        folders.collect::<Result<_, _>>().map_err(|error| malformed(error.to_string()))?;
+    let outcome = api.gateway.events.form(folders).await.ok_or_else(Problem::stopping)?;
+    outcome.map_err(|error| Problem::conflict(error.to_string()))
+}

@@ -1,0 +1,71 @@
+//! `form`: makes a cluster of nodes that are all up and empty.
+
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use serde_json::json;
+use tidewater_server::Config;
+
+use crate::formation::{Formation, FormedNote, Progress};
+
+const GIVE_UP_AFTER: Duration = Duration::from_secs(60);
+/// How long the last nodes get to catch up, so that a client can then use any of them at once.
+const WAIT_FOR_THE_REST: Duration = Duration::from_secs(5);
+const ATTEMPT_EVERY: Duration = Duration::from_millis(50);
+
+#[derive(clap::Args)]
+pub struct Form {
+    /// The folder that `init` wrote, with cluster.toml and any ca.pem and admin.token
+    dir: PathBuf,
+    /// Print JSON lines
+    #[arg(long)]
+    json: bool,
+}
+
+impl Form {
+    pub(super) async fn run(self) -> Result<()> {
+        let config = Config::load(&self.dir.join("cluster.toml"))?;
+        let mut formation = Formation::new(&config)?;
+        let cluster = self.await_cluster(&mut formation).await?;
+        // The folder may be read-only, and then `up` cannot use it either.
+        FormedNote::of(&config).leave().ok();
+        let words = match formation.has_asked {
+            true => format!("Formed cluster {cluster}."),
+            false => format!("Cluster {cluster} has been formed already. Nothing was changed."),
+        };
+        self.tell(&json!({ "cluster": cluster }), &words);
+        Ok(())
+    }
+
+    /// Returns the cluster's id once it serves.
+    async fn await_cluster(&self, formation: &mut Formation) -> Result<String> {
+        let (began, mut served_since, mut told) = (Instant::now(), None, String::new());
+        loop {
+            match formation.attempt().await? {
+                Progress::Formed { cluster, is_everywhere } => {
+                    let since = served_since.get_or_insert_with(Instant::now);
+                    if is_everywhere || since.elapsed() > WAIT_FOR_THE_REST {
+                        return Ok(cluster);
+                    }
+                }
+                Progress::Waiting(why) => {
+                    ensure!(
+                        began.elapsed() < GIVE_UP_AFTER,
+                        "gave up after {GIVE_UP_AFTER:?}, and it is safe to run this again: {why}"
+                    );
+                    // Once node 0 has been asked, the nodes' complaints are only those of starting.
+                    if why != told && !formation.has_asked {
+                        self.tell(&json!({ "waiting": why }), &format!("… {why}"));
+                        told = why;
+                    }
+                }
+            }
+            tokio::time::sleep(ATTEMPT_EVERY).await;
+        }
+    }
+
+    fn tell(&self, json: &serde_json::Value, words: &str) {
+        if self.json { println!("{json}") } else { println!("{words}") }
+    }
+}

@@ -1,0 +1,164 @@
+//! Forming a cluster over HTTP, for `form`, `up` and local clusters.
+//!
+//! Each attempt asks every node what its folder holds. Only if all answer, and all are empty, is
+//! node 0 told to form a cluster of just those folders. Node 0 alone decides, so nothing here has
+//! to be remembered: an attempt may be cut short, repeated, or made by two processes at once.
+
+use std::fs::File;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use futures_util::future::join_all;
+use serde::Deserialize;
+use serde_json::json;
+use tidewater_server::Config;
+
+use crate::Target;
+use crate::client::{Client, Error};
+
+const PATH: &str = "/v1/formation";
+
+/// How long a node has to answer. It doubles each time that one does not, since it may only be busy.
+const FIRST_PATIENCE: Duration = Duration::from_millis(250);
+const LONGEST_PATIENCE: Duration = Duration::from_secs(4);
+
+/// One node's answer.
+#[derive(Deserialize)]
+struct Holdings {
+    node: usize,
+    settings: String,
+    empty_folder: Option<String>,
+    cluster: Option<String>,
+    doubt: Option<String>,
+}
+
+/// What an attempt found.
+pub(crate) enum Progress {
+    /// There is no cluster that answers yet, for this reason.
+    Waiting(String),
+    /// At least one node serves this cluster, so a majority has joined it.
+    Formed {
+        cluster: String,
+        /// Whether every node that answered serves it.
+        is_everywhere: bool,
+    },
+}
+
+/// The attempts to form the cluster that one `cluster.toml` describes.
+pub(crate) struct Formation {
+    config: Config,
+    /// A client for each node that has not been removed, with the node's id.
+    nodes: Vec<(usize, Client)>,
+    patience: Duration,
+    /// Whether node 0 has been told to form a cluster.
+    pub(crate) has_asked: bool,
+}
+
+impl Formation {
+    pub(crate) fn new(config: &Config) -> Result<Formation> {
+        let listed = config.nodes.iter().enumerate().filter(|(_, node)| !node.removed);
+        let nodes = listed.map(|(id, node)| {
+            Ok((id, Target::admin_of(config, vec![node.http.to_string()]).client()?))
+        });
+        let nodes = nodes.collect::<Result<_>>()?;
+        Ok(Formation { config: config.clone(), nodes, patience: FIRST_PATIENCE, has_asked: false })
+    }
+
+    /// Looks at every node, and forms the cluster if it may. An error means that waiting is no use.
+    pub(crate) async fn attempt(&mut self) -> Result<Progress> {
+        let (answers, silence) = self.survey().await?;
+        if let Some(served) = answers.iter().find(|it| it.doubt.is_none()) {
+            let cluster = served.cluster.clone().context("a node serves no cluster")?;
+            let serves = |it: &Holdings| it.doubt.is_none() && it.cluster == served.cluster;
+            return Ok(Progress::Formed { cluster, is_everywhere: answers.iter().all(serves) });
+        }
+        if let Some(Holdings { node, cluster: Some(cluster), doubt: Some(doubt), .. }) =
+            answers.iter().find(|it| it.cluster.is_some())
+        {
+            let why = format!("cluster {cluster} has been formed, but node {node} says: {doubt}");
+            return Ok(Progress::Waiting(why));
+        }
+        if let Some(why) = silence {
+            return Ok(Progress::Waiting(why));
+        }
+        let request = json!({ "folders": self.empty_folders(&answers)? });
+        self.has_asked = true;
+        let first = self.nodes[0].1.clone().with_patience(self.patience);
+        // Whether or not that arrives, the next attempt will see what came of it.
+        Ok(Progress::Waiting(match first.post(PATH, &request).await {
+            Ok(_) => "every node is up and empty, so they are forming a cluster".to_owned(),
+            Err(Error::Rejected(problem)) if problem.status != 409 => bail!("node 0: {problem}"),
+            Err(error) => format!("node 0: {error}"),
+        }))
+    }
+
+    /// The answers of the nodes that gave one, and what is known of those that did not.
+    async fn survey(&mut self) -> Result<(Vec<Holdings>, Option<String>)> {
+        let ask = async |(id, client): &(usize, Client)| {
+            (*id, client.clone().with_patience(self.patience).get_json::<Holdings>(PATH).await)
+        };
+        let (mut answers, mut silent) = (Vec::new(), Vec::new());
+        for (id, reply) in join_all(self.nodes.iter().map(ask)).await {
+            let address = &self.config.nodes[id].http;
+            match reply {
+                Ok(Holdings { node, .. }) if node != id => {
+                    bail!("node {node} answers at {address}, where cluster.toml has node {id}")
+                }
+                Ok(holdings) => answers.push(holdings),
+                Err(Error::Unavailable { last, .. }) => silent.push((id, last)),
+                Err(error) => bail!("node {id} at {address}: {error}"),
+            }
+        }
+        let Some((id, last)) = silent.first() else { return Ok((answers, None)) };
+        self.patience = LONGEST_PATIENCE.min(2 * self.patience);
+        let (up, all) = (answers.len(), self.nodes.len());
+        Ok((answers, Some(format!("{up} of {all} nodes are up; waiting for node {id} ({last})"))))
+    }
+
+    /// The folders' ids, given every node's answer and that none has joined a cluster.
+    fn empty_folders<'a>(&self, answers: &'a [Holdings]) -> Result<Vec<&'a str>> {
+        ensure!(
+            self.config.initial_nodes() as usize == answers.len()
+                && answers.len() == self.config.nodes.len(),
+            "every node is empty, but nodes were added to or removed from this cluster.toml; run \
+             `init` for a new cluster"
+        );
+        let folder = |&Holdings { node, ref settings, ref empty_folder, .. }: &'a Holdings| {
+            ensure!(
+                *settings == answers[0].settings,
+                "node {node} has another cluster.toml than node 0, or runs another job; give every \
+                 node the same, and an empty folder"
+            );
+            empty_folder.as_deref().with_context(|| {
+                format!(
+                    "node {node} holds the data of an earlier cluster, and no node has a usable log; \
+                     restore the logs, or move every node's folder aside to start afresh"
+                )
+            })
+        };
+        answers.iter().map(folder).collect()
+    }
+}
+
+/// A file beside `cluster.toml` that says that its cluster has formed. `up` never forms one there
+/// again, since empty folders then mean that the data has been lost.
+pub(crate) struct FormedNote(PathBuf);
+
+impl FormedNote {
+    pub(crate) fn of(config: &Config) -> FormedNote {
+        FormedNote(config.dir.join("formed"))
+    }
+
+    pub(crate) fn exists(&self) -> bool {
+        self.0.exists()
+    }
+
+    pub(crate) fn leave(&self) -> Result<()> {
+        let write = || {
+            File::create(&self.0)?.sync_all()?;
+            self.0.canonicalize()?.parent().map_or(Ok(()), |dir| File::open(dir)?.sync_all())
+        };
+        write().with_context(|| format!("cannot write {}", self.0.display()))
+    }
+}
