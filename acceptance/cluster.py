@@ -2,6 +2,7 @@
 
 import os
 import random
+import shutil
 import signal
 import socket
 import subprocess
@@ -70,6 +71,21 @@ class Cluster:
         process = self.processes.pop(node)
         process.kill()
         process.wait()
+
+    def copy_disks(self):
+        """Stops every node, copies its folder, and starts them again."""
+        self._while_stopped(lambda data, copy: shutil.copytree(data, copy))
+
+    def restore_disks(self):
+        """Puts back what `copy_disks` took."""
+        self._while_stopped(lambda data, copy: (shutil.rmtree(data), copy.rename(data)))
+
+    def _while_stopped(self, handle):
+        self.stop()
+        for node in range(3):
+            handle(self.folder / f"data-{node}", self.folder / f"copy-{node}")
+            self.start(node)
+        self.client().status()
 
     def stop(self):
         for node in list(self.processes):

@@ -83,6 +83,20 @@ def test_it_names_what_holds_an_epoch_back(start_cluster, page):
     expect(page.locator("#nodes .holding")).to_contain_text("node 2")
 
 
+def test_it_stops_when_the_cluster_is_restored_from_a_copy(start_cluster, page):
+    cluster = start_cluster()
+    cluster.copy_disks()
+    client = cluster.client()
+    client.close(client.send([(1, 2, 1)]))
+    page.goto(f"http://{cluster.addresses[0]}/")
+    expect(page.get_by_role("status")).to_contain_text("Epoch 0 is final")
+
+    cluster.restore_disks()
+    expect(page.locator("#verdict.trouble")).to_contain_text("gone back to before epoch 0")
+    client.close(0)
+    expect(page.locator("#verdict.trouble")).to_contain_text("restored from a copy")
+
+
 def test_a_secure_cluster_shows_nothing_without_a_token(start_cluster, page):
     cluster = start_cluster(secure=True)
     page.goto(f"https://{cluster.addresses[0]}/")

@@ -188,6 +188,24 @@ def test_progress_with_one_cluster_is_not_taken_for_another(start_cluster, topic
     assert connector.returncode == 1
 
 
+def test_a_cluster_restored_from_a_copy_stops_the_connector_at_every_start(start_cluster, topic):
+    cluster = start_cluster(epoch_every="200ms")
+    cluster.copy_disks()
+    topic.write(star(1, 3))
+    running = topic.connect(cluster, stderr=subprocess.PIPE, text=True)
+    last = wait_until_applied(cluster, 4)[-1]
+    eventually(lambda: topic.read(".announcements")[-1]["epoch"] >= last.epoch)
+
+    cluster.restore_disks()
+    assert "restored from a copy" in running.communicate(timeout=120)[1]
+    topic.write(star(4, 3))
+    again = topic.connect(cluster, stderr=subprocess.PIPE, text=True)
+    assert "restored from a copy" in again.communicate(timeout=120)[1]
+    assert (running.returncode, again.returncode) == (1, 1)
+    client = cluster.client()
+    assert client.ring(4, client.wait_for(client.status()["open_epoch"]).epoch).size == 1
+
+
 @pytest.mark.parametrize("links", [10, 100_000])
 def test_nothing_of_an_aborted_transaction_is_applied(start_cluster, topic, links):
     cluster = start_cluster()

@@ -107,6 +107,27 @@ def test_a_new_cluster_at_the_same_addresses_is_refused(start_cluster):
         client.status()
 
 
+def test_a_cluster_restored_from_a_copy_is_refused(start_cluster):
+    cluster = start_cluster()
+    cluster.copy_disks()
+    client, stream = cluster.client(), cluster.client().announcements(0)
+    client.close(client.send([(1, 2, 1)]))
+    lost = client.wait_for(0)
+    assert next(stream).chain == lost.chain
+
+    cluster.restore_disks()
+    with pytest.raises(tidewater.HistoryChanged):
+        next(cluster.client(patience=1).announcements(1, after=lost.chain))
+    for epoch in range(3):
+        client.close(epoch)
+    with pytest.raises(tidewater.HistoryChanged):
+        next(stream)
+    for epoch in range(3):
+        with pytest.raises(tidewater.HistoryChanged):
+            client.wait_for(epoch)
+    assert cluster.client().wait_for(0).changes == 0
+
+
 def test_credentials_are_needed_and_work(start_cluster):
     cluster = start_cluster(secure=True)
     with pytest.raises(tidewater.Rejected, match="401"):

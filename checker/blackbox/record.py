@@ -79,7 +79,7 @@ class Announcement:
     stream: int
     node: int
     received: float
-    event_id: int
+    event_id: str
     data: dict[str, Any]
 
 

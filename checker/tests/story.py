@@ -34,12 +34,14 @@ class Story:
             graph.apply((applied or {}).get(epoch, rows_of(epoch)))
             self._publish(epoch, before, graph.output())
         self.exchange("subscribe", EPOCHS, {"stream": 1, "epoch": 2}, None)
-        self.events.append(Announcement(1, 0, EPOCHS, 2, dict(self.announcement(2).data)))
+        first = self.announcement(2)
+        self.events.append(Announcement(1, 0, EPOCHS, first.event_id, dict(first.data)))
+        self.exchange("false-chain", EPOCHS, {"epoch": 2}, None, 409)
 
     def _publish(self, epoch: int, before: rings.Output, after: rings.Output) -> None:
         data = {"cluster": CLUSTER, "epoch": epoch, "digest": f"{rings.digest(after):016x}"}
-        data |= {"batches": 1, "changes": len(rows_of(epoch))}
-        self.events.append(Announcement(0, 0, epoch + 0.4, epoch, data))
+        data |= {"batches": 1, "changes": len(rows_of(epoch)), "chain": f"{epoch:016x}"}
+        self.events.append(Announcement(0, 0, epoch + 0.4, f"{epoch}:{data['chain']}", data))
         moves = [
             ["move", str(account), str(after.get(account, account))] for account in before | after
         ]
@@ -60,7 +62,7 @@ class Story:
 
     def announcement(self, epoch: int, stream: int = 0) -> Announcement:
         heard = (event for event in self.events if isinstance(event, Announcement))
-        return next(event for event in heard if (event.stream, event.event_id) == (stream, epoch))
+        return next(it for it in heard if (it.stream, it.data["epoch"]) == (stream, epoch))
 
     def read(self, kind: str, epoch: int) -> Exchange:
         return [e for e in self.events if isinstance(e, Exchange) and e.kind == kind][epoch]

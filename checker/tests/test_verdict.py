@@ -56,6 +56,26 @@ class Verdicts(unittest.TestCase):
         story.announcement(2, stream=1).data["digest"] = "0" * 16
         self.assertEqual(kinds(story), {"retracted-announcement"})
 
+    def test_two_chains_for_one_epoch_fail(self) -> None:
+        story = Story()
+        story.announcement(2, stream=1).data["chain"] = "f" * 16
+        self.assert_finds(story, "retracted-announcement")
+
+    def test_a_chain_that_does_not_move_on_fails(self) -> None:
+        story = Story()
+        story.announcement(4).data["chain"] = story.announcement(3).data["chain"]
+        self.assert_finds(story, "repeated-chain")
+
+    def test_resuming_on_a_false_chain_fails(self) -> None:
+        story = Story()
+        story.read("false-chain", 0).status = 200
+        self.assertEqual(kinds(story), {"false-chain-accepted"})
+
+    def test_refusing_a_true_chain_fails(self) -> None:
+        story = Story()
+        story.read("subscribe", 1).status = 409
+        self.assert_finds(story, "unreadable-epoch")
+
     def test_announcements_out_of_order_fail(self) -> None:
         story = Story()
         a, b = (story.events.index(story.announcement(epoch)) for epoch in (3, 4))

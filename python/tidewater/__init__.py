@@ -8,7 +8,7 @@ print(client.ring(9, epoch))
 
 from ._announcements import Announcement
 from ._client import BatchId, Client, Ring
-from ._errors import ClusterChanged, Error, Refused, Rejected, Unavailable, Unknown
+from ._errors import ClusterChanged, Error, HistoryChanged, Refused, Rejected, Unavailable, Unknown
 
 __all__ = [
     "Announcement",
@@ -16,6 +16,7 @@ __all__ = [
     "Client",
     "ClusterChanged",
     "Error",
+    "HistoryChanged",
     "Refused",
     "Rejected",
     "Ring",

@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from typing import Any
 from urllib.parse import quote
 
-from ._announcements import Announcement, follow
+from ._announcements import Announcement, History
 from ._errors import Error, Refused, Rejected, Unavailable, Unknown
 from ._failover import Nodes
 from ._rows import Rows, encode
@@ -50,6 +50,7 @@ class Client:
     ) -> None:
         addresses = addresses.split(",") if isinstance(addresses, str) else addresses
         self._nodes = Nodes(addresses, ca, token, patience, quiet)
+        self._history = History(self._nodes)
         self._producer = f"python-{uuid.uuid4().hex}"
         self._sequences = itertools.count()
 
@@ -84,13 +85,22 @@ class Client:
         query = f"?part={part[0]}/{part[1]}" if part else ""
         self._nodes.request("POST", f"/v1/epochs/{epoch}/close{query}")
 
-    def announcements(self, start: int | None = None) -> Iterator[Announcement]:
-        """Every announcement from epoch `start`, or else from the latest, as it is made."""
-        return follow(self._nodes, start, FOREVER)
+    def announcements(
+        self, start: int | None = None, *, after: str | None = None
+    ) -> Iterator[Announcement]:
+        """Every announcement from epoch `start`, or else from the latest, as it is made.
+
+        They continue the history that this client has heard, or raise `HistoryChanged`. To resume
+        in a new process, give the chain of the epoch before `start` as `after`.
+        """
+        if after is not None and not start:
+            raise ValueError("`after` is the chain of the epoch before `start`, so give a `start`")
+        return self._history.follow(start, after, FOREVER)
 
     def wait_for(self, epoch: int, *, timeout: float = FOREVER) -> Announcement:
         """Wait until `epoch` is final. Raises `Unavailable` after about `timeout` seconds."""
-        with closing(follow(self._nodes, epoch, time.monotonic() + timeout)) as announcements:
+        until = time.monotonic() + timeout
+        with closing(self._history.follow(epoch, None, until)) as announcements:
             for announcement in announcements:
                 return announcement
         raise Unavailable(f"epoch {epoch} was not announced in {timeout} s; has it been closed?")

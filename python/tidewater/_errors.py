@@ -26,6 +26,19 @@ class ClusterChanged(Error):
     """A different cluster now answers at these addresses, and knows nothing of what was sent."""
 
 
+class HistoryChanged(Error):
+    """The cluster no longer stands by an announcement that this client has heard."""
+
+    def __init__(self, epoch: int) -> None:
+        super().__init__(
+            f"the cluster's history does not hold epoch {epoch} as it was announced; it may have "
+            "been restored from a copy, so discard what was taken from it since that copy, and "
+            "start again"
+        )
+        #: The epoch that was compared. The two histories may have parted before it.
+        self.epoch = epoch
+
+
 class Refused(Error):
     """Nothing that this call sent was applied, or ever will be."""
 

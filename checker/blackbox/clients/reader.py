@@ -56,7 +56,8 @@ class Reader:
     def _announcements(self) -> bool:
         epoch = self._past(300)
         epochs = range(epoch, min(epoch + 20, self._session.announced + 1))
-        return follow(self._session, self._caller, self._node, epochs) >= epochs.stop
+        last = follow(self._session, self._caller, self._node, epochs)
+        return last is not None and last.data["epoch"] + 1 >= epochs.stop
 
     def _past(self, retained: int) -> int:
         """An announced epoch: the newest, any retained, or one about to be forgotten or just so."""

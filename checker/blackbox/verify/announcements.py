@@ -3,17 +3,18 @@
 from collections.abc import Iterator
 from pathlib import Path
 
+from ..record import NO_REPLY
 from . import load_share, rings
 from .history import Highest, History, Violation
 
-_FINAL_FIELDS = ("cluster", "digest", "batches", "changes")
+_FINAL_FIELDS = ("cluster", "digest", "chain", "batches", "changes")
 
 
 def announcements_come_in_order(history: History) -> Iterator[Violation]:
     expected = {s.ask["stream"]: s.ask["epoch"] for s in history.of_kind("subscribe")}
     for heard in history.announcements:
         epoch, wanted = heard.data["epoch"], expected[heard.stream]
-        if epoch != wanted or heard.event_id != epoch:
+        if epoch != wanted or heard.event_id != f"{epoch}:{heard.data['chain']}":
             detail = f"node {heard.node} sent epoch {epoch} (id {heard.event_id}), not {wanted}"
             yield Violation("out-of-order-announcement", detail)
         expected[heard.stream] = epoch + 1
@@ -25,6 +26,22 @@ def announcements_are_final(history: History) -> Iterator[Violation]:
         if any(heard.data[field] != first.data[field] for field in _FINAL_FIELDS):
             detail = f"node {first.node} said {first.data}, then node {heard.node} {heard.data}"
             yield Violation("retracted-announcement", detail)
+
+
+def chains_tell_histories_apart(history: History) -> Iterator[Violation]:
+    """Each epoch has a chain of its own, and no node lets a subscriber resume on any other.
+
+    That a true chain is accepted is for `announced_epochs_can_be_read_anywhere` to check.
+    """
+    epoch_of: dict[str, int] = {}
+    for epoch, heard in history.first.items():
+        if (other := epoch_of.setdefault(heard.data["chain"], epoch)) != epoch:
+            yield Violation("repeated-chain", f"epochs {other} and {epoch} have the same chain")
+    for asked in history.of_kind("false-chain"):
+        is_old = asked.ask["epoch"] < history.newest_possible(asked.received) - 300
+        if asked.status not in (NO_REPLY, 409, 429, 503) and not (asked.status == 410 and is_old):
+            detail = f"node {asked.node} answered {asked.status} after epoch {asked.ask['epoch']}"
+            yield Violation("false-chain-accepted", detail)
 
 
 def announcements_follow_their_close(history: History) -> Iterator[Violation]:

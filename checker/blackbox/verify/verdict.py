@@ -15,6 +15,7 @@ def violations(history: History, program: Path) -> list[Violation]:
         *input.a_minority_acknowledges_nothing(history),
         *announcements.announcements_come_in_order(history),
         *announcements.announcements_are_final(history),
+        *announcements.chains_tell_histories_apart(history),
         *announcements.announcements_follow_their_close(history),
         *announcements.announcements_are_right(history, program),
         *feed.the_feed_leads_to_each_output(history),
@@ -57,7 +58,7 @@ def _evidence(history: History) -> list[str]:
     for kind in sorted({exchange.kind for exchange in history.exchanges}):
         statuses = sorted(Counter(exchange.status for exchange in history.of_kind(kind)).items())
         counts = ", ".join(f"{count} x {status or 'no reply'}" for status, count in statuses)
-        lines.append(f"  {kind:<10}{counts}")
+        lines.append(f"  {kind:<12}{counts}")
     return lines
 
 

@@ -7,16 +7,15 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use reqwest::{Method, Response};
+use reqwest::Response;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, mpsc};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
-use crate::Error;
 use crate::error::parse;
-use crate::failover::Call;
 use crate::nodes::Nodes;
+use crate::{Error, Position};
 
 /// A node that announces nothing for this long may be cut off from the rest, so try another.
 const LONGEST_SILENCE: Duration = Duration::from_secs(3);
@@ -32,12 +31,21 @@ pub struct Announcement {
     pub epoch: u64,
     /// A hash of the epoch's whole output, as 16 hex digits.
     pub digest: String,
+    /// A hash of the chain before it and of this epoch's batches and digest, as 16 hex digits.
+    pub chain: String,
     /// How many batches the epoch holds.
     pub batches: u64,
     /// How many rows those batches hold.
     pub changes: u64,
     /// How many times the job's loop went round.
     pub iterations: u64,
+}
+
+impl Announcement {
+    /// What to store in order to resume after it: see [`Client::remember`](crate::Client::remember).
+    pub fn position(&self) -> Position {
+        Position { epoch: self.epoch, chain: self.chain.clone() }
+    }
 }
 
 /// Announcements as they are made. Dropping this closes its connections.
@@ -50,19 +58,22 @@ pub struct Announcements {
 /// Follows one node at a time.
 struct Listener {
     nodes: Nodes,
-    /// The epoch that the caller gets next. Whoever holds the lock may deliver it.
-    next: Arc<Mutex<Option<u64>>>,
+    /// The first epoch that the caller asked for.
+    from: Option<u64>,
+    /// The last announcement that the caller got. Whoever holds the lock may deliver the next.
+    delivered: Arc<Mutex<Option<Position>>>,
     deliveries: mpsc::Sender<Result<Announcement, Error>>,
 }
 
 impl Announcements {
     pub(crate) fn follow(nodes: &Nodes, from: Option<u64>) -> Self {
         let (deliveries, received) = mpsc::channel(64);
-        let next = Arc::new(Mutex::new(from));
+        let delivered = Arc::new(Mutex::new(None));
         let mut listeners = JoinSet::new();
         for steps in [0, nodes.urls.len() / 2].into_iter().take(nodes.urls.len()) {
-            let (next, deliveries) = (next.clone(), deliveries.clone());
-            listeners.spawn(Listener { nodes: nodes.shifted(steps), next, deliveries }.run());
+            let (nodes, delivered, deliveries) =
+                (nodes.shifted(steps), delivered.clone(), deliveries.clone());
+            listeners.spawn(Listener { nodes, from, delivered, deliveries }.run());
         }
         Self { received, failed: None, _listeners: listeners }
     }
@@ -95,11 +106,7 @@ impl Listener {
 
     /// Returns `Ok` when it is time to try another node.
     async fn listen_to_one_node(&self) -> Result<(), Error> {
-        let query = self.next.lock().await.map_or(String::new(), |epoch| format!("?from={epoch}"));
-        let call = Call::new(Method::GET, format!("/v1/announcements{query}"));
-        let opened = self.nodes.call(&call, async |response: Response| Ok(response)).await;
-        let mut stream = opened.map_err(|failure| failure.error)?;
-
+        let (mut stream, mut previous) = self.open().await?;
         let mut unread = Vec::new();
         let mut deadline = Instant::now() + LONGEST_SILENCE;
         while let Ok(Ok(Some(chunk))) = timeout_at(deadline, stream.chunk()).await {
@@ -107,7 +114,7 @@ impl Listener {
             let whole = unread.iter().rposition(|&byte| byte == b'\n').map_or(0, |last| last + 1);
             let lines = unread[..whole].split(|&byte| byte == b'\n');
             for data in lines.filter_map(|line| line.strip_prefix(b"data:")).collect::<Vec<_>>() {
-                if !self.deliver(parse(data)?).await? {
+                if !self.deliver(parse(data)?, &mut previous).await? {
                     return Ok(());
                 }
                 deadline = Instant::now() + LONGEST_SILENCE;
@@ -120,14 +127,42 @@ impl Listener {
         Ok(())
     }
 
-    /// Passes on an announcement unless it is a repeat. Returns false if it would leave a gap.
-    async fn deliver(&self, announcement: Announcement) -> Result<bool, Error> {
-        self.nodes.check_cluster(&announcement.cluster)?;
-        let mut next = self.next.lock().await;
-        let (epoch, wanted) = (announcement.epoch, next.unwrap_or(announcement.epoch));
-        if epoch == wanted && self.deliveries.send(Ok(announcement)).await.is_ok() {
-            *next = Some(epoch + 1);
+    /// Opens a stream, and says which position the node has agreed that it follows, if any.
+    async fn open(&self) -> Result<(Response, Option<Position>), Error> {
+        let delivered = self.delivered.lock().await.clone();
+        let adjoining = || self.nodes.newest.get().filter(|it| Some(it.epoch + 1) == self.from);
+        if let Some(last) = delivered.or_else(adjoining) {
+            return Ok((self.nodes.subscribe_after(&last).await?, Some(last)));
         }
-        Ok(epoch <= wanted)
+        match self.nodes.check_history().await {
+            // The caller asked for a new start, so an old chain that nobody can check is no obstacle.
+            Err(error) if error.code() != Some("gone") => Err(error),
+            _ => Ok((self.nodes.subscribe_from(self.from).await?, None)),
+        }
+    }
+
+    /// Passes on an announcement unless it is a repeat. Returns false if this stream is not known to
+    /// continue what the caller has, which the other listener may have added to since it opened.
+    async fn deliver(
+        &self,
+        announcement: Announcement,
+        previous: &mut Option<Position>,
+    ) -> Result<bool, Error> {
+        self.nodes.check_cluster(&announcement.cluster)?;
+        let (heard, mut delivered) = (announcement.position(), self.delivered.lock().await);
+        let previous = previous.replace(heard.clone());
+        let wanted = delivered.as_ref().map(|last| last.epoch + 1).or(self.from);
+        if Some(heard.epoch) < wanted {
+            return Ok(true);
+        }
+        let is_next = wanted.is_none_or(|wanted| wanted == heard.epoch)
+            && (delivered.is_none() || *delivered == previous);
+        if is_next {
+            self.nodes.newest.advance(&heard)?;
+            if self.deliveries.send(Ok(announcement)).await.is_ok() {
+                *delivered = Some(heard);
+            }
+        }
+        Ok(is_next)
     }
 }

@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 use crate::error::parse;
 use crate::failover::Call;
 use crate::nodes::{Nodes, Options};
-use crate::{Announcements, Error, Producer};
+use crate::{Announcements, Error, Position, Producer};
 
 /// A connection to a cluster through any of its nodes. Clones share their connections.
 #[derive(Clone)]
@@ -86,8 +86,22 @@ impl Client {
     }
 
     /// Every announcement from epoch `from`, or else from the latest. Needs a Tokio runtime.
+    ///
+    /// They continue the history that this client has heard so far, or else they end in
+    /// [`Error::HistoryChanged`].
     pub fn announcements(&self, from: Option<u64>) -> Announcements {
         Announcements::follow(&self.nodes, from)
+    }
+
+    /// Holds the cluster to an announcement that was heard before this client was made.
+    pub fn remember(&self, position: &Position) -> Result<(), Error> {
+        self.nodes.newest.advance(position)
+    }
+
+    /// Succeeds once a node has confirmed the newest announcement that this client has heard or
+    /// remembers. If that one is too old to compare, the error's code is `gone`.
+    pub async fn check_history(&self) -> Result<(), Error> {
+        self.nodes.check_history().await
     }
 
     /// The cluster's state.

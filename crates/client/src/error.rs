@@ -46,6 +46,14 @@ pub enum Error {
         /// The id that it sees now.
         found: String,
     },
+    /// The cluster no longer stands by an announcement that this client has heard.
+    #[error(
+        "the cluster's history does not hold epoch {epoch} as it was announced; it may have been restored from a copy, so discard what was taken from it since that copy, and start again"
+    )]
+    HistoryChanged {
+        /// The epoch that was compared. The two histories may have parted before it.
+        epoch: u64,
+    },
     /// A reply that this client cannot read.
     #[error("cannot read the reply; is this a Tidewater node? {0}")]
     BadReply(String),

@@ -21,6 +21,7 @@ mod client;
 mod error;
 mod failover;
 mod hedge;
+mod history;
 mod nodes;
 mod producer;
 
@@ -28,5 +29,6 @@ pub use announcements::{Announcement, Announcements};
 pub use batch::Batch;
 pub use client::{Client, Status};
 pub use error::{Error, Problem, SendError};
+pub use history::Position;
 pub use nodes::Options;
 pub use producer::Producer;

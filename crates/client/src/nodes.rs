@@ -9,6 +9,7 @@ use reqwest::{Certificate, Url};
 
 use crate::Error;
 use crate::hedge::Hedge;
+use crate::history::Newest;
 
 /// How to reach a cluster, and how long to keep trying.
 #[derive(Clone)]
@@ -42,6 +43,7 @@ pub(crate) struct Nodes {
     /// The node that the next request tries first.
     pub preferred: Arc<AtomicUsize>,
     pub hedge: Arc<Hedge>,
+    pub newest: Arc<Newest>,
     cluster: Arc<OnceLock<String>>,
 }
 
@@ -58,8 +60,8 @@ impl Nodes {
         }
         let Options { patience, quiet, .. } = options;
         let http = http_client(options)?;
-        let (preferred, hedge, cluster) = Default::default();
-        Ok(Self { http, urls, patience, quiet, preferred, hedge, cluster })
+        let (preferred, hedge, newest, cluster) = Default::default();
+        Ok(Self { http, urls, patience, quiet, preferred, hedge, newest, cluster })
     }
 
     /// The same nodes, but preferring one that is `steps` further down the list.

@@ -174,13 +174,14 @@ async fn another_cluster_is_refused() {
 
 /// A node that sends three announcements, the first `skip` epochs too late, and then half of one.
 async fn announcing(skip: u64) -> String {
-    let events = async move |Query(query): Query<HashMap<String, u64>>| {
+    let events = async move |Query(query): Query<HashMap<String, String>>| {
         let event = |epoch| {
             let data = json!({"cluster": "a", "epoch": epoch, "digest": "0", "batches": 0,
-                              "changes": 0, "iterations": 0});
+                              "changes": 0, "iterations": 0, "chain": format!("c{epoch}")});
             format!(":\n\nid: {epoch}\ndata: {data}\n\n")
         };
-        (query["from"] + skip..).take(3).map(event).collect::<String>() + "data: {\"clus"
+        let from: u64 = query["from"].parse().unwrap();
+        (from + skip..).take(3).map(event).collect::<String>() + "data: {\"clus"
     };
     serve(Router::new().route("/v1/announcements", get(events))).await
 }

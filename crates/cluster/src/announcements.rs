@@ -8,6 +8,8 @@ use bytes::Bytes;
 use tidewater_ledger::Checkpoint;
 use tidewater_progress::Epoch;
 
+use crate::Chain;
+
 /// The word that an epoch's output is final.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Announcement {
@@ -15,6 +17,8 @@ pub struct Announcement {
     pub epoch: Epoch,
     /// The digest of the whole output as of that epoch.
     pub digest: u64,
+    /// Stands for the batches and digests of this epoch and of all before it.
+    pub chain: Chain,
     /// The batches that the epoch holds.
     pub batches: u64,
     /// The rows in those batches.

@@ -32,6 +32,7 @@
 mod announcements;
 mod announcer;
 mod beat;
+mod chain;
 mod compression;
 mod config;
 mod context;
@@ -60,6 +61,7 @@ mod stopwatch;
 mod task;
 
 pub use announcements::{Announcement, Announcements, Timing};
+pub use chain::Chain;
 pub use config::{CheckpointPolicy, Config};
 pub use effect::{BuildEngine, Effect};
 pub use message::Message;

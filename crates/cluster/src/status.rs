@@ -40,6 +40,8 @@ pub struct Status {
     pub open_epoch: Epoch,
     /// The latest epoch that is announced.
     pub announced_epoch: Option<Epoch>,
+    /// That epoch's chain.
+    pub announced_chain: Option<crate::Chain>,
     /// The ledger's leader.
     pub leader: Option<NodeId>,
     /// The generation of each running replica.

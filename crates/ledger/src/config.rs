@@ -53,6 +53,8 @@ pub enum PlantedBug {
     WipedNodeVotes,
     /// Fragments are swept while their descriptor can still commit.
     CommitAfterSweep,
+    /// An announcement's chain leaves out the chain before it.
+    ChainForgetsThePast,
 }
 
 /// Whether the named bug is planted. In the product this is the constant `false`.

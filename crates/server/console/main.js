@@ -3,12 +3,16 @@
 const REFRESH_MS = 500;
 const TIMEOUT_MS = 10000;
 
-async function get(path) {
+function ask(method, path) {
   const token = sessionStorage.getItem("token");
   const headers = token ? { authorization: `Bearer ${token}` } : {};
-  const response = await fetch(path, { headers, signal: AbortSignal.timeout(TIMEOUT_MS) }).catch(() => {
+  return fetch(path, { method, headers, signal: AbortSignal.timeout(TIMEOUT_MS) }).catch(() => {
     throw new Error("it does not answer; try the console of another node");
   });
+}
+
+async function get(path) {
+  const response = await ask("GET", path);
   byId("sign-in").hidden = response.status !== 401;
   document.querySelector("main").hidden = response.status === 401;
   const body = await response.json();
@@ -20,11 +24,15 @@ const note = (error) => html("p", { class: "note" }, error.message);
 
 async function refresh() {
   const [status] = await Promise.allSettled([
-    get("/v1/status").then(showHealth),
+    get("/v1/status").then((it) => checkHistory(it, (path) => ask("HEAD", path))).then(showHealth),
     get("/v1/timings").then(showLatency),
     get("/v1/dataflow").then(showDataflow, (error) => byId("dataflow").replaceChildren(note(error))),
   ]);
   document.querySelector("main").classList.toggle("stale", status.status === "rejected");
+  if (status.reason instanceof HistoryChanged) {
+    byId("search").inert = true;
+    return showVerdict(`${status.reason.message} This page has stopped; reload it to follow the new history.`, true);
+  }
   if (status.reason) showVerdict(`This node has no current view of the cluster: ${status.reason.message}`, true);
   setTimeout(refresh, REFRESH_MS);
 }

@@ -49,6 +49,7 @@ pub(crate) enum Code {
     EpochClosed,
     EpochAhead,
     BatchConflict,
+    HistoryChanged,
     Gone,
     TooLarge,
     UnsupportedType,
@@ -74,9 +75,11 @@ impl Code {
             Code::NotFound => StatusCode::NOT_FOUND,
             Code::WrongMethod => StatusCode::METHOD_NOT_ALLOWED,
             Code::TooSlow => StatusCode::REQUEST_TIMEOUT,
-            Code::Conflict | Code::EpochClosed | Code::EpochAhead | Code::BatchConflict => {
-                StatusCode::CONFLICT
-            }
+            Code::Conflict
+            | Code::EpochClosed
+            | Code::EpochAhead
+            | Code::BatchConflict
+            | Code::HistoryChanged => StatusCode::CONFLICT,
             Code::Gone => StatusCode::GONE,
             Code::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             Code::UnsupportedType => StatusCode::UNSUPPORTED_MEDIA_TYPE,

@@ -33,6 +33,8 @@ fn every_promise_holds_through_storms_that_exercise_every_kind_of_recovery() {
         "clusters made whole again",
         "disks rebuilt",
         "endings without the leader",
+        "epochs announced again after a cold restore",
+        "epochs told apart by their chain alone",
         "fault blackout",
         "fault deleted fragments",
         "fault rewound disk",
@@ -218,6 +220,11 @@ mod planted {
     #[test]
     fn a_stale_generation_that_is_accepted_is_caught() {
         assert!(is_caught(Bug::StaleGeneration, Promise::Correctness));
+    }
+
+    #[test]
+    fn a_chain_that_lets_a_subscriber_cross_into_a_restored_history_is_caught() {
+        assert!(is_caught(Bug::ChainForgetsThePast, Promise::Finality));
     }
 
     #[test]

@@ -127,6 +127,71 @@ fn a_batch_sent_to_one_node_is_announced_by_all_and_applied_once() {
 }
 
 #[test]
+fn a_subscriber_resumes_only_on_the_chain_that_it_followed() {
+    let cluster = Cluster::of(3);
+    let follow = |node, query: &str| {
+        cluster.request(node, Method::GET, &format!("/v1/announcements?{query}"))
+    };
+    let wrong = "0123456789abcdef";
+    cluster.put(0, "a/0", "for,weight\n7,1\n");
+    (0..2).for_each(|epoch| _ = cluster.post(0, &format!("/v1/epochs/{epoch}/close")));
+    let mut lines = BufReader::new(follow(0, "from=0").send().unwrap()).lines();
+    let id = lines.find_map(|line| Some(line.unwrap().strip_prefix("id: ")?.to_owned())).unwrap();
+    let chain = id.strip_prefix("0:").unwrap();
+
+    for node in 0..3 {
+        assert_eq!(announcements(follow(node, "from=0")).next().unwrap()["chain"], chain);
+        let resumed = follow(node, &format!("from=1&after={chain}"));
+        let overridden =
+            follow(node, &format!("from=7&after={wrong}")).header("last-event-id", &id);
+        for request in [resumed, overridden] {
+            assert_eq!(announcements(request).next().unwrap()["epoch"], 1);
+        }
+        let resumed = follow(node, &format!("from=1&after={wrong}"));
+        let overridden = follow(node, &format!("from=1&after={chain}"));
+        for request in [resumed, overridden.header("last-event-id", format!("0:{wrong}"))] {
+            let (status, problem) = reply(request);
+            assert_eq!((status, &problem["code"]), (409, &json!("history-changed")));
+        }
+    }
+    for query in [&format!("after={chain}"), &format!("from=0&after={chain}"), "from=1&after=7"] {
+        assert_eq!(reply(follow(0, query)).0, 400);
+    }
+
+    let early = || follow(1, &format!("from=3&after={wrong}"));
+    assert!(early().timeout(Duration::from_millis(300)).send().unwrap_err().is_timeout());
+    std::thread::scope(|threads| {
+        let request = early();
+        let waiting = threads.spawn(|| reply(request).0);
+        cluster.post(0, "/v1/epochs/2/close");
+        assert_eq!(waiting.join().unwrap(), 409);
+    });
+}
+
+#[test]
+fn a_chain_that_was_forgotten_is_gone_and_later_ones_outlive_a_restart() {
+    let mut cluster = Cluster::of(1);
+    let follow = |cluster: &Cluster, query: &str| {
+        cluster.request(0, Method::GET, &format!("/v1/announcements?{query}"))
+    };
+    let (mut heard, mut chains) = (announcements(follow(&cluster, "from=0")), Vec::new());
+    while cluster.get(0, "/v1/status").1["checkpoint"]["epoch"].as_u64() < Some(310) {
+        cluster.post(0, &format!("/v1/epochs/{}/close", chains.len()));
+        chains.push(heard.next().unwrap()["chain"].as_str().unwrap().to_owned());
+    }
+    cluster.nodes.kill(0);
+    cluster.nodes.start(0).unwrap();
+    eventually(200, || cluster.get(0, "/v1/status"));
+
+    let after =
+        |epoch: usize| follow(&cluster, &format!("from={}&after={}", epoch + 1, chains[epoch]));
+    assert_eq!(reply(after(0)).0, 410);
+    let oldest = chains.len() - 301;
+    let again = announcements(after(oldest - 1)).take(301).map(|it| it["chain"].clone());
+    assert_eq!(again.collect::<Vec<_>>(), chains[oldest..]);
+}
+
+#[test]
 fn bad_input_is_refused_whole_and_told_why() {
     let cluster = Cluster::of(1);
     cluster.post(0, "/v1/epochs/0/close");

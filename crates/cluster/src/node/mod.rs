@@ -217,6 +217,7 @@ impl Node {
             // An announcement from another node can outrun this node's copy of the ledger.
             open_epoch: state.open_epoch().max(unannounced),
             announced_epoch: self.announcements().latest().map(|latest| latest.epoch),
+            announced_chain: self.announcements().latest().map(|latest| latest.chain),
             leader: self.cx.ledger.leader(),
             generations: self.cx.generations().map(GenerationStatus::of).collect(),
             checkpoint: (state.checkpoint()).map(|sealed| CheckpointStatus {

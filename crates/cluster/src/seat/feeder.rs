@@ -33,6 +33,7 @@ pub(super) struct Closed {
     pub epoch: Epoch,
     pub batches: u64,
     pub changes: u64,
+    pub batches_hash: u64,
     /// Whether this generation takes a checkpoint here.
     pub is_cut: bool,
     /// When this seat learned of the close, unless the epoch is being replayed.
@@ -91,6 +92,7 @@ impl Feeder {
                     epoch,
                     batches: index as u64,
                     changes: record.rows,
+                    batches_hash: record.batches_hash,
                     is_cut: record.cut_for == Some(self.generation),
                     live_at: (epoch >= self.live_from).then_some(cx.now),
                 }));

@@ -30,7 +30,7 @@ use crate::message::Body;
 use crate::neighbourhood::Neighbourhood;
 use crate::plan::{Plan, first_epoch, placement};
 use crate::report::SeatReport;
-use crate::{Announcement, BuildEngine, Holdup, Seated};
+use crate::{Announcement, BuildEngine, Chain, Holdup, Seated};
 
 /// The checkpoint that follows a longer replay than this is saved at full speed.
 const REPLAY_WORTH_HURRYING: Duration = Duration::from_secs(8);
@@ -53,8 +53,9 @@ pub(crate) struct Tenure {
     closed: VecDeque<Closed>,
     /// The first epoch that is not complete.
     unfinished: Epoch,
-    /// The output's digest before that epoch.
+    /// The output's digest before that epoch, and the chain.
     digest: u64,
+    chain: Chain,
     /// The last time that this seat had nothing to wait for, or completed an epoch.
     progressed_at: Duration,
     /// The last time that a read succeeded.
@@ -87,6 +88,7 @@ impl Tenure {
         })?;
         cx.ledger.read_last_from(Plan::of(record).laggards.iter().map(|it| it.node).collect());
         let sealed = cx.state().checkpoint();
+        let restored = sealed.and_then(|base| summary_of(base).pop());
         Ok(Tenure {
             seated: Seated { engine: Arc::new(engine), generation: record.generation, nodes },
             restorer: Some(Restorer::new(sealed, &workers, cx.now)),
@@ -97,7 +99,8 @@ impl Tenure {
             saver: None,
             closed: VecDeque::new(),
             unfinished: first_epoch,
-            digest: sealed.and_then(|base| summary_of(base).pop()).map_or(0, |last| last.digest),
+            digest: restored.map_or(0, |last| last.digest),
+            chain: restored.map_or(Chain::default(), |last| last.chain),
             progressed_at: cx.now,
             read_at: cx.now,
             tardiness: Tardiness::default(),
@@ -140,7 +143,7 @@ impl Tenure {
         let mut list = Vec::new();
         for completion in self.seated.engine.take_completed() {
             let closed = self.closed.pop_front().filter(|closed| closed.epoch == completion.epoch);
-            let Closed { epoch, batches, changes, is_cut, live_at } =
+            let Closed { epoch, batches, changes, batches_hash, is_cut, live_at } =
                 closed.expect("epochs complete in order, and only once every seat has closed them");
             if is_cut && self.saver.is_none() {
                 // The engine has only now made a cut that was dropped while it was on its way.
@@ -153,10 +156,15 @@ impl Tenure {
                 self.replayed_for = cx.now - self.started_at;
             }
             self.digest = self.digest.wrapping_add(completion.digest_change);
+            #[cfg(feature = "planted-bugs")]
+            if cx.config.ledger.planted == Some(ledger::PlantedBug::ChainForgetsThePast) {
+                self.chain = Chain::default();
+            }
+            self.chain = self.chain.extended(batches_hash, self.digest);
             self.unfinished = epoch.next();
             self.progressed_at = cx.now;
-            let (digest, iterations) = (self.digest, completion.iterations);
-            list.push(Announcement { epoch, digest, batches, changes, iterations });
+            let (digest, chain, iterations) = (self.digest, self.chain, completion.iterations);
+            list.push(Announcement { epoch, digest, chain, batches, changes, iterations });
         }
         if !list.is_empty() {
             announcer.completed(cx, self.seated.generation, &list);

@@ -2,8 +2,9 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_progress::{Epoch, Generation};
+use xxhash_rust::xxh3::xxh3_64;
 
-use super::command::{BatchHeader, Descriptor};
+use super::command::{BatchHeader, BatchId, Descriptor};
 use super::{Changes, Fact, Outcome, State};
 use crate::{BlobId, Failure, MAX_EPOCHS_AHEAD, Reply};
 
@@ -35,6 +36,8 @@ pub struct EpochRecord {
     pub rows: u64,
     /// The sum of their lengths.
     pub bytes: u64,
+    /// A hash of their ids and contents. It is a sum, so the order of their commits is not in it.
+    pub batches_hash: u64,
     /// The generation that is to save a checkpoint when this epoch completes. Like the rest, it is
     /// fixed by the close, even if the checkpoint is dropped later.
     pub cut_for: Option<Generation>,
@@ -91,6 +94,7 @@ impl State {
         record.batches.push(batch.clone());
         record.rows = record.rows.saturating_add(rows);
         record.bytes += len;
+        record.batches_hash = record.batches_hash.wrapping_add(batch_hash(id, content_hash));
         self.batch_bytes += len;
         changes.facts.push(Fact::Batch(batch));
         Ok(epoch)
@@ -104,4 +108,8 @@ impl State {
             record.batches.iter().for_each(|batch| self.catalog.let_go_of(batch.blob, changes));
         }
     }
+}
+
+fn batch_hash(id: BatchId, content_hash: u64) -> u64 {
+    xxh3_64(&borsh::to_vec(&(id, content_hash)).expect("a vector accepts every write"))
 }

@@ -42,10 +42,12 @@ impl Kafka {
         let brokers = Brokers::connect(self.brokers).await?;
         let intake = Intake::open(&brokers, &client, &self.topic, name).await?;
         let announcements = brokers.own_topic(&format!("{name}.announcements")).await?;
+        // Before any record is sent: a restored cluster lacks some that the intake counts as applied.
+        let next = publisher::resume(&client, &announcements).await?;
         eprintln!(
             "reading changes from `{}`, and announcing to `{name}.announcements`",
             self.topic
         );
-        tokio::try_join!(intake.run(), publisher::run(&client, &announcements)).map(drop)
+        tokio::try_join!(intake.run(), publisher::run(&client, &announcements, next)).map(drop)
     }
 }

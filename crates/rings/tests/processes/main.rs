@@ -4,6 +4,7 @@ mod answers;
 mod bad_input;
 mod bad_starts;
 mod cluster;
+mod cold_copy;
 mod crashes;
 mod disks;
 mod witness;

@@ -1,4 +1,7 @@
 //! Announcements as server-sent events: in order and without gaps, or not at all.
+//!
+//! A subscriber that resumes hands back the last [`Chain`] that it was given. It gets no reply until
+//! this node has announced that epoch too, and gets events only if the two chains are equal.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -10,13 +13,14 @@ use axum::response::IntoResponse;
 use axum::response::sse::{Event, Sse};
 use futures_util::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
+use tidewater_cluster::Chain;
 use tidewater_progress::Epoch;
 use tokio::time::timeout;
 use utoipa::{IntoParams, ToSchema};
 
 use super::{Api, Query};
 use crate::gateway::DOUBT_PATIENCE;
-use crate::problem::Problem;
+use crate::problem::{Code, Problem};
 use crate::view::{PROMISED_FEED_EPOCHS, View};
 
 /// A client that hears nothing for a few of these can take the node for dead.
@@ -27,6 +31,9 @@ const KEEP_ALIVE: Duration = Duration::from_secs(1);
 pub(super) struct Start {
     /// The first epoch wanted. By default, the latest announced. `Last-Event-ID` overrides it.
     from: Option<u64>,
+    /// The `chain` of the epoch before `from`. No reply comes until that epoch is announced. Another
+    /// chain then gets `409`, and one that is too old to compare `410`. `Last-Event-ID` overrides it.
+    after: Option<String>,
 }
 
 /// An epoch's output is final.
@@ -37,6 +44,8 @@ pub(super) struct Announcement {
     epoch: u64,
     /// A hash of the whole output, in 16 hex digits.
     digest: String,
+    /// A hash of the chain before it and of this epoch's batches and digest, in 16 hex digits.
+    chain: String,
     /// How many batches the epoch holds.
     batches: u64,
     /// How many rows those hold.
@@ -47,10 +56,10 @@ pub(super) struct Announcement {
 
 /// Follow announcements
 ///
-/// One event for each epoch, with the epoch as its id. If the stream ends, resume on any node.
+/// One event for each epoch, with `EPOCH:CHAIN` as its id. If the stream ends, resume on any node.
 #[utoipa::path(
     get, path = "/v1/announcements", operation_id = "follow_announcements",
-    params(Start, ("Last-Event-ID" = Option<u64>, Header, description = "The last epoch received")),
+    params(Start, ("Last-Event-ID" = Option<String>, Header, description = "The last id received, or just its epoch")),
     responses(
         (status = 200, body = Announcement, content_type = "text/event-stream"),
         (status = "default", body = Problem, content_type = "application/problem+json"),
@@ -58,10 +67,13 @@ pub(super) struct Announcement {
 )]
 pub(super) async fn subscribe(
     State(api): State<Arc<Api>>,
-    Query(Start { from }): Query<Start>,
+    Query(start): Query<Start>,
     headers: HeaderMap,
 ) -> Result<impl IntoResponse, Problem> {
-    let from = resumed_at(&headers)?.or(from).map(Epoch);
+    let (from, after) = resumed_at(&headers)?.map_or_else(|| start.parse(), Ok)?;
+    if let Some((epoch, chain)) = from.zip(after) {
+        compare(&api, Epoch(epoch.0 - 1), chain).await?;
+    }
     let (oldest, latest) = api.gateway.settle(from, |view| (view.oldest(), view.latest())).await?;
     let next = from.or(latest).unwrap_or(Epoch(0));
     Problem::check_retained(next, latest, PROMISED_FEED_EPOCHS)?;
@@ -75,12 +87,64 @@ pub(super) async fn subscribe(
     Ok((headers, Sse::new(events.map(Ok::<_, Infallible>))))
 }
 
-fn resumed_at(headers: &HeaderMap) -> Result<Option<u64>, Problem> {
+/// The first epoch wanted, and the chain before it. With a chain there is an epoch, and it is not 0.
+type Resumption = (Option<Epoch>, Option<Chain>);
+
+impl Start {
+    fn parse(&self) -> Result<Resumption, Problem> {
+        let after = self.after.as_deref().map(str::parse).transpose();
+        let after = after.map_err(|why| Problem::bad_request(format!("`after`: {why}")))?;
+        if after.is_some() && self.from.unwrap_or(0) == 0 {
+            let why = "`after` is the chain of the epoch before `from`, which must be 1 or more";
+            return Err(Problem::bad_request(why));
+        }
+        Ok((self.from.map(Epoch), after))
+    }
+}
+
+fn resumed_at(headers: &HeaderMap) -> Result<Option<Resumption>, Problem> {
     let Some(id) = headers.get("last-event-id").filter(|id| !id.is_empty()) else {
         return Ok(None);
     };
-    let next = id.to_str().ok().and_then(|id| id.trim().parse::<u64>().ok()?.checked_add(1));
-    next.map(Some).ok_or_else(|| Problem::bad_request("Last-Event-ID must be an epoch's number"))
+    let parse = |id: &str| {
+        let (epoch, chain) = id.split_once(':').map_or((id, None), |it| (it.0, Some(it.1)));
+        let next = Epoch(epoch.parse::<u64>().ok()?.checked_add(1)?);
+        Some((Some(next), chain.map(str::parse).transpose().ok()?))
+    };
+    let resumption = id.to_str().ok().map(str::trim).and_then(parse);
+    let why = "Last-Event-ID must be an event's id, or an epoch's number";
+    resumption.map(Some).ok_or_else(|| Problem::bad_request(why))
+}
+
+/// Waits until `epoch` is announced, and succeeds only if its chain is `theirs`. The wait has no end
+/// while the node is sound, since a restored cluster may yet be sent the same batches again.
+async fn compare(api: &Api, epoch: Epoch, theirs: Chain) -> Result<(), Problem> {
+    let (mut view, mut stopping) = (api.gateway.view.clone(), api.stopping.clone());
+    let announced = |view: &View| view.has_announced(epoch).then(|| view.announcement(epoch));
+    let retained = loop {
+        if let Some(retained) = api.gateway.settle(Some(epoch), announced).await? {
+            break retained;
+        }
+        let has_news = |view: &View| view.has_announced(epoch) || view.health.doubt.is_some();
+        tokio::select! {
+            true = async { view.wait_for(has_news).await.is_ok() } => {}
+            _ = stopping.wait_for(|&stopping| stopping) => return Err(Problem::stopping()),
+        }
+    };
+    match retained.map(|announcement| announcement.chain) {
+        Some(ours) if ours == theirs => Ok(()),
+        Some(ours) => Err(Problem::new(
+            Code::HistoryChanged,
+            format!(
+                "epoch {epoch} has the chain {ours} here, not {theirs}, so this cluster's history \
+                 is not the one that you followed; it may have been restored from a copy. Discard \
+                 what you took from it since that copy, and start again"
+            ),
+        )),
+        None => Err(Problem::gone(format!(
+            "epoch {epoch} is no longer retained, so its chain cannot be compared"
+        ))),
+    }
 }
 
 struct Subscriber {
@@ -109,11 +173,13 @@ impl Subscriber {
         } else if !arrived {
             return Some(Event::default().comment(""));
         }
-        let tidewater_cluster::Announcement { epoch, digest, batches, changes, iterations } =
+        let tidewater_cluster::Announcement { epoch, digest, chain, batches, changes, iterations } =
             announcement?;
         self.next = Epoch(epoch.0 + 1);
         let (cluster, digest) = (self.api.cluster(), format!("{digest:016x}"));
-        let data = Announcement { cluster, epoch: epoch.0, digest, batches, changes, iterations };
-        Event::default().id(epoch.0.to_string()).json_data(data).ok()
+        let (epoch, chain) = (epoch.0, chain.to_string());
+        let event = Event::default().id(format!("{epoch}:{chain}"));
+        let data = Announcement { cluster, epoch, digest, chain, batches, changes, iterations };
+        event.json_data(data).ok()
     }
 }

@@ -26,6 +26,7 @@ const PAGE: &str = concat!(
     include_str!("../../console/latency.js"),
     include_str!("../../console/dataflow.js"),
     include_str!("../../console/health.js"),
+    include_str!("../../console/history.js"),
     include_str!("../../console/ring.js"),
     include_str!("../../console/main.js"),
     "</script>",

@@ -29,6 +29,8 @@ pub(super) struct Status {
     open_epoch: u64,
     /// The latest announced epoch; null before the first.
     announced_epoch: Option<u64>,
+    /// That epoch's chain, for `after` in `/v1/announcements`.
+    announced_chain: Option<String>,
     /// Null if clients close the epochs.
     epoch_every_ms: Option<u64>,
     /// The workers of one replica.
@@ -144,6 +146,7 @@ fn describe(api: &Api, status: cluster::Status) -> Status {
         node: api.node.0,
         open_epoch: status.open_epoch.0,
         announced_epoch: status.announced_epoch.map(|epoch| epoch.0),
+        announced_chain: status.announced_chain.map(|chain| chain.to_string()),
         epoch_every_ms: api.config.epoch_every.0.map(|period| period.as_millis() as u64),
         workers: api.config.workers,
         leader: status.leader.map(|node| node.0),

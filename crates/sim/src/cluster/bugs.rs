@@ -1,6 +1,6 @@
 //! Bugs planted on purpose, to show that the checkers can fail.
 //!
-//! Four are in the ledger, behind a feature that the product never has. The others need no
+//! Most are in the shipping crates, behind a feature that the product never has. The rest need no
 //! code outside the simulator.
 
 use std::fmt;
@@ -25,11 +25,13 @@ pub enum Bug {
     UnsavedLoopState,
     /// A cluster is formed whenever the initial nodes are all empty, whatever other nodes hold.
     InitialNodesFormAgain,
+    /// An epoch's chain is a hash of that epoch alone.
+    ChainForgetsThePast,
 }
 
 impl Bug {
     /// Every one of them.
-    pub const ALL: [Bug; 7] = [
+    pub const ALL: [Bug; 8] = [
         Bug::AckBeforeSync,
         Bug::TooFewFragments,
         Bug::WipedNodeVotes,
@@ -37,6 +39,7 @@ impl Bug {
         Bug::StaleGeneration,
         Bug::UnsavedLoopState,
         Bug::InitialNodesFormAgain,
+        Bug::ChainForgetsThePast,
     ];
 
     pub(super) fn named(name: &str) -> Result<Bug, String> {
@@ -55,6 +58,7 @@ impl Bug {
             Bug::TooFewFragments => Some(PlantedBug::TooFewFragments),
             Bug::WipedNodeVotes => Some(PlantedBug::WipedNodeVotes),
             Bug::CommitAfterSweep => Some(PlantedBug::CommitAfterSweep),
+            Bug::ChainForgetsThePast => Some(PlantedBug::ChainForgetsThePast),
             Bug::StaleGeneration | Bug::UnsavedLoopState | Bug::InitialNodesFormAgain => None,
         };
     }

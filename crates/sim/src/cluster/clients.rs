@@ -45,7 +45,7 @@ pub(super) struct Clients {
     /// The next epoch that the subscriber is to hear of.
     pub subscribed_from: Epoch,
     abandoned: u32,
-    dice: Dice,
+    pub dice: Dice,
 }
 
 impl Clients {

@@ -15,6 +15,7 @@ mod aftermath;
 mod bugs;
 mod call;
 mod clients;
+mod cold_copy;
 mod coverage;
 mod dice;
 mod faults;

@@ -40,7 +40,10 @@ pub fn run(scenario: Scenario) -> Report {
     world.tell(format_args!("{:?}", world.scenario));
     let played = world.play();
     // A wrong answer matters more than a stall, and may be its cause.
-    let violation = check_outputs(&world.history, world.scenario.load.cells).and(played).err();
+    let mut violation = check_outputs(&world.history, world.scenario.load.cells).and(played).err();
+    if violation.is_none() && world.scenario.storm.restores_cold_copy {
+        violation = world.restore_a_cold_copy().err();
+    }
     if violation.is_some() {
         world.tell_how_things_stand();
     }
@@ -74,7 +77,7 @@ pub fn measure_traffic(scenario: Scenario) -> Result<Traffic, Violation> {
 }
 
 impl World {
-    fn play(&mut self) -> Verdict {
+    pub(super) fn play(&mut self) -> Verdict {
         self.form()?;
         self.storm()?;
         self.recover()?;

@@ -95,6 +95,8 @@ pub(super) struct Storm {
     pub longest_fault: Duration,
     pub strikes_while_forming: bool,
     pub has_aftermath: bool,
+    /// Whether the run ends with a copy of every disk being put back.
+    pub restores_cold_copy: bool,
     /// Whether the ending waits for a leader that it can take away.
     pub awaits_leader: bool,
 }
@@ -143,6 +145,8 @@ impl Scenario {
         let mut later = Dice::new(seed, "later faults");
         let kinds = Kind::LATER.into_iter().filter(|_| edition >= 6 && later.one_in(4));
         scenario.storm.kinds.extend(kinds);
+        scenario.storm.restores_cold_copy =
+            edition >= 8 && is_small && Dice::new(seed, "cold copy").one_in(10);
         scenario
     }
 
@@ -288,6 +292,7 @@ impl Storm {
             },
             strikes_while_forming: dice.one_in(8),
             has_aftermath: false,
+            restores_cold_copy: false,
             awaits_leader: false,
         }
     }

@@ -3,10 +3,10 @@
 use std::io::{self, Write};
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 
 use crate::Target;
-use crate::client::Announcement;
+use crate::client::{Announcement, Position};
 
 #[derive(clap::Args)]
 pub struct Watch {
@@ -15,6 +15,9 @@ pub struct Watch {
     /// The first epoch to print [default: the latest announced]
     #[arg(long, value_name = "EPOCH")]
     from: Option<u64>,
+    /// The chain of the epoch before --from: fail if the cluster's is another
+    #[arg(long, value_name = "CHAIN", requires = "from")]
+    after: Option<String>,
     /// Stop after this many announcements
     #[arg(long, value_name = "N")]
     count: Option<u64>,
@@ -28,6 +31,11 @@ impl Watch {
         let client = self.target.client()?;
         // Following is patient, which would hide a mistyped address for minutes.
         client.clone().with_patience(Duration::from_secs(3)).get("/healthz").await?;
+        if let Some(chain) = self.after {
+            let epoch = self.from.and_then(|from| from.checked_sub(1));
+            let epoch = epoch.context("epoch 0 comes after no chain; leave out --after")?;
+            client.remember(&Position { epoch, chain })?;
+        }
         let mut announcements = client.announcements(self.from);
         for _ in 0..self.count.unwrap_or(u64::MAX) {
             let announcement = announcements.next().await?;
@@ -43,10 +51,10 @@ impl Watch {
 }
 
 fn words(
-    Announcement { epoch, digest, batches, changes, iterations, .. }: &Announcement,
+    Announcement { epoch, digest, chain, batches, changes, iterations, .. }: &Announcement,
 ) -> String {
     format!(
         "epoch {epoch} is final: digest {digest}, {changes} changes in {batches} batches, \
-         {iterations} iterations"
+         {iterations} iterations, chain {chain}"
     )
 }
