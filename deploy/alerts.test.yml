@@ -8,6 +8,8 @@ tests:
     input_series:
       - {series: 'up{job="tidewater", instance="a"}', values: 1x120}
       - {series: 'tidewater_ready{job="tidewater", instance="a"}', values: 1x120}
+      - {series: 'tidewater_serving{job="tidewater", instance="a"}', values: 1x120}
+      - {series: 'tidewater_unreadable_blobs{job="tidewater", instance="a"}', values: 0x120}
       - {series: 'tidewater_closed_epochs{job="tidewater", instance="a"}', values: 1+15x120}
       - {series: 'tidewater_announced_epochs{job="tidewater", instance="a"}', values: 0+15x120}
       - {series: 'tidewater_refusing_input{job="tidewater", instance="a"}', values: 0x120}
@@ -30,6 +32,8 @@ tests:
     input_series:
       - {series: 'up{job="tidewater", instance="a"}', values: 1x120}
       - {series: 'tidewater_ready{job="tidewater", instance="a"}', values: 0x120}
+      - {series: 'tidewater_serving{job="tidewater", instance="a"}', values: 0x120}
+      - {series: 'tidewater_unreadable_blobs{job="tidewater", instance="a"}', values: 3x120}
       - {series: 'tidewater_closed_epochs{job="tidewater", instance="a"}', values: 8x120}
       - {series: 'tidewater_announced_epochs{job="tidewater", instance="a"}', values: 7x120}
       - {series: 'tidewater_refusing_input{job="tidewater", instance="a"}', values: 1x120}
@@ -47,6 +51,7 @@ tests:
         eval_time: 25m
         exp_samples:
           - {labels: '{alertname="TidewaterNoMajority"}', value: 1}
+          - {labels: '{alertname="TidewaterDataUnreadable"}', value: 1}
           - {labels: '{alertname="TidewaterEpochStalled"}', value: 1}
           - {labels: '{alertname="TidewaterRefusingInput"}', value: 1}
           - {labels: '{alertname="TidewaterCannotCheckpoint"}', value: 1}

@@ -3,12 +3,19 @@ groups:
   - name: tidewater
     rules:
       - alert: TidewaterNoMajority
-        expr: max by (job) (tidewater_ready) == 0 or max by (job) (up{job=~"tidewater.*"}) == 0
+        expr: max by (job) (tidewater_serving) == 0 or max by (job) (up{job=~"tidewater.*"}) == 0
         for: 30s
         labels: {severity: page}
         annotations:
           summary: No node can vouch for its answers, so input is being refused.
           runbook: docs/runbook.md#no-majority
+
+      - alert: TidewaterDataUnreadable
+        expr: max by (job) (tidewater_unreadable_blobs) > 0
+        labels: {severity: page}
+        annotations:
+          summary: The cluster cannot read data that it acknowledged, and refuses input. Delete nothing.
+          runbook: docs/runbook.md#unreadable-data
 
       - alert: TidewaterEpochStalled
         expr: |
@@ -49,7 +56,7 @@ groups:
         for: 2m
         labels: {severity: ticket}
         annotations:
-          summary: A node is down or cut off, so the cluster can survive one fault fewer.
+          summary: A node is down, cut off or still rebuilding its disk, so the cluster can survive one fault fewer.
           runbook: docs/runbook.md#a-lost-disk-or-machine
 
       - alert: TidewaterRebuildStuck

@@ -75,8 +75,12 @@ spec:
           livenessProbe:
             httpGet: {path: /healthz, port: https, scheme: HTTPS}
             timeoutSeconds: 5
+          # Rollouts and the disruption budget wait for this, so it holds only once the disk is whole.
+          # Clients reach pods that are not ready too; a load balancer should probe /servingz.
           readinessProbe:
             httpGet: {path: /readyz, port: https, scheme: HTTPS}
+            timeoutSeconds: 5
+            failureThreshold: 1
             periodSeconds: 2
           securityContext:
             allowPrivilegeEscalation: false

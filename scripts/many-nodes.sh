@@ -20,7 +20,7 @@ for ((id = 0; id < nodes; id++)); do
 done
 "$tidewater" form "$dir" >/dev/null
 for ((id = 0; id < nodes; id++)); do
-    until curl -sf -m 5 -o /dev/null "127.0.0.1:$((port + id))/readyz"; do
+    until curl -sf -m 5 -o /dev/null "127.0.0.1:$((port + id))/servingz"; do
         ((SECONDS < 120)) || { echo "node $id is not ready after two minutes" >&2; exit 1; }
         sleep 0.2
     done

@@ -10,7 +10,7 @@ start() {
     "$program" node --config cluster/cluster.toml --id 0 --data disk/data > node.log 2>&1 &
     node=$!
     [ -e cluster/formed ] || "$program" form cluster > /dev/null
-    until curl -sf "127.0.0.1:$port/readyz" > /dev/null; do
+    until curl -sf "127.0.0.1:$port/servingz" > /dev/null; do
         kill -0 $node 2>/dev/null || { tail -1 node.log; exit; }
         sleep 0.1
     done

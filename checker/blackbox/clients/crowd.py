@@ -29,7 +29,7 @@ def crowd(
     session = Session(run, target, Recorder(folder / "record.jsonl"), loaded=bool(load))
     session.recorder.note(run)
     nodes = range(run.nodes)
-    if not wait_until(lambda: all(target.probe(node, "/readyz") for node in nodes)):
+    if not wait_until(lambda: all(target.probe(node, "/servingz") for node in nodes)):
         raise SystemExit("error: the cluster did not form; read its nodes' logs")
     for complaint in intruder.complaints(target, session.random("intruder").choice(nodes)):
         session.recorder.note(Trouble(now(), complaint))

@@ -169,22 +169,22 @@ impl Nodes {
         found.map_or_else(|| self.pass_over(node), |next| self.move_on(node, next))
     }
 
-    /// The first to show that it is ready, of the next few nodes that have not been tried.
+    /// The first to show that it is serving, of the next few nodes that have not been tried.
     async fn scout(&self, node: usize, tried: &[usize]) -> Option<usize> {
         let (nodes, stride) = (self.urls.len(), stride(self.urls.len()));
         let ahead = (1..nodes).map(|steps| (node + steps * stride) % nodes);
-        let probe = async |other| self.is_ready(other).await.then_some(other);
+        let probe = async |other| self.is_serving(other).await.then_some(other);
         let mut probes: FuturesUnordered<_> =
             ahead.filter(|other| !tried.contains(other)).take(SCOUTED).map(probe).collect();
         loop {
-            if let ready @ Some(_) = probes.next().await? {
-                return ready;
+            if let serving @ Some(_) = probes.next().await? {
+                return serving;
             }
         }
     }
 
-    async fn is_ready(&self, node: usize) -> bool {
-        let probe = self.http.get(format!("{}readyz", self.urls[node])).timeout(self.quiet);
+    async fn is_serving(&self, node: usize) -> bool {
+        let probe = self.http.get(format!("{}servingz", self.urls[node])).timeout(self.quiet);
         probe.send().await.is_ok_and(|reply| reply.status().is_success())
     }
 
@@ -196,7 +196,7 @@ impl Nodes {
             let mut pause = self.quiet / 2 * restraint.pow(2);
             loop {
                 sleep(pause).await;
-                if !self.is_ready(node).await {
+                if !self.is_serving(node).await {
                     return;
                 }
                 pause = (pause * 2).min(Duration::from_secs(1));

@@ -91,7 +91,7 @@ async fn a_busy_node_is_waited_for_and_not_sent_the_batch_twice() {
         tokio::time::sleep(Duration::from_secs(2)).await;
         r#"{"epoch": 4}"#
     };
-    let busy = Router::new().route("/readyz", get(async || ())).fallback(any(slowly));
+    let busy = Router::new().route("/servingz", get(async || ())).fallback(any(slowly));
     let options = Options { quiet: Duration::from_secs(1), ..Options::default() };
     let nodes = [serve(busy.clone()).await, serve(busy).await];
     send(&Client::with_options(nodes, options).unwrap()).await.unwrap();
@@ -107,7 +107,7 @@ async fn a_batch_that_is_far_later_than_usual_goes_to_a_second_node() {
         }
         r#"{"epoch": 3}"#
     };
-    let stalling = Router::new().route("/readyz", get(async || ())).fallback(any(stalling));
+    let stalling = Router::new().route("/servingz", get(async || ())).fallback(any(stalling));
     let nodes = [serve(stalling).await, acknowledging().await];
     let options = Options { quiet: Duration::from_secs(60), ..Options::default() };
     // Less than a node that answers its probes may keep a batch.
@@ -122,7 +122,7 @@ async fn a_batch_that_is_far_later_than_usual_goes_to_a_second_node() {
 #[tokio::test]
 async fn a_close_does_not_wait_for_a_busy_node() {
     let busy =
-        Router::new().route("/readyz", get(async || ())).fallback(std::future::pending::<()>);
+        Router::new().route("/servingz", get(async || ())).fallback(std::future::pending::<()>);
     let client = Client::new([serve(busy).await, acknowledging().await]).unwrap();
     client.with_patience(Duration::from_secs(8)).close(4).await.unwrap();
 }
@@ -149,7 +149,7 @@ async fn a_run_of_silent_nodes_is_not_sent_the_batch_one_by_one() {
         counted.fetch_add(1, SeqCst);
         std::future::pending::<()>().await;
     };
-    let silent = Router::new().route("/readyz", get(std::future::pending::<()>));
+    let silent = Router::new().route("/servingz", get(std::future::pending::<()>));
     let silent = silent.fallback(any(swallow));
     let mut nodes = Vec::new();
     for _ in 0..8 {

@@ -34,6 +34,10 @@ pub enum Doubt {
 pub struct Status {
     /// If present, the rest may be out of date.
     pub doubt: Option<Doubt>,
+    /// If present, this node counts as failed.
+    pub unready: Option<crate::Unready>,
+    /// How many blobs the cluster is known to be unable to read.
+    pub unreadable_blobs: u64,
     /// If present, input is being refused.
     pub door: Option<Backpressure>,
     /// The first epoch that is not closed.

@@ -55,6 +55,8 @@ pub enum PlantedBug {
     CommitAfterSweep,
     /// An announcement's chain leaves out the chain before it.
     ChainForgetsThePast,
+    /// A node says that it is whole as soon as it has the log, whatever fragments it lacks.
+    ReadyBeforeRebuilt,
 }
 
 /// Whether the named bug is planted. In the product this is the constant `false`.

@@ -114,6 +114,13 @@ pub enum Failure {
         /// Whether some of them said that they had no room.
         disks_full: bool,
     },
+    /// Some of what the ledger refers to is on too few of the nodes that are up.
+    #[error(
+        "the cluster cannot read some of its data, because a majority of its nodes failed at once, \
+         so it refuses input; delete nothing, start every node that is down on its own folder, and \
+         see \"Unreadable data\" in the runbook"
+    )]
+    Unreadable,
     /// The request may yet take effect.
     #[error("no majority confirmed the request in time, but it may still apply; send it again")]
     TimedOut,

@@ -15,9 +15,9 @@ use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
-use tidewater_cluster::{Effect, Message, Node, NodeId, Seated, Task, Ticket, Urgency};
+use tidewater_cluster::{Effect, Message, Node, NodeId, Seated, Task, Ticket, Unready, Urgency};
 use tokio::sync::{oneshot, watch};
-use tracing::{debug, info, warn};
+use tracing::{debug, error, info, warn};
 
 use crate::crew::Crew;
 use crate::disk::Disk;
@@ -221,6 +221,7 @@ impl Control {
             folder: ledger.folder(),
             secret: ledger.incarnation().map(|_| ledger.state().secret()),
             doubt: self.node.vouches().err(),
+            unready: self.node.ready().err(),
             door: self.node.door().err(),
         };
         let before = self.view.borrow().health;
@@ -237,9 +238,16 @@ impl Control {
         });
         match health.doubt {
             doubt if doubt == before.doubt => {}
-            Some(doubt) if before.doubt.is_none() => warn!(why = %doubt, "no longer ready"),
-            Some(doubt) => info!(why = %doubt, "not ready"),
-            None => info!(cluster = health.cluster.map(tracing::field::display), "ready"),
+            Some(doubt) if before.doubt.is_none() => warn!(why = %doubt, "no longer serving"),
+            Some(doubt) => info!(why = %doubt, "not serving"),
+            None => info!(cluster = health.cluster.map(tracing::field::display), "serving"),
+        }
+        match health.unready {
+            why if why == before.unready => {}
+            Some(why @ Unready::Unreadable) => error!(%why, "data may be lost"),
+            Some(why @ Unready::Rebuilding) => info!(%why, "not ready"),
+            Some(Unready::NotServing(_)) => {}
+            None => info!("ready"),
         }
         match (before.door, health.door) {
             (None, Some(why)) => info!(%why, "refusing input"),

@@ -42,6 +42,8 @@ pub(crate) struct Api {
     /// Whether the node has been told to stop, and is finishing the requests in hand.
     pub(crate) stopping: watch::Receiver<bool>,
     pub(crate) metrics: Arc<Metrics>,
+    /// Held while `/readyz` is being answered.
+    pub(crate) readiness_turn: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl Api {
@@ -63,6 +65,7 @@ impl Api {
             .routes(routes!(console::dataflow))
             .routes(routes!(status::metrics))
             .routes(routes!(status::healthz))
+            .routes(routes!(status::servingz))
             .routes(routes!(status::readyz))
             .merge(self.job.routes.clone().with_state(Workers(self.gateway.clone())))
             .split_for_parts();

@@ -204,7 +204,9 @@ impl Collector for Readings {
         let checkpoint = status.checkpoint.as_ref();
         let up = status.nodes.iter().filter(|node| node.up).count();
         let gauges = [
-            ("ready", "1 if this node vouches for its answers", status.doubt.is_none().into()),
+            ("serving", "1 if this node vouches for its answers", status.doubt.is_none().into()),
+            ("ready", "1 if it serves and its disk is whole", status.unready.is_none().into()),
+            ("unreadable_blobs", "Blobs that the cluster cannot read", status.unreadable_blobs),
             ("refusing_input", "1 under backpressure", status.door.is_some().into()),
             ("cannot_checkpoint", "1 if no checkpoint fits", status.cannot_checkpoint.into()),
             ("closed_epochs", "Epochs closed", status.open_epoch.0),

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use tidewater_cluster::{Announcement, Backpressure, ClusterId, Doubt, Standing};
+use tidewater_cluster::{Announcement, Backpressure, ClusterId, Doubt, Standing, Unready};
 use tidewater_ledger::Folder;
 use tidewater_progress::Epoch;
 
@@ -30,13 +30,15 @@ pub(crate) struct Health {
     /// Seeds the hashing of keys to workers.
     pub(crate) secret: Option<u64>,
     pub(crate) doubt: Option<Doubt>,
+    pub(crate) unready: Option<Unready>,
     pub(crate) door: Option<Backpressure>,
 }
 
 impl Default for Health {
     fn default() -> Health {
         let doubt = Some(Doubt::Ledger(Standing::Forming));
-        Health { cluster: None, folder: None, secret: None, doubt, door: None }
+        let unready = doubt.map(Unready::NotServing);
+        Health { cluster: None, folder: None, secret: None, doubt, unready, door: None }
     }
 }
 

@@ -32,6 +32,7 @@ fn every_promise_holds_through_storms_that_exercise_every_kind_of_recovery() {
         "clusters of 128 or more",
         "clusters made whole again",
         "disks rebuilt",
+        "disks replaced on readiness",
         "endings without the leader",
         "epochs announced again after a cold restore",
         "epochs told apart by their chain alone",
@@ -215,6 +216,11 @@ mod planted {
         arguments.options.machines = Some(1);
         let (failures, _) = explore(&arguments, Some(Bug::InitialNodesFormAgain));
         assert!(format!("{failures:?}").contains("is in a second cluster"));
+    }
+
+    #[test]
+    fn a_node_that_is_ready_before_it_has_rebuilt_its_fragments_is_caught() {
+        assert!(is_caught(Bug::ReadyBeforeRebuilt, Promise::Durability));
     }
 
     #[test]

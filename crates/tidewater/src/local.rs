@@ -147,10 +147,11 @@ impl LocalCluster {
         FormedNote::of(&self.config).leave()
     }
 
-    /// Waits until every running node vouches for its answers. Fails if one stops by itself.
+    /// Waits until every running node serves, with its log and fragments whole. Fails if one stops
+    /// by itself.
     pub fn wait_until_ready(&mut self) -> Result<()> {
         let deadline = Instant::now() + READY_WITHIN;
-        while !self.is_ready() {
+        while !(self.all_pass("/readyz") && self.is_serving()) {
             self.check_alive()?;
             ensure!(Instant::now() < deadline, "the cluster was not ready after {READY_WITHIN:?}");
             std::thread::sleep(Duration::from_millis(20));
@@ -168,7 +169,12 @@ impl LocalCluster {
         Ok(())
     }
 
-    pub(crate) fn is_ready(&self) -> bool {
+    /// Whether clients can use every running node.
+    pub(crate) fn is_serving(&self) -> bool {
+        self.all_pass("/servingz")
+    }
+
+    fn all_pass(&self, probe_path: &str) -> bool {
         let ca = self.config.tokens.as_ref().map(|_| self.config.dir.join("ca.pem"));
         let running = self.addresses().into_iter().zip(&self.nodes).filter(|it| it.1.is_some());
         let running: Vec<String> = running.map(|(address, _)| address).collect();
@@ -176,7 +182,7 @@ impl LocalCluster {
             for address in running {
                 let client =
                     Target { to: vec![address], ca: ca.clone(), token_file: None }.client()?;
-                client.with_patience(Duration::from_millis(250)).get("/readyz").await?;
+                client.with_patience(Duration::from_millis(250)).get(probe_path).await?;
             }
             Ok(())
         };

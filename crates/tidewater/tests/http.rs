@@ -309,10 +309,11 @@ fn a_minority_refuses_input_sends_subscribers_away_and_recovers() {
     cluster.nodes.kill(1);
     cluster.nodes.kill(2);
     eventually(503, || cluster.get(0, "/v1/status"));
-    assert_eq!((cluster.get(0, "/readyz").0, cluster.get(0, "/healthz").0), (503, 200));
+    assert_eq!((cluster.get(0, "/servingz").0, cluster.get(0, "/healthz").0), (503, 200));
     let (status, problem) = cluster.put(0, "a/1", "for,weight\n2,1\n");
     assert_eq!((status, &problem["outcome"]), (503, &json!("refused")));
     assert_eq!(subscription.count(), 0);
+    eventually(503, || cluster.get(0, "/readyz"));
 
     cluster.nodes.start(2).unwrap();
     eventually(200, || cluster.post(2, "/v1/epochs/0/close"));
@@ -335,6 +336,6 @@ fn a_long_feed_is_streamed_and_a_broken_one_cannot_pass_for_whole() {
 fn the_description_names_every_route() {
     let (_, description) = Cluster::of(1).get(0, "/openapi.json");
     let paths = Vec::from_iter(description["paths"].as_object().unwrap().keys());
-    assert_eq!(paths.len(), 12, "{paths:?}");
+    assert_eq!(paths.len(), 13, "{paths:?}");
     assert!(description["components"]["schemas"]["Problem"]["properties"]["outcome"].is_object());
 }

@@ -33,6 +33,8 @@ pub(super) fn should_checkpoint(
     let saved_bytes = state.checkpoint().map_or(0, |sealed| sealed.bytes());
     let left = left_for_replay(saved_bytes, cx.majority());
     is_wished
+        // What the workers hold in memory may be all that is left of it.
+        || state.unreadable_blobs() > 0
         || state.open_epoch().next().0 - state.first_epoch().0 >= policy.every_epochs
         || input_bytes >= input_worth_trimming(cx)
         || announcer.cost_since_checkpoint().div_f64(left) >= policy.replay_budget

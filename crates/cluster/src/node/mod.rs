@@ -20,6 +20,7 @@ use crate::leader::{Leader, Reputation};
 use crate::lookup::{Answerer, Asker};
 use crate::overlay::Overlay;
 use crate::probe::Prober;
+use crate::readiness::{Readiness, Unready};
 use crate::seat::Tenure;
 use crate::stopwatch::Stopwatch;
 use crate::{
@@ -44,6 +45,7 @@ pub struct Node {
     overlay: Overlay,
     door: Door,
     reputation: Reputation,
+    readiness: Readiness,
     /// Present while this node holds a seat.
     tenure: Option<Tenure>,
     /// The newest generation that it has joined. None is joined twice.
@@ -89,6 +91,7 @@ impl Node {
             courier: Courier::default(),
             door: Door::default(),
             reputation: Reputation::default(),
+            readiness: Readiness::default(),
             tenure: None,
             joined: None,
             leader: None,
@@ -182,12 +185,17 @@ impl Node {
         }
     }
 
+    /// Whether this node serves and its own log and fragments are whole, as of its last poll.
+    pub fn ready(&self) -> Result<(), Unready> {
+        self.readiness.judge(self.vouches(), &self.cx.ledger, self.cx.now)
+    }
+
     /// Whether the door is open to input, so that a server can refuse before reading a body.
     pub fn door(&self) -> Result<(), Backpressure> {
         let cx = &self.cx;
         let behind = cx.state().open_epoch().0.saturating_sub(self.announcements().unannounced().0);
         let is_congested = self.tenure.as_ref().is_some_and(|tenure| tenure.is_congested(cx));
-        if cx.ledger.standing() != Standing::Ready {
+        if cx.ledger.standing() != Standing::Ready || cx.state().unreadable_blobs() > 0 {
             // The ledger will refuse, and with the better reason.
             Ok(())
         } else if behind > cx.config.max_unannounced_epochs {
@@ -213,6 +221,8 @@ impl Node {
         let at_work = || self.door.bulletin().holdup.clone().or(tenure.map(Tenure::holdup));
         Status {
             doubt: self.vouches().err(),
+            unready: self.ready().err(),
+            unreadable_blobs: state.unreadable_blobs() as u64,
             door: self.door().err(),
             // An announcement from another node can outrun this node's copy of the ledger.
             open_epoch: state.open_epoch().max(unannounced),

@@ -34,6 +34,7 @@ impl Node {
             }
             self.tick();
             if !self.cx.ledger_is_due && self.cx.loopback.is_empty() {
+                self.readiness.observe(self.vouches(), now);
                 let effects = std::mem::take(&mut self.cx.effects);
                 return self.overlay.dispatch(effects, &self.cx.ledger, now);
             }

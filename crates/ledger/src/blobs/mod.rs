@@ -16,6 +16,7 @@ mod repair;
 mod scan;
 mod shelf;
 mod task;
+mod unreadable;
 mod writer;
 
 use std::ops::Range;
@@ -33,11 +34,12 @@ use self::scan::Scan;
 use self::shelf::Shelf;
 use self::task::{Product, Work};
 pub use self::task::{Task, TaskDone};
+use self::unreadable::Unreadable;
 use self::writer::{Writer, Written};
 use crate::code::Coding;
 use crate::node_set::NodeSet;
 use crate::outbox::Outbox;
-use crate::state::Changes;
+use crate::state::{Action, Changes};
 use crate::{
     BlobId, Config, DiskId, DiskResult, Failure, Incarnation, NewBatch, NewChunk, NodeId, State,
     Statistics, Ticket, Urgency,
@@ -108,6 +110,7 @@ pub(crate) struct Blobs {
     scan: Scan,
     recoder: Recoder,
     cache: Cache,
+    unreadable: Unreadable,
 }
 
 impl Blobs {
@@ -125,6 +128,7 @@ impl Blobs {
             scan,
             recoder,
             cache,
+            unreadable: Unreadable::default(),
             gives_way: false,
         }
     }
@@ -195,6 +199,7 @@ impl Blobs {
         if self.reader.finish(blob, &payload, context.out) == Some(Urgency::Urgent) {
             self.cache.insert(blob, payload.clone());
         }
+        self.unreadable.was_read(blob, context);
         if let Some(name) = self.recoder.was_read(blob) {
             self.writer.save(Content::Replacement(name, payload.clone()), context);
         }
@@ -204,9 +209,15 @@ impl Blobs {
         }
     }
 
-    /// Keeps up with the state as entries are applied.
-    pub fn follow(&mut self, changes: &Changes, state: &State) {
-        changes.claimed.iter().for_each(|&blob| self.shelf.claim(blob, state));
+    /// Keeps up with the state as entries are applied. `has_started` says that they come after the
+    /// record of this run's start.
+    pub fn follow(&mut self, changes: &Changes, state: &State, has_started: bool) {
+        for &blob in &changes.claimed {
+            self.shelf.claim(blob, state);
+            if has_started {
+                self.shelf.excuse_if_missing(blob, state);
+            }
+        }
         for &blob in &changes.released {
             self.shelf.release(blob);
             self.cache.remove(blob);
@@ -220,6 +231,15 @@ impl Blobs {
 
     pub fn suspect_disk(&mut self, state: &State) {
         self.shelf.suspect(state);
+    }
+
+    pub fn is_whole(&self, state: &State) -> bool {
+        self.shelf.is_whole(state)
+    }
+
+    /// What this node has to add to the ledger's list of unreadable blobs, or to remove from it.
+    pub fn review_unreadable(&mut self, leads: bool, context: &mut Context) -> Option<Action> {
+        self.unreadable.tend(&mut self.reader, leads, context)
     }
 
     pub fn due_to_disavow(&self, state: &State) -> Option<u64> {

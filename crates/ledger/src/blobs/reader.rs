@@ -41,6 +41,8 @@ struct Read {
     /// When each holder was first asked, until it answers.
     asked_at: BTreeMap<NodeId, Duration>,
     fragments: BTreeMap<NodeId, Bytes>,
+    /// The holders that have answered with no fragment, or a corrupt one.
+    lacking: BTreeSet<NodeId>,
     is_decoding: bool,
     retries: u32,
     round_began_at: Duration,
@@ -64,6 +66,15 @@ impl Read {
         let least = self.retries.max(1) * context.patience_for(self.coding.len);
         let patience = least.max(seen.patience(self.urgency).min(LONGEST_WAIT));
         context.now >= self.round_began_at + patience
+    }
+
+    /// Whether every node that is up has answered, and their fragments are too few.
+    fn is_in_vain(&self, context: &Context) -> bool {
+        let has_answered =
+            |node| self.fragments.contains_key(&node) || self.lacking.contains(&node);
+        !self.lacking.is_empty()
+            && self.fragments.len() < self.coding.needed as usize
+            && context.reachable.iter().filter(|it| it.0 < self.coding.nodes).all(has_answered)
     }
 
     /// Decodes if enough fragments are in, and otherwise asks for as many as are lacking.
@@ -115,6 +126,7 @@ impl Reader {
                 asked,
                 asked_at,
                 fragments,
+                lacking: BTreeSet::new(),
                 is_decoding: false,
                 retries: 0,
                 round_began_at: context.now,
@@ -139,6 +151,7 @@ impl Reader {
         if let Some(asked_at) = read.asked_at.remove(&from).filter(|_| found.is_some()) {
             self.promptness.answered(read.urgency, (context.now - asked_at).min(LONGEST_WAIT));
         }
+        read.lacking.extend(found.is_none().then_some(from));
         read.fragments.extend(found.map(|fragment| (from, fragment)));
         read.advance(blob, 0, context);
     }
@@ -154,6 +167,7 @@ impl Reader {
         let Some(read) = self.reads.get_mut(&blob) else { return };
         for node in corrupt {
             read.fragments.remove(&node);
+            read.lacking.insert(node);
             context.out.send(node, FragmentMessage::Corrupt { blob });
         }
         read.is_decoding = false;
@@ -176,6 +190,17 @@ impl Reader {
     pub fn take_orphans(&mut self, state: &State) -> Vec<Waiter> {
         let gone = self.reads.extract_if(.., |&copy, _| state.coding(copy).is_none());
         gone.flat_map(|(_, read)| read.waiters).collect()
+    }
+
+    /// The blobs that the nodes which are up cannot supply. Their reads go on, and each is named
+    /// again only once all those nodes have answered afresh.
+    pub fn take_unreadable(&mut self, context: &Context) -> Vec<BlobId> {
+        let in_vain = self.reads.iter_mut().filter(|(_, read)| read.is_in_vain(context));
+        let start_afresh = |(&blob, read): (&BlobId, &mut Read)| {
+            read.lacking.clear();
+            blob
+        };
+        in_vain.map(start_afresh).collect()
     }
 
     /// The work of each heartbeat.

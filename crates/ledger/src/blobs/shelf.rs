@@ -19,6 +19,9 @@ use crate::{BlobId, DiskError, DiskId, DiskRequest, DiskResult, NodeId, State, U
 /// A fragment that is still unclaimed at this age is probably an orphan.
 const ORPHAN_TICKS: u64 = 5;
 
+/// For how many ticks a fragment that nothing counts on may be late before its node is not whole.
+const LATE_TICKS: u64 = 15;
+
 /// What the disk is doing with a blob's fragment.
 enum Job {
     Put { fragment: Bytes, is_repair: bool },
@@ -35,6 +38,9 @@ pub(super) struct Shelf {
     unclaimed: BTreeMap<BlobId, bool>,
     /// Blobs that the ledger refers to, and of which this node has no sound fragment.
     missing: BTreeSet<BlobId>,
+    /// Those of them that are merely late, each with the tick at which that excuse runs out. Their
+    /// descriptors committed without this node's confirmation, so every majority can do without it.
+    late: BTreeMap<BlobId, u64>,
     /// Those that repair has yet to hear of.
     pub newly_missing: Vec<BlobId>,
     checks: Checks,
@@ -63,10 +69,27 @@ impl Shelf {
 
     /// How many fragments this node lacks or cannot yet vouch for. At 0, it counts as sound.
     pub fn in_doubt(&self, state: &State) -> usize {
-        let matters = |blob: &&BlobId| {
-            state.coding(**blob).is_some() || blob.expires > state.disavowed_through(self.node)
-        };
-        self.missing.union(self.checks.doubted()).filter(matters).count()
+        self.missing.union(self.checks.doubted()).filter(|&&it| self.matters(it, state)).count()
+    }
+
+    /// Whether this node can vouch for every fragment that it should have, but for the late ones.
+    /// Under load there are always some of those, since no write waits for the slowest holders.
+    pub fn is_whole(&self, state: &State) -> bool {
+        self.missing.len() == self.late.len()
+            && !self.checks.doubted().iter().any(|&blob| self.matters(blob, state))
+    }
+
+    /// Whether the ledger refers to `blob`, or may yet come to count on this node for it.
+    fn matters(&self, blob: BlobId, state: &State) -> bool {
+        state.coding(blob).is_some() || blob.expires > state.disavowed_through(self.node)
+    }
+
+    /// Notes a blob whose descriptor has committed after this run's start. Only this run can have
+    /// confirmed it, so if the fragment is not here, the descriptor does not count on it.
+    pub fn excuse_if_missing(&mut self, blob: BlobId, state: &State) {
+        if self.missing.contains(&blob) {
+            self.late.insert(blob, state.clock() + LATE_TICKS);
+        }
     }
 
     /// A fragment cannot be checked until its descriptor commits, and an orphan's never does. This
@@ -85,6 +108,7 @@ impl Shelf {
     /// Compares the disk with a state that was not reached step by step.
     pub fn reconcile(&mut self, state: &State) {
         self.missing.retain(|&blob| state.coding(blob).is_some());
+        self.late.clear();
         state.catalog().copies().for_each(|(blob, _)| self.claim(blob, state));
         for &blob in self.held.iter().filter(|&&blob| state.coding(blob).is_none()) {
             self.unclaimed.entry(blob).or_insert(false);
@@ -159,6 +183,7 @@ impl Shelf {
 
     pub fn release(&mut self, blob: BlobId) {
         self.missing.remove(&blob);
+        self.late.remove(&blob);
         self.checks.forget(blob);
         self.unclaimed.remove(&blob);
         if self.held.contains(&blob) || self.is_busy_with(blob) {
@@ -295,6 +320,7 @@ impl Shelf {
         match result {
             Ok(_) => {
                 self.missing.remove(&blob);
+                self.late.remove(&blob);
                 self.repaired += u64::from(is_repair);
                 if !is_repair {
                     confirm(blob, context);
@@ -334,6 +360,10 @@ impl Shelf {
             let expired =
                 self.unclaimed.extract_if(.., |blob, _| clock > blob.expires || is_planted);
             self.doomed.extend(expired.map(|(blob, _)| blob));
+            // All excuses end together, or a node that is catching up would be whole every other second.
+            if self.late.values().any(|&until| clock >= until) {
+                self.late.clear();
+            }
         }
         let idle = self.doomed.extract_if(.., |blob| !self.jobs.contains_key(blob));
         let blobs: Vec<_> = idle.collect();

@@ -242,6 +242,7 @@ impl Ledger {
         let (blobs, mut context) = self.blobs();
         blobs.tend(&mut context);
         self.disavow_orphans();
+        self.report_unreadable();
         self.tend_membership();
         let (admission, mut context) = self.admission();
         admission.call_witnesses(&mut context);
@@ -253,6 +254,16 @@ impl Ledger {
         {
             let action = Action::Disavow { node: self.config.node, through };
             self.proposals.push(action, Vec::new(), self.now + self.config.election_timeout);
+        }
+    }
+
+    fn report_unreadable(&mut self) {
+        if self.standing() == Standing::Ready {
+            let leads = self.leader() == Some(self.config.node);
+            let (blobs, mut context) = self.blobs();
+            if let Some(action) = blobs.review_unreadable(leads, &mut context) {
+                self.proposals.push(action, Vec::new(), self.now + self.config.request_timeout);
+            }
         }
     }
 
@@ -311,7 +322,7 @@ impl Ledger {
             self.out.stop(GONE_BACK);
             changes.outcomes.clear();
         }
-        self.blobs.follow(&changes, &self.state);
+        self.blobs.follow(&changes, &self.state, self.incarnation().is_some());
         if changes.facts.iter().any(|fact| matches!(fact, Fact::Reset | Fact::Membership(_))) {
             self.consensus.reconfigure(self.state.membership());
             self.out.grid = Grid::new(self.state.membership().nodes(), self.config.mesh_up_to);

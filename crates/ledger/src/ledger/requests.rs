@@ -16,6 +16,9 @@ impl Ledger {
     /// Stores a batch and adds it to an epoch. The same id again gets the same answer.
     pub fn submit(&mut self, batch: NewBatch, now: Duration) -> Ticket {
         self.admit(now, |ledger, ticket| {
+            if ledger.state.unreadable_blobs() > 0 {
+                return ledger.out.answer(ticket, Err(Failure::Unreadable));
+            }
             let (blobs, mut context) = ledger.blobs();
             blobs.submit(ticket, batch, &mut context);
         })

@@ -1,6 +1,7 @@
 //! What a ledger knows, as of the last event or poll.
 
 use super::Ledger;
+use crate::config::planted;
 use crate::{ClusterId, Folder, Grid, Incarnation, NodeId, Standing, State, Statistics};
 
 impl Ledger {
@@ -23,6 +24,13 @@ impl Ledger {
         } else {
             Standing::Ready
         }
+    }
+
+    /// Whether this node has caught up with the log, and has a sound fragment of every blob but
+    /// those written in the last few seconds without it. Until then it counts as failed.
+    pub fn is_whole(&self) -> bool {
+        self.incarnation().is_some()
+            && (self.blobs.is_whole(&self.state) || planted!(self.config, ReadyBeforeRebuilt))
     }
 
     /// The cluster's id, once it is on this node's disk.

@@ -25,6 +25,8 @@ pub(crate) struct Catalog {
     /// By name: the copy for the new set, and the names that still need one.
     replacements: BTreeMap<BlobId, BlobId>,
     stale: BTreeSet<BlobId>,
+    /// The copies of which the nodes that were up had too few fragments, when last asked.
+    unreadable: BTreeSet<BlobId>,
 }
 
 impl Catalog {
@@ -51,6 +53,15 @@ impl Catalog {
         &self.stale
     }
 
+    pub fn unreadable(&self) -> &BTreeSet<BlobId> {
+        &self.unreadable
+    }
+
+    pub(super) fn list_unreadable(&mut self, add: Vec<BlobId>, remove: &[BlobId]) {
+        self.unreadable.extend(add.into_iter().filter(|copy| self.codings.contains_key(copy)));
+        remove.iter().for_each(|copy| _ = self.unreadable.remove(copy));
+    }
+
     pub(super) fn refer_to(
         &mut self,
         descriptor: &Descriptor,
@@ -70,6 +81,7 @@ impl Catalog {
 
     fn release(&mut self, copy: BlobId, changes: &mut Changes) {
         self.codings.remove(&copy);
+        self.unreadable.remove(&copy);
         changes.released.push(copy);
     }
 

@@ -66,6 +66,11 @@ pub(crate) enum Action {
         name: BlobId,
         descriptor: Descriptor,
     },
+    /// Corrects the list of the blobs that cannot be read.
+    ListUnreadable {
+        add: Vec<BlobId>,
+        remove: Vec<BlobId>,
+    },
     /// Takes back this run's confirmations of the unclaimed blobs that expire by that tick.
     Disavow {
         node: NodeId,

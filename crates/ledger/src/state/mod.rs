@@ -141,6 +141,11 @@ impl State {
         self.catalog.stale().len()
     }
 
+    /// How many blobs are known to be unreadable. While there are any, input is refused.
+    pub fn unreadable_blobs(&self) -> usize {
+        self.catalog.unreadable().len()
+    }
+
     /// The first epoch that has not closed.
     pub fn open_epoch(&self) -> Epoch {
         self.open
@@ -289,6 +294,10 @@ impl State {
                 let result = self.add_replacement(name, &descriptor, changes);
                 self.catalog.release_if_unused(descriptor.blob, changes);
                 result
+            }
+            Action::ListUnreadable { add, remove } => {
+                self.catalog.list_unreadable(add, &remove);
+                Ok(())
             }
             Action::Disavow { node, through } => {
                 let raise =

@@ -10,5 +10,6 @@ mod random_faults;
 mod resizing;
 mod rollbacks;
 mod rot;
+mod whole;
 mod witnesses;
 mod world;

@@ -65,7 +65,7 @@ fn a_cluster_of_one_grows_and_its_first_node_wiped_and_alone_forms_no_second_clu
     // Its machine is rebuilt from its first image, so all is as on its first day.
     drop((first, added));
     let mut rebuilt = site.spawn("node --config image/cluster.toml --id 0 --data empty");
-    let readiness = || status(site.request(0, Method::GET, "/readyz"));
+    let readiness = || status(site.request(0, Method::GET, "/servingz"));
     wait_until("it is listening", || readiness() != 0);
     let form = site.spawn("form c");
     std::thread::sleep(std::time::Duration::from_secs(4));

@@ -22,6 +22,7 @@ fn a_client_gets_only_what_its_token_allows() {
     let tokens = [String::new(), "guess".into(), token("read"), token("write"), token("admin")];
     for (method, path, expected) in [
         (Method::GET, "/healthz", [200; 5]),
+        (Method::GET, "/servingz", [200; 5]),
         (Method::GET, "/metrics", [401, 401, 200, 200, 200]),
         (Method::GET, "/v1/announcements", [401, 401, 200, 200, 200]),
         (Method::PUT, BATCH, [401, 401, 403, 200, 200]),
@@ -56,7 +57,7 @@ fn a_node_with_another_authoritys_certificate_cannot_join() {
     let first = site.node(0);
     let impostor = site.spawn("node --config forged/cluster.toml --id 1 --data x");
     wait_until("the impostor is noticed", || first.output().contains("invalid peer certificate"));
-    assert_eq!(status(site.request(0, Method::GET, "/readyz")), 503);
+    assert_eq!(status(site.request(0, Method::GET, "/servingz")), 503);
 
     drop(impostor);
     let _second = site.node(1);

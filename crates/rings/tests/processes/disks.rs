@@ -14,7 +14,7 @@ use crate::cluster::{self, block_on, csv};
 use crate::witness::Witness;
 
 /// Sends one link to a batch, and returns the links.
-fn send(client: &Client, sequences: std::ops::Range<u64>) -> Vec<Change> {
+pub fn send(client: &Client, sequences: std::ops::Range<u64>) -> Vec<Change> {
     let producer = client.producer("links", "test");
     let send = |sequence| {
         let change = Change { from: sequence, to: sequence + 1, delta: 1 };
@@ -24,7 +24,7 @@ fn send(client: &Client, sequences: std::ops::Range<u64>) -> Vec<Change> {
     sequences.map(send).collect()
 }
 
-fn metric(cluster: &LocalCluster, node: usize, name: &str) -> u64 {
+pub fn metric(cluster: &LocalCluster, node: usize, name: &str) -> u64 {
     let client = Client::new([&cluster.addresses()[node]]).unwrap();
     let page = block_on(client.get("/metrics")).unwrap();
     let prefix = format!("tidewater_{name} ");
@@ -32,7 +32,7 @@ fn metric(cluster: &LocalCluster, node: usize, name: &str) -> u64 {
     value.unwrap().parse().unwrap()
 }
 
-fn wait_for(what: &str, mut is_done: impl FnMut() -> bool) {
+pub fn wait_for(what: &str, mut is_done: impl FnMut() -> bool) {
     let deadline = Instant::now() + Duration::from_secs(60);
     while !is_done() {
         assert!(Instant::now() < deadline, "waited a minute for {what}");
@@ -41,7 +41,7 @@ fn wait_for(what: &str, mut is_done: impl FnMut() -> bool) {
 }
 
 /// Copies a running node's folder as it is at one instant.
-fn snapshot(cluster: &LocalCluster, node: u16) -> PathBuf {
+pub fn snapshot(cluster: &LocalCluster, node: u16) -> PathBuf {
     let (pid, copy) = (cluster.pid(node).unwrap(), cluster.dir().join("snapshot"));
     let script = format!(r#"kill -STOP {pid} && cp -a "$0" "$1" && kill -CONT {pid}"#);
     let status =
@@ -50,7 +50,7 @@ fn snapshot(cluster: &LocalCluster, node: u16) -> PathBuf {
     copy
 }
 
-fn restore(cluster: &LocalCluster, node: u16, copy: &Path) {
+pub fn restore(cluster: &LocalCluster, node: u16, copy: &Path) {
     fs::rename(cluster.data_dir(node), cluster.dir().join("replaced")).unwrap();
     fs::rename(copy, cluster.data_dir(node)).unwrap();
 }

@@ -7,4 +7,5 @@ mod cluster;
 mod cold_copy;
 mod crashes;
 mod disks;
+mod readiness;
 mod witness;

@@ -15,7 +15,7 @@ use crate::config::Role;
 use crate::problem::{Code, Outcome, Problem};
 
 /// Routes that reveal nothing of the data, and that probes and browsers reach with no token.
-const PUBLIC: [&str; 4] = ["/", "/healthz", "/readyz", "/openapi.json"];
+const PUBLIC: [&str; 5] = ["/", "/healthz", "/servingz", "/readyz", "/openapi.json"];
 const WRITES: [&str; 2] =
     ["/v1/inputs/{input}/batches/{producer}/{sequence}", "/v1/epochs/{epoch}/close"];
 const CLUSTER_HEADER: &str = "tidewater-cluster";

@@ -8,7 +8,7 @@ use axum::http::header;
 use axum::response::IntoResponse;
 use serde::Serialize;
 use tidewater_cluster::ledger::Role;
-use tidewater_cluster::{self as cluster, NodeId};
+use tidewater_cluster::{self as cluster, NodeId, Unready};
 use utoipa::ToSchema;
 
 use super::Api;
@@ -46,6 +46,10 @@ pub(super) struct Status {
     resizing: Option<String>,
     /// Null when every closed epoch is announced.
     holding_back: Option<Holdup>,
+    /// Why this node counts as failed, if it does: what `/readyz` would say.
+    not_ready: Option<String>,
+    /// How many blobs the cluster is known to be unable to read. Above 0, data may be lost.
+    unreadable_blobs: u64,
     /// Why input is being refused, if it is.
     refusing_input: Option<String>,
     /// Something that will get input refused unless an operator acts.
@@ -110,11 +114,19 @@ struct Checkpoint {
 pub(super) async fn status(State(api): State<Arc<Api>>) -> Result<Json<Status>, Problem> {
     let status = api.gateway.events.readings().await.ok_or_else(Problem::stopping)?.status;
     let Some(doubt) = status.doubt else { return Ok(Json(describe(&api, status))) };
+    if let Some(why) = unreadable(&status) {
+        return Err(Problem::unavailable(format!("{why} (also, {doubt})")));
+    }
     let holdup = status.holding_back.map(|it| format!(" (epoch {}: {})", it.epoch.0, it.reason));
     Err(Problem::unavailable(format!("{doubt}{}", holdup.unwrap_or_default())))
 }
 
+fn unreadable(status: &cluster::Status) -> Option<String> {
+    (status.unreadable_blobs > 0).then(|| Unready::Unreadable.to_string())
+}
+
 fn describe(api: &Api, status: cluster::Status) -> Status {
+    let refusing_input = unreadable(&status).or(status.door.map(|why| why.to_string()));
     let ids = |nodes: Vec<NodeId>| nodes.into_iter().map(|node| node.0).collect();
     let generation = |it: cluster::GenerationStatus| Generation {
         generation: it.generation.0,
@@ -155,7 +167,9 @@ fn describe(api: &Api, status: cluster::Status) -> Status {
         nodes: status.nodes.into_iter().map(node).collect(),
         resizing: status.resizing,
         holding_back: status.holding_back.map(holdup),
-        refusing_input: status.door.map(|why| why.to_string()),
+        not_ready: status.unready.map(|why| why.to_string()),
+        unreadable_blobs: status.unreadable_blobs,
+        refusing_input,
         warning: status.cannot_checkpoint.then_some(CANNOT_CHECKPOINT),
         checkpoint: status.checkpoint.map(|it| Checkpoint { epoch: it.epoch.0, bytes: it.bytes }),
         checkpointing: status.checkpointing.map(|epoch| epoch.0),
@@ -180,6 +194,23 @@ pub(super) async fn healthz() -> &'static str {
 }
 
 /// Check that this node vouches for its answers
+///
+/// For clients and load balancers.
+#[utoipa::path(
+    get, path = "/servingz",
+    responses(
+        (status = 200, body = String),
+        (status = 503, body = Problem, content_type = "application/problem+json"),
+    ),
+)]
+pub(super) async fn servingz(State(api): State<Arc<Api>>) -> Result<&'static str, Problem> {
+    let doubt = api.gateway.view.borrow().health.doubt;
+    doubt.map_or(Ok("serving\n"), |doubt| Err(Problem::unavailable(doubt.to_string())))
+}
+
+/// Check that this node serves, and that its log and fragments are whole
+///
+/// For operators: wait for this on every node before taking one down or replacing its disk.
 #[utoipa::path(
     get, path = "/readyz",
     responses(
@@ -188,6 +219,13 @@ pub(super) async fn healthz() -> &'static str {
     ),
 )]
 pub(super) async fn readyz(State(api): State<Arc<Api>>) -> Result<&'static str, Problem> {
-    let doubt = api.gateway.view.borrow().health.doubt;
-    doubt.map_or(Ok("ready\n"), |doubt| Err(Problem::unavailable(doubt.to_string())))
+    // It needs no token, so its callers get one look at the disk at a time, even if they hang up.
+    let turn = api.readiness_turn.clone().lock_owned().await;
+    let look = tokio::spawn(async move {
+        let _turn = turn;
+        api.gateway.events.patrol().await;
+        api.gateway.events.readings().await
+    });
+    let status = look.await.ok().flatten().ok_or_else(Problem::stopping)?.status;
+    status.unready.map_or(Ok("ready\n"), |why| Err(Problem::unavailable(why.to_string())))
 }

@@ -15,7 +15,7 @@ use super::promises::Verdict;
 use super::world::World;
 
 /// Fragments are checked at about ten a second, and a spoiled one is repaired only once found.
-const REBUILT_WITHIN: Duration = seconds(300);
+pub(super) const REBUILT_WITHIN: Duration = seconds(300);
 
 /// The longest probation of a node that kept failing, and then the wait for a checkpoint.
 const SEATED_WITHIN: Duration = seconds(450);

@@ -19,6 +19,8 @@ pub enum Bug {
     WipedNodeVotes,
     /// Fragments are swept while their descriptor can still commit.
     CommitAfterSweep,
+    /// A node says that it is ready before it has rebuilt its fragments.
+    ReadyBeforeRebuilt,
     /// Engines take packets of any generation.
     StaleGeneration,
     /// The job keeps its loop's state where no checkpoint sees it.
@@ -31,11 +33,12 @@ pub enum Bug {
 
 impl Bug {
     /// Every one of them.
-    pub const ALL: [Bug; 8] = [
+    pub const ALL: [Bug; 9] = [
         Bug::AckBeforeSync,
         Bug::TooFewFragments,
         Bug::WipedNodeVotes,
         Bug::CommitAfterSweep,
+        Bug::ReadyBeforeRebuilt,
         Bug::StaleGeneration,
         Bug::UnsavedLoopState,
         Bug::InitialNodesFormAgain,
@@ -59,6 +62,7 @@ impl Bug {
             Bug::WipedNodeVotes => Some(PlantedBug::WipedNodeVotes),
             Bug::CommitAfterSweep => Some(PlantedBug::CommitAfterSweep),
             Bug::ChainForgetsThePast => Some(PlantedBug::ChainForgetsThePast),
+            Bug::ReadyBeforeRebuilt => Some(PlantedBug::ReadyBeforeRebuilt),
             Bug::StaleGeneration | Bug::UnsavedLoopState | Bug::InitialNodesFormAgain => None,
         };
     }

@@ -18,6 +18,7 @@ mod clients;
 mod cold_copy;
 mod coverage;
 mod dice;
+mod disk_replacement;
 mod faults;
 mod forming;
 mod history;

@@ -81,7 +81,11 @@ impl World {
         self.form()?;
         self.storm()?;
         self.recover()?;
-        if self.scenario.storm.has_aftermath { self.become_whole() } else { Ok(()) }
+        if self.scenario.storm.has_aftermath {
+            self.become_whole()?;
+            self.replace_every_disk()?;
+        }
+        Ok(())
     }
 
     /// Forming needs every node, so the faults that strike meanwhile all pass.

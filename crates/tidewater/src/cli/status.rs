@@ -27,6 +27,8 @@ struct Report {
     leader: Option<u32>,
     nodes: Vec<Node>,
     holding_back: Option<Holdup>,
+    node: u32,
+    not_ready: Option<String>,
     refusing_input: Option<String>,
     warning: Option<String>,
     resizing: Option<String>,
@@ -87,6 +89,10 @@ impl Report {
         }
         if let Some(why) = &self.refusing_input {
             writeln!(out, "Input is being refused: {why}")?;
+        }
+        if let Some(why) = self.not_ready.as_ref().filter(|_| self.not_ready != self.refusing_input)
+        {
+            writeln!(out, "Node {} is not ready: {why}.", self.node)?;
         }
         if let Some(warning) = &self.warning {
             writeln!(out, "Warning: {warning}.")?;

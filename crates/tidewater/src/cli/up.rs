@@ -46,7 +46,7 @@ impl Up {
                     note.leave()?;
                     formation = None;
                 }
-            } else if !greeted && cluster.is_ready() {
+            } else if !greeted && cluster.is_serving() {
                 greeted = true;
                 self.greet(&config, &cluster.addresses());
             } else if !greeted && explain_at.take_if(|at| *at <= Instant::now()).is_some() {

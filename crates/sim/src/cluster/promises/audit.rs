@@ -126,6 +126,7 @@ impl World {
             return Ok(());
         }
         let known = std::mem::replace(&mut self.audit.blobs, state.fragments_needed().collect());
+        self.coverage.add("entries with unreadable data", (state.unreadable_blobs() > 0).into());
         let voters = self.operator.voters.clone();
         if self.operator.follow(state.membership()) {
             self.end_change();

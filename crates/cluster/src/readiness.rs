@@ -1,0 +1,66 @@
+//! Tells an operator whether this node is sound, so that another may be taken down.
+//!
+//! A node is *serving* while it can vouch for its answers, which is all that a client cares about. It
+//! is *ready* when it serves and its own log and fragments are whole. Replacing disks one at a time,
+//! each once every node is ready, therefore never leaves more than one node failed.
+//!
+//! A minority of the other nodes failing must not make this one unready, or one fault would look like
+//! many. But if the leader is among them, nobody serves until the next is elected. So a node that was
+//! serving stays ready for as long as an election should take.
+
+use std::time::Duration;
+
+use tidewater_ledger::{Failure, Ledger, Standing};
+
+use crate::Doubt;
+
+/// For how long a node without a leader takes that for an election, and not for being cut off.
+const ELECTION_ALLOWANCE: Duration = Duration::from_secs(5);
+
+/// Why a node is not ready.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unready {
+    /// The cluster cannot read some of its data, so any disk may hold the last of something.
+    #[error("{}", Failure::Unreadable)]
+    Unreadable,
+    /// It is not serving.
+    #[error("{0}")]
+    NotServing(Doubt),
+    /// It serves, but lacks fragments or has yet to check them.
+    #[error(
+        "this node is checking or rebuilding its fragments, and counts as failed until it has; \
+         take no other node down meanwhile"
+    )]
+    Rebuilding,
+}
+
+#[derive(Default)]
+pub(crate) struct Readiness {
+    served_at: Option<Duration>,
+}
+
+impl Readiness {
+    /// Notes, after each step, whether the node is serving.
+    pub fn observe(&mut self, serving: Result<(), Doubt>, now: Duration) {
+        match serving {
+            Ok(()) => self.served_at = Some(now),
+            Err(Doubt::Ledger(Standing::NoMajority)) => {}
+            Err(_) => self.served_at = None,
+        }
+    }
+
+    pub fn judge(
+        &self,
+        serving: Result<(), Doubt>,
+        ledger: &Ledger,
+        now: Duration,
+    ) -> Result<(), Unready> {
+        let is_electing = self.served_at.is_some_and(|at| now < at + ELECTION_ALLOWANCE);
+        match serving {
+            _ if ledger.state().unreadable_blobs() > 0 => Err(Unready::Unreadable),
+            Err(doubt) if !is_electing => Err(Unready::NotServing(doubt)),
+            _ if !ledger.is_whole() => Err(Unready::Rebuilding),
+            _ => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,103 @@
+//! When a node counts as whole, and when the cluster admits that it cannot read its data.
+
+use tidewater_ledger::*;
+
+use crate::world::*;
+
+fn holding(nodes: usize, count: u64) -> World {
+    let mut world = World::new(nodes);
+    (0..count).for_each(|it| assert_eq!(world.submit(0, batch(it, None)), acknowledged(0)));
+    world.run_for(seconds(1));
+    world
+}
+
+fn unreadable(world: &World) -> Vec<usize> {
+    world.running().into_iter().map(|it| world.ledger(it).state().unreadable_blobs()).collect()
+}
+
+/// The writer never reaches the node, which so always lacks the latest fragments.
+#[test]
+fn a_node_that_always_trails_the_writes_becomes_whole_and_stays_so() {
+    let mut world = holding(3, 20);
+    let [_, writer, node] = world.leader_first()[..] else { unreachable!() };
+    world.cuts.insert((writer, node));
+    world.replace_disk(node, MemoryDisk::default());
+    world.start(node);
+    for sequence in 20..620 {
+        assert_eq!(world.submit(writer, batch(sequence, None)), acknowledged(0));
+        world.run_for(millis(100));
+        let ledger = world.ledger(node);
+        if ledger.is_whole() {
+            assert!(world.machines[node].disk.fragments.len() >= 20);
+        }
+        if sequence >= 120 {
+            assert!(ledger.is_whole() && ledger.statistics().missing_fragments > 0);
+        }
+    }
+}
+
+#[test]
+fn a_node_that_goes_on_lacking_a_fragment_is_not_whole() {
+    let mut world = World::new(3);
+    world.machines[1].fragments_fail = Some(DiskError::Full);
+    assert_eq!(world.submit(0, batch(1, None)), acknowledged(0));
+    world.run_until("it to be overdue", |world| !world.ledger(1).is_whole());
+    world.machines[1].fragments_fail = None;
+    world.run_until("it to be rebuilt", |world| world.ledger(1).is_whole());
+    assert_eq!(world.machines[1].disk.fragments.len(), 1);
+}
+
+/// With two of five down, each of the others stores a whole copy, and those two store nothing.
+#[test]
+fn a_node_that_returns_is_whole_only_with_what_was_coded_without_it() {
+    let mut world = World::new(5);
+    (3..5).for_each(|node| world.kill(node));
+    world.settle();
+    (0..20).for_each(|it| assert_eq!(world.submit(0, batch(it, None)), acknowledged(0)));
+    world.start(3);
+    world.run_until("it to be whole", |world| world.ledger(3).is_whole());
+    assert_eq!(world.machines[3].disk.fragments.len(), 20);
+}
+
+#[test]
+fn rot_that_the_scan_finds_ends_wholeness_until_it_is_repaired() {
+    let mut world = holding(3, 20);
+    let sound = world.machines[1].disk.fragments.clone();
+    flip_a_bit(world.machines[1].disk.fragments.values_mut().next().unwrap(), &mut world.rng);
+    world.run_until("the scan", |world| !world.ledger(1).is_whole());
+    world.run_until("repair", |world| world.ledger(1).is_whole());
+    assert!(world.machines[1].disk.fragments == sound);
+    assert_eq!(unreadable(&world), [0; 3]);
+}
+
+#[test]
+fn a_blob_that_has_rotted_on_too_many_disks_is_reported_by_all_even_after_a_restart() {
+    for (nodes, rotten) in [(1, 1), (3, 3), (5, 4)] {
+        let mut world = holding(nodes, 3);
+        for machine in &mut world.machines[..rotten] {
+            flip_a_bit(machine.disk.fragments.values_mut().next().unwrap(), &mut world.rng);
+        }
+        world.run_until("the report", |world| unreadable(world) == vec![1; nodes]);
+        (0..nodes).for_each(|node| world.start(node));
+        world.settle();
+        for node in 0..nodes {
+            assert_eq!(world.submit(node, batch(9, None)), Err(Failure::Unreadable));
+        }
+    }
+}
+
+#[test]
+fn input_is_taken_again_once_the_node_with_the_last_copies_returns() {
+    let mut world = holding(3, 300);
+    world.kill(0);
+    for node in 1..3 {
+        world.machines[node].disk.fragments.clear();
+        world.start(node);
+    }
+    world.run_until("the report", |world| unreadable(world) == [300; 2]);
+    assert_eq!(world.submit(1, batch(300, None)), Err(Failure::Unreadable));
+    world.start(0);
+    world.run_until("all to be read", |world| unreadable(world) == [0; 3]);
+    assert_eq!(world.submit(1, batch(300, None)), acknowledged(0));
+    assert_eq!(world.read_everything(2).len(), 301);
+}
