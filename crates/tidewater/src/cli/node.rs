@@ -43,6 +43,7 @@ impl Node {
         config.insecure |= self.insecure;
         self.start_logging();
         abort_on_panic();
+        super::signals::ignore_hangups()?;
         allow_many_connections();
 
         let threads = self.threads.map(usize::from);
