@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use borsh::BorshDeserialize;
 use futures_util::stream::{self, BoxStream};
@@ -13,7 +14,7 @@ use utoipa_axum::router::OpenApiRouter;
 use crate::rows::{self, Format, Malformed, Records, Row};
 use crate::{Problem, Snapshot, Workers, compute};
 
-pub(crate) type Parse = fn(Format, &[u8]) -> Result<Records, Malformed>;
+pub(crate) type Parse = fn(Format, &[u8], &AtomicBool) -> Result<Records, Malformed>;
 type Feed = Arc<dyn Fn(Snapshot) -> BoxStream<'static, Result<Vec<u8>, Problem>> + Send + Sync>;
 
 /// A dataflow, with the inputs that clients may write and the results that they may read.

@@ -14,6 +14,7 @@
 //!
 //! Start reading at `control.rs`. Job authors use all this through the `tidewater` crate.
 
+mod capacity;
 mod compute;
 mod config;
 mod control;

@@ -1,4 +1,6 @@
 //! Turns the body of a batch into records. One bad row refuses the whole batch, and is named.
+//!
+//! Whatever a body holds, the time and memory that it takes are at most proportional to its size.
 
 mod arrow;
 mod csv;
@@ -7,6 +9,7 @@ mod tests;
 
 use std::fmt;
 use std::marker::PhantomData;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use borsh::BorshSerialize;
 
@@ -113,11 +116,15 @@ impl fmt::Display for Malformed {
     }
 }
 
-/// Checks and encodes every row of `body`.
-pub(crate) fn parse<T: Row>(format: Format, body: &[u8]) -> Result<Records, Malformed> {
+/// Checks and encodes every row of `body`. It gives up at the next row once `cancelled` is set.
+pub(crate) fn parse<T: Row>(
+    format: Format,
+    body: &[u8],
+    cancelled: &AtomicBool,
+) -> Result<Records, Malformed> {
     match format {
-        Format::Csv => csv::parse::<T>(body),
-        Format::Arrow => arrow::parse::<T>(body),
+        Format::Csv => csv::parse::<T>(body, cancelled),
+        Format::Arrow => arrow::parse::<T>(body, cancelled),
     }
 }
 
@@ -137,7 +144,14 @@ struct Cursor<'a, F> {
 }
 
 impl Records {
-    fn push<'a, T: Row>(&mut self, value: impl Fn(usize) -> Value<'a>) -> Result<(), Malformed> {
+    fn push<'a, T: Row>(
+        &mut self,
+        cancelled: &AtomicBool,
+        value: impl Fn(usize) -> Value<'a>,
+    ) -> Result<(), Malformed> {
+        if cancelled.load(Ordering::Relaxed) {
+            return Err(Malformed::new("the request was cancelled"));
+        }
         let mut cursor = Cursor { value, taken: 0, body: PhantomData };
         self.rows += 1;
         T::read(&mut cursor)

@@ -38,8 +38,10 @@ pub(crate) use self::connect::Identity;
 use self::continuity::Continuity;
 use self::keeper::Keeper;
 use self::link::Link;
+use crate::capacity::{Capacity, Holder};
 use crate::config::MAX_NODES;
 use crate::lane::Lane;
+use crate::limits::ConnectionLimits;
 use crate::metrics::Traffic;
 use crate::{Address, listen};
 
@@ -47,7 +49,6 @@ use crate::{Address, listen};
 /// it a node talks to few of the others, and keeping the rest alive would be most of its work.
 const FULL_MESH_NODES: usize = tidewater_ledger::Config::MESH_UP_TO as usize;
 const COMPLAIN_EVERY: Duration = Duration::from_secs(30);
-const MAX_HANDSHAKES: usize = 256;
 
 /// Where messages from peers go. It is called on the transport's threads, and must not block.
 pub(crate) trait Inbox: Send + Sync + 'static {
@@ -173,11 +174,20 @@ impl Transport {
         let listed = (0..self.addresses.len() as u32).map(NodeId).filter(is_peer);
         let mut keepers: HashMap<_, _> = listed.map(|peer| (peer, spawn(peer))).collect();
         let (mut handshakes, mut complain_at) = (JoinSet::new(), Instant::now());
+        let most_handshakes = ConnectionLimits::of_this_process().peer_handshakes;
+        let places = Capacity::new(most_handshakes, Duration::ZERO);
         loop {
+            let may_accept = handshakes.len() < most_handshakes + ConnectionLimits::CLOSING;
             tokio::select! {
-                (socket, address) = listen::accept(&listener), if handshakes.len() < MAX_HANDSHAKES => {
-                    let transport = self.clone();
-                    handshakes.spawn(async move { (address, transport.identity.accept(socket).await) });
+                (socket, address) = listen::accept(&listener), if may_accept => {
+                    // Anyone can call, so a new caller evicts one that has yet to prove itself.
+                    let (transport, caller) = (self.clone(), Holder::at(address.ip()));
+                    let Some(place) = places.take(&caller, 1) else { continue };
+                    handshakes.spawn(async move {
+                        let outcome = caller.unless_evicted(transport.identity.accept(socket)).await;
+                        drop(place);
+                        (address, outcome.unwrap_or_else(|| Err(io::Error::other("evicted"))))
+                    });
                 }
                 Some(Ok((address, outcome))) = handshakes.join_next() => match outcome {
                     Ok((peer, connection)) if is_peer(&peer) => {

@@ -3,6 +3,7 @@
 mod commands;
 mod forming;
 mod hostile;
+mod idle_connections;
 mod monitoring;
 mod program;
 mod resizing;

@@ -40,9 +40,20 @@ impl Site {
     }
 
     pub fn spawn(&self, arguments: &str) -> Running {
+        self.launch(Command::new(env!("CARGO_BIN_EXE_tidewater")), arguments)
+    }
+
+    /// Like [`Site::spawn`], for a process that may have only so many files and sockets open.
+    pub fn spawn_with_descriptors(&self, descriptors: u32, arguments: &str) -> Running {
+        let mut shell = Command::new("sh");
+        let script = format!(r#"ulimit -n {descriptors} && exec "$0" "$@""#);
+        shell.args(["-c", &script, env!("CARGO_BIN_EXE_tidewater")]);
+        self.launch(shell, arguments)
+    }
+
+    fn launch(&self, mut command: Command, arguments: &str) -> Running {
         let (file, output): (File, _) =
             tempfile::NamedTempFile::new_in(&self.dir).unwrap().keep().unwrap();
-        let mut command = Command::new(env!("CARGO_BIN_EXE_tidewater"));
         command.args(arguments.replace("PORT", &self.port.to_string()).split(' '));
         command.current_dir(&self.dir).stdout(file.try_clone().unwrap()).stderr(file);
         Running { child: command.spawn().unwrap(), output }

@@ -1,8 +1,8 @@
 //! What a node cannot take it refuses whole, saying what is wrong and where.
 
-use std::io::{Read, Write};
+use std::io::Write;
 use std::net::TcpStream;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use reqwest::blocking::{Client, Response};
 use serde_json::Value;
@@ -106,7 +106,7 @@ fn a_flood_of_uploads_is_turned_away_in_bounded_memory() {
     let (cluster, client) = cluster::start(1);
     // Forty bodies of 30 MiB, none of which ever ends.
     let rows = "7,8,1\n".repeat(5 << 20);
-    let mut uploads = Vec::from_iter((0..40).map(|sequence| {
+    let uploads = Vec::from_iter((0..40).map(|sequence| {
         let mut socket = TcpStream::connect(&cluster.addresses()[0]).unwrap();
         let head = format!(
             "PUT /v1/inputs/links/batches/flood/{sequence} HTTP/1.1\r\n\
@@ -117,10 +117,19 @@ fn a_flood_of_uploads_is_turned_away_in_bounded_memory() {
         _ = socket.write_all(head.as_bytes()).and_then(|()| socket.write_all(rows.as_bytes()));
         socket
     }));
-    let mut reply = [0; 1024];
-    let length = uploads[39].read(&mut reply).unwrap();
-    let reply = String::from_utf8_lossy(&reply[..length]).to_lowercase();
-    assert!(reply.starts_with("http/1.1 429") && reply.contains("retry-after:"), "{reply}");
+    // Eight fit. Which eight depends on who had stalled for long enough to be evicted.
+    let is_refused = |socket: &&TcpStream| {
+        let mut reply = [0; 1024];
+        socket.set_nonblocking(true).unwrap();
+        let length = socket.peek(&mut reply).unwrap_or(0);
+        let reply = String::from_utf8_lossy(&reply[..length]).to_lowercase();
+        reply.starts_with("http/1.1 429") && reply.contains("retry-after:")
+    };
+    let deadline = Instant::now() + Duration::from_secs(30);
+    while uploads.iter().filter(is_refused).count() < 32 {
+        assert!(Instant::now() < deadline, "too few were told to try again");
+        std::thread::sleep(Duration::from_millis(20));
+    }
     assert!(resident_mebibytes(cluster.pid(0).unwrap()) < 700, "1,200 MiB were sent");
 
     drop(uploads);

@@ -1,23 +1,25 @@
 //! Taking a batch: read it, check every row, and only then hand it to the ledger.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
-use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::{HeaderMap, header};
+use axum::{Extension, Json};
 use futures_util::StreamExt;
 use serde::{Deserialize, Serialize};
 use tidewater_cluster::{Failure, NewBatch, Reply};
 use tidewater_progress::Epoch;
-use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout;
 use utoipa::{IntoParams, ToSchema};
 
+use super::connections::Connection;
 use super::{Api, Path, Query};
+use crate::capacity::{Holder, Lease};
 use crate::job::Parse;
-use crate::limits::{IDLE, MAX_BODY_BYTES, UPLOAD};
+use crate::limits::{IDLE, MAX_BODY_BYTES, UPLOAD, overloaded};
 use crate::problem::{Code, Outcome, Problem};
 use crate::rows::{Format, Records};
 
@@ -63,6 +65,7 @@ pub(super) struct Acknowledgement {
 )]
 pub(super) async fn put(
     State(api): State<Arc<Api>>,
+    Extension(connection): Extension<Arc<Connection>>,
     Path(BatchId { input, producer, sequence }): Path<BatchId>,
     Query(Destination { epoch }): Query<Destination>,
     headers: HeaderMap,
@@ -78,7 +81,7 @@ pub(super) async fn put(
     if let Some(why) = api.gateway.view.borrow().health.door {
         return Err(Failure::Backpressure(why).into());
     }
-    let upload = timeout(UPLOAD, Upload::read(&api, body)).await.map_err(|_| too_slow())??;
+    let upload = Upload::read(&api, &connection, body).await?;
     let Records { rows, bytes } = upload.parse(&api, parser, format).await?;
     let (epoch, payload) = (epoch.map(Epoch), bytes.into());
     let epoch = submit(&api, NewBatch { input, producer, sequence, epoch, rows, payload }).await?;
@@ -119,36 +122,65 @@ fn too_slow() -> Problem {
 /// A body in memory, and its share of the node's room for them.
 struct Upload {
     bytes: Vec<u8>,
-    room: OwnedSemaphorePermit,
+    room: Lease,
 }
 
 impl Upload {
-    async fn read(api: &Api, body: Body) -> Result<Upload, Problem> {
-        let mut upload = Upload { bytes: Vec::new(), room: api.gateway.limits.upload(0)? };
+    async fn read(api: &Api, connection: &Connection, body: Body) -> Result<Upload, Problem> {
+        // A holder of its own, so that an eviction gets a reply and does not close the connection.
+        let sender = Holder::at(connection.holder.address);
+        let mut upload = Upload { bytes: Vec::new(), room: api.gateway.limits.upload(&sender) };
+        let read = sender.unless_evicted(timeout(UPLOAD, upload.fill(body))).await;
+        read.ok_or_else(|| overloaded("batches"))?.map_err(|_| too_slow())??;
+        upload.room.set_waiting(false);
+        Ok(upload)
+    }
+
+    async fn fill(&mut self, body: Body) -> Result<(), Problem> {
         let mut chunks = body.into_data_stream();
         while let Some(chunk) = timeout(IDLE, chunks.next()).await.map_err(|_| too_slow())? {
             let chunk =
                 chunk.map_err(|it| Problem::bad_request(format!("the body broke off: {it}")))?;
-            check_size(upload.bytes.len() + chunk.len())?;
-            upload.room.merge(api.gateway.limits.upload(chunk.len())?);
-            upload.bytes.extend_from_slice(&chunk);
+            check_size(self.bytes.len() + chunk.len())?;
+            if !self.room.grow(chunk.len()) {
+                return Err(overloaded("batches"));
+            }
+            self.bytes.extend_from_slice(&chunk);
         }
-        Ok(upload)
+        Ok(())
     }
 
     async fn parse(self, api: &Api, parser: Parse, format: Format) -> Result<Records, Problem> {
         let (small, timer) = (self.bytes.len() <= PARSE_IN_PLACE_BYTES, api.metrics.parse.clone());
+        let cancel_on_drop = CancelOnDrop::default();
+        let cancelled = cancel_on_drop.0.clone();
         let parse = move || {
             let (Upload { bytes, room: _room }, start) = (self, Instant::now());
-            let records = parser(format, &bytes);
+            let records = parser(format, &bytes, &cancelled);
             timer.observe(start.elapsed().as_secs_f64());
             Ok(records?)
         };
         if small {
             return parse();
         }
-        let _turn = api.gateway.limits.parser().await?;
-        crate::compute(parse).await
+        // The turn goes with the work, which outlives this request by up to a row.
+        let turn = api.gateway.limits.parser().await?;
+        crate::compute(move || {
+            let _turn = turn;
+            parse()
+        })
+        .await
+    }
+}
+
+/// Tells a parser on another thread that its request has been dropped, which happens when the
+/// client goes and when the node stops.
+#[derive(Default)]
+struct CancelOnDrop(Arc<AtomicBool>);
+
+impl Drop for CancelOnDrop {
+    fn drop(&mut self) {
+        self.0.store(true, Ordering::Relaxed);
     }
 }
 

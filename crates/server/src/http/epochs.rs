@@ -2,22 +2,23 @@
 
 use std::sync::Arc;
 
-use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
+use axum::{Extension, Json};
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tidewater_cluster::ledger::After;
 use tidewater_cluster::{Part, Reply};
 use tidewater_progress::Epoch;
-use tokio::sync::OwnedSemaphorePermit;
 use utoipa::{IntoParams, ToSchema};
 
+use super::connections::Connection;
 use super::{Api, Path, Query};
 use crate::Snapshot;
+use crate::capacity::Lease;
 use crate::problem::Problem;
 use crate::view::PROMISED_FEED_EPOCHS;
 
@@ -102,29 +103,37 @@ fn parse_part(text: &str) -> Result<Part, Problem> {
 )]
 pub(super) async fn changes(
     State(api): State<Arc<Api>>,
+    Extension(connection): Extension<Arc<Connection>>,
     Path(epoch): Path<u64>,
 ) -> Result<impl IntoResponse, Problem> {
     let feed = api.job.feed.clone().ok_or_else(|| Problem::not_found("this job has no feed"))?;
     let snapshot = Snapshot::new(&api.gateway, Some(Epoch(epoch)), PROMISED_FEED_EPOCHS).await?;
-    let (turn, mut pieces, mut csv) =
-        (api.gateway.limits.feed().await?, feed(snapshot), Vec::new());
+    let (limits, reader) = (&api.gateway.limits, &connection.holder);
+    let (_turn, mut pieces, mut csv) = (limits.feed().await?, feed(snapshot), Vec::new());
     let content_type = [(header::CONTENT_TYPE, "text/csv")];
     while csv.len() < WHOLE_FEED_BYTES {
         let Some(piece) = pieces.try_next().await? else {
-            let download = Download { _room: api.gateway.limits.download(csv.len())?, csv };
+            let download = Download { _room: limits.download(reader, csv.len()).await?, csv };
             return Ok((content_type, Body::from(Bytes::from_owner(download))));
         };
         csv.extend_from_slice(&piece);
     }
+    let lease = limits.stream(reader).await?;
     // Too late for a status now: a failure breaks the reply off, so that it cannot pass for whole.
-    let rest = pieces.inspect(move |_| _ = &turn);
-    Ok((content_type, Body::from_stream(stream::iter([Ok(csv)]).chain(rest))))
+    let mut pieces = stream::iter([Ok(csv)]).chain(pieces);
+    let body = stream::poll_fn(move |context| {
+        let piece = pieces.poll_next_unpin(context);
+        // The next piece is asked for once the client has taken this one.
+        lease.set_waiting(piece.is_ready());
+        piece
+    });
+    Ok((content_type, Body::from_stream(body)))
 }
 
 /// A reply, and its share of the node's room for them.
 struct Download {
     csv: Vec<u8>,
-    _room: OwnedSemaphorePermit,
+    _room: Lease,
 }
 
 impl AsRef<[u8]> for Download {

@@ -11,6 +11,7 @@ use axum::response::{IntoResponse, Response};
 use futures_util::StreamExt;
 
 use super::Api;
+use super::connections::Connection;
 use crate::config::Role;
 use crate::problem::{Code, Outcome, Problem};
 
@@ -26,8 +27,14 @@ pub(super) async fn guard(State(api): State<Arc<Api>>, request: Request, next: N
     let route = route.as_ref().map_or("other", MatchedPath::as_str);
     let method = request.method().clone();
     let (head, body) = request.into_parts();
-    let admitted = authorize(&api, &method, route, &head.headers)
-        .and_then(|()| check_cluster(&api, &method, &head.headers));
+    let authorized = authorize(&api, &method, route, &head.headers);
+    if let Some(connection) = head.extensions.get::<Arc<Connection>>()
+        && authorized.is_ok()
+        && !PUBLIC.contains(&route)
+    {
+        connection.note_authorized_request();
+    }
+    let admitted = authorized.and_then(|()| check_cluster(&api, &method, &head.headers));
     let mut response = match admitted {
         Ok(()) => next.run(Request::from_parts(head, lingering(body))).await,
         Err(problem) => {

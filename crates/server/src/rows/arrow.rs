@@ -2,15 +2,31 @@
 //!
 //! Arrow's library verifies each message's metadata. The buffers are read here, in place and with
 //! every offset checked, because the library's reader does not promise never to panic.
+//!
+//! Both the metadata and the rows are full of offsets, and any number of them may point at the same
+//! bytes. So both are charged for the bytes that they reach, against a multiple of their own size.
+//! Compression and dictionaries, which also let a small body stand for a large one, are refused.
+
+use std::cell::Cell;
+use std::sync::atomic::AtomicBool;
 
 use arrow_ipc::{Endianness, Field, Message, Precision, RecordBatch, Type};
+use flatbuffers::VerifierOptions;
 
 use super::{Malformed, Records, Row, Value, positions};
 
-/// Text columns may point many rows at the same bytes, so output is bounded apart from input.
-const MAX_RECORD_BYTES: usize = 96 << 20;
+/// The most that a body may decode to, and the most text that its rows may hold between them.
+const MAX_DECODED_BYTES: usize = 96 << 20;
+/// How much text the rows may hold for each byte of the body. A string view takes 16 bytes, so every
+/// field may repeat a string of 512.
+const TEXT_PER_BYTE: usize = 32;
+/// How many bytes a message's offsets may reach for each byte of it. Writers share only a little.
+const METADATA_PER_BYTE: usize = 8;
+/// Enough for tens of thousands of buffers.
+const MAX_METADATA_BYTES: usize = 1 << 20;
 
-pub(super) fn parse<T: Row>(mut body: &[u8]) -> Result<Records, Malformed> {
+pub(super) fn parse<T: Row>(mut body: &[u8], cancelled: &AtomicBool) -> Result<Records, Malformed> {
+    let (text, most_text) = (Cell::new(0), MAX_DECODED_BYTES.min(body.len() * TEXT_PER_BYTE));
     let mut records = Records { rows: 0, bytes: Vec::with_capacity(body.len()) };
     let schema = next_message(&mut body)?.and_then(|(message, _)| message.header_as_schema());
     let schema = schema.ok_or_else(|| broken("it does not start with a schema"))?;
@@ -31,8 +47,19 @@ pub(super) fn parse<T: Row>(mut body: &[u8]) -> Result<Records, Malformed> {
         let (rows, columns) = columns(&kinds, batch, data)
             .ok_or_else(|| broken("its buffers do not fit its rows"))?;
         for row in 0..rows {
-            records.push::<T>(|column| columns[positions[column]].value(row))?;
-            if records.bytes.len() > MAX_RECORD_BYTES {
+            records.push::<T>(cancelled, |column| {
+                let value = columns[positions[column]].value(row);
+                if let Value::Text(bytes) = value {
+                    text.set(text.get() + bytes.len());
+                }
+                value
+            })?;
+            if text.get() > most_text {
+                return Err(Malformed::new(
+                    "too many rows point at the same text; send it as plain strings, not as views",
+                ));
+            }
+            if records.bytes.len() > MAX_DECODED_BYTES {
                 return Err(Malformed::new("the rows are too large; send fewer in each batch"));
             }
         }
@@ -55,7 +82,13 @@ fn next_message<'a>(stream: &mut &'a [u8]) -> Result<Option<(Message<'a>, &'a [u
         taken.ok_or_else(|| broken("it is cut short"))
     };
     let len = signed(take(4)?);
-    let message = arrow_ipc::root_as_message(take(len)?);
+    let metadata = take(len)?;
+    if metadata.len() > MAX_METADATA_BYTES {
+        return Err(broken("a message has over 1 MiB of metadata"));
+    }
+    let max_apparent_size = metadata.len() * METADATA_PER_BYTE;
+    let limits = VerifierOptions { max_apparent_size, ..VerifierOptions::default() };
+    let message = arrow_ipc::root_as_message_with_opts(&limits, metadata);
     let message = message.map_err(|_| broken("a message is damaged, or follows the end"))?;
     Ok(Some((message, take(message.bodyLength())?)))
 }

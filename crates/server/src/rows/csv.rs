@@ -1,19 +1,27 @@
 //! Rows from CSV with a header.
 
+use std::io::Read;
+use std::sync::atomic::AtomicBool;
+
 use csv::{ByteRecord, ReaderBuilder};
 
 use super::{Malformed, Records, Row, Value, positions};
 
-/// Each field of a line costs the reader a word of memory, so lines are bounded before it sees them.
-const MAX_LINE_BYTES: usize = 64 << 10;
+/// Each field of a row costs the reader a word of memory, so it is given only so much for each row.
+/// Bounding lines would not do, because a quoted field may hold line breaks.
+const MAX_ROW_BYTES: u64 = 1 << 20;
 
-pub(super) fn parse<T: Row>(body: &[u8]) -> Result<Records, Malformed> {
-    if body.chunks_exact(MAX_LINE_BYTES).any(|it| !it.iter().any(|it| b"\r\n".contains(it))) {
-        return Err(Malformed::new(format!("a line is longer than {MAX_LINE_BYTES} bytes")));
-    }
-    let mut reader = ReaderBuilder::new().has_headers(false).flexible(true).from_reader(body);
+pub(super) fn parse<T: Row>(body: &[u8], cancelled: &AtomicBool) -> Result<Records, Malformed> {
+    let mut reader =
+        ReaderBuilder::new().has_headers(false).flexible(true).from_reader(body.take(0));
     let mut read = |row: &mut ByteRecord| {
-        reader.read_byte_record(row).map_err(|error| Malformed::new(error.to_string()))
+        reader.get_mut().set_limit(MAX_ROW_BYTES + 1);
+        let found = reader.read_byte_record(row).map_err(|it| Malformed::new(it.to_string()))?;
+        // The reader takes the limit for the end of the body, and would return part of a row.
+        match reader.get_ref().limit() {
+            0 => Err(Malformed::new(format!("a row is longer than {MAX_ROW_BYTES} bytes"))),
+            _ => Ok(found),
+        }
     };
     let mut row = ByteRecord::new();
     read(&mut row)?;
@@ -23,7 +31,7 @@ pub(super) fn parse<T: Row>(body: &[u8]) -> Result<Records, Malformed> {
     let mut records = Records { rows: 0, bytes: Vec::with_capacity(body.len() / 2) };
     while read(&mut row)? {
         let pushed = if row.len() == positions.len() {
-            records.push::<T>(|column| Value::Text(row[positions[column]].trim_ascii()))
+            records.push::<T>(cancelled, |column| Value::Text(row[positions[column]].trim_ascii()))
         } else {
             let why = format!("must have {} fields, not {}", positions.len(), row.len());
             Err(Malformed { row: Some(records.rows + 1), ..Malformed::new(why) })

@@ -22,6 +22,10 @@ impl Row for Sample {
     }
 }
 
+fn parse<T: Row>(format: Format, body: &[u8]) -> Result<Records, Malformed> {
+    super::parse::<T>(format, body, &AtomicBool::new(false))
+}
+
 fn expected(rows: &[(u64, i64, String)]) -> Records {
     let bytes = rows.iter().flat_map(|row| borsh::to_vec(row).unwrap()).collect();
     Records { rows: rows.len() as u64, bytes }
@@ -119,6 +123,57 @@ fn an_arrow_stream_that_is_cut_inside_a_message_is_refused() {
     let [whole, ..] = streams(&[(1, 1, "a".into()), (2, 1, "b".into())]);
     assert!(complaint(Format::Arrow, &whole[..whole.len() - 9]).contains("cut short"));
     assert!(complaint(Format::Arrow, whole.repeat(2)).contains("follows the end"));
+}
+
+/// A stream of `rows` rows whose `id`s all point at the same number, padded to `digits`.
+fn shared_number(rows: usize, digits: usize) -> Vec<u8> {
+    let (views, text, _) = StringViewArray::from(vec!["0".repeat(digits)]).into_parts();
+    let id = StringViewArray::new(vec![views[0]; rows].into(), text, None);
+    let note = StringArray::from(vec![""; rows]);
+    stream(Arc::new(id), Arc::new(Int8Array::from(vec![1; rows])), Arc::new(note))
+}
+
+#[test]
+fn rows_may_share_their_text_only_so_far() {
+    assert_eq!(parse::<Sample>(Format::Arrow, &shared_number(10_000, 255)).unwrap().rows, 10_000);
+    // The second is small enough to be decoded on a thread that serves other clients.
+    for (rows, digits) in [(1000, 1 << 20), (300, 4000)] {
+        assert!(complaint(Format::Arrow, shared_number(rows, digits)).contains("the same text"));
+    }
+}
+
+#[test]
+fn arrow_metadata_that_points_at_one_name_many_times_is_refused() {
+    use arrow_ipc::{Field, FieldArgs, Message, MessageArgs, Schema, SchemaArgs};
+    let mut builder = flatbuffers::FlatBufferBuilder::new();
+    let name = Some(builder.create_string(&"n".repeat(10_000)));
+    let field = Field::create(&mut builder, &FieldArgs { name, ..Default::default() });
+    let fields = Some(builder.create_vector(&[field; 1000]));
+    let schema = Schema::create(&mut builder, &SchemaArgs { fields, ..Default::default() });
+    let (header_type, header) = (arrow_ipc::MessageHeader::Schema, Some(schema.as_union_value()));
+    let message = MessageArgs { header_type, header, ..Default::default() };
+    let message = Message::create(&mut builder, &message);
+    builder.finish(message, None);
+    let message = builder.finished_data();
+    let body = [&(message.len() as u32).to_le_bytes(), message].concat();
+    assert!(complaint(Format::Arrow, body).contains("a message is damaged"));
+}
+
+#[test]
+fn a_dictionary_is_refused_and_not_expanded() {
+    let note = DictionaryArray::<types::Int8Type>::from_iter(["a", "a"]);
+    let one = || Arc::new(Int8Array::from(vec![1, 1]));
+    let complaint = complaint(Format::Arrow, stream(one(), one(), Arc::new(note)));
+    assert!(complaint.contains("column `note` must hold plain"), "{complaint}");
+}
+
+#[test]
+fn a_row_of_csv_is_bounded_even_if_it_spans_many_lines() {
+    for fields in [",".repeat(2 << 20), format!("\"\n\"{}", ",".repeat(1000)).repeat(2000)] {
+        for body in [fields.clone(), format!("id,delta,note\n{fields}")] {
+            assert!(complaint(Format::Csv, body).contains("a row is longer than"));
+        }
+    }
 }
 
 proptest! {
