@@ -39,6 +39,19 @@ fn a_link_exists_only_while_its_sum_is_above_zero() {
     }
 }
 
+/// Published figures and recorded runs name only a recipe, so its rows must never change.
+#[test]
+fn the_ordinary_shapes_give_the_rows_that_they_always_have() {
+    let fingerprints = SHAPES.map(|shape| {
+        let workload = workload(shape, 0.0002);
+        let parts = [Part::WHOLE, Part::new(2, 3).unwrap()];
+        let epochs = (0..100).flat_map(|epoch| parts.map(|part| workload.changes(epoch, part)));
+        let words = epochs.flatten().flat_map(|row| [row.from, row.to, row.delta as u64]);
+        words.fold(0u64, |hash, word| (hash.rotate_left(5) ^ word).wrapping_mul(0x0100_0000_01B3))
+    });
+    assert_eq!(fingerprints, [14912981295667781155, 16945264495527670190]);
+}
+
 #[test]
 fn parts_and_their_pieces_hold_exactly_the_whole() {
     for (shape, epoch) in SHAPES.into_iter().flat_map(|shape| [(shape, 0), (shape, 7)]) {
