@@ -3,6 +3,8 @@
 //! ```text
 //! founder, island's hub, the population ..., hot account, island's members ..., newcomers ...
 //! ```
+//!
+//! The awkward shapes have no founder and no island, and use the numbers from 0 as they please.
 
 use crate::dice::{Dice, mix};
 use crate::{Recipe, Shape};
@@ -56,9 +58,10 @@ impl Accounts {
         let random = mix(number.wrapping_add(self.salt));
         match self.shape {
             // A time of opening above a few random bits, as in a Snowflake id.
-            Shape::Payments => ((1 << 38) + number) << 22 | random >> 42,
+            Shape::Payments | Shape::Ageing => ((1 << 38) + number) << 22 | random >> 42,
             Shape::Identity if number < FIRST_RESIDENT => number + 1,
-            Shape::Identity => random,
+            Shape::CollidingIds => number.reverse_bits(),
+            _ => random,
         }
     }
 }

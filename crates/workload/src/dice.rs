@@ -55,6 +55,11 @@ impl Dice {
         (fraction * fraction * fraction * limit as f64) as u64
     }
 
+    /// In `0..limit`, by Zipf's law: a number's chance is in inverse proportion to its rank.
+    pub fn zipf(&mut self, limit: u64) -> u64 {
+        (libm::pow(limit as f64 + 1.0, self.fraction()) as u64).min(limit) - 1
+    }
+
     pub fn shuffle<T>(&mut self, items: &mut [T]) {
         for last in 1..items.len() {
             items.swap(last, self.below(last as u64 + 1) as usize);

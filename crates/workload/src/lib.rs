@@ -17,16 +17,19 @@
 //! ```
 
 mod accounts;
+mod awkward;
 mod clock;
 mod dice;
 pub mod oracle;
 mod part;
 mod recipe;
+mod shape;
 mod traffic;
 mod window;
 mod workload;
 
 pub use part::{BadPart, Part};
-pub use recipe::{BadRecipe, Hot, Recipe, Shape};
+pub use recipe::{BadRecipe, Hot, Recipe};
+pub use shape::{BadShape, Shape};
 pub use traffic::Upheaval;
 pub use workload::{Change, Workload};

@@ -4,6 +4,8 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
+use crate::Shape;
+
 /// Everything that decides a workload's changes.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Recipe {
@@ -15,27 +17,17 @@ pub struct Recipe {
     pub seed: u64,
     /// Multiplies the changes in an epoch. The graph keeps its size, so links expire sooner.
     pub rate: f64,
-    /// How much of the traffic goes to one account.
+    /// How much of the traffic goes to one account, in the ordinary shapes.
     pub hot: Hot,
     /// Multiplies that account's links, up to half of the largest ring. At 8, scale 0.125 has all 5M.
     #[serde(default = "usual_hot_size")]
     pub hot_size: f64,
-    /// Whether the largest ring is renamed now and then. See [`crate::Upheaval`].
+    /// Whether the largest ring is renamed now and then, in the ordinary shapes. See [`crate::Upheaval`].
     pub upheavals: bool,
 }
 
 fn usual_hot_size() -> f64 {
     1.0
-}
-
-/// The kind of graph.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Shape {
-    /// Who paid whom: one giant ring around Zipf merchants, with time-ordered ids.
-    Payments,
-    /// Shared devices and cards: many small rings, one large one and deep chains, with random ids.
-    Identity,
 }
 
 /// The hot account's share of the changes.
@@ -76,18 +68,6 @@ impl Recipe {
                 Err(BadRecipe("choose a share for the hot account from 0 to 0.5"))
             }
             _ => Ok(()),
-        }
-    }
-}
-
-impl FromStr for Shape {
-    type Err = BadRecipe;
-
-    fn from_str(text: &str) -> Result<Self, BadRecipe> {
-        match text {
-            "payments" => Ok(Self::Payments),
-            "identity" => Ok(Self::Identity),
-            _ => Err(BadRecipe("the shapes are `payments` and `identity`")),
         }
     }
 }

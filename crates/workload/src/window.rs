@@ -8,8 +8,8 @@
 //! ```
 //!
 //! An item's links are a pure function of its number. So a remove always matches an earlier add
-//! without anything being remembered, and every link is removed in the end, whatever its place in
-//! the graph.
+//! without anything being remembered, and a window that keeps moving removes every link in the
+//! end, whatever its place in the graph.
 
 use std::ops::Range;
 
@@ -17,7 +17,15 @@ use crate::clock::Clock;
 
 /// Takes a link, as the numbers of its two accounts.
 pub(crate) type Emit<'a> = &'a mut dyn FnMut(u64, u64);
+type Live = Box<dyn Fn(u64) -> Range<i64> + Send + Sync>;
 type Links = Box<dyn Fn(i64, Emit) + Send + Sync>;
+
+/// All the windows of a workload.
+pub(crate) struct Traffic {
+    pub windows: Vec<Window>,
+    /// A bound on the number of newcomers that have appeared by the end of an epoch.
+    pub newcomers: Box<dyn Fn(u64) -> u64 + Send + Sync>,
+}
 
 /// Items that all last equally long on one clock.
 #[derive(Clone, Copy)]
@@ -29,25 +37,48 @@ pub(crate) struct Cohort {
 }
 
 pub(crate) struct Window {
-    clock: Clock,
-    cohort: Cohort,
+    live: Live,
     links: Links,
+    sign: i8,
 }
 
 impl Window {
+    /// A window that moves with `clock`.
     pub fn new(
         clock: Clock,
         cohort: Cohort,
         links: impl Fn(i64, Emit) + Send + Sync + 'static,
     ) -> Self {
-        Self { clock, cohort, links: Box::new(links) }
+        let edge = move |time: f64| (time * cohort.rate).floor() as i64;
+        let live = move |epoch| {
+            let now = clock.at(epoch);
+            edge(now - cohort.life)..edge(now)
+        };
+        Self::over(live, links)
+    }
+
+    /// A window that holds the items `live(epoch)`.
+    pub fn over(
+        live: impl Fn(u64) -> Range<i64> + Send + Sync + 'static,
+        links: impl Fn(i64, Emit) + Send + Sync + 'static,
+    ) -> Self {
+        Self { live: Box::new(live), links: Box::new(links), sign: 1 }
+    }
+
+    /// Makes each live item take 1 from its links' sums, instead of adding 1. No other window may
+    /// hold the same link at the same time, since the fast oracle takes such links to be absent.
+    pub fn negate(&mut self) {
+        self.sign = -1;
+    }
+
+    /// What a live item adds to the sum of each of its links: 1 or -1.
+    pub fn sign(&self) -> i8 {
+        self.sign
     }
 
     /// The items whose links exist at the end of `epoch`. Neither end ever moves back.
     pub fn live(&self, epoch: u64) -> Range<i64> {
-        let now = self.clock.at(epoch);
-        let edge = |time: f64| (time * self.cohort.rate).floor() as i64;
-        edge(now - self.cohort.life)..edge(now)
+        (self.live)(epoch)
     }
 
     /// The items that `epoch` adds, and those that it removes.

@@ -2,8 +2,8 @@
 
 use crate::accounts::Accounts;
 use crate::dice::Dice;
-use crate::window::Window;
-use crate::{BadRecipe, Part, Recipe, Upheaval, traffic};
+use crate::window::{Traffic, Window};
+use crate::{BadRecipe, Part, Recipe, Upheaval, awkward, traffic};
 
 /// A link added or removed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -20,7 +20,7 @@ pub struct Change {
 pub struct Workload {
     recipe: Recipe,
     pub(crate) accounts: Accounts,
-    pub(crate) windows: Vec<Window>,
+    traffic: Traffic,
 }
 
 impl Workload {
@@ -28,7 +28,8 @@ impl Workload {
     pub fn new(recipe: Recipe) -> Result<Self, BadRecipe> {
         recipe.validate()?;
         let accounts = Accounts::new(&recipe);
-        Ok(Self { recipe, accounts, windows: traffic::windows(recipe, accounts) })
+        let traffic = if recipe.shape.is_ordinary() { traffic::ordinary } else { awkward::traffic };
+        Ok(Self { recipe, accounts, traffic: traffic(recipe, accounts) })
     }
 
     /// What this workload was made from.
@@ -43,9 +44,9 @@ impl Workload {
     pub fn changes(&self, epoch: u64, part: Part) -> Vec<Change> {
         let mut changes = Vec::with_capacity(self.rough_size(epoch, part) as usize);
         let mut roundings = Dice::new(epoch);
-        for window in &self.windows {
+        for window in &self.traffic.windows {
             let (added, removed) = window.changed(epoch);
-            for (items, delta) in [(added, 1), (removed, -1)] {
+            for (items, delta) in [(added, window.sign()), (removed, -window.sign())] {
                 let mut emit = |from, to| {
                     let (from, to) = (self.accounts.id(from), self.accounts.id(to));
                     changes.push(Change { from, to, delta });
@@ -71,19 +72,24 @@ impl Workload {
         Upheaval::at(&self.recipe, epoch)
     }
 
-    /// The id of the hot account.
+    /// The id of the hot account. In most awkward shapes it has no links.
     pub fn hot_account(&self) -> u64 {
         self.accounts.id(self.accounts.hot())
     }
 
+    /// The windows whose live items are links that exist.
+    pub(crate) fn positive_windows(&self) -> Vec<&Window> {
+        self.traffic.windows.iter().filter(|window| window.sign() > 0).collect()
+    }
+
     /// A bound on the account numbers in use up to the end of `epoch`.
     pub(crate) fn accounts_by(&self, epoch: u64) -> u64 {
-        self.accounts.newcomer(traffic::newcomers(self.recipe, epoch))
+        self.accounts.newcomer((self.traffic.newcomers)(epoch))
     }
 
     /// Counts items rather than links. Most items are one link.
-    fn rough_size(&self, epoch: u64, part: Part) -> u64 {
-        let changed = self.windows.iter().map(|window| window.changed(epoch));
+    pub(crate) fn rough_size(&self, epoch: u64, part: Part) -> u64 {
+        let changed = self.traffic.windows.iter().map(|window| window.changed(epoch));
         let items: i64 =
             changed.flat_map(<[_; 2]>::from).map(|items| items.end - items.start).sum();
         items as u64 / part.count()

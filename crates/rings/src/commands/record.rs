@@ -104,7 +104,7 @@ impl Display for Heading {
         let Self { recipe: Recipe { shape, scale, seed, .. }, last_epoch, period_ms, .. } = self;
         write!(
             formatter,
-            "{shape:?} at scale {scale}, seed {seed}: {last_epoch} epochs of {period_ms} ms"
+            "{shape} at scale {scale}, seed {seed}: {last_epoch} epochs of {period_ms} ms"
         )
     }
 }

@@ -12,8 +12,8 @@ use rayon::prelude::*;
 
 use super::forest::Forest;
 use super::spans::{self, Span};
-use crate::Workload;
 use crate::dice::mix;
+use crate::{Part, Workload};
 
 /// Epochs in a block that is made from the seed. Longer blocks trade memory for time.
 const BLOCK_EPOCHS: u64 = 256;
@@ -39,9 +39,15 @@ pub fn digests_with_progress(
     solved: &(dyn Fn() + Sync),
 ) -> Result<Vec<u64>, TooLarge> {
     let mut digests = Vec::new();
-    for first in epochs.clone().step_by(BLOCK_EPOCHS as usize) {
-        let block = Block::generate(workload, first..epochs.end.min(first + BLOCK_EPOCHS))?;
-        digests.extend(block.solve(solved));
+    // An epoch that changes much of the graph starts a block, where its changes need no spans.
+    let is_huge =
+        |&epoch: &u64| workload.rough_size(epoch, Part::WHOLE) > workload.accounts.population;
+    let mut first = epochs.start;
+    while first < epochs.end {
+        let limit = epochs.end.min(first + BLOCK_EPOCHS);
+        let end = (first + 1..limit).find(is_huge).unwrap_or(limit);
+        digests.extend(Block::generate(workload, first..end)?.solve(solved));
+        first = end;
     }
     Ok(digests)
 }

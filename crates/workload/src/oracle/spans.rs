@@ -1,7 +1,7 @@
 //! A workload seen as links with lifetimes, instead of as changes.
 //!
-//! A generated remove always matches an earlier add, so a link exists exactly while one of its
-//! spans does.
+//! A generated remove matches an earlier add, and a negated window never holds a link that another
+//! window holds. So a link exists exactly while one of its spans does.
 
 use std::ops::Range;
 
@@ -35,7 +35,7 @@ pub(super) fn for_each_lasting(
     epochs: &Range<u64>,
     visit: impl Fn(u32, u32) + Sync,
 ) {
-    workload.windows.par_iter().for_each(|window| {
+    workload.positive_windows().into_par_iter().for_each(|window| {
         let items = window.live(epochs.end - 1).start..window.live(epochs.start).end;
         items.into_par_iter().for_each(|item| {
             window.links(item, &mut |from, to| visit(from as u32, to as u32));
@@ -50,7 +50,7 @@ pub(super) fn changing(
     rewrite: impl Fn(Span) -> Option<Span> + Sync,
 ) -> Vec<Span> {
     let of_window = |window: &Window| changing_in_window(window, epochs, &rewrite);
-    workload.windows.par_iter().flat_map(of_window).flatten_iter().collect()
+    workload.positive_windows().into_par_iter().flat_map(of_window).flatten_iter().collect()
 }
 
 fn changing_in_window(

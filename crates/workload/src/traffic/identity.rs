@@ -49,7 +49,12 @@ pub(super) fn base(recipe: Recipe, accounts: Accounts, dice: Dice) -> Base {
     let mut windows = ties(recipe, &groups, dice.named("ties"));
     windows.extend(sightings(recipe, &groups, dice.named("sightings")));
     windows.extend(chains::windows(recipe, accounts, dice.named("chains")));
-    Base { windows, mainland: groups.bands[0].size, capital: accounts.resident(0) }
+    Base {
+        windows,
+        mainland: groups.bands[0].size,
+        capital: accounts.resident(0),
+        newcomers: chains::newcomers,
+    }
 }
 
 /// Each cohort owns a random set of residents, and gives them new ties in rotation.

@@ -52,10 +52,10 @@ pub(super) fn base(recipe: Recipe, accounts: Accounts, dice: Dice) -> Base {
         let merchant = payments.any_merchant(&mut dice.numbered(-1).numbered(item));
         emit(accounts.newcomer((item - oldest) as u64), merchant);
     }));
-    Base { windows, mainland: accounts.population, capital }
+    Base { windows, mainland: accounts.population, capital, newcomers }
 }
 
-pub(super) fn newcomers(recipe: Recipe, epoch: u64) -> u64 {
+fn newcomers(recipe: Recipe, epoch: u64) -> u64 {
     let (cohort, oldest) = one_offs(recipe);
     (cohort.rate * epoch as f64) as u64 + oldest.unsigned_abs()
 }

@@ -33,7 +33,7 @@ impl Upheaval {
     pub(crate) fn at(recipe: &Recipe, epoch: u64) -> Option<Self> {
         let hot = recipe.hot != Hot::None;
         match epoch % PERIOD {
-            _ if !recipe.upheavals => None,
+            _ if !(recipe.upheavals && recipe.shape.is_ordinary()) => None,
             SMALLEST_ARRIVES => Some(Self::SmallestArrives),
             phase if phase == SMALLEST_ARRIVES + STAY => Some(Self::SmallestLeaves),
             HOT_JOINS if hot => Some(Self::HotJoins),
