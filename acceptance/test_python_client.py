@@ -5,6 +5,7 @@ import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from urllib.request import urlopen
 
 import pandas
 import polars
@@ -56,10 +57,15 @@ def test_refused_and_unknown_are_told_apart(start_cluster):
     with pytest.raises(tidewater.Unavailable, match="epoch 1|in time"):
         client.wait_for(1, timeout=0.5)
 
+    hasty = cluster.client(patience=3)
+    hasty.send([])
     for node in range(3):
         cluster.pause(node)
     with pytest.raises(tidewater.Unknown) as unknown:
-        cluster.client(patience=1).send([(1, 2, 1)])
+        hasty.send([(1, 2, 1)])
+    # A client that cannot begin its session has sent nothing.
+    with pytest.raises(tidewater.Refused):
+        cluster.client(patience=1).send([(3, 4, 1)])
     for node in range(3):
         cluster.kill(node)
         cluster.start(node)
@@ -67,6 +73,22 @@ def test_refused_and_unknown_are_told_apart(start_cluster):
         assert client.send([(1, 2, 1)], batch_id=unknown.value.batch_id) == 1
     client.close(1)
     assert client.wait_for(1).changes == 1
+
+
+def test_clients_use_up_no_names_and_outlive_their_sessions(start_cluster):
+    cluster = start_cluster()
+    client = cluster.client()
+    client.send([(1, 2, 1)], batch_id=("lasting", 0))
+    for sender in [client] + [cluster.client() for _ in range(5)]:
+        sender.send([(1, 2, 1)])
+    # So that it is the cluster that ends the session, however long the closes take.
+    client._sessions["links"].may_have_ended = lambda: False
+    for epoch in range(310):
+        client.close(epoch)
+    client.close(client.send([(3, 4, 1)]))
+    assert client.wait_for(310).changes == 1
+    with urlopen(f"http://{cluster.addresses[0]}/metrics") as metrics:
+        assert b"\ntidewater_producer_names 1\n" in metrics.read()
 
 
 @pytest.mark.parametrize("fault", ["kill", "pause"])

@@ -1,10 +1,8 @@
 """The handle to a cluster."""
 
 import csv
-import itertools
 import os
 import time
-import uuid
 from collections.abc import Iterator, Sequence
 from contextlib import closing
 from dataclasses import dataclass
@@ -15,6 +13,7 @@ from ._announcements import Announcement, History
 from ._errors import Error, Refused, Rejected, Unavailable, Unknown
 from ._failover import Nodes
 from ._rows import Rows, encode
+from ._session import Session
 
 #: A producer's name, and a sequence that it has used for nothing else.
 BatchId = tuple[str, int]
@@ -51,8 +50,7 @@ class Client:
         addresses = addresses.split(",") if isinstance(addresses, str) else addresses
         self._nodes = Nodes(addresses, ca, token, patience, quiet)
         self._history = History(self._nodes)
-        self._producer = f"python-{uuid.uuid4().hex}"
-        self._sequences = itertools.count()
+        self._sessions: dict[str, Session] = {}
 
     def send(
         self,
@@ -70,7 +68,34 @@ class Client:
         program has crashed. Raises `Refused` or `Unknown`.
         """
         content = encode(rows, columns)
-        producer, sequence = batch_id or (self._producer, next(self._sequences))
+        if batch_id:
+            return self._put(input, batch_id, epoch, content)
+        try:
+            return self._put_in_session(input, epoch, content)
+        except Unknown as unknown:
+            cause = unknown.__cause__
+            if not isinstance(cause, Rejected) or cause.code != "gone" or cause.earlier_in_doubt:
+                raise
+        # The session had ended, and the only attempt that can have arrived was turned away. The id
+        # was new, so its rows have not been applied and are safe to send under another.
+        self._sessions.pop(input, None)
+        return self._put_in_session(input, epoch, content)
+
+    def _put_in_session(self, input: str, epoch: int | None, content: tuple[str, bytes]) -> int:
+        session = self._sessions.get(input)
+        if session is None or session.may_have_ended():
+            try:
+                session = self._sessions[input] = Session(began=self.status()["open_epoch"])
+            except Error as error:
+                raise Refused(str(error)) from error
+        joined = self._put(input, session.next_batch_id(), epoch, content)
+        session.note_acknowledgement()
+        return joined
+
+    def _put(
+        self, input: str, batch_id: BatchId, epoch: int | None, content: tuple[str, bytes]
+    ) -> int:
+        producer, sequence = batch_id
         path = f"/v1/inputs/{quote(input, safe='')}/batches/{quote(producer, safe='')}/{sequence}"
         try:
             return int(self._nodes.request("PUT", path + _at(epoch), content).json()["epoch"])

@@ -16,6 +16,8 @@ class Rejected(Error):
         self.status = status
         #: The kind of problem, such as ``epoch-closed`` or ``gone``.
         self.code = code
+        #: Whether an attempt before the rejected one may have taken effect.
+        self.earlier_in_doubt = True
 
 
 class Unavailable(Error):

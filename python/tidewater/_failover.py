@@ -68,10 +68,13 @@ class Nodes:
                     in_doubt |= not isinstance(error, ConnectTimeoutError)
                     failure = str(error)
                 else:
+                    earlier_in_doubt = in_doubt
                     in_doubt |= problem.get("outcome") != "refused"
                     failure = str(problem.get("detail", response.reason))
                     if response.status < 500 and response.status not in (408, 429):
-                        raise Rejected(response.status, problem.get("code", ""), failure)
+                        rejection = Rejected(response.status, problem.get("code", ""), failure)
+                        rejection.earlier_in_doubt = earlier_in_doubt
+                        raise rejection
                 self.move_on()
                 attempts += 1
                 time.sleep(min(FIRST_BACKOFF * 2 ** min(attempts, 10), LONGEST_BACKOFF))

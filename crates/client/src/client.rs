@@ -67,8 +67,21 @@ impl Client {
     }
 
     /// A sender of batches to `input`. No two producers may share a `name`.
+    ///
+    /// The cluster keeps each name for good, and rations them after the first million. If you would
+    /// have to make one up, use [`Client::session`].
     pub fn producer(&self, input: &str, name: &str) -> Producer {
         Producer::new(self.nodes.clone(), input, name)
+    }
+
+    /// A sender of batches to `input` whose name is made up, and costs the cluster nothing once its
+    /// batches are forgotten. That ends the session, so after 300 epochs without a batch, make
+    /// another: this one's batches then fail with the code `gone`.
+    pub async fn session(&self, input: &str) -> Result<Producer, Error> {
+        let mut unique = [0; 16];
+        getrandom::fill(&mut unique).expect("the system has random numbers");
+        let (began, unique) = (self.status().await?.open_epoch, u128::from_le_bytes(unique));
+        Ok(self.producer(input, &format!("session~{began}~{unique:032x}")))
     }
 
     /// Fixes the contents of `epoch` for good.

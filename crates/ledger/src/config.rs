@@ -19,7 +19,8 @@ pub struct Config {
     pub epoch_every: Option<Duration>,
     /// For how many epochs a batch id is remembered. Fixed when the cluster forms.
     pub retained_epochs: u64,
-    /// The most batch ids, and the most producers, to remember. Fixed when the cluster forms.
+    /// The most batch ids to remember, and how many producers' names may be used before new ones
+    /// are rationed. Fixed when the cluster forms.
     pub max_remembered_batches: usize,
     /// How often the leader is heard from. Retries are counted in heartbeats, too.
     pub heartbeat: Duration,

@@ -147,9 +147,23 @@ pub enum Failure {
     /// The batch's id is too old to tell whether it was applied.
     #[error("this batch id is older than the ids that are remembered, and will not be applied now")]
     Forgotten,
-    /// Producers are remembered for good, so that no id is ever applied twice.
-    #[error("the cluster knows as many producers as it can; reuse the name of one of them")]
-    TooManyProducers,
+    /// Producers' names are kept for good, so that no id is applied twice, and so are rationed.
+    #[error(
+        "so many producers' names have been used that new ones are rationed; wait {wait_seconds} s, \
+         reuse a name, or send in a session, as `session~E~ANYTHING` where E is the open epoch"
+    )]
+    TooManyProducers {
+        /// When the next name can be had, if no one else takes it.
+        wait_seconds: u64,
+    },
+    /// A session's name says that it began in an epoch that has not opened.
+    #[error("a session cannot begin in epoch {began}; name it for the open epoch, {open}")]
+    SessionAhead {
+        /// The epoch in its name.
+        began: Epoch,
+        /// The epoch that was open.
+        open: Epoch,
+    },
     /// The vote does not fit the others for its epoch.
     #[error("this epoch closes in {of} parts, numbered from 0; give every producer the same count")]
     PartsDisagree {

@@ -13,6 +13,8 @@ pub struct Statistics {
     pub log_entries: u64,
     /// Blobs that the ledger refers to.
     pub blobs: u64,
+    /// Producers' names that the ledger keeps for good.
+    pub producer_names: u64,
     /// Fragments on this node's disk.
     pub fragments: u64,
     /// Fragments that this node should have, and lacks or has reason to doubt.

@@ -227,6 +227,7 @@ impl Collector for Readings {
             ("missing_fragments", "Fragments to rebuild, or to check", ledger.missing_fragments),
             ("scan_age_seconds", "Since every fragment was checked", ledger.scan_age.as_secs()),
             ("pending_bytes", "Input taken but not acknowledged", ledger.pending_bytes),
+            ("producer_names", "Producers' names that are kept for good", ledger.producer_names),
             ("ledger_term", "The Raft term", ledger.term),
             ("ledger_applied_index", "The last Raft entry applied", ledger.applied),
             ("ledger_log_entries", "Raft entries since the snapshot", ledger.log_entries),

@@ -168,11 +168,12 @@ impl From<Failure> for Problem {
         let code = match &failure {
             Failure::Ledger(Ledger::Overloaded) | Failure::Backpressure(_) => Code::Overloaded,
             Failure::Ledger(Ledger::EpochClosed { .. }) => Code::EpochClosed,
-            Failure::Ledger(Ledger::EpochNotOpen { .. }) => Code::EpochAhead,
+            Failure::Ledger(Ledger::TooManyProducers { .. }) => Code::Overloaded,
+            Failure::Ledger(Ledger::EpochNotOpen { .. } | Ledger::SessionAhead { .. }) => {
+                Code::EpochAhead
+            }
             Failure::Ledger(Ledger::DifferentContents) => Code::BatchConflict,
-            Failure::Ledger(
-                Ledger::PartsDisagree { .. } | Ledger::Resize(_) | Ledger::TooManyProducers,
-            ) => Code::Conflict,
+            Failure::Ledger(Ledger::PartsDisagree { .. } | Ledger::Resize(_)) => Code::Conflict,
             Failure::Ledger(Ledger::Forgotten) => Code::Gone,
             Failure::NotAnnounced(_) => Code::NotFound,
             Failure::Job(_) => Code::Internal,

@@ -87,6 +87,7 @@ impl Ledger {
             applied: self.state.applied(),
             log_entries: self.consensus.entries_since_snapshot(),
             blobs: self.state.catalog().copies().len() as u64,
+            producer_names: self.state.producer_names(),
             ..self.blobs.statistics(&self.state, self.now)
         }
     }

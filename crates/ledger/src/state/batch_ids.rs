@@ -1,7 +1,13 @@
-//! Which batch ids have been applied, in bounded memory.
+//! Which batch ids have been applied. The invariant is that no id is ever applied twice.
 //!
 //! Recent ids are kept one by one. Older ones shrink to one number for each producer, the highest
-//! sequence forgotten. No id is ever applied twice, because that number is never dropped.
+//! sequence forgotten. What becomes of that number depends on the producer's name:
+//!
+//! - An ordinary name says nothing of its age, so only its record tells it from a new one. That is
+//!   kept for good, and so [new names are rationed](NameAllowance).
+//! - A *session's* name holds the epoch in which the session began. When its last id is forgotten,
+//!   the session ends and its record is dropped. One number then stands for all ended sessions:
+//!   none of them began in `earliest_new_session` or later.
 
 use std::collections::BTreeMap;
 
@@ -9,6 +15,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_progress::Epoch;
 
 use super::command::BatchId;
+use super::name_allowance::NameAllowance;
 use crate::Failure;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -20,15 +27,22 @@ struct Producer {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct BatchIds {
-    producers: BTreeMap<u128, Producer>,
+    /// By the hash of the name and, for a session, the epoch in which it began.
+    producers: BTreeMap<(u128, Option<Epoch>), Producer>,
     by_epoch: BTreeMap<Epoch, Vec<BatchId>>,
     remembered: u64,
+    /// A session that began before this epoch, and has no record, may be one that has ended.
+    earliest_new_session: Epoch,
+    names: NameAllowance,
 }
 
 impl BatchIds {
     /// The epoch that this batch has already joined, or `None` if its id is new.
     pub fn find(&self, id: BatchId, content_hash: u64) -> Result<Option<Epoch>, Failure> {
-        let Some(producer) = self.producers.get(&id.producer) else { return Ok(None) };
+        let Some(producer) = self.producers.get(&(id.producer, id.session)) else {
+            let may_have_ended = id.session.is_some_and(|it| it < self.earliest_new_session);
+            return if may_have_ended { Err(Failure::Forgotten) } else { Ok(None) };
+        };
         match producer.remembered.get(&id.sequence) {
             Some(&(epoch, hash)) if hash == content_hash => Ok(Some(epoch)),
             Some(_) => Err(Failure::DifferentContents),
@@ -37,24 +51,43 @@ impl BatchIds {
         }
     }
 
-    /// Makes room for `id` within `limit`, by forgetting closed epochs early if need be.
-    pub fn make_room(&mut self, id: BatchId, limit: u64, open: Epoch) -> Result<(), Failure> {
-        if self.producers.len() as u64 >= limit && !self.producers.contains_key(&id.producer) {
-            return Err(Failure::TooManyProducers);
+    /// Records a new id with its epoch and its contents' hash, or changes nothing and says why not.
+    /// To keep within `limit` ids, it forgets closed epochs early. `clock` is the ledger's.
+    pub fn remember(
+        &mut self,
+        id: BatchId,
+        (epoch, content_hash): (Epoch, u64),
+        limit: u64,
+        open: Epoch,
+        clock: u64,
+    ) -> Result<(), Failure> {
+        if self.remembered >= limit && self.by_epoch.range(..open).next().is_none() {
+            return Err(Failure::Overloaded);
         }
-        while self.remembered >= limit {
-            if !self.forget_oldest_before(open) {
-                return Err(Failure::Overloaded);
-            }
+        let key = (id.producer, id.session);
+        match id.session {
+            // When it ended, it would shut out the sessions that truly began before its epoch.
+            Some(began) if began > open => return Err(Failure::SessionAhead { began, open }),
+            None if !self.producers.contains_key(&key) => self.names.take(limit, clock)?,
+            _ => {}
+        }
+        self.producers
+            .entry(key)
+            .or_default()
+            .remembered
+            .insert(id.sequence, (epoch, content_hash));
+        self.by_epoch.entry(epoch).or_default().push(id);
+        self.remembered += 1;
+        // Only now, or this very session could end, and begin afresh without its highest forgotten.
+        if self.remembered > limit {
+            self.forget_oldest_before(open);
         }
         Ok(())
     }
 
-    pub fn remember(&mut self, id: BatchId, epoch: Epoch, content_hash: u64) {
-        let producer = self.producers.entry(id.producer).or_default();
-        producer.remembered.insert(id.sequence, (epoch, content_hash));
-        self.by_epoch.entry(epoch).or_default().push(id);
-        self.remembered += 1;
+    /// How many ordinary names are kept for good.
+    pub fn names(&self) -> u64 {
+        self.names.taken()
     }
 
     /// How many of `producer`'s batches are in an epoch that has not closed.
@@ -72,12 +105,24 @@ impl BatchIds {
         else {
             return false;
         };
-        for id in oldest.remove() {
-            let producer = self.producers.entry(id.producer).or_default();
-            producer.remembered.remove(&id.sequence);
-            producer.highest_forgotten = producer.highest_forgotten.max(Some(id.sequence));
-            self.remembered -= 1;
-        }
+        oldest.remove().into_iter().for_each(|id| self.forget(id));
         true
+    }
+
+    fn forget(&mut self, id: BatchId) {
+        let key = (id.producer, id.session);
+        let producer = self.producers.get_mut(&key).expect("a remembered id has a producer");
+        producer.remembered.remove(&id.sequence);
+        producer.highest_forgotten = producer.highest_forgotten.max(Some(id.sequence));
+        self.remembered -= 1;
+        match id.session {
+            _ if !producer.remembered.is_empty() => {}
+            Some(began) => {
+                self.producers.remove(&key);
+                self.earliest_new_session = self.earliest_new_session.max(began.next());
+            }
+            // An emptied map keeps its last node, which is several times the size of the record.
+            None => producer.remembered = BTreeMap::new(),
+        }
     }
 }

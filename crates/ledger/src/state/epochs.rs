@@ -81,9 +81,9 @@ impl State {
             return Err(Failure::EpochNotOpen { epoch, open });
         }
         self.check_descriptor(descriptor)?;
-        self.batch_ids.make_room(id, self.charter.max_remembered_batches, open)?;
+        let limit = self.charter.max_remembered_batches;
+        self.batch_ids.remember(id, (epoch, content_hash), limit, open, self.clock)?;
 
-        self.batch_ids.remember(id, epoch, content_hash);
         if let Some(votes) = self.votes.as_mut().filter(|_| epoch == open) {
             votes.count_batch(id);
         }

@@ -10,6 +10,7 @@ mod command;
 mod confirmations;
 mod epochs;
 mod generations;
+mod name_allowance;
 mod resizing;
 mod runs;
 
@@ -189,6 +190,11 @@ impl State {
     /// How much input has not been trimmed, before coding.
     pub fn retained_batch_bytes(&self) -> u64 {
         self.batch_bytes
+    }
+
+    /// How many producers' names are kept for good. Those of sessions are not.
+    pub fn producer_names(&self) -> u64 {
+        self.batch_ids.names()
     }
 
     /// A random number that only the cluster knows, fixed once any node has an incarnation.

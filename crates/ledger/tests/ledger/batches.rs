@@ -183,17 +183,3 @@ fn the_busiest_nodes_packets_grow_with_the_square_root_of_the_cluster() {
     let (small, large) = (busiest(65), busiest(260));
     assert!(large <= small * 5 / 2, "{small} packets grew to {large}");
 }
-
-#[test]
-fn a_producer_too_many_is_told_so_and_not_to_try_again() {
-    let mut world = World::with(1, 0, |config| config.max_remembered_batches = 2);
-    let mut submit = |epoch: u64, producer: &str| {
-        let answer = world.submit(0, NewBatch { producer: producer.into(), ..batch(epoch, None) });
-        world.close(0, epoch).unwrap();
-        answer
-    };
-    assert_eq!([submit(0, "a"), submit(1, "b")], [acknowledged(0), acknowledged(1)]);
-    let refusal = submit(2, "c").unwrap_err();
-    assert!(refusal.is_refusal() && refusal.to_string().contains("reuse"), "{refusal}");
-    assert_eq!(submit(3, "a"), acknowledged(3));
-}

@@ -6,6 +6,7 @@ mod churn;
 mod disks;
 mod forming;
 mod majorities;
+mod producers;
 mod random_faults;
 mod resizing;
 mod rollbacks;

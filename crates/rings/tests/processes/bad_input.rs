@@ -93,6 +93,22 @@ fn a_look_up_that_cannot_be_answered_says_why() {
 }
 
 #[test]
+fn sessions_use_up_no_names() {
+    let (cluster, client) = cluster::start(1);
+    block_on(client.producer("links", "p").send(0, None, &csv(&[GOOD]))).unwrap();
+    block_on(client.close(0)).unwrap();
+    for _ in 0..3 {
+        let session = block_on(client.session("links")).unwrap();
+        assert_eq!(block_on(session.send(0, None, &csv(&[GOOD]))).unwrap(), 1);
+    }
+    assert_problem(put(&cluster, "session~2~x/0", START), 409, &["open epoch, 1"]);
+    block_on(client.close(1)).unwrap();
+    assert_eq!(block_on(async { client.announcements(Some(1)).next().await }).unwrap().batches, 3);
+    let metrics = block_on(client.get("/metrics")).unwrap();
+    assert!(str::from_utf8(&metrics).unwrap().contains("\ntidewater_producer_names 1\n"));
+}
+
+#[test]
 fn a_node_without_a_majority_says_when_to_try_again() {
     let (mut cluster, _) = cluster::start(3);
     (1..3).for_each(|node| cluster.kill(node));

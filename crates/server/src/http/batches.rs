@@ -32,7 +32,8 @@ const PARSE_IN_PLACE_BYTES: usize = 16 << 10;
 pub(super) struct BatchId {
     /// One of the job's inputs.
     input: String,
-    /// Any name, of at most 128 bytes, that only this sender uses.
+    /// Any name, of at most 128 bytes, that only this sender uses. Names are kept for good, so a
+    /// sender that has no lasting one should use `session~E~UNIQUE`, where `E` is the open epoch.
     producer: String,
     /// Numbers the producer's batches. It may skip, and batches may arrive in any order.
     sequence: u64,
