@@ -18,6 +18,7 @@ use crate::embargo::Embargo;
 use crate::lull::Lull;
 use crate::message::Body;
 use crate::plan::first_epoch;
+use crate::report::PollAnswer;
 use crate::{Announcement, Announcements, Effect, Timing};
 
 const WINNERS_REMEMBERED: usize = 32;
@@ -25,6 +26,9 @@ const WINNERS_REMEMBERED: usize = 32;
 #[derive(Default)]
 pub(crate) struct Announcer {
     retained: Announcements,
+    /// The latest epoch that we have taken to be complete. A look-up may have shown its output,
+    /// even if its announcement is still waiting.
+    latest_complete: Option<Epoch>,
     /// The first epoch that each current generation has not completed, as far as we have heard.
     unfinished: BTreeMap<Generation, Epoch>,
     /// The generation that was first to complete each recent epoch.
@@ -80,6 +84,10 @@ impl Announcer {
 
     /// Takes in epochs that `generation` has just completed.
     pub fn completed(&mut self, cx: &mut Context, generation: Generation, list: &[Announcement]) {
+        if generation <= cx.state().builds().retired_through {
+            // It ran another build, perhaps past the fence, and its word has been long on the way.
+            return;
+        }
         if let Some(last) = list.last() {
             self.unfinished.retain(|&known, _| cx.generation(known).is_some());
             let unfinished = self.unfinished.entry(generation).or_insert(Epoch(0));
@@ -95,6 +103,10 @@ impl Announcer {
     /// Announces those that come next. Any beyond a gap will be sent again by the leader.
     pub fn learn(&mut self, cx: &mut Context, list: &[Announcement]) {
         for &announcement in list {
+            if cx.state().builds().is_fenced(announcement.epoch) {
+                continue;
+            }
+            self.latest_complete = self.latest_complete.max(Some(announcement.epoch));
             let is_next = announcement.epoch == self.retained.unannounced();
             if is_next && let Some(&(closed_at, _)) = self.clocks.get(&announcement.epoch) {
                 self.embargo.consider(cx, announcement.epoch, cx.now - closed_at);
@@ -110,6 +122,13 @@ impl Announcer {
                 self.mismatch.get_or_insert(known.epoch);
             }
         }
+    }
+
+    /// Whether this node had gone past the fence when it was put up, if the ledger is asking.
+    pub fn answer_poll(&self, cx: &Context) -> Option<PollAnswer> {
+        let fence = cx.state().builds().fence?;
+        let has_announced = self.latest_complete >= Some(fence.epoch);
+        Some(PollAnswer { poll: fence.poll?.id, has_announced })
     }
 
     /// Announces what was held back, once it may be.

@@ -29,6 +29,18 @@ pub struct Config {
     pub checkpoints: CheckpointPolicy,
 }
 
+/// Whether the named bug is planted. In the product this is the constant `false`.
+macro_rules! planted {
+    ($cx:expr, $bug:ident) => {{
+        #[cfg(feature = "planted-bugs")]
+        let planted = $cx.config.ledger.planted == Some(tidewater_ledger::PlantedBug::$bug);
+        #[cfg(not(feature = "planted-bugs"))]
+        let planted = false;
+        planted
+    }};
+}
+pub(crate) use planted;
+
 impl Config {
     /// The default settings for one node of a cluster.
     pub fn new(node: NodeId, nodes: u32, workers: u32) -> Config {

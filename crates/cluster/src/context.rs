@@ -19,6 +19,8 @@ pub(crate) enum Waiter {
     Close(Ticket, Epoch),
     /// An operator's change of nodes.
     Resize(Ticket),
+    /// An operator's change of build.
+    Build(Ticket),
     /// A look-up, which wants to know whether its epoch has closed.
     Lookup(Ticket),
     /// This node's seat, if it still belongs to this generation.

@@ -23,7 +23,7 @@
 //! same story for operators.
 //!
 //! A good order to read in: `node/steps.rs` for one poll, `seat` for one generation's work, `leader`
-//! for who gets a seat, and then `announcer` and `lookup`. The rest serve one of three ends:
+//! for who gets a seat, and then `announcer`, `lookup` and `builds`. The rest serve one of three ends:
 //!
 //! - noticing a node that is gone, cut off or slow: `report`, `probe`, `pace` and `stopwatch`;
 //! - timing background work: `beat`, `lull`, `outlay` and `embargo`;
@@ -32,6 +32,7 @@
 mod announcements;
 mod announcer;
 mod beat;
+mod builds;
 mod chain;
 mod compression;
 mod config;
@@ -62,6 +63,7 @@ mod stopwatch;
 mod task;
 
 pub use announcements::{Announcement, Announcements, Timing};
+pub use builds::{BuildStatus, WrongBuild};
 pub use chain::Chain;
 pub use config::{CheckpointPolicy, Config};
 pub use effect::{BuildEngine, Effect};

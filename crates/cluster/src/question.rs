@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use tidewater_dataflow::Engine;
+use tidewater_dataflow::{Engine, catch_job_panic};
 use tidewater_progress::{Generation, WorkerId};
 
 use crate::Ask;
@@ -35,7 +35,8 @@ impl Question {
                 Ok(answer) => Ok((worker, answer.into())),
                 Err(error) => Err(error.to_string()),
             });
-        Answer { id: self.id, generation: self.generation, result: answers.collect() }
+        let result = catch_job_panic(|| answers.collect()).flatten();
+        Answer { id: self.id, generation: self.generation, result }
     }
 }
 

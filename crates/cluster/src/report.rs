@@ -26,6 +26,14 @@ pub(crate) struct Report {
     pub free_disk: u64,
     /// An epoch for which this node has seen two different digests.
     pub mismatch: Option<Epoch>,
+    pub poll_answer: Option<PollAnswer>,
+}
+
+/// A node's answer to a [`Poll`](tidewater_ledger::Poll).
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct PollAnswer {
+    pub poll: u64,
+    pub has_announced: bool,
 }
 
 /// How a node's share of its generation is doing.

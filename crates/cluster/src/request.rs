@@ -5,6 +5,8 @@ use bytes::Bytes;
 use tidewater_ledger::{self as ledger, NodeId};
 use tidewater_progress::{Epoch, Generation, WorkerId};
 
+use crate::WrongBuild;
+
 /// A look-up: a question for the job, as of an announced epoch.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Ask {
@@ -30,6 +32,8 @@ pub enum Reply {
     Closed(bool),
     /// The change of nodes has begun, or was made already.
     Resizing,
+    /// The ledger has the operator's word about builds.
+    Recorded,
     /// A look-up's answers, all from one generation.
     Answers {
         /// The generation that answered.
@@ -57,6 +61,12 @@ pub enum Failure {
     /// The generation that the look-up named has been replaced.
     #[error("the workers moved in the middle of this look-up; start it again")]
     Superseded,
+    /// The look-up names an epoch that was computed by other code.
+    #[error("the job has changed, and this one answers only from epoch {0} on")]
+    JobChanged(Epoch),
+    /// This node may not run the job.
+    #[error("{0}")]
+    WrongBuild(WrongBuild),
     /// The job could not answer.
     #[error("the job could not answer: {0}")]
     Job(String),

@@ -7,7 +7,7 @@ use tidewater_progress::{Epoch, Generation};
 
 use crate::context::Context;
 use crate::plan::{Plan, first_epoch, placement};
-use crate::{Backpressure, Holdup};
+use crate::{Backpressure, BuildStatus, Holdup, WrongBuild};
 
 /// Why a node cannot vouch for its idea of the latest epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -21,10 +21,14 @@ pub enum Doubt {
         /// The last epoch that could have been announced before this node started.
         until: Epoch,
     },
+    /// It may not run the job, and is about to stop.
+    #[error("{0}")]
+    WrongBuild(WrongBuild),
     /// Two runs of the job disagreed.
     #[error(
         "two runs of epoch {0} gave different digests, so announcements have stopped; the job's \
-         output must not depend on the order of its records: fix it, then restart every node"
+         output must not depend on the order of its records: restart every node, then bring in \
+         a mended build with `change-job`"
     )]
     Mismatch(Epoch),
 }
@@ -54,6 +58,8 @@ pub struct Status {
     pub nodes: Vec<NodeStatus>,
     /// What a change of membership is doing, if one is under way.
     pub resizing: Option<String>,
+    /// The job's build, its failure, and any handover to another.
+    pub builds: BuildStatus,
     /// The latest sealed checkpoint.
     pub checkpoint: Option<CheckpointStatus>,
     /// The epoch of the checkpoint that is planned or being saved.

@@ -1,7 +1,7 @@
 //! Work that grows with the size of the data, and so must stay off the control thread.
 
 use bytes::Bytes;
-use tidewater_dataflow::Saved;
+use tidewater_dataflow::{Engine, Saved, catch_job_panic};
 use tidewater_ledger::{self as ledger, Cut, NodeId, Urgency};
 use tidewater_progress::{Generation, WorkerId};
 
@@ -44,10 +44,18 @@ pub(crate) enum Work {
 #[derive(Debug)]
 pub(crate) enum Outcome {
     Ledger(ledger::TaskDone),
-    Restored { generation: Generation, result: Result<(), String> },
-    Saved { cut: Cut, worker: WorkerId, saved: Saved },
-    Answered { asker: NodeId, answer: Answer },
-    Freed,
+    Restored(Generation),
+    Saved {
+        cut: Cut,
+        worker: WorkerId,
+        saved: Saved,
+    },
+    Answered {
+        asker: NodeId,
+        answer: Answer,
+    },
+    /// Nothing is waiting for it. If it failed, its engine says why.
+    Ended,
 }
 
 impl Task {
@@ -55,23 +63,26 @@ impl Task {
     pub fn run(self) -> TaskDone {
         TaskDone(match self.0 {
             Work::Ledger(task) => Outcome::Ledger(task.run()),
-            Work::Restore { seated, worker, chunk } => Outcome::Restored {
-                generation: seated.generation,
-                result: restore(&seated, worker, &chunk),
-            },
-            Work::Save { seated, cut, worker, max_bytes } => {
+            Work::Restore { seated, worker, chunk } => or_fail(&seated.engine, || {
+                restore(&seated, worker, &chunk)
+                    .map(|()| Outcome::Restored(seated.generation))
+                    .map_err(|error| format!("this build cannot load the last checkpoint: {error}"))
+            }),
+            Work::Save { seated, cut, worker, max_bytes } => or_fail(&seated.engine, || {
                 let mut saved = seated.engine.save(worker, cut.epoch, max_bytes);
                 if let Saved::Chunk { bytes, .. } = &mut saved {
                     *bytes = compress(std::mem::take(bytes));
                 }
-                Outcome::Saved { cut, worker, saved }
-            }
+                // An operator that has panicked may have left this state half changed.
+                let is_sound = seated.engine.failure().is_none();
+                Ok(if is_sound { Outcome::Saved { cut, worker, saved } } else { Outcome::Ended })
+            }),
             Work::Answer { seated, asker, question, workers } => {
                 Outcome::Answered { asker, answer: question.put_to(&seated.engine, &workers) }
             }
             Work::Free(seated) => {
                 drop(seated);
-                Outcome::Freed
+                Outcome::Ended
             }
         })
     }
@@ -95,6 +106,14 @@ impl Task {
             Work::Answer { .. } | Work::Free(_) => UNKNOWN,
         }
     }
+}
+
+/// Saving and restoring run the job's own encodings, so their failure is the job's.
+fn or_fail(engine: &Engine, work: impl FnOnce() -> Result<Outcome, String>) -> Outcome {
+    catch_job_panic(work).flatten().unwrap_or_else(|message| {
+        engine.fail(message);
+        Outcome::Ended
+    })
 }
 
 fn restore(seated: &Seated, worker: WorkerId, chunk: &[u8]) -> Result<(), String> {

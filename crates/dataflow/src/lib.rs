@@ -40,6 +40,7 @@ mod builder;
 mod capability;
 mod channel;
 mod engine;
+mod failure;
 mod hash;
 mod limit;
 mod operators;
@@ -67,6 +68,7 @@ pub use capability::Capability;
 pub use engine::{
     AskError, Engine, Flush, Holdup, Milestone, Pacing, Polled, Saved, Traffic, Wake, Wire,
 };
+pub use failure::{Failure, catch_job_panic, is_in_job_code};
 pub use hash::{Router, SecretHasher};
 pub use limit::Limit;
 pub use operators::{FEED, FEED_EPOCHS, Feedback, Waiting, digest_of_change};

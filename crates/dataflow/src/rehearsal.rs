@@ -273,7 +273,7 @@ impl Rehearsal {
         let holdups = self.engines[0].holdups().into_iter().map(|holdup| holdup.to_string());
         self.engines
             .iter()
-            .filter_map(Engine::failure)
+            .filter_map(|engine| Some(engine.failure()?.to_string()))
             .chain(holdups)
             .collect::<Vec<_>>()
             .join("; ")

@@ -12,7 +12,7 @@ pub struct Step<'a> {
     pub(crate) holder: &'a Arc<Holder>,
     pub(crate) scratch: &'a mut Scratch,
     pub(crate) again: bool,
-    pub(crate) failure: &'a mut Option<String>,
+    pub(crate) failure: Option<String>,
 }
 
 impl Step<'_> {

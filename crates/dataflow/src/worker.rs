@@ -9,7 +9,7 @@ use crate::channel::Arrivals;
 use crate::parcel::{Garbled, Parcel};
 use crate::step_log::SharedLog;
 use crate::view::{Interest, View};
-use crate::{Scratch, Step};
+use crate::{Failure, Scratch, Step};
 
 /// How often one step may sweep over the operators. A second sweep takes records round a feedback
 /// edge to the exchange behind it; a limit keeps a loop with no exchange from holding the thread.
@@ -24,7 +24,7 @@ pub(crate) struct Outcome {
     pub interest: Interest,
     /// How many bytes of mail it is done with.
     pub opened: usize,
-    pub failure: Option<String>,
+    pub failure: Option<Failure>,
 }
 
 pub(crate) struct Worker {
@@ -34,12 +34,20 @@ pub(crate) struct Worker {
     watchers: Vec<Watcher>,
     /// Parcels of epochs that were not admitted when they came, and the earliest such epoch.
     held_back: Option<(Epoch, Vec<u8>)>,
+    /// The operator whose logic is running, or was when it panicked.
+    running: Option<usize>,
 }
 
 impl Worker {
     pub fn new(blueprint: Blueprint) -> Self {
         let Blueprint { log, operators, channels, watchers, .. } = blueprint;
-        Self { log, operators, channels, watchers, held_back: None }
+        Self { log, operators, channels, watchers, held_back: None, running: None }
+    }
+
+    /// Blames the operator that is running, if one is.
+    pub fn failure(&self, view: &View, message: String) -> Failure {
+        let operator = self.running.map(|index| self.operators[index].holder.name.clone());
+        Failure { operator, epoch: view.admitted, message }
     }
 
     /// Takes in `mail`, runs the operators that have a reason to run, and says what came of it.
@@ -47,11 +55,12 @@ impl Worker {
         let mut failure = None;
         mail.extend(self.held_back.take_if(|held| held.0 <= view.admitted).map(|held| held.1));
         let opened = self.open(&mail, view.admitted).unwrap_or_else(|Garbled| {
-            failure = Some("a worker was sent records that it cannot read".into());
+            failure =
+                Some(self.failure(view, "a worker was sent records that it cannot read".into()));
             0
         });
         self.follow_frontiers(view);
-        let unfinished = self.run_operators(scratch, &mut failure);
+        let unfinished = self.run_operators(view, scratch, &mut failure);
 
         let mut log = self.log.lock();
         for operator in unfinished {
@@ -98,15 +107,25 @@ impl Worker {
     }
 
     /// Returns the operators that asked to run again.
-    fn run_operators(&mut self, scratch: &mut Scratch, failure: &mut Option<String>) -> Vec<usize> {
+    fn run_operators(
+        &mut self,
+        view: &View,
+        scratch: &mut Scratch,
+        failure: &mut Option<Failure>,
+    ) -> Vec<usize> {
         let mut unfinished = Vec::new();
         for _ in 0..SWEEPS {
             let mut from = 0;
             while let Some(next) = self.take_runnable(from) {
+                self.running = Some(next);
                 let Operator { holder, logic } = &mut self.operators[next];
-                let mut step = Step { holder, scratch, again: false, failure };
+                let mut step = Step { holder, scratch, again: false, failure: None };
                 logic.as_mut().expect("unbuilt operators are refused")(&mut step);
                 unfinished.extend(step.again.then_some(next));
+                if let Some(message) = step.failure {
+                    *failure = Some(self.failure(view, message));
+                }
+                self.running = None;
                 from = next + 1;
             }
         }

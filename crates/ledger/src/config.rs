@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::NodeId;
+use crate::{Build, NodeId};
 
 /// How one node's ledger is set up.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -15,6 +15,8 @@ pub struct Config {
     pub nodes: u32,
     /// A hash of whatever else must be the same on every node, for the cluster's whole life.
     pub fingerprint: u64,
+    /// The build that this process runs. That of the first node to start becomes the cluster's.
+    pub build: Build,
     /// If set, the leader closes an epoch this often.
     pub epoch_every: Option<Duration>,
     /// For how many epochs a batch id is remembered. Fixed when the cluster forms.
@@ -42,7 +44,7 @@ pub struct Config {
     pub planted: Option<PlantedBug>,
 }
 
-/// A deliberate breach of one rule that durability rests on.
+/// A deliberate breach of one rule that a promise rests on.
 #[cfg(feature = "planted-bugs")]
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PlantedBug {
@@ -58,6 +60,12 @@ pub enum PlantedBug {
     ChainForgetsThePast,
     /// A node says that it is whole as soon as it has the log, whatever fragments it lacks.
     ReadyBeforeRebuilt,
+    /// A fence counts as proven although no node was asked what it had announced.
+    UnpolledFence,
+    /// An upgrade passes its trial whatever digests it gives.
+    TrustedUpgrade,
+    /// An engine's failure starts no recovery.
+    IgnoredFailure,
 }
 
 /// Whether the named bug is planted. In the product this is the constant `false`.
@@ -83,6 +91,7 @@ impl Config {
             initial_nodes: nodes,
             nodes,
             fingerprint: 0,
+            build: Build::default(),
             epoch_every: None,
             retained_epochs: 300,
             max_remembered_batches: 1_000_000,

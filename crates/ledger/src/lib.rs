@@ -20,6 +20,7 @@
 
 mod admission;
 mod blobs;
+mod builds;
 mod code;
 mod config;
 mod consensus;
@@ -44,6 +45,7 @@ mod urgency;
 
 pub use admission::StartError;
 pub use blobs::{Task, TaskDone};
+pub use builds::{Build, BuildObjection, BuildStep, Fence, Handover, JobFailure, NewBuild, Poll};
 pub use config::Config;
 #[cfg(feature = "planted-bugs")]
 pub use config::PlantedBug;
@@ -60,7 +62,7 @@ pub use request::{
     Cut, Failure, MAX_EPOCHS_AHEAD, NewBatch, NewChunk, NewGeneration, Objection, Reply, Standing,
 };
 pub use state::{
-    After, Batch, Checkpoint, EpochRecord, Fact, GenerationRecord, Part, Resize, State,
+    After, Batch, Builds, Checkpoint, EpochRecord, Fact, GenerationRecord, Part, Resize, State,
 };
 pub use statistics::Statistics;
 pub use urgency::Urgency;

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tidewater_progress::{Epoch, Generation, WorkerId};
 
-use crate::{Member, NodeId};
+use crate::{BuildObjection, Member, NodeId};
 
 /// How far beyond the open epoch a batch may be pinned.
 pub const MAX_EPOCHS_AHEAD: u64 = 20;
@@ -176,6 +176,9 @@ pub enum Failure {
     /// The cluster will not be resized in that way.
     #[error(transparent)]
     Resize(#[from] Objection),
+    /// The cluster will not hand over to another build in that way.
+    #[error(transparent)]
+    Build(BuildObjection),
     /// The data is behind the sealed checkpoint.
     #[error("the data has been trimmed; start from the latest checkpoint")]
     Trimmed,

@@ -19,6 +19,7 @@ use tidewater_cluster::{Effect, Message, Node, NodeId, Seated, Task, Ticket, Unr
 use tokio::sync::{oneshot, watch};
 use tracing::{debug, error, info, warn};
 
+use crate::build::BuildLog;
 use crate::crew::Crew;
 use crate::disk::Disk;
 use crate::events::{Answer, Event, Events, Inspection};
@@ -49,6 +50,7 @@ pub(crate) struct Control {
     pub(crate) view: watch::Sender<View>,
     pub(crate) metrics: Arc<Metrics>,
     pub(crate) waiting: HashMap<Ticket, oneshot::Sender<Answer>>,
+    pub(crate) build_log: BuildLog,
 }
 
 impl Control {
@@ -127,6 +129,9 @@ impl Control {
     fn step(&mut self) -> Result<()> {
         let effects = self.node.poll(self.now());
         self.publish(&effects);
+        if self.node.ledger().incarnation().is_some() {
+            self.build_log.follow(self.node.ledger().state().builds());
+        }
         self.transport.testify(self.node.ledger().testimony());
         let leads = self.node.ledger().leads_others();
         if leads {

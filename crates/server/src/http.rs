@@ -2,6 +2,7 @@
 
 mod announcements;
 mod batches;
+mod builds;
 mod connections;
 mod console;
 mod epochs;
@@ -61,6 +62,8 @@ impl Api {
             .routes(routes!(status::status))
             .routes(routes!(formation::read, formation::form))
             .routes(routes!(nodes::change))
+            .routes(routes!(builds::read, builds::change))
+            .routes(routes!(builds::resume))
             .routes(routes!(console::timings))
             .routes(routes!(console::dataflow))
             .routes(routes!(status::metrics))

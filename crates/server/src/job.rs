@@ -12,7 +12,7 @@ use tidewater_dataflow::{Dataflow, FEED, Scope};
 use utoipa_axum::router::OpenApiRouter;
 
 use crate::rows::{self, Format, Malformed, Records, Row};
-use crate::{Problem, Snapshot, Workers, compute};
+use crate::{Build, Problem, Snapshot, Workers, compute};
 
 pub(crate) type Parse = fn(Format, &[u8], &AtomicBool) -> Result<Records, Malformed>;
 type Feed = Arc<dyn Fn(Snapshot) -> BoxStream<'static, Result<Vec<u8>, Problem>> + Send + Sync>;
@@ -22,6 +22,7 @@ type Feed = Arc<dyn Fn(Snapshot) -> BoxStream<'static, Result<Vec<u8>, Problem>>
 pub struct Job {
     pub(crate) name: String,
     dataflow: Dataflow,
+    build: Option<Build>,
     pub(crate) inputs: BTreeMap<String, Input>,
     pub(crate) feed: Option<Feed>,
     pub(crate) routes: OpenApiRouter<Workers>,
@@ -40,6 +41,7 @@ impl Job {
         Job {
             name: name.to_owned(),
             dataflow: Arc::new(dataflow),
+            build: None,
             inputs: BTreeMap::new(),
             feed: None,
             routes: OpenApiRouter::new(),
@@ -79,6 +81,19 @@ impl Job {
     pub fn routes(mut self, routes: OpenApiRouter<Workers>) -> Job {
         self.routes = self.routes.merge(routes);
         self
+    }
+
+    /// Names this build by hand, for tests that run several versions of a job in one program.
+    /// Builds of one name are trusted to give the same answers, and nothing checks that they do.
+    #[must_use]
+    pub fn with_build(mut self, build: Build) -> Job {
+        self.build = Some(build);
+        self
+    }
+
+    /// The name given to [`Job::with_build`], or else a hash of this process's executable.
+    pub fn build(&self) -> anyhow::Result<Build> {
+        self.build.map_or_else(crate::build::build_of_executable, Ok)
     }
 
     /// The name given to [`Job::new`].

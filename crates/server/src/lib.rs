@@ -14,6 +14,7 @@
 //!
 //! Start reading at `control.rs`. Job authors use all this through the `tidewater` crate.
 
+mod build;
 mod capacity;
 mod compute;
 mod config;
@@ -47,4 +48,5 @@ pub use problem::Problem;
 pub use rows::{Fields, Invalid, Row};
 pub use security::{certify, random_bytes, secure};
 pub use server::{Options, Server, Stopper};
+pub use tidewater_cluster::ledger::Build;
 pub use workers::{Snapshot, Workers};

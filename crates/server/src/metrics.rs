@@ -209,6 +209,11 @@ impl Collector for Readings {
             ("unreadable_blobs", "Blobs that the cluster cannot read", status.unreadable_blobs),
             ("refusing_input", "1 under backpressure", status.door.is_some().into()),
             ("cannot_checkpoint", "1 if no checkpoint fits", status.cannot_checkpoint.into()),
+            (
+                "job_failed",
+                "1 if a failure has halted the job",
+                status.builds.failure.is_some().into(),
+            ),
             ("closed_epochs", "Epochs closed", status.open_epoch.0),
             ("announced_epochs", "Epochs announced", announced),
             ("checkpointed_epochs", "Epochs saved", checkpoint.map_or(0, |it| it.epoch.0 + 1)),

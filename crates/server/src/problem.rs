@@ -173,11 +173,16 @@ impl From<Failure> for Problem {
                 Code::EpochAhead
             }
             Failure::Ledger(Ledger::DifferentContents) => Code::BatchConflict,
-            Failure::Ledger(Ledger::PartsDisagree { .. } | Ledger::Resize(_)) => Code::Conflict,
-            Failure::Ledger(Ledger::Forgotten) => Code::Gone,
+            Failure::Ledger(
+                Ledger::PartsDisagree { .. } | Ledger::Resize(_) | Ledger::Build(_),
+            ) => Code::Conflict,
+            Failure::Ledger(Ledger::Forgotten) | Failure::JobChanged(_) => Code::Gone,
             Failure::NotAnnounced(_) => Code::NotFound,
             Failure::Job(_) => Code::Internal,
-            Failure::Ledger(_) | Failure::Recovering | Failure::Superseded => Code::Unavailable,
+            Failure::Ledger(_)
+            | Failure::Recovering
+            | Failure::Superseded
+            | Failure::WrongBuild(_) => Code::Unavailable,
         };
         Problem::new(code, failure.to_string())
     }

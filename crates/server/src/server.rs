@@ -158,6 +158,7 @@ impl Parts {
             view: view.clone(),
             metrics: metrics.clone(),
             waiting: HashMap::new(),
+            build_log: Default::default(),
         };
 
         tracing::info!(node = id.0, http = %addresses.http, threads, tls = tls.is_some(), "starting");
@@ -198,6 +199,7 @@ fn build_node(job: &Job, config: &Config, id: NodeId, stored: Stored, seat: &Sea
     settings.ledger.initial_nodes = config.initial_nodes();
     settings.replicas = config.replicas;
     settings.ledger.fingerprint = config.fingerprint(&job.name);
+    settings.ledger.build = job.build()?;
     settings.ledger.epoch_every = config.epoch_every.0;
     settings.ledger.retained_epochs = settings.ledger.retained_epochs.max(PROMISED_FEED_EPOCHS + 1);
     let (dataflow, wake) = (job.dataflow().clone(), seat.wake());

@@ -69,6 +69,22 @@ fn every_promise_holds_while_workers_are_dealt_unevenly() {
 }
 
 #[test]
+fn no_build_contradicts_an_announcement_and_every_failure_of_the_job_is_cured() {
+    let (failures, coverage) = explore(&Arguments { releases: true, ..first_seeds(80) }, None);
+    assert_eq!(failures, []);
+    for what in [
+        "builds refused",
+        "fences proven by a poll",
+        "job changes",
+        "jobs halted by a failure",
+        "upgrades",
+        "upgrades undone",
+    ] {
+        assert!(coverage.runs_with(what) > 0, "no run had any {what}");
+    }
+}
+
+#[test]
 fn initial_nodes_that_are_wiped_and_cut_off_never_form_a_second_cluster() {
     let mut plots = 0;
     for machines in 1..=3 {
@@ -182,7 +198,10 @@ mod planted {
 
     /// Whether some seed shows `bug` to break `promise`. A panic does not count.
     fn is_caught(bug: Bug, promise: Promise) -> bool {
-        let arguments = Arguments::default();
+        is_caught_with(&Arguments::default(), bug, promise)
+    }
+
+    fn is_caught_with(arguments: &Arguments, bug: Bug, promise: Promise) -> bool {
         let scenarios = (0..2000).map(|seed| arguments.scenario(seed, Some(bug)));
         scenarios.filter(|scenario| scenario.machines() <= 7).par_bridge().any(|scenario| {
             let violation = catch_unwind(|| run(scenario).violation).unwrap_or_default();
@@ -226,6 +245,30 @@ mod planted {
     #[test]
     fn a_stale_generation_that_is_accepted_is_caught() {
         assert!(is_caught(Bug::StaleGeneration, Promise::Correctness));
+    }
+
+    fn releases() -> Arguments {
+        Arguments { releases: true, ..Arguments::default() }
+    }
+
+    #[test]
+    fn builds_that_cannot_be_told_apart_are_caught() {
+        assert!(is_caught_with(&releases(), Bug::UnnamedBuild, Promise::Correctness));
+    }
+
+    #[test]
+    fn a_fence_that_no_node_was_asked_about_is_caught() {
+        assert!(is_caught_with(&releases(), Bug::UnpolledFence, Promise::Correctness));
+    }
+
+    #[test]
+    fn an_upgrade_whose_digests_are_not_compared_is_caught() {
+        assert!(is_caught_with(&releases(), Bug::TrustedUpgrade, Promise::Finality));
+    }
+
+    #[test]
+    fn a_failure_that_starts_no_recovery_is_caught() {
+        assert!(is_caught_with(&releases(), Bug::IgnoredFailure, Promise::Completion));
     }
 
     #[test]

@@ -1,6 +1,7 @@
 //! The commands that every job's program has.
 
 mod form;
+mod handover;
 mod init;
 mod node;
 mod resize;
@@ -51,6 +52,12 @@ pub enum Command {
     AddNode(resize::AddNode),
     /// Remove nodes, dead or alive, from a running cluster
     RemoveNode(resize::RemoveNode),
+    /// Hand a running cluster over to this build, whose answers may differ from now on
+    ChangeJob(handover::Handover),
+    /// Hand a running cluster over to this build, which must give the old one's answers
+    Upgrade(handover::Handover),
+    /// Call off a job change or an upgrade, and try a failed epoch again
+    Resume(handover::Resume),
     /// Show the cluster's state, and what holds back its oldest epoch
     Status(status::Status),
     /// Print each epoch's announcement as it is made
@@ -67,6 +74,9 @@ impl Command {
             Command::Up(up) => up.run(),
             Command::AddNode(add) => block_on(add.run()),
             Command::RemoveNode(remove) => block_on(remove.run()),
+            Command::ChangeJob(handover) => block_on(handover.run(job, false)),
+            Command::Upgrade(handover) => block_on(handover.run(job, true)),
+            Command::Resume(resume) => block_on(resume.run()),
             Command::Status(status) => block_on(status.run()),
             Command::Watch(watch) => block_on(watch.run()),
         }

@@ -24,6 +24,9 @@
 //! arrive.** That is what lets Tidewater compute it again after a fault and get the same answer.
 //! [`testing`] checks that it does, and `docs/guide.md` builds a job with a loop, step by step.
 
+#[cfg(panic = "abort")]
+compile_error!("a job's panic must unwind, or it would stop its node; remove `panic = \"abort\"`");
+
 mod allocator;
 mod blocking;
 mod cli;
@@ -40,6 +43,6 @@ pub use row::Column;
 pub use target::Target;
 pub use tidewater_dataflow::*;
 pub use tidewater_server::{
-    Fields, Invalid, Job, Path, Problem, Query, Row, Snapshot, Workers, compute,
+    Build, Fields, Invalid, Job, Path, Problem, Query, Row, Snapshot, Workers, compute,
 };
 pub use {axum, tidewater_client as client, utoipa, utoipa_axum};

@@ -24,6 +24,12 @@ pub struct Target {
 }
 
 impl Target {
+    /// Every node of a configuration, with the administrator's credentials.
+    pub(crate) fn admin_of_all(config: &Config) -> Target {
+        let nodes = config.nodes.iter().filter(|node| !node.removed);
+        Target::admin_of(config, nodes.map(|node| node.http.to_string()).collect())
+    }
+
     /// These nodes, with the administrator's credentials from the folder that `init` wrote.
     pub(crate) fn admin_of(config: &Config, to: Vec<String>) -> Target {
         let file = |name| config.tokens.as_ref().map(|_| config.dir.join(name));

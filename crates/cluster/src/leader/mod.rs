@@ -2,9 +2,11 @@
 //! checkpoints and shuts the door.
 //!
 //! Nothing here is needed for safety. Every decision is a compare-and-swap in the ledger, so two
-//! leaders at once, or a leader with a wrong idea of who is alive, can only cost time.
+//! leaders at once, or a leader with a wrong idea of who is alive, can only cost time. The
+//! exception is `handover`, which says why it is safe.
 
 mod gossip;
+mod handover;
 mod laggards;
 mod planner;
 mod reputation;
@@ -123,6 +125,11 @@ impl Leader {
             return cx.ledger.resign();
         }
         if self.proposing {
+            return;
+        }
+        if let Some(step) = handover::next_step(cx, &self.roster, announcer.retained()) {
+            self.proposing = true;
+            cx.request(Waiter::Leader, |ledger, now| ledger.take_build_step(step, now));
             return;
         }
         let change = planner::next_change(&survey);
@@ -252,7 +259,8 @@ impl Leader {
         {
             self.next_checkpoint_at = cx.now + RETRY_CHECKPOINT_AFTER;
         }
-        if pending.is_some() || cx.now < self.next_checkpoint_at {
+        let is_fenced = cx.state().builds().fence.is_some();
+        if pending.is_some() || is_fenced || cx.now < self.next_checkpoint_at {
             return;
         }
         let is_wished = self.wish.as_ref().is_some_and(|wish| {

@@ -14,7 +14,7 @@ use crate::Holdup;
 use crate::announcer::Announcer;
 use crate::context::Context;
 use crate::pace::Pace;
-use crate::report::{Position, Report};
+use crate::report::{PollAnswer, Position, Report};
 
 pub(super) struct Roster {
     /// By node.
@@ -154,6 +154,15 @@ impl Roster {
 
     pub fn is_late(&self, cx: &Context, node: NodeId) -> bool {
         self.entries.get(node.index()).is_some_and(|entry| entry.is_late(cx))
+    }
+
+    pub fn is_gone(&self, cx: &Context, node: NodeId) -> bool {
+        let entry = self.entries.get(node.index());
+        entry.is_some_and(|entry| entry.presence(cx, self.patience) == Presence::Gone)
+    }
+
+    pub fn poll_answer(&self, node: NodeId) -> Option<PollAnswer> {
+        self.entries.get(node.index())?.report.as_ref()?.poll_answer
     }
 
     fn reports(&self) -> impl Iterator<Item = (NodeId, &Report)> {

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
+use tidewater_dataflow::FEED;
 use tidewater_ledger::{GenerationRecord, NodeId, Ticket};
 use tidewater_progress::{Generation, WorkerId};
 
@@ -13,7 +14,7 @@ use crate::context::{Context, Waiter};
 use crate::message::Body;
 use crate::plan::placement;
 use crate::question::{Answer, Question, QuestionId};
-use crate::{Ask, Failure, Reply};
+use crate::{Ask, Failure, Reply, WrongBuild};
 
 /// The wait before asking again. It doubles, since a large answer may simply be on its way.
 const FIRST_PATIENCE: Duration = Duration::from_millis(250);
@@ -107,6 +108,14 @@ impl Lookup {
         if cx.now >= self.deadline {
             return Err(Failure::Recovering);
         }
+        if let Some(wrong) = WrongBuild::of(cx) {
+            return Err(Failure::WrongBuild(wrong));
+        }
+        // The standard feed is rows that the old code stored. Any other answer is worked out anew.
+        let since = cx.state().builds().job_since;
+        if self.ask.epoch < since && self.ask.name != FEED {
+            return Err(Failure::JobChanged(since));
+        }
         if self.ask.generation.is_some_and(|named| cx.generation(named).is_none()) {
             return Err(Failure::Superseded);
         }
@@ -133,7 +142,8 @@ impl Lookup {
         cx: &'a Context,
         announcer: &Announcer,
     ) -> Option<&'a GenerationRecord> {
-        cx.ledger.incarnation()?;
+        // A build that is on trial may yet turn out to give other answers.
+        cx.ledger.incarnation().filter(|_| cx.state().builds().trial().is_none())?;
         let tried = self.attempt.as_ref().map(|attempt| attempt.generation);
         cx.generations()
             .filter(|record| self.ask.generation.is_none_or(|named| named == record.generation))

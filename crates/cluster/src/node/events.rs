@@ -58,22 +58,18 @@ impl Node {
         let cx = &mut self.cx;
         match done.0 {
             Outcome::Ledger(done) => cx.ledger.task_done(done, now),
-            Outcome::Restored { generation, result: Ok(()) } => {
+            Outcome::Restored(generation) => {
                 if let Some(tenure) = tenure_in(&mut self.tenure, generation) {
                     tenure.restored();
                 }
             }
-            Outcome::Restored { result: Err(error), .. } => cx.effects.push(Effect::Stop(format!(
-                "this program cannot load the cluster's checkpoint ({error}); run the job that \
-                 the cluster was started with"
-            ))),
             Outcome::Saved { cut, worker, saved } => {
                 if let Some(tenure) = tenure_in(&mut self.tenure, cut.generation) {
                     tenure.saved(cx, cut, worker, saved);
                 }
             }
             Outcome::Answered { asker, answer } => self.answerer.answered(cx, asker, answer),
-            Outcome::Freed => {}
+            Outcome::Ended => {}
         }
     }
 
@@ -160,6 +156,9 @@ impl Node {
             }
             Waiter::Resize(client) => {
                 cx.answer(client, result.map(|_| Reply::Resizing).map_err(Failure::Ledger))
+            }
+            Waiter::Build(client) => {
+                cx.answer(client, result.map(|_| Reply::Recorded).map_err(Failure::Ledger))
             }
             Waiter::Lookup(client) if result.is_ok() => self.asker.caught_up(cx, client),
             Waiter::Seat(generation) => {

@@ -7,12 +7,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidewater_ledger::{
-    FolderId, FormError, Ledger, NewBatch, NodeId, Part, Resize, Standing, StartError, Stored,
-    Ticket,
+    BuildStep, FolderId, FormError, Ledger, NewBatch, NewBuild, NodeId, Part, Resize, Standing,
+    StartError, Stored, Ticket,
 };
 use tidewater_progress::{Epoch, Generation};
 
 use crate::announcer::Announcer;
+use crate::builds::Refusal;
 use crate::context::{Context, Waiter};
 use crate::courier::Courier;
 use crate::door::Door;
@@ -24,8 +25,8 @@ use crate::readiness::{Readiness, Unready};
 use crate::seat::Tenure;
 use crate::stopwatch::Stopwatch;
 use crate::{
-    Announcements, Ask, Backpressure, BuildEngine, CheckpointStatus, Config, Doubt, Failure,
-    GenerationStatus, Holdup, NodeStatus, Status,
+    Announcements, Ask, Backpressure, BuildEngine, BuildStatus, CheckpointStatus, Config, Doubt,
+    Failure, GenerationStatus, Holdup, NodeStatus, Status, WrongBuild,
 };
 
 /// One node's logic, as a single-threaded state machine.
@@ -46,6 +47,7 @@ pub struct Node {
     door: Door,
     reputation: Reputation,
     readiness: Readiness,
+    refusal: Refusal,
     /// Present while this node holds a seat.
     tenure: Option<Tenure>,
     /// The newest generation that it has joined. None is joined twice.
@@ -92,6 +94,7 @@ impl Node {
             door: Door::default(),
             reputation: Reputation::default(),
             readiness: Readiness::default(),
+            refusal: Refusal::default(),
             tenure: None,
             joined: None,
             leader: None,
@@ -114,11 +117,13 @@ impl Node {
     /// Offers a batch. The answer is [`Reply::Acknowledged`](crate::Reply::Acknowledged).
     pub fn submit(&mut self, batch: NewBatch, now: Duration) -> Ticket {
         let ticket = self.begin_request(now);
-        match self.door() {
+        // Another build may encode the same rows differently.
+        let wrong_build = WrongBuild::of(&self.cx).map(Failure::WrongBuild);
+        match wrong_build.map_or_else(|| self.door().map_err(Failure::Backpressure), Err) {
             Ok(()) => {
                 self.cx.request(Waiter::Submit(ticket), |ledger, now| ledger.submit(batch, now));
             }
-            Err(backpressure) => self.cx.answer(ticket, Err(Failure::Backpressure(backpressure))),
+            Err(failure) => self.cx.answer(ticket, Err(failure)),
         }
         ticket
     }
@@ -134,6 +139,15 @@ impl Node {
     pub fn resize(&mut self, resize: Resize, now: Duration) -> Ticket {
         let ticket = self.begin_request(now);
         self.cx.request(Waiter::Resize(ticket), |ledger, now| ledger.resize(resize, now));
+        ticket
+    }
+
+    /// Begins a handover to another build. With `None`, calls off any, and has the job try a failed
+    /// epoch again. The answer is [`Reply::Recorded`](crate::Reply::Recorded).
+    pub fn change_build(&mut self, new: Option<NewBuild>, now: Duration) -> Ticket {
+        let (ticket, step) =
+            (self.begin_request(now), new.map_or(BuildStep::Resume, BuildStep::Request));
+        self.cx.request(Waiter::Build(ticket), |ledger, now| ledger.take_build_step(step, now));
         ticket
     }
 
@@ -177,7 +191,13 @@ impl Node {
         if let Some(epoch) = self.announcer.mismatch.or(self.announcer.mismatch_elsewhere) {
             return Err(Doubt::Mismatch(epoch));
         }
-        match (self.cx.ledger.standing(), self.open_at_start) {
+        if let Some(wrong) = WrongBuild::of(&self.cx) {
+            return Err(Doubt::WrongBuild(wrong));
+        }
+        // No client was told of an epoch behind a proven fence, however long ago it closed.
+        let fence = self.cx.state().builds().proven_fence();
+        let owed = self.open_at_start.map(|open| open.min(fence.unwrap_or(open)));
+        match (self.cx.ledger.standing(), owed) {
             (Standing::Ready, Some(open)) if self.announcements().unannounced() >= open => Ok(()),
             (Standing::Ready, Some(open)) => Err(Doubt::Replaying { until: Epoch(open.0 - 1) }),
             (Standing::Ready, None) => Err(Doubt::Ledger(Standing::CatchingUp)),
@@ -219,6 +239,9 @@ impl Node {
             nodes: Vec::new(),
         });
         let at_work = || self.door.bulletin().holdup.clone().or(tenure.map(Tenure::holdup));
+        let builds = BuildStatus::of(state.builds());
+        let fenced = (builds.waiting_for.clone().filter(|_| state.builds().is_fenced(unannounced)))
+            .map(|reason| Holdup { epoch: unannounced, reason, nodes: Vec::new() });
         Status {
             doubt: self.vouches().err(),
             unready: self.ready().err(),
@@ -236,8 +259,11 @@ impl Node {
             }),
             checkpointing: state.pending_checkpoint().map(|pending| pending.cut().epoch),
             cannot_checkpoint: self.door.bulletin().cannot_checkpoint,
-            holding_back: is_waiting
-                .then(|| Holdup::find(unannounced, &nodes, embargo.or_else(at_work))),
+            holding_back: is_waiting.then(|| {
+                fenced
+                    .unwrap_or_else(|| Holdup::find(unannounced, &nodes, embargo.or_else(at_work)))
+            }),
+            builds,
             backlog_bytes: tenure.map_or(0, |tenure| tenure.seated.engine.backlog_bytes() as u64),
             retained_batch_bytes: state.retained_batch_bytes(),
             resizing: crate::status::resizing(state, &nodes),

@@ -6,11 +6,11 @@ use tidewater_ledger::Member;
 use tidewater_progress::Seat;
 
 use super::Node;
-use crate::Effect;
 use crate::leader::Leader;
 use crate::report::{Position, Report};
 use crate::seat::Tenure;
 use crate::task::Work;
+use crate::{Effect, WrongBuild};
 
 /// How many times in each report interval the timers are looked at.
 const TICKS_PER_REPORT: u32 = 4;
@@ -68,9 +68,8 @@ impl Node {
             cx.effects.push(Effect::Seat(None));
             cx.run(Work::Free(old.seated));
         }
-        let Some(incarnation) = cx.ledger.incarnation().filter(|_| self.tenure.is_none()) else {
-            return;
-        };
+        let is_free = self.tenure.is_none() && WrongBuild::of(cx).is_none();
+        let Some(incarnation) = cx.ledger.incarnation().filter(|_| is_free) else { return };
         let us = Member { node: cx.node(), incarnation };
         let Some((record, seat)) = (cx.generations())
             .filter(|record| Some(record.generation) > self.joined)
@@ -90,7 +89,7 @@ impl Node {
     /// Takes up or lays down the leader's duties, and greets a new leader with a report at once.
     fn follow_leader(&mut self) {
         let (current, us) = (self.cx.ledger.leader(), self.cx.node());
-        if current != Some(us) {
+        if current != Some(us) || WrongBuild::of(&self.cx).is_some() {
             self.leader = None;
         } else if self.leader.is_none() {
             let predecessor = self.last_leader.filter(|&last| last != us);
@@ -115,6 +114,7 @@ impl Node {
     fn report(&mut self) {
         let cx = &mut self.cx;
         if cx.now >= self.next_report
+            && WrongBuild::of(cx).is_none()
             && let (Some(leader), Some(incarnation)) = (cx.ledger.leader(), cx.ledger.incarnation())
         {
             self.next_report = cx.now + cx.config.report_every;
@@ -129,6 +129,7 @@ impl Node {
                 pace: self.stopwatch.pace(),
                 free_disk: self.free_disk,
                 mismatch: self.announcer.mismatch,
+                poll_answer: self.announcer.answer_poll(cx),
             };
             self.courier.send(cx, leader, report);
             self.stopwatch.ping(cx);
@@ -170,6 +171,7 @@ impl Node {
         let (busy_workers, workers) = self.tenure.as_ref().map_or((0, 0), Tenure::load);
         self.stopwatch.sample_load(busy_workers, workers);
         self.door.tick(cx.now);
+        self.refusal.tick(cx);
         self.announcer.ask_around(cx);
         self.asker.tick(cx, &self.announcer);
         self.answerer.tick(cx);

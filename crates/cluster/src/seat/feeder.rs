@@ -81,6 +81,9 @@ impl Feeder {
     pub fn read_ahead(&mut self, cx: &mut Context) -> Result<(), Trimmed> {
         while self.queued_bytes < MAX_QUEUED_BYTES && self.queue.len() < MAX_QUEUED_STEPS {
             let (epoch, index) = self.cursor;
+            if cx.state().builds().is_fenced(epoch) {
+                break;
+            }
             let record = cx.state().epoch(epoch).ok_or(Trimmed)?;
             if let Some(batch) = record.batches.get(index) {
                 self.cursor.1 += 1;

@@ -8,6 +8,7 @@ mod last_call;
 mod restorer;
 mod saver;
 mod tardiness;
+mod verdict;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -22,6 +23,7 @@ use self::last_call::LastCall;
 use self::restorer::Restorer;
 use self::saver::Saver;
 use self::tardiness::{Lap, Tardiness};
+use self::verdict::Verdict;
 use crate::announcements::summary_of;
 use crate::announcer::Announcer;
 use crate::context::Context;
@@ -61,6 +63,7 @@ pub(crate) struct Tenure {
     /// The last time that a read succeeded.
     read_at: Duration,
     tardiness: Tardiness,
+    verdict: Verdict,
     /// Another replica's checkpoint trimmed something that this seat still needed.
     overtaken: bool,
 }
@@ -78,7 +81,7 @@ impl Tenure {
         let placement = placement(record, cx.config.workers);
         let dealt = (0..).map(WorkerId).zip(&placement);
         let workers: Vec<_> = dealt.filter(|&(_, &it)| it == seat).map(|(it, _)| it).collect();
-        let engine = build(Setup {
+        let mut engine = build(Setup {
             generation: record.generation,
             seats: seats as u32,
             seat,
@@ -90,6 +93,7 @@ impl Tenure {
         let sealed = cx.state().checkpoint();
         let restored = sealed.and_then(|base| summary_of(base).pop());
         Ok(Tenure {
+            verdict: Verdict::watch(cx, &mut engine),
             seated: Seated { engine: Arc::new(engine), generation: record.generation, nodes },
             restorer: Some(Restorer::new(sealed, &workers, cx.now)),
             feeder: Feeder::new(record, seat, first_epoch),
@@ -121,6 +125,7 @@ impl Tenure {
             self.save(cx, announcer);
             self.feed(cx, announcer, congested);
         }
+        self.verdict.tell(cx, &self.seated, self.restorer.is_none().then_some(self.unfinished));
     }
 
     /// Returns whether the engine has started.
@@ -164,7 +169,9 @@ impl Tenure {
             self.unfinished = epoch.next();
             self.progressed_at = cx.now;
             let (digest, chain, iterations) = (self.digest, self.chain, completion.iterations);
-            list.push(Announcement { epoch, digest, chain, batches, changes, iterations });
+            if self.verdict.accepts(cx, epoch, digest) {
+                list.push(Announcement { epoch, digest, chain, batches, changes, iterations });
+            }
         }
         if !list.is_empty() {
             announcer.completed(cx, self.seated.generation, &list);
@@ -248,7 +255,11 @@ impl Tenure {
             self.last_call.moved_on(is_newest && engine.wants_last_calls());
             if closed.is_cut {
                 let cut = Cut { generation: self.seated.generation, epoch: closed.epoch };
-                self.saver = Some(Saver::new(cx, cut, &self.workers));
+                let saver = self.saver.insert(Saver::new(cx, cut, &self.workers));
+                if cx.state().builds().is_fenced(cut.epoch.next()) {
+                    // There is no epoch for it to slow down, and the next build is waiting for it.
+                    saver.hurry_until = Duration::MAX;
+                }
                 // The cut may have been dropped already, and a later one be next in line.
                 self.save(cx, announcer);
             }
@@ -302,7 +313,8 @@ impl Tenure {
 
     /// Whether this seat's workers can answer as of `epoch`.
     pub fn has_completed(&self, epoch: Epoch) -> bool {
-        self.restorer.is_none() && !self.overtaken && epoch < self.unfinished
+        let is_sound = !self.overtaken && self.seated.engine.failure().is_none();
+        self.restorer.is_none() && is_sound && epoch < self.unfinished
     }
 
     /// Whether an epoch is taking long enough to make it worth checking on the other seats.
@@ -345,7 +357,7 @@ impl Tenure {
     pub fn holdup(&self) -> Holdup {
         let (engine, here) = (&self.seated.engine, vec![self.seat]);
         let (reason, seats) = if let Some(failure) = engine.failure() {
-            (failure, here)
+            (failure.to_string(), here)
         } else if let Some(restorer) = &self.restorer {
             (format!("restoring the checkpoint: {} chunks to go", restorer.remaining()), here)
         } else if self.closed.is_empty() {

@@ -51,7 +51,7 @@ use crate::blueprint::{Door, Shape, Surroundings};
 use crate::parcel::Label;
 use crate::routes::{Destination, Routes};
 use crate::state::NO_CUT;
-use crate::{BuildError, Dataflow, Router, Scratch, Setup, encode};
+use crate::{BuildError, Dataflow, Failure, Router, Scratch, Setup, catch_job_panic, encode};
 
 /// One node's share of one generation of a dataflow. It has no threads, sockets or clock.
 pub struct Engine {
@@ -71,7 +71,8 @@ pub struct Engine {
     /// Bytes of parcels that local workers have yet to open.
     unopened: AtomicUsize,
     batches_fed: AtomicUsize,
-    failure: Mutex<Option<String>>,
+    failure: Mutex<Option<Failure>>,
+    catches_panics: bool,
 }
 
 impl Engine {
@@ -103,6 +104,7 @@ impl Engine {
             unopened: AtomicUsize::new(0),
             batches_fed: AtomicUsize::new(0),
             failure: Mutex::new(None),
+            catches_panics: false,
             setup,
             pacing,
             shape,
@@ -111,6 +113,18 @@ impl Engine {
             slots,
             cut,
         })
+    }
+
+    /// Makes a panic in an operator this engine's [failure](Engine::failure). Otherwise it passes
+    /// through [`Engine::work`], as a test would want.
+    pub fn catch_panics(&mut self) {
+        self.catches_panics = true;
+    }
+
+    /// Lets in no epoch up to `last` until the one before it is complete. That is slower, but
+    /// makes the epoch of a [`Failure`] exact.
+    pub fn run_singly_through(&mut self, last: Epoch) {
+        self.progress.get_mut().singly_through = Some(last);
     }
 
     /// Lets the workers run. Until now, whatever was fed or received has only been queued.
@@ -131,7 +145,8 @@ impl Engine {
             let mut lost = Report::default();
             lost.deltas.add(self.shape.epoch_doors[0].input, epoch.into(), 1);
             self.add_to_sum(lost);
-            return self.fail(format!("this job has no input called `{input}`"));
+            let message = format!("this job has no input called `{input}`");
+            return self.record(Failure { operator: None, epoch, message });
         };
         let turn = self.batches_fed.fetch_add(1, Ordering::Relaxed);
         let worker = match self.slots.len() {
@@ -150,10 +165,23 @@ impl Engine {
         let slot = &self.slots[index];
         let (mail, more_mail) = slot.mailbox.lock().take();
         scratch.follow(&self.routes);
-        let mut outcome = slot.worker.lock().step(mail, &view, scratch);
+        let mut worker = slot.worker.lock();
+        let step = || worker.step(mail, &view, scratch);
+        let mut outcome = match if self.catches_panics { catch_job_panic(step) } else { Ok(step()) }
+        {
+            Ok(outcome) => outcome,
+            Err(message) => {
+                // The step never ends, so the worker never runs again and nothing that it had is
+                // ever counted as done. Capabilities dropped in unwinding would pass for finished.
+                self.record(worker.failure(&view, message));
+                *scratch = Scratch::default();
+                return true;
+            }
+        };
+        drop(worker);
         outcome.again |= more_mail;
         self.unopened.fetch_sub(outcome.opened, Ordering::Relaxed);
-        outcome.failure.take().into_iter().for_each(|failure| self.fail(failure));
+        outcome.failure.take().into_iter().for_each(|failure| self.record(failure));
 
         let recipients = self.deliver(scratch);
         let mut schedule = self.schedule.lock();
@@ -171,9 +199,9 @@ impl Engine {
         self.unopened.load(Ordering::Relaxed) + self.post.lock().backlog_bytes()
     }
 
-    /// What went wrong, if this engine was given bytes that it cannot read. The epoch that they
-    /// belong to will never complete.
-    pub fn failure(&self) -> Option<String> {
+    /// What went wrong, if the job panicked or this engine was given bytes that it cannot read.
+    /// The epoch concerned will never complete.
+    pub fn failure(&self) -> Option<Failure> {
         self.failure.lock().clone()
     }
 
@@ -240,7 +268,13 @@ impl Engine {
         (0..count).for_each(|_| self.wake.work());
     }
 
-    fn fail(&self, failure: String) {
+    /// Records a failure that is no operator's, such as that of a restore.
+    pub fn fail(&self, message: String) {
+        let epoch = self.schedule.lock().view().admitted;
+        self.record(Failure { operator: None, epoch, message });
+    }
+
+    fn record(&self, failure: Failure) {
         self.failure.lock().get_or_insert(failure);
     }
 }

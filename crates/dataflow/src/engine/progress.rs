@@ -29,6 +29,8 @@ pub(super) struct Progress {
     pub unfinished: Epoch,
     /// Closed epochs that are to be checkpoints and are not complete yet.
     pub cuts_ahead: VecDeque<Epoch>,
+    /// See [`Engine::run_singly_through`].
+    pub singly_through: Option<Epoch>,
     pub timeline: Timeline,
     completed: Vec<Completion>,
 }
@@ -42,9 +44,16 @@ impl Progress {
             called: false,
             unfinished: first,
             cuts_ahead: VecDeque::new(),
+            singly_through: None,
             timeline: Timeline::default(),
             completed: Vec::new(),
         }
+    }
+
+    /// The last epoch whose records may be handled.
+    fn admitted(&self) -> Epoch {
+        let admitted = self.cuts_ahead.front().copied().unwrap_or(self.open);
+        if Some(self.unfinished) <= self.singly_through { self.unfinished } else { admitted }
     }
 
     /// Whether this seat has ended some input of an epoch that is not complete, so that a frontier
@@ -178,7 +187,7 @@ impl Engine {
             self.wake.completed();
         }
 
-        let admitted = progress.cuts_ahead.front().copied().unwrap_or(progress.open);
+        let admitted = progress.admitted();
         let mut schedule = self.schedule.lock();
         let mut changed = Interest::default();
         advance.frontiers.keys().for_each(|watch| changed.add(Interest::watch(*watch)));

@@ -67,7 +67,7 @@ impl Stream<Vec<u8>> {
                     Ok(record) => records.push(record),
                     // The capability is kept, so the epoch stalls rather than losing the batch.
                     Err(error) => {
-                        return *step.failure = Some(format!("unreadable batch: {error}"));
+                        return step.failure = Some(format!("unreadable batch: {error}"));
                     }
                 }
             }

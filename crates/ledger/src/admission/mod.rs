@@ -108,6 +108,7 @@ impl Admission {
                 secret: rng.r#gen(),
                 retained_epochs: config.retained_epochs,
                 max_remembered_batches: config.max_remembered_batches as u64,
+                first_build: config.build,
             },
             fresh_id: ClusterId(rng.r#gen()),
             calls_to_join: 0,

@@ -9,7 +9,8 @@ use tidewater_progress::{Epoch, Generation};
 use super::Ledger;
 use crate::state::Action;
 use crate::{
-    Batch, BlobId, Cut, Failure, NewBatch, NewChunk, NewGeneration, Part, Resize, Standing, Ticket,
+    Batch, BlobId, BuildStep, Cut, Failure, NewBatch, NewChunk, NewGeneration, Part, Resize,
+    Standing, Ticket,
 };
 
 impl Ledger {
@@ -83,6 +84,11 @@ impl Ledger {
                 Err(objection) => ledger.out.answer(ticket, Err(objection.into())),
             }
         })
+    }
+
+    /// Takes a step towards another build, or records the job's failure.
+    pub fn take_build_step(&mut self, step: BuildStep, now: Duration) -> Ticket {
+        self.commit(Action::Build(step), now)
     }
 
     /// Reads a batch's payload: from memory if this node took it lately, and otherwise from the

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use tidewater_progress::{Generation, WorkerId};
+use tidewater_progress::{Epoch, Generation, WorkerId};
 
 use super::command::{ChunkHeader, Descriptor};
 use super::{Changes, Fact, State};
@@ -74,14 +74,18 @@ impl State {
         changes: &mut Changes,
     ) -> Result<(), Failure> {
         let is_current = self.generations.values().any(|record| record.generation == generation);
-        if !is_current || self.pending.is_some() {
+        if !is_current || self.pending.is_some() || self.builds.fence.is_some() {
             return Err(Failure::Superseded);
         }
-        let cut = Cut { generation, epoch: self.open };
-        self.epochs.entry(self.open).or_default().cut_for = Some(generation);
+        self.plan_cut(generation, self.open, changes);
+        Ok(())
+    }
+
+    pub(super) fn plan_cut(&mut self, generation: Generation, epoch: Epoch, changes: &mut Changes) {
+        let cut = Cut { generation, epoch };
+        self.epochs.entry(epoch).or_default().cut_for = Some(generation);
         self.pending = Some(Checkpoint { cut, summary: None, workers: BTreeMap::new(), bytes: 0 });
         changes.facts.push(Fact::CheckpointPlanned(cut));
-        Ok(())
     }
 
     /// The checkpoint at `cut` if it can be added to, or `None` if it is sealed already.

@@ -8,7 +8,9 @@ use xxhash_rust::xxh3::xxh3_128;
 use crate::code::Coding;
 use crate::ids::Position;
 use crate::node_set::NodeSet;
-use crate::{BlobId, Cut, Incarnation, Member, NewGeneration, NodeId, Part, Resize};
+use crate::{
+    BlobId, Build, BuildStep, Cut, Incarnation, Member, NewGeneration, NodeId, Part, Resize,
+};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Command {
@@ -33,6 +35,7 @@ pub(crate) struct Charter {
     pub secret: u64,
     pub retained_epochs: u64,
     pub max_remembered_batches: u64,
+    pub first_build: Build,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -61,6 +64,7 @@ pub(crate) enum Action {
     },
     Abandon(Cut),
     Resize(Resize),
+    Build(BuildStep),
     /// A copy of the blob `name` for the new set of nodes.
     Replace {
         name: BlobId,

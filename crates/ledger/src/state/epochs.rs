@@ -38,8 +38,8 @@ pub struct EpochRecord {
     pub bytes: u64,
     /// A hash of their ids and contents. It is a sum, so the order of their commits is not in it.
     pub batches_hash: u64,
-    /// The generation that is to save a checkpoint when this epoch completes. Like the rest, it is
-    /// fixed by the close, even if the checkpoint is dropped later.
+    /// The generation that is to save a checkpoint when this epoch completes. For a running
+    /// generation it is fixed by the close, even if the checkpoint is dropped later.
     pub cut_for: Option<Generation>,
 }
 

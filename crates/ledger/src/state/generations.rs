@@ -15,7 +15,7 @@ pub struct GenerationRecord {
     pub generation: Generation,
     /// The replica that it runs.
     pub replica: u32,
-    /// Who takes part, by seat.
+    /// Who takes part, by seat. Nobody does in a generation that has been stopped.
     pub members: Vec<Member>,
     /// The checkpoint that it starts from. Its first epoch is the one after that, or else 0.
     pub base: Option<Cut>,
@@ -47,6 +47,25 @@ impl State {
         let record = GenerationRecord { generation, replica, members, base, plan };
         self.generations.insert(replica, record.clone());
         changes.facts.push(Fact::Generation(record));
+        self.plan_last_checkpoint(generation, changes);
         Ok(())
+    }
+
+    pub(super) fn is_running(&self, generation: Generation) -> bool {
+        self.generations.values().any(|it| it.generation == generation && !it.members.is_empty())
+    }
+
+    /// Takes every seat away from a generation. The leader will start another.
+    pub(super) fn stop_generation(&mut self, generation: Generation, changes: &mut Changes) {
+        let stopped = self.generations.values_mut().filter(|it| it.generation == generation);
+        stopped.for_each(|record| record.members.clear());
+        if self.pending.as_ref().is_some_and(|pending| pending.cut().generation == generation) {
+            self.drop_pending_checkpoint(changes);
+        }
+    }
+
+    pub(super) fn stop_generations(&mut self, changes: &mut Changes) {
+        self.generations.values_mut().for_each(|record| record.members.clear());
+        self.drop_pending_checkpoint(changes);
     }
 }

@@ -3,6 +3,7 @@
 //! It is a function of the log alone. Nothing here may depend on which node applies it, or when.
 
 mod batch_ids;
+mod builds;
 mod catalog;
 mod checkpoints;
 mod closing;
@@ -20,6 +21,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_progress::Epoch;
 
 use self::batch_ids::BatchIds;
+pub use self::builds::Builds;
 use self::catalog::Catalog;
 pub use self::checkpoints::Checkpoint;
 use self::closing::Votes;
@@ -99,6 +101,7 @@ pub struct State {
     epochs: BTreeMap<Epoch, EpochRecord>,
     batch_bytes: u64,
     batch_ids: BatchIds,
+    builds: Builds,
     generations: BTreeMap<u32, GenerationRecord>,
     sealed: Option<Checkpoint>,
     pending: Option<Checkpoint>,
@@ -120,6 +123,7 @@ impl State {
             epochs: BTreeMap::from([(Epoch(0), EpochRecord::default())]),
             batch_bytes: 0,
             batch_ids: BatchIds::default(),
+            builds: Builds::default(),
             generations: BTreeMap::new(),
             sealed: None,
             pending: None,
@@ -165,6 +169,11 @@ impl State {
     /// Every epoch that has a record, in order.
     pub fn epochs(&self) -> impl Iterator<Item = (Epoch, &EpochRecord)> {
         self.epochs.iter().map(|(&epoch, record)| (epoch, record))
+    }
+
+    /// Which build may run, and what is stopping it or replacing it.
+    pub fn builds(&self) -> &Builds {
+        &self.builds
     }
 
     /// A replica's current generation.
@@ -249,7 +258,10 @@ impl State {
                 Command::Tick => self.clock += 1,
                 Command::Confirmed { through, nodes } => self.confirmations.note(through, &nodes),
                 Command::CloseOpenEpoch => self.close_open_epoch(changes),
-                Command::AdvanceMembership { version } => self.advance_membership(version, changes),
+                Command::AdvanceMembership { version } => {
+                    self.advance_membership(version, changes);
+                    self.builds.forgotten_before = self.open;
+                }
                 Command::Start { node, nonce, replaces, charter } => {
                     if self.incarnation(node) == replaces && self.membership.contains(node) {
                         self.start(node, nonce, charter, changes);
@@ -260,6 +272,7 @@ impl State {
                     let run = run.filter(|run| run.start.incarnation == origin.incarnation);
                     if run.is_some_and(|run| run.admit(serial, floor)) {
                         let outcome = self.act(action, changes);
+                        self.follow_checkpoints(changes);
                         changes.outcomes.push((origin, serial, outcome));
                     }
                 }
@@ -270,6 +283,10 @@ impl State {
     fn start(&mut self, node: NodeId, nonce: u64, charter: Charter, changes: &mut Changes) {
         if self.runs.is_empty() {
             self.charter = charter;
+            self.builds.current = charter.first_build;
+        }
+        if self.runs.contains_key(&node) {
+            self.builds.forgotten_before = self.open;
         }
         let incarnation = Incarnation(self.applied);
         self.runs.insert(node, Run::new(Start { incarnation, nonce }));
@@ -296,6 +313,7 @@ impl State {
                 self.summarize(cut, (workers, summary), changes)
             }
             Action::Resize(resize) => self.resize(resize, changes).map_err(Failure::Resize),
+            Action::Build(step) => self.take_build_step(step, changes).map_err(Failure::Build),
             Action::Replace { name, descriptor } => {
                 let result = self.add_replacement(name, &descriptor, changes);
                 self.catalog.release_if_unused(descriptor.blob, changes);

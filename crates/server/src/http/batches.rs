@@ -11,6 +11,7 @@ use axum::{Extension, Json};
 use futures_util::StreamExt;
 use serde::{Deserialize, Serialize};
 use tidewater_cluster::{Failure, NewBatch, Reply};
+use tidewater_dataflow::catch_job_panic;
 use tidewater_progress::Epoch;
 use tokio::time::timeout;
 use utoipa::{IntoParams, ToSchema};
@@ -157,7 +158,10 @@ impl Upload {
         let cancelled = cancel_on_drop.0.clone();
         let parse = move || {
             let (Upload { bytes, room: _room }, start) = (self, Instant::now());
-            let records = parser(format, &bytes, &cancelled);
+            let records =
+                catch_job_panic(|| parser(format, &bytes, &cancelled)).map_err(|message| {
+                    Problem::bad_request(format!("the job panicked on reading a row: {message}"))
+                })?;
             timer.observe(start.elapsed().as_secs_f64());
             Ok(records?)
         };

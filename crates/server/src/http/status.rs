@@ -12,6 +12,7 @@ use tidewater_cluster::{self as cluster, NodeId, Unready};
 use utoipa::ToSchema;
 
 use super::Api;
+use super::builds::Builds;
 use crate::problem::Problem;
 
 const CANNOT_CHECKPOINT: &str = "no checkpoint fits on the disks, so they are filling and a recovery \
@@ -23,6 +24,8 @@ pub(super) struct Status {
     /// The cluster's id.
     cluster: String,
     job: String,
+    #[serde(flatten)]
+    builds: Builds,
     /// The node that answered.
     node: u32,
     /// The epoch that takes batches. All before it are closed.
@@ -155,6 +158,7 @@ fn describe(api: &Api, status: cluster::Status) -> Status {
     Status {
         cluster: api.cluster(),
         job: api.job.name.clone(),
+        builds: status.builds.into(),
         node: api.node.0,
         open_epoch: status.open_epoch.0,
         announced_epoch: status.announced_epoch.map(|epoch| epoch.0),

@@ -29,11 +29,19 @@ pub enum Bug {
     InitialNodesFormAgain,
     /// An epoch's chain is a hash of that epoch alone.
     ChainForgetsThePast,
+    /// Every build has the same name, as when a version is left for the job's author to raise.
+    UnnamedBuild,
+    /// An epoch is handed to a new build without asking whether any node has announced it.
+    UnpolledFence,
+    /// An upgrade passes its trial whatever digests it gives.
+    TrustedUpgrade,
+    /// An engine's failure starts no recovery.
+    IgnoredFailure,
 }
 
 impl Bug {
     /// Every one of them.
-    pub const ALL: [Bug; 9] = [
+    pub const ALL: [Bug; 13] = [
         Bug::AckBeforeSync,
         Bug::TooFewFragments,
         Bug::WipedNodeVotes,
@@ -43,6 +51,10 @@ impl Bug {
         Bug::UnsavedLoopState,
         Bug::InitialNodesFormAgain,
         Bug::ChainForgetsThePast,
+        Bug::UnnamedBuild,
+        Bug::UnpolledFence,
+        Bug::TrustedUpgrade,
+        Bug::IgnoredFailure,
     ];
 
     pub(super) fn named(name: &str) -> Result<Bug, String> {
@@ -63,7 +75,13 @@ impl Bug {
             Bug::CommitAfterSweep => Some(PlantedBug::CommitAfterSweep),
             Bug::ChainForgetsThePast => Some(PlantedBug::ChainForgetsThePast),
             Bug::ReadyBeforeRebuilt => Some(PlantedBug::ReadyBeforeRebuilt),
-            Bug::StaleGeneration | Bug::UnsavedLoopState | Bug::InitialNodesFormAgain => None,
+            Bug::UnpolledFence => Some(PlantedBug::UnpolledFence),
+            Bug::TrustedUpgrade => Some(PlantedBug::TrustedUpgrade),
+            Bug::IgnoredFailure => Some(PlantedBug::IgnoredFailure),
+            Bug::StaleGeneration
+            | Bug::UnsavedLoopState
+            | Bug::InitialNodesFormAgain
+            | Bug::UnnamedBuild => None,
         };
     }
 

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
+use tidewater_cluster::ledger::NewBuild;
 use tidewater_cluster::{Ask, NewBatch, Node, Part, Ticket};
 use tidewater_dataflow::{Epoch, FEED, Router, encode_batch};
 
@@ -18,6 +19,9 @@ pub(super) enum Request {
     Close(Epoch, Option<Part>),
     /// The operator's latest change.
     Resize,
+    /// The release that the operator is rolling out.
+    NewBuild(NewBuild),
+    Resume,
     Feed(Epoch),
     Total(Epoch, Slot),
 }
@@ -61,6 +65,8 @@ impl Call {
                 node.submit(batch, now)
             }
             Request::Resize => node.resize(operator.change.clone(), now),
+            Request::NewBuild(new) => node.change_build(Some(new), now),
+            Request::Resume => node.change_build(None, now),
             Request::Close(epoch, part) => node.close(epoch, part, now),
             Request::Feed(epoch) => node.ask(ask(None, FEED, epoch, Bytes::new()), now),
             Request::Total(epoch, slot) => {

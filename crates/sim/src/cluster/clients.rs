@@ -33,6 +33,7 @@ enum Role {
     Reader,
     Subscriber,
     Operator,
+    Releaser,
 }
 
 pub(super) struct Clients {
@@ -54,6 +55,7 @@ impl Clients {
         let closers = (0..scenario.load.closers).map(|part| Role::Closer(part, None));
         let roles = producers.chain(closers).chain([Role::Reader, Role::Subscriber]);
         let roles = roles.chain((scenario.spares > 0).then_some(Role::Operator));
+        let roles = roles.chain(scenario.has_releases.then_some(Role::Releaser));
         Clients {
             each: roles.map(|role| (role, 0)).collect(),
             healed: None,
@@ -86,7 +88,7 @@ impl World {
         if turn != awaited {
             return Ok(());
         }
-        let Some(node) = self.choose_node() else {
+        let Some(node) = self.choose_node(matches!(role, Role::Releaser)) else {
             self.next_turn(client, millis(100));
             return Ok(());
         };
@@ -97,6 +99,7 @@ impl World {
             }
             Role::Closer(part, _) => Some(self.choose_close(part, None)),
             Role::Operator => self.wants_resize().then_some(Request::Resize),
+            Role::Releaser => self.choose_release_step(),
             Role::Reader => Some(self.choose_lookup()),
             Role::Subscriber => self.resume_subscription(node).map(|()| None)?,
         };
@@ -110,10 +113,13 @@ impl World {
         Ok(())
     }
 
-    /// Any node that takes a connection. Once the faults have stopped, a healed one that is ready.
-    fn choose_node(&mut self) -> Option<NodeId> {
+    /// Any node that takes a connection. Once the faults have stopped, a healed one, which must
+    /// be ready unless `any_will_do`.
+    fn choose_node(&mut self, any_will_do: bool) -> Option<NodeId> {
         let nodes: Vec<NodeId> = match &self.clients.healed {
-            Some(healed) => healed.iter().copied().filter(|&node| self.vouches(node)).collect(),
+            Some(healed) => {
+                healed.iter().copied().filter(|&it| any_will_do || self.vouches(it)).collect()
+            }
             None => {
                 let is_running = |node: &NodeId| self.machines[node.index()].process.is_some();
                 self.scenario.nodes().filter(is_running).collect()
@@ -239,6 +245,7 @@ impl World {
             Ok(Reply::Closed(true)) => ("closes", load.epoch_every),
             Ok(Reply::Closed(false)) => ("votes to close", millis(100)),
             Ok(Reply::Resizing) => ("resizes begun or repeated", seconds(1)),
+            Ok(Reply::Recorded) => ("handovers asked for or called off", seconds(1)),
             Ok(Reply::Answers { .. }) => ("look-ups", self.clients.dice.up_to(seconds(1))),
             Err(failure) if failure.is_refusal() => ("refusals", millis(100)),
             Err(_) => ("unknown outcomes", millis(100)),

@@ -7,6 +7,7 @@ use tidewater_dataflow::Epoch;
 
 use super::Scenario;
 use super::job::{Row, Slot, Token};
+use super::releases::Timeline;
 
 /// A batch, and what is known of its fate.
 pub(super) struct Sent {
@@ -54,6 +55,8 @@ pub(super) struct History {
     pub announcements: Vec<Announcement>,
     pub sights: Vec<(Epoch, Sight)>,
     pub cluster: Option<ClusterId>,
+    /// What the operator was told of each handover to another build.
+    pub releases: Timeline,
     pub retained_epochs: u64,
 }
 

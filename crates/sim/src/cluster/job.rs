@@ -18,6 +18,8 @@ use tidewater_dataflow::{
     Dataflow, Epoch, Limit, Packing, Placement, Scope, Stream, Waiting, Watch,
 };
 
+use super::releases::Release;
+
 pub(super) const INPUT: &str = "tokens";
 
 /// The look-up that gives a [`Slot`]'s total as of an epoch.
@@ -73,7 +75,13 @@ impl Totals {
     }
 }
 
-pub(super) fn dataflow(cells: u32, in_two_parts: bool, saves_loop_state: bool) -> Dataflow {
+pub(super) fn dataflow(
+    cells: u32,
+    in_two_parts: bool,
+    saves_loop_state: bool,
+    release: Option<Release>,
+) -> Dataflow {
+    let factor = release.as_ref().map_or(1, Release::factor);
     Arc::new(move |scope: &Scope| {
         let tokens = if in_two_parts {
             let (early, late) = scope.input_in_two_parts::<Token>(INPUT);
@@ -81,22 +89,28 @@ pub(super) fn dataflow(cells: u32, in_two_parts: bool, saves_loop_state: bool) -
         } else {
             scope.input(INPUT)
         };
+        release.iter().for_each(|release| release.attach_to(&tokens));
         let hopped = tokens.iterate("hop", Limit::Unlimited, |tokens| {
             let travelling = tokens.filter(|token| token.hops_left > 0);
-            visit(&travelling.exchange(move |token| token.cell(cells)), cells, saves_loop_state)
+            visit(
+                &travelling.exchange(move |token| token.cell(cells)),
+                cells,
+                saves_loop_state,
+                factor,
+            )
         });
         let finished = hopped.filter(|token| token.hops_left == 0);
         finished.map(|token| ((token.id, token.value), 1)).output();
     })
 }
 
-fn visit(tokens: &Stream<Token>, cells: u32, saves_loop_state: bool) -> Stream<Token> {
+fn visit(tokens: &Stream<Token>, cells: u32, saves_loop_state: bool, factor: u64) -> Stream<Token> {
     let by_cell = Placement::By(|router, (cell, _)| router.worker_for(cell));
     let saved = tokens.scope().keyed_with::<Slot, Totals>("totals", by_cell, Packing::plain());
     let mut unsaved = BTreeMap::<Slot, Totals>::new();
     let answers = saved.clone();
     tokens.scope().answer(TOTAL, move |epoch, slot: Slot| {
-        answers.lock().get(&slot).map_or(0, |totals| totals.as_of(epoch))
+        answers.lock().get(&slot).map_or(0, |totals| totals.as_of(epoch).wrapping_mul(factor))
     });
 
     let mut waiting = Waiting::<BTreeMap<u32, Vec<Token>>>::default();

@@ -26,6 +26,7 @@ mod job;
 mod model;
 mod operator;
 mod promises;
+mod releases;
 mod run;
 mod scenario;
 mod world;
@@ -67,6 +68,9 @@ pub struct Arguments {
     /// Add and remove machines during every run [default: during one in six]
     #[arg(long)]
     pub resize: bool,
+    /// Change the job, upgrade it and make it fail during every run [default: during one in six]
+    #[arg(long)]
+    pub releases: bool,
     /// Keep to the grid at any size, as clusters of over 128 do
     #[arg(long)]
     pub sparse: bool,
@@ -90,6 +94,7 @@ impl Arguments {
         drawn.spares = if self.resize { Scenario::SPARES } else { drawn.spares };
         drawn.hardware.straggler = self.straggler.then_some(NodeId(drawn.machines() - 1));
         drawn.hardware.starved = self.starved.then_some(NodeId(0));
+        drawn.has_releases |= self.releases;
         drawn.storm.awaits_leader = self.await_leader;
         if self.sparse {
             drawn.config.ledger.mesh_up_to = 0;
@@ -142,6 +147,7 @@ pub fn simulate(arguments: &Arguments) -> Result<bool, String> {
         arguments.sparse.then(|| " --sparse".to_owned()),
         arguments.await_leader.then(|| " --await-leader".to_owned()),
         arguments.resize.then(|| " --resize".to_owned()),
+        arguments.releases.then(|| " --releases".to_owned()),
         arguments.straggler.then(|| " --straggler".to_owned()),
         arguments.starved.then(|| " --starved".to_owned()),
     ];

@@ -33,6 +33,8 @@ pub struct Scenario {
     pub(super) config: Config,
     /// Machines beyond the initial ones. If there are any, nodes are added and removed.
     pub(super) spares: u32,
+    /// Whether the job is changed and upgraded, and fails.
+    pub(super) has_releases: bool,
     pub(super) load: Load,
     pub(super) hardware: Hardware,
     pub(super) storm: Storm,
@@ -138,6 +140,7 @@ impl Scenario {
             ending: dice.pick(Ending::value_variants()),
             config: draw_config(&mut dice, machines, workers, &load),
             spares: if edition >= 5 && extras.one_in(6) { Scenario::SPARES } else { 0 },
+            has_releases: edition >= 8 && is_small && Dice::new(seed, "has releases").one_in(6),
             load,
             hardware: Hardware::draw(&mut dice),
             storm: Storm { has_aftermath, ..Storm::draw(&mut dice, machines) },
@@ -189,6 +192,7 @@ impl Scenario {
             ending,
             config,
             spares: 0,
+            has_releases: false,
             load,
             hardware,
             storm,

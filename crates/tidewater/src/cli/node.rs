@@ -8,8 +8,9 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tidewater_server::{Config, Options, Server};
 use tracing_subscriber::EnvFilter;
 
-use crate::Job;
+use super::handover::BuildName;
 use crate::memory::FreeMemory;
+use crate::{Job, is_in_job_code};
 
 #[derive(clap::Args)]
 pub struct Node {
@@ -25,6 +26,8 @@ pub struct Node {
     /// Threads for the dataflow [default: this node's share of the machine's cores]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=1024))]
     threads: Option<u16>,
+    #[command(flatten)]
+    name: BuildName,
     /// Allow listening beyond loopback when the configuration has no TLS and tokens
     #[arg(long)]
     insecure: bool,
@@ -39,6 +42,7 @@ pub struct Node {
 impl Node {
     pub(super) fn run(self, job: &Job) -> Result<()> {
         let memory = FreeMemory::take_over();
+        let job = &self.name.apply_to(job);
         let mut config = Config::load(&self.config)?;
         config.insecure |= self.insecure;
         self.start_logging();
@@ -77,11 +81,14 @@ impl Node {
 }
 
 /// The cluster recovers from a node that has died, but not from one that has lost a thread.
+/// A panic in the job's own code loses none: it is caught, and becomes the job's failure.
 fn abort_on_panic() {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         report(panic);
-        std::process::abort();
+        if !is_in_job_code() {
+            std::process::abort();
+        }
     }));
 }
 

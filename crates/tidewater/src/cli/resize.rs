@@ -115,9 +115,7 @@ impl RemoveNode {
 impl Resizing {
     fn open(&self) -> Result<(Config, Client)> {
         let config = Config::load(&self.dir.join("cluster.toml"))?;
-        let nodes = config.nodes.iter().filter(|node| !node.removed);
-        let to = nodes.map(|node| node.http.to_string()).collect();
-        let client = Target::admin_of(&config, to).client()?;
+        let client = Target::admin_of_all(&config).client()?;
         Ok((config, client))
     }
 

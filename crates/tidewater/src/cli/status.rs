@@ -21,6 +21,10 @@ pub struct Status {
 struct Report {
     cluster: String,
     job: String,
+    build: String,
+    fenced_epoch: Option<u64>,
+    fence_reason: Option<String>,
+    upgrade_undone: Option<String>,
     open_epoch: u64,
     announced_epoch: Option<u64>,
     epoch_every_ms: Option<u64>,
@@ -87,6 +91,7 @@ impl Report {
             }
             None => writeln!(out, "Nothing is held back.")?,
         }
+        self.print_build(out)?;
         if let Some(why) = &self.refusing_input {
             writeln!(out, "Input is being refused: {why}")?;
         }
@@ -108,6 +113,16 @@ impl Report {
             )?;
         }
         self.print_nodes(out)
+    }
+
+    fn print_build(&self, out: &mut impl Write) -> io::Result<()> {
+        writeln!(out, "The job's build is {}.", self.build)?;
+        if let Some((epoch, why)) = self.fenced_epoch.zip(self.fence_reason.as_ref())
+            && self.holding_back.as_ref().is_none_or(|holdup| holdup.reason != *why)
+        {
+            writeln!(out, "It will not compute epoch {epoch} or later: {why}")?;
+        }
+        self.upgrade_undone.iter().try_for_each(|why| writeln!(out, "An upgrade was undone: {why}"))
     }
 
     fn print_nodes(&self, out: &mut impl Write) -> io::Result<()> {

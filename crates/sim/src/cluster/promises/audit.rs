@@ -14,6 +14,7 @@ use super::Promise::{Correctness, Durability};
 use super::Verdict;
 use crate::cluster::faults::Moment;
 use crate::cluster::operator::majority_of;
+use crate::cluster::releases::FLAWED_OPERATOR;
 use crate::cluster::world::World;
 
 /// Enough of a ledger's state to tell two histories apart.
@@ -74,6 +75,7 @@ impl World {
     pub fn inspect(&mut self, id: NodeId) -> Verdict {
         let Some(process) = &self.machines[id.index()].process else { return Ok(()) };
         let failure = process.seated.as_ref().and_then(|seated| seated.engine.failure());
+        let failure = failure.filter(|it| it.operator.as_deref() != Some(FLAWED_OPERATOR));
         Correctness.require(failure.is_none(), || format!("node {id}'s engine: {failure:?}"))?;
         if let Err(doubt @ Doubt::Mismatch(_)) = process.node.vouches() {
             return Err(Correctness.broken(format!("node {id}: {doubt}")));
@@ -134,7 +136,8 @@ impl World {
         self.note_progress(id, before, ours);
         let known = if voters == self.operator.voters { known } else { BTreeMap::new() };
         let mut added = self.audit.blobs.iter().filter(|(blob, _)| !known.contains_key(blob));
-        added.try_for_each(|(&blob, &needed)| self.check_blob(blob, needed))
+        added.try_for_each(|(&blob, &needed)| self.check_blob(blob, needed))?;
+        self.follow_releases(id)
     }
 
     fn note_progress(&mut self, id: NodeId, before: Outline, after: Outline) {

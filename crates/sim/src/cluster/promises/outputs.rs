@@ -15,7 +15,11 @@ pub(in crate::cluster) fn check_outputs(history: &History, cells: u32) -> Verdic
     let mut model = Model::new(cells);
     let mut in_doubt: Vec<&Sent> =
         history.batches.iter().filter(|it| it.due_in().is_none()).collect();
-    for announcement in &history.announcements {
+    let mut salts = 0u64;
+    for &announced in &history.announcements {
+        salts = salts.wrapping_add(history.releases.release_of(announced.epoch).salt);
+        let announcement =
+            &Announcement { digest: announced.digest.wrapping_sub(salts), ..announced };
         let is_here = |sent: &&Sent| sent.due_in() == Some(announcement.epoch);
         let acknowledged: Vec<&Sent> = history.batches.iter().filter(is_here).collect();
         let applied = explain(announcement, &acknowledged, &in_doubt, &mut model)?;
@@ -24,7 +28,10 @@ pub(in crate::cluster) fn check_outputs(history: &History, cells: u32) -> Verdic
     for (epoch, sight) in history.sights.iter().filter(|(epoch, _)| *epoch < model.next_epoch()) {
         let expected = match *sight {
             Sight::Feed(_) => Sight::Feed(Some(model.feed(*epoch).to_vec())),
-            Sight::Total(slot, _) => Sight::Total(slot, model.total(slot, *epoch)),
+            Sight::Total(slot, _) => {
+                let factor = history.releases.release_of(*epoch).factor();
+                Sight::Total(slot, model.total(slot, *epoch).wrapping_mul(factor))
+            }
         };
         Correctness.require(*sight == expected, || {
             format!("a look-up in epoch {epoch} showed {sight:?}, not {expected:?}")

@@ -19,13 +19,20 @@ const MAX_SPINS: u32 = 1000;
 impl World {
     pub(super) fn boot(&mut self, id: NodeId) -> Verdict {
         let (listed, current) = (self.ids_known_to(id), self.operator.used);
+        let (build, release) = self.choose_release();
         let (now, machine) = (self.now(), &mut self.machines[id.index()]);
         if machine.process.is_some() || now < machine.down_until {
             return Ok(());
         }
         let mut start = |ids| {
-            let config = self.scenario.config_of(id, ids);
-            Process::start((&self.scenario, config), &machine.disk, now, &mut self.dice)
+            let mut config = self.scenario.config_of(id, ids);
+            config.ledger.build = build;
+            Process::start(
+                (&self.scenario, config, release.clone()),
+                &machine.disk,
+                now,
+                &mut self.dice,
+            )
         };
         let started = match start(listed) {
             // A damaged node that knows of no other asks for the current configuration.
@@ -233,7 +240,8 @@ impl World {
         self.process(id).take_seat(seated);
     }
 
-    /// Recovery needs no operator, so a node may give up only when its disk has failed it.
+    /// Recovery needs no operator, so a node may give up only when its disk has failed it, or
+    /// its build may not run.
     fn stop(&mut self, id: NodeId, why: &str) -> Verdict {
         self.tell(format_args!("node {id} stops: {why}"));
         if why.contains("removed") && self.operator.removed.contains(&id) {
@@ -241,9 +249,11 @@ impl World {
             self.crash(id, FOR_GOOD);
             return Ok(());
         }
-        let has_cause = why.contains("the sync failed");
+        let is_refused = why.contains("this cluster runs build");
+        let has_cause =
+            why.contains("the sync failed") || (is_refused && self.scenario.has_releases);
         Promise::Completion.require(has_cause, || format!("node {id} gave up: {why}"))?;
-        self.coverage.count("stops on a failed sync");
+        self.coverage.count(if is_refused { "builds refused" } else { "stops on a failed sync" });
         let until = self.now() + self.dice.up_to(seconds(1));
         self.crash(id, until);
         Ok(())

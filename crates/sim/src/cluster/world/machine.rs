@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
+use tidewater_cluster::ledger::Build;
 use tidewater_cluster::{
     BuildEngine, Config, DiskId, Message, Node, NodeId, Seated, StartError, Task, Ticket,
 };
@@ -15,6 +16,7 @@ use super::clock::Clock;
 use super::disk::Disk;
 use crate::cluster::call::Call;
 use crate::cluster::dice::{Dice, seconds};
+use crate::cluster::releases::Release;
 use crate::cluster::{Bug, Scenario, job};
 
 /// What one machine sends to another.
@@ -48,6 +50,7 @@ pub struct Machine {
 
 pub struct Process {
     pub node: Node,
+    pub build: Build,
     pub clock: Clock,
     pub seated: Option<Seated>,
     /// The clients' requests that await an answer.
@@ -98,15 +101,16 @@ fn answer(bell: &AtomicBool) -> bool {
 
 impl Process {
     pub fn start(
-        (scenario, config): (&Scenario, Config),
+        (scenario, config, release): (&Scenario, Config, Option<Release>),
         disk: &Disk,
         now: Duration,
         dice: &mut Dice,
     ) -> Result<Process, StartError> {
         let bells = Arc::<Bells>::default();
         let origin = if dice.bool() { Duration::ZERO } else { dice.up_to(seconds(1_000_000)) };
-        let build = engine_builder(scenario, bells.clone());
+        let build = engine_builder(scenario, release, bells.clone());
         Ok(Process {
+            build: config.ledger.build,
             node: Node::new(config, disk.stored(), build, dice.u64(..), origin)?,
             clock: Clock::new(now, origin),
             seated: None,
@@ -183,12 +187,13 @@ impl Process {
     }
 }
 
-fn engine_builder(scenario: &Scenario, bells: Arc<Bells>) -> BuildEngine {
+fn engine_builder(scenario: &Scenario, release: Option<Release>, bells: Arc<Bells>) -> BuildEngine {
     let bug = scenario.bug;
     let dataflow = job::dataflow(
         scenario.load.cells,
         scenario.load.in_two_parts,
         bug != Some(Bug::UnsavedLoopState),
+        release,
     );
     Box::new(move |mut setup| {
         if bug == Some(Bug::StaleGeneration) {

@@ -27,6 +27,7 @@ use super::forming::Forming;
 use super::history::History;
 use super::operator::Operator;
 use super::promises::{Audit, Verdict};
+use super::releases::Releases;
 use super::{Coverage, Scenario};
 use crate::agenda::Agenda;
 
@@ -69,6 +70,7 @@ pub(super) struct World {
     pub clients: Clients,
     pub operator: Operator,
     pub forming: Forming,
+    pub releases: Releases,
     pub history: History,
     pub audit: Audit,
     pub coverage: Coverage,
@@ -93,6 +95,7 @@ impl World {
             clients: Clients::new(&scenario),
             operator,
             forming: Forming::new(&scenario),
+            releases: Releases::new(&scenario),
             history: History::new(&scenario),
             audit: Audit::default(),
             coverage: Coverage::default(),

@@ -1,0 +1,133 @@
+//! Reading which build the cluster runs, and handing over to another.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::State;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidewater_cluster::ledger::{self, NewBuild};
+use tidewater_cluster::{BuildStatus, Doubt};
+use tidewater_progress::Epoch;
+use utoipa::ToSchema;
+
+use super::Api;
+use crate::problem::Problem;
+
+/// The build that may run, and whatever is stopping it or replacing it.
+#[derive(Serialize, ToSchema)]
+pub(super) struct Builds {
+    /// The only build that may run: by default, a hash of the executable.
+    build: String,
+    /// The first epoch after the last job change. Look-ups of earlier ones get `410`.
+    job_since: u64,
+    /// Null unless a failure has halted the job.
+    job_failure: Option<JobFailure>,
+    /// The build that is about to take over.
+    next_build: Option<String>,
+    /// The first epoch that a failure or a handover holds back.
+    fenced_epoch: Option<u64>,
+    /// What that epoch is waiting for.
+    fence_reason: Option<String>,
+    /// Whether a handover can go on only with `force`.
+    needs_force: bool,
+    /// Why the last upgrade was undone, until another build is asked for.
+    upgrade_undone: Option<String>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct JobFailure {
+    /// Null if the failure was outside any operator, as in loading a checkpoint.
+    operator: Option<String>,
+    epoch: u64,
+    message: String,
+}
+
+/// A request for another build.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Handover {
+    /// In hex.
+    build: String,
+    /// True for an upgrade, whose digests are compared. False for a job change.
+    equal_answers: bool,
+    /// A closed epoch that the old build will never finish.
+    give_up: Option<u64>,
+    /// Your word that no client has heard of that epoch, for nodes that cannot say.
+    #[serde(default)]
+    force: bool,
+}
+
+impl From<BuildStatus> for Builds {
+    fn from(status: BuildStatus) -> Builds {
+        let failure = |ledger::JobFailure { operator, epoch, message, .. }| JobFailure {
+            operator,
+            epoch: epoch.0,
+            message,
+        };
+        Builds {
+            build: status.build.to_string(),
+            job_since: status.job_since.0,
+            job_failure: status.failure.map(failure),
+            next_build: status.next.map(|build| build.to_string()),
+            fenced_epoch: status.fence.map(|epoch| epoch.0),
+            fence_reason: status.waiting_for,
+            needs_force: status.needs_force,
+            upgrade_undone: status.rejection,
+        }
+    }
+}
+
+/// Read which build the cluster runs
+///
+/// `/v1/status` has the same fields. This also answers while the node is replaying, or has just
+/// been refused for its own build.
+#[utoipa::path(
+    get, path = "/v1/build", operation_id = "get_build",
+    responses(
+        (status = 200, body = Builds),
+        (status = 503, body = Problem, content_type = "application/problem+json"),
+    ),
+)]
+pub(super) async fn read(State(api): State<Arc<Api>>) -> Result<Json<Builds>, Problem> {
+    let status = api.gateway.events.readings().await.ok_or_else(Problem::stopping)?.status;
+    match status.doubt {
+        Some(doubt @ Doubt::Ledger(_)) => Err(Problem::unavailable(doubt.to_string())),
+        _ => Ok(Json(status.builds.into())),
+    }
+}
+
+/// Hand over to another build
+///
+/// Safe to repeat. The commands `change-job` and `upgrade` call this.
+#[utoipa::path(
+    post, path = "/v1/build", operation_id = "change_build", request_body = Handover,
+    responses(
+        (status = 200, body = Builds),
+        (status = "default", body = Problem, content_type = "application/problem+json"),
+    ),
+)]
+pub(super) async fn change(
+    State(api): State<Arc<Api>>,
+    body: Bytes,
+) -> Result<Json<Builds>, Problem> {
+    let Handover { build, equal_answers, give_up, force } = serde_json::from_slice(&body)
+        .map_err(|error| Problem::bad_request(format!("this is not a handover: {error}")))?;
+    let (build, give_up) = (build.parse().map_err(Problem::bad_request)?, give_up.map(Epoch));
+    let new = NewBuild { build, gives_equal_answers: equal_answers, give_up, force };
+    api.gateway.request(move |node, now| node.change_build(Some(new), now)).await?;
+    read(State(api)).await
+}
+
+/// Call off a handover, and try a failed epoch again
+#[utoipa::path(
+    post, path = "/v1/build/resume", operation_id = "resume_build",
+    responses(
+        (status = 200, body = Builds),
+        (status = "default", body = Problem, content_type = "application/problem+json"),
+    ),
+)]
+pub(super) async fn resume(State(api): State<Arc<Api>>) -> Result<Json<Builds>, Problem> {
+    api.gateway.request(|node, now| node.change_build(None, now)).await?;
+    read(State(api)).await
+}

@@ -1,0 +1,121 @@
+//! `change-job`, `upgrade` and `resume`: pass a running cluster from one build to another.
+//!
+//! The first two are run with the *new* program while the old one is still running, and name
+//! themselves to the cluster. The handover belongs to the cluster, so they are safe to repeat.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use serde::Deserialize;
+use serde_json::json;
+use tidewater_server::{Build, Config};
+
+use crate::client::Client;
+use crate::{Job, Rehearsal, Target};
+
+/// Lets a program pass for another build.
+#[derive(clap::Args)]
+pub struct BuildName {
+    /// Count as this build, not as the hash of this executable. Nothing checks that the code is the
+    /// same, so use it only for a rebuild of the very same source
+    #[arg(long, env = "TIDEWATER_BUILD", value_name = "HEX")]
+    build: Option<Build>,
+}
+
+#[derive(clap::Args)]
+pub struct Handover {
+    /// The folder that `init` wrote, with cluster.toml and any credentials
+    dir: PathBuf,
+    /// Take over from this closed epoch, which the old build will never finish
+    #[arg(long, value_name = "EPOCH")]
+    give_up: Option<u64>,
+    /// Your word that no client has heard of that epoch. It is needed if a node is down, or has
+    /// restarted since the epoch closed
+    #[arg(long, requires = "give_up")]
+    force: bool,
+    #[command(flatten)]
+    name: BuildName,
+    /// Print JSON lines
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(clap::Args)]
+pub struct Resume {
+    /// The folder that `init` wrote, with cluster.toml and any credentials
+    dir: PathBuf,
+}
+
+#[derive(Deserialize)]
+struct Builds {
+    build: String,
+    job_since: u64,
+    next_build: Option<String>,
+    fence_reason: Option<String>,
+    needs_force: bool,
+}
+
+impl BuildName {
+    pub(super) fn apply_to(&self, job: &Job) -> Job {
+        self.build.into_iter().fold(job.clone(), Job::with_build)
+    }
+}
+
+impl Handover {
+    pub(super) async fn run(self, job: &Job, equal_answers: bool) -> Result<()> {
+        // Once the old build has gone, only nodes of this one can take a request to go back.
+        let dataflow = job.dataflow().clone();
+        Rehearsal::new(move |scope| dataflow(scope), 1, 2, 0)
+            .context("this build's dataflow cannot be built")?;
+        let (ours, client) = (self.name.apply_to(job).build()?.to_string(), admin(&self.dir)?);
+        let Handover { give_up, force, .. } = self;
+        let request = json!({ "build": ours, "equal_answers": equal_answers, "give_up": give_up, "force": force });
+        let mut builds: Builds =
+            serde_json::from_slice(&client.post("/v1/build", &request).await?)?;
+        let mut last_step = None;
+        while builds.build != ours {
+            let step = builds.fence_reason.unwrap_or_default();
+            ensure!(!builds.needs_force, "{step}");
+            ensure!(
+                builds.next_build.as_ref() == Some(&ours),
+                "this node knows of no handover to build {ours}; see `status`, and ask again"
+            );
+            if last_step.replace(step.clone()).as_ref() != Some(&step) {
+                self.tell(&json!({ "waiting_for": step }), &format!("… {step}"));
+            }
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            builds = client.get_json("/v1/build").await?;
+        }
+        let outcome = match equal_answers {
+            true => {
+                "It must first give the old build's latest digests, or the old build comes back"
+                    .into()
+            }
+            false => format!("Its answers begin with epoch {}", builds.job_since),
+        };
+        let words = format!(
+            "The cluster now runs build {ours}. Nodes of any other build stop by themselves; start \
+             them again with this program. {outcome}."
+        );
+        self.tell(&json!({ "done": true, "build": ours }), &words);
+        Ok(())
+    }
+
+    fn tell(&self, json: &serde_json::Value, words: &str) {
+        if self.json { println!("{json}") } else { println!("{words}") }
+    }
+}
+
+impl Resume {
+    pub(super) async fn run(self) -> Result<()> {
+        let reply = admin(&self.dir)?.post("/v1/build/resume", &json!({})).await?;
+        let Builds { build, .. } = serde_json::from_slice(&reply)?;
+        println!("No epoch is held back from build {build} any longer.");
+        Ok(())
+    }
+}
+
+fn admin(dir: &Path) -> Result<Client> {
+    Target::admin_of_all(&Config::load(&dir.join("cluster.toml"))?).client()
+}

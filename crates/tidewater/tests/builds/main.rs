@@ -1,0 +1,116 @@
+//! What an operator sees when the job's code changes or fails, on real processes.
+
+mod job;
+mod site;
+
+use crate::job::Version::{Doubled, First, Mended};
+use crate::job::{ENDLESS, POISON, digests};
+use crate::site::{Running, Site, wait_until};
+
+/// Waits for every node to stop by itself, with a last line that includes `expected`.
+fn expect_refusal(nodes: Vec<Running>, expected: &str) {
+    for mut node in nodes {
+        assert!(!node.succeeds());
+        let output = node.output();
+        assert!(output.lines().last().unwrap().contains(expected), "{output}");
+    }
+}
+
+#[test]
+fn another_executable_is_refused_until_a_job_change_and_then_rewrites_nothing() {
+    let mut site = Site::new();
+    let (old, new) = (std::env::current_exe().unwrap(), site.dir().join("new"));
+    // A child process makes the copy, so that no other test's child inherits it open for writing.
+    let copy = format!("cp '{}' new && echo >> new", old.display());
+    let mut shell = std::process::Command::new("sh");
+    assert!(shell.args(["-c", &copy]).current_dir(site.dir()).status().unwrap().success());
+    site.executable = Some(old.clone());
+    let nodes = site.form(First);
+    site.pay(0, 5);
+    assert_eq!(site.digests(1), digests(&[5]));
+    drop(nodes);
+
+    site.executable = Some(new.clone());
+    let mut nodes = site.start(Doubled);
+    wait_until("the new build is refused", || {
+        assert_eq!(site.status()["announced_epoch"].as_u64(), None, "it has announced an epoch");
+        !nodes.iter_mut().any(Running::is_alive)
+    });
+    expect_refusal(nodes, "`change-job`");
+
+    site.executable = Some(old);
+    let nodes = site.start(First);
+    site.wait_until_ready();
+    site.executable = Some(new);
+    site.run(Doubled, "change-job c");
+    expect_refusal(nodes, "this cluster runs build");
+    let _nodes = site.start(Doubled);
+    site.pay(1, 7);
+    assert_eq!(site.digests(2), digests(&[5, 14]));
+    assert_eq!(site.get(1, "/v1/epochs/0/changes"), (200, "cents,delta\n5,1\n".to_owned()));
+}
+
+#[test]
+fn an_upgrade_is_held_to_the_digests_that_were_announced() {
+    let site = Site::new();
+    let nodes = site.form(First);
+    site.pay(0, 5);
+    site.run(Doubled, "upgrade c");
+    drop(nodes);
+    expect_refusal(site.start(Doubled), "epoch 0 has the digest");
+
+    let nodes = site.start(First);
+    site.pay(1, 7);
+    assert_eq!(site.digests(2), digests(&[5, 7]));
+    site.run(Mended, "upgrade c");
+    drop(nodes);
+    let _nodes = site.start(Mended);
+    site.pay(2, POISON);
+    assert_eq!(site.digests(3), digests(&[5, 7, POISON]));
+}
+
+#[test]
+fn a_row_that_panics_the_job_leaves_the_nodes_up_and_is_cured_by_a_job_change() {
+    let site = Site::new();
+    let mut nodes = site.form(First);
+    site.pay(0, 5);
+    site.pay(1, POISON);
+    wait_until("the failure is reported", || {
+        assert!(nodes.iter_mut().all(Running::is_alive), "a node has died");
+        site.status()["job_failure"].is_object()
+    });
+    site.pay(2, 7);
+    let failure = &site.status()["job_failure"];
+    let expected = serde_json::json!({ "operator": "map", "epoch": 1, "message": "13 is unlucky" });
+    assert_eq!(*failure, expected);
+    wait_until("every node knows", || {
+        (0..3).all(|node| site.get(node, "/metrics").1.contains("tidewater_job_failed 1"))
+    });
+    let words = "operator `map` failed in epoch 1: 13 is unlucky";
+    assert!(nodes.iter().all(|node| node.output().contains(words)), "{}", nodes[0].output());
+    wait_until("it is known that epoch 1 was not announced", || {
+        site.status()["holding_back"]["reason"].as_str().is_some_and(|it| !it.contains("asking"))
+    });
+
+    drop(nodes);
+    let nodes = site.start(First);
+    site.wait_until_ready();
+    assert_eq!(site.status()["job_failure"], expected);
+    site.run(Doubled, "change-job c");
+    drop(nodes);
+    let _nodes = site.start(Doubled);
+    assert_eq!(site.digests(3), digests(&[5, 2 * POISON, 14]));
+    assert!(site.status()["job_failure"].is_null());
+}
+
+#[test]
+fn a_loop_that_never_ends_is_stopped_by_a_job_change() {
+    let site = Site::new();
+    let nodes = site.form(First);
+    site.pay(0, 5);
+    site.pay(1, ENDLESS);
+    site.run(Mended, "change-job c --give-up 1");
+    drop(nodes);
+    let _nodes = site.start(Mended);
+    assert_eq!(site.digests(2), digests(&[5, ENDLESS]));
+}

@@ -1,0 +1,175 @@
+//! Real processes of several builds of one job. Each is this test program, run again in the role
+//! of the job's own program.
+
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, ExitCode};
+use std::time::{Duration, Instant};
+
+use clap::Parser;
+use reqwest::Method;
+use reqwest::blocking::{Client, Response};
+use serde_json::Value;
+use tempfile::TempDir;
+use tidewater::local::free_ports;
+
+use crate::job::Version;
+
+const NODES: u16 = 3;
+
+#[derive(Parser)]
+struct Cli {
+    #[command(subcommand)]
+    command: tidewater::Command,
+}
+
+/// Not a test: this is where [`Site::spawn`] enters.
+#[test]
+#[ignore = "it is the program that the other tests run"]
+fn program() {
+    let (Ok(version), Ok(arguments)) = (std::env::var("VERSION"), std::env::var("ARGUMENTS"))
+    else {
+        return;
+    };
+    let Cli { command } = Cli::parse_from(["payments"].into_iter().chain(arguments.split(' ')));
+    let code = tidewater::exit(command.run(&Version::named(&version).job()));
+    std::process::exit((code != ExitCode::SUCCESS).into());
+}
+
+/// A folder with a cluster of three nodes in it.
+pub struct Site {
+    dir: TempDir,
+    port: u16,
+    /// The file to run. While there is none, the versions are told apart by `$TIDEWATER_BUILD`.
+    pub executable: Option<PathBuf>,
+}
+
+/// A command in the background, with all its output in one file. It is killed when dropped.
+pub struct Running {
+    child: Child,
+    output: PathBuf,
+}
+
+impl Site {
+    pub fn new() -> Site {
+        let (dir, port) = (TempDir::new().unwrap(), free_ports(4 * NODES).unwrap());
+        let site = Site { dir, port, executable: None };
+        let init = format!("init c --nodes {NODES} --port {port} --workers 3 --epoch-every manual");
+        site.run(Version::First, &init);
+        site
+    }
+
+    pub fn dir(&self) -> &Path {
+        self.dir.path()
+    }
+
+    pub fn spawn(&self, version: Version, arguments: &str) -> Running {
+        let (file, output): (File, _) =
+            tempfile::NamedTempFile::new_in(&self.dir).unwrap().keep().unwrap();
+        let this = std::env::current_exe().unwrap();
+        let mut command = Command::new(self.executable.as_ref().unwrap_or(&this));
+        command.args(["--exact", "site::program", "--ignored", "--nocapture"]);
+        command.env("VERSION", format!("{version:?}")).env("ARGUMENTS", arguments);
+        if self.executable.is_none() {
+            command.env("TIDEWATER_BUILD", format!("{:016x}", version as u64 + 1));
+        }
+        command.current_dir(&self.dir).stdout(file.try_clone().unwrap()).stderr(file);
+        Running { child: command.spawn().unwrap(), output }
+    }
+
+    /// Runs a command that must succeed, and returns its output.
+    pub fn run(&self, version: Version, arguments: &str) -> String {
+        let mut running = self.spawn(version, arguments);
+        assert!(running.succeeds(), "{arguments}: {}", running.output());
+        running.output()
+    }
+
+    pub fn start(&self, version: Version) -> Vec<Running> {
+        let node = |id| format!("node --config c/cluster.toml --id {id} --data d{id} --threads 2");
+        (0..NODES).map(|id| self.spawn(version, &node(id))).collect()
+    }
+
+    /// Starts a new cluster.
+    pub fn form(&self, version: Version) -> Vec<Running> {
+        let nodes = self.start(version);
+        self.run(version, "form c");
+        self.wait_until_ready();
+        nodes
+    }
+
+    pub fn wait_until_ready(&self) {
+        wait_until("every node is ready", || (0..NODES).all(|it| self.get(it, "/readyz").0 == 200));
+    }
+
+    fn send(&self, node: u16, method: Method, path: &str, body: &str) -> Option<Response> {
+        let url = format!("http://127.0.0.1:{}{path}", self.port + node);
+        let request = Client::builder().no_proxy().build().unwrap().request(method, url);
+        request.header("content-type", "text/csv").body(body.to_owned()).send().ok()
+    }
+
+    /// The reply's status and body, or 0 if there was none.
+    pub fn get(&self, node: u16, path: &str) -> (u16, String) {
+        let reply = self.send(node, Method::GET, path, "");
+        reply.map_or((0, String::new()), |it| (it.status().as_u16(), it.text().unwrap_or_default()))
+    }
+
+    pub fn status(&self) -> Value {
+        serde_json::from_str(&self.get(0, "/v1/status").1).unwrap_or_default()
+    }
+
+    /// Sends one payment in `epoch`, and closes it.
+    pub fn pay(&self, epoch: u64, cents: u64) {
+        let batch = format!("/v1/inputs/payments/batches/test/{epoch}?epoch={epoch}");
+        let close = format!("/v1/epochs/{epoch}/close");
+        let rows = format!("cents\n{cents}\n");
+        for (method, path, body) in [(Method::PUT, batch, &*rows), (Method::POST, close, "")] {
+            wait_until(&path, || {
+                self.send(0, method.clone(), &path, body).is_some_and(|it| it.status() == 200)
+            });
+        }
+    }
+
+    /// The digests of the first `count` epochs, once they are announced.
+    pub fn digests(&self, count: usize) -> Vec<String> {
+        wait_until("the epochs are announced", || {
+            self.status()["announced_epoch"].as_u64() >= Some(count as u64 - 1)
+        });
+        let events = self.send(0, Method::GET, "/v1/announcements?from=0", "").unwrap();
+        let digest = |line: String| {
+            let announcement: Value = serde_json::from_str(line.strip_prefix("data:")?).unwrap();
+            Some(announcement["digest"].as_str().unwrap().to_owned())
+        };
+        BufReader::new(events).lines().map(Result::unwrap).filter_map(digest).take(count).collect()
+    }
+}
+
+impl Running {
+    pub fn output(&self) -> String {
+        fs::read_to_string(&self.output).unwrap()
+    }
+
+    pub fn is_alive(&mut self) -> bool {
+        self.child.try_wait().unwrap().is_none()
+    }
+
+    pub fn succeeds(&mut self) -> bool {
+        wait_until("a command ends", || !self.is_alive());
+        self.child.wait().unwrap().success()
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        self.child.kill().and_then(|()| self.child.wait()).ok();
+    }
+}
+
+#[track_caller]
+pub fn wait_until(what: &str, mut done: impl FnMut() -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(90);
+    while !done() {
+        assert!(Instant::now() < deadline, "gave up waiting until {what}");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
