@@ -77,6 +77,7 @@ how things work now, see [docs/](../docs), starting with [design.md](../docs/des
 | [workload](workload.md) | Make every epoch a pure function of the seed, and check it by halving time. |
 | [measuring-latency](measuring-latency.md) | Fix every due instant in advance, and let skew count against us. |
 | [unseen-workloads](unseen-workloads.md) | Try 31 workloads that the job was not tuned on. Chains were fixed; a lost anchor is still slow. |
+| [awkward-shapes](awkward-shapes.md) | Make 35 hostile graphs from sliding windows, so that they run at any scale, in parts, and are checked. |
 | [checking-progress](checking-progress.md) | Hold every frontier against the truth, and plant bugs to test the test. |
 | [simulating-the-cluster](simulating-the-cluster.md) | Run the shipping node through storms of faults, heal only a bare majority, and judge by what clients were told. |
 | [bugs-found-by-the-simulator](bugs-found-by-the-simulator.md) | Every bug that the cluster simulator found. Most needed a machine that was half there. |

@@ -5,9 +5,11 @@ On 31 workloads written without a look at our generator we found no wrong digest
 ## The problem
 
 The job and its generator grew up together, so good figures on one might only show that they suit each other. We wrote
-[`examples/unseen`](../crates/rings/examples/unseen/shapes.rs) from the table of the two target graphs and from a skewed
-graph that we had simulated before the design. It began with 16 plausible workloads, 15 awkward ones, and an oracle of its own. `tests/unseen.rs` runs all of them
+`crates/rings/examples/unseen` from the table of the two target graphs and from a skewed
+graph that we had simulated before the design. It began with 16 plausible workloads, 15 awkward ones, and an oracle of its own. `tests/unseen.rs` ran all of them
 small, in two seconds. We did read the job first, to know where to aim.
+
+That code, and the commands below, are at commit `e010b61`. Its awkward shapes [have since moved into the generator](awkward-shapes.md).
 
 ```text
 cargo build --release --bins --example unseen

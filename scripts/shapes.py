@@ -6,6 +6,7 @@
 
 Each run starts a new cluster with one program's `up`, and feeds it with the *driver's* `bench`, so a program that
 does not know a shape can still be measured on it. The driver is the last program, unless `--driver` names another.
+Every program must serve the HTTP API that the driver uses; one whose announcements have no `chain` is too old.
 The programs take turns, so that a busy spell on the machine falls on them all. Linux only.
 
 A row sums up one program's runs of one shape: the worst latency and memory of any run, and the median of the rest.
@@ -201,7 +202,7 @@ def row(shape, name, runs):
     median = statistics.median
     latencies = [figure("p50", median, 0), figure("p99", median, 0), figure("max", max, 0)]
     costs = [figure("load", median, 1), figure("memory", max, 2), figure("cpu", median, 1)]
-    faults = [fault for run in runs for fault in run.faults]
+    faults = dict.fromkeys(fault for run in runs for fault in run.faults)
     return [f"`{shape}`", name, *latencies, *costs, "; ".join(faults) or "right"]
 
 

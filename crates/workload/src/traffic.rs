@@ -13,7 +13,7 @@ use crate::dice::Dice;
 use crate::window::{Traffic, Window};
 use crate::{Recipe, Shape};
 
-/// What a shape supplies, and what the traffic common to both shapes must know about it.
+/// What a shape supplies, and what the traffic common to both ordinary shapes must know about it.
 struct Base {
     windows: Vec<Window>,
     /// Residents `0..mainland` are those that may belong to the largest ring.

@@ -1,6 +1,7 @@
 //! The job against the oracle, under shuffled schedules.
 
 mod any_graph;
+mod every_shape;
 mod trial;
 
 use proptest::prelude::*;

@@ -1,5 +1,8 @@
 //! Each awkward shape keeps the generator's promises, and has the property that it is named for.
 
+mod properties;
+mod snapshot;
+
 use rayon::prelude::*;
 use tidewater_workload::oracle::{self, Graph};
 use tidewater_workload::{Part, Recipe, Shape, Workload};
@@ -40,4 +43,32 @@ fn parts_and_their_pieces_hold_exactly_the_whole() {
             assert!(together == whole, "{shape}, epoch {epoch}");
         }
     });
+}
+
+#[test]
+fn no_epoch_has_over_twice_the_usual_changes_unless_a_hot_account_or_a_whole_graph_goes() {
+    const USUAL: usize = 2000;
+    awkward().for_each(|shape| {
+        let workload = Workload::new(Recipe::new(shape, 0.001, 1)).unwrap();
+        for epoch in 1..45 {
+            let most = match (shape, epoch % 10) {
+                (Shape::HubLoss | Shape::HubShatter, 5) => USUAL + 5000,
+                (Shape::LateGraph, 3) => 600_000,
+                _ => 2 * USUAL,
+            };
+            let changes = workload.changes(epoch, Part::WHOLE).len();
+            assert!(changes <= most, "{shape} has {changes} changes in epoch {epoch}");
+            assert_eq!(workload.upheaval(epoch), None);
+        }
+    });
+}
+
+#[test]
+fn every_shape_is_found_by_its_name_and_described_in_the_guide() {
+    let guide = include_str!("../../../../docs/benchmarking.md");
+    for &shape in Shape::ALL {
+        assert_eq!(shape.name().parse::<Shape>().unwrap(), shape);
+        let row = format!("| `{shape}` | {} |", shape.description());
+        assert!(guide.contains(&row), "docs/benchmarking.md lacks this row:\n{row}");
+    }
 }
