@@ -36,7 +36,7 @@ join does not insist, but for one message in half a second. That made it 76.
 
 **Letting any message be that one.** At 1,000 machines the busiest still talked to 381 as they formed, where the median talked to 63. We listed the first packet between each pair. The busiest was
 node 0, which calls every founder, and 310 of its connections were answers that had been their senders' one stray. Forbidding answers to stray was our first cure, and it failed: nodes also
-call back whoever has called them, and those calls strayed instead. Now nothing strays to a node that has written in the last half second ([`newcomer.rs`](../crates/cluster/src/overlay/newcomer.rs)).
+call back whoever has called them, and those calls strayed instead. Now nothing strays to a node that has written in the last half second ([since deleted](forming.md)).
 That took away the only way round a broken link on the way back to node 0, so a newcomer's two corners take turns.
 
 | Machines talked to while the cluster forms, by the busiest | 125 | 250 | 500 | 1,000 |

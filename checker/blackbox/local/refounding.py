@@ -23,7 +23,7 @@ _LONG_ABSENCE = 40
 
 class Refounding:
     def __init__(self, cluster: Cluster, folder: Path) -> None:
-        self._cluster = cluster
+        self._cluster, self._folder = cluster, folder
         self._founders, self._first = cluster.nodes, cluster.configurations()
         self._caller = Caller(cluster.target, Recorder(folder / "record.jsonl"), timeout=1)
         self._heirs: list[int] = []
@@ -39,6 +39,7 @@ class Refounding:
         self._heirs = cluster.add_guests(len(founders), lambda: None)
         newer = cluster.configurations()
         cluster.dismiss(founders)
+        final = dict.fromkeys(founders, (self._folder / "cluster.toml").read_text())
         yield from self._must_stop("once removed")
         self._cut_off()
         yield from self._tempt("with a newer cluster.toml", newer)
@@ -47,7 +48,7 @@ class Refounding:
         for absence in (0, 0, 3, _LONG_ABSENCE):
             time.sleep(absence)
             yield from self._tempt(f"within reach after {absence} s", self._first)
-        yield from self._tempt("when they asked the first cluster", newer, stop=True)
+        yield from self._tempt("with a cluster.toml that has them removed", final, stop=True)
         if not wait_until(lambda: self._put(self._heirs[0]).cluster == cluster_id):
             yield "the first cluster no longer answers"
         if (ring := self._ring_of_2()) != "1":

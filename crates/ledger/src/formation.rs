@@ -1,9 +1,9 @@
 //! How a cluster comes to be: on an operator's command, and in no other way.
 //!
 //! A node with an empty folder cannot tell its first day from the day after it lost its disk, so it
-//! never forms a cluster by itself. It only asks the others for one to join. The `form` command
+//! never forms a cluster by itself. It waits for a cluster to write to it, and joins that. `form`
 //! reads every node's [`Folder`], and if all are empty, hands their ids to node 0. That node draws
-//! the cluster's id and writes the [`Formation`] to its disk. The others learn of it when they ask.
+//! the cluster's id and writes the [`Formation`] to its disk. It then calls the others.
 //!
 //! That one write is the whole decision, so a crash leaves a cluster or none, and of two commands
 //! the second changes nothing. A folder joins one cluster at most, and only the very folders that

@@ -127,6 +127,10 @@ impl Parts {
         let last = config.nodes.len() - 1;
         let addresses = config.nodes.get(id.0 as usize);
         let addresses = addresses.with_context(|| format!("--id must be from 0 to {last}"))?;
+        ensure!(
+            !addresses.removed,
+            "this node has been removed from the cluster; delete its service"
+        );
         let tls = credentials(&config, id)?;
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let threads =

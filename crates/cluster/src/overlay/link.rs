@@ -40,8 +40,6 @@ const BULK: Terms = Terms {
 pub(super) struct Letter {
     pub from: NodeId,
     pub to: NodeId,
-    /// Whether it is to go round a silent link. If not, it needs no receipt either.
-    pub insists: bool,
     pub body: Body,
 }
 
@@ -128,9 +126,9 @@ impl Link {
 
     /// Whether the neighbour is to be trusted with a letter. If not, it gets a chance to show that
     /// it could be with the next.
-    pub fn may_take(&mut self, letter: &Letter) -> bool {
+    pub fn may_take(&mut self) -> bool {
         self.must_test |= self.is_silent && self.unconfirmed.is_empty();
-        !(self.is_silent && letter.insists)
+        !self.is_silent
     }
 
     pub fn queue(&mut self, letter: Letter, urgency: Urgency) {
@@ -174,10 +172,9 @@ impl Link {
     /// The next bundle that is due. Its receipt may take `slack` longer than usual.
     pub fn next_bundle(&mut self, now: Duration, slack: Duration) -> Option<Bundle> {
         if let Some(letters) = self.urgent.take(&URGENT, now).or(self.must_test.then(Vec::new)) {
-            let kept: Vec<_> = letters.iter().filter(|it| it.insists).cloned().collect();
-            let needs_receipt = std::mem::take(&mut self.must_test) || !kept.is_empty();
-            let number =
-                needs_receipt.then(|| self.expect_receipt(now + URGENT.patience + slack, kept));
+            let needs_receipt = std::mem::take(&mut self.must_test) || !letters.is_empty();
+            let number = needs_receipt
+                .then(|| self.expect_receipt(now + URGENT.patience + slack, letters.clone()));
             Some(self.urgent_bundle(number, letters))
         } else if let Some(letters) = self.bulk.take(&BULK, now) {
             // Receipts cannot ride on these, which may be overtaken for a long time.

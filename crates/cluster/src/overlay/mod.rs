@@ -13,10 +13,8 @@
 //! receipt in time is *silent* until it does. A sender goes straight to the receiver when its relay
 //! is silent, and a relay whose way on is silent returns the letter, for the sender to do the same.
 //! That needs neither a leader nor any agreement about who is alive.
-//! Only a [`Newcomer`] does not insist like that.
 
 mod link;
-mod newcomer;
 #[cfg(test)]
 mod tests;
 
@@ -27,7 +25,6 @@ use tidewater_ledger::{Grid, Ledger, NodeId, Urgency};
 
 pub(crate) use self::link::Bundle;
 use self::link::{Letter, Link};
-use self::newcomer::Newcomer;
 use crate::message::{Body, Wire};
 use crate::{Effect, Message};
 
@@ -43,7 +40,6 @@ pub(crate) trait Map {
     fn grid(&self) -> &Grid;
     /// This only helps to choose between two corners.
     fn seems_up(&self, node: NodeId) -> bool;
-    fn has_joined(&self) -> bool;
 }
 
 impl Map for Ledger {
@@ -53,10 +49,6 @@ impl Map for Ledger {
 
     fn seems_up(&self, node: NodeId) -> bool {
         self.reaches(node)
-    }
-
-    fn has_joined(&self) -> bool {
-        self.cluster().is_some()
     }
 }
 
@@ -70,21 +62,17 @@ pub(crate) struct Overlay {
     agenda: BTreeSet<(Duration, NodeId)>,
     /// Until when each counts as one.
     latecomers: BTreeMap<NodeId, Duration>,
-    /// Present until this node has joined a cluster.
-    newcomer: Option<Newcomer>,
     effects: Vec<Effect>,
 }
 
 impl Overlay {
     pub fn new(us: NodeId, seed: u64) -> Overlay {
         let (links, agenda, latecomers, effects) = Default::default();
-        let newcomer = Some(Newcomer::default());
-        Overlay { us, links, first_number: seed, agenda, latecomers, newcomer, effects }
+        Overlay { us, links, first_number: seed, agenda, latecomers, effects }
     }
 
     /// Takes the messages that are to be relayed out of `effects`, and adds the bundles that are due.
     pub fn dispatch(&mut self, effects: Vec<Effect>, map: &impl Map, now: Duration) -> Vec<Effect> {
-        self.newcomer.take_if(|_| map.has_joined());
         let is_sparse = map.grid().is_sparse();
         if !is_sparse && self.links.is_empty() {
             return effects;
@@ -94,8 +82,9 @@ impl Overlay {
                 Effect::Send { to, message: Message(Wire::Direct(body)), urgency }
                     if is_sparse && !body.tests_a_link() =>
                 {
-                    let letter = Letter { from: self.us, to, insists: map.has_joined(), body };
-                    let relay = self.choose_relay(to, map, now);
+                    let letter = Letter { from: self.us, to, body };
+                    let mut corners = map.grid().corners(self.us, to);
+                    let relay = corners.clone().find(|&it| map.seems_up(it)).or(corners.next());
                     self.send(letter, relay, urgency);
                 }
                 other => self.effects.push(other),
@@ -107,14 +96,6 @@ impl Overlay {
             self.attend_to(neighbour, now);
         }
         std::mem::take(&mut self.effects)
-    }
-
-    fn choose_relay(&mut self, to: NodeId, map: &impl Map, now: Duration) -> Option<NodeId> {
-        let mut corners = map.grid().corners(self.us, to);
-        match &mut self.newcomer {
-            Some(newcomer) => newcomer.choose_relay(to, corners, now),
-            None => corners.clone().find(|&it| map.seems_up(it)).or(corners.next()),
-        }
     }
 
     /// Does a relay's part, and returns the messages that are for this node, with their senders.
@@ -129,14 +110,11 @@ impl Overlay {
                 (true, true) => {}
                 (false, true) => ours.push((letter.from, letter.body)),
                 (true, false) => self.send(letter, None, urgency),
-                (false, false) if self.link(letter.to).may_take(&letter) => {
+                (false, false) if self.link(letter.to).may_take() => {
                     self.link(letter.to).queue(letter, urgency);
                 }
                 (false, false) => self.give_back(letter, urgency),
             }
-        }
-        if let Some(newcomer) = &mut self.newcomer {
-            ours.iter().for_each(|&(sender, _)| newcomer.hear(sender, now));
         }
         ours
     }
@@ -152,7 +130,7 @@ impl Overlay {
     }
 
     fn send(&mut self, letter: Letter, relay: Option<NodeId>, urgency: Urgency) {
-        match relay.filter(|&relay| self.link(relay).may_take(&letter)) {
+        match relay.filter(|&relay| self.link(relay).may_take()) {
             Some(relay) => self.link(relay).queue(letter, urgency),
             None => {
                 let Letter { to, body, .. } = letter;

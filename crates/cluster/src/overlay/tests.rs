@@ -23,7 +23,6 @@ struct Network {
 
 struct Chart {
     grid: Grid,
-    has_formed: bool,
 }
 
 impl Map for Chart {
@@ -34,10 +33,6 @@ impl Map for Chart {
     fn seems_up(&self, _: NodeId) -> bool {
         true
     }
-
-    fn has_joined(&self) -> bool {
-        self.has_formed
-    }
 }
 
 impl Network {
@@ -47,7 +42,7 @@ impl Network {
         let overlays = ids().map(|id| Overlay::new(id, 7)).collect();
         let unsent = ids().map(|_| Vec::new()).collect();
         Network {
-            chart: Chart { grid: Grid::new(ids(), 0), has_formed: true },
+            chart: Chart { grid: Grid::new(ids(), 0) },
             overlays,
             now,
             delay,
@@ -153,9 +148,8 @@ fn when_every_link_is_slow_the_relays_are_soon_trusted_again() {
 }
 
 #[test]
-fn a_founder_that_calls_everyone_for_a_minute_is_answered_over_the_grid() {
+fn a_node_that_calls_everyone_for_a_minute_is_answered_over_the_grid() {
     let mut network = Network::new(49);
-    network.chart.has_formed = false;
     for _ in 0..300 {
         (1..49).for_each(|node| network.send(0, node, Urgency::Urgent));
         network.run(10);
@@ -163,34 +157,5 @@ fn a_founder_that_calls_everyone_for_a_minute_is_answered_over_the_grid() {
         network.run(190);
     }
     assert_eq!(network.delivered.len(), 2 * 48);
-    let callers = network.packets.iter().filter(|&&(_, to)| to == 0);
-    // Its twelve neighbours, and the one to which its own first call strayed.
-    assert_eq!(callers.collect::<BTreeSet<_>>().len(), 13);
-}
-
-#[test]
-fn a_newcomer_gets_round_one_broken_link_to_a_node_that_keeps_calling_it() {
-    for broken in [(3, 1), (3, 2), (1, 0), (2, 0)] {
-        let mut network = Network::new(4);
-        network.chart.has_formed = false;
-        network.cut.insert(broken);
-        for _ in 0..10 {
-            network.delivered.retain(|_| network.now > Duration::from_millis(500));
-            network.send(0, 3, Urgency::Urgent);
-            network.run(10);
-            network.send(3, 0, Urgency::Urgent);
-            network.run(190);
-        }
-        assert!(network.delivered.contains(&(3, 0)), "{broken:?}");
-    }
-}
-
-#[test]
-fn a_newcomer_whose_relays_are_all_gone_is_still_heard() {
-    let mut network = Network::new(4);
-    network.chart.has_formed = false;
-    network.cut.extend([(3, 1), (3, 2), (0, 1), (0, 2)]);
-    network.send(3, 0, Urgency::Urgent);
-    network.run(10);
-    assert!(network.delivered.contains(&(3, 0)));
+    assert!(network.keeps_to_the_grid());
 }

@@ -44,9 +44,6 @@ const PAUSE_PER_NODE_CALLED: Duration = Duration::from_millis(1);
 /// After how many election timeouts a log write that has not finished means that the disk is stalled.
 const WAIT_FOR_DISK: u32 = 3;
 
-/// How many nodes one that has joined no cluster calls at a time. Any one member can let it in.
-const MAX_CALLS_TO_JOIN: usize = 8;
-
 const DISMISSED: &str =
     "this node has been removed from the cluster; delete its service, and then its folder";
 
@@ -68,8 +65,6 @@ pub(crate) struct Admission {
     charter: Charter,
     /// The id that the cluster gets if this node forms it.
     fresh_id: ClusterId,
-    /// How many calls it has made to find a cluster.
-    calls_to_join: usize,
     strangers: BTreeSet<NodeId>,
     /// Those that answered with a lost disk. Two such would call each other back for ever.
     abstainers: BTreeSet<NodeId>,
@@ -99,6 +94,8 @@ impl Admission {
         let nonce = rng.r#gen();
         identity.note_start(nonce);
         writer.put(LogKey::IDENTITY, &identity);
+        // A node that has joined no cluster calls only those that write to it from one.
+        let next_call = identity.cluster().map_or(Duration::MAX, |_| Duration::ZERO);
         Self {
             config: config.clone(),
             identity,
@@ -111,7 +108,6 @@ impl Admission {
                 first_build: config.build,
             },
             fresh_id: ClusterId(rng.r#gen()),
-            calls_to_join: 0,
             strangers: BTreeSet::new(),
             abstainers: BTreeSet::new(),
             membership: Membership::initial(config.initial_nodes),
@@ -119,7 +115,7 @@ impl Admission {
             witnesses: Witnesses::default(),
             majority_since: None,
             recorded: None,
-            next_call: Duration::ZERO,
+            next_call,
             to_call_back: None,
             last_asked: None,
             confirmed_by: None,
@@ -381,9 +377,8 @@ impl Admission {
         let mut peers: Vec<NodeId> = callers.into_iter().flat_map(|(_, callers)| callers).collect();
         if context.now >= self.next_call {
             let ids = self.config.nodes.max(self.membership.ids());
-            let full_round = self.identity.formation.as_ref().map(|_| PAUSE_PER_NODE_CALLED * ids);
             self.next_call =
-                context.now + full_round.unwrap_or_default().max(2 * self.config.heartbeat);
+                context.now + (PAUSE_PER_NODE_CALLED * ids).max(2 * self.config.heartbeat);
             peers.retain(|peer| peer.0 >= ids);
             peers.extend((0..ids).map(NodeId).filter(|&peer| !self.membership.has_left(peer)));
         }
@@ -391,12 +386,6 @@ impl Admission {
         let may_be_stale = self.majority_since.is_none() && self.membership.stage() == Stage::Joint;
         peers
             .retain(|&peer| peer != self.config.node && (may_be_stale || !self.has_answered(peer)));
-        if self.identity.formation.is_none() && peers.len() > MAX_CALLS_TO_JOIN {
-            let first = (self.config.node.index() + self.calls_to_join) % peers.len();
-            self.calls_to_join += MAX_CALLS_TO_JOIN;
-            peers.rotate_left(first);
-            peers.truncate(MAX_CALLS_TO_JOIN);
-        }
         for peer in peers {
             context.out.send(peer, RollCall::Call { nonce: self.nonce });
         }

@@ -104,7 +104,9 @@ impl Ledger {
         {
             return self.out.send(from, RollCall::Dismissed);
         }
-        if from.0 >= self.config.nodes.max(membership.ids()) && !matches!(body, Body::RollCall(_)) {
+        let is_unknown =
+            self.cluster().is_none() || from.0 >= self.config.nodes.max(membership.ids());
+        if is_unknown && !matches!(body, Body::RollCall(_)) {
             self.admission.call_back(from, self.now);
         }
         if let Body::RollCall(call) = body {

@@ -76,7 +76,7 @@ fn a_cluster_of_one_grows_and_its_first_node_wiped_and_alone_forms_no_second_clu
     let account = site.request(0, Method::GET, "/v1/accounts/3?epoch=0").send().unwrap();
     assert!(account.text().unwrap().contains(r#""ring":"1""#));
 
-    // Once it has been removed, any node that it reaches tells it so, even if it is empty again.
+    // Once it has been removed, the current configuration tells it so, even if it is empty again.
     assert!(site.run("remove-node c 0").contains("has 2 nodes"));
     rebuilt.wait();
     let mut revived = site.spawn("node --config c/cluster.toml --id 0 --data empty-again");
