@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::{Build, NodeId};
+use crate::{Build, KnownCommit, NodeId};
 
 /// How one node's ledger is set up.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -13,6 +13,9 @@ pub struct Config {
     pub initial_nodes: u32,
     /// How many ids this node's configuration lists, counting any that were added later.
     pub nodes: u32,
+    /// An entry from after the latest change of nodes. This node elects no log that lacks it. A disk
+    /// from before the change would otherwise go by the old nodes, of which it may be a majority.
+    pub committed: Option<KnownCommit>,
     /// A hash of whatever else must be the same on every node, for the cluster's whole life.
     pub fingerprint: u64,
     /// The build that this process runs. That of the first node to start becomes the cluster's.
@@ -90,6 +93,7 @@ impl Config {
             node,
             initial_nodes: nodes,
             nodes,
+            committed: None,
             fingerprint: 0,
             build: Build::default(),
             epoch_every: None,

@@ -55,6 +55,17 @@ impl fmt::Display for ClusterId {
     }
 }
 
+/// A log entry that is known to have committed in some cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct KnownCommit {
+    /// The cluster.
+    pub cluster: ClusterId,
+    /// The entry's term.
+    pub term: u64,
+    /// Its index.
+    pub index: u64,
+}
+
 /// One run of a node's process: the index of the log entry that recorded its start.
 #[derive(
     Clone,

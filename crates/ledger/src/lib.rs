@@ -53,7 +53,7 @@ pub use disk::{DiskError, DiskId, DiskRequest, DiskResult, LogKey, MemoryDisk, S
 pub use effect::Effect;
 pub use formation::{Folder, FolderId, FormError};
 pub use grid::Grid;
-pub use ids::{BlobId, ClusterId, Incarnation, Member, NodeId, Ticket};
+pub use ids::{BlobId, ClusterId, Incarnation, KnownCommit, Member, NodeId, Ticket};
 pub use ledger::{Ledger, Testimony};
 pub use membership::{MAX_NODES, Membership, Role, Stage};
 pub use message::Message;

@@ -1,6 +1,7 @@
 //! `cluster.toml`: what every node of a cluster must agree on, and where each one listens.
 
 mod address;
+mod committed;
 mod epoch_every;
 mod tokens;
 
@@ -13,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 pub use self::address::Address;
+pub use self::committed::Committed;
 pub use self::epoch_every::EpochEvery;
 pub(crate) use self::tokens::Role;
 pub use self::tokens::TokenHashes;
@@ -45,6 +47,9 @@ pub struct Config {
     /// How many nodes the cluster was formed with, once others have been added.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub initial_nodes: Option<u32>,
+    /// Where the ledger's log had come to when the nodes last changed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub committed: Option<Committed>,
     /// The nodes, by id.
     #[serde(rename = "node")]
     pub nodes: Vec<NodeAddresses>,
@@ -181,7 +186,7 @@ macro_rules! kept_as_text {
         }
     )*};
 }
-kept_as_text!(Address, EpochEvery);
+kept_as_text!(Address, Committed, EpochEvery);
 
 #[cfg(test)]
 impl Config {
@@ -202,6 +207,7 @@ impl Config {
             insecure: false,
             tokens: None,
             initial_nodes: None,
+            committed: None,
             nodes: (0..nodes)
                 .map(|_| NodeAddresses { http: free(), peer: free(), removed: false })
                 .collect(),

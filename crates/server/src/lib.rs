@@ -41,7 +41,9 @@ mod view;
 mod workers;
 
 pub use compute::compute;
-pub use config::{Address, CONFIG_FORMAT, Config, EpochEvery, NodeAddresses, TokenHashes};
+pub use config::{
+    Address, CONFIG_FORMAT, Committed, Config, EpochEvery, NodeAddresses, TokenHashes,
+};
 pub use http::{Path, Query};
 pub use job::Job;
 pub use problem::Problem;

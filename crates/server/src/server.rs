@@ -201,6 +201,7 @@ fn build_node(job: &Job, config: &Config, id: NodeId, stored: Stored, seat: &Sea
     let mut settings =
         tidewater_cluster::Config::new(id, config.nodes.len() as u32, config.workers);
     settings.ledger.initial_nodes = config.initial_nodes();
+    settings.ledger.committed = config.committed.map(|it| it.0);
     settings.replicas = config.replicas;
     settings.ledger.fingerprint = config.fingerprint(&job.name);
     settings.ledger.build = job.build()?;

@@ -166,6 +166,16 @@ fn seeds_that_once_failed_with_a_retired_initial_node_pass() {
 }
 
 #[test]
+fn seeds_that_once_failed_when_a_cluster_outgrew_its_initial_nodes_pass() {
+    let of_one = [124, 194, 196, 198, 326, 367, 381, 417, 532, 595].map(|seed| (1, seed));
+    of_one.into_par_iter().chain([(2, 175), (2, 417)]).for_each(|(machines, seed)| {
+        let mut arguments = Arguments { resize: true, edition: Some(8), ..Arguments::default() };
+        arguments.options.machines = Some(machines);
+        assert_eq!(run(arguments.scenario(seed, None)).violation, None, "seed {seed}");
+    });
+}
+
+#[test]
 fn a_seed_gives_the_same_run_every_time_and_on_any_thread() {
     let report = |seed| run(Arguments::default().scenario(seed, None));
     let side_by_side: Vec<_> = (0..16).into_par_iter().map(report).collect();
@@ -240,6 +250,16 @@ mod planted {
     #[test]
     fn a_node_that_is_ready_before_it_has_rebuilt_its_fragments_is_caught() {
         assert!(is_caught(Bug::ReadyBeforeRebuilt, Promise::Durability));
+    }
+
+    #[test]
+    fn a_disk_from_before_the_cluster_grew_that_goes_its_own_way_is_caught() {
+        let mut arguments = Arguments { resize: true, ..Arguments::default() };
+        arguments.options.machines = Some(1);
+        let run = |seed| run(arguments.scenario(seed, Some(Bug::OldConfiguration)));
+        let is_lost =
+            |seed| run(seed).violation.is_some_and(|it| it.promise == Promise::Durability);
+        assert!((0..2000).par_bridge().any(is_lost));
     }
 
     #[test]

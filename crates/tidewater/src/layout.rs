@@ -62,6 +62,7 @@ impl Layout {
             insecure: self.insecure,
             tokens: None,
             initial_nodes: None,
+            committed: None,
             nodes,
             dir: dir.to_owned(),
         };

@@ -155,7 +155,8 @@ impl Node {
                 cx.answer(client, result.map_err(Failure::Ledger));
             }
             Waiter::Resize(client) => {
-                cx.answer(client, result.map(|_| Reply::Resizing).map_err(Failure::Ledger))
+                let known = || cx.ledger.known_commit().expect("only a cluster can be resized");
+                cx.answer(client, result.map(|_| Reply::Resizing(known())).map_err(Failure::Ledger))
             }
             Waiter::Build(client) => {
                 cx.answer(client, result.map(|_| Reply::Recorded).map_err(Failure::Ledger))

@@ -149,10 +149,13 @@ impl Admission {
 
     /// Of two nodes, each has every committed entry, and neither can do a thing without the
     /// other's vote. There alone, a lost disk neither needs to abstain nor could recover if it did.
+    /// The other must have answered with a sound disk: a node that has lost its log may take a larger
+    /// cluster for the pair that it began as.
     fn abstains(&self) -> bool {
         let is_a_pair =
             self.membership.voter_count() == 2 && self.membership.stage() != Stage::Joint;
-        self.identity.is_lost && !is_a_pair
+        let is_partner = |&node: &NodeId| self.membership.is_voter(node);
+        self.identity.is_lost && !(is_a_pair && self.sound.iter().any(is_partner))
     }
 
     fn has_answered(&self, node: NodeId) -> bool {
@@ -344,6 +347,9 @@ impl Admission {
         self.call_the_roll(context);
         if self.identity.formation.is_none() {
             return;
+        }
+        if let Some(known) = self.config.committed.filter(|it| Some(it.cluster) == self.cluster()) {
+            context.consensus.learn_commit(Position { term: known.term, index: known.index });
         }
         if self.majority_since.is_none() && self.has_heard_a_quorum() {
             self.majority_since = Some(context.now);

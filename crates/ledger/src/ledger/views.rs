@@ -2,7 +2,9 @@
 
 use super::Ledger;
 use crate::config::planted;
-use crate::{ClusterId, Folder, Grid, Incarnation, NodeId, Standing, State, Statistics};
+use crate::{
+    ClusterId, Folder, Grid, Incarnation, KnownCommit, NodeId, Standing, State, Statistics,
+};
 
 impl Ledger {
     /// What this node has applied. It may lag the cluster: see [`Ledger::catch_up`].
@@ -41,6 +43,14 @@ impl Ledger {
     /// What this node's folder holds, unless that is just being written.
     pub fn folder(&self) -> Option<Folder> {
         self.admission.folder(&self.writer)
+    }
+
+    /// The latest entry that this node knows to have committed, for [`Config::committed`].
+    ///
+    /// [`Config::committed`]: crate::Config::committed
+    pub fn known_commit(&self) -> Option<KnownCommit> {
+        let at = self.consensus.known_commit();
+        self.cluster().map(|cluster| KnownCommit { cluster, term: at.term, index: at.index })
     }
 
     /// This run's incarnation, once [`Ledger::state`] holds all that was committed before it began.

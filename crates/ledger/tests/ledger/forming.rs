@@ -136,3 +136,37 @@ fn removed_nodes_that_are_started_empty_never_form_a_second_cluster() {
         assert_eq!(world.read_everything(initial).len(), 5);
     }
 }
+
+#[test]
+fn two_empty_nodes_do_not_take_a_larger_cluster_for_the_pair_that_it_began_as() {
+    let mut world = with_batches(2, 1);
+    let added = [(); 3].map(|()| world.add_machine());
+    ask(&mut world, 0, &added, &[]).unwrap();
+    await_nodes(&mut world, &[0, 1, 2, 3, 4]);
+    wipe(&mut world, &[0, 1]);
+    world.run_until("both to join", |it| (0..2).all(|node| it.ledger(node).cluster().is_some()));
+    world.isolate(&[0, 1]);
+    (0..2).for_each(|node| world.start(node));
+    assert!(!any_acknowledges(&mut world, &[0, 1]));
+}
+
+#[test]
+fn disks_from_before_the_cluster_grew_do_not_carry_on_as_the_cluster_that_it_was() {
+    for (from, to) in [(1, 3), (2, 5), (3, 5), (3, 7)] {
+        let mut world = with_batches(from, 1);
+        let restored = Vec::from_iter(0..from / 2 + 1);
+        let copies = Vec::from_iter(restored.iter().map(|&node| world.machines[node].disk.clone()));
+        let added: Vec<_> = (from..to).map(|_| world.add_machine()).collect();
+        ask(&mut world, 0, &added, &[]).unwrap();
+        await_nodes(&mut world, &Vec::from_iter(0..to));
+        world.config.committed = world.ledger(0).known_commit();
+        world.submit(0, batch(1, None)).unwrap();
+
+        world.isolate(&restored);
+        copies.into_iter().enumerate().for_each(|(node, disk)| world.replace_disk(node, disk));
+        restored.iter().for_each(|&node| world.start(node));
+        assert!(!any_acknowledges(&mut world, &restored), "{from} to {to}");
+        world.cuts.clear();
+        assert_eq!(world.read_everything(0).len(), 2);
+    }
+}

@@ -47,7 +47,7 @@ fn every_node_is_replaced_under_load_and_every_answer_is_right() {
 }
 
 #[test]
-fn a_cluster_of_one_grows_and_its_first_node_wiped_and_alone_forms_no_second_cluster() {
+fn a_cluster_of_one_grows_and_its_first_node_alone_with_an_old_or_empty_disk_serves_nothing() {
     let site = Site::new();
     let host = |id: u16| format!("127.0.0.1:{}", site.port + 2 * id);
     site.run(&format!("init c --hosts {} --workers 2 --epoch-every manual --insecure", host(0)));
@@ -56,16 +56,33 @@ fn a_cluster_of_one_grows_and_its_first_node_wiped_and_alone_forms_no_second_clu
     let first = site.node(0);
     site.wait_until_ready(0);
     site.load();
+    drop(first);
+    let mut copy = std::process::Command::new("cp");
+    assert!(
+        copy.arg("-a")
+            .args(["data-0", "old-copy"].map(|it| site.path(it)))
+            .status()
+            .unwrap()
+            .success()
+    );
+    let first = site.node(0);
 
     let add = format!("add-node c {} {}", host(1), host(2));
     site.run(&format!("{add} --no-wait"));
     let added = [site.node(1), site.node(2)];
     assert!(site.run(&add).contains("has 3 nodes"));
 
-    // Its machine is rebuilt from its first image, so all is as on its first day.
+    // Its disk goes back to before the growth, when it was a majority by itself.
     drop((first, added));
-    let mut rebuilt = site.spawn("node --config image/cluster.toml --id 0 --data empty");
     let readiness = || status(site.request(0, Method::GET, "/servingz"));
+    let restored = site.spawn("node --config c/cluster.toml --id 0 --data old-copy");
+    wait_until("it is listening", || readiness() != 0);
+    std::thread::sleep(std::time::Duration::from_secs(4));
+    assert_eq!(readiness(), 503, "{}", restored.output());
+
+    // Its machine is rebuilt from its first image, so all is as on its first day.
+    drop(restored);
+    let mut rebuilt = site.spawn("node --config image/cluster.toml --id 0 --data empty");
     wait_until("it is listening", || readiness() != 0);
     let form = site.spawn("form c");
     std::thread::sleep(std::time::Duration::from_secs(4));

@@ -6,13 +6,13 @@ use axum::Json;
 use axum::extract::State;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewater_cluster::NodeId;
 use tidewater_cluster::ledger::{MAX_NODES, Resize};
+use tidewater_cluster::{NodeId, Reply};
 use utoipa::ToSchema;
 
 use super::Api;
-use crate::Address;
 use crate::problem::Problem;
+use crate::{Address, Committed};
 
 /// Nodes to add and to remove.
 #[derive(Deserialize, ToSchema)]
@@ -39,6 +39,9 @@ struct NewNode {
 #[derive(Serialize, ToSchema)]
 pub(super) struct Begun {
     begun: bool,
+    /// For the key of the same name in `cluster.toml`. An empty change asks for just this.
+    #[schema(value_type = String)]
+    committed: Committed,
 }
 
 /// Add or remove nodes
@@ -66,6 +69,8 @@ pub(super) async fn change(
         add: add.iter().map(|node| (NodeId(node.id), node.address.to_string())).collect(),
         remove: remove.into_iter().map(NodeId).collect(),
     };
-    api.gateway.request(move |node, now| node.resize(resize, now)).await?;
-    Ok(Json(Begun { begun: true }))
+    match api.gateway.request(move |node, now| node.resize(resize, now)).await? {
+        Reply::Resizing(known) => Ok(Json(Begun { begun: true, committed: Committed(known) })),
+        other => unreachable!("a change of nodes was answered with {other:?}"),
+    }
 }

@@ -27,6 +27,8 @@ pub enum Bug {
     UnsavedLoopState,
     /// A cluster is formed whenever the initial nodes are all empty, whatever other nodes hold.
     InitialNodesFormAgain,
+    /// The configuration is not handed out after a change of nodes.
+    OldConfiguration,
     /// An epoch's chain is a hash of that epoch alone.
     ChainForgetsThePast,
     /// Every build has the same name, as when a version is left for the job's author to raise.
@@ -41,7 +43,7 @@ pub enum Bug {
 
 impl Bug {
     /// Every one of them.
-    pub const ALL: [Bug; 13] = [
+    pub const ALL: [Bug; 14] = [
         Bug::AckBeforeSync,
         Bug::TooFewFragments,
         Bug::WipedNodeVotes,
@@ -50,6 +52,7 @@ impl Bug {
         Bug::StaleGeneration,
         Bug::UnsavedLoopState,
         Bug::InitialNodesFormAgain,
+        Bug::OldConfiguration,
         Bug::ChainForgetsThePast,
         Bug::UnnamedBuild,
         Bug::UnpolledFence,
@@ -81,6 +84,7 @@ impl Bug {
             Bug::StaleGeneration
             | Bug::UnsavedLoopState
             | Bug::InitialNodesFormAgain
+            | Bug::OldConfiguration
             | Bug::UnnamedBuild => None,
         };
     }

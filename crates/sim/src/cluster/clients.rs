@@ -244,7 +244,7 @@ impl World {
             Ok(Reply::Acknowledged(_)) => ("acknowledgements", self.clients.dice.up_to(load.rest)),
             Ok(Reply::Closed(true)) => ("closes", load.epoch_every),
             Ok(Reply::Closed(false)) => ("votes to close", millis(100)),
-            Ok(Reply::Resizing) => ("resizes begun or repeated", seconds(1)),
+            Ok(Reply::Resizing(_)) => ("resizes begun or repeated", seconds(1)),
             Ok(Reply::Recorded) => ("handovers asked for or called off", seconds(1)),
             Ok(Reply::Answers { .. }) => ("look-ups", self.clients.dice.up_to(seconds(1))),
             Err(failure) if failure.is_refusal() => ("refusals", millis(100)),

@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 
 use tidewater_cluster::NodeId;
-use tidewater_cluster::ledger::{Membership, Resize, Stage};
+use tidewater_cluster::ledger::{KnownCommit, Membership, Resize, Stage};
 
 use super::Scenario;
 use super::dice::{Dice, seconds};
@@ -37,6 +37,8 @@ pub(super) struct Operator {
     /// The latest change that was asked for.
     pub change: Resize,
     pub removed: BTreeSet<NodeId>,
+    /// What the configuration that was handed out after the latest change says has committed.
+    pub committed: Option<KnownCommit>,
     /// How many machines have been put to use.
     pub used: u32,
     dice: Dice,
@@ -50,6 +52,7 @@ impl Operator {
             former: None,
             change: Resize::default(),
             removed: BTreeSet::new(),
+            committed: None,
             used: scenario.machines(),
             dice: Dice::new(scenario.seed, "operator"),
         }
@@ -148,7 +151,8 @@ impl World {
         self.operator.change = change;
     }
 
-    pub(super) fn end_change(&mut self) {
+    pub(super) fn end_change(&mut self, seen_by: NodeId) {
+        self.operator.committed = self.process(seen_by).node.ledger().known_commit();
         self.coverage.count("resizes finished");
         self.tell(format_args!("the nodes are now {:?}", self.operator.voters));
         self.plot_against_initial_nodes();

@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use serde::Deserialize;
 use serde_json::json;
-use tidewater_server::Config;
+use tidewater_server::{Committed, Config};
 
 use super::program;
 use crate::Target;
@@ -50,6 +50,11 @@ struct Resizing {
 }
 
 #[derive(Deserialize)]
+struct Begun {
+    committed: Committed,
+}
+
+#[derive(Deserialize)]
 struct Status {
     nodes: Vec<Node>,
     resizing: Option<String>,
@@ -83,7 +88,7 @@ impl AddNode {
         }
         let describe = |&id: &usize| json!({ "id": id, "address": config.nodes[id].http });
         let add = Vec::from_iter(ids.iter().map(describe));
-        client.post("/v1/nodes", &json!({ "add": add })).await?;
+        config.committed = Some(change(&client, &json!({ "add": add })).await?);
         config.save()?;
         self.resizing.tell(&json!({ "adding": ids }), &instructions(&config, &ids));
         let added = Vec::from_iter(ids.iter().map(|&id| id as u32));
@@ -91,9 +96,14 @@ impl AddNode {
     }
 }
 
+/// Asks for a change, and returns an entry of the ledger's log that is no earlier than it.
+async fn change(client: &Client, change: &serde_json::Value) -> Result<Committed> {
+    Ok(serde_json::from_slice::<Begun>(&client.post("/v1/nodes", change).await?)?.committed)
+}
+
 fn instructions(config: &Config, ids: &[usize]) -> String {
     let path = config.path().display().to_string();
-    let mut text = format!("Copy the new {path} to every machine, old and new. Then run:\n");
+    let mut text = format!("Copy the new {path} to each new machine. Then run:\n");
     for id in ids {
         let (host, program) = (&config.nodes[*id].http.host, program());
         text += &format!("  on {host}: {program} node --config {path} --id {id} --data PATH\n");
@@ -101,13 +111,13 @@ fn instructions(config: &Config, ids: &[usize]) -> String {
     if config.tokens.is_some() {
         text += "New node I also needs ca.pem, node-I.pem and node-I.key.\n";
     }
-    text + "The old nodes need no restart."
+    text + "When the change is over, run this command again if it has not waited for that."
 }
 
 impl RemoveNode {
     pub(super) async fn run(self) -> Result<()> {
         let (config, client) = self.resizing.open()?;
-        client.post("/v1/nodes", &json!({ "remove": self.ids })).await?;
+        change(&client, &json!({ "remove": self.ids })).await?;
         self.resizing.see_through(config, &client, &[], &self.ids).await
     }
 }
@@ -123,7 +133,7 @@ impl Resizing {
         if self.json { println!("{json}") } else { println!("{words}") }
     }
 
-    /// Follows a change that has begun to its end, and then notes in `cluster.toml` who has left.
+    /// Follows a change that has begun to its end, and then records that in `cluster.toml`.
     async fn see_through(
         &self,
         mut config: Config,
@@ -142,14 +152,19 @@ impl Resizing {
                 && !removed.iter().any(|id| nodes.contains(id))
         };
         self.wait(client, is_done).await?;
-        if removed.is_empty() {
-            return Ok(());
-        }
+        config.committed = Some(change(client, &json!({})).await?);
         // Not sooner: until now, `up` had to start them.
         for (id, node) in (0..).zip(&mut config.nodes) {
             node.removed |= removed.contains(&id);
         }
-        config.save()
+        config.save()?;
+        if !self.json {
+            println!(
+                "Copy {} to every machine now. No node needs a restart.",
+                config.path().display()
+            );
+        }
+        Ok(())
     }
 
     /// Reports each step until there is no change under way and the nodes are as `is_done` wants.

@@ -131,7 +131,7 @@ impl World {
         self.coverage.add("entries with unreadable data", (state.unreadable_blobs() > 0).into());
         let voters = self.operator.voters.clone();
         if self.operator.follow(state.membership()) {
-            self.end_change();
+            self.end_change(id);
         }
         self.note_progress(id, before, ours);
         let known = if voters == self.operator.voters { known } else { BTreeMap::new() };

@@ -53,6 +53,10 @@ impl Disk {
         self.image.stores.stored()
     }
 
+    pub fn has_log(&self) -> bool {
+        !self.image.stores.log.is_empty()
+    }
+
     pub fn fragments(&self) -> impl Iterator<Item = BlobId> {
         self.image.stores.fragments.keys().copied()
     }

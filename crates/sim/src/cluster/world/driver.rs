@@ -6,6 +6,7 @@ use tidewater_cluster::{Effect, NodeId, Seated, StartError};
 
 use super::machine::{Packet, Process};
 use super::{Event, Input, Trace, World};
+use crate::cluster::Bug;
 use crate::cluster::dice::{millis, seconds};
 use crate::cluster::faults::{FOR_GOOD, Moment};
 use crate::cluster::promises::{Promise, Verdict};
@@ -26,6 +27,10 @@ impl World {
         }
         let mut start = |ids| {
             let mut config = self.scenario.config_of(id, ids);
+            // A machine whose log has gone was rebuilt, with the configuration that it first had.
+            let is_handed_out = self.scenario.bug != Some(Bug::OldConfiguration);
+            config.ledger.committed =
+                self.operator.committed.filter(|_| is_handed_out && machine.disk.has_log());
             config.ledger.build = build;
             Process::start(
                 (&self.scenario, config, release.clone()),
