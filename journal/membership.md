@@ -37,6 +37,8 @@ The stages are ordinary commands, and Raft is told the outcome. Things that we h
 
 ## Founders that forget
 
+All that this section chose has since been replaced by [the command `form`](forming.md).
+
 A cluster forms when all its configured nodes are up with empty folders. In a cluster that has grown, that can be a minority: one of three, or
 three of seven. Wiped, given their first configuration and cut off, they formed a second cluster, which acknowledged and announced on its own.
 We tried every growth from 1-4 nodes to at most 10, wiping no more disks than we promise to survive, and 21 of those 30 forked.

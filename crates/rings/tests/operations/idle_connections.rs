@@ -83,7 +83,7 @@ fn strangers_in_mid_handshake_shut_no_client_out_and_cut_no_subscriber_off() {
     let close = site.request(0, Method::POST, "/v1/epochs/0/close").bearer_auth(token.trim());
     assert_eq!(status(close), 200);
     let mut lines = std::io::BufRead::lines(std::io::BufReader::new(subscription));
-    assert!(lines.any(|line| line.unwrap() == "id: 0"));
+    assert!(lines.any(|line| line.unwrap().starts_with("id: 0:")));
 }
 
 #[test]
