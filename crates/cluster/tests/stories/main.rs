@@ -387,7 +387,8 @@ fn workers_spread_to_new_nodes_and_leave_old_ones_without_a_long_pause() {
         let grow = (Resize { add, remove: Vec::new() }, Vec::from_iter(0..8));
         let remove = [0, 1, 3, 4, 6].map(NodeId).into();
         for (resize, nodes) in [grow, (Resize { add: Vec::new(), remove }, vec![2, 5, 7])] {
-            assert_eq!(world.request(2, |node, now| node.resize(resize, now)), Ok(Reply::Resizing));
+            let reply = world.request(2, |node, now| node.resize(resize, now));
+            assert!(matches!(reply, Ok(Reply::Resizing(_))), "{reply:?}");
             for _ in 0..20 {
                 let began = world.now;
                 world.finish_epochs(2, 1);

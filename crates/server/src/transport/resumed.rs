@@ -124,8 +124,14 @@ async fn an_exposed_node_stops_and_its_next_start_is_as_a_lost_disk() {
     let dir = TempDir::new().unwrap();
     let (config, job) = (Config::for_tests(2, dir.path()), Job::new("idle", |_| {}));
     let witness = Identity { fingerprint: config.fingerprint("idle"), ..plain(0) };
+    let of = |id: u32| Options { id, data: dir.path().join(id.to_string()), threads: Some(1) };
+    // A node that has joined no cluster would say nothing that a peer could recall.
+    let pair = [0, 1].map(|id| Server::start(&job, &config, &of(id)).unwrap());
+    super::fuzz::form(&config);
+    super::fuzz::insist(&config, "POST /v1/epochs/0/close", "");
+    drop(pair);
     let listener = TcpListener::bind(config.nodes[0].peer.to_string()).await.unwrap();
-    let options = Options { id: 1, data: dir.path().join("data"), threads: Some(1) };
+    let options = of(1);
     let server = Server::start(&job, &config, &options).unwrap();
 
     let mut connection = take_call(&witness, &listener, Stamp::default()).await;
