@@ -55,6 +55,10 @@ how things work now, see [docs/](../docs), starting with [design.md](../docs/des
 | [crowded-machines](crowded-machines.md) | Copy a late batch to a second node, and keep checkpoints out of queues and caches. Keeping cores awake was much slower. |
 | [node-memory](node-memory.md) | Stop the allocator rounding up and hoarding, and give memory back after a load, not during it. |
 | [security](security.md) | TLS between hosts by default, since it costs 1 to 4% of the CPU. |
+| [unknown-parameters](unknown-parameters.md) | Check every query against the API's description, so that a misspelt parameter is never ignored. |
+| [slow-clients](slow-clients.md) | When connections or buffers run out, evict a client that keeps the node waiting, but never from the older half. |
+| [decoding-work](decoding-work.md) | Charge a body for the bytes that it points at, and stop decoding when its request is dropped. |
+| [producer-names](producer-names.md) | Ration names that are kept for good, and let a session's name carry its age so that it can be dropped. |
 | [kafka](kafka.md) | Write down a batch's offsets before sending it, to apply each record exactly once. |
 
 ## The rings job

@@ -35,6 +35,6 @@ Every test run damages 100,000 CSV and Arrow bodies, 3,000 HTTP requests to a li
 with fresh seeds. This is random mutation, not coverage-guided fuzzing. None has found a crash so far.
 
 A peer that holds a node's key is trusted: a well-formed lie from it can stop a node or spoil an answer. Data on disk is not
-encrypted, certificates cannot be revoked, and a client that can reach a port can use up its connections.
+encrypted, certificates cannot be revoked, and a client that can reach a port can use up its connections. ([That one was later dealt with.](slow-clients.md))
 
 `cargo deny check` passes with one exception, which `deny.toml` explains. The copy of the advisory database was from August 2026.
