@@ -1,13 +1,13 @@
 //! Connections that do nothing, however many, shut out neither clients nor peers.
 
-use std::io::Write;
+use std::io::{BufRead, BufReader, Write};
 use std::net::TcpStream;
 use std::time::Duration;
 
 use reqwest::Method;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-use crate::program::{BATCH, LINKS, Running, Site, status};
+use crate::program::{BATCH, DIGEST, LINKS, Running, Site, status};
 
 const SECURED: &str = "--hosts 127.0.0.1,127.0.0.1 --port PORT --workers 2 --epoch-every manual";
 /// The first bytes of a TLS record that claims to hold a greeting of 512.
@@ -82,8 +82,9 @@ fn strangers_in_mid_handshake_shut_no_client_out_and_cut_no_subscriber_off() {
     assert_served(&site, &token);
     let close = site.request(0, Method::POST, "/v1/epochs/0/close").bearer_auth(token.trim());
     assert_eq!(status(close), 200);
-    let mut lines = std::io::BufRead::lines(std::io::BufReader::new(subscription));
-    assert!(lines.any(|line| line.unwrap().starts_with("id: 0:")));
+    // The stream never ends, but has two lines a second.
+    let mut lines = BufReader::new(subscription).lines().take(200);
+    assert!(lines.any(|line| line.unwrap().contains(DIGEST)));
 }
 
 #[test]
