@@ -14,6 +14,7 @@ tests:
       - {series: 'tidewater_announced_epochs{job="tidewater", instance="a"}', values: 0+15x120}
       - {series: 'tidewater_refusing_input{job="tidewater", instance="a"}', values: 0x120}
       - {series: 'tidewater_cannot_checkpoint{job="tidewater", instance="a"}', values: 0x120}
+      - {series: 'tidewater_job_failed{job="tidewater", instance="a"}', values: 0x120}
       - {series: 'tidewater_epoch_latency_seconds_bucket{job="tidewater", instance="a", le="0.3"}', values: 0+15x120}
       - {series: 'tidewater_epoch_latency_seconds_bucket{job="tidewater", instance="a", le="1.0"}', values: 0+15x120}
       - {series: 'tidewater_epoch_latency_seconds_bucket{job="tidewater", instance="a", le="+Inf"}', values: 0+15x120}
@@ -38,6 +39,7 @@ tests:
       - {series: 'tidewater_announced_epochs{job="tidewater", instance="a"}', values: 7x120}
       - {series: 'tidewater_refusing_input{job="tidewater", instance="a"}', values: 1x120}
       - {series: 'tidewater_cannot_checkpoint{job="tidewater", instance="a"}', values: 1x120}
+      - {series: 'tidewater_job_failed{job="tidewater", instance="a"}', values: 1x120}
       - {series: 'tidewater_epoch_latency_seconds_bucket{job="tidewater", instance="a", le="0.3"}', values: 0+14x120}
       - {series: 'tidewater_epoch_latency_seconds_bucket{job="tidewater", instance="a", le="1.0"}', values: 0+15x120}
       - {series: 'tidewater_epoch_latency_seconds_bucket{job="tidewater", instance="a", le="+Inf"}', values: 0+15x120}
@@ -52,6 +54,7 @@ tests:
         exp_samples:
           - {labels: '{alertname="TidewaterNoMajority"}', value: 1}
           - {labels: '{alertname="TidewaterDataUnreadable"}', value: 1}
+          - {labels: '{alertname="TidewaterJobFailed"}', value: 1}
           - {labels: '{alertname="TidewaterEpochStalled"}', value: 1}
           - {labels: '{alertname="TidewaterRefusingInput"}', value: 1}
           - {labels: '{alertname="TidewaterCannotCheckpoint"}', value: 1}

@@ -17,6 +17,14 @@ groups:
           summary: The cluster cannot read data that it acknowledged, and refuses input. Delete nothing.
           runbook: docs/runbook.md#unreadable-data
 
+      - alert: TidewaterJobFailed
+        expr: max by (job) (tidewater_job_failed) == 1
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: The job has failed twice in one epoch, and has halted there. `status` names the operator.
+          runbook: docs/runbook.md#the-job-has-failed
+
       - alert: TidewaterEpochStalled
         expr: |
           max by (job) (tidewater_closed_epochs offset 45s) > max by (job) (tidewater_announced_epochs)

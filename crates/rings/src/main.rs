@@ -15,5 +15,7 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
+    // `demo` and `bench` run nodes in this process.
+    tidewater::abort_on_panic();
     tidewater::exit(Arguments::parse().command.run(&tidewater_rings::job()))
 }

@@ -1,5 +1,7 @@
 //! Keeps long work off the threads that serve clients.
 
+use tidewater_dataflow::catch_job_panic;
+
 use crate::Problem;
 use crate::priority::Priority;
 
@@ -9,7 +11,7 @@ pub async fn compute<T: Send + 'static>(
 ) -> Result<T, Problem> {
     let work = || {
         Priority::Normal.adopt();
-        work()
+        catch_job_panic(work).map_err(Problem::panic)?
     };
     tokio::task::spawn_blocking(work).await.map_err(|_| Problem::stopping())?
 }

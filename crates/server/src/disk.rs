@@ -29,6 +29,7 @@ use tidewater_ledger::{
     BlobId, DiskError, DiskId, DiskRequest, DiskResult, LogKey, Stored, Urgency,
 };
 
+pub use self::folder::DISK_FORMAT;
 use self::folder::Folder;
 pub(crate) use self::folder::Owner;
 use self::fragments::{Fragments, Tail};

@@ -10,6 +10,7 @@ mod extract;
 mod formation;
 mod guard;
 mod nodes;
+mod panics;
 mod parameters;
 mod status;
 
@@ -54,6 +55,7 @@ impl Api {
     }
 
     fn router(self: &Arc<Api>) -> Router {
+        let job_routes = self.job.routes.clone().layer(middleware::from_fn(panics::catch_in_route));
         let (router, description) = OpenApiRouter::new()
             .routes(routes!(batches::put))
             .routes(routes!(epochs::close))
@@ -70,7 +72,7 @@ impl Api {
             .routes(routes!(status::healthz))
             .routes(routes!(status::servingz))
             .routes(routes!(status::readyz))
-            .merge(self.job.routes.clone().with_state(Workers(self.gateway.clone())))
+            .merge(job_routes.with_state(Workers(self.gateway.clone())))
             .split_for_parts();
         let parameters = Arc::new(Parameters::described_in(&description));
         let description =

@@ -44,6 +44,7 @@ pub use compute::compute;
 pub use config::{
     Address, CONFIG_FORMAT, Committed, Config, EpochEvery, NodeAddresses, TokenHashes,
 };
+pub use disk::DISK_FORMAT;
 pub use http::{Path, Query};
 pub use job::Job;
 pub use problem::Problem;

@@ -132,6 +132,10 @@ impl Problem {
         Problem::internal(format!("the job's types do not fit its routes: {error}"))
     }
 
+    pub(crate) fn panic(message: String) -> Problem {
+        Problem::internal(format!("the job panicked on this request: {message}"))
+    }
+
     pub(crate) fn stopping() -> Problem {
         Problem::unavailable("this node is stopping; try another")
     }

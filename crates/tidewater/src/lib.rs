@@ -34,11 +34,13 @@ mod formation;
 mod layout;
 pub mod local;
 mod memory;
+mod panics;
 mod row;
 mod target;
 pub mod testing;
 
 pub use cli::{Command, exit, main};
+pub use panics::abort_on_panic;
 pub use row::Column;
 pub use target::Target;
 pub use tidewater_dataflow::*;

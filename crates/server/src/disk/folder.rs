@@ -8,7 +8,8 @@ use anyhow::{Context, Result, bail, ensure};
 use tidewater_ledger::NodeId;
 
 /// Covers every file in the folder and every record in them. Raise it when any of those changes.
-pub(super) const DISK_FORMAT: u32 = 10;
+/// The version of everything in a data folder.
+pub const DISK_FORMAT: u32 = 10;
 /// Up to this much of what ext4 calls free is for its own use, and not even root can have it.
 const KEPT_FROM_ROOT_BYTES: u64 = 16 << 20;
 

@@ -12,6 +12,7 @@ use tidewater_progress::Epoch;
 use utoipa::ToSchema;
 
 use super::Api;
+use crate::DISK_FORMAT;
 use crate::problem::Problem;
 
 /// The build that may run, and whatever is stopping it or replacing it.
@@ -49,6 +50,10 @@ struct JobFailure {
 pub(super) struct Handover {
     /// In hex.
     build: String,
+    /// The name of that build's job, and the format of its data folders. If given, they must be the
+    /// cluster's, or that build could not start.
+    job: Option<String>,
+    disk_format: Option<u32>,
     /// True for an upgrade, whose digests are compared. False for a job change.
     equal_answers: bool,
     /// A closed epoch that the old build will never finish.
@@ -111,8 +116,16 @@ pub(super) async fn change(
     State(api): State<Arc<Api>>,
     body: Bytes,
 ) -> Result<Json<Builds>, Problem> {
-    let Handover { build, equal_answers, give_up, force } = serde_json::from_slice(&body)
-        .map_err(|error| Problem::bad_request(format!("this is not a handover: {error}")))?;
+    let Handover { build, job, disk_format, equal_answers, give_up, force } =
+        serde_json::from_slice(&body)
+            .map_err(|error| Problem::bad_request(format!("this is not a handover: {error}")))?;
+    if job.is_some_and(|it| it != api.job.name) || disk_format.is_some_and(|it| it != DISK_FORMAT) {
+        return Err(Problem::conflict(format!(
+            "only a build of the job `{}` with disk format {DISK_FORMAT} can open this cluster's \
+             folders; any other needs a new cluster",
+            api.job.name
+        )));
+    }
     let (build, give_up) = (build.parse().map_err(Problem::bad_request)?, give_up.map(Epoch));
     let new = NewBuild { build, gives_equal_answers: equal_answers, give_up, force };
     api.gateway.request(move |node, now| node.change_build(Some(new), now)).await?;

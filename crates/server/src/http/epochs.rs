@@ -16,6 +16,7 @@ use tidewater_progress::Epoch;
 use utoipa::{IntoParams, ToSchema};
 
 use super::connections::Connection;
+use super::panics::catch_in_feed;
 use super::{Api, Path, Query};
 use crate::Snapshot;
 use crate::capacity::Lease;
@@ -109,7 +110,8 @@ pub(super) async fn changes(
     let feed = api.job.feed.clone().ok_or_else(|| Problem::not_found("this job has no feed"))?;
     let snapshot = Snapshot::new(&api.gateway, Some(Epoch(epoch)), PROMISED_FEED_EPOCHS).await?;
     let (limits, reader) = (&api.gateway.limits, &connection.holder);
-    let (_turn, mut pieces, mut csv) = (limits.feed().await?, feed(snapshot), Vec::new());
+    let _turn = limits.feed().await?;
+    let (mut pieces, mut csv) = (catch_in_feed(|| feed(snapshot))?, Vec::new());
     let content_type = [(header::CONTENT_TYPE, "text/csv")];
     while csv.len() < WHOLE_FEED_BYTES {
         let Some(piece) = pieces.try_next().await? else {

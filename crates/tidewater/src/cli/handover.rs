@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 use serde_json::json;
-use tidewater_server::{Build, Config};
+use tidewater_server::{Build, Config, DISK_FORMAT};
 
 use crate::client::Client;
 use crate::{Job, Rehearsal, Target};
@@ -45,6 +45,9 @@ pub struct Handover {
 pub struct Resume {
     /// The folder that `init` wrote, with cluster.toml and any credentials
     dir: PathBuf,
+    /// Print one line of JSON
+    #[arg(long)]
+    json: bool,
 }
 
 #[derive(Deserialize)]
@@ -70,7 +73,14 @@ impl Handover {
             .context("this build's dataflow cannot be built")?;
         let (ours, client) = (self.name.apply_to(job).build()?.to_string(), admin(&self.dir)?);
         let Handover { give_up, force, .. } = self;
-        let request = json!({ "build": ours, "equal_answers": equal_answers, "give_up": give_up, "force": force });
+        let request = json!({
+            "build": ours,
+            "job": job.name(),
+            "disk_format": DISK_FORMAT,
+            "equal_answers": equal_answers,
+            "give_up": give_up,
+            "force": force,
+        });
         let mut builds: Builds =
             serde_json::from_slice(&client.post("/v1/build", &request).await?)?;
         let mut last_step = None;
@@ -82,7 +92,7 @@ impl Handover {
                 "this node knows of no handover to build {ours}; see `status`, and ask again"
             );
             if last_step.replace(step.clone()).as_ref() != Some(&step) {
-                self.tell(&json!({ "waiting_for": step }), &format!("… {step}"));
+                tell(self.json, &json!({ "waiting_for": step }), &format!("… {step}"));
             }
             tokio::time::sleep(Duration::from_millis(100)).await;
             builds = client.get_json("/v1/build").await?;
@@ -98,12 +108,8 @@ impl Handover {
             "The cluster now runs build {ours}. Nodes of any other build stop by themselves; start \
              them again with this program. {outcome}."
         );
-        self.tell(&json!({ "done": true, "build": ours }), &words);
+        tell(self.json, &json!({ "done": true, "build": ours }), &words);
         Ok(())
-    }
-
-    fn tell(&self, json: &serde_json::Value, words: &str) {
-        if self.json { println!("{json}") } else { println!("{words}") }
     }
 }
 
@@ -111,11 +117,16 @@ impl Resume {
     pub(super) async fn run(self) -> Result<()> {
         let reply = admin(&self.dir)?.post("/v1/build/resume", &json!({})).await?;
         let Builds { build, .. } = serde_json::from_slice(&reply)?;
-        println!("No epoch is held back from build {build} any longer.");
+        let words = format!("No epoch is held back from build {build} any longer.");
+        tell(self.json, &json!({ "done": true, "build": build }), &words);
         Ok(())
     }
 }
 
 fn admin(dir: &Path) -> Result<Client> {
     Target::admin_of_all(&Config::load(&dir.join("cluster.toml"))?).client()
+}
+
+fn tell(in_json: bool, json: &serde_json::Value, words: &str) {
+    if in_json { println!("{json}") } else { println!("{words}") }
 }

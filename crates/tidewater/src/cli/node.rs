@@ -10,7 +10,7 @@ use tracing_subscriber::EnvFilter;
 
 use super::handover::BuildName;
 use crate::memory::FreeMemory;
-use crate::{Job, is_in_job_code};
+use crate::{Job, abort_on_panic};
 
 #[derive(clap::Args)]
 pub struct Node {
@@ -78,18 +78,6 @@ impl Node {
             logs.with_env_filter(filter).with_writer(io::stderr).try_init().ok();
         }
     }
-}
-
-/// The cluster recovers from a node that has died, but not from one that has lost a thread.
-/// A panic in the job's own code loses none: it is caught, and becomes the job's failure.
-fn abort_on_panic() {
-    let report = std::panic::take_hook();
-    std::panic::set_hook(Box::new(move |panic| {
-        report(panic);
-        if !is_in_job_code() {
-            std::process::abort();
-        }
-    }));
 }
 
 /// The usual soft limit of 1,024 descriptors would let clients crowd out peers and files.

@@ -1,6 +1,9 @@
 //! A job that outputs the amount of each payment, in several versions.
 
-use tidewater::{Job, Limit, Scope, digest_of_change};
+use tidewater::axum::extract::State;
+use tidewater::axum::routing::get;
+use tidewater::utoipa_axum::router::OpenApiRouter;
+use tidewater::{Epoch, Job, Limit, Path, Problem, Scope, WorkerId, Workers, digest_of_change};
 
 tidewater::row! { struct Payment { cents: u64 } }
 
@@ -16,11 +19,13 @@ pub enum Version {
     Mended,
     /// The same, but it doubles every amount.
     Doubled,
+    /// It has no output, and so lacks the state that the others save.
+    Mute,
 }
 
 impl Version {
     pub fn named(name: &str) -> Version {
-        let all = [Version::First, Version::Mended, Version::Doubled];
+        let all = [Version::First, Version::Mended, Version::Doubled, Version::Mute];
         all.into_iter().find(|version| format!("{version:?}") == name).unwrap()
     }
 
@@ -35,10 +40,26 @@ impl Version {
                 it.filter(move |&it| is_flawed && it == ENDLESS)
             });
             let factor = if self == Version::Doubled { 2 } else { 1 };
-            amounts.map(move |cents| (factor * cents, 1)).output();
+            scope.answer("share", move |_, people: u64| 60 * factor / people);
+            if self != Version::Mute {
+                amounts.map(move |cents| (factor * cents, 1)).output();
+            }
         };
-        Job::new("payments", dataflow).input::<Payment>("payments").output::<u64>(&["cents"])
+        let routes = OpenApiRouter::new().route("/share/{epoch}/{people}", get(share));
+        let job = Job::new("payments", dataflow).input::<Payment>("payments");
+        job.output::<u64>(&["cents"]).routes(routes)
     }
+}
+
+/// A look-up whose answer depends on the version. Its worker panics if there are no people, and
+/// the route itself if there is a crowd.
+async fn share(
+    State(workers): State<Workers>,
+    Path((epoch, people)): Path<(u64, u64)>,
+) -> Result<String, Problem> {
+    assert!(people < 100, "that is a crowd");
+    let snapshot = workers.as_of(Some(Epoch(epoch))).await?;
+    Ok(snapshot.ask::<_, u64>(WorkerId(0), "share", &people).await?.to_string())
 }
 
 /// The digest of each epoch, if each adds one of these amounts to the output.

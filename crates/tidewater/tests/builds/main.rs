@@ -3,9 +3,9 @@
 mod job;
 mod site;
 
-use crate::job::Version::{Doubled, First, Mended};
+use crate::job::Version::{Doubled, First, Mended, Mute};
 use crate::job::{ENDLESS, POISON, digests};
-use crate::site::{Running, Site, wait_until};
+use crate::site::{BROKEN_INVARIANT, Running, Site, wait_until};
 
 /// Waits for every node to stop by itself, with a last line that includes `expected`.
 fn expect_refusal(nodes: Vec<Running>, expected: &str) {
@@ -48,6 +48,8 @@ fn another_executable_is_refused_until_a_job_change_and_then_rewrites_nothing() 
     site.pay(1, 7);
     assert_eq!(site.digests(2), digests(&[5, 14]));
     assert_eq!(site.get(1, "/v1/epochs/0/changes"), (200, "cents,delta\n5,1\n".to_owned()));
+    assert_eq!(site.get(1, "/share/1/1"), (200, "120".to_owned()));
+    assert_eq!(site.get(1, "/share/0/1").0, 410, "the old build's answer was 60");
 }
 
 #[test]
@@ -113,4 +115,40 @@ fn a_loop_that_never_ends_is_stopped_by_a_job_change() {
     drop(nodes);
     let _nodes = site.start(Mended);
     assert_eq!(site.digests(2), digests(&[5, ENDLESS]));
+}
+
+#[test]
+fn a_build_that_cannot_load_the_checkpoint_stays_up_to_be_replaced() {
+    let site = Site::new();
+    let nodes = site.form(First);
+    site.pay(0, 5);
+    site.run(Mute, "change-job c");
+    drop(nodes);
+    let nodes = site.start(Mute);
+    wait_until("the failure is reported", || {
+        let status = site.status();
+        status["job_failure"]["message"].as_str().is_some_and(|it| it.contains("state `feed`"))
+    });
+    site.pay(1, 7);
+    site.run(First, "change-job c");
+    drop(nodes);
+    let _nodes = site.start(First);
+    assert_eq!(site.digests(2), digests(&[5, 7]));
+}
+
+#[test]
+fn a_panic_in_a_look_up_fails_only_that_request_but_any_other_stops_the_node() {
+    let site = Site::new();
+    let mut nodes = site.form(First);
+    site.pay(0, 5);
+    site.digests(1);
+    for (people, message) in [(0, "divide by zero"), (100, "that is a crowd")] {
+        let (status, body) = site.get(0, &format!("/share/0/{people}"));
+        assert!(status == 500 && body.contains(message), "{status}: {body}");
+    }
+    assert_eq!(site.get(0, "/share/0/2"), (200, "30".to_owned()));
+    assert!(nodes.iter_mut().all(Running::is_alive));
+
+    std::fs::write(site.dir().join(BROKEN_INVARIANT), "").unwrap();
+    assert!(!nodes.iter_mut().any(Running::succeeds));
 }

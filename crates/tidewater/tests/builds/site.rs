@@ -18,6 +18,9 @@ use crate::job::Version;
 
 const NODES: u16 = 3;
 
+/// While a file of this name exists, a thread of every node panics outside the job's code.
+pub const BROKEN_INVARIANT: &str = "broken-invariant";
+
 #[derive(Parser)]
 struct Cli {
     #[command(subcommand)]
@@ -32,6 +35,12 @@ fn program() {
     else {
         return;
     };
+    std::thread::spawn(|| {
+        loop {
+            std::thread::sleep(Duration::from_millis(50));
+            assert!(!Path::new(BROKEN_INVARIANT).exists());
+        }
+    });
     let Cli { command } = Cli::parse_from(["payments"].into_iter().chain(arguments.split(' ')));
     let code = tidewater::exit(command.run(&Version::named(&version).job()));
     std::process::exit((code != ExitCode::SUCCESS).into());
