@@ -38,6 +38,8 @@ how things work now, see [docs/](../docs), starting with [design.md](../docs/des
 | [finding-damage](finding-damage.md) | Echo each write to the log, watch the files' stamps, and doubt every fragment at the first sign of damage. |
 | [membership](membership.md) | Copy every blob for a new set of nodes before that set has any say. |
 | [generations](generations.md) | Cure every failure by restoring a checkpoint and replaying, after 2.5 s of silence. |
+| [builds](builds.md) | Let one build run at a time, named by its file's hash, and hand over behind a fence past which nothing was announced. |
+| [job-failures](job-failures.md) | Catch a job's panic, try again one epoch at a time, and then halt just before the epoch that fails. |
 | [checkpoints](checkpoints.md) | Save the whole state after every 1.5 s of work, in the quiet part of each second. |
 | [checkpoint-age](checkpoint-age.md) | Let a seat that is behind with a checkpoint stop being courteous, since the slowest seat sets the length of the next recovery. |
 | [smaller-checkpoints](smaller-checkpoints.md) | Let the job pack its own tables, and go on saving them whole. |

@@ -8,13 +8,15 @@ use std::collections::BTreeMap;
 use std::panic::resume_unwind;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
-use tidewater_cluster::NodeId;
 use tidewater_cluster::ledger::{Build, Builds, JobFailure, NewBuild};
+use tidewater_cluster::{Doubt, NodeId};
 use tidewater_dataflow::{Epoch, Stream, Watch};
 
 use super::call::Request;
 use super::dice::{Dice, seconds};
+use super::faults::FOR_GOOD;
 use super::job::Token;
 use super::promises::{Promise, Verdict};
 use super::world::World;
@@ -22,6 +24,9 @@ use super::{Bug, Scenario};
 
 /// The operator in which every flaw lies.
 pub(super) const FLAWED_OPERATOR: &str = "release";
+
+/// Time for a handover that the storm has left unfinished, and for another that cures its flaw.
+const SICK_AFTER: Duration = seconds(60);
 
 /// One version of the job. Its place among the releases is its [`Build`].
 #[derive(Clone, Default)]
@@ -242,17 +247,31 @@ impl World {
         Ok(())
     }
 
-    /// Whether the job runs a sound build on the healed machines, with no operator's help to come.
-    pub(super) fn is_released(&self) -> bool {
+    /// Gives the operator time to put a sound build on the `healed` machines.
+    ///
+    /// A job change needs a checkpoint, which a seat with a full disk and broken links cannot save.
+    /// So if it drags on, the operator does as the runbook says, and stops the sick machines.
+    pub(super) fn await_sound_release(&mut self, healed: &[NodeId]) -> Verdict {
+        let (began, is_released) = (self.now(), |world: &World| world.is_released(healed));
+        self.wait_until(began + 2 * SICK_AFTER, "a release, or a sign of sickness", |world| {
+            is_released(world) || world.now() >= began + SICK_AFTER
+        })?;
+        if !is_released(self) {
+            self.coverage.count("releases that waited for a sick machine to be stopped");
+            let sick = self.operator.members().into_iter().filter(|it| !healed.contains(it));
+            sick.for_each(|node| self.crash(node, FOR_GOOD));
+        }
+        self.wait_until(began + 2 * SICK_AFTER, "a sound build", is_released)
+    }
+
+    fn is_released(&self, healed: &[NodeId]) -> bool {
         let Releases { builds, request, .. } = &self.releases;
-        let is_current = |node: &NodeId| {
-            let process = self.machines[node.index()].process.as_ref();
-            process.is_none_or(|process| process.build == builds.current)
+        let is_refused = |&node: &NodeId| {
+            self.awake(node).is_some_and(|it| matches!(it.vouches(), Err(Doubt::WrongBuild(_))))
         };
-        !self.scenario.has_releases
-            || (builds.fence.is_none()
-                && request.is_none()
-                && self.releases.flaw().is_none()
-                && self.clients.healed.iter().flatten().all(is_current))
+        builds.fence.is_none()
+            && request.is_none()
+            && self.releases.flaw().is_none()
+            && !healed.iter().any(is_refused)
     }
 }

@@ -15,9 +15,6 @@ use super::{Coverage, Promise, Scenario, Traffic, Violation};
 /// The fifth promise.
 const DEADLINE: Duration = seconds(30);
 
-/// Time for a handover that the storm has left unfinished, and for another that cures its flaw.
-const RELEASED_WITHIN: Duration = seconds(120);
-
 /// How often to look whether a wait is over.
 const GLANCE: Duration = millis(50);
 
@@ -133,10 +130,13 @@ impl World {
 
     /// Within one deadline, everything that was stalled must finish, and new work after it.
     fn recover(&mut self) -> Verdict {
-        self.clients.healed = Some(self.heal_a_bare_majority());
+        let healed = self.heal_a_bare_majority();
+        self.clients.healed = Some(healed.clone());
         self.rouse_clients();
-        // A flawed job is a fault too, which stops only once the operator has replaced it.
-        self.wait_until(self.now() + RELEASED_WITHIN, "a sound build", World::is_released)?;
+        if self.scenario.has_releases {
+            // A flawed job is a fault too, which stops only once the operator has replaced it.
+            self.await_sound_release(&healed)?;
+        }
         let (healed_at, old_batches) = (self.now(), self.history.batches.len());
         let deadline = healed_at + DEADLINE;
 

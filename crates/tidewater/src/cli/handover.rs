@@ -99,7 +99,7 @@ impl Handover {
         }
         let outcome = match equal_answers {
             true => {
-                "It must first give the old build's latest digests, or the old build comes back"
+                "It must first give the old build's latest digests, or it is refused in its turn"
                     .into()
             }
             false => format!("Its answers begin with epoch {}", builds.job_since),

@@ -6,7 +6,6 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewater_cluster::ledger::Build;
 use tidewater_cluster::{
     BuildEngine, Config, DiskId, Message, Node, NodeId, Seated, StartError, Task, Ticket,
 };
@@ -50,7 +49,6 @@ pub struct Machine {
 
 pub struct Process {
     pub node: Node,
-    pub build: Build,
     pub clock: Clock,
     pub seated: Option<Seated>,
     /// The clients' requests that await an answer.
@@ -110,7 +108,6 @@ impl Process {
         let origin = if dice.bool() { Duration::ZERO } else { dice.up_to(seconds(1_000_000)) };
         let build = engine_builder(scenario, release, bells.clone());
         Ok(Process {
-            build: config.ledger.build,
             node: Node::new(config, disk.stored(), build, dice.u64(..), origin)?,
             clock: Clock::new(now, origin),
             seated: None,
