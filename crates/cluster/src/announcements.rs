@@ -90,11 +90,11 @@ impl Announcements {
 
     /// The summary that a checkpoint at `cut` carries. The announcements after the cut can be
     /// recomputed; these cannot, once their batches are trimmed.
-    pub(crate) fn summarize(&self, cut: Announcement, retained: u64) -> Bytes {
-        let mut summary = self.since(Epoch(cut.epoch.0.saturating_sub(retained)));
-        summary.retain(|announcement| announcement.epoch < cut.epoch);
-        summary.push(cut);
-        borsh::to_vec(&summary).expect("writing to memory cannot fail").into()
+    pub(crate) fn summarize(&self, cut: Epoch, retained: u64) -> Option<Bytes> {
+        self.get(cut)?;
+        let mut summary = self.since(Epoch(cut.0.saturating_sub(retained)));
+        summary.retain(|announcement| announcement.epoch <= cut);
+        Some(borsh::to_vec(&summary).expect("writing to memory cannot fail").into())
     }
 }
 

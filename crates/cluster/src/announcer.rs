@@ -14,9 +14,8 @@ use tidewater_progress::{Epoch, Generation};
 
 use crate::announcements::summary_of;
 use crate::context::Context;
-use crate::embargo::Embargo;
 use crate::lull::Lull;
-use crate::message::Body;
+use crate::message::{Body, Completed};
 use crate::plan::first_epoch;
 use crate::report::PollAnswer;
 use crate::{Announcement, Announcements, Effect, Timing};
@@ -45,7 +44,6 @@ pub(crate) struct Announcer {
     /// When to ask another node for the next announcement, and how many have been asked.
     ask_around_at: Duration,
     asked_around: usize,
-    pub embargo: Embargo,
     pub lull: Lull,
     /// An epoch for which this node has seen two digests.
     pub mismatch: Option<Epoch>,
@@ -82,22 +80,21 @@ impl Announcer {
         }
     }
 
-    /// Takes in epochs that `generation` has just completed.
-    pub fn completed(&mut self, cx: &mut Context, generation: Generation, list: &[Announcement]) {
+    /// Takes in a seat's news.
+    pub fn completed(&mut self, cx: &mut Context, news: &Completed) {
+        let Completed { generation, unfinished, ref announcements } = *news;
         if generation <= cx.state().builds().retired_through {
             // It ran another build, perhaps past the fence, and its word has been long on the way.
             return;
         }
-        if let Some(last) = list.last() {
-            self.unfinished.retain(|&known, _| cx.generation(known).is_some());
-            let unfinished = self.unfinished.entry(generation).or_insert(Epoch(0));
-            *unfinished = last.epoch.next().max(*unfinished);
-            if last.epoch >= self.retained.unannounced() {
-                self.winners.push_front(generation);
-                self.winners.truncate(WINNERS_REMEMBERED);
-            }
+        self.unfinished.retain(|&known, _| cx.generation(known).is_some());
+        let known = self.unfinished.entry(generation).or_insert(Epoch(0));
+        *known = unfinished.max(*known);
+        if announcements.last().is_some_and(|last| last.epoch >= self.retained.unannounced()) {
+            self.winners.push_front(generation);
+            self.winners.truncate(WINNERS_REMEMBERED);
         }
-        self.learn(cx, list);
+        self.learn(cx, announcements);
     }
 
     /// Announces those that come next. Any beyond a gap will be sent again by the leader.
@@ -107,14 +104,7 @@ impl Announcer {
                 continue;
             }
             self.latest_complete = self.latest_complete.max(Some(announcement.epoch));
-            let is_next = announcement.epoch == self.retained.unannounced();
-            if is_next && let Some(&(closed_at, _)) = self.clocks.get(&announcement.epoch) {
-                self.embargo.consider(cx, announcement.epoch, cx.now - closed_at);
-            }
-            if self.embargo.withholds(cx, announcement) {
-                continue;
-            }
-            if is_next {
+            if announcement.epoch == self.retained.unannounced() {
                 self.announce(cx, announcement);
             } else if let Some(known) = self.retained.get(announcement.epoch)
                 && known.digest != announcement.digest
@@ -131,16 +121,18 @@ impl Announcer {
         Some(PollAnswer { poll: fence.poll?.id, has_announced })
     }
 
-    /// Announces what was held back, once it may be.
-    pub fn lift_embargo(&mut self, cx: &mut Context) {
-        let withheld = self.embargo.lift(cx);
-        self.learn(cx, &withheld);
-    }
-
-    /// The summary for a checkpoint at `cut`, once that epoch is known to be complete.
-    pub fn summarize(&self, cx: &Context, cut: Epoch) -> Option<Bytes> {
-        let last = self.retained.get(cut).or_else(|| self.embargo.get(cut))?;
-        Some(self.retained.summarize(last, cx.config.ledger.retained_epochs))
+    /// The summary for a checkpoint at `cut`, if the announcements and those that a seat has
+    /// `withheld` reach that epoch without a gap.
+    pub fn summarize(&self, cx: &Context, cut: Epoch, withheld: &[Announcement]) -> Option<Bytes> {
+        let mut known = self.retained.clone();
+        if self.mismatch.or(self.mismatch_elsewhere).is_none() {
+            for &announcement in withheld {
+                if announcement.epoch == known.unannounced() {
+                    known.push(announcement);
+                }
+            }
+        }
+        known.summarize(cut, cx.config.ledger.retained_epochs)
     }
 
     /// Takes in the history that a newly sealed checkpoint carries, and forgets what is older.

@@ -65,7 +65,8 @@ pub struct CheckpointPolicy {
     /// Epochs since the last checkpoint.
     pub every_epochs: u64,
     /// Input since the last checkpoint, for each node. It must also be half that checkpoint's
-    /// size: there is no gain in rewriting a large state to trim a little input.
+    /// size: there is no gain in rewriting a large state to trim a little input. One epoch with
+    /// this much may be a [bulk load](ledger::State::unsaved_bulk_load).
     pub every_bytes_per_node: u64,
     /// The time that the epochs since the last checkpoint took after their closes. Replaying them
     /// takes up to twice that, since it includes what was done while they were open. A state that is

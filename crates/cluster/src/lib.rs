@@ -26,7 +26,7 @@
 //! for who gets a seat, and then `announcer`, `lookup` and `builds`. The rest serve one of three ends:
 //!
 //! - noticing a node that is gone, cut off or slow: `report`, `probe`, `pace` and `stopwatch`;
-//! - timing background work: `beat`, `lull`, `outlay` and `embargo`;
+//! - timing background work: `beat`, `lull` and `outlay`;
 //! - sparing a large cluster packets: `neighbourhood`, `courier` and `overlay`.
 
 mod announcements;
@@ -40,7 +40,6 @@ mod context;
 mod courier;
 mod door;
 mod effect;
-mod embargo;
 mod leader;
 mod lookup;
 mod lull;

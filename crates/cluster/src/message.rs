@@ -43,14 +43,24 @@ pub(crate) enum Body {
     Pong {
         sent_micros: Option<u64>,
     },
-    /// From a seat to a node outside its generation: we have just completed these epochs.
-    Completed(Generation, Vec<Announcement>),
+    /// From a seat to a node outside its generation: how far that generation has come.
+    Completed(Completed),
     /// Announcements that the receiver was found to lack.
     Missed(Vec<Announcement>),
     /// The sender lacks the announcements from this epoch on.
     Wanted(Epoch),
     Question(Question),
     Answer(Answer),
+}
+
+/// A seat's news.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Completed {
+    pub generation: Generation,
+    /// The first epoch that the seat has not completed.
+    pub unfinished: Epoch,
+    /// What may now be announced. Behind an unsaved bulk load, that is less than is complete.
+    pub announcements: Vec<Announcement>,
 }
 
 impl Message {
@@ -81,7 +91,9 @@ impl Body {
             Body::Ping { .. } | Body::Pong { .. } | Body::ReportDirectly | Body::Wanted(_) => 10,
             Body::ReportToCarry(_) | Body::Bulletin(_) | Body::CarriedBulletin(_) => 80,
             Body::Reports(reports) => 80 * reports.len(),
-            Body::Completed(_, list) | Body::Missed(list) => 16 + size_of_val(list.as_slice()),
+            Body::Completed(Completed { announcements: list, .. }) | Body::Missed(list) => {
+                16 + size_of_val(list.as_slice())
+            }
             Body::Question(question) => 64 + question.ask.question.len(),
             Body::Answer(answer) => 32 + answer.size(),
         }

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use tidewater_ledger::{Urgency, fragments_needed};
-use tidewater_progress::Epoch;
 
 use crate::context::Context;
 
@@ -64,9 +63,4 @@ pub(crate) fn input_worth_trimming(cx: &Context) -> u64 {
     let last_bytes = cx.state().checkpoint().map_or(0, |sealed| sealed.bytes());
     let least = cx.config.checkpoints.every_bytes_per_node.saturating_mul(cx.voters().into());
     least.max(last_bytes / 2)
-}
-
-/// Whether this one epoch holds that much, as when a whole graph is loaded.
-pub(crate) fn is_bulk_load(cx: &Context, epoch: Epoch) -> bool {
-    cx.state().epoch(epoch).is_some_and(|record| record.bytes >= input_worth_trimming(cx))
 }

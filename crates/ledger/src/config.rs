@@ -27,6 +27,9 @@ pub struct Config {
     /// The most batch ids to remember, and how many producers' names may be used before new ones
     /// are rationed. Fixed when the cluster forms.
     pub max_remembered_batches: usize,
+    /// The least input, for each node, that makes one epoch a
+    /// [bulk load](crate::State::unsaved_bulk_load). Fixed when the cluster forms.
+    pub bulk_bytes_per_node: u64,
     /// How often the leader is heard from. Retries are counted in heartbeats, too.
     pub heartbeat: Duration,
     /// How long a silent node is still believed to be there.
@@ -99,6 +102,7 @@ impl Config {
             epoch_every: None,
             retained_epochs: 300,
             max_remembered_batches: 1_000_000,
+            bulk_bytes_per_node: u64::MAX,
             heartbeat: Duration::from_millis(100),
             election_timeout: Duration::from_secs(1),
             request_timeout: Duration::from_secs(5),

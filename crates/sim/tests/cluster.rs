@@ -27,6 +27,7 @@ fn every_promise_holds_through_storms_that_exercise_every_kind_of_recovery() {
     let (failures, coverage) = explore(&first_seeds(400), None);
     assert_eq!(failures, []);
     for what in [
+        "bulk loads saved afresh",
         "checkpoints dropped",
         "checkpoints sealed",
         "clusters of 128 or more",

@@ -207,7 +207,11 @@ impl Leader {
     fn is_time_for(&self, cx: &Context, announcer: &Announcer, survey: &Survey) -> bool {
         let Some(wish) = &self.wish else { return false };
         let waited = cx.now - wish.since;
-        if wish.is_urgent {
+        // A broken replica may be waiting for a sound one's nodes. That is no hurry, unless it is
+        // the one that was to save a bulk load, for then the sound one may announce nothing.
+        let pending = cx.state().unsaved_bulk_load().and(cx.state().pending_checkpoint());
+        let saver = pending.and_then(|pending| cx.generation(pending.cut().generation));
+        if wish.is_urgent || saver.is_some_and(|saver| survey.is_broken(saver.replica)) {
             return !survey.awaits_a_node() || waited >= cx.config.evict_after;
         }
         let (state, replay) = (cx.state(), schedule::replay_time(cx, announcer));

@@ -119,6 +119,11 @@ impl Survey {
         })
     }
 
+    /// Whether a replica's generation cannot go on.
+    pub fn is_broken(&self, replica: u32) -> bool {
+        self.fault(&self.replicas[replica as usize], &self.severed()).is_some()
+    }
+
     fn ids(&self) -> impl Iterator<Item = NodeId> {
         (0..self.nodes.len() as u32).map(NodeId).filter(|&node| self.vitals(node).is_voter)
     }

@@ -11,7 +11,7 @@ use tidewater_progress::{Epoch, Generation};
 use super::roster::Roster;
 use crate::announcer::Announcer;
 use crate::context::Context;
-use crate::outlay::{NETWORK_BYTES_PER_SECOND, Outlay, input_worth_trimming, is_bulk_load};
+use crate::outlay::{NETWORK_BYTES_PER_SECOND, Outlay, input_worth_trimming};
 
 /// No generation is started by choice if it would have more than this to replay.
 pub(super) const LONG_REPLAY: Duration = Duration::from_secs(8);
@@ -117,9 +117,10 @@ fn expected_checkpoint_bytes(state: &State) -> u64 {
 fn input_while_saving(cx: &Context, announcer: &Announcer, roster: &Roster) -> u64 {
     let outlay = Outlay::of(cx, 1.0 / roster.present(cx).max(1) as f64);
     let last_closed = cx.state().open_epoch().0.checked_sub(1).map(Epoch);
-    let Some(epoch) = last_closed.filter(|&epoch| !is_bulk_load(cx, epoch)) else { return 0 };
+    let bytes = last_closed.and_then(|epoch| cx.state().epoch(epoch)).map(|record| record.bytes);
+    // So large an epoch says nothing of the next.
+    let Some(bytes) = bytes.filter(|&bytes| bytes < input_worth_trimming(cx)) else { return 0 };
     let beat = announcer.lull.period().max(Duration::from_secs(1));
-    let bytes = cx.state().epoch(epoch).map_or(0, |record| record.bytes);
     (bytes as f64 * outlay.duration().div_duration_f64(beat)) as u64
 }
 

@@ -100,7 +100,7 @@ impl Node {
             Body::Wanted(epoch) => {
                 cx.send(from, Body::Missed(self.announcer.retained().since(epoch)));
             }
-            Body::Completed(generation, list) => self.announcer.completed(cx, generation, &list),
+            Body::Completed(completed) => self.announcer.completed(cx, &completed),
             Body::Missed(list) => self.announcer.learn(cx, &list),
             Body::Question(question) => self.answerer.receive(from, question, cx.now),
             Body::Answer(answer) => self.asker.receive(cx, from, answer),

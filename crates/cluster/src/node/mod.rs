@@ -72,7 +72,7 @@ pub struct Node {
 impl Node {
     /// Starts a node from what its disk holds. `seed` must be fresh randomness at every start.
     pub fn new(
-        config: Config,
+        mut config: Config,
         stored: Stored,
         build: BuildEngine,
         seed: u64,
@@ -80,6 +80,7 @@ impl Node {
     ) -> Result<Node, StartError> {
         assert!(config.workers > 0, "a job needs a worker");
         assert!((1..=config.ledger.nodes).contains(&config.replicas), "a replica needs a node");
+        config.ledger.bulk_bytes_per_node = config.checkpoints.every_bytes_per_node;
         let ledger = Ledger::new(config.ledger.clone(), stored, seed, now)?;
         Ok(Node {
             overlay: Overlay::new(config.ledger.node, seed),
@@ -233,7 +234,10 @@ impl Node {
         let unannounced = self.announcements().unannounced();
         let nodes = NodeStatus::all(&self.cx);
         let is_waiting = unannounced < state.open_epoch();
-        let embargo = self.announcer.embargo.first_withheld(&self.cx).map(|epoch| Holdup {
+        let is_computed = |epoch: &Epoch| {
+            self.cx.generations().any(|record| self.announcer.unfinished_in(record) > *epoch)
+        };
+        let saving = state.unsaved_bulk_load().filter(is_computed).map(|epoch| Holdup {
             epoch,
             reason: "saving the checkpoint of a bulk load".to_owned(),
             nodes: Vec::new(),
@@ -260,8 +264,7 @@ impl Node {
             checkpointing: state.pending_checkpoint().map(|pending| pending.cut().epoch),
             cannot_checkpoint: self.door.bulletin().cannot_checkpoint,
             holding_back: is_waiting.then(|| {
-                fenced
-                    .unwrap_or_else(|| Holdup::find(unannounced, &nodes, embargo.or_else(at_work)))
+                fenced.unwrap_or_else(|| Holdup::find(unannounced, &nodes, saving.or_else(at_work)))
             }),
             builds,
             backlog_bytes: tenure.map_or(0, |tenure| tenure.seated.engine.backlog_bytes() as u64),

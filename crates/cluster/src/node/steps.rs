@@ -25,7 +25,6 @@ impl Node {
             if self.cx.ledger.incarnation().is_some() {
                 self.open_at_start.get_or_insert(self.cx.state().open_epoch());
                 self.announcer.follow_checkpoint(&mut self.cx);
-                self.announcer.lift_embargo(&mut self.cx);
                 self.announcer.follow_input(&self.cx);
                 self.follow_generations();
                 self.follow_leader();

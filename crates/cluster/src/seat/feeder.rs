@@ -34,7 +34,7 @@ pub(super) struct Closed {
     pub batches: u64,
     pub changes: u64,
     pub batches_hash: u64,
-    /// Whether this generation takes a checkpoint here.
+    /// Whether this generation cuts its state here, so that it can save a checkpoint.
     pub is_cut: bool,
     /// When this seat learned of the close, unless the epoch is being replayed.
     pub live_at: Option<Duration>,
@@ -96,7 +96,7 @@ impl Feeder {
                     batches: index as u64,
                     changes: record.rows,
                     batches_hash: record.batches_hash,
-                    is_cut: record.cut_for == Some(self.generation),
+                    is_cut: record.is_bulk_load || record.cut_for == Some(self.generation),
                     live_at: (epoch >= self.live_from).then_some(cx.now),
                 }));
                 self.cursor = (epoch.next(), 0);

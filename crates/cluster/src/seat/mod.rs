@@ -28,7 +28,7 @@ use crate::announcements::summary_of;
 use crate::announcer::Announcer;
 use crate::context::Context;
 use crate::lull::{CATCH_UP_FIRST_FOR, Lull};
-use crate::message::Body;
+use crate::message::{Body, Completed};
 use crate::neighbourhood::Neighbourhood;
 use crate::plan::{Plan, first_epoch, placement};
 use crate::report::SeatReport;
@@ -55,6 +55,10 @@ pub(crate) struct Tenure {
     closed: VecDeque<Closed>,
     /// The first epoch that is not complete.
     unfinished: Epoch,
+    /// Complete epochs that nobody has been told of, since they are behind an unsaved bulk load.
+    /// Every announcement starts at a seat, and a seat has always seen the close that marked the
+    /// load, so this is the one place where they need to be held back.
+    withheld: Vec<Announcement>,
     /// The output's digest before that epoch, and the chain.
     digest: u64,
     chain: Chain,
@@ -103,6 +107,7 @@ impl Tenure {
             saver: None,
             closed: VecDeque::new(),
             unfinished: first_epoch,
+            withheld: Vec::new(),
             digest: restored.map_or(0, |last| last.digest),
             chain: restored.map_or(Chain::default(), |last| last.chain),
             progressed_at: cx.now,
@@ -121,7 +126,9 @@ impl Tenure {
         }
         self.overtaken = self.feeder.read_ahead(cx).is_err();
         if self.restore(cx, announcer) {
-            self.announce_completed(cx, announcer);
+            let completed = self.take_completed(cx, announcer);
+            self.consider_hurrying(cx, announcer, &completed);
+            self.announce(cx, announcer, completed);
             self.save(cx, announcer);
             self.feed(cx, announcer, congested);
         }
@@ -140,10 +147,10 @@ impl Tenure {
         self.restorer.is_none()
     }
 
-    fn announce_completed(&mut self, cx: &mut Context, announcer: &mut Announcer) {
+    fn take_completed(&mut self, cx: &mut Context, announcer: &Announcer) -> Vec<Announcement> {
         if self.closed.is_empty() {
             self.progressed_at = cx.now;
-            return;
+            return Vec::new();
         }
         let mut list = Vec::new();
         for completion in self.seated.engine.take_completed() {
@@ -173,12 +180,27 @@ impl Tenure {
                 list.push(Announcement { epoch, digest, chain, batches, changes, iterations });
             }
         }
-        if !list.is_empty() {
-            announcer.completed(cx, self.seated.generation, &list);
+        list
+    }
+
+    /// Tells this node, and its audience, of what has just completed or may now be announced.
+    fn announce(
+        &mut self,
+        cx: &mut Context,
+        announcer: &mut Announcer,
+        completed: Vec<Announcement>,
+    ) {
+        self.withheld.extend(&completed);
+        let unsaved = cx.state().unsaved_bulk_load();
+        let is_free = |it: &mut Announcement| unsaved.is_none_or(|load| it.epoch < load);
+        let announcements: Vec<_> = self.withheld.extract_if(.., is_free).collect();
+        if let Some(last) = completed.last().or(announcements.last()) {
+            let (generation, unfinished) = (self.seated.generation, last.epoch.next());
+            let news = Completed { generation, unfinished, announcements };
+            announcer.completed(cx, &news);
             for node in self.audience(cx) {
-                cx.send(node, Body::Completed(self.seated.generation, list.clone()));
+                cx.send(node, Body::Completed(news.clone()));
             }
-            self.consider_hurrying(cx, announcer, &list);
         }
     }
 
@@ -199,8 +221,8 @@ impl Tenure {
             && done.iter().any(|announcement| announcement.epoch == saver.cut.epoch)
         {
             let replayed_for = std::mem::take(&mut self.replayed_for);
-            if let Some(until) = announcer.embargo.ends_by(cx) {
-                saver.hurry_until = until;
+            if cx.state().unsaved_bulk_load() == Some(saver.cut.epoch) {
+                saver.hurry_for_bulk_load(cx.now);
             } else if replayed_for > REPLAY_WORTH_HURRYING
                 && saver.could_end_within(2 * replayed_for)
                 && !announcer.is_covered(cx, self.seated.generation)
@@ -225,9 +247,12 @@ impl Tenure {
     fn save(&mut self, cx: &mut Context, announcer: &Announcer) {
         let Some(saver) = &mut self.saver else { return };
         if cx.state().pending_checkpoint().map(|pending| pending.cut()) != Some(saver.cut) {
-            // Sealed or dropped: either way the engine need keep no old values for it.
-            self.seated.engine.abandon_checkpoint();
-            self.saver = None;
+            // The engine need keep no old values for a checkpoint that is sealed or dropped. But a
+            // bulk load that another replica is saving falls to this one if that replica fails.
+            if cx.state().unsaved_bulk_load() != Some(saver.cut.epoch) {
+                self.seated.engine.abandon_checkpoint();
+                self.saver = None;
+            }
         } else if self.unfinished > saver.cut.epoch {
             let is_catching_up = self.unfinished.next() < cx.state().open_epoch()
                 && cx.now < self.started_at + CATCH_UP_FIRST_FOR;
@@ -241,7 +266,7 @@ impl Tenure {
                 saver.advance(cx, &self.seated);
             }
             if self.seat == Seat(0) {
-                saver.summarize(cx, announcer);
+                saver.summarize(cx, announcer, &self.withheld);
             }
         }
     }
@@ -311,10 +336,11 @@ impl Tenure {
         }
     }
 
-    /// Whether this seat's workers can answer as of `epoch`.
+    /// Whether this seat's workers can answer as of `epoch`, and may.
     pub fn has_completed(&self, epoch: Epoch) -> bool {
         let is_sound = !self.overtaken && self.seated.engine.failure().is_none();
-        self.restorer.is_none() && is_sound && epoch < self.unfinished
+        let announced_before = self.withheld.first().map_or(self.unfinished, |first| first.epoch);
+        self.restorer.is_none() && is_sound && epoch < announced_before
     }
 
     /// Whether an epoch is taking long enough to make it worth checking on the other seats.

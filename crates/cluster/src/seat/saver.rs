@@ -10,15 +10,15 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tidewater_dataflow::Saved;
-use tidewater_ledger::{Cut, Failure, NewChunk, Ticket};
+use tidewater_ledger::{Cut, Failure, NewChunk, Standing, Ticket};
 use tidewater_progress::WorkerId;
 
-use crate::Seated;
 use crate::announcer::Announcer;
 use crate::context::{Context, Waiter};
 use crate::lull::Lateness;
 use crate::outlay::Outlay;
 use crate::task::Work;
+use crate::{Announcement, Seated};
 
 /// The chunks' worth of bytes on their way to the disks at once: usually, and when behind.
 const SENT_AT_ONCE: usize = 3;
@@ -33,6 +33,12 @@ const MADE_UP_AT_MOST: Duration = Duration::from_secs(4);
 const RETRY_AFTER: Duration = Duration::from_millis(200);
 /// How long sealing, which trims the ledger, waits for a replica that is behind.
 const MAX_WAIT_FOR_REPLICAS: Duration = Duration::from_secs(60);
+/// The same for a bulk load, whose announcement waits too.
+const BULK_LOAD_WAITS_FOR_REPLICAS: Duration = Duration::from_secs(10);
+/// A seat can compute though it reaches too few disks to store anything, and must not hold a bulk
+/// load back for ever. It gives up after storing nothing for this long, or for as long as the load
+/// took if that is longer: the load's own time is the best measure of how slow the cluster is.
+const BULK_LOAD_LEAST_TIMEOUT: Duration = Duration::from_secs(15);
 
 pub(super) struct Saver {
     pub cut: Cut,
@@ -52,6 +58,10 @@ pub(super) struct Saver {
     summary: Summary,
     /// The checkpoint cannot succeed, and the ledger is to be told until it has dropped it.
     giving_up: bool,
+    /// How long chunks may go unstored before it gives up, if an announcement is waiting.
+    timeout: Option<Duration>,
+    /// When it last stored a chunk, had none on its way, or had no majority to store one with.
+    progressed_at: Duration,
 }
 
 #[derive(PartialEq)]
@@ -75,7 +85,16 @@ impl Saver {
             not_before: cx.now,
             summary: Summary::Unsent,
             giving_up: false,
+            timeout: None,
+            progressed_at: cx.now,
         }
+    }
+
+    /// The cut is a bulk load that has just been computed, and is announced only once it is saved.
+    pub fn hurry_for_bulk_load(&mut self, now: Duration) {
+        self.hurry_until = Duration::MAX;
+        self.waits_until = now + BULK_LOAD_WAITS_FOR_REPLICAS;
+        self.timeout = Some(BULK_LOAD_LEAST_TIMEOUT.max(now - self.progressed_at));
     }
 
     pub fn could_end_within(&self, time: Duration) -> bool {
@@ -96,6 +115,11 @@ impl Saver {
 
     /// Takes the next chunk if it is time.
     pub fn advance(&mut self, cx: &mut Context, seated: &Seated) {
+        let is_idle = self.storing.is_empty() && self.failed.is_empty();
+        if is_idle || cx.ledger.standing() != Standing::Ready {
+            self.progressed_at = cx.now;
+        }
+        self.giving_up |= self.timeout.is_some_and(|it| cx.now > self.progressed_at + it);
         if cx.now < self.not_before {
             return;
         }
@@ -151,7 +175,10 @@ impl Saver {
 
     pub fn stored(&mut self, cx: &Context, ticket: Ticket, failure: Option<Failure>) {
         let chunk = self.storing.remove(&ticket);
-        let Some(failure) = failure else { return };
+        let Some(failure) = failure else {
+            self.progressed_at = cx.now;
+            return;
+        };
         if self.summary == Summary::Sent(ticket) {
             self.summary = Summary::Unsent;
         } else if let Some(chunk) = chunk {
@@ -165,14 +192,19 @@ impl Saver {
 
     /// The root's last duty. Without the summary the checkpoint cannot be sealed, so holding it
     /// back also keeps the ledger from trimming what a slower replica has yet to read.
-    pub fn summarize(&mut self, cx: &mut Context, announcer: &Announcer) {
+    pub fn summarize(
+        &mut self,
+        cx: &mut Context,
+        announcer: &Announcer,
+        withheld: &[Announcement],
+    ) {
         if self.summary != Summary::Unsent || !self.unsaved.is_empty() || cx.now < self.not_before {
             return;
         }
         let (cut, workers) = (self.cut, cx.config.workers);
         let all_past = cx.generations().all(|record| announcer.unfinished_in(record) > cut.epoch);
         if (all_past || cx.now > self.waits_until)
-            && let Some(summary) = announcer.summarize(cx, cut.epoch)
+            && let Some(summary) = announcer.summarize(cx, cut.epoch, withheld)
         {
             self.summary =
                 Summary::Sent(cx.request(Waiter::Seat(cut.generation), |ledger, now| {

@@ -1,6 +1,7 @@
 //! One story for each thing that can happen to a cluster. Every announcement in every story is
 //! checked against the digest that its epoch must have.
 
+mod bulk_load;
 mod job;
 mod space;
 mod world;

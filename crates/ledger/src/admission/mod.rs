@@ -106,6 +106,7 @@ impl Admission {
                 retained_epochs: config.retained_epochs,
                 max_remembered_batches: config.max_remembered_batches as u64,
                 first_build: config.build,
+                bulk_bytes_per_node: config.bulk_bytes_per_node,
             },
             fresh_id: ClusterId(rng.r#gen()),
             strangers: BTreeSet::new(),

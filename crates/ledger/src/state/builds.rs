@@ -98,13 +98,15 @@ impl State {
         changes: &mut Changes,
     ) -> Result<(), BuildObjection> {
         let NewBuild { build, gives_equal_answers, give_up, force } = new;
+        // An unsaved bulk load will have been trimmed by the time that a trial begins.
+        let first_replayed = self.unsaved_bulk_load.map_or(self.first_epoch(), Epoch::next);
         if build == self.builds.current {
             return Ok(());
         } else if self.builds.trial().is_some() {
             return Err(BuildObjection::OnTrial(self.builds.current));
         } else if let Some(epoch) = give_up.filter(|&epoch| epoch < self.first_epoch()) {
             return Err(BuildObjection::Announced(epoch));
-        } else if gives_equal_answers && self.open == self.first_epoch() {
+        } else if gives_equal_answers && self.open == first_replayed {
             return Err(BuildObjection::NothingToCompare);
         }
         let handover = if gives_equal_answers { Handover::Upgrade } else { Handover::JobChange };

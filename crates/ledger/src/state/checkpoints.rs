@@ -137,12 +137,14 @@ impl State {
             self.catalog.let_go_of(blob, changes);
         }
         self.trim_through(cut.epoch, changes);
+        self.release_bulk_load(cut);
         changes.facts.push(Fact::CheckpointSealed(cut));
     }
 
     pub(super) fn abandon(&mut self, cut: Cut, changes: &mut Changes) {
         if self.pending.as_ref().is_some_and(|pending| pending.cut == cut) {
             self.drop_pending_checkpoint(changes);
+            self.release_bulk_load(cut);
         }
     }
 

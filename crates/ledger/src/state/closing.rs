@@ -97,6 +97,7 @@ impl State {
     }
 
     pub(super) fn close_open_epoch(&mut self, changes: &mut Changes) {
+        self.recognize_bulk_load();
         changes.facts.push(Fact::Closed(self.open));
         self.open = self.open.next();
         self.epochs.entry(self.open).or_default();

@@ -36,6 +36,7 @@ pub(crate) struct Charter {
     pub retained_epochs: u64,
     pub max_remembered_batches: u64,
     pub first_build: Build,
+    pub bulk_bytes_per_node: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -41,6 +41,8 @@ pub struct EpochRecord {
     /// The generation that is to save a checkpoint when this epoch completes. For a running
     /// generation it is fixed by the close, even if the checkpoint is dropped later.
     pub cut_for: Option<Generation>,
+    /// Whether it closed as a [bulk load](State::unsaved_bulk_load), where every generation cuts.
+    pub is_bulk_load: bool,
 }
 
 impl State {

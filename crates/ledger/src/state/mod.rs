@@ -4,6 +4,7 @@
 
 mod batch_ids;
 mod builds;
+mod bulk_load;
 mod catalog;
 mod checkpoints;
 mod closing;
@@ -105,6 +106,7 @@ pub struct State {
     generations: BTreeMap<u32, GenerationRecord>,
     sealed: Option<Checkpoint>,
     pending: Option<Checkpoint>,
+    unsaved_bulk_load: Option<Epoch>,
     catalog: Catalog,
 }
 
@@ -127,6 +129,7 @@ impl State {
             generations: BTreeMap::new(),
             sealed: None,
             pending: None,
+            unsaved_bulk_load: None,
             catalog: Catalog::default(),
         }
     }
@@ -277,6 +280,7 @@ impl State {
                     }
                 }
             }
+            self.plan_for_bulk_load(changes);
         }
     }
 

@@ -148,6 +148,10 @@ impl Scenario {
         let mut later = Dice::new(seed, "later faults");
         let kinds = Kind::LATER.into_iter().filter(|_| edition >= 6 && later.one_in(4));
         scenario.storm.kinds.extend(kinds);
+        let mut bulk = Dice::new(seed, "bulk loads");
+        if edition >= 8 && is_small && bulk.one_in(5) {
+            scenario.config.checkpoints.every_bytes_per_node = bulk.u64(1..=30);
+        }
         scenario.storm.restores_cold_copy =
             edition >= 8 && is_small && Dice::new(seed, "cold copy").one_in(10);
         scenario

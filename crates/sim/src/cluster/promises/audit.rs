@@ -11,7 +11,7 @@ use tidewater_cluster::{Doubt, NodeId};
 use tidewater_dataflow::{Epoch, Generation};
 
 use super::Promise::{Correctness, Durability};
-use super::Verdict;
+use super::{Promise, Verdict};
 use crate::cluster::faults::Moment;
 use crate::cluster::operator::majority_of;
 use crate::cluster::releases::FLAWED_OPERATOR;
@@ -26,6 +26,7 @@ struct Outline {
     generation: Option<Generation>,
     sealed: Option<Cut>,
     pending: Option<Cut>,
+    unsaved_bulk_load: Option<Epoch>,
 }
 
 #[derive(Default)]
@@ -66,6 +67,7 @@ impl Outline {
             generation: generations.map(|record| record.generation).max(),
             sealed: state.checkpoint().map(|sealed| sealed.cut()),
             pending: state.pending_checkpoint().map(|pending| pending.cut()),
+            unsaved_bulk_load: state.unsaved_bulk_load(),
         }
     }
 }
@@ -90,6 +92,16 @@ impl World {
         self.check_first_words(id)?;
         self.note_if_rebuilt(id)?;
         self.compare_ledger(id)
+    }
+
+    /// Checks the first announcement of an epoch against the newest ledger that any node has.
+    pub fn check_bulk_load_is_saved(&mut self, id: NodeId, epoch: Epoch) -> Verdict {
+        let (entries, audited) = (self.audit.entries(), self.audit.latest().unsaved_bulk_load);
+        let state = self.process(id).node.ledger().state();
+        let unsaved = if state.applied() > entries { state.unsaved_bulk_load() } else { audited };
+        Promise::Completion.require(unsaved.is_none_or(|load| epoch < load), || {
+            format!("epoch {epoch} was announced with the bulk load {unsaved:?} unsaved")
+        })
     }
 
     /// A node whose disk was harmed counts as failed until its log and fragments are rebuilt.
@@ -149,6 +161,13 @@ impl World {
             let relieves = newest.is_some_and(|it| it.reason.contains("slower"));
             self.coverage.add("generations that relieve a slow node", u64::from(relieves));
             self.tell(format_args!("generations: {running:?}"));
+        }
+        if after.unsaved_bulk_load.is_some() {
+            if after.unsaved_bulk_load != before.unsaved_bulk_load {
+                self.coverage.count("bulk loads");
+            } else if after.pending != before.pending {
+                self.coverage.count("bulk loads saved afresh");
+            }
         }
         if after.sealed != before.sealed {
             self.coverage.count("checkpoints sealed");

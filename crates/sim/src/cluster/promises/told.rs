@@ -105,6 +105,7 @@ impl World {
         if self.history.record_announcement(announcement)? {
             self.tell(format_args!("node {id} is first with {announcement:?}"));
             self.coverage.count("epochs");
+            self.check_bulk_load_is_saved(id, epoch)?;
             self.notice(Moment::Announced, id);
         }
         let expected = self.process(id).unannounced.replace(epoch.next()).unwrap_or(Epoch(0));
