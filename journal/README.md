@@ -45,6 +45,8 @@ how things work now, see [docs/](../docs), starting with [design.md](../docs/des
 | [smaller-checkpoints](smaller-checkpoints.md) | Let the job pack its own tables, and go on saving them whole. |
 | [replicas](replicas.md) | Two replicas hide a lost machine, at twice the state. They are the default from 16 hosts up. |
 | [slow-recoveries](slow-recoveries.md) | Seal a checkpoint before announcing a bulk load, keep queues short, and let catching up come first. |
+| [bulk-loads](bulk-loads.md) | Mark a bulk load in the ledger as it closes, so that no restart can cost it its checkpoint. |
+| [retention](retention.md) | Let an epoch age only by the epochs that close after its announcement, and have the engine tell jobs what to forget. |
 | [stragglers](stragglers.md) | Relieve a slow machine by measures that a hot key cannot fake. |
 
 ## The real machine

@@ -5,6 +5,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
+use parking_lot::Mutex;
 use tidewater_progress::{Epoch, Graph, Location, ScopeId, StuckCycle, WatchId, WorkerId};
 
 use crate::capability::Holder;
@@ -13,7 +14,7 @@ use crate::limit::LoopLimit;
 use crate::port::SharedFrontier;
 use crate::state::Saveable;
 use crate::step_log::SharedLog;
-use crate::{Router, Step};
+use crate::{Horizons, Router, Step};
 
 /// Why a dataflow cannot run.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -88,6 +89,8 @@ pub(crate) struct Surroundings {
     pub secret: u64,
     /// Identifies the checkpoint being saved; see [`crate::state`].
     pub cut: Arc<AtomicU64>,
+    /// The oldest epochs that workers must keep.
+    pub horizons: Arc<Mutex<Horizons>>,
 }
 
 pub(crate) struct Blueprint {

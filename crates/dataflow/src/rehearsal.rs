@@ -10,8 +10,8 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use crate::{
-    BuildError, Completion, Dataflow, Engine, Epoch, FEED, Generation, Polled, Record, Router,
-    Saved, Scope, Scratch, Seat, Setup, WorkerId, encode_batch,
+    BuildError, Completion, Dataflow, Engine, Epoch, FEED, Generation, Horizons, Polled, Record,
+    Router, Saved, Scope, Scratch, Seat, Setup, WorkerId, encode_batch,
 };
 
 /// Runs a dataflow under a shuffled schedule. The [crate's documentation](crate) has an example.
@@ -245,6 +245,9 @@ impl Rehearsal {
         });
         let completed = self.engines[0].take_completed();
         let acted = acted || !completed.is_empty();
+        if let Some(last) = completed.last() {
+            self.engines.iter().for_each(|it| it.set_horizons(Horizons::behind(last.epoch)));
+        }
         self.completed.extend(completed);
         acted || self.engines.iter().any(|engine| engine.busy_workers() > 0)
     }

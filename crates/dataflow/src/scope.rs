@@ -108,7 +108,8 @@ impl Scope {
     /// Lets the outside world put questions to this worker, as of a complete epoch.
     ///
     /// Later epochs may be at work when a question comes, so `answer` must read only keyed state
-    /// from which it can tell how things stood at the epoch it is given.
+    /// from which it can tell how things stood at the epoch it is given. [`Scope::retention`] says
+    /// when the past may be forgotten.
     pub fn answer<Q: Record, A: Record>(
         &self,
         name: &str,

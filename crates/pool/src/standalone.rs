@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tidewater_dataflow::{
-    BuildError, Completion, Dataflow, Engine, Epoch, Generation, Record, Scope, Seat, Setup, Wake,
-    encode_batch,
+    BuildError, Completion, Dataflow, Engine, Epoch, Generation, Horizons, Record, Scope, Seat,
+    Setup, Wake, encode_batch,
 };
 
 use crate::{Bell, Pool};
@@ -79,7 +79,7 @@ impl Standalone {
         self.engine.feed(input, epoch, encode_batch(records));
     }
 
-    /// Blocks until `epoch` is complete.
+    /// Blocks until `epoch` is complete, and then counts it as announced.
     pub fn wait_for(&self, epoch: Epoch) -> Completion {
         let (signals, completed) = &mut *self.completions.lock();
         while !completed.contains_key(&epoch) {
@@ -87,6 +87,7 @@ impl Standalone {
             completed
                 .extend(self.engine.take_completed().into_iter().map(|done| (done.epoch, done)));
         }
+        self.engine.set_horizons(Horizons::behind(epoch));
         completed[&epoch]
     }
 }

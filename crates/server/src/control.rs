@@ -232,6 +232,7 @@ impl Control {
         let before = self.view.borrow().health;
         self.view.send_if_modified(|view| {
             let mut changed = std::mem::replace(&mut view.health, health) != health;
+            view.horizons = self.node.announcements().horizons();
             for effect in effects {
                 if let Effect::Announce { announcement, timing } = effect {
                     let latency = timing.map(|it| it.announced_at.saturating_sub(it.closed_at));

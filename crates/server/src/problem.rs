@@ -140,18 +140,10 @@ impl Problem {
         Problem::unavailable("this node is stopping; try another")
     }
 
-    /// `410` if `epoch` is more than `retained` behind the latest announcement.
-    pub(crate) fn check_retained(
-        epoch: Epoch,
-        latest: Option<Epoch>,
-        retained: u64,
-    ) -> Result<(), Problem> {
-        let oldest = Epoch(latest.map_or(0, |latest| latest.0.saturating_sub(retained)));
-        if epoch < oldest { Err(Problem::too_old(epoch, oldest)) } else { Ok(()) }
-    }
-
-    pub(crate) fn too_old(Epoch(epoch): Epoch, Epoch(oldest): Epoch) -> Problem {
-        Problem::gone(format!("epoch {epoch} is no longer retained; the oldest is {oldest}"))
+    /// `410` if `epoch` is before `oldest`.
+    pub(crate) fn check_retained(epoch: Epoch, oldest: Epoch) -> Result<(), Problem> {
+        let why = || format!("epoch {epoch} is no longer retained; the oldest is {oldest}");
+        if epoch < oldest { Err(Problem::gone(why())) } else { Ok(()) }
     }
 
     pub(crate) fn with_outcome(self, outcome: Outcome) -> Problem {

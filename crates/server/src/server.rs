@@ -9,6 +9,7 @@ use std::time::Instant;
 use anyhow::{Context, Result, anyhow, ensure};
 use tidewater_cluster::{Node, NodeId, Stored};
 use tidewater_dataflow::Engine;
+use tidewater_dataflow::Reads;
 use tidewater_progress::Epoch;
 use tokio::net::TcpListener;
 use tokio::runtime::{self, Runtime};
@@ -25,7 +26,7 @@ use crate::priority::Priority;
 use crate::seat::Seat;
 use crate::security::{Tls, random_bytes};
 use crate::transport::{Identity, Transport};
-use crate::view::{PROMISED_FEED_EPOCHS, View};
+use crate::view::View;
 use crate::{Config, Job, listen};
 
 /// What is particular to one node.
@@ -206,7 +207,8 @@ fn build_node(job: &Job, config: &Config, id: NodeId, stored: Stored, seat: &Sea
     settings.ledger.fingerprint = config.fingerprint(&job.name);
     settings.ledger.build = job.build()?;
     settings.ledger.epoch_every = config.epoch_every.0;
-    settings.ledger.retained_epochs = settings.ledger.retained_epochs.max(PROMISED_FEED_EPOCHS + 1);
+    settings.ledger.retained_epochs =
+        settings.ledger.retained_epochs.max(Reads::Feeds.promised_epochs() + 1);
     let (dataflow, wake) = (job.dataflow().clone(), seat.wake());
     let build =
         move |setup| Engine::new(&dataflow, setup, wake.clone()).map_err(|it| it.to_string());

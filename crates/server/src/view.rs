@@ -4,13 +4,10 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use tidewater_cluster::{Announcement, Backpressure, ClusterId, Doubt, Standing, Unready};
+use tidewater_dataflow::{Horizons, Reads};
 use tidewater_ledger::Folder;
 use tidewater_progress::Epoch;
 
-/// How far behind the latest announcement a client may ask for announcements and the feed.
-pub(crate) const PROMISED_FEED_EPOCHS: u64 = 300;
-/// How far behind the latest announcement a client may look things up.
-pub(crate) const PROMISED_LOOK_UP_EPOCHS: u64 = 20;
 /// More than is promised, so that a burst of announcements does not outrun a subscriber.
 const KEPT_ANNOUNCEMENTS: usize = 4096;
 
@@ -18,6 +15,8 @@ const KEPT_ANNOUNCEMENTS: usize = 4096;
 #[derive(Default)]
 pub(crate) struct View {
     pub(crate) health: Health,
+    /// The oldest epochs that may be read.
+    pub(crate) horizons: Horizons,
     /// Consecutive epochs, each with how long after its close it came, if this node saw both.
     announcements: VecDeque<(Announcement, Option<Duration>)>,
 }
@@ -47,7 +46,10 @@ impl View {
         if self.latest().is_some_and(|latest| latest.0 + 1 != announcement.epoch.0) {
             // The node was away for longer than announcements are retained.
             self.announcements.clear();
-        } else if self.announcements.len() == KEPT_ANNOUNCEMENTS {
+        }
+        while self.announcements.len() >= KEPT_ANNOUNCEMENTS
+            && self.announcements[1].0.epoch < self.horizons.of(Reads::Feeds)
+        {
             self.announcements.pop_front();
         }
         self.announcements.push_back((announcement, latency));

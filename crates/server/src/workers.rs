@@ -6,12 +6,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use futures_util::{Stream, StreamExt, stream};
 use tidewater_cluster::{Ask, Failure, Reply};
-use tidewater_dataflow::Router;
+use tidewater_dataflow::{Reads, Router};
 use tidewater_progress::{Epoch, Generation, WorkerId};
 
 use crate::Problem;
 use crate::gateway::Gateway;
-use crate::view::PROMISED_LOOK_UP_EPOCHS;
+use crate::view::View;
 
 const ASKS_AHEAD: usize = 16;
 
@@ -34,7 +34,7 @@ pub struct Snapshot {
 impl Workers {
     /// The job as of `epoch`, or as of the latest announcement. Epochs that are too old get `410`.
     pub async fn as_of(&self, epoch: Option<Epoch>) -> Result<Snapshot, Problem> {
-        Snapshot::new(&self.0, epoch, PROMISED_LOOK_UP_EPOCHS).await
+        Snapshot::new(&self.0, epoch, Reads::LookUps).await
     }
 }
 
@@ -42,14 +42,14 @@ impl Snapshot {
     pub(crate) async fn new(
         gateway: &Arc<Gateway>,
         epoch: Option<Epoch>,
-        retained: u64,
+        reads: Reads,
     ) -> Result<Snapshot, Problem> {
-        let (latest, secret) =
-            gateway.settle(epoch, |view| (view.latest(), view.health.secret)).await?;
+        let read = |view: &View| (view.horizons.of(reads), view.latest(), view.health.secret);
+        let (oldest, latest, secret) = gateway.settle(epoch, read).await?;
         let secret = secret.ok_or_else(|| Problem::unavailable("this node is still starting"))?;
         let epoch = epoch.or(latest);
         let epoch = epoch.ok_or_else(|| Problem::not_found("no epoch has been announced yet"))?;
-        Problem::check_retained(epoch, latest, retained)?;
+        Problem::check_retained(epoch, oldest)?;
         let router = Router::new(secret, gateway.workers);
         Ok(Snapshot { gateway: gateway.clone(), epoch, router, generation: Arc::default() })
     }

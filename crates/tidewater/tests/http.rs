@@ -2,6 +2,7 @@
 
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -292,6 +293,9 @@ fn old_epochs_are_gone_and_never_wrong() {
     let cluster = Cluster::of(1);
     for epoch in 0..=301 {
         cluster.post(0, &format!("/v1/epochs/{epoch}/close"));
+        // An epoch ages only from its announcement, so each is announced before the next closes.
+        let follow = cluster.request(0, Method::GET, &format!("/v1/announcements?from={epoch}"));
+        announcements(follow).next();
     }
     cluster.changes(0, 301);
     assert!(cluster.changes(0, 1).is_empty());
@@ -299,6 +303,41 @@ fn old_epochs_are_gone_and_never_wrong() {
     assert_eq!(cluster.get(0, "/v1/announcements?from=0").0, 410);
     let retained = announcements(cluster.request(0, Method::GET, "/v1/announcements?from=1"));
     assert!(retained.take(301).map(|it| it["epoch"].as_u64().unwrap()).eq(1..=301));
+}
+
+#[test]
+fn a_long_backlog_can_be_read_once_it_is_announced_and_for_as_long_as_promised() {
+    static IS_STALLED: AtomicBool = AtomicBool::new(true);
+    let job = Job::new("votes", |scope| {
+        let stall = |Vote(candidate, weight)| {
+            while IS_STALLED.load(Ordering::Relaxed) {
+                std::thread::sleep(Duration::from_millis(5));
+            }
+            (candidate, weight)
+        };
+        scope.input::<Vote>("votes").map(stall).output();
+    });
+    let cluster = Cluster::running(&job.input::<Vote>("votes").output::<u64>(&["for"]), 1);
+    let close =
+        |epoch: u64| assert_eq!(cluster.post(0, &format!("/v1/epochs/{epoch}/close")).0, 200);
+    let follow = |from: u64| {
+        announcements(cluster.request(0, Method::GET, &format!("/v1/announcements?from={from}")))
+    };
+    cluster.put(0, "a/0", "for,weight\n7,1\n");
+    (0..400).for_each(close);
+    IS_STALLED.store(false, Ordering::Relaxed);
+    follow(399).next();
+    assert_eq!(cluster.get(0, "/v1/epochs/0/changes"), (200, json!("for,delta\n7,1\n")));
+
+    // The backlog was announced while epoch 400 was open, so it ages from there.
+    (400..699).for_each(close);
+    follow(698).next();
+    assert_eq!(cluster.changes(0, 0), ["7,1"]);
+    assert_eq!(follow(0).next().unwrap()["epoch"], 0);
+    close(699);
+    follow(699).next();
+    assert_eq!(cluster.get(0, "/v1/epochs/398/changes").0, 410);
+    assert!(cluster.changes(0, 399).is_empty());
 }
 
 #[test]

@@ -177,7 +177,16 @@ impl Tenure {
             self.progressed_at = cx.now;
             let (digest, chain, iterations) = (self.digest, self.chain, completion.iterations);
             if self.verdict.accepts(cx, epoch, digest) {
-                list.push(Announcement { epoch, digest, chain, batches, changes, iterations });
+                let open_epoch = cx.state().open_epoch();
+                list.push(Announcement {
+                    epoch,
+                    digest,
+                    chain,
+                    batches,
+                    changes,
+                    iterations,
+                    open_epoch,
+                });
             }
         }
         list
@@ -191,6 +200,7 @@ impl Tenure {
         completed: Vec<Announcement>,
     ) {
         self.withheld.extend(&completed);
+        self.withheld.iter_mut().for_each(|it| it.open_epoch = cx.state().open_epoch());
         let unsaved = cx.state().unsaved_bulk_load();
         let is_free = |it: &mut Announcement| unsaved.is_none_or(|load| it.epoch < load);
         let announcements: Vec<_> = self.withheld.extract_if(.., is_free).collect();
@@ -198,6 +208,7 @@ impl Tenure {
             let (generation, unfinished) = (self.seated.generation, last.epoch.next());
             let news = Completed { generation, unfinished, announcements };
             announcer.completed(cx, &news);
+            self.seated.engine.set_horizons(announcer.retained().horizons());
             for node in self.audience(cx) {
                 cx.send(node, Body::Completed(news.clone()));
             }

@@ -3,6 +3,7 @@
 use tidewater_progress::{Epoch, WorkerId};
 
 use super::Engine;
+use crate::Horizons;
 
 /// Why a question has no answer.
 #[derive(Debug, thiserror::Error)]
@@ -22,6 +23,12 @@ pub enum AskError {
 }
 
 impl Engine {
+    /// Says which epochs will still be asked about. Until it is called, the job forgets nothing.
+    pub fn set_horizons(&self, horizons: Horizons) {
+        let unfinished = self.progress.lock().unfinished;
+        *self.horizons.lock() = horizons.for_workers(unfinished);
+    }
+
     /// Puts an encoded question to the answer called `name` on a local worker, as of a complete
     /// epoch. It may wait for the worker to finish a step.
     pub fn ask(

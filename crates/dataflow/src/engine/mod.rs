@@ -51,7 +51,9 @@ use crate::blueprint::{Door, Shape, Surroundings};
 use crate::parcel::Label;
 use crate::routes::{Destination, Routes};
 use crate::state::NO_CUT;
-use crate::{BuildError, Dataflow, Failure, Router, Scratch, Setup, catch_job_panic, encode};
+use crate::{
+    BuildError, Dataflow, Failure, Horizons, Router, Scratch, Setup, catch_job_panic, encode,
+};
 
 /// One node's share of one generation of a dataflow. It has no threads, sockets or clock.
 pub struct Engine {
@@ -68,6 +70,8 @@ pub struct Engine {
     wanted: Wanted,
     /// The epoch whose checkpoint is being saved, or `NO_CUT`.
     cut: Arc<AtomicU64>,
+    /// The oldest epochs that the workers must keep.
+    horizons: Arc<Mutex<Horizons>>,
     /// Bytes of parcels that local workers have yet to open.
     unopened: AtomicUsize,
     batches_fed: AtomicUsize,
@@ -91,7 +95,9 @@ impl Engine {
     ) -> Result<Self, BuildError> {
         let cut = Arc::new(AtomicU64::new(NO_CUT));
         let router = Router::new(setup.secret, setup.placement.len() as u32);
-        let surroundings = Surroundings { router, secret: setup.secret, cut: cut.clone() };
+        let (secret, horizons) = (setup.secret, Arc::<Mutex<Horizons>>::default());
+        let surroundings =
+            Surroundings { router, secret, cut: cut.clone(), horizons: horizons.clone() };
         let routes = Routes::new(&setup);
         let (shape, slots) = build_workers(dataflow, routes.local_workers(), &surroundings)?;
         let paths = Arc::new(Paths::new(shape.graph.clone())?);
@@ -112,6 +118,7 @@ impl Engine {
             wake,
             slots,
             cut,
+            horizons,
         })
     }
 

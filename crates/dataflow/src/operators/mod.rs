@@ -14,5 +14,5 @@ mod waiting;
 mod whole;
 
 pub use loops::Feedback;
-pub use output::{FEED, FEED_EPOCHS, digest_of_change};
+pub use output::{FEED, digest_of_change};
 pub use waiting::Waiting;

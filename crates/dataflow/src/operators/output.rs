@@ -2,14 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use crate::{Epoch, Record, SecretHasher, Stream, Waiting, Watch, encode};
+use crate::{Epoch, Reads, Record, SecretHasher, Stream, Waiting, Watch, encode};
 
 /// The name under which each worker answers for its share of the feed. The question is `()`, and
 /// the answer an `Option<Vec<(Row, i64)>>`, which is `None` for an epoch that is not kept.
 pub const FEED: &str = "feed";
-
-/// For how many epochs the feed is kept: the 300 promised, and room for those not yet announced.
-pub const FEED_EPOCHS: u64 = 384;
 
 /// Rows to a value, so that no value is large.
 const PAGE: usize = 4096;
@@ -22,6 +19,7 @@ impl<Row: Record> Stream<(Row, i64)> {
     pub fn output(&self) {
         let scope = &self.scope;
         let pages = scope.local::<(Epoch, u32), Vec<(Row, i64)>>(FEED);
+        let retention = scope.retention("feed retention", Reads::Feeds);
         let kept = pages.clone();
         scope.answer(FEED, move |epoch, (): ()| {
             let kept = kept.lock();
@@ -54,8 +52,8 @@ impl<Row: Record> Stream<(Row, i64)> {
                 for (page, rows) in (0..).zip(feed.chunks(PAGE)) {
                     pages.insert((epoch, page), rows.to_vec());
                 }
-                if let Some(old) = epoch.0.checked_sub(FEED_EPOCHS) {
-                    (0..).map_while(|page| pages.remove(&(Epoch(old), page))).for_each(drop);
+                for old in retention.expire() {
+                    (0..).map_while(|page| pages.remove(&(old, page))).for_each(drop);
                 }
             }
         });

@@ -5,18 +5,13 @@
 //! after `E`, or else the present one.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater::{Epoch, Record};
+use tidewater::{Epoch, Reads, Record};
 
 use super::account::{Handle, Label};
 use super::large_ring::Summary;
 use super::log::Log;
 use super::stage::Part;
 use super::tables::Tables;
-
-/// For how many epochs look-ups can be answered: 20 are promised, and a worker may run ahead.
-pub const LOOK_UP_EPOCHS: u64 = 40;
-/// For how many epochs the feed is kept: 300 are promised.
-pub const FEED_EPOCHS: u64 = 320;
 
 /// Some of one worker's members of a large ring.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -31,12 +26,12 @@ impl Tables<'_> {
     /// Notes that `epoch` has begun, and drops what has become too old.
     pub fn advance_history(&mut self, epoch: Epoch) {
         self.newest_epoch.insert((), epoch);
-        if let Some(old) = epoch.0.checked_sub(LOOK_UP_EPOCHS).map(Epoch) {
+        for old in self.look_ups.expire() {
             self.old_labels.forget(old);
             self.old_summaries.forget(old);
             self.crossings.forget(old);
         }
-        if let Some(old) = epoch.0.checked_sub(FEED_EPOCHS + 1).map(Epoch) {
+        for old in self.feeds.expire() {
             self.renames.forget(old);
             self.names.forget(old);
             for part in [Part::Early, Part::Late] {
@@ -46,9 +41,13 @@ impl Tables<'_> {
         }
     }
 
-    /// Whether `epoch` has begun here, and is at most `age` epochs old.
-    pub fn remembers(&self, epoch: Epoch, age: u64) -> bool {
-        self.newest().0.checked_sub(epoch.0).is_some_and(|actual| actual <= age)
+    /// Whether `epoch` has begun here, and has not expired for those reads.
+    pub fn remembers(&self, epoch: Epoch, reads: Reads) -> bool {
+        let retention = match reads {
+            Reads::LookUps => self.look_ups,
+            Reads::Feeds => self.feeds,
+        };
+        epoch <= self.newest() && retention.keeps(epoch)
     }
 
     /// The ring that an account was in.

@@ -5,11 +5,11 @@
 
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use hashbrown::HashMap;
-use tidewater::{Epoch, Record, Scope, WorkerId};
+use tidewater::{Epoch, Reads, Record, Scope, WorkerId};
 
 use super::account::{Handle, Label};
 use super::feed::{Names, SomeMoves};
-use super::history::{FEED_EPOCHS, LOOK_UP_EPOCHS, SomeMembers};
+use super::history::SomeMembers;
 use super::large_ring::Summary;
 use super::tables::{Store, Tables};
 use crate::{AsOf, Feed, Ring};
@@ -126,23 +126,23 @@ async fn ask_all<J: AsOf, A: Record>(
 
 /// Makes one worker answer all of these questions.
 pub(super) fn answer(scope: &Scope, store: &Store) {
-    let recent = Answers { scope, store, epochs: LOOK_UP_EPOCHS };
+    let recent = Answers { scope, store, reads: Reads::LookUps };
     recent.add(LABEL, |tables, epoch, account| Some(tables.label_at(epoch, account)));
     recent.add(SMALL_RING, |tables, epoch, name| Some(tables.small_ring_at(epoch, name)));
     recent.add(LARGE_RING, |tables, epoch, ring| tables.summary_at(epoch, ring));
     recent.add(SHARE, |tables, epoch, (ring, first, wanted): (Handle, u64, u64)| {
         Some(tables.share_at(epoch, ring, first, wanted as usize))
     });
-    let older = Answers { epochs: FEED_EPOCHS, ..recent };
+    let older = Answers { reads: Reads::Feeds, ..recent };
     older.add(NAMES, |tables, epoch, ()| Some(tables.names_in(epoch)));
     older.add(MOVES, |tables, epoch, (first, chunks)| Some(tables.moves_in(epoch, first, chunks)));
 }
 
-/// Answers that can be given for so many epochs, and are `None` for older ones.
+/// Answers of one kind, which are `None` for an epoch that has expired.
 struct Answers<'a> {
     scope: &'a Scope,
     store: &'a Store,
-    epochs: u64,
+    reads: Reads,
 }
 
 impl Answers<'_> {
@@ -151,10 +151,10 @@ impl Answers<'_> {
         name: &str,
         answer: fn(&Tables<'_>, Epoch, Q) -> Option<A>,
     ) {
-        let (store, epochs) = (self.store.clone(), self.epochs);
+        let (store, reads) = (self.store.clone(), self.reads);
         self.scope.answer(name, move |epoch, question| {
             store.with(|tables| {
-                tables.remembers(epoch, epochs).then(|| answer(&tables, epoch, question))?
+                tables.remembers(epoch, reads).then(|| answer(&tables, epoch, question))?
             })
         });
     }

@@ -1,6 +1,6 @@
 //! All that a worker keeps from one epoch to the next. The engine saves and restores it.
 
-use tidewater::{Epoch, Keyed, Placement, Scope, State};
+use tidewater::{Epoch, Keyed, Placement, Reads, Retention, Scope, State};
 
 use super::account::{Account, Handle, Label, Link, Weight};
 use super::id_map::{Page, Pages};
@@ -37,6 +37,8 @@ pub struct Tables<'a> {
     pub handles_made: &'a mut Keyed<(), u64>,
 
     pub newest_epoch: &'a mut Keyed<(), Epoch>,
+    pub look_ups: &'a Retention,
+    pub feeds: &'a Retention,
     /// Accounts, and the labels that they had before.
     pub old_labels: Log<'a, (u64, Label)>,
     /// Large rings, and the names and sizes that they had before.
@@ -66,6 +68,8 @@ pub struct Store {
     placed: Logged<u64>,
     handles_made: State<(), u64>,
     newest_epoch: State<(), Epoch>,
+    look_ups: Retention,
+    feeds: Retention,
     old_labels: Logged<(u64, Label)>,
     old_summaries: Logged<(Handle, Summary)>,
     crossings: Logged<(u64, u64)>,
@@ -92,6 +96,8 @@ impl Store {
             placed: scope.local("placed"),
             handles_made: scope.local("handles made"),
             newest_epoch: scope.local("newest epoch"),
+            look_ups: scope.retention("oldest look-up", Reads::LookUps),
+            feeds: scope.retention("oldest feed", Reads::Feeds),
             old_labels: scope.local("old labels"),
             old_summaries: scope.local("old summaries"),
             crossings: scope.local("crossings"),
@@ -118,6 +124,8 @@ impl Store {
             placed: Log::new(&mut self.placed.lock()),
             handles_made: &mut self.handles_made.lock(),
             newest_epoch: &mut self.newest_epoch.lock(),
+            look_ups: &self.look_ups,
+            feeds: &self.feeds,
             old_labels: Log::new(&mut self.old_labels.lock()),
             old_summaries: Log::new(&mut self.old_summaries.lock()),
             crossings: Log::new(&mut self.crossings.lock()),

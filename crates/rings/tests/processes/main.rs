@@ -1,6 +1,7 @@
 //! The `tidewater` binary as real processes, with real sockets and disks, against the oracle.
 
 mod answers;
+mod backlog;
 mod bad_input;
 mod bad_starts;
 mod cluster;

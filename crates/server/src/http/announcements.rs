@@ -14,6 +14,7 @@ use axum::response::sse::{Event, Sse};
 use futures_util::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tidewater_cluster::Chain;
+use tidewater_dataflow::Reads;
 use tidewater_progress::Epoch;
 use tokio::time::timeout;
 use utoipa::{IntoParams, ToSchema};
@@ -21,7 +22,7 @@ use utoipa::{IntoParams, ToSchema};
 use super::{Api, Query};
 use crate::gateway::DOUBT_PATIENCE;
 use crate::problem::{Code, Problem};
-use crate::view::{PROMISED_FEED_EPOCHS, View};
+use crate::view::View;
 
 /// A client that hears nothing for a few of these can take the node for dead.
 const KEEP_ALIVE: Duration = Duration::from_secs(1);
@@ -74,12 +75,11 @@ pub(super) async fn subscribe(
     if let Some((epoch, chain)) = from.zip(after) {
         compare(&api, Epoch(epoch.0 - 1), chain).await?;
     }
-    let (oldest, latest) = api.gateway.settle(from, |view| (view.oldest(), view.latest())).await?;
+    let oldest =
+        |view: &View| view.horizons.of(Reads::Feeds).max(view.oldest().unwrap_or_default());
+    let (oldest, latest) = api.gateway.settle(from, |view| (oldest(view), view.latest())).await?;
     let next = from.or(latest).unwrap_or(Epoch(0));
-    Problem::check_retained(next, latest, PROMISED_FEED_EPOCHS)?;
-    if let Some(oldest) = oldest.filter(|&oldest| next < oldest) {
-        return Err(Problem::too_old(next, oldest));
-    }
+    Problem::check_retained(next, oldest)?;
     let subscriber = Subscriber { api, next, content_at: Instant::now() };
     let events = stream::unfold(subscriber, async |mut it| Some((it.next_event().await?, it)));
     // The second header stops proxies from holding events back.
@@ -173,8 +173,15 @@ impl Subscriber {
         } else if !arrived {
             return Some(Event::default().comment(""));
         }
-        let tidewater_cluster::Announcement { epoch, digest, chain, batches, changes, iterations } =
-            announcement?;
+        let tidewater_cluster::Announcement {
+            epoch,
+            digest,
+            chain,
+            batches,
+            changes,
+            iterations,
+            ..
+        } = announcement?;
         self.next = Epoch(epoch.0 + 1);
         let (cluster, digest) = (self.api.cluster(), format!("{digest:016x}"));
         let (epoch, chain) = (epoch.0, chain.to_string());

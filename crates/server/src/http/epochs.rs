@@ -12,6 +12,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tidewater_cluster::ledger::After;
 use tidewater_cluster::{Part, Reply};
+use tidewater_dataflow::Reads;
 use tidewater_progress::Epoch;
 use utoipa::{IntoParams, ToSchema};
 
@@ -21,7 +22,6 @@ use super::{Api, Path, Query};
 use crate::Snapshot;
 use crate::capacity::Lease;
 use crate::problem::Problem;
-use crate::view::PROMISED_FEED_EPOCHS;
 
 const MAX_PARTS: u32 = 4096;
 /// A feed up to this size is gathered before any of it is sent. A longer one is streamed.
@@ -108,7 +108,7 @@ pub(super) async fn changes(
     Path(epoch): Path<u64>,
 ) -> Result<impl IntoResponse, Problem> {
     let feed = api.job.feed.clone().ok_or_else(|| Problem::not_found("this job has no feed"))?;
-    let snapshot = Snapshot::new(&api.gateway, Some(Epoch(epoch)), PROMISED_FEED_EPOCHS).await?;
+    let snapshot = Snapshot::new(&api.gateway, Some(Epoch(epoch)), Reads::Feeds).await?;
     let (limits, reader) = (&api.gateway.limits, &connection.holder);
     let _turn = limits.feed().await?;
     let (mut pieces, mut csv) = (catch_in_feed(|| feed(snapshot))?, Vec::new());

@@ -84,7 +84,8 @@ impl History {
             self.announcements.push(new);
             return self.record_closed(new.epoch).map(|()| true);
         };
-        let is_same = Announcement { iterations: first.iterations, ..new } == *first;
+        let Announcement { iterations, open_epoch, .. } = *first;
+        let is_same = Announcement { iterations, open_epoch, ..new } == *first;
         Finality.require(is_same, || format!("{first:?} became {new:?}")).map(|()| false)
     }
 
