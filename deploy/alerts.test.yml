@@ -10,6 +10,7 @@ tests:
       - {series: 'tidewater_ready{job="tidewater", instance="a"}', values: 1x120}
       - {series: 'tidewater_serving{job="tidewater", instance="a"}', values: 1x120}
       - {series: 'tidewater_unreadable_blobs{job="tidewater", instance="a"}', values: 0x120}
+      - {series: 'tidewater_quarantined_copies{job="tidewater", instance="a"}', values: 0x120}
       - {series: 'tidewater_closed_epochs{job="tidewater", instance="a"}', values: 1+15x120}
       - {series: 'tidewater_announced_epochs{job="tidewater", instance="a"}', values: 0+15x120}
       - {series: 'tidewater_refusing_input{job="tidewater", instance="a"}', values: 0x120}
@@ -35,6 +36,7 @@ tests:
       - {series: 'tidewater_ready{job="tidewater", instance="a"}', values: 0x120}
       - {series: 'tidewater_serving{job="tidewater", instance="a"}', values: 0x120}
       - {series: 'tidewater_unreadable_blobs{job="tidewater", instance="a"}', values: 3x120}
+      - {series: 'tidewater_quarantined_copies{job="tidewater", instance="a"}', values: 1x120}
       - {series: 'tidewater_closed_epochs{job="tidewater", instance="a"}', values: 8x120}
       - {series: 'tidewater_announced_epochs{job="tidewater", instance="a"}', values: 7x120}
       - {series: 'tidewater_refusing_input{job="tidewater", instance="a"}', values: 1x120}
@@ -55,6 +57,7 @@ tests:
           - {labels: '{alertname="TidewaterNoMajority"}', value: 1}
           - {labels: '{alertname="TidewaterDataUnreadable"}', value: 1}
           - {labels: '{alertname="TidewaterJobFailed"}', value: 1}
+          - {labels: '{alertname="TidewaterDataQuarantined"}', value: 1}
           - {labels: '{alertname="TidewaterEpochStalled"}', value: 1}
           - {labels: '{alertname="TidewaterRefusingInput"}', value: 1}
           - {labels: '{alertname="TidewaterCannotCheckpoint"}', value: 1}

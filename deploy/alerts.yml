@@ -17,6 +17,13 @@ groups:
           summary: The cluster cannot read data that it acknowledged, and refuses input. Delete nothing.
           runbook: docs/runbook.md#unreadable-data
 
+      - alert: TidewaterDataQuarantined
+        expr: tidewater_quarantined_copies > 0
+        labels: {severity: page}
+        annotations:
+          summary: A node has given up a log, which may hold the last copy of acknowledged data.
+          runbook: docs/runbook.md#a-quarantined-copy
+
       - alert: TidewaterJobFailed
         expr: max by (job) (tidewater_job_failed) == 1
         for: 15s

@@ -36,6 +36,8 @@ how things work now, see [docs/](../docs), starting with [design.md](../docs/des
 | [old-disks](old-disks.md) | Record each start and each confirmation in the ledger, so that an empty or old disk cannot vote as its former self. |
 | [chain](chain.md) | Hash each announcement onto the last, and have clients hand it back, since only they can tell a restored cluster from a restarted one. |
 | [finding-damage](finding-damage.md) | Echo each write to the log, watch the files' stamps, and doubt every fragment at the first sign of damage. |
+| [readiness](readiness.md) | A node is ready only when its disk is whole, and data that cannot be read is listed in the ledger. |
+| [quarantine](quarantine.md) | A log that is given up is kept with its fragments, and raises an alarm. |
 | [membership](membership.md) | Copy every blob for a new set of nodes before that set has any say. |
 | [generations](generations.md) | Cure every failure by restoring a checkpoint and replaying, after 2.5 s of silence. |
 | [builds](builds.md) | Let one build run at a time, named by its file's hash, and hand over behind a fence past which nothing was announced. |

@@ -49,4 +49,6 @@ pub enum Effect {
     Seat(Option<Seated>),
     /// The node cannot go on: print this line and exit.
     Stop(String),
+    /// Stop, and [keep the disk's contents](tidewater_ledger::Effect::Quarantine) for the operator.
+    Quarantine(String),
 }

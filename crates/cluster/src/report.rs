@@ -24,6 +24,8 @@ pub(crate) struct Report {
     pub wants_another_leader: bool,
     pub pace: Pace,
     pub free_disk: u64,
+    /// Its data folder has a quarantined copy that no operator has taken away.
+    pub has_quarantine: bool,
     /// An epoch for which this node has seen two different digests.
     pub mismatch: Option<Epoch>,
     pub poll_answer: Option<PollAnswer>,
@@ -79,6 +81,8 @@ pub(crate) struct Bulletin {
     pub congested: Vec<Generation>,
     /// Some node has seen two digests for this epoch: announce no more.
     pub mismatch: Option<Epoch>,
+    /// The nodes that have a quarantined copy.
+    pub quarantined: Vec<NodeId>,
     /// What the root says of a stalled epoch.
     pub holdup: Option<Holdup>,
 }

@@ -66,6 +66,8 @@ pub struct Status {
     pub checkpointing: Option<Epoch>,
     /// Whether the disks have no room for a checkpoint, so that no input can be trimmed.
     pub cannot_checkpoint: bool,
+    /// The nodes that are up and have a quarantined copy, which may be the last of something.
+    pub quarantined: Vec<NodeId>,
     /// Absent when every closed epoch is announced.
     pub holding_back: Option<Holdup>,
     /// The work queued in this node's engine.

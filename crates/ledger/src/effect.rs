@@ -34,4 +34,8 @@ pub enum Effect {
     Fact(Fact),
     /// This node cannot safely go on. Show the line to the operator and exit.
     Stop(String),
+    /// This node's log is not part of the cluster's history, for the reason given, and may hold the
+    /// last copy of something. Carry out no later effect, and exit. Keep the log and the fragments for
+    /// the operator, and next time start with the fragments alone.
+    Quarantine(String),
 }

@@ -64,6 +64,10 @@ impl Outbox {
         }
     }
 
+    pub fn quarantine(&mut self, reason: &str) {
+        self.effects.push(Effect::Quarantine(reason.to_owned()));
+    }
+
     pub fn stop(&mut self, reason: impl Into<String>) {
         self.effects.push(Effect::Stop(reason.into()));
     }

@@ -62,6 +62,7 @@ impl Control {
             if self.now() >= measure_disk_at {
                 measure_disk_at = self.now() + MEASURE_DISK_EVERY;
                 self.node.set_free_disk(self.disk.room_bytes());
+                self.node.set_has_quarantine(self.disk.quarantined_copies() > 0);
                 self.node.set_stolen_time(steal.measure());
                 self.patrol(None);
             }
@@ -80,10 +81,10 @@ impl Control {
                     Event::Refused(node) => self.node.refused(node),
                     Event::Form(folders, reply) => _ = reply.send(self.node.form(folders)),
                     Event::Testimony(theirs) if self.node.ledger().is_exposed_by(theirs) => {
-                        return self.give_up_disk(theirs.node());
+                        return self.has_gone_back(theirs.node());
                     }
                     Event::Testimony(theirs) => self.node.hear_testimony(theirs),
-                    Event::GoneBack(witness) => return self.give_up_disk(witness),
+                    Event::GoneBack(witness) => return self.has_gone_back(witness),
                     Event::Disk(id, result) => self.node.disk_done(id, result, now),
                     Event::DiskAltered => self.node.suspect_disk(),
                     Event::Patrol(reply) => self.patrol(Some(reply)),
@@ -113,16 +114,25 @@ impl Control {
         });
     }
 
-    /// What this process has written since it went back may contradict the ledger.
-    fn give_up_disk(&self, witness: NodeId) -> Result<()> {
-        let why = format!(
-            "node {} recalls things that this process has forgotten, so its machine has gone back \
-             in time",
-            witness.0
-        );
-        match self.disk.disown() {
-            Ok(()) => bail!("{why}; start it again, and it will rejoin as a lost disk"),
-            Err(error) => bail!("{why}; start it again with an empty folder ({error})"),
+    /// What this node has written since it went back may contradict the ledger.
+    fn has_gone_back(&self, NodeId(witness): NodeId) -> Result<()> {
+        self.quarantine(&format!(
+            "node {witness} recalls things that this node has forgotten, so its machine has gone \
+             back in time"
+        ))
+    }
+
+    /// Stops the node in such a way that its next start keeps its log and rejoins without it.
+    fn quarantine(&self, why: &str) -> Result<()> {
+        match self.disk.disown(why) {
+            Ok(()) => bail!(
+                "{why}; delete nothing and start it again: it will keep its data in `quarantine` \
+                 in its folder, and rejoin as a lost disk"
+            ),
+            Err(error) => bail!(
+                "{why}, and its folder cannot be changed ({error}); keep that folder, and start \
+                 the node on a new one"
+            ),
         }
     }
 
@@ -157,6 +167,7 @@ impl Control {
                 }
                 Effect::Seat(seated) => self.take_seat(seated),
                 Effect::Stop(why) => bail!(why),
+                Effect::Quarantine(why) => return self.quarantine(&why),
             }
         }
         peers.into_iter().for_each(|peer| self.transport.flush(peer));
@@ -276,6 +287,7 @@ impl Control {
             ledger: self.node.ledger().statistics(),
             connected_peers: self.transport.connected_peers(),
             room_bytes: self.disk.room_bytes(),
+            quarantined_copies: self.disk.quarantined_copies(),
             fragment_bytes: self.disk.fragment_bytes(),
             engine: self.seat.engine().map(|engine| engine.traffic()).unwrap_or_default(),
         }

@@ -5,12 +5,14 @@
 
 mod census;
 mod echo;
+mod files;
 mod folder;
 mod fragments;
 mod inventory;
 mod journal;
 mod log;
 mod log_store;
+mod quarantine;
 mod segment;
 mod stamp;
 #[cfg(test)]
@@ -18,6 +20,7 @@ mod tests;
 
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::thread::JoinHandle;
 use std::time::Instant;
@@ -26,7 +29,7 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use prometheus_client::metrics::histogram::Histogram;
 use tidewater_ledger::{
-    BlobId, DiskError, DiskId, DiskRequest, DiskResult, LogKey, Stored, Urgency,
+    BlobId, DiskError, DiskId, DiskRequest, DiskResult, Ledger, LogKey, Stored, Urgency,
 };
 
 pub use self::folder::DISK_FORMAT;
@@ -68,12 +71,30 @@ struct Writers(Vec<JoinHandle<()>>);
 struct Store {
     folder: Arc<Folder>,
     fragments: Fragments,
+    /// How many quarantined copies the last patrol found.
+    quarantined: AtomicU64,
     report: Report,
 }
 
 impl Disk {
     /// Opens a data folder and returns what it holds. Each request's result goes to `report`.
     pub(crate) fn open(
+        path: &Path,
+        owner: &Owner,
+        syncs: &Syncs,
+        report: impl Fn(DiskId, DiskResult) + Clone + Send + Sync + 'static,
+    ) -> Result<(Disk, Stored)> {
+        let (disk, stored) = Disk::open_as_it_is(path, owner, syncs, report.clone())?;
+        if !Ledger::is_damaged(&stored) {
+            return Ok((disk, stored));
+        }
+        disk.disown("the log's records are damaged, or do not fit together")?;
+        drop(disk);
+        Disk::open_as_it_is(path, owner, syncs, report)
+    }
+
+    /// The same, without asking whether the ledger can make sense of the log.
+    fn open_as_it_is(
         path: &Path,
         owner: &Owner,
         syncs: &Syncs,
@@ -84,7 +105,17 @@ impl Disk {
             .with_context(|| format!("cannot open {}", folder.fragments().display()))?;
         let (log, entries) = Log::open(folder.clone())?;
         let stored = Stored { log: entries, fragments: fragments.blobs() };
-        let store = Arc::new(Store { folder, fragments, report: Arc::new(report) });
+        let copies = quarantine::count(path);
+        if copies > 0 {
+            let path = path.display();
+            tracing::error!(copies, "{path}/quarantine may hold the last copy of some data");
+        }
+        let store = Arc::new(Store {
+            folder,
+            fragments,
+            quarantined: copies.into(),
+            report: Arc::new(report),
+        });
 
         let (log_writes, writes) = mpsc::channel();
         let (report, timer) = (store.report.clone(), syncs.log.clone());
@@ -141,12 +172,20 @@ impl Disk {
     /// Reports whether something else has changed the fragments' files since the last patrol.
     pub(crate) fn patrol(&self, report: impl FnOnce(bool) + Send + 'static) {
         let store = self.store.clone();
-        self.patrol.add(move || report(store.fragments.patrol()));
+        self.patrol.add(move || {
+            store.quarantined.store(quarantine::count(&store.folder.path), Relaxed);
+            report(store.fragments.patrol());
+        });
     }
 
-    /// Makes the next start one on a lost disk.
-    pub(crate) fn disown(&self) -> std::io::Result<()> {
-        self.store.folder.disown()
+    /// Has the next start quarantine the log and the fragments, and rejoin as a lost disk.
+    pub(crate) fn disown(&self, reason: &str) -> std::io::Result<()> {
+        self.store.folder.disown(reason)
+    }
+
+    /// How many quarantined copies the data folder holds.
+    pub(crate) fn quarantined_copies(&self) -> u64 {
+        self.store.quarantined.load(Relaxed)
     }
 
     /// How many more bytes of fragments would fit.

@@ -67,6 +67,7 @@ pub(crate) struct Readings {
     pub(crate) connected_peers: u64,
     pub(crate) room_bytes: u64,
     pub(crate) fragment_bytes: u64,
+    pub(crate) quarantined_copies: u64,
     /// What the present generation's engine has sent.
     pub(crate) engine: tidewater_dataflow::Traffic,
 }
@@ -229,6 +230,7 @@ impl Collector for Readings {
             ("retained_batch_bytes", "Input not yet checkpointed", status.retained_batch_bytes),
             ("disk_room_bytes", "Space left for fragments", self.room_bytes),
             ("fragment_bytes", "Fragments on this node's disk", self.fragment_bytes),
+            ("quarantined_copies", "Logs given up and kept here", self.quarantined_copies),
             ("missing_fragments", "Fragments to rebuild, or to check", ledger.missing_fragments),
             ("scan_age_seconds", "Since every fragment was checked", ledger.scan_age.as_secs()),
             ("pending_bytes", "Input taken but not acknowledged", ledger.pending_bytes),

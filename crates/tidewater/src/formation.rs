@@ -128,7 +128,7 @@ impl Formation {
             ensure!(
                 *settings == answers[0].settings,
                 "node {node} has another cluster.toml than node 0, or runs another job; give every \
-                 node the same, and an empty folder"
+                 node the same, and a new folder"
             );
             empty_folder.as_deref().with_context(|| {
                 format!(

@@ -188,6 +188,7 @@ impl Leader {
             cannot_checkpoint,
             congested,
             mismatch: self.roster.mismatch(),
+            quarantined: self.roster.quarantined(),
             holdup: self.roster.holdup(cx),
         }
     }

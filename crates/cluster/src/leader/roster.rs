@@ -182,6 +182,10 @@ impl Roster {
         self.reports().any(|(_, report)| report.wants_another_leader)
     }
 
+    pub fn quarantined(&self) -> Vec<NodeId> {
+        self.reports().filter(|(_, report)| report.has_quarantine).map(|(node, _)| node).collect()
+    }
+
     pub fn mismatch(&self) -> Option<Epoch> {
         self.reports().find_map(|(_, report)| report.mismatch)
     }

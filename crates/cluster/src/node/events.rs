@@ -115,6 +115,7 @@ impl Node {
             }
             ledger::Effect::Disk { id, request } => effects.push(Effect::Disk { id, request }),
             ledger::Effect::Stop(why) => effects.push(Effect::Stop(why)),
+            ledger::Effect::Quarantine(why) => effects.push(Effect::Quarantine(why)),
             ledger::Effect::Run(task) => self.cx.run(Work::Ledger(task)),
             ledger::Effect::Answer { ticket, result } => self.on_ledger_answer(ticket, result),
             ledger::Effect::Fact(fact) => self.on_fact(fact),

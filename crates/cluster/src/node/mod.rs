@@ -64,6 +64,7 @@ pub struct Node {
     /// When this node last had no backlog of announcements.
     kept_up_at: Duration,
     free_disk: u64,
+    has_quarantine: bool,
     next_ticket: u64,
     next_tick: Duration,
     next_report: Duration,
@@ -104,6 +105,7 @@ impl Node {
             open_at_start: None,
             kept_up_at: now,
             free_disk: u64::MAX,
+            has_quarantine: false,
             next_ticket: 0,
             next_tick: now,
             next_report: now,
@@ -169,6 +171,12 @@ impl Node {
     /// Tells the node how many more bytes its fragment store can take. Unlimited until called.
     pub fn set_free_disk(&mut self, bytes: u64) {
         self.free_disk = bytes;
+    }
+
+    /// Tells the node whether its disk has a [quarantined](crate::Effect::Quarantine) copy, so that
+    /// every node's status can name it.
+    pub fn set_has_quarantine(&mut self, has_quarantine: bool) {
+        self.has_quarantine = has_quarantine;
     }
 
     /// Tells the node what share of the processor time that its machine wants goes to other
@@ -263,6 +271,7 @@ impl Node {
             }),
             checkpointing: state.pending_checkpoint().map(|pending| pending.cut().epoch),
             cannot_checkpoint: self.door.bulletin().cannot_checkpoint,
+            quarantined: self.door.bulletin().quarantined.clone(),
             holding_back: is_waiting.then(|| {
                 fenced.unwrap_or_else(|| Holdup::find(unannounced, &nodes, saving.or_else(at_work)))
             }),

@@ -127,6 +127,7 @@ impl Node {
                     && self.prober.hears_more_than_the_leader,
                 pace: self.stopwatch.pace(),
                 free_disk: self.free_disk,
+                has_quarantine: self.has_quarantine,
                 mismatch: self.announcer.mismatch,
                 poll_answer: self.announcer.answer_poll(cx),
             };

@@ -260,7 +260,7 @@ impl Machine {
                     (self.node, self.seated) = (None, None);
                     return sent;
                 }
-                Effect::Stop(why) => panic!("{why}"),
+                Effect::Stop(why) | Effect::Quarantine(why) => panic!("{why}"),
             }
         }
         sent

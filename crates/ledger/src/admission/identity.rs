@@ -29,7 +29,7 @@ pub enum StartError {
     /// The folder was made under another configuration.
     #[error(
         "this data folder belongs to another cluster, or the cluster's configuration has changed; \
-         restore the configuration, or use an empty folder"
+         restore the configuration, or keep this folder and use another"
     )]
     AnotherCluster,
     /// The folder was written by another version.

@@ -44,8 +44,8 @@ const PAUSE_PER_NODE_CALLED: Duration = Duration::from_millis(1);
 /// After how many election timeouts a log write that has not finished means that the disk is stalled.
 const WAIT_FOR_DISK: u32 = 3;
 
-const DISMISSED: &str =
-    "this node has been removed from the cluster; delete its service, and then its folder";
+const DISMISSED: &str = "this node has been removed from the cluster; delete its service, and \
+                         keep its folder until every remaining node is ready";
 
 /// The parts of the ledger that admission works with.
 pub(crate) struct Context<'a> {
@@ -320,7 +320,7 @@ impl Admission {
         if self.strangers.insert(from) && self.strangers.len() as u32 == enough {
             context.out.stop(
                 "the other nodes belong to another cluster than this node's data folder or \
-                 configuration; start it with their configuration, and its own folder or an empty one",
+                 configuration; start it with their configuration, and its own folder, and keep this one",
             );
         }
     }

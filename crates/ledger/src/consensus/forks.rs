@@ -6,20 +6,20 @@ use super::wire::{Kind, RaftMessage};
 use crate::NodeId;
 use crate::outbox::Outbox;
 
-pub(crate) const GONE_BACK: &str = "the ledger knows of things that this process did and has \
-                                    forgotten, so its machine has gone back in time; start it again \
-                                    with an empty folder";
+pub(crate) const GONE_BACK: &str = "the ledger knows of things that this node did and has \
+                                    forgotten, so its machine has gone back in time";
 
-const FORKED: &str = "the cluster has gone on with another history than this node's, because a \
-                      majority of its nodes failed at once and lost acknowledged data; keep a copy \
-                      of this folder, then start the node with an empty one";
+pub(crate) const FORKED: &str = "the cluster has gone on with another history than this node's, \
+                                 because a majority of its nodes failed at once; this node may \
+                                 have the last copy of acknowledged data";
 
-const MISLED: &str = "this node's log has an entry that the cluster never agreed on, from a leader \
-                      whose machine had gone back in time; start it again with an empty folder";
+const MISLED: &str = "this node's log has an entry that the cluster has replaced, because a \
+                      leader's machine had gone back in time; if a majority failed along with it, \
+                      this node may have the last copy of acknowledged data";
 
 impl Consensus {
     /// Whether a message shows that history has forked, and must go no further. Whichever node is
-    /// on the wrong side is stopped.
+    /// on the losing side is quarantined.
     pub(super) fn exposes_a_fork(
         &self,
         from: NodeId,
@@ -30,16 +30,16 @@ impl Consensus {
         let is_current = term >= self.term().max(self.latest_teller);
         if message.kind == Kind::Contradicted {
             if self.leading.as_ref().is_some_and(|leader| leader.term == term) {
-                out.stop(GONE_BACK);
+                out.quarantine(GONE_BACK);
             }
         } else if is_current && !message.is_commit() && self.replaces_a_commit(&theirs) {
-            out.stop(FORKED);
+            out.quarantine(FORKED);
         } else if let Some(place) = theirs.iter().find(|it| self.differs_from(it)) {
             // Only a later leader can say which of the two entries stands.
             if place.at.term == term {
                 out.send(from, RaftMessage { term, kind: Kind::Contradicted });
             } else if is_current {
-                out.stop(MISLED);
+                out.quarantine(MISLED);
             }
         } else {
             return false;

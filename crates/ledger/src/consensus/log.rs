@@ -120,8 +120,9 @@ impl Log {
         (index - self.base.index - 1) as usize
     }
 
-    pub(super) fn data(&self, index: u64) -> Bytes {
-        self.entries[self.offset(index)].data.clone()
+    pub(super) fn entry(&self, index: u64) -> (Position, Bytes) {
+        let entry = &self.entries[self.offset(index)];
+        (Position { term: entry.term, index }, entry.data.clone())
     }
 
     /// The lineage at `index`, unless that has been trimmed or is yet to come.

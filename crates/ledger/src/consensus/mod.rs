@@ -20,7 +20,7 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 
 use self::election_timer::ElectionTimer;
-pub(crate) use self::forks::GONE_BACK;
+pub(crate) use self::forks::{FORKED, GONE_BACK};
 use self::leader::Leader;
 pub(crate) use self::lineage::Landmark;
 pub(crate) use self::log::Log;

@@ -23,7 +23,7 @@ const MAX_MESSAGE_BYTES: u64 = 1 << 20;
 /// Something for the state to apply.
 pub(crate) enum Committed {
     Snapshot(Bytes),
-    Entry { index: u64, data: Bytes },
+    Entry { at: Position, data: Bytes },
 }
 
 /// One round of Raft's output that waits for the disk.
@@ -296,8 +296,8 @@ impl RaftDriver {
         // majority already, and an epoch should not wait for the slowest disk in the cluster.
         while self.handed_out < self.commit().index {
             self.handed_out += 1;
-            let data = self.log().data(self.handed_out);
-            committed.push(Committed::Entry { index: self.handed_out, data });
+            let (at, data) = self.log().entry(self.handed_out);
+            committed.push(Committed::Entry { at, data });
         }
         let log = &self.raft.raft.raft_log;
         self.vouched_for = self.vouched_for.max(log.persisted);

@@ -16,7 +16,7 @@ use rand::{Rng, SeedableRng};
 pub use self::testimony::Testimony;
 use crate::admission::{self, Admission, Identity, RollCall};
 use crate::blobs::{self, Blobs};
-use crate::consensus::{Committed, Consensus, GONE_BACK, Log, Rights};
+use crate::consensus::{Committed, Consensus, FORKED, GONE_BACK, Log, Rights};
 use crate::log_store::{Corrupt, LogWriter, load};
 use crate::message::Body;
 use crate::outbox::Outbox;
@@ -87,6 +87,15 @@ impl Ledger {
             writer,
             config,
         })
+    }
+
+    /// Whether [`Ledger::new`] would find this log damaged, and so overwrite it. A host that has
+    /// somewhere to keep it should do that first.
+    pub fn is_damaged(stored: &Stored) -> bool {
+        let has_identity = matches!(load::<Identity>(&stored.log, LogKey::IDENTITY), Ok(Some(_)));
+        // No setting decides whether a log can be read.
+        let is_sound = has_identity && restore(&Config::new(NodeId(0), 1), &stored.log).is_ok();
+        !stored.log.is_empty() && !is_sound
     }
 
     /// Takes a message from another node.
@@ -309,19 +318,23 @@ impl Ledger {
         let mut has_forgotten = false;
         match committed {
             Committed::Snapshot(state) => {
-                self.state = borsh::from_slice(&state)?;
+                let replaced = mem::replace(&mut self.state, borsh::from_slice(&state)?);
+                if self.state.terms.has_forked_from(&replaced.terms) {
+                    self.out.quarantine(FORKED);
+                }
                 self.blobs.reconcile(&self.state);
                 changes.facts.push(Fact::Reset);
             }
             // A new leader begins with an empty entry.
-            Committed::Entry { index, data } => {
+            Committed::Entry { at, data } => {
                 let commands = if data.is_empty() { Vec::new() } else { borsh::from_slice(&data)? };
                 has_forgotten = self.has_forgotten_any_of(&commands);
-                self.state.apply(index, commands, &mut changes);
+                self.state.terms.note_applied(at);
+                self.state.apply(at.index, commands, &mut changes);
             }
         }
         if has_forgotten || self.has_forgotten_entries() {
-            self.out.stop(GONE_BACK);
+            self.out.quarantine(GONE_BACK);
             changes.outcomes.clear();
         }
         self.blobs.follow(&changes, &self.state, self.incarnation().is_some());

@@ -15,6 +15,7 @@ mod generations;
 mod name_allowance;
 mod resizing;
 mod runs;
+mod terms;
 
 use std::collections::BTreeMap;
 
@@ -36,6 +37,7 @@ pub use self::generations::GenerationRecord;
 pub use self::resizing::Resize;
 use self::runs::Run;
 pub(crate) use self::runs::Start;
+use self::terms::Terms;
 use crate::code::Coding;
 use crate::ids::Position;
 use crate::membership::{Membership, Stage};
@@ -90,6 +92,7 @@ pub(crate) struct Changes {
 pub struct State {
     /// The index of the last entry applied.
     applied: u64,
+    pub(crate) terms: Terms,
     clock: u64,
     charter: Charter,
     membership: Membership,
@@ -114,6 +117,7 @@ impl State {
     pub(crate) fn new(initial_nodes: u32) -> Self {
         Self {
             applied: 0,
+            terms: Terms::default(),
             clock: 0,
             charter: Charter::default(),
             membership: Membership::initial(initial_nodes),

@@ -98,6 +98,32 @@ fn a_node_that_remembers_what_a_failed_majority_forgot_stops_and_says_so() {
     }
 }
 
+/// The leader can then only send a snapshot, which names none of the entries that it replaces.
+#[test]
+fn a_last_copy_is_quarantined_even_if_the_others_have_trimmed_their_logs() {
+    let mut world = World::new(3);
+    let nodes @ [keeper, victim, laggard] = roles(&world);
+    world.run_for(millis(100));
+    let old = world.machines[victim].disk.clone();
+    commit_without_the_laggard(&mut world, nodes);
+    world.cuts.clear();
+    world.isolate(&[keeper]);
+    world.replace_disk(victim, old);
+    world.start(victim);
+    let is_ready = |world: &World, node| world.ledger(node).standing() == Standing::Ready;
+    world.run_until("a leader", |world| is_ready(world, victim) && is_ready(world, laggard));
+    (0..200).for_each(|epoch| assert_eq!(world.close(laggard, epoch), Ok(Reply::Done)));
+    let last_copy = world.machines[keeper].disk.clone();
+    world.cuts.clear();
+    world.run_for(seconds(90));
+    let machine = &world.machines[keeper];
+    assert!(machine.disk.fragments == last_copy.fragments, "the last copy was deleted");
+    assert!(last_copy.log.keys().eq(machine.disk.log.keys()));
+    assert!(
+        machine.is_quarantined && machine.stopped.as_ref().unwrap().contains("another history")
+    );
+}
+
 /// Two worlds with one seed are alike, so one that stops early is a snapshot of the other.
 #[test]
 fn a_machine_restored_with_its_memory_never_takes_an_old_answer_for_a_new_request() {
@@ -166,9 +192,9 @@ fn a_machine_restored_with_its_memory_never_has_old_fragments_confirmed_for_a_ne
     assert_eq!(world.read_everything(leader), [(201, 0)].into());
 }
 
-fn is_cured_by_the_empty_folder_that_it_asks_for(world: &mut World, node: usize) {
-    assert!(world.machines[node].stopped.take().unwrap().contains("with an empty folder"));
-    world.replace_disk(node, MemoryDisk::default());
+fn is_cured_by_the_quarantine_that_it_asks_for(world: &mut World, node: usize) {
+    assert!(world.machines[node].stopped.take().is_some() && world.machines[node].is_quarantined);
+    world.machines[node].disk.log.clear();
     world.start(node);
     world.settle();
     assert_eq!(world.read_everything(node), (1..=5).map(|it| (it, 0)).collect());
@@ -176,7 +202,7 @@ fn is_cured_by_the_empty_folder_that_it_asks_for(world: &mut World, node: usize)
 
 /// Its log has an entry that Raft takes for the cluster's, so a plain restart would keep it.
 #[test]
-fn a_restored_leader_that_stops_asks_for_an_empty_folder_and_is_cured_by_one() {
+fn a_restored_leader_that_stops_asks_for_quarantine_and_is_cured_by_it() {
     let (mut world, mut snapshot) = (World::new(3), World::new(3));
     let [victim, keeper, _] = roles(&world);
     (1..=5).for_each(|it| assert_eq!(world.submit(keeper, batch(it, None)), acknowledged(0)));
@@ -188,7 +214,7 @@ fn a_restored_leader_that_stops_asks_for_an_empty_folder_and_is_cured_by_one() {
     world.run_for(seconds(5));
     world.cuts.clear();
     world.run_for(seconds(8));
-    is_cured_by_the_empty_folder_that_it_asks_for(&mut world, victim);
+    is_cured_by_the_quarantine_that_it_asks_for(&mut world, victim);
 }
 
 #[test]
@@ -230,7 +256,7 @@ fn a_false_entry_from_a_restored_leader_is_never_applied() {
         assert_eq!(world.ledger(node).state().open_epoch(), Epoch(0), "nobody closed it");
     }
     for node in [victim, laggard] {
-        is_cured_by_the_empty_folder_that_it_asks_for(&mut world, node);
+        is_cured_by_the_quarantine_that_it_asks_for(&mut world, node);
     }
 }
 

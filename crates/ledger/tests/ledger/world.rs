@@ -59,6 +59,8 @@ pub struct Machine {
     /// If present, the fragments that a hung disk has been given and will never write.
     pub hung_with: Option<Vec<Bytes>>,
     pub stopped: Option<String>,
+    /// Whether it stopped with a request that its log be kept aside.
+    pub is_quarantined: bool,
     pub paused_until: Duration,
     pub packets_sent: u64,
     busy_until: Duration,
@@ -349,8 +351,9 @@ impl World {
                     assert_eq!(earlier, None, "a ticket is answered once");
                 }
                 Effect::Fact(_) => {}
-                Effect::Stop(reason) => {
-                    self.machines[node].stopped = Some(reason);
+                Effect::Stop(ref reason) | Effect::Quarantine(ref reason) => {
+                    self.machines[node].is_quarantined = matches!(effect, Effect::Quarantine(_));
+                    self.machines[node].stopped = Some(reason.clone());
                     return self.kill(node);
                 }
             }

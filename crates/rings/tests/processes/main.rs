@@ -8,5 +8,6 @@ mod cluster;
 mod cold_copy;
 mod crashes;
 mod disks;
+mod quarantine;
 mod readiness;
 mod witness;

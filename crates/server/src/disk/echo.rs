@@ -15,7 +15,7 @@ use std::path::{Path, PathBuf};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
-use super::folder::sync_dir;
+use super::files::sync_dir;
 use super::stamp::Stamp;
 
 /// One atomic write to the log, and how many there have been with it.

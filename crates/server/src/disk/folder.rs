@@ -7,11 +7,17 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use tidewater_ledger::NodeId;
 
+use super::files::{FRAGMENTS, LOG, names_in, sync_dir};
+use super::quarantine;
+
 /// Covers every file in the folder and every record in them. Raise it when any of those changes.
 /// The version of everything in a data folder.
 pub const DISK_FORMAT: u32 = 10;
 /// Up to this much of what ext4 calls free is for its own use, and not even root can have it.
 const KEPT_FROM_ROOT_BYTES: u64 = 16 << 20;
+
+/// Holds the reason for which the last run gave up its log.
+const DISOWNED: &str = "disowned";
 
 /// The node that a folder belongs to.
 pub(crate) struct Owner {
@@ -23,6 +29,8 @@ pub(crate) struct Owner {
 /// A data folder that this process alone has open.
 pub(super) struct Folder {
     pub(super) path: PathBuf,
+    /// What its `owner` file says.
+    sealed_owner: String,
     lock: File,
 }
 
@@ -36,52 +44,60 @@ impl Folder {
             Err(TryLockError::WouldBlock) => bail!("another node is using the data folder {shown}"),
             other => other.with_context(|| format!("cannot lock the data folder {shown}"))?,
         }
-        let folder = Folder { path: path.to_owned(), lock };
+        let folder = Folder { path: path.to_owned(), sealed_owner: seal(&owner.describe()), lock };
         let found = match fs::read(path.join("owner")) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => None,
             other => unseal(&other.with_context(|| format!("cannot read {shown}/owner"))?),
         };
         match found {
-            Some(found) => owner.check(&found).with_context(|| format!("cannot use {shown}"))?,
-            None => folder.claim(owner).with_context(|| format!("cannot write to {shown}"))?,
+            Some(found) => {
+                owner.check(&found).with_context(|| format!("cannot use {shown}"))?;
+                folder.check_for_log()
+            }
+            None => folder.claim(),
         }
+        .with_context(|| format!("cannot write to {shown}"))?;
         Ok(folder)
     }
 
     /// A log whose owner is unknown cannot be trusted, so the folder starts as a lost disk.
-    fn claim(&self, owner: &Owner) -> io::Result<()> {
-        self.set_log_aside()?;
+    fn claim(&self) -> io::Result<()> {
+        let reason = fs::read_to_string(self.path.join(DISOWNED));
+        self.quarantine(reason.as_deref().unwrap_or("the file `owner` is missing or damaged"))?;
+        fs::remove_file(self.path.join(DISOWNED)).ok();
         let mut file = File::create(self.path.join("owner"))?;
-        file.write_all(seal(&owner.describe()).as_bytes())?;
+        file.write_all(self.sealed_owner.as_bytes())?;
         file.sync_all()?;
         sync_dir(&self.path)?;
         self.path.canonicalize()?.parent().map_or(Ok(()), sync_dir)
     }
 
+    /// Without its own log, the node will sweep any fragments that the cluster's does not refer to.
+    fn check_for_log(&self) -> io::Result<()> {
+        if names_in(&self.log())?.is_empty() {
+            self.quarantine("the log is missing")
+        } else {
+            Ok(())
+        }
+    }
+
     pub(super) fn log(&self) -> PathBuf {
-        self.path.join("tidewater-log")
+        self.path.join(LOG)
     }
 
     pub(super) fn fragments(&self) -> PathBuf {
-        self.path.join("tidewater-fragments")
+        self.path.join(FRAGMENTS)
     }
 
-    /// Keeps the latest unusable log for an operator to look at.
-    pub(super) fn set_log_aside(&self) -> io::Result<()> {
-        let aside = self.path.join("tidewater-log.corrupt");
-        if self.log().exists() {
-            tracing::warn!(kept = %aside.display(), "the log is unusable; rejoining as a lost disk");
-            if aside.exists() {
-                fs::remove_dir_all(&aside)?;
-            }
-            fs::rename(self.log(), aside)?;
-            sync_dir(&self.path)?;
-        }
-        Ok(())
+    /// Moves the log into [quarantine]. The node then starts as on a lost disk.
+    pub(super) fn quarantine(&self, reason: &str) -> io::Result<()> {
+        quarantine::keep(&self.path, &self.sealed_owner, reason)
     }
 
-    /// Makes the next start one on a lost disk.
-    pub(super) fn disown(&self) -> io::Result<()> {
+    /// Has the next start quarantine the log, which is open now. That works even on a full disk,
+    /// though the reason may then be lost.
+    pub(super) fn disown(&self, reason: &str) -> io::Result<()> {
+        fs::write(self.path.join(DISOWNED), reason).ok();
         fs::remove_file(self.path.join("owner"))?;
         sync_dir(&self.path)
     }
@@ -138,9 +154,4 @@ fn seal(text: &str) -> String {
 fn unseal(sealed: &[u8]) -> Option<String> {
     let (text, _) = str::from_utf8(sealed).ok()?.rsplit_once("checksum ")?;
     (seal(text).as_bytes() == sealed).then(|| text.to_owned())
-}
-
-/// Makes the names in a folder durable.
-pub(super) fn sync_dir(path: &Path) -> io::Result<()> {
-    File::open(path)?.sync_all()
 }

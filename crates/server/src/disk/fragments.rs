@@ -16,7 +16,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tidewater_ledger::BlobId;
 
-use super::folder::sync_dir;
+use super::files::sync_dir;
 use super::segment::{HEADER_BYTES, Header, Segment};
 
 const SEGMENT_BYTES: u64 = 32 << 20;

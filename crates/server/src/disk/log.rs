@@ -11,7 +11,8 @@ use bytes::Bytes;
 use tidewater_ledger::{DiskError, LogKey};
 
 use super::census::Census;
-use super::folder::{Folder, sync_dir};
+use super::files::sync_dir;
+use super::folder::Folder;
 use super::log_store::LogStore;
 
 /// Space held back for the day when something else fills the disk. With it the node goes on
@@ -33,12 +34,11 @@ pub(super) struct Log {
 }
 
 impl Log {
-    /// Opens the log and reads all of it. One that is corrupt is replaced by an empty one.
+    /// Opens the log and reads all of it. One that is corrupt is quarantined, and an empty one made.
     pub(super) fn open(folder: Arc<Folder>) -> Result<(Log, BTreeMap<LogKey, Bytes>)> {
         let opened = match LogStore::open(&folder.log()) {
             Err(error) if is_corruption(&error) => {
-                tracing::warn!(%error, "cannot read the log");
-                folder.set_log_aside()?;
+                folder.quarantine(&format!("the log cannot be read: {error}"))?;
                 LogStore::open(&folder.log())
             }
             other => other,

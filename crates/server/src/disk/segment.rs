@@ -23,6 +23,8 @@ pub(super) struct Segment {
     /// How this process left the file. It is locked for each write of our own.
     left_as: Mutex<Stamp>,
     is_altered: AtomicBool,
+    /// Whether some of it could not be read at the start. It is then kept for the next start to try.
+    is_unread: AtomicBool,
 }
 
 #[derive(Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -34,13 +36,15 @@ pub(super) struct Header {
 
 impl Segment {
     pub(super) fn at(path: PathBuf) -> Arc<Segment> {
-        Arc::new(Segment { left_as: Mutex::new(Stamp::of(&path)), path, is_altered: false.into() })
+        let (is_altered, is_unread) = Default::default();
+        Arc::new(Segment { left_as: Mutex::new(Stamp::of(&path)), path, is_altered, is_unread })
     }
 
     /// Deletes the file if this was the last use of it. Merely dropping a segment, as at shutdown,
     /// never does.
     pub(super) fn release(segment: Arc<Segment>) {
-        if let Some(Segment { path, .. }) = Arc::into_inner(segment)
+        if let Some(Segment { path, is_unread, .. }) = Arc::into_inner(segment)
+            && !is_unread.into_inner()
             && let Err(error) = fs::remove_file(&path)
             && error.kind() != io::ErrorKind::NotFound
         {
@@ -77,13 +81,21 @@ impl Segment {
         // A killed process may have left writes that only the page cache holds.
         file.sync_data()?;
         let (size, mut offset, mut headers) = (file.metadata()?.len(), 0, Vec::new());
-        while let Some((at, header)) = next_header(&file, offset, size)
-            && header.len <= size - at - HEADER_BYTES as u64
-        {
-            offset = at + HEADER_BYTES as u64 + header.len;
-            headers.push((at, header));
+        loop {
+            match next_header(&file, offset, size) {
+                Ok(Some((at, header))) if header.len <= size - at - HEADER_BYTES as u64 => {
+                    offset = at + HEADER_BYTES as u64 + header.len;
+                    headers.push((at, header));
+                }
+                Ok(_) => return Ok(headers),
+                Err(error) => {
+                    let path = self.path.display();
+                    tracing::warn!(%path, %error, "cannot read all of a segment; keeping the file");
+                    self.is_unread.store(true, Relaxed);
+                    return Ok(headers);
+                }
+            }
         }
-        Ok(headers)
     }
 
     pub(super) fn read(&self, offset: u64, len: usize) -> io::Result<Vec<u8>> {
@@ -123,14 +135,17 @@ impl Segment {
 }
 
 /// The header at `offset`, or failing that the first after it.
-fn next_header(file: &File, offset: u64, size: u64) -> Option<(u64, Header)> {
+fn next_header(file: &File, offset: u64, size: u64) -> io::Result<Option<(u64, Header)>> {
     let search = |len: u64| {
         let mut bytes = vec![0; len.min(size - offset) as usize];
-        file.read_exact_at(&mut bytes, offset).ok()?;
+        file.read_exact_at(&mut bytes, offset)?;
         let mut windows = (offset..).zip(bytes.windows(HEADER_BYTES));
-        windows.find_map(|(at, window)| Some((at, Header::decode(window, at)?)))
+        Ok(windows.find_map(|(at, window)| Some((at, Header::decode(window, at)?))))
     };
-    search(HEADER_BYTES as u64).or_else(|| search(size))
+    match search(HEADER_BYTES as u64) {
+        Ok(None) => search(size),
+        found => found,
+    }
 }
 
 impl Header {

@@ -25,7 +25,7 @@ fn owner() -> Owner {
 fn open_as(path: &Path, owner: &Owner) -> Result<Opened> {
     let (report, results) = mpsc::channel();
     let report = move |_, result| report.send(result).unwrap();
-    let (disk, stored) = Disk::open(path, owner, &Metrics::new().syncs, report)?;
+    let (disk, stored) = Disk::open_as_it_is(path, owner, &Metrics::new().syncs, report)?;
     Ok(Opened { disk, stored, results })
 }
 
@@ -175,9 +175,49 @@ fn a_disowned_folder_opens_as_a_lost_disk() {
     let dir = TempDir::new().unwrap();
     let opened = open(&dir);
     opened.apply(entry(1));
-    opened.disk.disown().unwrap();
+    opened.disk.disown("a test").unwrap();
     drop(opened);
     assert!(open(&dir).stored.log.is_empty());
+}
+
+#[test]
+fn however_a_log_is_given_up_it_is_kept_with_its_fragments_and_earlier_ones_too() {
+    let dir = TempDir::new().unwrap();
+    let log = dir.path().join("tidewater-log");
+    let harms: [(&dyn Fn(), bool); 4] = [
+        (&|| open(&dir).disk.disown("a test").unwrap(), true),
+        (&|| fs::write(dir.path().join("owner"), "garbled").unwrap(), true),
+        (&|| fs::remove_dir_all(&log).unwrap(), false),
+        // The ledger can make nothing of the entry that was written.
+        (&|| drop(Disk::open(dir.path(), &owner(), &Metrics::new().syncs, |_, _| {})), true),
+    ];
+    for (serial, (harm, _)) in (1..).zip(harms) {
+        let opened = open(&dir);
+        opened.apply(entry(serial));
+        opened.apply(put(serial, vec![7; 50], Urgency::Urgent));
+        drop(opened);
+        harm();
+        let opened = open(&dir);
+        assert_eq!((opened.stored.log.len(), opened.disk.quarantined_copies()), (0, serial));
+        assert!(opened.apply(get(serial, false)).is_some(), "the cluster may still need it");
+        opened.apply(DiskRequest::DeleteFragments(vec![blob(serial)]));
+    }
+    for (serial, (_, has_log)) in (1..).zip(harms) {
+        let copy = open_as(&dir.path().join(format!("quarantine/{serial}")), &owner()).unwrap();
+        assert_eq!(copy.stored.log.contains_key(&LogKey(serial)), has_log);
+        assert_eq!(copy.apply(get(serial, false)), Some(vec![7; 50].into()));
+    }
+}
+
+/// Reading a folder fails as a bad sector would, and a link to one can be deleted as a file can.
+#[test]
+fn a_segment_that_cannot_be_read_is_not_deleted_as_an_empty_one() {
+    let dir = TempDir::new().unwrap();
+    drop(open(&dir));
+    let segment = dir.path().join("tidewater-fragments/7.segment");
+    std::os::unix::fs::symlink(dir.path(), &segment).unwrap();
+    drop(open(&dir));
+    assert!(segment.exists());
 }
 
 #[test]

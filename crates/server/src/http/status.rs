@@ -55,8 +55,8 @@ pub(super) struct Status {
     unreadable_blobs: u64,
     /// Why input is being refused, if it is.
     refusing_input: Option<String>,
-    /// Something that will get input refused unless an operator acts.
-    warning: Option<&'static str>,
+    /// Whatever needs an operator, though the cluster carries on for now.
+    warning: Option<String>,
     checkpoint: Option<Checkpoint>,
     /// The epoch whose checkpoint is being saved.
     checkpointing: Option<u64>,
@@ -128,7 +128,20 @@ fn unreadable(status: &cluster::Status) -> Option<String> {
     (status.unreadable_blobs > 0).then(|| Unready::Unreadable.to_string())
 }
 
+fn warning(status: &cluster::Status) -> Option<String> {
+    let quarantine = |node| {
+        format!(
+            "node {node} has given up a log that may hold the last copy of some data; read the \
+             `reason` under quarantine/ in its folder, and see \"A quarantined copy\" in the runbook"
+        )
+    };
+    let mut warnings: Vec<String> = status.quarantined.iter().map(quarantine).collect();
+    warnings.extend(status.cannot_checkpoint.then(|| CANNOT_CHECKPOINT.to_owned()));
+    (!warnings.is_empty()).then(|| warnings.join(". Also, "))
+}
+
 fn describe(api: &Api, status: cluster::Status) -> Status {
+    let warning = warning(&status);
     let refusing_input = unreadable(&status).or(status.door.map(|why| why.to_string()));
     let ids = |nodes: Vec<NodeId>| nodes.into_iter().map(|node| node.0).collect();
     let generation = |it: cluster::GenerationStatus| Generation {
@@ -174,7 +187,7 @@ fn describe(api: &Api, status: cluster::Status) -> Status {
         not_ready: status.unready.map(|why| why.to_string()),
         unreadable_blobs: status.unreadable_blobs,
         refusing_input,
-        warning: status.cannot_checkpoint.then_some(CANNOT_CHECKPOINT),
+        warning,
         checkpoint: status.checkpoint.map(|it| Checkpoint { epoch: it.epoch.0, bytes: it.bytes }),
         checkpointing: status.checkpointing.map(|epoch| epoch.0),
         backlog_bytes: status.backlog_bytes,

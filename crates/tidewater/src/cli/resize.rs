@@ -17,7 +17,8 @@ use crate::client::Client;
 use crate::layout::Layout;
 
 const ADVICE_ON_REMOVING: &str = "Leave the nodes that are going running. Each stops by itself when it \
-                                  is no longer needed; then delete its service, before its folder.";
+                                  is no longer needed; then delete its service, and keep its \
+                                  folder until every remaining node is ready.";
 
 #[derive(clap::Args)]
 pub struct AddNode {

@@ -203,7 +203,7 @@ impl World {
             }
             Effect::Announce { announcement, .. } => self.announced(id, announcement)?,
             Effect::Seat(seated) => self.seat(id, seated),
-            Effect::Stop(why) => self.stop(id, &why)?,
+            Effect::Stop(why) | Effect::Quarantine(why) => self.stop(id, &why)?,
         }
         Ok(())
     }

@@ -1,0 +1,49 @@
+//! Keeps what a node can no longer use, since it may be the last copy of something.
+//!
+//! A node cannot tell whether the others have everything that it has. So before it gives up a log, it
+//! makes a data folder of its own out of that log and the fragments: `quarantine/1`, `quarantine/2`
+//! and so on. Nothing but an operator ever removes one, and the node raises an alarm until then.
+//!
+//! The log is moved. The fragments are hard-linked, because the cluster may still need them where they
+//! are. A segment is never written after the run that made it, so the two names stay alike.
+
+use std::fs;
+use std::io;
+use std::path::Path;
+
+use super::files::{FRAGMENTS, LOG, names_in, sync_dir};
+
+const QUARANTINE: &str = "quarantine";
+
+/// How many copies the data folder at `path` holds.
+pub(super) fn count(path: &Path) -> u64 {
+    names_in(&path.join(QUARANTINE)).map_or(0, |names| names.len() as u64)
+}
+
+/// Makes a copy, unless there is nothing to keep. The log goes last, so a crash half way through
+/// leaves it where the next start will find the same fault in it.
+pub(super) fn keep(path: &Path, owner: &str, reason: &str) -> io::Result<()> {
+    let segments = names_in(&path.join(FRAGMENTS))?;
+    if segments.is_empty() && names_in(&path.join(LOG))?.is_empty() {
+        return Ok(());
+    }
+    let taken = names_in(&path.join(QUARANTINE))?;
+    let last = taken.iter().filter_map(|name| name.to_str()?.parse::<u64>().ok()).max();
+    let copy = path.join(QUARANTINE).join((last.unwrap_or(0) + 1).to_string());
+    tracing::error!(kept = %copy.display(), reason, "quarantining the log; rejoining as a lost disk");
+    let begin = || {
+        fs::create_dir_all(copy.join(FRAGMENTS))?;
+        for name in segments {
+            fs::hard_link(path.join(FRAGMENTS).join(&name), copy.join(FRAGMENTS).join(&name))?;
+        }
+        fs::write(copy.join("reason"), format!("{reason}\n"))?;
+        fs::write(copy.join("owner"), owner)?;
+        [FRAGMENTS, "reason", "owner", "", ".."].iter().try_for_each(|it| sync_dir(&copy.join(it)))
+    };
+    // So far it holds nothing of its own. A full disk must not leave another stub at every start.
+    begin().inspect_err(|_| drop(fs::remove_dir_all(&copy)))?;
+    if path.join(LOG).exists() {
+        fs::rename(path.join(LOG), copy.join(LOG))?;
+    }
+    sync_dir(&copy).and_then(|()| sync_dir(path))
+}

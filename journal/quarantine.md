@@ -1,0 +1,49 @@
+# A log that is given up is kept
+
+Whatever makes a node give up its log, it keeps that log and its fragments in `quarantine/N`, rejoins, and raises an
+alarm until an operator takes the copy away.
+
+## The problem
+
+With one old disk, one lagging node and one down, a batch was lost, which is outside the promises. But the node that
+returned with the only copy was told to "start with an empty folder". We then read every message and every path that
+deletes. The advice was the least of it:
+
+| Path | What it did | How we knew |
+|---|---|---|
+| The others had trimmed their logs | Their snapshot replaced the last copy without a word, and the sweep then deleted its fragment. | Reproduced |
+| A second damaged log | Deleted the first, which had been moved aside. | Read |
+| Any damaged or missing log | Kept no fragments, so those that only it referred to were swept. | Read |
+| A log that `fjall` could read and the ledger could not | Was overwritten. | Read |
+| A read error in a file of fragments, at a start | Was taken for the end of the file. With no fragments found, the file was deleted. | Read, then reproduced |
+| Seven messages and three passages of the documents | Advised an empty folder, or deleting one. | Read |
+
+## Options
+
+These were argued, not measured.
+
+| Idea | Why not |
+|---|---|
+| Reword the advice, and stop until an operator acts | Leaves the silent paths. And a resumed follower, which has lost nothing, would stay down. |
+| Keep a copy only when it is the last | The node cannot know, and when a majority has failed the others do not either. |
+| Move the whole folder aside | Its fragments may also be the last copies of blobs that the surviving history needs. The rescue would cause a second loss. |
+| Copy the fragments | Needs the room at once, and minutes at full size. |
+| **Move the log, and hard-link the fragments** | Chosen. Files of fragments are never written after a restart, so both names stay good. |
+
+The copy is a whole data folder, so nothing new is needed to read it. It costs no room at first, and up to one more
+set of fragments as the live names are deleted.
+
+A snapshot names none of the entries behind it, so the state now records where each of the last 4,096 terms ended, at 16
+bytes a term. A node that had applied an entry beyond the end of its term knows that it has been left behind. The running
+hash would not do, since it cannot be checked against a prefix.
+
+## What it cannot do
+
+A node stores the news of a commit with its next write, within about a second. If it loses power before that, its entry
+looks like any that never committed, and is replaced in the ordinary way. Only a second sync in every commit would tell
+them apart, and it matters only once a majority has failed.
+
+## What it taught us
+
+Each of these paths was right if the others had the data, and each ran in just the cases where they might not. Three
+ways of giving up a log are now one, which deletes nothing.
