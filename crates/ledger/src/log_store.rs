@@ -21,6 +21,7 @@ impl LogKey {
     pub(crate) const IDENTITY: Self = Self(0);
     pub(crate) const VOTE: Self = Self(1);
     pub(crate) const SNAPSHOT: Self = Self(2);
+    pub(crate) const LED_IN: Self = Self(3);
 
     pub(crate) fn entry(index: u64) -> Self {
         Self(16 + index)

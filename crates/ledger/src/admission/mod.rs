@@ -26,7 +26,7 @@ use self::roll_call::Answer;
 pub(crate) use self::roll_call::RollCall;
 use self::witnesses::Witnesses;
 use crate::config::planted;
-use crate::consensus::{Consensus, Rights};
+use crate::consensus::{Consensus, GONE_BACK, Rights};
 use crate::formation::{Folder, FolderId, FormError, Formation};
 use crate::ids::Position;
 use crate::log_store::{LogWriter, Mark};
@@ -247,7 +247,7 @@ impl Admission {
             RollCall::Answer { nonce, .. } if nonce != self.nonce => {}
             RollCall::Answer { answer, .. } => {
                 if answer.could_lead && cluster.is_some() && cluster == self.identity.cluster() {
-                    self.hear_witness(from, answer.last);
+                    self.hear_witness(from, answer.last.at);
                 }
                 if self.incarnation.is_none() {
                     self.hear(from, cluster, *answer, context);
@@ -268,7 +268,7 @@ impl Admission {
                 && !context.consensus.is_disputed()
                 && self.membership.may_lead(self.config.node),
             term: context.consensus.term(),
-            last: context.consensus.last(),
+            last: context.consensus.last_landmark(),
             commit: context.consensus.known_commit(),
             callers_start: context.state.start_of(to),
             callers_confirmed: context.state.confirmed_by(to),
@@ -297,13 +297,17 @@ impl Admission {
     }
 
     fn hear_peer(&mut self, from: NodeId, answer: &Answer, context: &mut Context) {
+        if context.consensus.has_forgotten_writing(answer.last) {
+            return context.out.quarantine(GONE_BACK);
+        }
+        context.consensus.note_end(from, answer.last);
         context.consensus.learn_term(answer.term);
         context.consensus.learn_commit(answer.commit);
         self.learn_membership(&answer.membership);
         if answer.abstains {
             self.abstainers.insert(from);
         } else if self.sound.insert(from) {
-            self.hear_witness(from, answer.last);
+            self.hear_witness(from, answer.last.at);
         }
         self.recorded = self.recorded.max(answer.callers_start);
         let is_old = answer.callers_start.is_some_and(|start| self.identity.is_older_than(start))

@@ -3,6 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::Membership;
+use crate::consensus::Landmark;
 use crate::formation::Formation;
 use crate::ids::Position;
 use crate::state::Start;
@@ -32,7 +33,7 @@ pub(crate) struct Answer {
     /// Whether it would stand if there were no better log, and so is worth waiting for.
     pub could_lead: bool,
     pub term: u64,
-    pub last: Position,
+    pub last: Landmark,
     /// The latest entry that it knows to have committed.
     pub commit: Position,
     /// The caller's latest start that the answering node has applied.

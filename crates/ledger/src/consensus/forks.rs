@@ -52,16 +52,34 @@ impl Consensus {
         self.driver.lineage(theirs.at).is_some_and(|ours| ours != theirs.lineage)
     }
 
+    /// Notes where a peer's log ends, to compare with others.
+    pub fn note_end(&mut self, peer: NodeId, end: Landmark) {
+        self.ends.insert(peer, end);
+    }
+
+    /// Whether to refuse a log with these places. When two peers differ, a third cannot tell which has
+    /// the false entry, unless one is the author of both. That one has gone back in time.
+    pub(super) fn disputes(&self, places: &[Landmark], is_author: bool) -> bool {
+        let last_term = places.last().map(|place| place.at.term);
+        let has_rival = |place: &Landmark| {
+            Some(place.at.term) == last_term
+                && self.ends.values().any(|end| end.at == place.at && end != place)
+        };
+        places.iter().any(|place| self.differs_from(place) || (is_author && has_rival(place)))
+    }
+
     /// Whether a voter has refused this log for that reason, so that it may never win.
     pub fn is_disputed(&self) -> bool {
         self.disputed == Some(self.last())
     }
 
-    /// Whether a peer's entry is one that only this run can have written, though it has no memory of
-    /// that. Once out of office, it can tell only if it has filled the place again.
+    /// Whether a peer's entry is one that only this node can have written, though it has no memory of
+    /// that. Once out of office, it can tell only if it has filled the place again. That holds after a
+    /// restart too, when its false entries could otherwise win it an election.
     pub fn has_forgotten_writing(&self, theirs: Landmark) -> bool {
         let is_yet_to_come = self.leading.is_some() && theirs.at > self.last();
-        self.led_in == Some(theirs.at.term) && (is_yet_to_come || self.differs_from(&theirs))
+        let is_its_term = self.driver.log().led_in() == Some(theirs.at.term);
+        is_its_term && (is_yet_to_come || self.differs_from(&theirs))
     }
 
     /// Whether a leader has replaced entries that this node has applied.

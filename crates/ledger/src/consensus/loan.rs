@@ -30,7 +30,8 @@ impl Consensus {
             && self.loans.get(&to).is_none_or(|&(last, until)| last != after || now >= until)
             && let Some(loan) = self.driver.log_after(after)
         {
-            let message = RaftMessage { term: self.term(), kind: Kind::Lent(loan) };
+            let is_author = self.driver.log().led_in() == Some(self.last().term);
+            let message = RaftMessage { term: self.term(), kind: Kind::Lent { loan, is_author } };
             let bytes = borsh::object_length(&message).unwrap_or(0) as f64;
             let until = now + Duration::from_secs_f64(bytes / SLOW_BYTES_PER_SECOND);
             self.loans.insert(to, (after, until));
@@ -42,14 +43,14 @@ impl Consensus {
     pub(super) fn take_loan(
         &mut self,
         from: NodeId,
-        loan: RaftMessage,
+        (loan, is_author): (RaftMessage, bool),
         rights: Rights,
         now: Duration,
         out: &mut Outbox,
     ) {
         let places = loan.landmarks();
         let Some(end) = places.last().map(|place| place.at) else { return };
-        if places.iter().any(|place| self.differs_from(place)) {
+        if self.disputes(&places, is_author) {
             return out.send(from, RaftMessage { term: loan.term, kind: Kind::Disputed(end) });
         }
         // All of a snapshot has committed, so whatever it replaces never can.

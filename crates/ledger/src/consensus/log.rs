@@ -63,6 +63,8 @@ fn placeholder_voters(node: NodeId) -> ConfState {
 pub(crate) struct Log {
     node: NodeId,
     hard_state: HardState,
+    /// The latest term in which this node has led, and so written every entry.
+    led_in: Option<u64>,
     snapshot: StoredSnapshot,
     /// The position just before `entries`. It trails the snapshot, so that a follower that is only
     /// a little behind can be sent entries.
@@ -75,14 +77,24 @@ pub(crate) struct Log {
 
 impl Log {
     pub fn empty(node: NodeId) -> Self {
-        let (hard_state, snapshot, base, entries) = Default::default();
+        let (hard_state, led_in, snapshot, base, entries) = Default::default();
         let lineages = [Lineage::default()].into();
-        Self { node, hard_state, snapshot, base, entries, lineages, bytes_since_snapshot: 0 }
+        Self {
+            node,
+            hard_state,
+            led_in,
+            snapshot,
+            base,
+            entries,
+            lineages,
+            bytes_since_snapshot: 0,
+        }
     }
 
     pub fn load(node: NodeId, stored: &BTreeMap<LogKey, Bytes>) -> Result<Self, Corrupt> {
         let mut log = Self::empty(node);
         log.snapshot = load(stored, LogKey::SNAPSHOT)?.unwrap_or_default();
+        log.led_in = load(stored, LogKey::LED_IN)?;
         log.base = log.snapshot.at;
         log.lineages = [log.snapshot.landmark().lineage].into();
         let count = stored.range(LogKey::entry(0)..).count();
@@ -145,6 +157,17 @@ impl Log {
             writer.put(LogKey::VOTE, &value);
         }
         self.hard_state = new;
+    }
+
+    pub(super) fn led_in(&self) -> Option<u64> {
+        self.led_in
+    }
+
+    /// Must come before the entries of `term`, with which it then reaches the disk.
+    pub(super) fn note_leading(&mut self, term: u64, writer: &mut LogWriter) {
+        if self.led_in.replace(term) != Some(term) {
+            writer.put_lazily(LogKey::LED_IN, &term);
+        }
     }
 
     /// Adds entries, in place of any from the first one's index on.

@@ -67,9 +67,9 @@ pub(crate) struct Consensus {
     heard: Heard,
     /// The latest term of any node that has told this one of a commit.
     latest_teller: u64,
-    /// The latest term in which this run has led.
-    led_in: Option<u64>,
     disputed: Option<Position>,
+    /// Where each peer last said that its log ended.
+    ends: BTreeMap<NodeId, Landmark>,
     /// What each peer last asked to borrow, and until when that may still be on its way.
     loans: BTreeMap<NodeId, (Position, Duration)>,
 }
@@ -90,8 +90,8 @@ impl Consensus {
             leading: None,
             heard: Heard::default(),
             latest_teller: 0,
-            led_in: None,
             disputed: None,
+            ends: BTreeMap::new(),
             loans: BTreeMap::new(),
         };
         consensus.reconfigure(membership);
@@ -193,9 +193,9 @@ impl Consensus {
         let (term, is_current) = (message.term, message.term >= self.term());
         match message.kind {
             Kind::Borrow(after) => return self.lend(from, after, now, out),
-            Kind::Lent(loan) => {
+            Kind::Lent { loan, is_author } => {
                 let loan = RaftMessage { term, kind: loan.into() };
-                return self.take_loan(from, loan, rights, now, out);
+                return self.take_loan(from, (loan, is_author), rights, now, out);
             }
             _ => {}
         }
@@ -233,11 +233,12 @@ impl Consensus {
                     }
                 }
             }
-            Kind::AskVote { last, tail, .. } if tail.iter().any(|it| self.differs_from(it)) => {
+            Kind::AskVote { last, tail, is_author, .. } if self.disputes(tail, *is_author) => {
                 return out.send(from, RaftMessage { term, kind: Kind::Disputed(*last) });
             }
             Kind::Disputed(last) => self.disputed = Some(*last),
-            Kind::AskVote { last, trial, .. } => {
+            Kind::AskVote { last, trial, tail, .. } => {
+                tail.last().into_iter().for_each(|&end| self.note_end(from, end));
                 // The candidate may be asking only because it has not heard that the voters changed.
                 // Or it may lack a commit, and be about to win the vote of a disk that has gone back.
                 if (self.membership.version > 0 && rights.follows) || *last < self.driver.commit() {
@@ -283,7 +284,7 @@ impl Consensus {
             let presumed = self.heard.reachable.iter().filter(|&node| Some(node) != predecessor);
             let mut leader = Leader::new(self.term(), &presumed.collect(), &self.config, now);
             leader.heartbeat(&mut self.driver, &self.membership, &self.config, now, out);
-            (self.leading, self.led_in) = (Some(leader), Some(self.term()));
+            self.leading = Some(leader);
         }
     }
 

@@ -172,7 +172,8 @@ impl RaftDriver {
     }
 
     fn mirror(&self, message: Message) -> Option<(NodeId, RaftMessage)> {
-        Some((node_id(message.to), RaftMessage::from_raft(message, |at| self.lineage(at))?))
+        let (to, led_in) = (node_id(message.to), self.log().led_in());
+        Some((to, RaftMessage::from_raft(message, |at| self.lineage(at), led_in)?))
     }
 
     fn send(&self, messages: Vec<Message>, out: &mut Outbox) {
@@ -320,6 +321,10 @@ impl RaftDriver {
             self.handed_out = snapshot.at.index;
             committed.push(Committed::Snapshot(snapshot.state()));
             self.log_mut().install(snapshot, writer);
+        }
+        if self.leads() {
+            let term = self.term();
+            self.log_mut().note_leading(term, writer);
         }
         self.log_mut().append(ready.take_entries(), writer);
         if let Some(hard_state) = ready.hs() {

@@ -49,6 +49,8 @@ pub(super) enum Kind {
         last: Position,
         /// Its last two entries. A leader gets no further than that without a majority.
         tail: Vec<Landmark>,
+        /// Whether the candidate wrote those itself, as leader.
+        is_author: bool,
     },
     Vote {
         trial: bool,
@@ -69,7 +71,10 @@ pub(super) enum Kind {
     Disputed(Position),
     /// Ours: a request for the receiver's log after this commit, and the [answer](super::loan).
     Borrow(Position),
-    Lent(Loan),
+    Lent {
+        loan: Loan,
+        is_author: bool,
+    },
 }
 
 /// All the rest of a log, or else the snapshot that has replaced the start of it.
@@ -112,7 +117,7 @@ impl RaftMessage {
 
     pub(super) fn urgency(&self) -> Urgency {
         match self.kind {
-            Kind::Snapshot(_) | Kind::Lent(_) => Urgency::Bulk,
+            Kind::Snapshot(_) | Kind::Lent { .. } => Urgency::Bulk,
             _ => Urgency::Urgent,
         }
     }
@@ -121,6 +126,7 @@ impl RaftMessage {
     pub(super) fn from_raft(
         mut message: Message,
         lineage: impl Fn(Position) -> Option<Lineage>,
+        led_in: Option<u64>,
     ) -> Option<Self> {
         use MessageType::*;
         let at = Position { term: message.log_term, index: message.index };
@@ -129,6 +135,7 @@ impl RaftMessage {
                 (at.index.saturating_sub(1)..=at.index).map(|index| Position { index, ..at });
             places.filter_map(|at| Some(Landmark { at, lineage: lineage(at)? })).collect()
         };
+        let is_author = led_in == Some(at.term);
         let kind = match message.msg_type {
             MsgAppend => {
                 let entries = message.take_entries().into_iter();
@@ -145,8 +152,8 @@ impl RaftMessage {
             }
             MsgAppendResponse => Kind::Appended { index: message.index },
             MsgSnapshot => Kind::Snapshot(StoredSnapshot::from_raft(message.get_snapshot())),
-            MsgRequestVote => Kind::AskVote { trial: false, last: at, tail: tail() },
-            MsgRequestPreVote => Kind::AskVote { trial: true, last: at, tail: tail() },
+            MsgRequestVote => Kind::AskVote { trial: false, last: at, tail: tail(), is_author },
+            MsgRequestPreVote => Kind::AskVote { trial: true, last: at, tail: tail(), is_author },
             MsgRequestVoteResponse => Kind::Vote { trial: false, granted: !message.reject },
             MsgRequestPreVoteResponse => Kind::Vote { trial: true, granted: !message.reject },
             _ => return None,
@@ -198,7 +205,7 @@ impl RaftMessage {
             | Kind::Contradicted
             | Kind::Disputed(_)
             | Kind::Borrow(_)
-            | Kind::Lent(_) => {
+            | Kind::Lent { .. } => {
                 return None;
             }
         };

@@ -42,7 +42,7 @@ impl Ledger {
         }
     }
 
-    /// Whether the peer has an entry that this process wrote as leader, and has forgotten. If so,
+    /// Whether the peer has an entry that this node wrote as leader, and has forgotten. If so,
     /// it may have filled that place again, and its log must never be used, even after a restart.
     pub fn is_exposed_by(&self, theirs: Testimony) -> bool {
         self.is_of_this_cluster(theirs) && self.consensus.has_forgotten_writing(theirs.last)
@@ -52,6 +52,7 @@ impl Ledger {
     pub fn hear_testimony(&mut self, theirs: Testimony) {
         if self.is_of_this_cluster(theirs) {
             self.consensus.learn_commit(theirs.commit);
+            self.consensus.note_end(theirs.node(), theirs.last);
             self.admission.hear_witness(theirs.node(), theirs.last.at);
         }
     }

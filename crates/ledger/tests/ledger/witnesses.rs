@@ -101,6 +101,64 @@ fn a_resumed_leader_does_not_pass_off_its_new_entries_for_those_that_it_forgot()
     }
 }
 
+/// Only the leader has failed. After its restart nothing in its memory says that it ever led, and its
+/// log is the longest, so the laggard would elect it. A large cluster's roll call goes through relays,
+/// so the keeper may answer it without connecting.
+#[test]
+fn a_resumed_leader_that_is_restarted_is_not_elected_for_its_false_entries() {
+    for (seed, connects) in (0..20).zip([true, false].into_iter().cycle()) {
+        let (mut world, mut snapshot, nodes @ [victim, keeper, laggard]) = twins(seed);
+        commit_and_cut_the_power(&mut world, victim, &[laggard]);
+        world.restore_machine(victim, snapshot.machines.swap_remove(victim));
+        write_alone(&mut world, victim);
+        write_alone(&mut world, victim);
+        cut_the_power(&mut world);
+        nodes.into_iter().for_each(|node| world.start(node));
+        testify(&mut world, victim, laggard);
+        testify(&mut world, victim, keeper);
+        testify(&mut world, keeper, laggard);
+        if connects {
+            testify(&mut world, keeper, victim);
+        }
+        world.run_for(seconds(10));
+        assert_eq!(what_is_kept(world, keeper), (1, Epoch(0)));
+    }
+}
+
+/// The keeper and the laggard are a sound majority, and only the laggard can tell the leader.
+#[test]
+fn a_restarted_leaders_false_entries_are_refused_by_a_voter_that_has_heard_the_keeper() {
+    for (seed, false_entries) in (0..40).zip([1, 2].into_iter().cycle()) {
+        let (mut world, mut snapshot, nodes @ [victim, keeper, laggard]) = twins(seed);
+        commit_and_cut_the_power(&mut world, victim, &[laggard]);
+        world.restore_machine(victim, snapshot.machines.swap_remove(victim));
+        (0..false_entries).for_each(|_| write_alone(&mut world, victim));
+        cut_the_power(&mut world);
+        cut(&mut world, victim, &[keeper]);
+        nodes.into_iter().for_each(|node| world.start(node));
+        world.run_until("a leader", |world| world.ledger(laggard).standing() == Standing::Ready);
+        assert_eq!(what_is_kept(world, keeper), (1, Epoch(0)));
+    }
+}
+
+/// It reaches too few nodes to stand, and the keepers need the vote of the one that it does reach.
+#[test]
+fn a_restarted_leaders_false_entries_are_not_borrowed_by_a_node_that_has_heard_a_keeper() {
+    for seed in 0..10 {
+        let (mut world, mut snapshot, [victim, laggard, dead, keepers @ ..]) = twins::<5>(seed);
+        world.isolate(&[laggard, dead]);
+        assert_eq!(world.close(victim, 0), Ok(Reply::Done));
+        cut_the_power(&mut world);
+        world.restore_machine(victim, snapshot.machines.swap_remove(victim));
+        (0..2).for_each(|_| write_alone(&mut world, victim));
+        cut_the_power(&mut world);
+        cut(&mut world, victim, &keepers);
+        keepers.into_iter().chain([victim, laggard]).for_each(|node| world.start(node));
+        world.run_until("a leader", |world| world.ledger(laggard).standing() == Standing::Ready);
+        assert_eq!(what_is_kept(world, keepers[0]).1, Epoch(1));
+    }
+}
+
 /// The frozen node kept its connection to the leader, so the transport holds nothing back from it.
 #[test]
 fn a_node_that_took_false_entries_from_a_resumed_leader_is_not_elected_for_them() {
