@@ -16,7 +16,7 @@ deletes. The advice was the least of it:
 | Any damaged or missing log | Kept no fragments, so those that only it referred to were swept. | Read |
 | A log that `fjall` could read and the ledger could not | Was overwritten. | Read |
 | A read error in a file of fragments, at a start | Was taken for the end of the file. With no fragments found, the file was deleted. | Read, then reproduced |
-| Seven messages and three passages of the documents | Advised an empty folder, or deleting one. | Read |
+| Nine messages, and the runbook | Advised an empty folder, or deleting one. | Read |
 
 ## Options
 
@@ -33,15 +33,22 @@ These were argued, not measured.
 The copy is a whole data folder, so nothing new is needed to read it. It costs no room at first, and up to one more
 set of fragments as the live names are deleted.
 
-A snapshot names none of the entries behind it, so the state now records where each of the last 4,096 terms ended, at 16
+A snapshot names none of the entries behind it, so the state now records where each of the last 4,096 terms ended, at 24
 bytes a term. A node that had applied an entry beyond the end of its term knows that it has been left behind. The running
 hash would not do, since it cannot be checked against a prefix.
+
+Our first version compared terms alone. The test on real processes then failed once, and showed why: the old disk had also
+forgotten its vote, so the other history had a second leader in the *same* term. Each term's record now has a hash of its
+first entry. The same run had the node blame its own machine, so no reason now claims to know that nothing was lost.
 
 ## What it cannot do
 
 A node stores the news of a commit with its next write, within about a second. If it loses power before that, its entry
 looks like any that never committed, and is replaced in the ordinary way. Only a second sync in every commit would tell
 them apart, and it matters only once a majority has failed.
+
+If two histories share a term that the returning node did not lead, it cannot tell their leader from a resumed one, and
+has *that* node quarantined. Nothing is deleted, but the cluster may then stall until an operator stops one side.
 
 ## What it taught us
 

@@ -10,10 +10,10 @@ restarted before it is exposed keeps those false entries, and had written that a
 action at once". We had not tested that sentence, and it was wrong.
 
 On three nodes, the leader L and a keeper K commit a batch that a laggard lacks, and the power fails. L is put back,
-writes two entries alone, and is restarted. All three are now up and connected, and only L has failed. K refuses L's
-log, but the laggard elects it, since it is the longest. K is then stopped for having the *true* entry. The test that
-tells this story failed at once. The rule that gives precedence to the best log, which protects against old disks, here
-worked for the wrong side.
+writes an entry alone, and is restarted. All three are now up and connected, and only L has failed. K refuses L's
+log, but the laggard elects it, since it is no shorter. K is then stopped for having the *true* entry. The test that
+tells this story failed at once. With two false entries its log is the best, and the rule that protects against old disks
+works for the wrong side.
 
 ## Options
 

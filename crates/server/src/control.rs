@@ -117,8 +117,9 @@ impl Control {
     /// What this node has written since it went back may contradict the ledger.
     fn has_gone_back(&self, NodeId(witness): NodeId) -> Result<()> {
         self.quarantine(&format!(
-            "node {witness} recalls things that this node has forgotten, so its machine has gone \
-             back in time"
+            "node {witness} recalls things that this node has forgotten; either its machine has \
+             gone back in time, or a majority failed at once and went on with another history, and \
+             this node may have the last copy of acknowledged data"
         ))
     }
 

@@ -106,10 +106,6 @@ impl Disk {
         let (log, entries) = Log::open(folder.clone())?;
         let stored = Stored { log: entries, fragments: fragments.blobs() };
         let copies = quarantine::count(path);
-        if copies > 0 {
-            let path = path.display();
-            tracing::error!(copies, "{path}/quarantine may hold the last copy of some data");
-        }
         let store = Arc::new(Store {
             folder,
             fragments,

@@ -167,6 +167,13 @@ impl Parts {
         };
 
         tracing::info!(node = id.0, http = %addresses.http, threads, tls = tls.is_some(), "starting");
+        if control.disk.quarantined_copies() > 0 {
+            tracing::error!(
+                "this node has given up a log that may hold the last copy of some data; read the \
+                 `reason` under {}/quarantine, and see \"A quarantined copy\" in the runbook",
+                options.data.display()
+            );
+        }
         transport.testify(control.node.ledger().testimony());
         let peers = runtime("peers", threads.div_ceil(8))?;
         peers.spawn(transport.run(register(for_peers, &peers)?, control.seat.inbox()));

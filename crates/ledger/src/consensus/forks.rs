@@ -6,16 +6,18 @@ use super::wire::{Kind, RaftMessage};
 use crate::NodeId;
 use crate::outbox::Outbox;
 
-pub(crate) const GONE_BACK: &str = "the ledger knows of things that this node did and has \
-                                    forgotten, so its machine has gone back in time";
+pub(crate) const GONE_BACK: &str = "the others know of things done in this node's name that it \
+                                    does not remember; either its machine has gone back in time, or \
+                                    a majority failed at once and went on with another history, and \
+                                    this node may have the last copy of acknowledged data";
 
 pub(crate) const FORKED: &str = "the cluster has gone on with another history than this node's, \
                                  because a majority of its nodes failed at once; this node may \
                                  have the last copy of acknowledged data";
 
-const MISLED: &str = "this node's log has an entry that the cluster has replaced, because a \
-                      leader's machine had gone back in time; if a majority failed along with it, \
-                      this node may have the last copy of acknowledged data";
+const MISLED: &str = "the cluster has replaced an entry of this node's log; either a leader's \
+                      machine has gone back in time, or a majority failed at once and went on with \
+                      another history, and this node may have the last copy of acknowledged data";
 
 impl Consensus {
     /// Whether a message shows that history has forked, and must go no further. Whichever node is
@@ -35,8 +37,9 @@ impl Consensus {
         } else if is_current && !message.is_commit() && self.replaces_a_commit(&theirs) {
             out.quarantine(FORKED);
         } else if let Some(place) = theirs.iter().find(|it| self.differs_from(it)) {
-            // Only a later leader can say which of the two entries stands.
-            if place.at.term == term {
+            // Only a later leader can say which of the two entries stands. A second leader of a term
+            // that this node led is a later one, elected by disks that forgot their votes.
+            if place.at.term == term && self.driver.log().led_in() != Some(term) {
                 out.send(from, RaftMessage { term, kind: Kind::Contradicted });
             } else if is_current {
                 out.quarantine(MISLED);

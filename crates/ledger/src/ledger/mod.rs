@@ -329,7 +329,7 @@ impl Ledger {
             Committed::Entry { at, data } => {
                 let commands = if data.is_empty() { Vec::new() } else { borsh::from_slice(&data)? };
                 has_forgotten = self.has_forgotten_any_of(&commands);
-                self.state.terms.note_applied(at);
+                self.state.terms.note_applied(at, &data);
                 self.state.apply(at.index, commands, &mut changes);
             }
         }

@@ -6,31 +6,48 @@
 use std::collections::VecDeque;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::ids::Position;
 
 /// How many terms are remembered. Only those in which something committed count.
 const MAX_TERMS: usize = 4096;
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Term {
+    /// Its last entry that was applied.
+    end: Position,
+    /// A hash of its first. Disks that forget their votes can give one term to two leaders.
+    first: u64,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Terms {
-    /// The last entry applied of each term, oldest first.
-    ends: VecDeque<Position>,
+    oldest_first: VecDeque<Term>,
 }
 
 impl Terms {
-    pub fn note_applied(&mut self, entry: Position) {
-        self.ends.pop_back_if(|end| end.term == entry.term);
-        if self.ends.len() == MAX_TERMS {
-            self.ends.pop_front();
+    /// The empty entry with which every leader begins holds nothing to lose, and is left out.
+    pub fn note_applied(&mut self, at: Position, data: &[u8]) {
+        match self.oldest_first.back_mut() {
+            _ if data.is_empty() => {}
+            Some(latest) if latest.end.term == at.term => latest.end = at,
+            _ => self.oldest_first.push_back(Term { end: at, first: xxh3_64(data) }),
         }
-        self.ends.push_back(entry);
+        if self.oldest_first.len() > MAX_TERMS {
+            self.oldest_first.pop_front();
+        }
     }
 
     /// Whether this history is known to lack the last entry of an `earlier` one.
     pub fn has_forked_from(&self, earlier: &Terms) -> bool {
-        let Some(last) = earlier.ends.back() else { return false };
-        let is_forgotten = self.ends.len() == MAX_TERMS && last.term < self.ends[0].term;
-        !is_forgotten && !self.ends.iter().any(|end| end.term == last.term && end >= last)
+        let (terms, Some(last)) = (&self.oldest_first, earlier.oldest_first.back()) else {
+            return false;
+        };
+        let is_forgotten = terms.len() == MAX_TERMS && last.end.term < terms[0].end.term;
+        let includes_last = |term: &Term| {
+            (term.end.term, term.first) == (last.end.term, last.first) && term.end >= last.end
+        };
+        !is_forgotten && !terms.iter().any(includes_last)
     }
 }

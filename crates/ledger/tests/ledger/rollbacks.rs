@@ -124,6 +124,36 @@ fn a_last_copy_is_quarantined_even_if_the_others_have_trimmed_their_logs() {
     );
 }
 
+/// The old disk has also forgotten its vote, so the keeper's term gets a second leader.
+#[test]
+fn a_last_copy_is_quarantined_even_if_the_other_history_has_the_same_term() {
+    let mut same_terms = 0;
+    for (seed, closes) in (0..12).zip([0, 10, 200].into_iter().cycle()) {
+        let mut world = World::with(3, seed, |_| {});
+        let laggard = roles(&world)[0];
+        world.run_for(millis(100));
+        world.kill(laggard);
+        let mut old: Vec<_> = world.machines.iter().map(|it| it.disk.clone()).collect();
+        world.settle();
+        let [keeper, victim] = world.leader_first()[..] else { unreachable!() };
+        assert_eq!(world.submit(keeper, batch(1, None)), acknowledged(0));
+        world.run_for(seconds(2));
+        let term = world.ledger(keeper).statistics().term;
+        world.kill(keeper);
+        world.replace_disk(victim, old.swap_remove(victim));
+        [victim, laggard].into_iter().for_each(|node| world.start(node));
+        world.settle();
+        same_terms += u32::from(world.ledger(laggard).statistics().term == term);
+        (0..closes).for_each(|epoch| assert_eq!(world.close(laggard, epoch), Ok(Reply::Done)));
+        world.start(keeper);
+        world.run_for(seconds(10));
+        assert!(world.machines[keeper].is_quarantined, "seed {seed}");
+        assert!(world.machines[keeper].stopped.as_ref().unwrap().contains("last copy"));
+        assert_eq!(world.running().len(), 2);
+    }
+    assert!(same_terms > 6);
+}
+
 /// Two worlds with one seed are alike, so one that stops early is a snapshot of the other.
 #[test]
 fn a_machine_restored_with_its_memory_never_takes_an_old_answer_for_a_new_request() {

@@ -102,7 +102,7 @@ fn a_resumed_leader_does_not_pass_off_its_new_entries_for_those_that_it_forgot()
 }
 
 /// Only the leader has failed. After its restart nothing in its memory says that it ever led, and its
-/// log is the longest, so the laggard would elect it. A large cluster's roll call goes through relays,
+/// log is no worse than any, so the laggard would elect it. A large cluster's roll call goes through relays,
 /// so the keeper may answer it without connecting.
 #[test]
 fn a_resumed_leader_that_is_restarted_is_not_elected_for_its_false_entries() {
@@ -110,8 +110,7 @@ fn a_resumed_leader_that_is_restarted_is_not_elected_for_its_false_entries() {
         let (mut world, mut snapshot, nodes @ [victim, keeper, laggard]) = twins(seed);
         commit_and_cut_the_power(&mut world, victim, &[laggard]);
         world.restore_machine(victim, snapshot.machines.swap_remove(victim));
-        write_alone(&mut world, victim);
-        write_alone(&mut world, victim);
+        write_false_entries(&mut world, victim, 1 + seed / 2 % 2);
         cut_the_power(&mut world);
         nodes.into_iter().for_each(|node| world.start(node));
         testify(&mut world, victim, laggard);
@@ -132,7 +131,7 @@ fn a_restarted_leaders_false_entries_are_refused_by_a_voter_that_has_heard_the_k
         let (mut world, mut snapshot, nodes @ [victim, keeper, laggard]) = twins(seed);
         commit_and_cut_the_power(&mut world, victim, &[laggard]);
         world.restore_machine(victim, snapshot.machines.swap_remove(victim));
-        (0..false_entries).for_each(|_| write_alone(&mut world, victim));
+        write_false_entries(&mut world, victim, false_entries);
         cut_the_power(&mut world);
         cut(&mut world, victim, &[keeper]);
         nodes.into_iter().for_each(|node| world.start(node));
@@ -150,7 +149,7 @@ fn a_restarted_leaders_false_entries_are_not_borrowed_by_a_node_that_has_heard_a
         assert_eq!(world.close(victim, 0), Ok(Reply::Done));
         cut_the_power(&mut world);
         world.restore_machine(victim, snapshot.machines.swap_remove(victim));
-        (0..2).for_each(|_| write_alone(&mut world, victim));
+        write_false_entries(&mut world, victim, 2);
         cut_the_power(&mut world);
         cut(&mut world, victim, &keepers);
         keepers.into_iter().chain([victim, laggard]).for_each(|node| world.start(node));
@@ -241,6 +240,15 @@ fn write_alone(world: &mut World, leader: usize) {
     world.isolate(&[leader]);
     world.ask(leader, Ledger::catch_up);
     world.run_for(millis(50));
+}
+
+/// Leaves a resumed leader with one or two such entries. Only a close does not wait for the first.
+fn write_false_entries(world: &mut World, leader: usize, count: u64) {
+    write_alone(world, leader);
+    if count == 2 {
+        world.ask(leader, |ledger, now| ledger.close(Epoch(0), None, now));
+        world.run_for(millis(50));
+    }
 }
 
 /// Kills or disables the leader, and says how long the others take to elect another.

@@ -19,10 +19,11 @@ fn segments(folder: &Path) -> Vec<Vec<u8>> {
 fn the_only_node_that_holds_a_lost_batch_keeps_it_and_raises_an_alarm() {
     let (mut cluster, client) = cluster::start(3);
     cluster.kill(2);
-    let copy = snapshot(&cluster, 1);
+    // The copy must know of any election that follows, or node 0 may not be the one to give way.
     send(&client, 0..1);
-    // A later write records on node 0's disk that the batch has committed.
-    send(&client, 1..3);
+    let copy = snapshot(&cluster, 1);
+    // Each later write records on node 0's disk that the batch before has committed.
+    send(&client, 1..4);
     (0..2).for_each(|node| cluster.kill(node));
     let last_copy = segments(&cluster.data_dir(0));
     restore(&cluster, 1, &copy);

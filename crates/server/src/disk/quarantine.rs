@@ -30,7 +30,6 @@ pub(super) fn keep(path: &Path, owner: &str, reason: &str) -> io::Result<()> {
     let taken = names_in(&path.join(QUARANTINE))?;
     let last = taken.iter().filter_map(|name| name.to_str()?.parse::<u64>().ok()).max();
     let copy = path.join(QUARANTINE).join((last.unwrap_or(0) + 1).to_string());
-    tracing::error!(kept = %copy.display(), reason, "quarantining the log; rejoining as a lost disk");
     let begin = || {
         fs::create_dir_all(copy.join(FRAGMENTS))?;
         for name in segments {
