@@ -34,7 +34,8 @@ pub struct Config {
     pub heartbeat: Duration,
     /// How long a silent node is still believed to be there.
     pub election_timeout: Duration,
-    /// How long each stage of a request may take: storing fragments, then committing.
+    /// How long each stage of a request may take: storing fragments, then committing. It is
+    /// longer while commits are slow: see [`Ledger::backoff`](crate::Ledger::backoff).
     pub request_timeout: Duration,
     /// How much unacknowledged input this node holds before it refuses more, and likewise how much
     /// may wait for its disk.
@@ -72,6 +73,10 @@ pub enum PlantedBug {
     TrustedUpgrade,
     /// An engine's failure starts no recovery.
     IgnoredFailure,
+    /// Timeouts stay as they are, however slow the disks.
+    NoBackoff,
+    /// A candidate stops counting its votes when its election timeout runs out.
+    ElectionDeadline,
 }
 
 /// Whether the named bug is planted. In the product this is the constant `false`.

@@ -41,12 +41,14 @@ fn every_promise_holds_through_storms_that_exercise_every_kind_of_recovery() {
         "fault deleted fragments",
         "fault rewound disk",
         "fault rolled-back disk",
+        "fault slow disks",
         "fault wiped disk",
         "fragments repaired",
         "generations beside another replica",
         "look-ups",
         "refusals",
         "resizes finished",
+        "restarts on slow disks",
         "seats after a restart",
         "seats restored",
         "stops on a failed sync",
@@ -261,6 +263,16 @@ mod planted {
         let is_lost =
             |seed| run(seed).violation.is_some_and(|it| it.promise == Promise::Durability);
         assert!((0..2000).par_bridge().any(is_lost));
+    }
+
+    #[test]
+    fn timeouts_that_never_back_off_are_caught() {
+        assert!(is_caught(Bug::NoBackoff, Promise::Completion));
+    }
+
+    #[test]
+    fn an_election_with_a_deadline_is_caught() {
+        assert!(is_caught(Bug::ElectionDeadline, Promise::Completion));
     }
 
     #[test]

@@ -151,9 +151,11 @@ impl Leader {
         if survey.has_connected_majority() {
             self.had_majority_at = cx.now;
         }
+        // On slow disks, mending either takes longer, and so would electing another leader.
+        let now = cx.now.saturating_sub(cx.ledger.backoff());
         self.roster.leader_is_distant(cx)
-            || cx.now >= self.unopposed_at + cx.config.evict_after / 2
-            || cx.now >= self.had_majority_at + cx.config.evict_after
+            || now >= self.unopposed_at + cx.config.evict_after / 2
+            || now >= self.had_majority_at + cx.config.evict_after
     }
 
     /// A node that the ledger hears but we do not may have a bad relay.

@@ -191,13 +191,13 @@ impl Admission {
         self.recorded.is_some_and(|start| start.nonce == self.nonce)
     }
 
-    fn is_stalled(&self, writer: &LogWriter, now: Duration) -> bool {
-        writer.stalled_for(now) > WAIT_FOR_DISK * self.config.election_timeout
+    fn is_stalled(&self, writer: &LogWriter, backoff: Duration, now: Duration) -> bool {
+        writer.stalled_for(now) > WAIT_FOR_DISK * self.config.election_timeout + backoff
     }
 
-    pub fn rights(&self, writer: &LogWriter, now: Duration) -> Rights {
+    pub fn rights(&self, writer: &LogWriter, backoff: Duration, now: Duration) -> Rights {
         let timeout = self.config.election_timeout;
-        let is_stalled = self.is_stalled(writer, now);
+        let is_stalled = self.is_stalled(writer, backoff, now);
         if planted!(self.config, WipedNodeVotes) {
             return Rights { follows: true, votes_from: Some(Position::default()), is_stalled };
         } else if self.incarnation.is_some() {
@@ -264,7 +264,7 @@ impl Admission {
             membership: context.state.membership().clone(),
             abstains: self.abstains(),
             could_lead: !self.abstains()
-                && !self.is_stalled(context.writer, context.now)
+                && !self.is_stalled(context.writer, context.consensus.backoff(), context.now)
                 && !context.consensus.is_disputed()
                 && self.membership.may_lead(self.config.node),
             term: context.consensus.term(),

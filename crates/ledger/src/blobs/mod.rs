@@ -87,6 +87,8 @@ pub(crate) enum FragmentMessage {
 pub(crate) struct Context<'a> {
     pub config: &'a Config,
     pub now: Duration,
+    /// What to add to any wait for the holders' disks.
+    pub backoff: Duration,
     pub state: &'a State,
     pub incarnation: Option<Incarnation>,
     pub reachable: &'a NodeSet,

@@ -113,12 +113,12 @@ impl Writer {
         }
         let allowed = context.config.request_timeout + context.patience_for(pending as u64);
         self.batch_bytes += weight(&batch);
-        self.batches.push_back((ticket, batch, context.now + allowed));
+        self.batches.push_back((ticket, batch, context.now + allowed + context.backoff));
     }
 
     pub fn save(&mut self, bulk: Content, context: &Context) {
         // These yield to all other traffic, so they may take much longer.
-        let deadline = context.now + 6 * context.config.request_timeout;
+        let deadline = context.now + 6 * (context.config.request_timeout + context.backoff);
         self.unplaced.push_back((bulk, deadline));
     }
 
@@ -320,7 +320,7 @@ impl Writer {
             Content::Chunk(..) => context.config.request_timeout,
             _ => context.config.election_timeout,
         };
-        let patience = silence + context.patience_for(coding.len);
+        let patience = silence + context.backoff + context.patience_for(coding.len);
         let since = attempt.since;
         for node in attempt.awaited(context) {
             let heard = self.peers.get(&node).map_or(since, |peer| peer.heard.max(since));

@@ -108,13 +108,14 @@ impl Leader {
         timers.min().unwrap_or(Duration::MAX)
     }
 
+    /// A new leader has `grace` in which to hear from a majority for the first time.
     pub fn has_lost_majority(
         &self,
         membership: &Membership,
-        config: &Config,
+        grace: Duration,
         now: Duration,
     ) -> bool {
-        !membership.is_quorum(&self.reachable) && now > self.since + config.election_timeout
+        !membership.is_quorum(&self.reachable) && now > self.since + grace
     }
 
     pub fn heartbeat(

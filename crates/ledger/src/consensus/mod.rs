@@ -2,7 +2,12 @@
 //!
 //! The `raft` crate replicates and counts votes. Time is ours: when to stand for election, when to
 //! give up on a leader, and when a leader gives up on itself.
+//!
+//! Nothing here assumes that disks are quick. An election has no deadline: it ends when it is won, or
+//! when a majority has synced its votes and still has no leader. Every other wait for the disks
+//! [backs off](backoff).
 
+mod backoff;
 mod election_timer;
 mod forks;
 mod group_commit;
@@ -19,6 +24,7 @@ use std::time::Duration;
 
 use rand::rngs::StdRng;
 
+use self::backoff::Backoff;
 use self::election_timer::ElectionTimer;
 pub(crate) use self::forks::{FORKED, GONE_BACK};
 use self::leader::Leader;
@@ -63,6 +69,9 @@ pub(crate) struct Consensus {
     membership: Membership,
     driver: RaftDriver,
     timer: ElectionTimer,
+    backoff: Backoff,
+    /// While this node is a candidate: those who have answered its last pre-vote by granting it.
+    would_start_again: NodeSet,
     leading: Option<Leader>,
     heard: Heard,
     /// The latest term of any node that has told this one of a commit.
@@ -87,6 +96,8 @@ impl Consensus {
             membership: membership.clone(),
             driver: RaftDriver::new(config, log),
             timer: ElectionTimer::new(config, rng, now),
+            backoff: Backoff::new(config.election_timeout),
+            would_start_again: NodeSet::default(),
             leading: None,
             heard: Heard::default(),
             latest_teller: 0,
@@ -108,6 +119,11 @@ impl Consensus {
 
     pub fn term(&self) -> u64 {
         self.driver.term()
+    }
+
+    /// How much longer than usual to wait for anything that needs a majority of the disks.
+    pub fn backoff(&self) -> Duration {
+        if planted!(self.config, NoBackoff) { Duration::ZERO } else { self.backoff.extra() }
     }
 
     pub fn last(&self) -> Position {
@@ -236,6 +252,12 @@ impl Consensus {
             Kind::AskVote { last, tail, is_author, .. } if self.disputes(tail, *is_author) => {
                 return out.send(from, RaftMessage { term, kind: Kind::Disputed(*last) });
             }
+            Kind::Standing
+                if term > self.term() && rights.follows && self.leader(now).is_none() =>
+            {
+                self.driver.stand_down(term);
+                self.timer.arm(now);
+            }
             Kind::Disputed(last) => self.disputed = Some(*last),
             Kind::AskVote { last, trial, tail, .. } => {
                 tail.last().into_iter().for_each(|&end| self.note_end(from, end));
@@ -255,6 +277,15 @@ impl Consensus {
                 }
             }
             Kind::Vote { granted: true, .. } if !self.may_elect(self.last(), rights) => return,
+            Kind::Vote { granted: true, trial: true }
+                if self.driver.is_candidate() && term > self.term() =>
+            {
+                self.would_start_again.insert(from);
+                if self.membership.is_quorum(&self.would_start_again) {
+                    self.driver.campaign();
+                }
+                return;
+            }
             _ => {}
         }
         if rights.follows {
@@ -302,10 +333,16 @@ impl Consensus {
 
     /// The work of each heartbeat.
     pub fn tend(&mut self, rights: Rights, now: Duration, out: &mut Outbox) {
+        if self.driver.is_candidate() && self.driver.is_syncing() && !rights.is_stalled {
+            for node in self.membership.nodes().filter(|&node| node != self.config.node) {
+                out.send(node, RaftMessage { term: self.term(), kind: Kind::Standing });
+            }
+        }
+        let backoff = self.backoff();
         let Some(leader) = &mut self.leading else { return };
         leader.heartbeat(&mut self.driver, &self.membership, &self.config, now, out);
         let cannot_serve = rights.is_stalled || !rights.follows;
-        if leader.has_lost_majority(&self.membership, &self.config, now)
+        if leader.has_lost_majority(&self.membership, self.config.election_timeout + backoff, now)
             || !self.membership.may_lead(self.config.node)
             || (cannot_serve && self.config.nodes > 1)
         {
@@ -328,20 +365,38 @@ impl Consensus {
 
     /// Stands for election, or leads, as is due. All that has committed must have been applied.
     pub fn act(&mut self, rights: Rights, writer: &LogWriter, now: Duration, out: &mut Outbox) {
+        self.backoff.observe(self.term(), self.last(), self.known_commit(), now);
+        // The wait begins once a slow write is done, or all voters would finish and stand at once.
+        if writer.stalled_for(now) > self.config.heartbeat {
+            self.timer.arm(now);
+        }
         if self.leading.is_none() && now >= self.timer.due {
             if self.may_elect(self.last(), rights)
                 && writer.is_idle()
                 && self.membership.may_lead(self.config.node)
             {
                 self.timer.arm(now);
-                self.driver.campaign();
-                self.notice_role(now, out);
+                self.stand(now, out);
             } else {
                 self.timer.arm_soon(now);
             }
         }
         if let Some(leader) = &mut self.leading {
             leader.advance(&mut self.driver, &self.config, now, out);
+        }
+    }
+
+    /// Begins with a pre-vote. Raft would have a candidate stop counting its votes for that, though
+    /// they may only be waiting for slow disks. So a candidate asks by itself, and gives its election
+    /// up only once a majority, with nothing left to sync, would start again.
+    fn stand(&mut self, now: Duration, out: &mut Outbox) {
+        if self.driver.is_candidate() && !planted!(self.config, ElectionDeadline) {
+            self.would_start_again = [self.config.node].into_iter().collect();
+            let peers = self.membership.nodes().filter(|&node| node != self.config.node);
+            self.driver.ask_for_pre_votes(peers, out);
+        } else {
+            self.driver.campaign();
+            self.notice_role(now, out);
         }
     }
 

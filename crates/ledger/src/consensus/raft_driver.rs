@@ -149,6 +149,22 @@ impl RaftDriver {
         self.raft.campaign().expect("any voter may stand");
     }
 
+    pub fn is_candidate(&self) -> bool {
+        self.raft.raft.state == StateRole::Candidate
+    }
+
+    pub fn is_syncing(&self) -> bool {
+        !self.unsynced.is_empty()
+    }
+
+    /// Asks who would vote for this node in the next term, without leaving its present role.
+    pub fn ask_for_pre_votes(&self, peers: impl Iterator<Item = NodeId>, out: &mut Outbox) {
+        let Position { term: log_term, index } = self.last();
+        let (msg_type, term) = (MessageType::MsgRequestPreVote, self.term() + 1);
+        let request = Message { msg_type, term, log_term, index, ..Message::default() };
+        self.send(peers.map(|to| Message { to: raft_id(to), ..request.clone() }).collect(), out);
+    }
+
     /// Becomes a follower of no one, in `term` if that is later than this node's own.
     pub fn stand_down(&mut self, term: u64) {
         self.raft.raft.become_follower(term.max(self.term()), raft::INVALID_ID);
@@ -331,7 +347,11 @@ impl RaftDriver {
             self.log_mut().set_hard_state(hard_state.clone(), writer);
         }
         self.send(ready.take_messages(), out);
-        let messages = ready.take_persisted_messages();
+        let mut messages = ready.take_persisted_messages();
+        // A pre-vote is answered at once or never. What is being synced may be a vote that elects a
+        // leader, whom a late answer would then help to depose.
+        messages
+            .retain(|it| writer.is_idle() || it.msg_type != MessageType::MsgRequestPreVoteResponse);
         self.unsynced.push_back(Unsynced { mark: writer.mark(), number: ready.number(), messages });
         self.raft.advance_append_async(ready);
     }

@@ -75,6 +75,9 @@ pub(super) enum Kind {
         loan: Loan,
         is_author: bool,
     },
+    /// Ours: the sender will ask for votes in this term once its own is synced. The receiver enters
+    /// the term, so that it cannot stand in it too and split the vote. Entering a term is always safe.
+    Standing,
 }
 
 /// All the rest of a log, or else the snapshot that has replaced the start of it.
@@ -202,6 +205,7 @@ impl RaftMessage {
             Kind::HeartbeatReply => MsgHeartbeatResponse,
             Kind::Commit(_)
             | Kind::Farewell
+            | Kind::Standing
             | Kind::Contradicted
             | Kind::Disputed(_)
             | Kind::Borrow(_)

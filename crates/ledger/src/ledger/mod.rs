@@ -273,7 +273,7 @@ impl Ledger {
             let leads = self.leader() == Some(self.config.node);
             let (blobs, mut context) = self.blobs();
             if let Some(action) = blobs.review_unreadable(leads, &mut context) {
-                self.proposals.push(action, Vec::new(), self.now + self.config.request_timeout);
+                self.proposals.push(action, Vec::new(), self.deadline());
             }
         }
     }
@@ -290,11 +290,7 @@ impl Ledger {
         let is_awaited =
             membership.role(node) == Some(Role::Joining) && !self.state.has_spoken(node);
         if is_awaited && self.standing() == Standing::Ready {
-            self.proposals.push(
-                Action::Nothing,
-                Vec::new(),
-                self.now + self.config.request_timeout,
-            );
+            self.proposals.push(Action::Nothing, Vec::new(), self.deadline());
         }
     }
 
@@ -371,7 +367,7 @@ impl Ledger {
     fn propose(&mut self) {
         let (blobs, mut context) = self.blobs();
         for written in blobs.advance(&mut context) {
-            let deadline = self.now + self.config.request_timeout;
+            let deadline = self.deadline();
             self.proposals.push(written.action, written.tickets, deadline);
         }
         if let Some(origin) = self.member() {
@@ -383,8 +379,13 @@ impl Ledger {
         self.incarnation().map(|incarnation| Member { node: self.config.node, incarnation })
     }
 
+    /// When to give up on a request that is proposed now.
+    fn deadline(&self) -> Duration {
+        self.now + self.config.request_timeout + self.backoff()
+    }
+
     fn rights(&self) -> Rights {
-        self.admission.rights(&self.writer, self.now)
+        self.admission.rights(&self.writer, self.backoff(), self.now)
     }
 
     fn admission(&mut self) -> (&mut Admission, admission::Context<'_>) {
@@ -395,7 +396,8 @@ impl Ledger {
     fn blobs(&mut self) -> (&mut Blobs, blobs::Context<'_>) {
         let Self { blobs, config, now, state, admission, consensus, out, .. } = self;
         let (incarnation, reachable) = (admission.incarnation(), consensus.reachable());
-        (blobs, blobs::Context { config, now: *now, state, incarnation, reachable, out })
+        let backoff = consensus.backoff();
+        (blobs, blobs::Context { config, now: *now, backoff, state, incarnation, reachable, out })
     }
 }
 

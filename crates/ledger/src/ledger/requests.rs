@@ -115,7 +115,7 @@ impl Ledger {
     }
 
     fn enqueue(&mut self, action: Action, ticket: Ticket) {
-        self.proposals.push(action, vec![ticket], self.now + self.config.request_timeout);
+        self.proposals.push(action, vec![ticket], self.deadline());
     }
 
     /// Begins a request that needs a majority, or refuses it with the reason.

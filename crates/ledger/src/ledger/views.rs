@@ -1,5 +1,7 @@
 //! What a ledger knows, as of the last event or poll.
 
+use std::time::Duration;
+
 use super::Ledger;
 use crate::config::planted;
 use crate::{
@@ -61,6 +63,12 @@ impl Ledger {
     /// The leader, if it has been heard from lately.
     pub fn leader(&self) -> Option<NodeId> {
         self.consensus.leader(self.now)
+    }
+
+    /// What to add to the timeout of anything that waits for a majority of the disks. It grows while
+    /// elections and commits are slow, and is zero while they are quick.
+    pub fn backoff(&self) -> Duration {
+        self.consensus.backoff()
     }
 
     /// Whether this node leads, and will soon leave office unless it hears from others.

@@ -78,6 +78,8 @@ pub struct World {
     /// The chance that a message is lost. Others are repeated, or held for seconds, less often.
     pub loss: f64,
     pub slowest_sync: Duration,
+    /// What every use of a disk takes on top of that.
+    pub extra_sync: Duration,
     pub hop: Duration,
     /// How long a machine is busy with each packet that it sends or receives.
     pub packet_cost: Duration,
@@ -110,6 +112,7 @@ impl World {
             cuts: BTreeSet::new(),
             loss: 0.0,
             slowest_sync: millis(2),
+            extra_sync: Duration::ZERO,
             hop: millis(1),
             packet_cost: Duration::ZERO,
             answers: BTreeMap::new(),
@@ -343,7 +346,7 @@ impl World {
                 Effect::Send { to, message, .. } => self.send(node, to.index(), &message),
                 Effect::Disk { id, request } => {
                     let delay = self.rng.gen_range(self.slowest_sync / 4..=self.slowest_sync);
-                    self.schedule(delay, node, Event::Disk(run, id, request));
+                    self.schedule(delay + self.extra_sync, node, Event::Disk(run, id, request));
                 }
                 Effect::Run(task) => self.schedule(millis(1) / 10, node, Event::Task(run, task)),
                 Effect::Answer { ticket, result } => {

@@ -10,4 +10,6 @@ mod crashes;
 mod disks;
 mod quarantine;
 mod readiness;
+#[cfg(target_os = "linux")]
+mod slow_disks;
 mod witness;

@@ -21,6 +21,10 @@ pub enum Bug {
     CommitAfterSweep,
     /// A node says that it is ready before it has rebuilt its fragments.
     ReadyBeforeRebuilt,
+    /// Timeouts stay as they are, however slow the disks.
+    NoBackoff,
+    /// A candidate stops counting its votes when its election timeout runs out.
+    ElectionDeadline,
     /// Engines take packets of any generation.
     StaleGeneration,
     /// The job keeps its loop's state where no checkpoint sees it.
@@ -43,12 +47,14 @@ pub enum Bug {
 
 impl Bug {
     /// Every one of them.
-    pub const ALL: [Bug; 14] = [
+    pub const ALL: [Bug; 16] = [
         Bug::AckBeforeSync,
         Bug::TooFewFragments,
         Bug::WipedNodeVotes,
         Bug::CommitAfterSweep,
         Bug::ReadyBeforeRebuilt,
+        Bug::NoBackoff,
+        Bug::ElectionDeadline,
         Bug::StaleGeneration,
         Bug::UnsavedLoopState,
         Bug::InitialNodesFormAgain,
@@ -76,6 +82,8 @@ impl Bug {
             Bug::TooFewFragments => Some(PlantedBug::TooFewFragments),
             Bug::WipedNodeVotes => Some(PlantedBug::WipedNodeVotes),
             Bug::CommitAfterSweep => Some(PlantedBug::CommitAfterSweep),
+            Bug::NoBackoff => Some(PlantedBug::NoBackoff),
+            Bug::ElectionDeadline => Some(PlantedBug::ElectionDeadline),
             Bug::ChainForgetsThePast => Some(PlantedBug::ChainForgetsThePast),
             Bug::ReadyBeforeRebuilt => Some(PlantedBug::ReadyBeforeRebuilt),
             Bug::UnpolledFence => Some(PlantedBug::UnpolledFence),

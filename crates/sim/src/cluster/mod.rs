@@ -77,6 +77,9 @@ pub struct Arguments {
     /// Before the ending, let the storm blow over until there is a leader that can be lost
     #[arg(long)]
     pub await_leader: bool,
+    /// Slow disks down during every storm, and restart the leader on slow disks after it
+    #[arg(long)]
+    pub slow_disks: bool,
     /// Skip the run without faults in which traffic is measured
     #[arg(long)]
     pub unmeasured: bool,
@@ -96,6 +99,8 @@ impl Arguments {
         drawn.hardware.starved = self.starved.then_some(NodeId(0));
         drawn.has_releases |= self.releases;
         drawn.storm.awaits_leader = self.await_leader;
+        drawn.storm.slows_disks |= self.slow_disks;
+        drawn.storm.ends_on_slow_disks |= self.slow_disks;
         if self.sparse {
             drawn.config.ledger.mesh_up_to = 0;
         }
@@ -149,6 +154,7 @@ pub fn simulate(arguments: &Arguments) -> Result<bool, String> {
         arguments.resize.then(|| " --resize".to_owned()),
         arguments.releases.then(|| " --releases".to_owned()),
         arguments.straggler.then(|| " --straggler".to_owned()),
+        arguments.slow_disks.then(|| " --slow-disks".to_owned()),
         arguments.starved.then(|| " --starved".to_owned()),
     ];
     let flags: String = flags.into_iter().flatten().collect();

@@ -81,6 +81,9 @@ impl World {
         self.form()?;
         self.storm()?;
         self.recover()?;
+        if self.scenario.storm.ends_on_slow_disks {
+            self.restart_on_slow_disks()?;
+        }
         if self.scenario.storm.has_aftermath {
             self.become_whole()?;
             self.replace_every_disk()?;
@@ -106,6 +109,9 @@ impl World {
             self.run_for(CALM)?;
         }
         self.unleash(&self.scenario.storm.kinds.clone(), Duration::MAX);
+        if self.scenario.storm.slows_disks {
+            self.slow_some_disks();
+        }
         self.run_for(self.scenario.storm.lasts)?;
         if self.scenario.storm.awaits_leader {
             self.await_leader()?;
@@ -128,7 +134,6 @@ impl World {
         Ok(())
     }
 
-    /// Within one deadline, everything that was stalled must finish, and new work after it.
     fn recover(&mut self) -> Verdict {
         let healed = self.heal_a_bare_majority();
         self.clients.healed = Some(healed.clone());
@@ -137,9 +142,16 @@ impl World {
             // A flawed job is a fault too, which stops only once the operator has replaced it.
             self.await_sound_release(&healed)?;
         }
-        let (healed_at, old_batches) = (self.now(), self.history.batches.len());
-        let deadline = healed_at + DEADLINE;
+        let healed_at = self.now();
+        self.finish_everything(Duration::ZERO)?;
+        self.coverage.recovered_in(self.now() - healed_at, self.scenario.seed);
+        Ok(())
+    }
 
+    /// Within the deadline and `extra`, all that was stalled must finish, and new work after it.
+    pub(super) fn finish_everything(&mut self, extra: Duration) -> Verdict {
+        let (deadline, old_batches) = (self.now() + DEADLINE + extra, self.history.batches.len());
+        self.clients.is_winding_down = false;
         self.wait_until(deadline, "new input to be accepted", |world| {
             world.history.batches[old_batches..].iter().any(|sent| sent.epoch().is_some())
         })?;
@@ -156,7 +168,6 @@ impl World {
             let has_looked = world.history.sights.iter().any(|&(epoch, _)| epoch >= last);
             has_looked && world.clients.subscribed_from > last
         })?;
-        self.coverage.recovered_in(self.now() - healed_at, self.scenario.seed);
         self.check_disks()
     }
 

@@ -101,6 +101,10 @@ pub(super) struct Storm {
     pub restores_cold_copy: bool,
     /// Whether the ending waits for a leader that it can take away.
     pub awaits_leader: bool,
+    /// Whether some disks become slow during the storm.
+    pub slows_disks: bool,
+    /// Whether the recovery is followed by a restart on slow disks.
+    pub ends_on_slow_disks: bool,
 }
 
 impl Scenario {
@@ -154,6 +158,9 @@ impl Scenario {
         }
         scenario.storm.restores_cold_copy =
             edition >= 8 && is_small && Dice::new(seed, "cold copy").one_in(10);
+        let mut slow = Dice::new(seed, "which runs have slow disks");
+        scenario.storm.slows_disks = edition >= 8 && slow.one_in(8);
+        scenario.storm.ends_on_slow_disks = edition >= 8 && machines <= 16 && slow.one_in(16);
         scenario
     }
 
@@ -302,6 +309,8 @@ impl Storm {
             has_aftermath: false,
             restores_cold_copy: false,
             awaits_leader: false,
+            slows_disks: false,
+            ends_on_slow_disks: false,
         }
     }
 }

@@ -81,6 +81,7 @@ impl World {
     fn steady(&mut self, id: NodeId) {
         let (now, machine) = (self.now(), &mut self.machines[id.index()]);
         (machine.slow_until, machine.disk.failing_until) = (now, now);
+        machine.disk.slow_syncs = None;
         if let Some(process) = &mut machine.process {
             process.clock.adjust(now, Duration::ZERO, TRUE_RATE);
         }

@@ -7,6 +7,7 @@
 
 mod harm;
 mod healing;
+mod slow_disks;
 
 use std::time::Duration;
 

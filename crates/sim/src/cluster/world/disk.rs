@@ -46,6 +46,8 @@ pub struct Disk {
     pub log_full_until: Duration,
     pub failing_until: Duration,
     pub hung_until: Duration,
+    /// From when each write takes longer, and by how much.
+    pub slow_syncs: Option<(Duration, Duration)>,
 }
 
 impl Disk {
@@ -69,6 +71,13 @@ impl Disk {
     pub fn is_settled(&self) -> bool {
         let writes_log = |request| matches!(request, &DiskRequest::WriteLog(_));
         self.image.spoiled.is_empty() && !self.in_flight.values().any(writes_log)
+    }
+
+    /// How much longer than usual `request` takes if it begins now.
+    pub fn delay(&self, request: &DiskRequest, now: Duration) -> Duration {
+        let syncs = matches!(request, DiskRequest::WriteLog(_) | DiskRequest::PutFragment { .. });
+        let slow = self.slow_syncs.filter(|&(from, _)| syncs && now >= from);
+        slow.map_or(Duration::ZERO, |(_, delay)| delay)
     }
 
     pub fn begin(&mut self, id: DiskId, request: DiskRequest) {

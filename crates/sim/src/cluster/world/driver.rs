@@ -193,10 +193,13 @@ impl World {
         match effect {
             Effect::Send { to, message, .. } => self.send(id, to, Packet::Control(message)),
             Effect::Disk { id: request_id, request } => {
-                self.later(id, hardware.disk_time, Input::Disk(request_id));
+                let least = self.machines[id.index()].disk.delay(&request, self.now());
+                self.later(id, least, hardware.disk_time, Input::Disk(request_id));
                 self.machines[id.index()].disk.begin(request_id, request);
             }
-            Effect::Run(task) => self.later(id, 4 * hardware.step_time, Input::Task(task.into())),
+            Effect::Run(task) => {
+                self.later(id, Duration::ZERO, 4 * hardware.step_time, Input::Task(task.into()))
+            }
             Effect::Answer { ticket, result } => {
                 let call = self.process(id).calls.remove(&ticket);
                 self.answered(id, call.expect("each request is answered once"), result)?;
@@ -212,10 +215,10 @@ impl World {
         self.machines[id.index()].process.as_mut().expect("the node is running")
     }
 
-    fn later(&mut self, id: NodeId, most: Duration, input: Input) {
+    fn later(&mut self, id: NodeId, least: Duration, most: Duration, input: Input) {
         // Now and then a thread is descheduled, or a sync waits behind another.
         let most = if self.dice.one_in(500) { millis(200) } else { most };
-        let delay = self.time_for(id, most);
+        let delay = least + self.time_for(id, most);
         self.agenda.after(delay, Event::Input(id, Some(self.machines[id.index()].starts), input));
     }
 

@@ -1,0 +1,76 @@
+//! On slow disks the ledger is slower and nothing worse, and afterwards as quick as before.
+
+use std::time::Duration;
+
+use tidewater_ledger::*;
+
+use crate::world::*;
+
+/// Restarts the leader, and waits for at most `allowed` until every node is ready.
+fn restart_leader(world: &mut World, allowed: Duration) {
+    world.start(world.leader_first()[0]);
+    let deadline = world.now + allowed;
+    while !world.running().iter().all(|&node| world.ledger(node).standing() == Standing::Ready) {
+        assert!(world.now < deadline, "no leader after {allowed:?}");
+        world.run_for(millis(10));
+    }
+}
+
+/// How long the others take to replace a leader that dies. It is then started again.
+fn failover(world: &mut World) -> Duration {
+    let (leader, began) = (world.leader_first()[0], world.now);
+    world.kill(leader);
+    world.run_until("another leader", |world| {
+        let leads = |&node: &usize| world.ledger(node).leader() == Some(NodeId(node as u32));
+        world.running().iter().any(leads)
+    });
+    let took = world.now - began;
+    world.start(leader);
+    world.settle();
+    took
+}
+
+#[test]
+fn a_leader_is_elected_and_takes_input_however_long_a_sync_takes() {
+    for sync in [millis(1200), seconds(4), seconds(10)] {
+        for (seed, nodes) in (0..).zip([1, 2, 3, 3, 3, 5, 5, 9]) {
+            let mut world = World::with(nodes, seed, |_| {});
+            world.extra_sync = sync;
+            restart_leader(&mut world, 40 * sync);
+            world.run_for(10 * sync);
+            let term = world.ledger(0).statistics().term;
+            for sequence in 0..5 {
+                let asked = world.ask(0, |ledger, now| ledger.submit(batch(sequence, None), now));
+                world.run_for(6 * sync);
+                assert_eq!(world.answers[&asked], acknowledged(0), "{nodes} nodes, {sync:?}");
+            }
+            assert_eq!(world.ledger(0).statistics().term, term, "the leader keeps its office");
+        }
+    }
+}
+
+#[test]
+fn once_disks_are_quick_again_a_failed_leader_is_replaced_as_soon_as_ever() {
+    for seed in 0..10 {
+        let mut world = World::with(3, seed, |_| {});
+        world.extra_sync = seconds(4);
+        restart_leader(&mut world, seconds(160));
+        world.extra_sync = Duration::ZERO;
+        world.run_for(seconds(15));
+        assert!((0..3).all(|node| world.ledger(node).backoff().is_zero()));
+        // An election begins within 2.02 timeouts of the last heartbeat.
+        assert!(failover(&mut world) < millis(2100), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_long_time_without_a_majority_does_not_delay_the_election_after_it() {
+    for seed in 0..10 {
+        let mut world = World::with(3, seed, |_| {});
+        (0..3).for_each(|node| world.isolate(&[node]));
+        world.run_for(seconds(600));
+        world.cuts.clear();
+        world.run_for(millis(2500));
+        assert!((0..3).all(|node| world.ledger(node).standing() == Standing::Ready), "seed {seed}");
+    }
+}
