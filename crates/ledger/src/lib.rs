@@ -15,7 +15,8 @@
 //!
 //! Read `state` first for what is agreed, then `consensus` for how, `blobs` for the payloads, and
 //! `admission` for how a starting node finds out whether its disk can be trusted. `formation` says
-//! how a cluster begins. `membership`, `grid` and `relay` matter only to clusters that change or are
+//! how a cluster begins, and `salvage` how one is made from a lost one's remains.
+//! `membership`, `grid` and `relay` matter only to clusters that change or are
 //! large. `docs/durability.md` is the overview.
 
 mod admission;
@@ -39,6 +40,7 @@ mod placement;
 mod proposals;
 mod relay;
 mod request;
+mod salvage;
 mod state;
 mod statistics;
 mod urgency;
@@ -61,8 +63,10 @@ pub use placement::{fragments_needed, holders_required};
 pub use request::{
     Cut, Failure, MAX_EPOCHS_AHEAD, NewBatch, NewChunk, NewGeneration, Objection, Reply, Standing,
 };
+pub use salvage::{LostCheckpoint, Salvage, SalvageError, SalvageReport};
 pub use state::{
-    After, Batch, Builds, Checkpoint, EpochRecord, Fact, GenerationRecord, Part, Resize, State,
+    After, Batch, Builds, Checkpoint, EpochRecord, Fact, GenerationRecord, MissingBatch, Part,
+    Resize, State,
 };
 pub use statistics::Statistics;
 pub use urgency::Urgency;

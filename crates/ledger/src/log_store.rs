@@ -85,6 +85,11 @@ impl LogWriter {
         self.queued.insert(key, None);
     }
 
+    /// What an empty store would hold after the next write.
+    pub fn queued_values(&self) -> BTreeMap<LogKey, Bytes> {
+        self.queued.iter().filter_map(|(&key, value)| Some((key, value.clone()?))).collect()
+    }
+
     pub fn mark(&self) -> Mark {
         self.wanted
     }

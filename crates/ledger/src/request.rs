@@ -91,6 +91,18 @@ pub enum Standing {
     /// This node hears no leader.
     #[error("this node cannot reach a majority of the cluster; try another node")]
     NoMajority,
+    /// There can be no leader, since the nodes that still have their disks are no majority.
+    #[error(
+        "{lost} of the {of} nodes have lost their disks or have old ones, so the rest are no majority \
+         and waiting will not help; delete no folder; put the lost disks back if they exist, or else \
+         stop every node and make a new cluster from the surviving folders with `salvage`"
+    )]
+    DisksLost {
+        /// How many nodes say so of themselves.
+        lost: u32,
+        /// How many there are.
+        of: u32,
+    },
     /// All is well.
     #[error("this node is ready")]
     Ready,

@@ -5,6 +5,7 @@ mod handover;
 mod init;
 mod node;
 mod resize;
+mod salvage;
 mod signals;
 mod status;
 mod up;
@@ -58,6 +59,8 @@ pub enum Command {
     Upgrade(handover::Handover),
     /// Call off a job change or an upgrade, and try a failed epoch again
     Resume(handover::Resume),
+    /// Make a new cluster from what is left of one that has lost a majority of its disks
+    Salvage(salvage::Salvage),
     /// Show the cluster's state, and what holds back its oldest epoch
     Status(status::Status),
     /// Print each epoch's announcement as it is made
@@ -77,6 +80,7 @@ impl Command {
             Command::ChangeJob(handover) => block_on(handover.run(job, false)),
             Command::Upgrade(handover) => block_on(handover.run(job, true)),
             Command::Resume(resume) => block_on(resume.run()),
+            Command::Salvage(salvage) => salvage.run(job),
             Command::Status(status) => block_on(status.run()),
             Command::Watch(watch) => block_on(watch.run()),
         }

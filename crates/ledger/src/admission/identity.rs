@@ -75,6 +75,18 @@ impl Identity {
         }
     }
 
+    /// For a folder that is made ready for its node, as one of those that `formation` names.
+    pub fn of_initial_node(config: &Config, formation: Formation) -> Self {
+        let mut identity = Self::blank(config, formation.folders[config.node.index()], false);
+        identity.join(formation);
+        identity
+    }
+
+    /// The folder's cluster and how many nodes that began with, if this version can read the folder.
+    pub fn origin(&self) -> Option<(ClusterId, u32)> {
+        Some((self.cluster().filter(|_| self.format == FORMAT)?, self.initial_nodes))
+    }
+
     pub fn check(&self, config: &Config) -> Result<(), StartError> {
         if self.format != FORMAT {
             Err(StartError::AnotherFormat(self.format))

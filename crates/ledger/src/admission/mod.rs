@@ -11,6 +11,7 @@
 //! that is empty, corrupt or shown to be old is never presumed sound.
 
 mod identity;
+mod lost_disks;
 mod roll_call;
 mod witnesses;
 
@@ -22,6 +23,7 @@ use rand::rngs::StdRng;
 
 pub(crate) use self::identity::Identity;
 pub use self::identity::StartError;
+use self::lost_disks::LostDisks;
 use self::roll_call::Answer;
 pub(crate) use self::roll_call::RollCall;
 use self::witnesses::Witnesses;
@@ -33,7 +35,7 @@ use crate::log_store::{LogWriter, Mark};
 use crate::message::Body;
 use crate::outbox::Outbox;
 use crate::state::{Charter, Command, Start};
-use crate::{ClusterId, Config, Incarnation, LogKey, Membership, NodeId, Stage, State};
+use crate::{ClusterId, Config, Incarnation, LogKey, Membership, NodeId, Stage, Standing, State};
 
 /// For how many election timeouts a bare majority waits to hear from the rest.
 const WAIT_FOR_ALL: u32 = 2;
@@ -73,6 +75,7 @@ pub(crate) struct Admission {
     /// Those that answered and have no reason to doubt their disks.
     sound: BTreeSet<NodeId>,
     witnesses: Witnesses,
+    lost_disks: LostDisks,
     majority_since: Option<Duration>,
     /// This node's latest start that anyone has reported.
     recorded: Option<Start>,
@@ -114,6 +117,7 @@ impl Admission {
             membership: Membership::initial(config.initial_nodes),
             sound: BTreeSet::new(),
             witnesses: Witnesses::default(),
+            lost_disks: LostDisks::new(config),
             majority_since: None,
             recorded: None,
             next_call,
@@ -243,7 +247,10 @@ impl Admission {
             RollCall::Dismissed if cluster.is_some() && cluster == self.identity.cluster() => {
                 context.out.stop(DISMISSED)
             }
-            RollCall::Dismissed => {}
+            RollCall::DiskLost if cluster.is_some() && cluster == self.identity.cluster() => {
+                self.lost_disks.hear_notice(from, context.now)
+            }
+            RollCall::Dismissed | RollCall::DiskLost => {}
             RollCall::Answer { nonce, .. } if nonce != self.nonce => {}
             RollCall::Answer { answer, .. } => {
                 if answer.could_lead && cluster.is_some() && cluster == self.identity.cluster() {
@@ -418,6 +425,23 @@ impl Admission {
         if leader != node {
             context.out.send(leader, RollCall::Call { nonce });
         }
+    }
+
+    /// The work of each heartbeat: a node that nobody can let back in [says so](lost_disks).
+    pub fn report_lost_disk(&mut self, context: &mut Context) {
+        let has_leader = context.consensus.leader(context.now).is_some();
+        let is_lost = self.abstains() && context.out.cluster.is_some();
+        if self.lost_disks.tick(has_leader, is_lost, context.now) {
+            self.lost_disks.hear_notice(self.config.node, context.now);
+            for peer in self.membership.nodes().filter(|&node| node != self.config.node) {
+                context.out.send(peer, RollCall::DiskLost);
+            }
+        }
+    }
+
+    /// Why this node cannot take requests, given that it hears no leader.
+    pub fn standing_without_leader(&self) -> Standing {
+        self.lost_disks.standing(&self.membership)
     }
 
     fn check_for_twin(&self, context: &mut Context) {

@@ -20,6 +20,8 @@ pub(crate) enum RollCall {
     },
     /// The receiver has been removed from the cluster.
     Dismissed,
+    /// The sender has lost its disk, and hears no leader that could let it back in.
+    DiskLost,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -116,6 +116,31 @@ impl Log {
         (self.snapshot.at.index > 0).then(|| self.snapshot.state())
     }
 
+    /// Stores a log that has no entries, and begins with this `state` as committed at `at`.
+    pub fn store_starting_at(at: Position, state: &[u8], writer: &mut LogWriter) {
+        let landmark = Landmark { at, lineage: Lineage::default().then(state) };
+        writer.put(LogKey::SNAPSHOT, &StoredSnapshot::new(landmark, state));
+        writer.put(LogKey::VOTE, &(at.term, raft::INVALID_ID, at.index));
+    }
+
+    /// Each with its index, whether or not it has committed.
+    pub fn entries_after_snapshot(&self) -> impl Iterator<Item = (u64, &Bytes)> {
+        let entries = self.entries.iter().filter(|entry| entry.index > self.snapshot.at.index);
+        entries.map(|entry| (entry.index, &entry.data))
+    }
+
+    /// Where it ends.
+    pub fn end(&self) -> Position {
+        self.entries
+            .back()
+            .map_or(self.base, |last| Position { term: last.term, index: last.index })
+    }
+
+    /// The index through which its entries are known to have committed.
+    pub fn stored_commit(&self) -> u64 {
+        self.hard_state.commit
+    }
+
     pub(super) fn stored_snapshot(&self) -> &StoredSnapshot {
         &self.snapshot
     }

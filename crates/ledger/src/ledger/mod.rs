@@ -257,6 +257,7 @@ impl Ledger {
         self.tend_membership();
         let (admission, mut context) = self.admission();
         admission.call_witnesses(&mut context);
+        admission.report_lost_disk(&mut context);
     }
 
     fn disavow_orphans(&mut self) {

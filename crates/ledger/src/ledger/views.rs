@@ -19,7 +19,7 @@ impl Ledger {
         if self.cluster().is_none() {
             Standing::Forming
         } else if self.leader().is_none() {
-            Standing::NoMajority
+            self.admission.standing_without_leader()
         } else if self.incarnation().is_none() || self.rights().is_stalled {
             Standing::CatchingUp
         } else if !self.consensus.reachable().contains(self.config.node) {

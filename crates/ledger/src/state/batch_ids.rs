@@ -96,6 +96,16 @@ impl BatchIds {
             as u32
     }
 
+    /// Treats the batch at `index` of `epoch` as never applied, and returns its id and its contents'
+    /// hash, unless that epoch has been forgotten.
+    pub fn withdraw(&mut self, epoch: Epoch, index: u32) -> Option<(BatchId, u64)> {
+        let id = self.by_epoch.get_mut(&epoch)?.remove(index as usize);
+        let producer = self.producers.get_mut(&(id.producer, id.session))?;
+        let (_, content_hash) = producer.remembered.remove(&id.sequence)?;
+        self.remembered -= 1;
+        Some((id, content_hash))
+    }
+
     pub fn forget_before(&mut self, epoch: Epoch) {
         while self.forget_oldest_before(epoch) {}
     }

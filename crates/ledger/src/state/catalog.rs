@@ -30,6 +30,16 @@ pub(crate) struct Catalog {
 }
 
 impl Catalog {
+    /// A catalog with one reference for each of these, and each blob's only copy under its name.
+    pub(super) fn of(references: impl Iterator<Item = (BlobId, Coding)>) -> Self {
+        let mut catalog = Self::default();
+        for (name, coding) in references {
+            *catalog.references.entry(name).or_default() += 1;
+            catalog.codings.insert(name, coding);
+        }
+        catalog
+    }
+
     pub fn coding(&self, copy: BlobId) -> Option<Coding> {
         self.codings.get(&copy).copied()
     }
@@ -47,6 +57,12 @@ impl Catalog {
     pub fn locate(&self, name: BlobId) -> Option<(BlobId, Coding)> {
         let copy = self.moved.get(&name).copied().unwrap_or(name);
         Some((copy, self.coding(copy)?))
+    }
+
+    /// That copy, and any that has been made for a new set of nodes.
+    pub fn copies_of(&self, name: BlobId) -> Vec<(BlobId, Coding)> {
+        let replacement = self.replacements.get(&name).and_then(|&it| Some((it, self.coding(it)?)));
+        self.locate(name).into_iter().chain(replacement).collect()
     }
 
     pub fn stale(&self) -> &BTreeSet<BlobId> {

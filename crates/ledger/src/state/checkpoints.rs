@@ -57,13 +57,19 @@ impl Checkpoint {
         self.bytes
     }
 
+    /// How many workers it has, once it is summarized.
+    pub(crate) fn workers(&self) -> Option<u32> {
+        self.summary.as_ref().map(|&(workers, _)| workers)
+    }
+
+    /// Every worker's chunks.
+    pub(crate) fn blobs(&self) -> impl Iterator<Item = BlobId> {
+        self.workers.values().flat_map(|worker| worker.chunks.values().copied())
+    }
+
     fn is_whole(&self) -> bool {
         let has = |worker| self.workers.get(&WorkerId(worker)).is_some_and(WorkerChunks::is_whole);
         self.summary.as_ref().is_some_and(|&(workers, _)| (0..workers).all(has))
-    }
-
-    fn into_blobs(self) -> impl Iterator<Item = BlobId> {
-        self.workers.into_values().flat_map(|worker| worker.chunks.into_values())
     }
 }
 
@@ -133,7 +139,7 @@ impl State {
     fn seal_if_whole(&mut self, changes: &mut Changes) {
         let Some(whole) = self.pending.take_if(|pending| pending.is_whole()) else { return };
         let cut = whole.cut;
-        for blob in self.sealed.replace(whole).into_iter().flat_map(Checkpoint::into_blobs) {
+        for blob in self.sealed.replace(whole).iter().flat_map(Checkpoint::blobs) {
             self.catalog.let_go_of(blob, changes);
         }
         self.trim_through(cut.epoch, changes);
@@ -154,7 +160,7 @@ impl State {
         if cut.epoch == self.open {
             self.epochs.entry(self.open).or_default().cut_for = None;
         }
-        dropped.into_blobs().for_each(|blob| self.catalog.let_go_of(blob, changes));
+        dropped.blobs().for_each(|blob| self.catalog.let_go_of(blob, changes));
         changes.facts.push(Fact::CheckpointDropped(cut));
     }
 }

@@ -112,6 +112,6 @@ impl State {
     }
 }
 
-fn batch_hash(id: BatchId, content_hash: u64) -> u64 {
+pub(super) fn batch_hash(id: BatchId, content_hash: u64) -> u64 {
     xxh3_64(&borsh::to_vec(&(id, content_hash)).expect("a vector accepts every write"))
 }

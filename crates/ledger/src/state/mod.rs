@@ -15,6 +15,7 @@ mod generations;
 mod name_allowance;
 mod resizing;
 mod runs;
+mod salvaging;
 mod terms;
 
 use std::collections::BTreeMap;
@@ -37,6 +38,7 @@ pub use self::generations::GenerationRecord;
 pub use self::resizing::Resize;
 use self::runs::Run;
 pub(crate) use self::runs::Start;
+pub use self::salvaging::MissingBatch;
 use self::terms::Terms;
 use crate::code::Coding;
 use crate::ids::Position;
@@ -289,7 +291,8 @@ impl State {
     }
 
     fn start(&mut self, node: NodeId, nonce: u64, charter: Charter, changes: &mut Changes) {
-        if self.runs.is_empty() {
+        // A salvaged cluster has its predecessor's, by which the checkpoint's keys were placed.
+        if self.charter == Charter::default() {
             self.charter = charter;
             self.builds.current = charter.first_build;
         }

@@ -8,7 +8,7 @@ use tidewater_progress::{Epoch, Generation, WorkerId};
 
 use crate::world::*;
 
-fn start_generation(world: &mut World, replaces: Option<u64>) -> Answer {
+pub fn start_generation(world: &mut World, replaces: Option<u64>) -> Answer {
     let member = Member { node: NodeId(0), incarnation: world.ledger(0).incarnation().unwrap() };
     let replaces = replaces.map(Generation);
     let new = NewGeneration { replica: 0, replaces, members: vec![member], plan: Bytes::new() };
@@ -16,7 +16,7 @@ fn start_generation(world: &mut World, replaces: Option<u64>) -> Answer {
 }
 
 /// Plans a checkpoint of two workers, closes its epoch, and saves all but one chunk.
-fn almost_checkpoint(world: &mut World, epoch: u64) -> Cut {
+pub fn almost_checkpoint(world: &mut World, epoch: u64) -> Cut {
     let cut = Cut { generation: Generation(1), epoch: Epoch(epoch) };
     world.call(0, |ledger, now| ledger.plan_checkpoint(cut.generation, now)).unwrap();
     world.close(0, epoch).unwrap();
@@ -26,7 +26,7 @@ fn almost_checkpoint(world: &mut World, epoch: u64) -> Cut {
     cut
 }
 
-fn save(world: &mut World, cut: Cut, worker: u32, index: u32, last: bool) -> Answer {
+pub fn save(world: &mut World, cut: Cut, worker: u32, index: u32, last: bool) -> Answer {
     let bytes = format!("{worker}/{index}").into();
     let chunk = NewChunk { cut, worker: WorkerId(worker), index, last, bytes };
     world.call(0, |ledger, now| ledger.save_chunk(chunk, now))

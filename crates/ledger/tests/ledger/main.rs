@@ -11,6 +11,7 @@ mod random_faults;
 mod resizing;
 mod rollbacks;
 mod rot;
+mod salvage;
 mod slow_disks;
 mod whole;
 mod witnesses;

@@ -7,4 +7,5 @@ mod idle_connections;
 mod monitoring;
 mod program;
 mod resizing;
+mod salvage;
 mod security;

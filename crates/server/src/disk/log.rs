@@ -119,7 +119,7 @@ impl Log {
 }
 
 /// Whether the log itself is bad. A full disk or a lack of permission is no reason to give it up.
-fn is_corruption(error: &fjall::Error) -> bool {
+pub(super) fn is_corruption(error: &fjall::Error) -> bool {
     let from_the_system = |cause: &io::Error| {
         // The last is what a seek or a read at a damaged offset gives.
         let from_the_files =

@@ -81,7 +81,7 @@ impl Node {
 }
 
 /// The usual soft limit of 1,024 descriptors would let clients crowd out peers and files.
-fn allow_many_connections() {
+pub(super) fn allow_many_connections() {
     let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
     let wanted = Some(maximum.unwrap_or(u64::MAX).min(16_384));
     if current.is_some() && current < wanted {

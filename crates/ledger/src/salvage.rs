@@ -1,0 +1,275 @@
+//! Makes the disks of a new cluster from what is left of one that has lost a majority of its own.
+//!
+//! ```text
+//!  the surviving logs ──the best, applied to its end──▶ state ──less what is unreadable──▶ new logs
+//!  the surviving fragments ──decoded──▶ each blob ──coded for the new nodes──▶ new fragments
+//! ```
+//!
+//! The survivors cannot know what the lost majority went on to commit. So the result always has a
+//! new cluster id, and comes with a [`SalvageReport`] that says what is or may be missing. Nothing
+//! here touches a disk: the caller reads the old ones, and writes the new.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use tidewater_progress::Epoch;
+
+use crate::admission::Identity;
+use crate::code::Coding;
+use crate::consensus::Log;
+use crate::formation::{FolderId, Formation};
+use crate::ids::Position;
+use crate::log_store::{LogWriter, encode, load};
+use crate::state::{Changes, MissingBatch};
+use crate::{BlobId, ClusterId, Config, LogKey, NodeId, State, Urgency, fragments_needed};
+
+/// All that one node's log store holds.
+type StoredLog = BTreeMap<LogKey, Bytes>;
+
+/// Why nothing was salvaged.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SalvageError {
+    /// Fragments mean nothing without a log.
+    #[error("none of these folders has a usable log, and fragments cannot be read without one")]
+    NoLog,
+    /// The folders are not of one cluster.
+    #[error("these folders belong to two clusters, {0} and {1}; name the folders of only one")]
+    TwoClusters(ClusterId, ClusterId),
+    /// A checkpoint is saved worker by worker.
+    #[error("the checkpoint was saved by {0} workers; run `init` again with `--workers {0}`")]
+    OtherWorkers(u32),
+    /// There are too few fragments of the checkpoint, and the operator has not given it up.
+    #[error(
+        "the checkpoint of epoch {} cannot be decoded, since too few fragments are left of {} of its \
+         {} chunks, and with it goes everything up to that epoch; add any other folders that have \
+         survived, or pass --without-checkpoint to keep only the {readable_batches} later batches \
+         that can be read",
+        .checkpoint.epoch, .checkpoint.unreadable_chunks, .checkpoint.chunks
+    )]
+    CheckpointUnreadable {
+        /// How much of it is lost.
+        checkpoint: LostCheckpoint,
+        /// How many batches could be kept without it.
+        readable_batches: usize,
+    },
+    /// There are too few fragments of everything.
+    #[error(
+        "too few fragments are left to decode the checkpoint or any batch, so there is nothing to \
+         salvage; add any other folders that have survived, or load a new cluster from the source"
+    )]
+    NothingReadable,
+}
+
+/// A checkpoint that cannot be decoded whole, which makes the rest of it useless.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LostCheckpoint {
+    /// The last epoch that it covered.
+    pub epoch: Epoch,
+    /// How many chunks it had.
+    pub chunks: usize,
+    /// How many of them cannot be decoded.
+    pub unreadable_chunks: usize,
+}
+
+/// What a new cluster has of the old one.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SalvageReport {
+    /// The cluster that was lost.
+    pub old_cluster: ClusterId,
+    /// The new one.
+    pub cluster: ClusterId,
+    /// The epoch that is open where the best surviving log ends. Whatever the old cluster
+    /// acknowledged or closed after that point is missing, and nothing says whether there was any.
+    pub last_seen_open: Epoch,
+    /// The epochs before this one are known to hold just what they held in the old cluster.
+    pub unchanged_before: Epoch,
+    /// The epoch of the checkpoint that the new cluster starts from.
+    pub checkpoint: Option<Epoch>,
+    /// The checkpoint that was given up. If there is one, the epochs are numbered afresh, and every
+    /// batch that was kept is in epoch 0.
+    pub lost_checkpoint: Option<LostCheckpoint>,
+    /// How many batches after the checkpoint were kept.
+    pub kept_batches: usize,
+    /// Those that the log names and that cannot be decoded.
+    pub missing_batches: Vec<MissingBatch>,
+}
+
+/// A salvage under way: [`begin`](Salvage::begin), [`recode`](Salvage::recode) each of the
+/// [`blobs`](Salvage::blobs), and [`finish`](Salvage::finish).
+pub struct Salvage {
+    /// That of node 0 of the new cluster.
+    config: Config,
+    old_cluster: ClusterId,
+    /// The state at `end`, which is where the best log ends.
+    state: State,
+    end: Position,
+    /// The open epoch at the last entry that is known to have committed.
+    committed_open: Epoch,
+    /// By name, the new coding of each blob that has been decoded.
+    recoded: BTreeMap<BlobId, Coding>,
+    /// By folder, the node whose fragments it seems to hold.
+    owners: BTreeMap<usize, NodeId>,
+}
+
+impl Salvage {
+    /// Takes the best of `logs`, for a new cluster with these settings and so many `workers`.
+    ///
+    /// Entries that are not known to have committed are applied too. A follower learns of a commit
+    /// only after the client has, so they may well have been acknowledged.
+    pub fn begin(logs: &[StoredLog], config: Config, workers: u32) -> Result<Self, SalvageError> {
+        let usable = Vec::from_iter(logs.iter().filter_map(Survivor::read));
+        let best = usable.iter().max_by_key(|it| it.log.end()).ok_or(SalvageError::NoLog)?;
+        if let Some(other) = usable.iter().find(|it| it.cluster != best.cluster) {
+            return Err(SalvageError::TwoClusters(best.cluster, other.cluster));
+        }
+        let committed = usable.iter().map(|it| it.log.stored_commit()).max().unwrap_or_default();
+        let mut state = best.snapshot.clone();
+        let mut committed_open = state.open_epoch();
+        for (index, data) in best.log.entries_after_snapshot() {
+            // A new leader begins with an empty entry.
+            let commands = if data.is_empty() { Ok(Vec::new()) } else { borsh::from_slice(data) };
+            let commands = commands.expect("an entry has passed its checksum, in this format");
+            state.apply(index, commands, &mut Changes::default());
+            if index <= committed {
+                committed_open = state.open_epoch();
+            }
+        }
+        if let Some(saved_by) = state.checkpoint().and_then(|it| it.workers())
+            && saved_by != workers
+        {
+            return Err(SalvageError::OtherWorkers(saved_by));
+        }
+        let (recoded, owners) = Default::default();
+        let (old_cluster, end) = (best.cluster, best.log.end());
+        Ok(Self { config, old_cluster, state, end, committed_open, recoded, owners })
+    }
+
+    /// The blobs of the sealed checkpoint, and of every batch after it.
+    pub fn blobs(&self) -> BTreeSet<BlobId> {
+        let chunks = self.state.checkpoint().into_iter().flat_map(|it| it.blobs());
+        let batches = self.state.epochs().flat_map(|(_, record)| &record.batches);
+        chunks.chain(batches.map(|batch| batch.blob)).collect()
+    }
+
+    /// Each new node's fragment of `blob`, unless too few are left to decode it. `read` gives every
+    /// surviving fragment that has some id, each with a number for the folder that it is in.
+    pub fn recode(
+        &mut self,
+        blob: BlobId,
+        read: impl Fn(BlobId) -> Vec<(usize, Bytes)>,
+    ) -> Option<Vec<Bytes>> {
+        let copies = self.state.catalog().copies_of(blob);
+        let (old, payload) = copies.into_iter().find_map(|(copy, coding)| {
+            self.decode(copy, coding, read(copy)).map(|payload| (coding, payload))
+        })?;
+        let nodes = self.config.nodes;
+        let needed = fragments_needed(nodes, nodes, Urgency::Bulk).expect("all are a majority");
+        let coding = Coding { needed, nodes, ..old };
+        self.recoded.insert(blob, coding);
+        Some(coding.encode(blob, &[payload]).1)
+    }
+
+    /// A fragment's checksum says which node's it is, so even a folder that has lost its log helps.
+    fn decode(
+        &mut self,
+        copy: BlobId,
+        coding: Coding,
+        found: Vec<(usize, Bytes)>,
+    ) -> Option<Bytes> {
+        let mut sound = BTreeMap::new();
+        for (folder, fragment) in found {
+            let likeliest = self.owners.get(&folder).copied().filter(|it| it.0 < coding.nodes);
+            let mut nodes = likeliest.into_iter().chain((0..coding.nodes).map(NodeId));
+            if let Some(node) = nodes.find(|&node| coding.unseal(copy, node, &fragment).is_some()) {
+                self.owners.insert(folder, node);
+                sound.insert(node, fragment);
+            }
+        }
+        (sound.len() >= coding.needed as usize).then(|| coding.decode(copy, &sound).ok())?
+    }
+
+    /// The log of each new node, and the report. `seed` must be fresh randomness.
+    pub fn finish(
+        mut self,
+        may_lose_checkpoint: bool,
+        seed: u64,
+    ) -> Result<(Vec<StoredLog>, SalvageReport), SalvageError> {
+        let (last_seen_open, lost_checkpoint) = (self.state.open_epoch(), self.lost_checkpoint());
+        let missing_batches = self.state.drop_batches(|blob| !self.recoded.contains_key(&blob));
+        let kept_batches = self.state.epochs().map(|(_, record)| record.batches.len()).sum();
+        let has_checkpoint = self.state.checkpoint().is_some() && lost_checkpoint.is_none();
+        let has_lost_any = lost_checkpoint.is_some() || !missing_batches.is_empty();
+        if has_lost_any && !has_checkpoint && kept_batches == 0 {
+            return Err(SalvageError::NothingReadable);
+        }
+        let mut unchanged_before =
+            missing_batches.iter().map(|it| it.epoch).fold(self.committed_open, Epoch::min);
+        if let Some(checkpoint) = lost_checkpoint {
+            if !may_lose_checkpoint {
+                let readable_batches = kept_batches;
+                return Err(SalvageError::CheckpointUnreadable { checkpoint, readable_batches });
+            }
+            (self.state, unchanged_before) = (self.state.into_one_epoch(), Epoch(0));
+        }
+        self.state.move_to_new_nodes(self.config.nodes, &self.recoded);
+
+        let mut rng = StdRng::seed_from_u64(seed);
+        let folders = (0..self.config.nodes).map(|_| FolderId(rng.r#gen())).collect();
+        let formation = Formation { cluster: ClusterId(rng.r#gen()), folders };
+        let report = SalvageReport {
+            old_cluster: self.old_cluster,
+            cluster: formation.cluster,
+            last_seen_open,
+            unchanged_before,
+            checkpoint: self.state.checkpoint().map(|it| it.cut().epoch),
+            lost_checkpoint,
+            kept_batches,
+            missing_batches,
+        };
+        Ok((self.new_logs(&formation), report))
+    }
+
+    fn lost_checkpoint(&self) -> Option<LostCheckpoint> {
+        let checkpoint = self.state.checkpoint()?;
+        let unreadable_chunks =
+            checkpoint.blobs().filter(|it| !self.recoded.contains_key(it)).count();
+        let (epoch, chunks) = (checkpoint.cut().epoch, checkpoint.blobs().count());
+        (unreadable_chunks > 0).then_some(LostCheckpoint { epoch, chunks, unreadable_chunks })
+    }
+
+    /// Each is a snapshot at the old log's end. Numbering the entries on from there keeps the names
+    /// of new blobs, which hold an entry's index, apart from those that were salvaged.
+    fn new_logs(&self, formation: &Formation) -> Vec<StoredLog> {
+        let mut writer = LogWriter::default();
+        Log::store_starting_at(self.end, &encode(&self.state), &mut writer);
+        let log_of = |node| {
+            let config = Config { node: NodeId(node), ..self.config.clone() };
+            writer.put(LogKey::IDENTITY, &Identity::of_initial_node(&config, formation.clone()));
+            writer.queued_values()
+        };
+        (0..self.config.nodes).map(log_of).collect()
+    }
+}
+
+/// A log that is sound, and has something in it.
+struct Survivor {
+    cluster: ClusterId,
+    log: Log,
+    /// The state that its entries follow.
+    snapshot: State,
+}
+
+impl Survivor {
+    fn read(stored: &StoredLog) -> Option<Survivor> {
+        let identity: Identity = load(stored, LogKey::IDENTITY).ok()??;
+        let (cluster, initial_nodes) = identity.origin()?;
+        let log = Log::load(NodeId(0), stored).ok().filter(|log| log.end().index > 0)?;
+        let snapshot = match log.snapshot_state() {
+            Some(state) => borsh::from_slice(&state).ok()?,
+            None => State::new(initial_nodes),
+        };
+        Some(Survivor { cluster, log, snapshot })
+    }
+}

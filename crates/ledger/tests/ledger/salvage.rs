@@ -1,0 +1,195 @@
+//! A majority of the disks is lost: the nodes say so, and what is left becomes a new cluster.
+
+use std::collections::BTreeMap;
+
+use tidewater_ledger::*;
+use tidewater_progress::{Epoch, WorkerId};
+
+use crate::checkpoints::{almost_checkpoint, save, start_generation};
+use crate::resizing::{ask, await_nodes, with_batches};
+use crate::world::*;
+
+/// The disks of these nodes, once every fragment has had time to reach them.
+fn disks_of(world: &mut World, nodes: impl IntoIterator<Item = usize>) -> Vec<MemoryDisk> {
+    world.run_for(seconds(3));
+    nodes.into_iter().map(|node| world.machines[node].disk.clone()).collect()
+}
+
+/// Salvages `old` for a cluster of `nodes`, and starts just a majority of those.
+fn salvage(
+    old: &[MemoryDisk],
+    nodes: usize,
+    may_lose_checkpoint: bool,
+) -> Result<(World, SalvageReport), SalvageError> {
+    let mut world = World::switched_off(nodes, 7);
+    let logs = Vec::from_iter(old.iter().map(|disk| disk.log.clone()));
+    let mut salvage = Salvage::begin(&logs, world.config.clone(), 2)?;
+    let read = |blob| {
+        let disks = old.iter().enumerate();
+        disks
+            .filter_map(|(number, disk)| Some((number, disk.fragments.get(&blob)?.clone())))
+            .collect()
+    };
+    for blob in salvage.blobs() {
+        let fragments = salvage.recode(blob, read).unwrap_or_default();
+        for (machine, fragment) in world.machines.iter_mut().zip(fragments) {
+            machine.disk.fragments.insert(blob, fragment);
+        }
+    }
+    let (logs, report) = salvage.finish(may_lose_checkpoint, 1)?;
+    world.machines.iter_mut().zip(logs).for_each(|(machine, log)| machine.disk.log = log);
+    (0..=nodes / 2).for_each(|node| world.start(node));
+    world.settle();
+    assert_eq!(world.ledger(0).cluster(), Some(report.cluster));
+    assert_ne!(report.cluster, report.old_cluster);
+    Ok((world, report))
+}
+
+/// Batch 0 is behind a checkpoint of epoch 0. Batches 1 to 3 are each in the epoch of that number,
+/// and the last of those is open.
+fn with_history(nodes: usize) -> World {
+    let mut world = with_batches(nodes, 1);
+    start_generation(&mut world, None).unwrap();
+    let cut = almost_checkpoint(&mut world, 0);
+    save(&mut world, cut, 1, 0, false).unwrap();
+    for epoch in 1..=3 {
+        world.close(0, epoch - 1).unwrap();
+        assert_eq!(world.submit(0, batch(epoch, None)), acknowledged(epoch));
+    }
+    world
+}
+
+#[test]
+fn every_node_says_that_disks_are_lost_once_the_rest_are_no_majority_and_not_before() {
+    for (nodes, lost) in [(3, 2), (4, 2), (5, 3), (9, 8)] {
+        let mut world = with_batches(nodes, 1);
+        let wipe = |world: &mut World, node| {
+            world.replace_disk(node, MemoryDisk::default());
+            world.start(node);
+        };
+        let is_said = |world: &World, standing| {
+            world.running().into_iter().all(|node| world.ledger(node).standing() == standing)
+        };
+        // The sound disks are a majority, but some of them are down.
+        let minority = (nodes - 1) / 2;
+        (minority..lost).for_each(|node| world.kill(node));
+        (0..minority).for_each(|node| wipe(&mut world, node));
+        world.run_for(seconds(20));
+        assert!(is_said(&world, Standing::NoMajority));
+
+        let kept = Vec::from_iter((minority..lost).map(|node| world.machines[node].disk.clone()));
+        (minority..lost).for_each(|node| wipe(&mut world, node));
+        world.run_for(seconds(20));
+        assert!(is_said(&world, Standing::DisksLost { lost: lost as u32, of: nodes as u32 }));
+
+        // The disks were only mislaid.
+        for (node, disk) in (minority..).zip(kept) {
+            world.replace_disk(node, disk);
+            world.start(node);
+        }
+        assert_eq!(world.read_everything(0).len(), 1);
+    }
+}
+
+#[test]
+fn a_minority_with_enough_fragments_becomes_a_whole_cluster_of_any_size() {
+    for (from, survivors, to) in [(2, 1, 1), (3, 1, 3), (3, 1, 8), (5, 2, 1), (5, 2, 5), (16, 8, 9)]
+    {
+        let mut old = with_history(from);
+        let disks = disks_of(&mut old, from - survivors..from);
+        let (mut world, report) = salvage(&disks, to, false).unwrap();
+        assert_eq!((report.checkpoint, report.kept_batches), (Some(Epoch(0)), 3));
+        assert_eq!((report.unchanged_before, report.last_seen_open), (Epoch(3), Epoch(3)));
+        assert_eq!((report.missing_batches, report.lost_checkpoint), (vec![], None));
+
+        assert_eq!(world.read_everything(0), [(1, 1), (2, 2), (3, 3)].into());
+        let state = world.ledger(0).state();
+        assert_eq!(state.secret(), old.ledger(0).state().secret(), "keys stay on their workers");
+        let chunk = state.checkpoint().unwrap().chunks(WorkerId(1))[1];
+        let read = world.call(0, |ledger, now| ledger.read_chunk(chunk, now));
+        assert_eq!(read, Ok(Reply::Bytes("1/1".into())));
+        for (sequence, epoch) in [(0, 0), (2, 2), (4, 3)] {
+            assert_eq!(world.submit(0, batch(sequence, None)), acknowledged(epoch));
+        }
+
+        // A node that was never given its folder joins as a lost disk.
+        if to > 2 {
+            world.replace_disk(to - 1, MemoryDisk::default());
+            world.start(to - 1);
+            assert_eq!(world.read_everything(to - 1).len(), 4);
+        }
+    }
+}
+
+#[test]
+fn a_batch_that_a_survivor_has_is_kept_though_it_never_heard_of_the_commit() {
+    let mut old = World::new(3);
+    let [leader, survivor, absent] = old.leader_first()[..] else { unreachable!() };
+    old.kill(absent);
+    old.submit(leader, batch(1, None)).unwrap();
+    old.close(leader, 0).unwrap();
+    let (mut world, report) = salvage(&[old.machines[survivor].disk.clone()], 3, false).unwrap();
+    assert_eq!(world.read_everything(0), [(1, 0)].into());
+    assert_eq!((report.last_seen_open, report.unchanged_before), (Epoch(1), Epoch(0)));
+}
+
+#[test]
+fn the_best_log_is_used_and_a_folder_without_a_log_still_lends_its_fragments() {
+    let mut old = with_history(5);
+    let mut disks = disks_of(&mut old, [1]);
+    old.submit(0, batch(4, None)).unwrap();
+    disks.extend(disks_of(&mut old, [2, 3]));
+    disks[2].log.clear();
+    assert_eq!(salvage(&disks, 3, false).unwrap().0.read_everything(0).len(), 4);
+    assert_eq!(salvage(&disks[2..], 3, false).err(), Some(SalvageError::NoLog));
+
+    disks.extend(disks_of(&mut World::with(5, 1, |_| {}), [0]));
+    assert!(matches!(salvage(&disks, 3, false).err(), Some(SalvageError::TwoClusters(..))));
+}
+
+#[test]
+fn a_cluster_that_has_changed_its_nodes_is_salvaged_too() {
+    let mut old = with_batches(3, 5);
+    let added = [(); 3].map(|()| old.add_machine());
+    ask(&mut old, 0, &added, &[0]).unwrap();
+    await_nodes(&mut old, &[1, 2, 3, 4, 5]);
+    let (mut world, _) = salvage(&disks_of(&mut old, [2, 5]), 3, false).unwrap();
+    assert_eq!(world.read_everything(0).len(), 5);
+}
+
+#[test]
+fn a_batch_that_cannot_be_decoded_is_named_and_can_be_sent_again() {
+    let mut old = with_history(5);
+    old.submit(0, batch(4, None)).unwrap();
+    let mut disks = disks_of(&mut old, [1, 4]);
+    let state = old.ledger(0).state().clone();
+    let blob_of = |epoch| state.epoch(Epoch(epoch)).unwrap().batches[0].blob;
+    flip_a_bit(disks[0].fragments.get_mut(&blob_of(2)).unwrap(), &mut old.rng);
+    disks[1].fragments.remove(&blob_of(3));
+
+    let (mut world, report) = salvage(&disks, 3, false).unwrap();
+    let missing =
+        |it| MissingBatch { epoch: Epoch(it), input: "links".into(), sequence: Some(it), rows: it };
+    assert_eq!(
+        (report.missing_batches, report.unchanged_before),
+        (vec![missing(2), missing(3)], Epoch(2))
+    );
+    assert_eq!(world.read_everything(0), [(1, 1), (4, 3)].into());
+    (1..=4).for_each(|sequence| _ = world.submit(0, batch(sequence, None)).unwrap());
+    assert_eq!(world.read_everything(0), [(1, 1), (2, 3), (3, 3), (4, 3)].into());
+}
+
+#[test]
+fn a_checkpoint_that_cannot_be_decoded_is_given_up_only_when_the_operator_says_so() {
+    // Of 16 nodes, a batch needs the fragments of 5, and a checkpoint of 8.
+    let disks = disks_of(&mut with_history(16), 0..7);
+    assert_eq!(salvage(&disks[..4], 3, true).err(), Some(SalvageError::NothingReadable));
+    let checkpoint = LostCheckpoint { epoch: Epoch(0), chunks: 3, unreadable_chunks: 3 };
+    let refusal = SalvageError::CheckpointUnreadable { checkpoint, readable_batches: 3 };
+    assert_eq!(salvage(&disks, 3, false).err(), Some(refusal));
+
+    let (mut world, report) = salvage(&disks, 3, true).unwrap();
+    assert_eq!((report.lost_checkpoint, report.unchanged_before), (Some(checkpoint), Epoch(0)));
+    assert_eq!(world.submit(0, batch(0, None)), acknowledged(0));
+    assert_eq!(world.read_everything(0), BTreeMap::from_iter((0..4).map(|it| (it, 0))));
+}

@@ -1,0 +1,94 @@
+//! A cluster loses most of its disks, says so, and a new one is made from what is left.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use reqwest::Method;
+use serde_json::{Value, json};
+
+use crate::program::{Site, status, wait_until};
+
+const LATE_BATCH: &str = "/v1/inputs/links/batches/test/1";
+const LATE_LINKS: &str = "from,to,delta\n3,7,1\n";
+
+fn get(site: &Site, node: u16, path: &str) -> Value {
+    let reply = site.request(node, Method::GET, path).send().and_then(|reply| reply.text());
+    serde_json::from_str(&reply.unwrap_or_default()).unwrap_or_default()
+}
+
+fn close(site: &Site, epoch: u64) {
+    assert_eq!(status(site.request(0, Method::POST, &format!("/v1/epochs/{epoch}/close"))), 200);
+}
+
+fn files_in(path: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    match fs::read_dir(path) {
+        Ok(entries) => entries.flat_map(|entry| files_in(&entry.unwrap().path())).collect(),
+        Err(_) => [(path.to_owned(), fs::read(path).unwrap())].into(),
+    }
+}
+
+#[test]
+fn two_disks_of_three_are_lost_and_the_third_becomes_a_new_cluster() {
+    let site = Site::new();
+    site.run("init c --nodes 3 --workers 3 --port PORT --epoch-every manual");
+    let mut nodes = Vec::from_iter((0..3).map(|id| site.node(id)));
+    (0..3).for_each(|node| site.wait_until_ready(node));
+    site.load();
+    let mut open = 1;
+    wait_until("there is a checkpoint", || {
+        close(&site, open);
+        open += 1;
+        !get(&site, 0, "/v1/status")["checkpoint"].is_null()
+    });
+    let old = get(&site, 0, "/v1/status");
+    // With one node down, the other two must both have whatever is acknowledged.
+    nodes.pop();
+    let put = || site.request(0, Method::PUT, LATE_BATCH).body(LATE_LINKS);
+    wait_until("the last batch is acknowledged", || status(put()) == 200);
+
+    nodes.pop();
+    (1..3).for_each(|id| fs::remove_dir_all(site.path(&format!("data-{id}"))).unwrap());
+    nodes.extend([site.node(1), site.node(2)]);
+    for (id, node) in (0..).zip(&nodes) {
+        let says_so = |text: &str| text.contains("2 of the 3 nodes") && text.contains("`salvage`");
+        wait_until("status says why", || says_so(&get(&site, id, "/v1/status").to_string()));
+        wait_until("the log says why", || says_so(&node.output()));
+    }
+
+    site.run("init new --nodes 4 --workers 3 --port PORT --epoch-every manual");
+    site.refuse("salvage new data-0", "stop every node first");
+    drop(nodes);
+    let before = files_in(&site.path("data-0"));
+    site.run("init other --nodes 3 --workers 5");
+    site.refuse("salvage other data-0", "--workers 3");
+    site.refuse("salvage c data-0", "run `init` in a new folder");
+    site.refuse("salvage new data-1 data-2", "none of these folders has a usable log");
+    let said = site.run("salvage new data-1 data-0");
+    assert!(
+        said.contains("MAY BE MISSING") && said.contains(&format!("epoch {open} open")),
+        "{said}"
+    );
+    assert!(files_in(&site.path("data-0")) == before, "the survivor's folder was changed");
+    let report: Value = serde_json::from_str(&site.read("new/salvage.json")).unwrap();
+    assert_eq!((&report["old_cluster"], &report["missing_batches"]), (&old["cluster"], &json!([])));
+    assert!(report["checkpoint_epoch"].is_u64());
+
+    // Any majority of the new nodes will do.
+    let start =
+        |id| site.spawn(&format!("node --config new/cluster.toml --id {id} --data new/node-{id}"));
+    let _nodes = [0, 2, 3].map(start);
+    wait_until("it serves", || status(site.request(0, Method::GET, "/servingz")) == 200);
+    let new = get(&site, 0, "/v1/status");
+    assert!(new["cluster"] == report["cluster"] && new["cluster"] != old["cluster"]);
+    close(&site, open);
+    assert_eq!(
+        put().send().unwrap().text().unwrap(),
+        json!({ "epoch": open }).to_string(),
+        "its id is known"
+    );
+    for (account, epoch, size) in [(3, open - 1, 3), (9, open, 5)] {
+        let found = get(&site, 0, &format!("/v1/accounts/{account}?epoch={epoch}"));
+        assert_eq!(found, json!({ "epoch": epoch, "ring": "1", "size": size }));
+    }
+}

@@ -1,0 +1,115 @@
+//! Data folders that no node is running on: the ones that a salvage reads, and the ones that it writes.
+//!
+//! An old folder may be the last copy of something, so **nothing here writes to one.** A node's own
+//! way of opening a folder would: it recovers the log in place, and deletes segments that it has no
+//! use for.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File, TryLockError};
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use bytes::Bytes;
+use tidewater_ledger::{BlobId, LogKey};
+
+use super::files::{FRAGMENTS, LOG, names_in};
+use super::folder::{Folder, Owner};
+use super::fragments::{Fragments, Tail};
+use super::log::{Log, is_corruption};
+use super::log_store::LogStore;
+use super::segment::{HEADER_BYTES, Segment};
+
+/// A surviving folder, locked so that no node starts on it meanwhile.
+pub(crate) struct OldFolder {
+    /// Every copy of each fragment: its segment, where it begins, and its length.
+    fragments: BTreeMap<BlobId, Vec<(Arc<Segment>, u64, usize)>>,
+    _lock: File,
+}
+
+impl OldFolder {
+    /// Also returns its log, which is empty if it is missing or damaged. That is read from a copy,
+    /// which is made at `scratch` and removed again.
+    pub(crate) fn open(
+        path: &Path,
+        scratch: &Path,
+    ) -> Result<(OldFolder, BTreeMap<LogKey, Bytes>)> {
+        let lock = File::open(path)?;
+        match lock.try_lock() {
+            Err(TryLockError::WouldBlock) => bail!("a node is using it; stop every node first"),
+            other => other?,
+        }
+        ensure!(path.join(LOG).exists() || path.join(FRAGMENTS).exists(), "it is no data folder");
+        let mut fragments = BTreeMap::<_, Vec<_>>::new();
+        for name in names_in(&path.join(FRAGMENTS))? {
+            let segment = Segment::at(path.join(FRAGMENTS).join(name));
+            // A file that cannot be read is so many more fragments that are missing.
+            for (at, header) in segment.headers().unwrap_or_default() {
+                let Some(blob) = BlobId::from_bytes(&header.blob) else { continue };
+                let place = (segment.clone(), at + HEADER_BYTES as u64, header.len as usize);
+                fragments.entry(blob).or_default().push(place);
+            }
+        }
+        copy_tree(&path.join(LOG), scratch).context("cannot copy its log")?;
+        let log = match LogStore::open(scratch) {
+            Ok((_, contents)) => contents,
+            Err(error) if is_corruption(&error) => BTreeMap::new(),
+            Err(error) => return Err(error).context("cannot open a copy of its log"),
+        };
+        fs::remove_dir_all(scratch)?;
+        Ok((OldFolder { fragments, _lock: lock }, log))
+    }
+
+    /// Every readable copy of that fragment.
+    pub(crate) fn read(&self, blob: BlobId) -> impl Iterator<Item = Bytes> {
+        let places = self.fragments.get(&blob).into_iter().flatten();
+        places.filter_map(|(segment, at, len)| segment.read(*at, *len).ok().map(Bytes::from))
+    }
+}
+
+fn copy_tree(from: &Path, to: &Path) -> io::Result<()> {
+    fs::create_dir_all(to)?;
+    names_in(from)?.into_iter().try_for_each(|name| match (from.join(&name), to.join(&name)) {
+        (from, to) if from.is_dir() => copy_tree(&from, &to),
+        // Not `fs::copy`, which would make the copy of a read-only file read-only.
+        (from, to) => io::copy(&mut File::open(from)?, &mut File::create(to)?).map(drop),
+    })
+}
+
+/// A new node's folder, while it is being filled.
+pub(crate) struct NewFolder {
+    folder: Arc<Folder>,
+    fragments: Fragments,
+    tail: Tail,
+    unwritten: Vec<(BlobId, Bytes)>,
+}
+
+impl NewFolder {
+    pub(crate) fn create(path: &Path, owner: &Owner) -> Result<NewFolder> {
+        let folder = Arc::new(Folder::open(path, owner)?);
+        // First, as a node does: fragments without a log would be a sign of damage.
+        drop(Log::open(folder.clone())?);
+        let fragments = Fragments::open(folder.fragments())?;
+        Ok(NewFolder { folder, fragments, tail: Tail::default(), unwritten: Vec::new() })
+    }
+
+    /// Keeps a fragment in memory until the next [`flush`](NewFolder::flush).
+    pub(crate) fn add(&mut self, blob: BlobId, fragment: Bytes) {
+        self.unwritten.push((blob, fragment));
+    }
+
+    pub(crate) fn flush(&mut self) -> io::Result<()> {
+        match std::mem::take(&mut self.unwritten) {
+            group if group.is_empty() => Ok(()),
+            group => self.fragments.put(&mut self.tail, &group),
+        }
+    }
+
+    /// Returns once the fragments and this log are durable.
+    pub(crate) fn finish(mut self, log: BTreeMap<LogKey, Bytes>) -> Result<()> {
+        self.flush()?;
+        let changes = log.into_iter().map(|(key, value)| (key, Some(value))).collect();
+        Log::open(self.folder)?.0.write(changes).map_err(|error| anyhow!(error))
+    }
+}

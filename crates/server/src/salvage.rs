@@ -1,0 +1,91 @@
+//! Carries out a [`Salvage`] on real folders.
+//!
+//! The new folders are made in a working folder, and given their names only when all are whole. So a
+//! salvage that fails or is killed leaves nothing that looks like a cluster, and can be run again.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use tidewater_ledger::{NodeId, Salvage, SalvageReport};
+
+use crate::disk::{NewFolder, OldFolder, Owner};
+use crate::security::random_bytes;
+use crate::{Config, Job};
+
+/// How many bytes of fragments, over all the new nodes, share one round of syncs.
+const GROUP_BYTES: usize = 64 << 20;
+
+/// Writes a data folder for every node of `config`, at `node-I` beside it, from the `survivors` of a
+/// lost cluster. Those are only read. `may_lose_checkpoint` lets it go on without an unreadable one.
+pub fn salvage(
+    job: &Job,
+    config: &Config,
+    survivors: &[PathBuf],
+    may_lose_checkpoint: bool,
+) -> Result<SalvageReport> {
+    let names = Vec::from_iter((0..config.nodes.len()).map(|id| format!("node-{id}")));
+    for path in names.iter().map(|name| config.dir.join(name)) {
+        ensure!(!path.exists(), "{} exists; run `init` in a new folder", path.display());
+    }
+    let working = config.dir.join("salvage.partial");
+    if working.exists() {
+        fs::remove_dir_all(&working)?;
+    }
+    let drafts = Vec::from_iter(names.iter().map(|name| working.join(name)));
+    let outcome = write(job, config, survivors, &working, &drafts, may_lose_checkpoint);
+    if outcome.is_ok() {
+        for (draft, name) in drafts.iter().zip(&names) {
+            fs::rename(draft, config.dir.join(name))?;
+        }
+        File::open(&config.dir)?.sync_all()?;
+    }
+    fs::remove_dir_all(&working).ok();
+    outcome
+}
+
+fn write(
+    job: &Job,
+    config: &Config,
+    survivors: &[PathBuf],
+    working: &Path,
+    drafts: &[PathBuf],
+    may_lose_checkpoint: bool,
+) -> Result<SalvageReport> {
+    let open = |path: &PathBuf| {
+        OldFolder::open(path, &working.join("log"))
+            .with_context(|| format!("cannot salvage {}", path.display()))
+    };
+    let (old, logs): (Vec<_>, Vec<_>) = survivors.iter().map(open).collect::<Result<_>>()?;
+    let fingerprint = config.fingerprint(&job.name);
+    let mut settings = tidewater_ledger::Config::new(NodeId(0), drafts.len() as u32);
+    settings.fingerprint = fingerprint;
+    let mut salvage = Salvage::begin(&logs, settings, config.workers)?;
+
+    let create = |(id, path): (u32, &PathBuf)| {
+        let owner = Owner { cluster: config.name.clone(), fingerprint, node: NodeId(id) };
+        NewFolder::create(path, &owner)
+    };
+    let mut new: Vec<_> = (0..).zip(drafts).map(create).collect::<Result<_>>()?;
+    let read = |blob| {
+        let folders = old.iter().enumerate();
+        folders.flat_map(|(number, it)| it.read(blob).map(move |bytes| (number, bytes))).collect()
+    };
+    let (cannot_write, mut unwritten) = (|| format!("cannot write to {}", working.display()), 0);
+    for blob in salvage.blobs() {
+        for (folder, fragment) in new.iter_mut().zip(salvage.recode(blob, read).unwrap_or_default())
+        {
+            unwritten += fragment.len();
+            folder.add(blob, fragment);
+        }
+        if unwritten >= GROUP_BYTES {
+            new.iter_mut().try_for_each(NewFolder::flush).with_context(cannot_write)?;
+            unwritten = 0;
+        }
+    }
+    let (logs, report) = salvage.finish(may_lose_checkpoint, u64::from_le_bytes(random_bytes()))?;
+    for (folder, log) in new.into_iter().zip(logs) {
+        folder.finish(log).with_context(cannot_write)?;
+    }
+    Ok(report)
+}

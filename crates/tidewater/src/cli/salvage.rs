@@ -1,0 +1,122 @@
+//! `salvage`: makes a new cluster from the surviving folders of one that has lost a majority of them.
+
+use std::fs;
+use std::io::{self, Write};
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use serde_json::{Value, json};
+use tidewater_server::{Config, LostCheckpoint, MissingBatch, SalvageReport};
+
+use super::program;
+use crate::Job;
+use crate::formation::FormedNote;
+
+/// How many missing batches are named in words. The file has them all.
+const MISSING_SHOWN: usize = 10;
+
+#[derive(clap::Args)]
+pub struct Salvage {
+    /// The new cluster's folder, fresh from `init`. Node I's data is written to DIR/node-I
+    dir: PathBuf,
+    /// Every data folder that has survived, with its node stopped. They are only read
+    #[arg(value_name = "FOLDER", required = true)]
+    survivors: Vec<PathBuf>,
+    /// If the checkpoint cannot be decoded, go on without it, and so without all that it covered
+    #[arg(long)]
+    without_checkpoint: bool,
+    /// Print the report as one line of JSON
+    #[arg(long)]
+    json: bool,
+}
+
+impl Salvage {
+    pub(super) fn run(self, job: &Job) -> Result<()> {
+        let config = Config::load(&self.dir.join("cluster.toml"))?;
+        let note = FormedNote::of(&config);
+        ensure!(
+            !note.exists() && config.committed.is_none(),
+            "{} has had a cluster already; run `init` in a new folder, and name that",
+            self.dir.display()
+        );
+        super::node::allow_many_connections();
+        let report =
+            tidewater_server::salvage(job, &config, &self.survivors, self.without_checkpoint)?;
+        note.leave()?;
+        let (record, path) = (as_json(&report), self.dir.join("salvage.json"));
+        match self.json {
+            true => println!("{record}"),
+            false => self.explain(&report, &config, &mut io::stdout().lock())?,
+        }
+        fs::write(&path, format!("{record}\n"))
+            .with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    fn explain(
+        &self,
+        report: &SalvageReport,
+        config: &Config,
+        out: &mut impl Write,
+    ) -> io::Result<()> {
+        let SalvageReport { old_cluster, cluster, last_seen_open, kept_batches, .. } = report;
+        let (dir, missing) = (self.dir.display(), &report.missing_batches);
+        writeln!(out, "Made cluster {cluster} from what is left of {old_cluster}.")?;
+        match (report.checkpoint, report.lost_checkpoint) {
+            (Some(epoch), _) => writeln!(
+                out,
+                "Kept: the checkpoint of epoch {epoch}, and {kept_batches} later batches."
+            )?,
+            (None, None) => writeln!(out, "Kept: {kept_batches} batches.")?,
+            (None, Some(LostCheckpoint { epoch, chunks, unreadable_chunks })) => writeln!(
+                out,
+                "MISSING: everything up to and including epoch {epoch}, since {unreadable_chunks} of \
+                 the {chunks} chunks of its checkpoint cannot be decoded.\n\
+                 Kept: {kept_batches} later batches, now all in the open epoch 0. Every batch id is \
+                 forgotten, so do not send these again."
+            )?,
+        }
+        if !missing.is_empty() {
+            writeln!(out, "MISSING: {} batches that cannot be decoded:", missing.len())?;
+        }
+        for MissingBatch { epoch, input, sequence, rows } in missing.iter().take(MISSING_SHOWN) {
+            let sequence = sequence.map_or("unknown".to_owned(), |it| it.to_string());
+            writeln!(out, "  epoch {epoch}, input {input}, sequence {sequence}, {rows} rows")?;
+        }
+        writeln!(
+            out,
+            "MAY BE MISSING: whatever the old cluster acknowledged after the best surviving log ends, \
+             with epoch {last_seen_open} open. No survivor can tell whether there was any."
+        )?;
+        if let Some(last) = report.unchanged_before.0.checked_sub(1) {
+            writeln!(out, "Epochs up to {last} hold just what they did. Later ones may differ.")?;
+        }
+        if report.lost_checkpoint.is_none() {
+            writeln!(out, "Have producers send their recent batches again, under the same ids.")?;
+        }
+        writeln!(
+            out,
+            "The old folders are unchanged; keep them. This report is in {dir}/salvage.json."
+        )?;
+        match config.is_loopback() {
+            true => writeln!(out, "Start the new cluster with: {} up {dir}", program()),
+            false => {
+                writeln!(out, "Copy {dir}/node-I to host I as its --data, and start the nodes.")
+            }
+        }
+    }
+}
+
+fn as_json(report: &SalvageReport) -> Value {
+    let batch = |MissingBatch { epoch, input, sequence, rows }: &MissingBatch| json!({ "epoch": epoch.0, "input": input, "sequence": sequence, "rows": rows });
+    let lost = |LostCheckpoint { epoch, chunks, unreadable_chunks }| json!({ "epoch": epoch.0, "chunks": chunks, "unreadable_chunks": unreadable_chunks });
+    json!({
+        "cluster": report.cluster.to_string(),
+        "old_cluster": report.old_cluster.to_string(),
+        "last_seen_open_epoch": report.last_seen_open.0,
+        "unchanged_before_epoch": report.unchanged_before.0,
+        "checkpoint_epoch": report.checkpoint.map(|epoch| epoch.0),
+        "lost_checkpoint": report.lost_checkpoint.map(lost),
+        "kept_batches": report.kept_batches,
+        "missing_batches": Vec::from_iter(report.missing_batches.iter().map(batch)),
+    })
+}
