@@ -40,6 +40,8 @@ how things work now, see [docs/](../docs), starting with [design.md](../docs/des
 | [readiness](readiness.md) | A node is ready only when its disk is whole, and data that cannot be read is listed in the ledger. |
 | [quarantine](quarantine.md) | A log that is given up is kept with its fragments, and raises an alarm. |
 | [membership](membership.md) | Copy every blob for a new set of nodes before that set has any say. |
+| [forming](forming.md) | Form a cluster only on command. Lifting the limit on growth then uncovered two forks that it had hidden. |
+| [salvage](salvage.md) | When most disks are lost, say so, and make a new cluster offline from what can be decoded. |
 | [generations](generations.md) | Cure every failure by restoring a checkpoint and replaying, after 2.5 s of silence. |
 | [builds](builds.md) | Let one build run at a time, named by its file's hash, and hand over behind a fence past which nothing was announced. |
 | [job-failures](job-failures.md) | Catch a job's panic, try again one epoch at a time, and then halt just before the epoch that fails. |

@@ -15,9 +15,9 @@
 //!
 //! Read `state` first for what is agreed, then `consensus` for how, `blobs` for the payloads, and
 //! `admission` for how a starting node finds out whether its disk can be trusted. `formation` says
-//! how a cluster begins, and `salvage` how one is made from a lost one's remains.
-//! `membership`, `grid` and `relay` matter only to clusters that change or are
-//! large. `docs/durability.md` is the overview.
+//! how a cluster begins, and `salvage` how one is made from a lost one's remains. `membership`,
+//! `grid` and `relay` matter only to clusters that change or are large.
+//! `docs/durability.md` is the overview.
 
 mod admission;
 mod blobs;

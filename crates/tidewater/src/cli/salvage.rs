@@ -44,12 +44,12 @@ impl Salvage {
             tidewater_server::salvage(job, &config, &self.survivors, self.without_checkpoint)?;
         note.leave()?;
         let (record, path) = (as_json(&report), self.dir.join("salvage.json"));
+        let saved = fs::write(&path, format!("{record}\n"));
         match self.json {
             true => println!("{record}"),
             false => self.explain(&report, &config, &mut io::stdout().lock())?,
         }
-        fs::write(&path, format!("{record}\n"))
-            .with_context(|| format!("cannot write {}", path.display()))
+        saved.with_context(|| format!("cannot write {}", path.display()))
     }
 
     fn explain(
