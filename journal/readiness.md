@@ -54,6 +54,11 @@ that were all gone. The simulator has a new last act, which replaces every disk 
 the other nodes to stay ready meanwhile. In 600 seeds it replaced 486 disks with no violation. It catches the old rule,
 planted as a bug, within a second.
 
+Three processes then took `bench --scale 0.003` for 100 epochs, in one run of a test build. All 4,848 probes in 40 s of
+steady load were `200`. We then wiped each node twice: it was ready 2.4 to 2.7 s after its start, of which 2 s is the
+pause before a repair. The other two stayed ready in all 2,290 probes, though `/servingz` failed in 90 while a leader was
+elected. Every digest was right. We have not measured readiness at full scale, where reading back a disk takes far longer.
+
 We had not expected the ordinary storms to list anything as unreadable. They did in 13 of the 600, since any number of
 nodes may be down while a minority of disks is harmed. Each cleared in time for promise 5.
 
