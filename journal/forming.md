@@ -64,6 +64,9 @@ With both fixes, 1,200 seeds of each size passed. The simulated operator now han
 asked. Without that, the planted bug `old-configuration`, 10 of 600 seeds still fail, and that is the truth about a machine that is restored whole, with its old
 configuration. We list it as known to be broken. The other planted bug, which forms a cluster whenever the initial nodes are all empty, fails 144 of 600.
 
+A further 600 seeds that grow from one node then found a stall, in two of them. While the new nodes were still joining, trouble on one of them made the only voter
+resign "so that another may try", and sit out for 10 s, again and again. A leader now resigns only if some other node may lead.
+
 ## What it taught us
 
 When no rule on a node can be right both times, ask the operator: each guard that we had added instead only made the bad case rarer. And a limit hides

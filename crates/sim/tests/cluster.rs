@@ -170,7 +170,8 @@ fn seeds_that_once_failed_with_a_retired_initial_node_pass() {
 
 #[test]
 fn seeds_that_once_failed_when_a_cluster_outgrew_its_initial_nodes_pass() {
-    let of_one = [124, 194, 196, 198, 326, 367, 381, 417, 532, 595].map(|seed| (1, seed));
+    let of_one =
+        [124, 194, 196, 198, 326, 367, 381, 417, 532, 595, 2317, 2477].map(|seed| (1, seed));
     of_one.into_par_iter().chain([(2, 175), (2, 417)]).for_each(|(machines, seed)| {
         let mut arguments = Arguments { resize: true, edition: Some(8), ..Arguments::default() };
         arguments.options.machines = Some(machines);

@@ -319,9 +319,10 @@ impl Consensus {
         }
     }
 
-    /// Leaves office, and lets the others stand first.
+    /// Leaves office, and lets the others stand first, unless none of them may lead.
     pub fn resign(&mut self, now: Duration, out: &mut Outbox) {
-        if self.leading.is_some() {
+        let could_succeed = |node| node != self.config.node && self.membership.may_lead(node);
+        if self.leading.is_some() && self.membership.nodes().any(could_succeed) {
             for node in self.reachable().iter().filter(|&node| node != self.config.node) {
                 out.send(node, RaftMessage { term: self.term(), kind: Kind::Farewell });
             }

@@ -143,3 +143,12 @@ fn an_id_cannot_be_skipped_because_every_blob_is_coded_for_all_ids_ever_given() 
     let answer = world.call(0, |ledger, now| ledger.resize(resize, now));
     assert_eq!(answer, Err(Failure::Resize(Objection::IdTaken(NodeId(1000)))));
 }
+
+#[test]
+fn the_only_voter_does_not_make_way_for_nodes_that_cannot_lead_yet() {
+    let mut world = with_batches(1, 1);
+    let started = world.add_machine();
+    ask(&mut world, 0, &[started, started + 1], &[]).unwrap();
+    world.machines[0].ledger.as_mut().unwrap().resign();
+    assert_eq!(world.submit(0, batch(1, None)), acknowledged(0));
+}
