@@ -25,6 +25,8 @@ how things work now, see [docs/](../docs), starting with [design.md](../docs/des
 | [pacing](pacing.md) | Gather records by machine, relay them only when that saves packets, and rest after a burst. |
 | [last-call](last-call.md) | End the early part of an epoch's input before the close, so that most of its solving is done by then. |
 | [own-jobs](own-jobs.md) | Give a job's author operators that cannot depend on order, and a kit that names the mistake. |
+| [from-scratch](from-scratch.md) | Keep each change with its iteration, limit loops, and test every epoch against a run from scratch. |
+| [stable-placement](stable-placement.md) | Place a key by a hash of its encoding, and check its owner when it is added and restored. |
 
 ## Durability and recovery
 
@@ -52,6 +54,7 @@ how things work now, see [docs/](../docs), starting with [design.md](../docs/des
 | [slow-recoveries](slow-recoveries.md) | Seal a checkpoint before announcing a bulk load, keep queues short, and let catching up come first. |
 | [bulk-loads](bulk-loads.md) | Mark a bulk load in the ledger as it closes, so that no restart can cost it its checkpoint. |
 | [retention](retention.md) | Let an epoch age only by the epochs that close after its announcement, and have the engine tell jobs what to forget. |
+| [slow-disks](slow-disks.md) | Give an election no deadline, and back off every other wait for the disks. |
 | [stragglers](stragglers.md) | Relieve a slow machine by measures that a hot key cannot fake. |
 
 ## The real machine
