@@ -91,9 +91,10 @@ pub enum Backpressure {
     /// This many epochs are closed but not announced.
     #[error("{0} closed epochs are not announced yet; send the batch again shortly")]
     Unannounced(u64),
-    /// Too few nodes have room on their disks.
+    /// Too few nodes have any room on their disks but what they keep for the next checkpoint.
     #[error(
-        "the cluster's disks are full; free some space, or bring back or remove any dead nodes"
+        "the cluster's disks are full until a checkpoint frees them, which needs the open epoch to \
+         close; if that does not help, free some space, or bring back or remove any dead nodes"
     )]
     Disk,
 }

@@ -32,6 +32,8 @@ pub enum DiskRequest {
         bytes: Bytes,
         /// Whether a client is waiting.
         urgency: Urgency,
+        /// Room that is kept for a checkpoint. Answer [`DiskError::Full`] if there is less.
+        reserve: u64,
     },
     /// Read a fragment. Answer `Ok(None)` if it is absent or unreadable.
     GetFragment {

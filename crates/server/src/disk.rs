@@ -52,7 +52,8 @@ const CHECKERS: usize = 2;
 
 type Report = Arc<dyn Fn(DiskId, DiskResult) + Send + Sync>;
 type LogWrite = (DiskId, Vec<(LogKey, Option<Bytes>)>);
-type FragmentWrite = (DiskId, BlobId, Bytes);
+/// The last field is the room that must be free for the write to begin.
+type FragmentWrite = (DiskId, BlobId, Bytes, u64);
 
 /// Dropping it finishes the writes in hand and unlocks the folder.
 pub(crate) struct Disk {
@@ -148,11 +149,11 @@ impl Disk {
         let store = self.store.clone();
         match request {
             DiskRequest::WriteLog(changes) => self.log.send((id, changes)).expect(ALIVE),
-            DiskRequest::PutFragment { blob, bytes, urgency: Urgency::Urgent } => {
-                self.urgent.send((id, blob, bytes)).expect(ALIVE);
+            DiskRequest::PutFragment { blob, bytes, urgency: Urgency::Urgent, reserve } => {
+                self.urgent.send((id, blob, bytes, reserve)).expect(ALIVE);
             }
-            DiskRequest::PutFragment { blob, bytes, urgency: Urgency::Bulk } => {
-                self.bulk.send((id, blob, bytes)).expect(ALIVE);
+            DiskRequest::PutFragment { blob, bytes, urgency: Urgency::Bulk, reserve } => {
+                self.bulk.send((id, blob, bytes, reserve)).expect(ALIVE);
             }
             DiskRequest::GetFragment { blob, is_check: true } => {
                 self.checkers.add(move || (store.report)(id, Ok(store.fragments.check(blob))));
@@ -207,8 +208,9 @@ impl Store {
     fn write_all(&self, urgency: Urgency, writes: &Receiver<FragmentWrite>, timer: &Histogram) {
         let mut tail = Tail::default();
         for first in writes {
-            let (mut ids, mut group, mut size) = (Vec::new(), Vec::new(), 0);
-            for (id, blob, bytes) in std::iter::once(first).chain(writes.try_iter()) {
+            let (mut ids, mut group, mut size, mut kept) = (Vec::new(), Vec::new(), 0, 0);
+            for (id, blob, bytes, reserve) in std::iter::once(first).chain(writes.try_iter()) {
+                kept = reserve.max(kept);
                 size += bytes.len();
                 ids.push(id);
                 group.push((blob, bytes));
@@ -216,7 +218,7 @@ impl Store {
                     break;
                 }
             }
-            let result = if size as u64 > self.room_bytes() {
+            let result = if kept.max(size as u64) > self.room_bytes() {
                 Err(DiskError::Full)
             } else {
                 timed(timer, || self.fragments.put(&mut tail, &group)).map_err(disk_error)

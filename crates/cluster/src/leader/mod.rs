@@ -31,8 +31,6 @@ use crate::plan::Plan;
 use crate::report::{Bulletin, Report};
 use crate::{Announcements, Backpressure};
 
-/// Input is refused once a majority's disks have less room than this.
-const MIN_FREE_DISK: u64 = 1 << 20;
 /// The rest between one checkpoint's failure and the next attempt.
 const RETRY_CHECKPOINT_AFTER: Duration = Duration::from_secs(5);
 /// A replay this short is not worth taking a checkpoint to avoid.
@@ -176,7 +174,7 @@ impl Leader {
             generations.filter_map(|it| Some((it, self.roster.congested_in(it)?))).unzip();
         let cannot_checkpoint = cx.state().pending_checkpoint().is_none()
             && schedule::slack(cx, announcer, &self.roster).is_none();
-        let is_full = self.roster.free_disk_of(cx, cx.majority()) < MIN_FREE_DISK
+        let is_full = !schedule::has_room_for_input(cx, &self.roster)
             || (cannot_checkpoint && schedule::is_last_chance_to_shrink(cx, &self.roster));
         let door = if is_full {
             Some(Backpressure::Disk)

@@ -20,6 +20,8 @@ const REPLAY_BYTES_PER_SECOND: f64 = 10e6;
 /// A restore this long leaves a recovery no time to spare, so the replay gets its least budget.
 const LONGEST_RESTORE: Duration = Duration::from_secs(10);
 const LEAST_LEFT_FOR_REPLAY: f64 = 0.25;
+/// A disk with less room than this has none.
+const MIN_FREE_DISK: u64 = 1 << 20;
 
 pub(super) fn should_checkpoint(
     cx: &Context,
@@ -29,6 +31,9 @@ pub(super) fn should_checkpoint(
 ) -> bool {
     let (state, policy) = (cx.state(), &cx.config.checkpoints);
     let input_bytes = state.retained_batch_bytes();
+    if input_bytes > 0 && has_only_the_reserve(cx, roster) {
+        return true;
+    }
     let Some(slack) = slack(cx, announcer, roster) else { return false };
     let saved_bytes = state.checkpoint().map_or(0, |sealed| sealed.bytes());
     let left = left_for_replay(saved_bytes, cx.majority());
@@ -81,6 +86,17 @@ pub(super) fn bulk_replay_time(cx: &Context) -> Duration {
 fn input_replay_time(cx: &Context) -> Duration {
     let per_node = cx.state().retained_batch_bytes() as f64 / f64::from(cx.voters());
     Duration::from_secs_f64(per_node / REPLAY_BYTES_PER_SECOND)
+}
+
+/// Whether a majority's disks still have the room that they keep for the next checkpoint.
+pub(super) fn has_room_for_input(cx: &Context, roster: &Roster) -> bool {
+    roster.free_disk_of(cx, cx.majority()) >= cx.state().checkpoint_reserve().max(MIN_FREE_DISK)
+}
+
+/// Whether input waits for a checkpoint. It is then tried however large it is expected to be, since
+/// that is only a guess, and nothing is lost if it fails.
+fn has_only_the_reserve(cx: &Context, roster: &Roster) -> bool {
+    roster.free_disk_of(cx, cx.majority()) >= MIN_FREE_DISK && !has_room_for_input(cx, roster)
 }
 
 /// The room that the next checkpoint would leave, if it would fit.

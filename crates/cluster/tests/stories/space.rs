@@ -36,3 +36,25 @@ fn a_bare_majority_warns_then_refuses_input_while_there_is_still_room_to_remove_
     let latest = world.node(0).status().announced_epoch.unwrap();
     look_up(&mut world, 0, latest);
 }
+
+#[test]
+fn input_that_would_fill_the_disks_is_refused_only_until_its_epoch_closes() {
+    let mut world = World::new(3, |_| {});
+    world.limit_disks(6 << 20);
+    let mut ballast = (0..).map(job::ballast);
+    for _ in 0..3 {
+        // The disks fill sooner than the leader could hear of it.
+        let epoch = world.send_rows(0);
+        let mut taken = 0;
+        while world.request(0, |node, now| node.submit(ballast.next().unwrap(), now)).is_ok() {
+            taken += 1;
+        }
+        assert!(taken >= 5, "only {taken} batches of half a mebibyte were taken");
+        world.run_for(seconds(10));
+        assert_eq!(world.node(0).door(), Err(Backpressure::Disk));
+
+        world.close(0, epoch);
+        world.run_until(|world| world.node(0).door().is_ok());
+        assert_eq!(world.node(0).status().checkpoint.unwrap().epoch, epoch);
+    }
+}

@@ -157,6 +157,13 @@ impl World {
 
     /// Sends the next epoch's batches to `node`, and closes it.
     pub fn send_epoch(&mut self, node: u32) -> Epoch {
+        let epoch = self.send_rows(node);
+        self.close(node, epoch);
+        epoch
+    }
+
+    /// Sends the next epoch's batches to `node`, and leaves it open.
+    pub fn send_rows(&mut self, node: u32) -> Epoch {
         let (epoch, began) = (Epoch(self.expected.len() as u64), self.now);
         for batch in job::batches(epoch) {
             while let Err(error) = self.request(node, |node, now| node.submit(batch.clone(), now)) {
@@ -165,10 +172,13 @@ impl World {
             }
         }
         self.expected.push(job::digest(epoch));
+        epoch
+    }
+
+    pub fn close(&mut self, node: u32, epoch: Epoch) {
         while self.request(node, |node, now| node.close(epoch, None, now)).is_err() {
             self.run_for(Duration::from_millis(100));
         }
-        epoch
     }
 
     /// Sends that many epochs, each once `node` has announced the last.
@@ -244,8 +254,8 @@ impl Machine {
         for effect in node.poll(now) {
             match effect {
                 Effect::Send { to, message, .. } => sent.push((to, Packet::Control(message))),
-                Effect::Disk { id, request: DiskRequest::PutFragment { bytes, .. } }
-                    if bytes.len() > room =>
+                Effect::Disk { id, request: DiskRequest::PutFragment { bytes, reserve, .. } }
+                    if bytes.len().max(reserve as usize) > room =>
                 {
                     node.disk_done(id, Err(DiskError::Full), now);
                 }

@@ -249,7 +249,12 @@ impl Shelf {
         is_repair: bool,
         context: &mut Context,
     ) {
-        let request = DiskRequest::PutFragment { blob, bytes: fragment.clone(), urgency };
+        // A disk can fill before the leader hears of it, so the disk itself keeps the reserve.
+        let reserve = match urgency {
+            Urgency::Urgent => context.state.checkpoint_reserve() + self.unwritten_bytes as u64,
+            Urgency::Bulk => 0,
+        };
+        let request = DiskRequest::PutFragment { blob, bytes: fragment.clone(), urgency, reserve };
         self.requests.insert(context.out.disk(request), vec![blob]);
         self.unwritten_bytes += fragment.len();
         self.jobs.insert(blob, Job::Put { fragment, is_repair });

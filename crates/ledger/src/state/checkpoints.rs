@@ -11,7 +11,7 @@ use tidewater_progress::{Epoch, Generation, WorkerId};
 
 use super::command::{ChunkHeader, Descriptor};
 use super::{Changes, Fact, State};
-use crate::{BlobId, Cut, Failure};
+use crate::{BlobId, Cut, Failure, Urgency, fragments_needed};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 struct WorkerChunks {
@@ -74,6 +74,21 @@ impl Checkpoint {
 }
 
 impl State {
+    /// The room that each disk keeps for the next checkpoint, and so does not give to batches.
+    ///
+    /// Only a checkpoint frees any room, and its size is not known until it has been saved. So a
+    /// disk keeps as much free as the last checkpoint and the input since take up. Any checkpoint
+    /// of up to half the disk then fits, and a larger one would leave no room for its successor.
+    ///
+    /// The room is reckoned for a cluster that has all its nodes. With fewer, each must store more,
+    /// but to keep room for that would refuse input as soon as they failed.
+    pub fn checkpoint_reserve(&self) -> u64 {
+        let bytes = |checkpoint: &Option<Checkpoint>| checkpoint.as_ref().map_or(0, |it| it.bytes);
+        let unsaved = (bytes(&self.sealed) + self.batch_bytes).saturating_sub(bytes(&self.pending));
+        let voters = self.membership.voter_count();
+        unsaved / u64::from(fragments_needed(voters, voters, Urgency::Bulk).unwrap_or(1))
+    }
+
     pub(super) fn plan_checkpoint(
         &mut self,
         generation: Generation,

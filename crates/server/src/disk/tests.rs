@@ -45,7 +45,19 @@ fn blob(serial: u64) -> BlobId {
 }
 
 fn put(serial: u64, bytes: Vec<u8>, urgency: Urgency) -> DiskRequest {
-    DiskRequest::PutFragment { blob: blob(serial), bytes: bytes.into(), urgency }
+    DiskRequest::PutFragment { blob: blob(serial), bytes: bytes.into(), urgency, reserve: 0 }
+}
+
+#[test]
+fn a_fragment_is_refused_if_the_room_kept_for_a_checkpoint_is_not_there() {
+    let dir = TempDir::new().unwrap();
+    let opened = open(&dir);
+    let (blob, bytes, urgency) = (blob(0), Bytes::from("rows"), Urgency::Urgent);
+    let request =
+        |reserve| DiskRequest::PutFragment { blob, bytes: bytes.clone(), urgency, reserve };
+    opened.disk.submit(DiskId(0), request(u64::MAX));
+    assert_eq!(opened.results.recv().unwrap(), Err(DiskError::Full));
+    opened.apply(request(1 << 20));
 }
 
 fn get(serial: u64, is_check: bool) -> DiskRequest {
