@@ -14,6 +14,9 @@ tests:
       - {series: 'tidewater_closed_epochs{job="tidewater", instance="a"}', values: 1+15x120}
       - {series: 'tidewater_announced_epochs{job="tidewater", instance="a"}', values: 0+15x120}
       - {series: 'tidewater_refusing_input{job="tidewater", instance="a"}', values: 0x120}
+      - {series: 'tidewater_short_of_memory{job="tidewater", instance="a"}', values: 0x120}
+      - {series: 'tidewater_memory_needed_bytes{job="tidewater", instance="a"}', values: 70x120}
+      - {series: 'tidewater_memory_limit_bytes{job="tidewater", instance="a"}', values: 100x120}
       - {series: 'tidewater_cannot_checkpoint{job="tidewater", instance="a"}', values: 0x120}
       - {series: 'tidewater_job_failed{job="tidewater", instance="a"}', values: 0x120}
       - {series: 'tidewater_epoch_latency_seconds_bucket{job="tidewater", instance="a", le="0.3"}', values: 0+15x120}
@@ -40,6 +43,9 @@ tests:
       - {series: 'tidewater_closed_epochs{job="tidewater", instance="a"}', values: 8x120}
       - {series: 'tidewater_announced_epochs{job="tidewater", instance="a"}', values: 7x120}
       - {series: 'tidewater_refusing_input{job="tidewater", instance="a"}', values: 1x120}
+      - {series: 'tidewater_short_of_memory{job="tidewater", instance="a"}', values: 1x120}
+      - {series: 'tidewater_memory_needed_bytes{job="tidewater", instance="a"}', values: 90x120}
+      - {series: 'tidewater_memory_limit_bytes{job="tidewater", instance="a"}', values: 100x120}
       - {series: 'tidewater_cannot_checkpoint{job="tidewater", instance="a"}', values: 1x120}
       - {series: 'tidewater_job_failed{job="tidewater", instance="a"}', values: 1x120}
       - {series: 'tidewater_epoch_latency_seconds_bucket{job="tidewater", instance="a", le="0.3"}', values: 0+14x120}
@@ -60,6 +66,8 @@ tests:
           - {labels: '{alertname="TidewaterDataQuarantined"}', value: 1}
           - {labels: '{alertname="TidewaterEpochStalled"}', value: 1}
           - {labels: '{alertname="TidewaterRefusingInput"}', value: 1}
+          - {labels: '{alertname="TidewaterShortOfMemory"}', value: 1}
+          - {labels: '{alertname="TidewaterMemoryFilling"}', value: 1}
           - {labels: '{alertname="TidewaterCannotCheckpoint"}', value: 1}
           - {labels: '{alertname="TidewaterEpochsSlow"}', value: 1}
           - {labels: '{alertname="TidewaterNodeDown"}', value: 1}

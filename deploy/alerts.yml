@@ -46,8 +46,24 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: The cluster is behind or short of disk, and is mostly answering 429.
+          summary: The cluster is behind, or short of memory or disk, and is mostly answering 429.
           runbook: docs/runbook.md#input-is-refused
+
+      - alert: TidewaterShortOfMemory
+        expr: max by (job) (avg_over_time(tidewater_short_of_memory[2m])) > 0.5
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: Input is refused because more state might not fit in the memory of a majority.
+          runbook: docs/runbook.md#short-of-memory
+
+      - alert: TidewaterMemoryFilling
+        expr: max by (job) (tidewater_memory_needed_bytes) > 0.8 * min by (job) (tidewater_memory_limit_bytes)
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: If the state grows by another quarter, input will be refused. Add nodes or memory.
+          runbook: docs/runbook.md#short-of-memory
 
       - alert: TidewaterCannotCheckpoint
         expr: max by (job) (tidewater_cannot_checkpoint) == 1

@@ -112,20 +112,33 @@ impl Announcements {
     }
 
     /// The summary that a checkpoint at `cut` carries. The announcements after the cut can be
-    /// recomputed; these cannot, once their batches are trimmed.
-    pub(crate) fn summarize(&self, cut: Epoch, retained: u64) -> Option<Bytes> {
+    /// recomputed; these cannot, once their batches are trimmed. Before them comes the memory that
+    /// one worker takes, which a node needs to know before it has restored any.
+    pub(crate) fn summarize(&self, cut: Epoch, retained: u64, worker_memory: u64) -> Option<Bytes> {
         self.get(cut)?;
         // One more, so that a subscriber who starts at the oldest can have its chain compared.
         let mut summary = self.since(Epoch(self.horizon(retained, cut.next()).0.saturating_sub(1)));
         summary.retain(|announcement| announcement.epoch <= cut);
-        Some(borsh::to_vec(&summary).expect("writing to memory cannot fail").into())
+        Some(
+            borsh::to_vec(&(worker_memory, summary)).expect("writing to memory cannot fail").into(),
+        )
     }
 }
 
 /// The announcements that a sealed checkpoint carries, ending with its own epoch's.
 pub(crate) fn summary_of(checkpoint: &Checkpoint) -> Vec<Announcement> {
+    read_summary::<(u64, Vec<Announcement>)>(checkpoint).1
+}
+
+/// The bytes of memory that one worker took when a sealed checkpoint was saved.
+pub(crate) fn worker_memory_of(checkpoint: &Checkpoint) -> u64 {
+    read_summary(checkpoint)
+}
+
+/// Reads as much of the summary as `T` covers.
+fn read_summary<T: BorshDeserialize>(checkpoint: &Checkpoint) -> T {
     let summary = checkpoint.summary().expect("a sealed checkpoint has a summary");
-    borsh::from_slice(summary).expect("the ledger keeps a summary as the root wrote it")
+    T::deserialize(&mut &summary[..]).expect("the ledger keeps a summary as the root wrote it")
 }
 
 #[cfg(test)]
@@ -172,7 +185,8 @@ mod tests {
         assert_eq!(announcements.horizons().of(Reads::LookUps), Epoch(1000));
         assert_eq!(announcements.horizons().of(Reads::Feeds), Epoch(5));
 
-        let summary = announcements.summarize(Epoch(1020), 300).unwrap();
-        assert_eq!(borsh::from_slice::<Vec<Announcement>>(&summary).unwrap()[0].epoch, Epoch(4));
+        let summary = announcements.summarize(Epoch(1020), 300, 0).unwrap();
+        let (_, carried): (u64, Vec<Announcement>) = borsh::from_slice(&summary).unwrap();
+        assert_eq!(carried[0].epoch, Epoch(4));
     }
 }

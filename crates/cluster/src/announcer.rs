@@ -132,7 +132,7 @@ impl Announcer {
                 }
             }
         }
-        known.summarize(cut, cx.config.ledger.retained_epochs)
+        known.summarize(cut, cx.config.ledger.retained_epochs, cx.memory.of_one_worker())
     }
 
     /// Takes in the history that a newly sealed checkpoint carries, and forgets what is older.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tidewater_ledger::{self as ledger, NodeId};
 
-/// A node's settings. All but the node's own id must be the same throughout a cluster.
+/// A node's settings. All but its id and its memory must be the same throughout a cluster.
 #[derive(Clone, Debug)]
 pub struct Config {
     /// Who this node is, how many there are, and the ledger's own settings.
@@ -21,6 +21,8 @@ pub struct Config {
     pub slow_epoch: Duration,
     /// How long a look-up waits for its epoch, or for a recovery.
     pub ask_timeout: Duration,
+    /// The most memory that this node's process may take, in bytes.
+    pub memory_budget: u64,
     /// The work queued in one node's engine at which input is refused.
     pub max_backlog_bytes: u64,
     /// The number of closed but unannounced epochs at which input is refused.
@@ -52,6 +54,7 @@ impl Config {
             evict_after: Duration::from_millis(2500),
             slow_epoch: Duration::from_millis(300),
             ask_timeout: Duration::from_secs(5),
+            memory_budget: u64::MAX,
             max_backlog_bytes: 256 << 20,
             max_unannounced_epochs: 20,
             checkpoints: CheckpointPolicy::default(),

@@ -1,4 +1,4 @@
-//! What every part of a node shares: its settings, the time, the ledger and the way out.
+//! What every part of a node shares: its settings, the time, the ledger, memory and the way out.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -6,7 +6,9 @@ use std::time::Duration;
 use tidewater_ledger::{GenerationRecord, Ledger, NodeId, State, Ticket};
 use tidewater_progress::{Epoch, Generation};
 
+use crate::memory::{Memory, MemoryStatus};
 use crate::message::Body;
+use crate::plan::fewest_nodes;
 use crate::task::Work;
 use crate::{Config, Effect, Failure, Reply, Task};
 
@@ -34,6 +36,7 @@ pub(crate) enum Waiter {
 pub(crate) struct Context {
     pub config: Config,
     pub ledger: Ledger,
+    pub memory: Memory,
     pub now: Duration,
     pub effects: Vec<Effect>,
     pub waiters: BTreeMap<Ticket, Waiter>,
@@ -46,6 +49,7 @@ pub(crate) struct Context {
 impl Context {
     pub fn new(config: Config, ledger: Ledger, now: Duration) -> Context {
         Context {
+            memory: Memory::new(config.memory_budget, config.workers),
             config,
             ledger,
             now,
@@ -76,6 +80,11 @@ impl Context {
 
     pub fn majority(&self) -> usize {
         self.voters() as usize / 2 + 1
+    }
+
+    pub fn memory_status(&self) -> MemoryStatus {
+        let fewest = fewest_nodes(self.voters(), self.config.replicas);
+        self.memory.status(self.state(), fewest, self.ledger.pending_bytes() as u64)
     }
 
     /// The current generation of each replica that is running.

@@ -23,9 +23,10 @@
 //! same story for operators.
 //!
 //! A good order to read in: `node/steps.rs` for one poll, `seat` for one generation's work, `leader`
-//! for who gets a seat, and then `announcer`, `lookup` and `builds`. The rest serve one of three ends:
+//! for who gets a seat, and then `announcer`, `lookup` and `builds`. The rest serve one of four ends:
 //!
 //! - noticing a node that is gone, cut off or slow: `report`, `probe`, `pace` and `stopwatch`;
+//! - taking no more input than fits: `memory` and `door`;
 //! - timing background work: `beat`, `lull` and `outlay`;
 //! - sparing a large cluster packets: `neighbourhood`, `courier` and `overlay`.
 
@@ -43,6 +44,7 @@ mod effect;
 mod leader;
 mod lookup;
 mod lull;
+mod memory;
 mod message;
 mod neighbourhood;
 mod node;
@@ -66,8 +68,10 @@ pub use builds::{BuildStatus, WrongBuild};
 pub use chain::Chain;
 pub use config::{CheckpointPolicy, Config};
 pub use effect::{BuildEngine, Effect};
+pub use memory::{MemoryStatus, Shortage};
 pub use message::Message;
 pub use node::Node;
+pub use plan::fewest_nodes;
 pub use readiness::Unready;
 pub use report::Holdup;
 pub use request::{Ask, Backpressure, Failure, Reply};

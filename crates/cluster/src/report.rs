@@ -7,8 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_ledger::{Incarnation, NodeId, State};
 use tidewater_progress::{Epoch, Generation};
 
-use crate::Backpressure;
 use crate::pace::Pace;
+use crate::{Backpressure, MemoryStatus};
 
 /// How one node is doing.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -24,6 +24,7 @@ pub(crate) struct Report {
     pub wants_another_leader: bool,
     pub pace: Pace,
     pub free_disk: u64,
+    pub memory: MemoryStatus,
     /// Its data folder has a quarantined copy that no operator has taken away.
     pub has_quarantine: bool,
     /// An epoch for which this node has seen two different digests.

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use tidewater_ledger::{self as ledger, NodeId};
 use tidewater_progress::{Epoch, Generation, WorkerId};
 
-use crate::WrongBuild;
+use crate::{Shortage, WrongBuild};
 
 /// A look-up: a question for the job, as of an announced epoch.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -97,4 +97,7 @@ pub enum Backpressure {
          close; if that does not help, free some space, or bring back or remove any dead nodes"
     )]
     Disk,
+    /// With more input, the job's state might not fit on the nodes that failures could leave.
+    #[error("{0}")]
+    Memory(Shortage),
 }

@@ -7,7 +7,7 @@ use tidewater_progress::{Epoch, Generation};
 
 use crate::context::Context;
 use crate::plan::{Plan, first_epoch, placement};
-use crate::{Backpressure, BuildStatus, Holdup, WrongBuild};
+use crate::{Backpressure, BuildStatus, Holdup, MemoryStatus, WrongBuild};
 
 /// Why a node cannot vouch for its idea of the latest epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -74,6 +74,8 @@ pub struct Status {
     pub backlog_bytes: u64,
     /// The input that a recovery would replay.
     pub retained_batch_bytes: u64,
+    /// This node's memory.
+    pub memory: MemoryStatus,
 }
 
 /// One replica's current generation.

@@ -26,6 +26,7 @@ use crate::crew::Crew;
 use crate::disk::Disk;
 use crate::events::{Answer, Event, Events, Inspection};
 use crate::lane::Lane;
+use crate::memory::Gauge;
 use crate::metrics::{Metrics, Readings};
 use crate::seat::Seat;
 use crate::steal::Steal;
@@ -37,6 +38,7 @@ const SMALL_MESSAGE_BYTES: usize = 64 << 10;
 /// Events that arrive together share one step, and so one sync, but timers must get their turn.
 const MAX_BURST: usize = 1024;
 const MEASURE_DISK_EVERY: Duration = Duration::from_millis(500);
+const MEASURE_MEMORY_EVERY: Duration = Duration::from_millis(100);
 
 /// The node, and everything that its effects act on.
 pub(crate) struct Control {
@@ -49,6 +51,7 @@ pub(crate) struct Control {
     pub(crate) urgent: Crew,
     pub(crate) background: Crew,
     pub(crate) disk: Disk,
+    pub(crate) gauge: Gauge,
     pub(crate) view: watch::Sender<View>,
     pub(crate) metrics: Arc<Metrics>,
     pub(crate) waiting: HashMap<Ticket, oneshot::Sender<Answer>>,
@@ -59,8 +62,14 @@ impl Control {
     /// Runs until told to stop, or until the node finds that it must.
     pub(crate) fn run(&mut self, events: &Receiver<(Instant, Event)>) -> Result<()> {
         let (mut inspections, mut measure_disk_at) = (Vec::<Inspection>::new(), Duration::ZERO);
-        let mut steal = Steal::default();
+        let (mut steal, mut measure_memory_at) = (Steal::default(), Duration::ZERO);
         loop {
+            if self.now() >= measure_memory_at {
+                measure_memory_at = self.now() + MEASURE_MEMORY_EVERY;
+                if let Some(bytes) = self.gauge.used_bytes() {
+                    self.node.set_used_memory(bytes);
+                }
+            }
             if self.now() >= measure_disk_at {
                 measure_disk_at = self.now() + MEASURE_DISK_EVERY;
                 self.node.set_free_disk(self.disk.room_bytes());

@@ -9,7 +9,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
-use tidewater_cluster::{Announcement, Statistics, Status, Timing};
+use tidewater_cluster::{Announcement, Backpressure, Statistics, Status, Timing};
 
 use crate::lane::Lane;
 
@@ -204,6 +204,7 @@ impl Collector for Readings {
         let announced = status.announced_epoch.map_or(0, |epoch| epoch.0 + 1);
         let checkpoint = status.checkpoint.as_ref();
         let up = status.nodes.iter().filter(|node| node.up).count();
+        let is_short_of_memory = matches!(status.door, Some(Backpressure::Memory(_)));
         let gauges = [
             ("serving", "1 if this node vouches for its answers", status.doubt.is_none().into()),
             ("ready", "1 if it serves and its disk is whole", status.unready.is_none().into()),
@@ -215,6 +216,15 @@ impl Collector for Readings {
                 "1 if a failure has halted the job",
                 status.builds.failure.is_some().into(),
             ),
+            ("short_of_memory", "1 if input is refused for memory", is_short_of_memory.into()),
+            (
+                "memory_budget_bytes",
+                "The most memory that this node may take",
+                status.memory.budget,
+            ),
+            ("memory_used_bytes", "Memory that this node takes", status.memory.used),
+            ("memory_needed_bytes", "Memory forecast for the fewest nodes", status.memory.needed),
+            ("memory_limit_bytes", "The forecast that gets input refused", status.memory.limit()),
             ("closed_epochs", "Epochs closed", status.open_epoch.0),
             ("announced_epochs", "Epochs announced", announced),
             ("checkpointed_epochs", "Epochs saved", checkpoint.map_or(0, |it| it.epoch.0 + 1)),

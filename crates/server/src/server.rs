@@ -7,7 +7,7 @@ use std::thread::JoinHandle;
 use std::time::Instant;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use tidewater_cluster::{Node, NodeId, Stored};
+use tidewater_cluster::{Backpressure, Node, NodeId, Shortage, Stored};
 use tidewater_dataflow::Engine;
 use tidewater_dataflow::Reads;
 use tidewater_progress::Epoch;
@@ -21,6 +21,7 @@ use crate::disk::{Disk, Owner};
 use crate::events::{Event, Events};
 use crate::gateway::Gateway;
 use crate::http::{self, Api};
+use crate::memory::Gauge;
 use crate::metrics::Metrics;
 use crate::priority::Priority;
 use crate::seat::Seat;
@@ -38,6 +39,9 @@ pub struct Options {
     pub data: PathBuf,
     /// Threads for the dataflow. By default, the nodes on a machine share its cores equally.
     pub threads: Option<usize>,
+    /// The most memory that the process may take, in bytes. By default, its cgroup's limit or its
+    /// share of the machine.
+    pub memory: Option<u64>,
 }
 
 /// A running node. Dropping it stops the node at once, which is always safe.
@@ -83,6 +87,15 @@ impl Server {
     pub fn last_announced(&self) -> impl Fn() -> Option<Epoch> + Send + use<> {
         let view = self.view.clone();
         move || view.borrow().latest()
+    }
+
+    /// A function that tells any thread whether input is being refused for want of memory, and why.
+    pub fn memory_shortage(&self) -> impl Fn() -> Option<Shortage> + Send + use<> {
+        let view = self.view.clone();
+        move || match view.borrow().health.door {
+            Some(Backpressure::Memory(shortage)) => Some(shortage),
+            _ => None,
+        }
     }
 
     /// Whether [`Server::wait`] would return at once.
@@ -136,6 +149,8 @@ impl Parts {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let threads =
             options.threads.unwrap_or(cores.div_ceil(config.neighbours(addresses))).max(1);
+        let mut gauge = Gauge::new()?;
+        let memory = options.memory.unwrap_or_else(|| gauge.default_budget(&config, addresses));
 
         let (metrics, fingerprint) = (Arc::new(Metrics::new()), config.fingerprint(&job.name));
         let owner = Owner { cluster: config.name.clone(), fingerprint, node: id };
@@ -151,7 +166,7 @@ impl Parts {
         let transport = Arc::new(transport.with_initial_nodes(config.initial_nodes()));
         let seat = Seat::spawn(threads, transport.clone(), events.clone());
         let control = Control {
-            node: build_node(&job, &config, id, stored, &seat)?,
+            node: build_node(&job, &config, id, memory, stored, &seat)?,
             started: Instant::now(),
             events: events.clone(),
             transport: transport.clone(),
@@ -160,13 +175,14 @@ impl Parts {
             urgent: Crew::spawn("urgent", threads.min(16) + 2, Priority::Prompt),
             background: Crew::spawn("background", threads, Priority::Background),
             disk,
+            gauge,
             view: view.clone(),
             metrics: metrics.clone(),
             waiting: HashMap::new(),
             build_log: Default::default(),
         };
 
-        tracing::info!(node = id.0, http = %addresses.http, threads, tls = tls.is_some(), "starting");
+        tracing::info!(node = id.0, http = %addresses.http, threads, memory, tls = tls.is_some(), "starting");
         if control.disk.quarantined_copies() > 0 {
             tracing::error!(
                 "this node has given up a log that may hold the last copy of some data; read the \
@@ -205,12 +221,20 @@ fn credentials(config: &Config, id: NodeId) -> Result<Option<Tls>> {
     Ok(None)
 }
 
-fn build_node(job: &Job, config: &Config, id: NodeId, stored: Stored, seat: &Seat) -> Result<Node> {
+fn build_node(
+    job: &Job,
+    config: &Config,
+    id: NodeId,
+    memory: u64,
+    stored: Stored,
+    seat: &Seat,
+) -> Result<Node> {
     let mut settings =
         tidewater_cluster::Config::new(id, config.nodes.len() as u32, config.workers);
     settings.ledger.initial_nodes = config.initial_nodes();
     settings.ledger.committed = config.committed.map(|it| it.0);
     settings.replicas = config.replicas;
+    settings.memory_budget = memory;
     settings.ledger.fingerprint = config.fingerprint(&job.name);
     settings.ledger.build = job.build()?;
     settings.ledger.epoch_every = config.epoch_every.0;

@@ -4,7 +4,8 @@
 //! calls it. An epoch's buffers are free for about that long, so workers would give them back and
 //! fault them in again all the time. But a node that never gives any back keeps all that loading
 //! left over. So it is done apart from the workers: when the process has grown, when a load is
-//! over, and now and then.
+//! over, and now and then. It is also done while input is refused for want of memory, because free
+//! memory that the process has kept counts against its budget.
 
 use std::ffi::c_long;
 use std::time::{Duration, Instant};
@@ -12,6 +13,7 @@ use std::{env, fs, thread};
 
 use libmimalloc_sys::{mi_collect, mi_option_set, mi_option_t};
 use tidewater_dataflow::Epoch;
+use tidewater_server::Shortage;
 
 /// `mi_option_purge_delay`, for which the bindings have no name.
 const PURGE_DELAY: mi_option_t = 15;
@@ -20,6 +22,8 @@ const LONG_DELAY_MS: c_long = 86_400_000;
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 const AT_LEAST_EVERY: Duration = Duration::from_secs(600);
+/// A shorter one, in a process that has room, is only a load that has got ahead of the workers.
+const LASTING_SHORTAGE: Duration = Duration::from_secs(1);
 /// The growth that is tolerated: this much, or this part of the whole, whichever is more.
 const LEAST_GROWTH_KIB: u64 = 64 << 10;
 const GROWTH_DIVISOR: u64 = 16;
@@ -35,6 +39,8 @@ pub(crate) struct FreeMemory {
     kept_kib: u64,
     settled_kib: u64,
     given_at: Instant,
+    /// For how long input has been refused for want of memory.
+    short_for: Duration,
 }
 
 #[allow(unsafe_code, reason = "the bindings wrap neither call")]
@@ -45,29 +51,34 @@ impl FreeMemory {
         let size = resident_kib().filter(|_| env::var_os("MIMALLOC_PURGE_DELAY").is_none())?;
         // SAFETY: it only stores a number, and a node calls this before it starts any other thread.
         unsafe { mi_option_set(PURGE_DELAY, LONG_DELAY_MS) };
-        Some(FreeMemory { kept_kib: size, settled_kib: size, given_at: Instant::now() })
+        let (given_at, short_for) = (Instant::now(), Duration::ZERO);
+        Some(FreeMemory { kept_kib: size, settled_kib: size, given_at, short_for })
     }
 
     /// Starts the thread that does it. An announcement tells it that a load is over.
     pub(crate) fn give_back_seldom(
         mut self,
         last_announced: impl Fn() -> Option<Epoch> + Send + 'static,
+        shortage: impl Fn() -> Option<Shortage> + Send + 'static,
     ) {
         thread::spawn(move || {
             loop {
                 let before = last_announced();
                 thread::sleep(LOOK_EVERY);
-                self.look(last_announced() != before);
+                self.look(last_announced() != before, shortage());
             }
         });
     }
 
-    fn look(&mut self, has_announced: bool) {
+    fn look(&mut self, has_announced: bool, shortage: Option<Shortage>) {
         let Some(resident) = resident_kib() else { return };
         let least = if has_announced { LEAST_GROWTH_KIB } else { LEAST_GROWTH_IN_A_LOAD_KIB };
         let has_grown = |from: u64, divisor| resident > from + least.max(from / divisor);
         let has_loaded = has_announced && has_grown(self.settled_kib, LOAD_DIVISOR);
-        let is_due = self.given_at.elapsed() > AT_LEAST_EVERY;
+        self.short_for = shortage.map_or(Duration::ZERO, |_| self.short_for + LOOK_EVERY);
+        let is_short = self.short_for >= LASTING_SHORTAGE
+            || shortage.is_some_and(|shortage| resident << 10 > shortage.budget / 2);
+        let is_due = is_short || self.given_at.elapsed() > AT_LEAST_EVERY;
         if has_loaded || is_due || has_grown(self.kept_kib, GROWTH_DIVISOR) {
             // SAFETY: any thread may call it at any time, and it touches only free memory.
             unsafe { mi_collect(true) };

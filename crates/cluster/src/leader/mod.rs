@@ -178,6 +178,8 @@ impl Leader {
             || (cannot_checkpoint && schedule::is_last_chance_to_shrink(cx, &self.roster));
         let door = if is_full {
             Some(Backpressure::Disk)
+        } else if let Some(shortage) = self.roster.memory_shortage(cx) {
+            Some(Backpressure::Memory(shortage))
         } else {
             // A congested replica does not shut the door while another keeps up.
             let is_everywhere = congested.len() == cx.generations().count();

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_ledger::{Incarnation, Member, NodeId};
 
-use crate::plan::Offence;
+use crate::plan::{Offence, fewest_in_home};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Presence {
@@ -284,8 +284,8 @@ impl Survey {
         for &node in trusted {
             homes[home_of(node)].insert(node);
         }
-        let whole = self.voters() / replicas;
-        homes.iter_mut().filter(|home| 4 * home.len() < 3 * whole).for_each(BTreeSet::clear);
+        let fewest = fewest_in_home(self.voters() as u32, replicas as u32) as usize;
+        homes.iter_mut().filter(|home| home.len() < fewest).for_each(BTreeSet::clear);
         let is_merged = self.replicas[0].members.iter().any(|member| home_of(member.node) != 0);
         let needed = if is_merged && first_is_sound { replicas } else { 1 };
         let viable = homes.iter().filter(|home| !home.is_empty()).count();

@@ -10,11 +10,11 @@ use super::Reputation;
 use super::planner::{Presence, Running, Survey, Vitals};
 use super::schedule::{LONG_REPLAY, bulk_replay_time};
 use super::straggler::{self, Suspect};
-use crate::Holdup;
 use crate::announcer::Announcer;
 use crate::context::Context;
 use crate::pace::Pace;
 use crate::report::{PollAnswer, Position, Report};
+use crate::{Holdup, Shortage};
 
 pub(super) struct Roster {
     /// By node.
@@ -202,6 +202,11 @@ impl Roster {
             let seat = report.seat.as_ref()?;
             (seat.generation == generation && seat.congested).then_some(node)
         })
+    }
+
+    pub fn memory_shortage(&self, cx: &Context) -> Option<Shortage> {
+        let voters = self.reports().filter(|&(node, _)| cx.state().membership().is_voter(node));
+        Shortage::among(&Vec::from_iter(voters.map(|(node, report)| (node, report.memory))))
     }
 
     /// The free space that at least `count` nodes have, or all that have reported if fewer.

@@ -26,7 +26,7 @@ use crate::seat::Tenure;
 use crate::stopwatch::Stopwatch;
 use crate::{
     Announcements, Ask, Backpressure, BuildEngine, BuildStatus, CheckpointStatus, Config, Doubt,
-    Failure, GenerationStatus, Holdup, NodeStatus, Status, WrongBuild,
+    Failure, GenerationStatus, Holdup, NodeStatus, Shortage, Status, WrongBuild,
 };
 
 /// One node's logic, as a single-threaded state machine.
@@ -179,6 +179,13 @@ impl Node {
         self.has_quarantine = has_quarantine;
     }
 
+    /// Tells the node how much memory its process takes. A driver that sets a budget must
+    /// call this before the first poll, and about ten times a second from then on.
+    pub fn set_used_memory(&mut self, bytes: u64) {
+        self.cx.memory.set_used(bytes);
+        self.forecast_memory();
+    }
+
     /// Tells the node what share of the processor time that its machine wants goes to other
     /// tenants, in percent. A machine that loses much is given fewer workers.
     pub fn set_stolen_time(&mut self, percent: u8) {
@@ -227,6 +234,8 @@ impl Node {
         if cx.ledger.standing() != Standing::Ready || cx.state().unreadable_blobs() > 0 {
             // The ledger will refuse, and with the better reason.
             Ok(())
+        } else if let Some(shortage) = Shortage::among(&[(cx.node(), cx.memory_status())]) {
+            Err(Backpressure::Memory(shortage))
         } else if behind > cx.config.max_unannounced_epochs {
             Err(Backpressure::Unannounced(behind))
         } else if is_congested && cx.generations().count() == 1 {
@@ -278,6 +287,7 @@ impl Node {
             builds,
             backlog_bytes: tenure.map_or(0, |tenure| tenure.seated.engine.backlog_bytes() as u64),
             retained_batch_bytes: state.retained_batch_bytes(),
+            memory: self.cx.memory_status(),
             resizing: crate::status::resizing(state, &nodes),
             nodes,
         }

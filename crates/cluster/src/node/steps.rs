@@ -29,6 +29,10 @@ impl Node {
                 self.follow_generations();
                 self.follow_leader();
                 self.advance_seat();
+                if self.tenure.is_none() {
+                    // With no workers to measure, the forecast rests on the ledger alone.
+                    self.forecast_memory();
+                }
                 self.report();
             }
             self.tick();
@@ -110,6 +114,18 @@ impl Node {
         }
     }
 
+    pub(super) fn forecast_memory(&mut self) {
+        let (cx, unannounced) = (&mut self.cx, self.announcer.retained().unannounced());
+        let is_current = |it: &Member| cx.state().incarnation(it.node) == Some(it.incarnation);
+        if let Some(holding) = self.tenure.as_ref().and_then(|it| it.holding(cx, unannounced)) {
+            cx.memory.follow_workers(&holding, cx.ledger.state());
+        } else if cx.generations().any(|record| record.members.iter().all(is_current)) {
+            cx.memory.leave_to_others();
+        } else {
+            cx.memory.follow_checkpoint(cx.ledger.state(), unannounced);
+        }
+    }
+
     fn report(&mut self) {
         let cx = &mut self.cx;
         if cx.now >= self.next_report
@@ -127,6 +143,7 @@ impl Node {
                     && self.prober.hears_more_than_the_leader,
                 pace: self.stopwatch.pace(),
                 free_disk: self.free_disk,
+                memory: cx.memory_status(),
                 has_quarantine: self.has_quarantine,
                 mismatch: self.announcer.mismatch,
                 poll_answer: self.announcer.answer_poll(cx),

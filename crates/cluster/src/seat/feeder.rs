@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidewater_dataflow::Engine;
-use tidewater_ledger::{Batch, GenerationRecord, Member, Ticket};
+use tidewater_ledger::{Batch, GenerationRecord, Member, State, Ticket};
 use tidewater_progress::{Epoch, Generation, Seat};
 
 use crate::context::{Context, Waiter};
@@ -123,6 +123,23 @@ impl Feeder {
                 return;
             }
         }
+    }
+
+    /// Whether `epoch` had closed before this generation began.
+    pub fn is_replayed(&self, epoch: Epoch) -> bool {
+        epoch < self.live_from
+    }
+
+    /// The bytes of input from `first` on that the cursor has not reached, whichever seat feeds them.
+    pub fn unread_bytes(&self, state: &State, first: Epoch) -> u64 {
+        let (epoch, index) = self.cursor.max((first, 0));
+        let passed = state.epoch(epoch).into_iter().flat_map(|it| &it.batches).take(index);
+        state.batch_bytes_from(epoch) - passed.map(|batch| batch.len).sum::<u64>()
+    }
+
+    /// The bytes that this seat has begun to read, and not fed.
+    pub fn queued_bytes(&self) -> u64 {
+        self.queued_bytes
     }
 
     /// Whether the next batch has yet to be read.

@@ -28,6 +28,7 @@ use crate::announcements::summary_of;
 use crate::announcer::Announcer;
 use crate::context::Context;
 use crate::lull::{CATCH_UP_FIRST_FOR, Lull};
+use crate::memory::{Activity, Holding};
 use crate::message::{Body, Completed};
 use crate::neighbourhood::Neighbourhood;
 use crate::plan::{Plan, first_epoch, placement};
@@ -373,6 +374,26 @@ impl Tenure {
     /// How many workers are busy, and of how many.
     pub fn load(&self) -> (usize, usize) {
         (self.seated.engine.busy_workers(), self.workers.len())
+    }
+
+    /// What this seat holds, unless its share of the workers is too small to stand for the rest.
+    pub fn holding(&self, cx: &Context, unannounced: Epoch) -> Option<Holding> {
+        let (workers, all) = (self.workers.len() as u32, cx.config.workers);
+        if workers < (all / self.seated.nodes.len() as u32).max(1) {
+            return None;
+        }
+        let unfinished = self.unfinished.max(unannounced);
+        let unread = self.feeder.unread_bytes(cx.state(), unfinished);
+        let queued = self.feeder.queued_bytes() + self.seated.engine.backlog_bytes() as u64;
+        let activity = if self.restorer.is_some() || self.feeder.is_replayed(self.unfinished) {
+            Activity::Recovering
+        } else if queued > 0 || self.seated.engine.busy_workers() > 0 {
+            Activity::Computing
+        } else {
+            Activity::Idle
+        };
+        let uncomputed = unread / u64::from(all) + queued / u64::from(workers);
+        Some(Holding { workers, unfinished, uncomputed, activity })
     }
 
     pub fn is_congested(&self, cx: &Context) -> bool {

@@ -3,6 +3,7 @@
 
 mod bulk_load;
 mod job;
+mod memory;
 mod space;
 mod world;
 

@@ -41,6 +41,8 @@ pub struct World {
     pub cuts: BTreeSet<(u32, u32)>,
     /// Every generation that any node has joined.
     pub generations: BTreeSet<Generation>,
+    /// The memory that a process is said to take for each worker that it holds.
+    pub worker_bytes: u64,
     machines: Vec<Machine>,
     tune: fn(&mut Config),
     initial_nodes: u32,
@@ -55,6 +57,7 @@ impl World {
             now: Duration::ZERO,
             cuts: BTreeSet::new(),
             generations: BTreeSet::new(),
+            worker_bytes: 0,
             machines: (0..nodes).map(|_| Machine::default()).collect(),
             tune,
             initial_nodes: nodes,
@@ -211,6 +214,7 @@ impl World {
         self.now += STEP;
         let mut sent = Vec::new();
         for (from, machine) in (0..).zip(&mut self.machines) {
+            machine.measure_memory(self.worker_bytes);
             let packets = machine.step(self.now, &self.expected);
             sent.extend(packets.into_iter().map(|(to, packet)| (from, to.0, packet)));
             self.generations.extend(machine.seated.as_ref().map(|seated| seated.generation));
@@ -225,6 +229,13 @@ impl World {
 }
 
 impl Machine {
+    fn measure_memory(&mut self, worker_bytes: u64) {
+        let setup = self.seated.as_ref().map(|seated| seated.engine.setup());
+        let held =
+            setup.map_or(0, |it| it.placement.iter().filter(|&&seat| seat == it.seat).count());
+        self.node.iter_mut().for_each(|node| node.set_used_memory(held as u64 * worker_bytes));
+    }
+
     fn step(&mut self, now: Duration, expected: &[u64]) -> Vec<(NodeId, Packet)> {
         let mut sent = Vec::new();
         let Some(node) = self.node.as_mut().filter(|_| !self.paused) else { return sent };

@@ -276,6 +276,10 @@ impl Blobs {
         written
     }
 
+    pub fn pending_bytes(&self) -> usize {
+        self.writer.pending_bytes()
+    }
+
     pub fn pending_chunk_bytes(&self) -> usize {
         self.writer.pending_chunk_bytes()
     }

@@ -92,6 +92,11 @@ impl Ledger {
         &self.out.grid
     }
 
+    /// How much input this node has taken, and neither acknowledged nor refused.
+    pub fn pending_bytes(&self) -> usize {
+        self.blobs.pending_bytes()
+    }
+
     /// How much of this node's chunks is still on its way to the disks. Those that only wait for
     /// their commit cost the network nothing, and do not count.
     pub fn pending_chunk_bytes(&self) -> usize {

@@ -210,6 +210,11 @@ impl State {
         self.batch_bytes
     }
 
+    /// How much of that is in `epoch` and those after it.
+    pub fn batch_bytes_from(&self, epoch: Epoch) -> u64 {
+        self.epochs.range(epoch..).map(|(_, record)| record.bytes).sum()
+    }
+
     /// How many producers' names are kept for good. Those of sessions are not.
     pub fn producer_names(&self) -> u64 {
         self.batch_ids.names()

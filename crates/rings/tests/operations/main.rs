@@ -4,6 +4,7 @@ mod commands;
 mod forming;
 mod hostile;
 mod idle_connections;
+mod memory;
 mod monitoring;
 mod program;
 mod resizing;

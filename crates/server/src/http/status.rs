@@ -64,6 +64,20 @@ pub(super) struct Status {
     backlog_bytes: u64,
     /// Input that no checkpoint covers yet.
     retained_batch_bytes: u64,
+    memory: Memory,
+}
+
+/// The memory of the node that answered.
+#[derive(Serialize, ToSchema)]
+struct Memory {
+    /// The most that its process may take.
+    budget_bytes: u64,
+    used_bytes: u64,
+    /// What it would take on the fewest nodes, with all acknowledged input computed. This is 0 if it
+    /// holds too few workers to tell.
+    needed_bytes: u64,
+    /// Input is refused while any node's `needed_bytes` is above this.
+    limit_bytes: u64,
 }
 
 /// One arrangement of a replica's workers on nodes.
@@ -192,6 +206,12 @@ fn describe(api: &Api, status: cluster::Status) -> Status {
         checkpointing: status.checkpointing.map(|epoch| epoch.0),
         backlog_bytes: status.backlog_bytes,
         retained_batch_bytes: status.retained_batch_bytes,
+        memory: Memory {
+            budget_bytes: status.memory.budget,
+            used_bytes: status.memory.used,
+            needed_bytes: status.memory.needed,
+            limit_bytes: status.memory.limit(),
+        },
     }
 }
 

@@ -124,7 +124,12 @@ async fn an_exposed_node_stops_and_its_next_start_is_as_a_lost_disk() {
     let dir = TempDir::new().unwrap();
     let (config, job) = (Config::for_tests(2, dir.path()), Job::new("idle", |_| {}));
     let witness = Identity { fingerprint: config.fingerprint("idle"), ..plain(0) };
-    let of = |id: u32| Options { id, data: dir.path().join(id.to_string()), threads: Some(1) };
+    let of = |id: u32| Options {
+        id,
+        data: dir.path().join(id.to_string()),
+        threads: Some(1),
+        memory: None,
+    };
     // A node that has joined no cluster would say nothing that a peer could recall.
     let pair = [0, 1].map(|id| Server::start(&job, &config, &of(id)).unwrap());
     super::fuzz::form(&config);
@@ -159,7 +164,8 @@ async fn a_node_that_has_restarted_testifies_from_its_disk_at_its_first_connecti
     let dir = TempDir::new().unwrap();
     let (config, job) = (Config::for_tests(2, dir.path()), Job::new("idle", |_| {}));
     let start = |id: u32| {
-        let options = Options { id, data: dir.path().join(id.to_string()), threads: Some(1) };
+        let options =
+            Options { id, data: dir.path().join(id.to_string()), threads: Some(1), memory: None };
         Server::start(&job, &config, &options).unwrap()
     };
     let servers = [start(0), start(1)];
@@ -180,7 +186,8 @@ async fn a_leader_gives_up_its_disk_to_a_restarted_peer_that_has_an_entry_which_
     let dir = TempDir::new().unwrap();
     let (config, job) = (Config::for_tests(2, dir.path()), Job::new("idle", |_| {}));
     let start = |id: u32| {
-        let options = Options { id, data: dir.path().join(id.to_string()), threads: Some(1) };
+        let options =
+            Options { id, data: dir.path().join(id.to_string()), threads: Some(1), memory: None };
         Server::start(&job, &config, &options).unwrap()
     };
     let mut servers = vec![start(0), start(1)];

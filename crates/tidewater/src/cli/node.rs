@@ -4,6 +4,7 @@ use std::io;
 use std::path::PathBuf;
 
 use anyhow::Result;
+use bytesize::ByteSize;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tidewater_server::{Config, Options, Server};
 use tracing_subscriber::EnvFilter;
@@ -26,6 +27,10 @@ pub struct Node {
     /// Threads for the dataflow [default: this node's share of the machine's cores]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=1024))]
     threads: Option<u16>,
+    /// The most memory that this node may take, such as 16GiB. Input is refused well before that
+    /// [default: its cgroup's limit, or its share of the machine]
+    #[arg(long, value_name = "SIZE", env = "TIDEWATER_MEMORY", value_parser = parse_budget)]
+    memory: Option<u64>,
     #[command(flatten)]
     name: BuildName,
     /// Allow listening beyond loopback when the configuration has no TLS and tokens
@@ -41,7 +46,7 @@ pub struct Node {
 
 impl Node {
     pub(super) fn run(self, job: &Job) -> Result<()> {
-        let memory = FreeMemory::take_over();
+        let free_memory = FreeMemory::take_over();
         let job = &self.name.apply_to(job);
         let mut config = Config::load(&self.config)?;
         config.insecure |= self.insecure;
@@ -51,10 +56,10 @@ impl Node {
         allow_many_connections();
 
         let threads = self.threads.map(usize::from);
-        let server =
-            Server::start(job, &config, &Options { id: self.id, data: self.data, threads })?;
-        if let Some(memory) = memory {
-            memory.give_back_seldom(server.last_announced());
+        let options = Options { id: self.id, data: self.data, threads, memory: self.memory };
+        let server = Server::start(job, &config, &options)?;
+        if let Some(free_memory) = free_memory {
+            free_memory.give_back_seldom(server.last_announced(), server.memory_shortage());
         }
         let stopper = server.stopper();
         super::signals::on_stop_signal(move || stopper.stop())?;
@@ -78,6 +83,13 @@ impl Node {
             logs.with_env_filter(filter).with_writer(io::stderr).try_init().ok();
         }
     }
+}
+
+/// A bare number is in bytes, so `16` is surely a mistake.
+fn parse_budget(text: &str) -> Result<u64, String> {
+    let size = text.parse::<ByteSize>().ok().filter(|&size| size >= ByteSize::mib(64));
+    size.map(|size| size.as_u64())
+        .ok_or_else(|| "give a size of 64MiB or more, such as 16GiB".into())
 }
 
 /// The usual soft limit of 1,024 descriptors would let clients crowd out peers and files.

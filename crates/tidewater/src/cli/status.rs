@@ -4,6 +4,7 @@ use std::io::{self, Write};
 use std::time::Duration;
 
 use anyhow::Result;
+use bytesize::ByteSize;
 use serde::Deserialize;
 
 use crate::Target;
@@ -37,6 +38,15 @@ struct Report {
     warning: Option<String>,
     resizing: Option<String>,
     checkpoint: Option<Checkpoint>,
+    memory: Memory,
+}
+
+#[derive(Deserialize)]
+struct Memory {
+    budget_bytes: u64,
+    used_bytes: u64,
+    needed_bytes: u64,
+    limit_bytes: u64,
 }
 
 #[derive(Deserialize)]
@@ -112,6 +122,7 @@ impl Report {
                 bytes as f64 / 1e6
             )?;
         }
+        self.print_memory(out)?;
         self.print_nodes(out)
     }
 
@@ -123,6 +134,17 @@ impl Report {
             writeln!(out, "It will not compute epoch {epoch} or later: {why}")?;
         }
         self.upgrade_undone.iter().try_for_each(|why| writeln!(out, "An upgrade was undone: {why}"))
+    }
+
+    fn print_memory(&self, out: &mut impl Write) -> io::Result<()> {
+        let Memory { budget_bytes, used_bytes, needed_bytes, limit_bytes } = self.memory;
+        let [budget, used, needed, limit] =
+            [budget_bytes, used_bytes, needed_bytes, limit_bytes].map(ByteSize);
+        write!(out, "Node {} takes {used} of its {budget} of memory.", self.node)?;
+        if needed_bytes > 0 {
+            write!(out, " After failures it could need {needed}; input stops at {limit}.")?;
+        }
+        writeln!(out)
     }
 
     fn print_nodes(&self, out: &mut impl Write) -> io::Result<()> {

@@ -31,7 +31,7 @@ impl Launcher {
         let program = match self {
             Launcher::Program(program) => program,
             Launcher::Threads(job) => {
-                let options = Options { id: node.into(), data, threads: None };
+                let options = Options { id: node.into(), data, threads: None, memory: None };
                 return Server::start(job, config, &options).map(LocalNode::Threads);
             }
         };

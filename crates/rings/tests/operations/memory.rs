@@ -1,0 +1,74 @@
+//! More input than the nodes have memory for.
+
+use std::fmt::Write;
+
+use reqwest::Method;
+use reqwest::blocking::Response;
+
+use crate::program::{Running, Site, status, wait_until};
+
+const BUDGET_MIB: u64 = 384;
+const ROWS_PER_BATCH: u64 = 20_000;
+
+fn node(site: &Site, id: u16, budget_mib: u64) -> Running {
+    let flags = format!("--data data-{id} --threads 2 --memory {budget_mib}MiB");
+    site.spawn(&format!("node --config c/cluster.toml --id {id} {flags}"))
+}
+
+/// Every link joins two new accounts, which costs the most memory for each row.
+fn send(site: &Site, sequence: u64) -> Response {
+    let mut body = String::from("from,to,delta\n");
+    for link in sequence * ROWS_PER_BATCH..(sequence + 1) * ROWS_PER_BATCH {
+        writeln!(body, "{},{},1", 2 * link, 2 * link + 1).unwrap();
+    }
+    let path = format!("/v1/inputs/links/batches/test/{sequence}");
+    site.request(0, Method::PUT, &path).body(body).send().unwrap()
+}
+
+fn get(site: &Site, path: &str) -> String {
+    site.request(0, Method::GET, path).send().unwrap().text().unwrap()
+}
+
+fn assert_within_budget(node: &Running) {
+    let peak_mib = node.peak_memory_kib() >> 10;
+    assert!(peak_mib <= BUDGET_MIB, "a node has taken {peak_mib} MiB");
+}
+
+#[test]
+#[cfg_attr(not(target_os = "linux"), ignore = "it reads the nodes' peaks from /proc")]
+fn input_is_refused_in_time_for_a_majority_to_finish_it_and_a_larger_budget_clears_that() {
+    let site = Site::new();
+    site.run("init c --nodes 3 --workers 6 --port PORT --epoch-every manual");
+    let mut nodes: Vec<Running> = (0..3).map(|id| node(&site, id, BUDGET_MIB)).collect();
+    site.wait_until_ready(0);
+
+    // A refusal may pass once the input before it has been computed, so wait for one that lasts.
+    let (mut taken, mut refusals) = (0, 0);
+    wait_until("input is refused for good, and every report says why", || {
+        nodes.iter().for_each(assert_within_budget);
+        let reply = send(&site, taken);
+        (taken, refusals) =
+            if reply.status() == 200 { (taken + 1, 0) } else { (taken, refusals + 1) };
+        refusals >= 50
+            && taken * ROWS_PER_BATCH >= 300_000
+            && reply.status() == 429
+            && reply.headers().contains_key("retry-after")
+            && reply.text().unwrap().contains("memory is short")
+            && site.run("status --to 127.0.0.1:PORT").contains("refused: memory is short")
+            && get(&site, "/metrics").contains("\ntidewater_short_of_memory 1\n")
+    });
+
+    nodes.pop();
+    wait_until("the close", || status(site.request(0, Method::POST, "/v1/epochs/0/close")) == 200);
+    let last = 2 * taken * ROWS_PER_BATCH - 1;
+    let look_up = || get(&site, &format!("/v1/accounts/{last}?epoch=0"));
+    wait_until("the last row is seen", || look_up().contains(r#""size":2"#));
+    nodes.iter().for_each(assert_within_budget);
+
+    nodes.clear();
+    nodes.extend((0..3).map(|id| node(&site, id, 16 * BUDGET_MIB)));
+    site.wait_until_ready(0);
+    for sequence in taken..2 * taken {
+        wait_until("input is taken", || send(&site, sequence).status() == 200);
+    }
+}

@@ -1,0 +1,89 @@
+//! How much memory this process takes, and how much it may take unless an operator says otherwise.
+
+use anyhow::{Context, Result};
+use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate, System};
+
+use crate::{Config, NodeAddresses};
+
+/// Asks the operating system about this process.
+pub(crate) struct Gauge {
+    system: System,
+    process: Pid,
+}
+
+impl Gauge {
+    pub(crate) fn new() -> Result<Gauge> {
+        let system = System::new().context("cannot ask the system about memory")?;
+        Ok(Gauge { system, process: Pid::from_u32(std::process::id()) })
+    }
+
+    /// The process's resident size. It leaves out the page cache, which the kernel can take back.
+    pub(crate) fn used_bytes(&mut self) -> Option<u64> {
+        self.refresh(self.process).map(sysinfo::Process::memory).filter(|&bytes| bytes > 0)
+    }
+
+    /// The limit of this process's cgroup, or its share of the machine if that is less. A limit that
+    /// the parent process has too, as under `up`, is shared as the machine is.
+    pub(crate) fn default_budget(&mut self, config: &Config, node: &NodeAddresses) -> u64 {
+        self.system.refresh_memory();
+        let machine = Some(self.system.total_memory()).filter(|&bytes| bytes > 0);
+        let parent = self.refresh(self.process).and_then(sysinfo::Process::parent);
+        let shared = parent.and_then(|parent| self.cgroup_limit(parent)).or(machine);
+        let share = shared.map_or(u64::MAX, |bytes| bytes / u64::from(sharers(config, node)));
+        self.cgroup_limit(self.process).map_or(share, |own| own.min(share))
+    }
+
+    fn cgroup_limit(&mut self, process: Pid) -> Option<u64> {
+        Some(self.refresh(process)?.cgroup_limits()?.total_memory)
+    }
+
+    fn refresh(&mut self, process: Pid) -> Option<&sysinfo::Process> {
+        let wanted = ProcessRefreshKind::nothing().without_tasks().with_memory();
+        self.system.refresh_processes_specifics(ProcessesToUpdate::Some(&[process]), false, wanted);
+        self.system.process(process)
+    }
+}
+
+/// How many nodes may need their whole budgets of this machine at once. If it runs the whole cluster,
+/// nodes grow only by taking over from others, whose memory is then free.
+fn sharers(config: &Config, node: &NodeAddresses) -> u32 {
+    let neighbours = config.neighbours(node) as u32;
+    if config.nodes.iter().filter(|it| !it.removed).count() > neighbours as usize {
+        return neighbours;
+    }
+    let holders = tidewater_cluster::fewest_nodes(neighbours, config.replicas).min(config.workers);
+    (holders * config.replicas).min(neighbours)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn nodes_on_one_machine_share_it_as_the_fewest_that_may_hold_the_job() {
+        let sharers_of = |nodes, replicas, elsewhere: usize| {
+            let mut config =
+                Config { replicas, workers: 64, ..Config::for_tests(nodes, "".as_ref()) };
+            config
+                .nodes
+                .iter_mut()
+                .rev()
+                .take(elsewhere)
+                .for_each(|it| it.peer.host = "far".into());
+            sharers(&config, &config.nodes[0])
+        };
+        assert_eq!(sharers_of(1, 1, 0), 1);
+        assert_eq!(sharers_of(3, 1, 0), 2);
+        assert_eq!(sharers_of(16, 2, 0), 12);
+        assert_eq!(sharers_of(5, 1, 2), 3, "all three grow if the other machine fails");
+    }
+
+    #[test]
+    fn the_gauge_sees_memory_that_is_in_use_and_finds_a_budget() {
+        let (mut gauge, config) = (Gauge::new().unwrap(), Config::for_tests(1, "".as_ref()));
+        let held = std::hint::black_box(vec![1u8; 64 << 20]);
+        let used = gauge.used_bytes().unwrap();
+        let budget = gauge.default_budget(&config, &config.nodes[0]);
+        assert!(held.len() as u64 <= used && used < budget && budget < u64::MAX, "{used} {budget}");
+    }
+}
