@@ -36,7 +36,7 @@ const CLOSE_PERCENT: u64 = 175;
 /// Closes and restores also fill buffers, which grow with the state only until they are full. They
 /// matter on small nodes, where a close was seen to multiply the growth by 3.2.
 const MAX_BUFFER_BYTES: u64 = 256 << 20;
-/// The *expansion* is the memory that a byte of input comes to take: from 3 to 46 bytes in the main
+/// The *expansion* is the memory that a byte of input comes to take: from 4 to 49 bytes in the main
 /// job. A process assumes the most until it has caught up. Any more growth than that is taken to have
 /// another cause, such as a checkpoint.
 const MAX_EXPANSION: f64 = 64.0;
