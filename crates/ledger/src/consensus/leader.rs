@@ -28,6 +28,7 @@ const SLOW_BYTES_PER_SECOND: f64 = 20e6;
 pub(super) struct Leader {
     pub term: u64,
     since: Duration,
+    heartbeats_sent: u64,
     /// Until when each node counts as reachable.
     leases: BTreeMap<NodeId, Duration>,
     pub reachable: NodeSet,
@@ -55,6 +56,7 @@ impl Leader {
         Self {
             term,
             since: now,
+            heartbeats_sent: 0,
             leases: presumed.iter().map(|node| (node, grace)).collect(),
             reachable: NodeSet::default(),
             waiting: GroupCommit::default(),
@@ -137,8 +139,12 @@ impl Leader {
         let answers = peers().filter(|&node| lease(node) >= recent);
         self.lively = answers.filter(keeps_up).collect();
         self.recent_ends = [self.recent_ends[1], driver.last().index];
-        let kind =
-            Kind::Heartbeat { commit: driver.commit_landmark(), reachable: self.reachable.clone() };
+        self.heartbeats_sent += 1;
+        let kind = Kind::Heartbeat {
+            serial: self.heartbeats_sent,
+            commit: driver.commit_landmark(),
+            reachable: self.reachable.clone(),
+        };
         self.tell(peers(), kind, out);
         for peer in peers().filter(|&peer| !self.reachable.contains(peer)) {
             driver.report_unreachable(peer);

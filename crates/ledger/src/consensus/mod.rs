@@ -61,6 +61,9 @@ struct Heard {
     term: u64,
     until: Duration,
     reachable: NodeSet,
+    /// That leader's highest heartbeat serial, and the furthest index that it has sent, in that term.
+    serial: u64,
+    index: u64,
 }
 
 pub(crate) struct Consensus {
@@ -223,15 +226,20 @@ impl Consensus {
             self.latest_teller = self.latest_teller.max(term);
         }
         match &message.kind {
-            Kind::Heartbeat { reachable, .. } if is_current => {
-                self.hear_leader(from, term, now);
-                self.heard.reachable = reachable.clone();
+            Kind::Heartbeat { serial, reachable, .. } if is_current => {
+                if self.hear_leader(from, term, (*serial, 0), now) {
+                    self.heard.reachable = reachable.clone();
+                }
                 if rights.follows && !rights.is_stalled {
                     out.reply(from, Letter::Raft(RaftMessage { term, kind: Kind::HeartbeatReply }));
                 }
             }
-            Kind::Append { .. } | Kind::Snapshot(_) if is_current => {
-                self.hear_leader(from, term, now);
+            Kind::Append { after, entries, .. } if is_current => {
+                let index = after.at.index.saturating_add(entries.len() as u64);
+                self.hear_leader(from, term, (0, index), now);
+            }
+            Kind::Snapshot(snapshot) if is_current => {
+                self.hear_leader(from, term, (0, snapshot.landmark().at.index), now);
             }
             Kind::Farewell if self.leader(now) == Some(from) && term == self.heard.term => {
                 self.heard.until = now;
@@ -294,12 +302,31 @@ impl Consensus {
         }
     }
 
-    fn hear_leader(&mut self, leader: NodeId, term: u64, now: Duration) {
-        if term >= self.heard.term || now >= self.heard.until {
-            (self.heard.leader, self.heard.term) = (Some(leader), term);
-            self.heard.until = now + self.config.election_timeout;
-            self.timer.arm(now);
+    /// Takes a leader's message as a sign of life only if it is news: a later heartbeat or a later
+    /// entry than any before. A copy or a straggler may arrive long after its sender has died, and
+    /// each would put off the election by a whole timeout. Returns whether it was news.
+    fn hear_leader(
+        &mut self,
+        leader: NodeId,
+        term: u64,
+        (serial, index): (u64, u64),
+        now: Duration,
+    ) -> bool {
+        let heard = &mut self.heard;
+        if (heard.leader, heard.term) == (Some(leader), term) {
+            if serial <= heard.serial && index <= heard.index {
+                return false;
+            }
+            (heard.serial, heard.index) = (serial.max(heard.serial), index.max(heard.index));
+        } else if term >= heard.term || now >= heard.until {
+            (heard.leader, heard.term) = (Some(leader), term);
+            (heard.serial, heard.index) = (serial, index);
+        } else {
+            return false;
         }
+        heard.until = now + self.config.election_timeout;
+        self.timer.arm(now);
+        true
     }
 
     /// Takes or leaves office if Raft has.

@@ -57,6 +57,8 @@ pub(super) enum Kind {
         granted: bool,
     },
     Heartbeat {
+        /// Counts up within a term, so that a late copy is not taken for a sign of life.
+        serial: u64,
         commit: Landmark,
         reachable: NodeSet,
     },

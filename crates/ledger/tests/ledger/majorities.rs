@@ -93,3 +93,18 @@ fn a_leader_whose_followers_cannot_reach_each_other_does_without_relays() {
         assert_eq!(world.ledger(nodes[0]).reachable().len(), 16);
     }
 }
+
+#[test]
+fn copies_of_a_dead_leaders_messages_do_not_put_off_the_election() {
+    let mut world = World::new(3);
+    let nodes = world.leader_first();
+    world.repeats = (1..=40).map(|it| it * millis(500)).collect();
+    assert_eq!(world.submit(nodes[0], batch(1, None)), acknowledged(0));
+    world.run_for(seconds(1));
+    world.repeats.clear();
+    world.kill(nodes[0]);
+    world.run_for(seconds(4));
+    let successor = world.ledger(nodes[1]).leader().map(NodeId::index);
+    assert!(successor.is_some_and(|it| it != nodes[0]), "the leader is {successor:?}");
+    assert_eq!(world.submit(nodes[1], batch(2, None)), acknowledged(0));
+}

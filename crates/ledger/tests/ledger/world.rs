@@ -77,6 +77,8 @@ pub struct World {
     pub cuts: BTreeSet<(usize, usize)>,
     /// The chance that a message is lost. Others are repeated, or held for seconds, less often.
     pub loss: f64,
+    /// Every message also arrives again after each of these delays.
+    pub repeats: Vec<Duration>,
     pub slowest_sync: Duration,
     /// What every use of a disk takes on top of that.
     pub extra_sync: Duration,
@@ -111,6 +113,7 @@ impl World {
             machines: (0..nodes).map(|_| Machine::default()).collect(),
             cuts: BTreeSet::new(),
             loss: 0.0,
+            repeats: Vec::new(),
             slowest_sync: millis(2),
             extra_sync: Duration::ZERO,
             hop: millis(1),
@@ -375,6 +378,7 @@ impl World {
         let jitter = if self.loss > 0.0 { millis(5) } else { Duration::ZERO };
         let delay = self.occupy(from) + self.hop + self.rng.gen_range(Duration::ZERO..=jitter);
         self.schedule(delay, to, event());
+        self.repeats.clone().into_iter().for_each(|delay| self.schedule(delay, to, event()));
         if self.rng.gen_bool(self.loss / 2.0) {
             let delay = self.rng.gen_range(Duration::ZERO..seconds(8));
             self.schedule(delay, to, event());
