@@ -16,6 +16,8 @@ use crate::Doubt;
 
 /// For how long a node without a leader takes that for an election, and not for being cut off.
 const ELECTION_ALLOWANCE: Duration = Duration::from_secs(5);
+/// An election takes several syncs in a row, so on slow disks the ledger's back-off is added so often.
+const BACKOFFS_IN_AN_ELECTION: u32 = 4;
 
 /// Why a node is not ready.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -36,16 +38,18 @@ pub enum Unready {
 
 #[derive(Default)]
 pub(crate) struct Readiness {
-    served_at: Option<Duration>,
+    /// Until when the lack of a leader is taken for an election.
+    electing_until: Duration,
 }
 
 impl Readiness {
     /// Notes, after each step, whether the node is serving.
-    pub fn observe(&mut self, serving: Result<(), Doubt>, now: Duration) {
+    pub fn observe(&mut self, serving: Result<(), Doubt>, ledger: &Ledger, now: Duration) {
+        let allowance = ELECTION_ALLOWANCE + BACKOFFS_IN_AN_ELECTION * ledger.backoff();
         match serving {
-            Ok(()) => self.served_at = Some(now),
+            Ok(()) => self.electing_until = now + allowance,
             Err(Doubt::Ledger(Standing::NoMajority)) => {}
-            Err(_) => self.served_at = None,
+            Err(_) => self.electing_until = Duration::ZERO,
         }
     }
 
@@ -55,7 +59,7 @@ impl Readiness {
         ledger: &Ledger,
         now: Duration,
     ) -> Result<(), Unready> {
-        let is_electing = self.served_at.is_some_and(|at| now < at + ELECTION_ALLOWANCE);
+        let is_electing = now < self.electing_until;
         match serving {
             _ if ledger.state().unreadable_blobs() > 0 => Err(Unready::Unreadable),
             Err(doubt) if !is_electing => Err(Unready::NotServing(doubt)),

@@ -51,6 +51,7 @@ fn every_promise_holds_through_storms_that_exercise_every_kind_of_recovery() {
         "restarts on slow disks",
         "seats after a restart",
         "seats restored",
+        "slow elections",
         "stops on a failed sync",
         "torn writes",
         "unknown outcomes",

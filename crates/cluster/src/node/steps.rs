@@ -37,7 +37,7 @@ impl Node {
             }
             self.tick();
             if !self.cx.ledger_is_due && self.cx.loopback.is_empty() {
-                self.readiness.observe(self.vouches(), now);
+                self.readiness.observe(self.vouches(), &self.cx.ledger, now);
                 let effects = std::mem::take(&mut self.cx.effects);
                 return self.overlay.dispatch(effects, &self.cx.ledger, now);
             }

@@ -87,6 +87,9 @@ impl World {
         if self.scenario.storm.has_aftermath {
             self.become_whole()?;
             self.replace_every_disk()?;
+            if self.scenario.storm.ends_on_slow_disks {
+                self.lose_the_leader_on_slow_disks()?;
+            }
         }
         Ok(())
     }

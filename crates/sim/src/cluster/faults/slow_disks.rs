@@ -1,17 +1,23 @@
-//! Disks whose syncs take seconds: during a storm, and then in an act of their own.
+//! Disks whose syncs take seconds: during a storm, and then in acts of their own.
 //!
 //! The first shows that timeouts which have backed off still keep the 30 seconds once disks are
-//! quick. The second shows that a cluster whose disks stay slow is slower and nothing worse.
+//! quick. The others show that a cluster whose disks stay slow is slower and nothing worse.
 
 use std::time::Duration;
 
-use super::{Fault, Kind};
+use tidewater_cluster::Unready;
+
+use super::{FOR_GOOD, Fault, Kind};
+use crate::cluster::Promise;
 use crate::cluster::dice::{Dice, millis, seconds};
 use crate::cluster::promises::Verdict;
-use crate::cluster::world::World;
+use crate::cluster::world::{Event, World};
 
 /// How many syncs, one after another, a recovery may take on top of the usual deadline.
 const SYNCS_IN_A_RECOVERY: u32 = 60;
+
+/// How many syncs the nodes are given to learn how slow their disks are.
+const SYNCS_TO_BACK_OFF: u32 = 10;
 
 impl World {
     /// From some moment of the storm until its end, some disks are slow.
@@ -54,6 +60,40 @@ impl World {
             let mut led = ledgers.filter(|ledger| ledger.leader().is_some()).peekable();
             led.peek().is_some() && led.all(|ledger| ledger.backoff().is_zero())
         })
+    }
+
+    /// In a whole cluster whose disks have been slow for a while, the leader dies. The election is
+    /// slow too, and no other node may become unready for it.
+    pub fn lose_the_leader_on_slow_disks(&mut self) -> Verdict {
+        let sync = draw_sync(&mut Dice::new(self.scenario.seed, "slow election"));
+        let now = self.now();
+        self.machines.iter_mut().for_each(|machine| machine.disk.slow_syncs = Some((now, sync)));
+        self.run_for(SYNCS_TO_BACK_OFF * sync)?;
+        let can_be_lost = self.operator.minority() > 0 && self.all(World::vouches);
+        if let Some(leader) = self.leader().filter(|_| can_be_lost) {
+            self.tell(format_args!("LOSING leader {leader}, with syncs of {sync:?}"));
+            self.crash(leader, FOR_GOOD);
+            let unserved = |world: &World| {
+                world.operator.members().into_iter().find_map(|node| {
+                    let why = world.awake(node)?.ready().err()?;
+                    matches!(why, Unready::NotServing(_)).then_some((node, why))
+                })
+            };
+            self.wait_until(self.now() + SYNCS_IN_A_RECOVERY * sync, "a successor", |world| {
+                let is_led = world.leader().is_some_and(|it| it != leader);
+                unserved(world).is_some()
+                    || (is_led && world.all(|world, node| node == leader || world.vouches(node)))
+            })?;
+            if let Some((node, why)) = unserved(self) {
+                let what = format!("node {node} is not ready during a slow election: {why}");
+                return Err(Promise::Completion.broken(what));
+            }
+            self.machines[leader.index()].down_until = self.now();
+            self.agenda.after(Duration::ZERO, Event::Boot(leader));
+            self.coverage.count("slow elections");
+        }
+        self.machines.iter_mut().for_each(|machine| machine.disk.slow_syncs = None);
+        Ok(())
     }
 }
 
