@@ -112,6 +112,8 @@ pub struct State {
     sealed: Option<Checkpoint>,
     pending: Option<Checkpoint>,
     unsaved_bulk_load: Option<Epoch>,
+    /// The bytes of the largest epoch so far, fading with its age.
+    peak_epoch_bytes: u64,
     catalog: Catalog,
 }
 
@@ -136,6 +138,7 @@ impl State {
             sealed: None,
             pending: None,
             unsaved_bulk_load: None,
+            peak_epoch_bytes: 0,
             catalog: Catalog::default(),
         }
     }
