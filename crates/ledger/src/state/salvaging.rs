@@ -76,6 +76,8 @@ impl State {
     pub(crate) fn move_to_new_nodes(&mut self, nodes: u32, codings: &BTreeMap<BlobId, Coding>) {
         self.stop_generations(&mut Changes::default());
         self.epochs.values_mut().for_each(|record| record.cut_for = None);
+        // The new nodes know nothing of what the old ones announced.
+        self.builds.forgotten_before = self.open;
         self.membership = Membership::initial(nodes);
         (self.addresses, self.runs, self.confirmations, self.votes) = Default::default();
 

@@ -193,3 +193,20 @@ fn a_checkpoint_that_cannot_be_decoded_is_given_up_only_when_the_operator_says_s
     assert_eq!(world.submit(0, batch(0, None)), acknowledged(0));
     assert_eq!(world.read_everything(0), BTreeMap::from_iter((0..4).map(|it| (it, 0))));
 }
+
+#[test]
+fn the_build_and_its_handover_are_kept_but_no_new_node_can_say_what_was_announced() {
+    let mut old = with_history(3);
+    let new = NewBuild { build: Build(7), gives_equal_answers: false, give_up: None, force: false };
+    let request = |world: &mut World, new| {
+        world.call(0, |ledger, now| ledger.take_build_step(BuildStep::Request(new), now)).unwrap()
+    };
+    request(&mut old, new);
+    let (mut world, _) = salvage(&disks_of(&mut old, [1]), 3, false).unwrap();
+    let (before, after) = (old.ledger(0).state(), world.ledger(0).state());
+    assert_eq!(*after.builds(), Builds { forgotten_before: Epoch(3), ..before.builds().clone() });
+    assert_eq!(after.epoch(Epoch(2)), before.epoch(Epoch(2)), "the chain is made from these");
+
+    request(&mut world, NewBuild { give_up: Some(Epoch(2)), ..new });
+    assert!(world.ledger(0).state().builds().needs_force());
+}
