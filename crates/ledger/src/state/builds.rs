@@ -98,8 +98,12 @@ impl State {
         changes: &mut Changes,
     ) -> Result<(), BuildObjection> {
         let NewBuild { build, gives_equal_answers, give_up, force } = new;
-        // An unsaved bulk load will have been trimmed by the time that a trial begins.
-        let first_replayed = self.unsaved_bulk_load.map_or(self.first_epoch(), Epoch::next);
+        // An unsaved bulk load will have been trimmed by the time that a trial begins, if the old
+        // build is to compute it at all.
+        let is_computed =
+            |&load: &Epoch| !self.builds.is_fenced(load) && give_up.is_none_or(|it| load < it);
+        let load = self.unsaved_bulk_load.filter(is_computed);
+        let first_replayed = load.map_or(self.first_epoch(), Epoch::next);
         if build == self.builds.current {
             return Ok(());
         } else if self.builds.trial().is_some() {

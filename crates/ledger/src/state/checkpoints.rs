@@ -94,8 +94,7 @@ impl State {
         generation: Generation,
         changes: &mut Changes,
     ) -> Result<(), Failure> {
-        let is_current = self.generations.values().any(|record| record.generation == generation);
-        if !is_current || self.pending.is_some() || self.builds.fence.is_some() {
+        if !self.is_running(generation) || self.pending.is_some() || self.builds.fence.is_some() {
             return Err(Failure::Superseded);
         }
         self.plan_cut(generation, self.open, changes);

@@ -5,6 +5,7 @@ mod checkpoints;
 mod churn;
 mod disks;
 mod forming;
+mod handovers;
 mod majorities;
 mod producers;
 mod random_faults;

@@ -105,6 +105,37 @@ fn a_row_that_panics_the_job_leaves_the_nodes_up_and_is_cured_by_a_job_change() 
     assert!(site.status()["job_failure"].is_null());
 }
 
+/// No node can then know that the failed epoch was never announced, so none serves clients.
+#[test]
+fn the_operator_can_still_act_when_every_node_restarts_before_a_failure_is_fenced_off() {
+    let site = Site::new();
+    let mut nodes = site.form(First);
+    site.pay(0, 5);
+    site.digests(1);
+    nodes.pop();
+    site.pay(1, POISON);
+    wait_until("the failure is reported", || site.status()["job_failure"].is_object());
+    drop(nodes);
+
+    let nodes = site.start(First);
+    let await_advice = || {
+        wait_until("`status` says what to do", || {
+            let status = site.status_command();
+            ["13 is unlucky", "--give-up 1 --force"].iter().all(|it| status.contains(it))
+        })
+    };
+    await_advice();
+    assert_eq!(site.get(0, "/servingz").0, 503);
+    site.run(First, "resume c");
+    await_advice();
+    let mut unforced = site.spawn(Doubled, "change-job c --give-up 1");
+    assert!(!unforced.succeeds() && unforced.output().contains("--force"));
+    site.run(Doubled, "change-job c --give-up 1 --force");
+    drop(nodes);
+    let _nodes = site.start(Doubled);
+    assert_eq!(site.digests(2), digests(&[5, 2 * POISON]));
+}
+
 #[test]
 fn a_loop_that_never_ends_is_stopped_by_a_job_change() {
     let site = Site::new();

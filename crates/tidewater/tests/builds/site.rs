@@ -111,6 +111,14 @@ impl Site {
         wait_until("every node is ready", || (0..NODES).all(|it| self.get(it, "/readyz").0 == 200));
     }
 
+    /// What `status` prints, whether or not the node can vouch for an answer.
+    pub fn status_command(&self) -> String {
+        let mut status =
+            self.spawn(Version::First, &format!("status --to 127.0.0.1:{}", self.port));
+        status.succeeds();
+        status.output()
+    }
+
     fn send(&self, node: u16, method: Method, path: &str, body: &str) -> Option<Response> {
         let url = format!("http://127.0.0.1:{}{path}", self.port + node);
         let request = Client::builder().no_proxy().build().unwrap().request(method, url);
