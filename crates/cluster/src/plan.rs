@@ -37,6 +37,8 @@ pub(crate) enum Offence {
     Severed,
     #[error("is much slower than the rest")]
     Slow,
+    #[error("cannot store its part of a checkpoint")]
+    CannotSave,
 }
 
 impl Plan {

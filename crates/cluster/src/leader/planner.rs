@@ -27,6 +27,8 @@ pub(super) struct Vitals {
     /// Only a voter is given a seat. One that is being removed keeps its own until the next change.
     pub is_voter: bool,
     pub presence: Presence,
+    /// Its seat computes, but stores nothing of the pending checkpoint.
+    pub cannot_save: bool,
     pub strikes: u32,
     pub on_probation: bool,
 }
@@ -210,6 +212,13 @@ impl Survey {
         can_spare.then_some(straggler)
     }
 
+    /// Whether the node is to lose its seat because it cannot save. If the rest are no majority, it
+    /// is the cluster that cannot store, and another generation would do no better.
+    fn blocks_checkpoints(&self, node: NodeId) -> bool {
+        let cannot_save = |&node: &NodeId| self.vitals(node).cannot_save;
+        cannot_save(&node) && Some(self.ids().filter(cannot_save).count()) <= self.to_spare()
+    }
+
     fn fault(&self, running: &Running, severed: &BTreeSet<NodeId>) -> Option<Fault> {
         let mut blamed = Vec::new();
         for &member in &running.members {
@@ -222,6 +231,8 @@ impl Survey {
                 blamed.push((node, Offence::Severed));
             } else if self.relieved(severed) == Some(node) {
                 blamed.push((node, Offence::Slow));
+            } else if self.blocks_checkpoints(node) {
+                blamed.push((node, Offence::CannotSave));
             }
         }
         let reason = match blamed.as_slice() {
@@ -242,7 +253,9 @@ impl Survey {
         first_is_sound: bool,
     ) -> Option<Vec<BTreeSet<NodeId>>> {
         let relieved = self.relieved(severed);
-        let is_fit = |&node: &NodeId| self.is_fit(node, severed) && Some(node) != relieved;
+        let is_fit = |&node: &NodeId| {
+            self.is_fit(node, severed) && Some(node) != relieved && !self.blocks_checkpoints(node)
+        };
         let (mut trusted, mut doubted): (Vec<_>, Vec<_>) = (self.ids().filter(is_fit))
             .partition(|&node| !self.vitals(node).on_probation || self.is_seated(node));
         if let Some(homes) = self.homes(&trusted, first_is_sound) {

@@ -8,6 +8,7 @@ fn settled(nodes: usize, replicas: usize) -> Survey {
         incarnation: Some(Incarnation(1)),
         is_voter: true,
         presence: Presence::Present,
+        cannot_save: false,
         strikes: 0,
         on_probation: false,
     };
@@ -128,4 +129,13 @@ fn from_any_set_of_failures_a_majority_ends_up_with_a_working_replica() {
             assert!(gone.count_ones() > 3 || survey.replicas.iter().any(works), "{survey:?}");
         }
     }
+}
+
+#[test]
+fn seats_that_cannot_save_are_lost_only_if_the_rest_are_a_majority() {
+    let mut survey = settled(5, 1);
+    (2..5).for_each(|node| survey.nodes[node].cannot_save = true);
+    assert_eq!(settle(&mut survey), []);
+    survey.nodes[2].cannot_save = false;
+    assert_eq!(settle(&mut survey), [(0, vec![0, 1, 2])]);
 }

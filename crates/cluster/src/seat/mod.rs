@@ -266,6 +266,7 @@ impl Tenure {
                 self.saver = None;
             }
         } else if self.unfinished > saver.cut.epoch {
+            saver.watch_progress(cx);
             let is_catching_up = self.unfinished.next() < cx.state().open_epoch()
                 && cx.now < self.started_at + CATCH_UP_FIRST_FOR;
             let is_allowed = announcer.lull.allows_saving(
@@ -294,8 +295,9 @@ impl Tenure {
                 let cut = Cut { generation: self.seated.generation, epoch: closed.epoch };
                 let saver = self.saver.insert(Saver::new(cx, cut, &self.workers));
                 if cx.state().builds().is_fenced(cut.epoch.next()) {
-                    // There is no epoch for it to slow down, and the next build is waiting for it.
-                    saver.hurry_until = Duration::MAX;
+                    // There is no epoch for it to slow down, nor any for another replica to race
+                    // to, and the next build is waiting for it.
+                    (saver.hurry_until, saver.waits_until) = (Duration::MAX, cx.now);
                 }
                 // The cut may have been dropped already, and a later one be next in line.
                 self.save(cx, announcer);
@@ -405,6 +407,7 @@ impl Tenure {
             generation: self.seated.generation,
             congested: self.is_congested(cx),
             overtaken: self.overtaken,
+            cannot_save: self.saver.as_ref().is_some_and(|saver| saver.is_stuck(cx)),
             slow_epochs: self.tardiness.epochs,
             overrun_millis: self.tardiness.overrun.as_millis() as u64,
             holdup: (self.seat == Seat(0) && self.is_stalled(cx)).then(|| self.holdup()),

@@ -39,6 +39,9 @@ const BULK_LOAD_WAITS_FOR_REPLICAS: Duration = Duration::from_secs(10);
 /// load back for ever. It gives up after storing nothing for this long, or for as long as the load
 /// took if that is longer: the load's own time is the best measure of how slow the cluster is.
 const BULK_LOAD_LEAST_TIMEOUT: Duration = Duration::from_secs(15);
+/// After storing nothing for so many of the ledger's request timeouts, a seat tells the leader that
+/// it cannot save. The ledger fails a chunk after six, which may end the checkpoint and this saver.
+const TIMEOUTS_UNTIL_STUCK: u32 = 4;
 
 pub(super) struct Saver {
     pub cut: Cut,
@@ -113,12 +116,25 @@ impl Saver {
         cx.now < self.hurry_until
     }
 
-    /// Takes the next chunk if it is time.
-    pub fn advance(&mut self, cx: &mut Context, seated: &Seated) {
-        let is_idle = self.storing.is_empty() && self.failed.is_empty();
-        if is_idle || cx.ledger.standing() != Standing::Ready {
+    /// Notes, at every poll once the cut is made, whether any wait now is for this seat's chunks.
+    pub fn watch_progress(&mut self, cx: &Context) {
+        if self.is_idle() || cx.ledger.standing() != Standing::Ready {
             self.progressed_at = cx.now;
         }
+    }
+
+    fn is_idle(&self) -> bool {
+        self.storing.is_empty() && self.failed.is_empty()
+    }
+
+    /// Whether its chunks have got nowhere for so long that another node should have its workers.
+    pub fn is_stuck(&self, cx: &Context) -> bool {
+        let timeout = cx.config.ledger.request_timeout + cx.ledger.backoff();
+        !self.is_idle() && cx.now > self.progressed_at + TIMEOUTS_UNTIL_STUCK * timeout
+    }
+
+    /// Takes the next chunk if it is time.
+    pub fn advance(&mut self, cx: &mut Context, seated: &Seated) {
         self.giving_up |= self.timeout.is_some_and(|it| cx.now > self.progressed_at + it);
         if cx.now < self.not_before {
             return;

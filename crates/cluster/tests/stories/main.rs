@@ -4,6 +4,7 @@
 mod bulk_load;
 mod job;
 mod memory;
+mod saving;
 mod space;
 mod world;
 

@@ -16,7 +16,6 @@ use tidewater_dataflow::{Epoch, Stream, Watch};
 
 use super::call::Request;
 use super::dice::{Dice, seconds};
-use super::faults::FOR_GOOD;
 use super::job::Token;
 use super::promises::{Promise, Verdict};
 use super::world::World;
@@ -26,7 +25,7 @@ use super::{Bug, Scenario};
 pub(super) const FLAWED_OPERATOR: &str = "release";
 
 /// Time for a handover that the storm has left unfinished, and for another that cures its flaw.
-const SICK_AFTER: Duration = seconds(60);
+const RELEASED_WITHIN: Duration = seconds(120);
 
 /// One version of the job. Its place among the releases is its [`Build`].
 #[derive(Clone, Default)]
@@ -248,20 +247,9 @@ impl World {
     }
 
     /// Gives the operator time to put a sound build on the `healed` machines.
-    ///
-    /// A job change needs a checkpoint, which a seat with a full disk and broken links cannot save.
-    /// So if it drags on, the operator does as the runbook says, and stops the sick machines.
     pub(super) fn await_sound_release(&mut self, healed: &[NodeId]) -> Verdict {
-        let (began, is_released) = (self.now(), |world: &World| world.is_released(healed));
-        self.wait_until(began + 2 * SICK_AFTER, "a release, or a sign of sickness", |world| {
-            is_released(world) || world.now() >= began + SICK_AFTER
-        })?;
-        if !is_released(self) {
-            self.coverage.count("releases that waited for a sick machine to be stopped");
-            let sick = self.operator.members().into_iter().filter(|it| !healed.contains(it));
-            sick.for_each(|node| self.crash(node, FOR_GOOD));
-        }
-        self.wait_until(began + 2 * SICK_AFTER, "a sound build", is_released)
+        let deadline = self.now() + RELEASED_WITHIN;
+        self.wait_until(deadline, "a sound build", |world| world.is_released(healed))
     }
 
     fn is_released(&self, healed: &[NodeId]) -> bool {

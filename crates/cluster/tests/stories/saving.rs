@@ -1,0 +1,52 @@
+//! A seat that can compute but not save makes way, so that checkpoints go on.
+
+use tidewater_cluster::NodeId;
+use tidewater_cluster::ledger::{Build, NewBuild};
+
+use crate::world::World;
+
+/// Three replicas of three, each with one seat that reaches only its own replica and the leader.
+/// That is enough to compute, but too few disks to store a chunk on.
+fn with_a_cut_off_seat_in_each_replica() -> (World, u32) {
+    let mut world = World::new(9, |config| {
+        (config.replicas, config.checkpoints.every_epochs) = (3, 3);
+    });
+    world.run_until(|world| world.node(0).status().generations.len() == 3);
+    let leader = world.leader(0);
+    for seats in world.node(0).status().generations.into_iter().map(|it| it.nodes) {
+        let victim = seats.iter().find(|node| node.0 != leader).unwrap().0;
+        let others = (0..9).filter(|&node| node != leader && !seats.contains(&NodeId(node)));
+        world.cuts.extend(others.map(|node| (victim, node)));
+    }
+    (world, leader)
+}
+
+#[test]
+fn a_seat_that_cannot_save_does_not_hold_up_a_job_change() {
+    let (mut world, leader) = with_a_cut_off_seat_in_each_replica();
+    world.finish_epochs(leader, 1);
+    let new = NewBuild { build: Build(7), gives_equal_answers: false, give_up: None, force: false };
+    world.request(leader, |node, now| node.change_build(Some(new), now)).unwrap();
+    world.run_until(|world| world.node(leader).ledger().state().builds().current == new.build);
+}
+
+#[test]
+fn nor_does_it_keep_the_ledger_from_being_trimmed() {
+    let (mut world, leader) = with_a_cut_off_seat_in_each_replica();
+    for _ in 0..100 {
+        world.finish_epochs(leader, 1);
+        world.run_for(crate::seconds(1));
+    }
+    assert!(world.node(leader).status().checkpoint.is_some());
+}
+
+#[test]
+fn a_job_change_does_not_wait_for_a_replica_that_it_is_about_to_stop() {
+    let mut world = World::new(4, |config| config.replicas = 2);
+    world.finish_epochs(0, 1);
+    // The first replica saves, and takes long enough over it for the second to start.
+    (0..4).for_each(|node| world.slow_down(node, if node % 2 == 0 { 50 } else { u64::MAX }, 1));
+    let new = NewBuild { build: Build(7), gives_equal_answers: false, give_up: None, force: false };
+    world.request(0, |node, now| node.change_build(Some(new), now)).unwrap();
+    world.run_until(|world| world.node(0).ledger().state().builds().current == new.build);
+}
