@@ -54,6 +54,7 @@ how things work now, see [docs/](../docs), starting with [design.md](../docs/des
 | [slow-recoveries](slow-recoveries.md) | Seal a checkpoint before announcing a bulk load, keep queues short, and let catching up come first. |
 | [bulk-loads](bulk-loads.md) | Mark a bulk load in the ledger as it closes, so that no restart can cost it its checkpoint. |
 | [retention](retention.md) | Let an epoch age only by the epochs that close after its announcement, and have the engine tell jobs what to forget. |
+| [last-stalls](last-stalls.md) | Count only news as a leader's sign of life, unseat a node that cannot save, and take no steady input for a bulk load. |
 | [slow-disks](slow-disks.md) | Give an election no deadline, and back off every other wait for the disks. |
 | [stragglers](stragglers.md) | Relieve a slow machine by measures that a hot key cannot fake. |
 

@@ -72,8 +72,8 @@ look-ups, so the checker can tell which one computed what. One seed in six does 
 Without a planted bug, no seed has given a wrong answer. The stalls were of two kinds. A build that hangs in its trial stays on trial until the
 operator runs `resume`, which our simulated operator did not know. And in 4 seeds of 4,000 a job change never got its checkpoint, because a
 machine that was left half broken kept its seat; the one that we read closely had a full disk. The cluster has always announced through that, and so
-never needed to move such a seat. We did not fix it: the runbook says to stop that node, and the simulated operator does so after 60 s,
-which it came to in 15 of those seeds.
+never needed to move such a seat. We first had the simulated operator stop that node after 60 s, which it came to in 15 of those seeds.
+That hid the stall and cured nothing, so [the seat now makes way by itself](last-stalls.md#a-seat-that-cannot-save).
 
 ## What it taught us
 

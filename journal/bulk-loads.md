@@ -29,8 +29,8 @@ These were argued, not measured.
 
 So whether an epoch is a bulk load is now a function of the log. It used to depend also on the epoch having taken 300 ms,
 which no two nodes agree on. In its place the epoch must be at least half as large as all that came before, so that the
-checkpoint that it waits for is in proportion to it. The price is that a job with a tiny state and over 8 MiB of input for
-each node in every epoch now waits for a tiny checkpoint in each. We have not measured that.
+checkpoint that it waits for is in proportion to it. That alone made a job with a tiny state and heavy steady input wait
+for a checkpoint in every epoch, so it must also be [over twice any recent epoch](last-stalls.md#steady-input-passed-for-a-bulk-load).
 
 The hold moved from each node's announcer to the seats. A node can hear of an epoch before its copy of the ledger has the
 close, but a seat never can, and every announcement starts at a seat. That deleted the module `embargo`.

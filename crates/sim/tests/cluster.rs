@@ -148,6 +148,14 @@ fn seeds_that_once_failed_while_resizing_pass() {
 }
 
 #[test]
+fn seeds_that_once_stalled_around_a_job_change_pass() {
+    let arguments = Arguments { releases: true, edition: Some(8), ..Arguments::default() };
+    [2281, 3794, 3933].par_iter().for_each(|&seed| {
+        assert_eq!(run(arguments.scenario(seed, None)).violation, None, "seed {seed}");
+    });
+}
+
+#[test]
 fn the_seed_that_once_replayed_too_slowly_while_congested_passes() {
     let mut arguments = Arguments { resize: true, edition: Some(5), ..Arguments::default() };
     arguments.options.machines = Some(2);
