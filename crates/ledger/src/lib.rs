@@ -20,6 +20,7 @@
 //! `docs/durability.md` is the overview.
 
 mod admission;
+mod applied;
 mod blobs;
 mod builds;
 mod code;

@@ -4,6 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::ClusterId;
 use crate::admission::RollCall;
+use crate::applied::Applied;
 use crate::blobs::FragmentMessage;
 use crate::consensus::RaftMessage;
 use crate::relay::{Letter, RelayMessage};
@@ -13,6 +14,7 @@ use crate::state::Command;
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Message {
     pub(crate) cluster: Option<ClusterId>,
+    pub(crate) applied: Applied,
     pub(crate) body: Body,
 }
 

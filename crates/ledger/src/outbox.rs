@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use crate::applied::Applied;
 use crate::message::Body;
 use crate::relay::Relays;
 use crate::{
@@ -14,6 +15,8 @@ pub(crate) struct Outbox {
     pub node: NodeId,
     /// Stamped on every message.
     pub cluster: Option<ClusterId>,
+    /// So is this.
+    pub applied: Applied,
     pub effects: Vec<Effect>,
     /// Messages to this node, so that its own disk is a holder like any other.
     pub loopback: VecDeque<Body>,
@@ -26,8 +29,8 @@ impl Outbox {
     pub fn new(config: &Config, membership: &Membership) -> Self {
         let grid = Grid::new(membership.nodes(), config.mesh_up_to);
         let (node, relays) = (config.node, Relays::new(config.relay_from));
-        let (effects, loopback) = Default::default();
-        Self { node, cluster: None, effects, loopback, relays, grid, disk_requests: 0 }
+        let (applied, effects, loopback) = Default::default();
+        Self { node, cluster: None, applied, effects, loopback, relays, grid, disk_requests: 0 }
     }
 
     pub fn send(&mut self, to: NodeId, body: impl Into<Body>) {
@@ -38,7 +41,8 @@ impl Outbox {
         if to == self.node {
             self.loopback.push_back(body.into());
         } else {
-            let message = Message { cluster: self.cluster, body: body.into() };
+            let message =
+                Message { cluster: self.cluster, applied: self.applied, body: body.into() };
             self.effects.push(Effect::Send { to, message, urgency });
         }
     }

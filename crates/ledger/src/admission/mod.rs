@@ -27,6 +27,7 @@ use self::lost_disks::LostDisks;
 use self::roll_call::Answer;
 pub(crate) use self::roll_call::RollCall;
 use self::witnesses::Witnesses;
+use crate::applied::MISSED_A_CHANGE;
 use crate::config::planted;
 use crate::consensus::{Consensus, GONE_BACK, Rights};
 use crate::formation::{Folder, FolderId, FormError, Formation};
@@ -250,7 +251,13 @@ impl Admission {
             RollCall::DiskLost if cluster.is_some() && cluster == self.identity.cluster() => {
                 self.lost_disks.hear_notice(from, context.now)
             }
-            RollCall::Dismissed | RollCall::DiskLost => {}
+            // The notice may have been meant for an earlier run, whose log has been given up.
+            RollCall::Missed(change)
+                if cluster == self.identity.cluster() && context.out.applied.has_missed(change) =>
+            {
+                context.out.quarantine(MISSED_A_CHANGE)
+            }
+            RollCall::Dismissed | RollCall::DiskLost | RollCall::Missed(_) => {}
             RollCall::Answer { nonce, .. } if nonce != self.nonce => {}
             RollCall::Answer { answer, .. } => {
                 if answer.could_lead && cluster.is_some() && cluster == self.identity.cluster() {

@@ -3,6 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::Membership;
+use crate::applied::Applied;
 use crate::consensus::Landmark;
 use crate::formation::Formation;
 use crate::ids::Position;
@@ -22,6 +23,8 @@ pub(crate) enum RollCall {
     Dismissed,
     /// The sender has lost its disk, and hears no leader that could let it back in.
     DiskLost,
+    /// The receiver has [gone on without](crate::applied) this change of nodes.
+    Missed(Applied),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -138,6 +138,11 @@ impl Consensus {
         Landmark { at, lineage: self.driver.lineage(at).expect("the last entry is never trimmed") }
     }
 
+    /// The latest committed entry that this node has.
+    pub fn commit(&self) -> Position {
+        self.driver.commit()
+    }
+
     pub fn known_commit(&self) -> Position {
         self.driver.known_commit()
     }

@@ -15,6 +15,7 @@ use rand::{Rng, SeedableRng};
 
 pub use self::testimony::Testimony;
 use crate::admission::{self, Admission, Identity, RollCall};
+use crate::applied::Applied;
 use crate::blobs::{self, Blobs};
 use crate::consensus::{Committed, Consensus, FORKED, GONE_BACK, Log, Rights};
 use crate::log_store::{Corrupt, LogWriter, load};
@@ -104,7 +105,7 @@ impl Ledger {
         if !self.is_peer(from) {
             return;
         }
-        let Message { cluster, body } = message;
+        let Message { cluster, applied, body } = message;
         let membership = self.state.membership();
         let is_ours = cluster.is_some() && cluster == self.cluster();
         if is_ours
@@ -112,6 +113,10 @@ impl Ledger {
             && !matches!(body, Body::RollCall(RollCall::Dismissed))
         {
             return self.out.send(from, RollCall::Dismissed);
+        }
+        let change = Applied::latest_change(&self.state);
+        if is_ours && applied.has_missed(change) {
+            return self.out.send(from, RollCall::Missed(change));
         }
         let is_unknown =
             self.cluster().is_none() || from.0 >= self.config.nodes.max(membership.ids());
@@ -308,6 +313,8 @@ impl Ledger {
                 panic!("a committed entry cannot be read; do all nodes run one version? {error}");
             }
         }
+        let (through, membership) = (self.consensus.commit(), self.state.membership().version);
+        self.out.applied = Applied { through, membership };
     }
 
     fn apply(&mut self, committed: Committed) -> std::io::Result<()> {
@@ -327,7 +334,11 @@ impl Ledger {
                 let commands = if data.is_empty() { Vec::new() } else { borsh::from_slice(&data)? };
                 has_forgotten = self.has_forgotten_any_of(&commands);
                 self.state.terms.note_applied(at, &data);
+                let version = self.state.membership().version;
                 self.state.apply(at.index, commands, &mut changes);
+                if self.state.membership().version != version {
+                    self.state.membership_changed_at = at;
+                }
             }
         }
         if has_forgotten || self.has_forgotten_entries() {

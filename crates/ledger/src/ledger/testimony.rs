@@ -8,6 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::Ledger;
 use crate::NodeId;
+use crate::applied::Applied;
 use crate::consensus::Landmark;
 use crate::ids::Position;
 
@@ -17,13 +18,14 @@ pub struct Testimony {
     /// 0 for none, so that the length never varies.
     cluster: u128,
     node: u32,
+    applied: Applied,
     commit: Position,
     last: Landmark,
 }
 
 impl Testimony {
     /// The length of its encoding.
-    pub const BYTES: usize = 60;
+    pub const BYTES: usize = 84;
 
     /// Whose it is.
     pub fn node(&self) -> NodeId {
@@ -37,6 +39,7 @@ impl Ledger {
         Testimony {
             cluster: self.admission.cluster().map_or(0, |id| id.0),
             node: self.config.node.0,
+            applied: self.out.applied,
             commit: self.consensus.known_commit(),
             last: self.consensus.last_landmark(),
         }
@@ -45,20 +48,21 @@ impl Ledger {
     /// Whether the peer has an entry that this node wrote as leader, and has forgotten. If so,
     /// it may have filled that place again, and its log must never be used, even after a restart.
     pub fn is_exposed_by(&self, theirs: Testimony) -> bool {
-        self.is_of_this_cluster(theirs) && self.consensus.has_forgotten_writing(theirs.last)
+        self.is_of_this_history(theirs) && self.consensus.has_forgotten_writing(theirs.last)
     }
 
     /// Takes a peer's testimony. A resumed process must hear its peers' before any message.
     pub fn hear_testimony(&mut self, theirs: Testimony) {
-        if self.is_of_this_cluster(theirs) {
+        if self.is_of_this_history(theirs) {
             self.consensus.learn_commit(theirs.commit);
             self.consensus.note_end(theirs.node(), theirs.last);
             self.admission.hear_witness(theirs.node(), theirs.last.at);
         }
     }
 
-    fn is_of_this_cluster(&self, theirs: Testimony) -> bool {
+    fn is_of_this_history(&self, theirs: Testimony) -> bool {
         self.admission.cluster().is_some_and(|ours| ours.0 == theirs.cluster)
             && self.is_peer(theirs.node())
+            && !theirs.applied.has_missed(Applied::latest_change(&self.state))
     }
 }

@@ -98,6 +98,8 @@ pub struct State {
     clock: u64,
     charter: Charter,
     membership: Membership,
+    /// The entry that gave the membership its present version.
+    pub(crate) membership_changed_at: Position,
     /// Of the nodes that were added later, which the configuration of the others may not list.
     addresses: BTreeMap<NodeId, String>,
     runs: BTreeMap<NodeId, Run>,
@@ -125,6 +127,7 @@ impl State {
             clock: 0,
             charter: Charter::default(),
             membership: Membership::initial(initial_nodes),
+            membership_changed_at: Position::default(),
             addresses: BTreeMap::new(),
             runs: BTreeMap::new(),
             confirmations: Confirmations::default(),

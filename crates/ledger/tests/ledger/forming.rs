@@ -170,3 +170,50 @@ fn disks_from_before_the_cluster_grew_do_not_carry_on_as_the_cluster_that_it_was
         assert_eq!(world.read_everything(0).len(), 2);
     }
 }
+
+/// Nothing tells such machines from those of a cluster that never grew, so they do carry on.
+#[test]
+fn machines_restored_whole_from_before_the_cluster_grew_give_way_and_harm_no_other() {
+    let sizes = [(1, 3), (1, 5), (3, 5), (3, 7)];
+    for ((from, to), case) in sizes.into_iter().flat_map(|it| (0..16).map(move |case| (it, case))) {
+        let [is_cut_off, outvotes, outwrites, others_restart] =
+            [1, 2, 4, 8].map(|it| case & it > 0);
+        let mut world = with_batches(from, 1);
+        let restored = Vec::from_iter(0..from / 2 + 1);
+        let copies = Vec::from_iter(restored.iter().map(|&node| world.machines[node].disk.clone()));
+        let added: Vec<_> = (from..to).map(|_| world.add_machine()).collect();
+        ask(&mut world, 0, &added, &[]).unwrap();
+        await_nodes(&mut world, &Vec::from_iter(0..to));
+        world.submit(0, batch(1, None)).unwrap();
+        world.run_for(seconds(1));
+
+        if is_cut_off {
+            world.isolate(&restored);
+        }
+        copies.into_iter().enumerate().for_each(|(node, disk)| world.replace_disk(node, disk));
+        // Each start takes them to a later term, and each close to a longer log.
+        for _ in 0..if is_cut_off && outvotes { 6 } else { 1 } {
+            restored.iter().for_each(|&node| world.start(node));
+            world.run_for(seconds(8));
+        }
+        if is_cut_off && outwrites {
+            (0..300).for_each(|epoch| _ = world.close(0, epoch));
+        }
+        if others_restart {
+            (restored.len()..to).for_each(|node| world.start(node));
+        }
+        world.cuts.clear();
+        world.run_for(seconds(30));
+
+        let context = format!("{from} to {to}, case {case}");
+        for (node, machine) in world.machines.iter().enumerate() {
+            let is_sound = match &machine.ledger {
+                Some(ledger) => ledger.state().membership().nodes().count() == to,
+                None => machine.is_quarantined && restored.contains(&node),
+            };
+            assert!(is_sound, "{context}: node {node}, {:?}", machine.stopped);
+        }
+        assert_eq!(world.submit(to - 1, batch(2, None)), acknowledged(0), "{context}");
+        assert_eq!(world.read_everything(to - 1).len(), 3, "{context}");
+    }
+}
