@@ -88,6 +88,16 @@ fn no_build_contradicts_an_announcement_and_every_failure_of_the_job_is_cured() 
     }
 }
 
+/// In a run with releases, the deadline for recovery begins only once the build is sound.
+#[test]
+fn the_seeds_that_draw_releases_recover_in_time_without_them() {
+    let earlier = Arguments { edition: Some(7), ..Arguments::default() };
+    let has_releases = |&seed: &u64| Arguments::default().scenario(seed, None).has_releases;
+    (0..400).into_par_iter().filter(has_releases).for_each(|seed| {
+        assert_eq!(run(earlier.scenario(seed, None)).violation, None, "seed {seed}");
+    });
+}
+
 #[test]
 fn initial_nodes_that_are_wiped_and_cut_off_never_form_a_second_cluster() {
     let mut plots = 0;

@@ -159,3 +159,28 @@ fn a_node_that_calls_everyone_for_a_minute_is_answered_over_the_grid() {
     assert_eq!(network.delivered.len(), 2 * 48);
     assert!(network.keeps_to_the_grid());
 }
+
+#[test]
+fn a_node_gets_round_one_broken_link_to_a_node_that_keeps_calling_it() {
+    for broken in [(3, 1), (3, 2), (1, 0), (2, 0)] {
+        let mut network = Network::new(4);
+        network.cut.insert(broken);
+        for _ in 0..10 {
+            network.delivered.retain(|_| network.now > Duration::from_millis(500));
+            network.send(0, 3, Urgency::Urgent);
+            network.run(10);
+            network.send(3, 0, Urgency::Urgent);
+            network.run(190);
+        }
+        assert!(network.delivered.contains(&(3, 0)), "{broken:?}");
+    }
+}
+
+#[test]
+fn a_node_whose_relays_are_all_gone_is_still_heard() {
+    let mut network = Network::new(4);
+    network.cut.extend([(3, 1), (3, 2), (0, 1), (0, 2)]);
+    network.send(3, 0, Urgency::Urgent);
+    network.run(320);
+    assert!(network.delivered.contains(&(3, 0)));
+}

@@ -292,13 +292,16 @@ mod tests {
             let restored = State::new(hasher, ownership(), packing, Arc::new(NO_CUT.into()));
             chunks.iter().rev().for_each(|chunk| restored.restore(chunk).unwrap());
             let restored: &Map = &restored.lock();
-            let mut written = Vec::new();
+            let (mut written, mut runs) = (Vec::new(), 0);
             for mut bytes in chunks.iter().map(Vec::as_slice) {
                 while !bytes.is_empty() {
                     packing.read_run(&mut bytes, &mut written).unwrap();
+                    runs += 1;
                 }
             }
             prop_assert_eq!(written.len(), at_cut.len());
+            let once: usize = at_cut.values().map(|value| 2 + 4 + value.len()).sum();
+            prop_assert_eq!(chunks.iter().map(Vec::len).sum::<usize>(), once + runs);
             let restored = restored.iter().map(|(key, value)| (*key, value.clone()));
             prop_assert_eq!(restored.collect::<BTreeMap<_, _>>(), at_cut);
         }

@@ -99,4 +99,21 @@ fn a_cluster_of_one_grows_and_its_first_node_alone_with_an_old_or_empty_disk_ser
     let mut revived = site.spawn("node --config c/cluster.toml --id 0 --data empty-again");
     revived.wait();
     assert!(revived.output().contains("has been removed"), "{}", revived.output());
+
+    // Its first configuration does not, so with that it waits, and serves nothing.
+    let revived = site.spawn("node --config image/cluster.toml --id 0 --data empty-once-more");
+    wait_until("it is listening", || readiness() != 0);
+    std::thread::sleep(std::time::Duration::from_secs(4));
+    assert_eq!(readiness(), 503, "{}", revived.output());
+
+    // Its machine comes back under an id that the first configuration does not have.
+    drop(revived);
+    site.run(&format!("add-node c {} --no-wait", host(0)));
+    let returned = site.node(3);
+    assert!(site.run(&format!("add-node c {}", host(0))).contains("has 3 nodes"));
+    site.wait_until_ready(0);
+    let account = site.request(0, Method::GET, "/v1/accounts/3?epoch=0").send().unwrap();
+    assert!(account.text().unwrap().contains(r#""ring":"1""#));
+    drop(returned);
+    site.refuse("node --config image/cluster.toml --id 3 --data x", "--id must be from 0 to 0");
 }

@@ -54,8 +54,12 @@ fn a_node_with_another_authoritys_certificate_cannot_join() {
     site.run(&format!("init c {INIT} --name same"));
     site.run(&format!("init forged {INIT} --name same"));
     fs::copy(site.path("c/ca.pem"), site.path("forged/ca.pem")).unwrap();
+    // With the real node's folder, the impostor lacks only a certificate to make a majority.
+    let formed = [site.node(0), site.node(1)];
+    site.wait_until_ready(0);
+    drop(formed);
     let first = site.node(0);
-    let impostor = site.spawn("node --config forged/cluster.toml --id 1 --data x");
+    let impostor = site.spawn("node --config forged/cluster.toml --id 1 --data data-1");
     wait_until("the impostor is noticed", || first.output().contains("invalid peer certificate"));
     assert_eq!(status(site.request(0, Method::GET, "/servingz")), 503);
 

@@ -34,7 +34,7 @@ pub struct Scenario {
     /// Machines beyond the initial ones. If there are any, nodes are added and removed.
     pub(super) spares: u32,
     /// Whether the job is changed and upgraded, and fails.
-    pub(super) has_releases: bool,
+    pub has_releases: bool,
     pub(super) load: Load,
     pub(super) hardware: Hardware,
     pub(super) storm: Storm,

@@ -28,7 +28,8 @@ impl World {
         let mut start = |ids| {
             let mut config = self.scenario.config_of(id, ids);
             // A machine whose log has gone was rebuilt, with the configuration that it first had.
-            let is_handed_out = self.scenario.bug != Some(Bug::OldConfiguration);
+            let is_handed_out =
+                self.scenario.edition >= 8 && self.scenario.bug != Some(Bug::OldConfiguration);
             config.ledger.committed =
                 self.operator.committed.filter(|_| is_handed_out && machine.disk.has_log());
             config.ledger.build = build;
