@@ -67,6 +67,43 @@ configuration. We list it as known to be broken. The other planted bug, which fo
 A further 600 seeds that grow from one node then found a stall, in two of them. While the new nodes were still joining, trouble on one of them made the only voter
 resign "so that another may try", and sit out for 10 s, again and again. A leader now resigns only if some other node may lead.
 
+## A second reading of every changed test
+
+Someone who had written none of these fixes, nor those made beside them, compared each existing test, planted bug and
+checker fault with its earlier self.
+
+**One assumption was hiding a bug.** The simulated operator had begun to hand out the configuration, and we had listed
+the restored machine as a limit without looking at what follows its fork. We tried 30 variations on the ledger alone. In
+24, the *sound majority* lost: it yielded to the restored machine's later term, and then stalled or quarantined its own
+logs. In two more, both histories went on for good. One machine of three was enough, and it did not have to be cut off.
+
+| Option | Verdict |
+|---|---|
+| Limit growth again | A retired node that is restored still answers clients, and two disks of five could always do this. |
+| Ignore every node that knows an older membership | A node that lags could then never catch up. |
+| **Ignore, and quarantine, a node that has gone past a change without applying it** | Chosen. A node that only lags never has. It adds 24 bytes to each of the ledger's messages. |
+
+The majority now carries on with all its data in each of the new test's 64 variations. The fork itself remains, since
+the machine cannot know: with the old configuration, 6 of 600 seeds that grow from one node show it, and none of 600
+from three. The simulator stops at the fork, so only that test covers what follows.
+
+**Some tests had lost strictness, and have it back.**
+
+- The test of a forged certificate could no longer fail on its 503, since its cluster had never been formed.
+- Editions before 8 had also gained the new configuration. They pass without it.
+- In a run with releases, the 30 s for recovery begin only once the build is sound. Those among the first 400 seeds now
+  also run without releases.
+- The checkpoint's property test had stopped counting bytes, and no real machine came back under a new id.
+- Two fault tests of the overlay had gone with the rules for empty nodes. One passes unchanged. In the other, a node
+  with no relays is heard within 320 ms like any member, where an empty one took 10.
+
+**Two things are weaker by design.** A removed node that starts empty with a stale configuration waits, where it used to
+be told to stop. And a second cluster, which now takes `form` with a stale configuration, is not stopped by the first.
+
+Every planted bug is still caught. All 44 older kept seeds have the same settings, but only 17 still suffer the same
+kinds of fault in the same order, 5 of them on the same nodes. Faults wait for moments such as an election, so any change to a
+node moves the rest. A kept seed is no substitute for a test that sets up its case.
+
 ## What it taught us
 
 When no rule on a node can be right both times, ask the operator: each guard that we had added instead only made the bad case rarer. And a limit hides
