@@ -74,7 +74,7 @@ checker fault with its earlier self.
 
 **One assumption was hiding a bug.** The simulated operator had begun to hand out the configuration, and we had listed
 the restored machine as a limit without looking at what follows its fork. We tried 30 variations on the ledger alone. In
-24, the *sound majority* lost: it yielded to the restored machine's later term, and then stalled or quarantined its own
+23, the *sound majority* lost: it yielded to the restored machine's later term, and then stalled or quarantined its own
 logs. In two more, both histories went on for good. One machine of three was enough, and it did not have to be cut off.
 
 | Option | Verdict |
@@ -83,7 +83,7 @@ logs. In two more, both histories went on for good. One machine of three was eno
 | Ignore every node that knows an older membership | A node that lags could then never catch up. |
 | **Ignore, and quarantine, a node that has gone past a change without applying it** | Chosen. A node that only lags never has. It adds 24 bytes to each of the ledger's messages. |
 
-The majority now carries on with all its data in each of the new test's 64 variations. The fork itself remains, since
+The majority now carries on with all its data in every variation of the new test. The fork itself remains, since
 the machine cannot know: with the old configuration, 6 of 600 seeds that grow from one node show it, and none of 600
 from three. The simulator stops at the fork, so only that test covers what follows.
 
@@ -96,6 +96,9 @@ from three. The simulator stops at the fork, so only that test covers what follo
 - The checkpoint's property test had stopped counting bytes, and no real machine came back under a new id.
 - Two fault tests of the overlay had gone with the rules for empty nodes. One passes unchanged. In the other, a node
   with no relays is heard within 320 ms like any member, where an empty one took 10.
+
+One older test was wrong, and failed once: the framer's property test stopped sending when no *bytes* were left, though
+an empty message still waited behind the throttle. It now sends until no messages are left, and passes that case.
 
 **Two things are weaker by design.** A removed node that starts empty with a stale configuration waits, where it used to
 be told to stop. And a second cluster, which now takes `form` with a stale configuration, is not stopped by the first.

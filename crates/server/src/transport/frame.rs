@@ -279,7 +279,7 @@ mod tests {
                     framer.fill(&mut wire, enough + HEADER_BYTES);
                 }
             }
-            while framer.lanes.iter().any(|queue| queue.bytes > 0) || !framer.is_idle() {
+            while framer.lanes.iter().any(|queue| !queue.messages.is_empty()) || !framer.is_idle() {
                 Lane::ALL.into_iter().for_each(|lane| framer.heed(Sign::Echo(lane)));
                 framer.fill(&mut wire, usize::MAX);
             }
