@@ -37,8 +37,8 @@ pub(crate) enum Offence {
     Severed,
     #[error("is much slower than the rest")]
     Slow,
-    #[error("cannot store its part of a checkpoint")]
-    CannotSave,
+    #[error("reaches too few disks to read its share, or to save it")]
+    TooFewDisks,
 }
 
 impl Plan {

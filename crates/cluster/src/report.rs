@@ -46,6 +46,8 @@ pub(crate) struct SeatReport {
     pub congested: bool,
     /// What it still had to read was trimmed, so its generation can never catch up.
     pub overtaken: bool,
+    /// It has long been waiting for one batch or chunk.
+    pub cannot_read: bool,
     /// It has long had chunks of a checkpoint to store, and has stored none.
     pub cannot_save: bool,
     /// How many epochs in a row have been slow.

@@ -13,6 +13,7 @@ const ONCE_FAILED: &[(u32, Option<Ending>, &[u64])] = &[
     (2, None, &[38, 2763, 4894]),
     (4, None, &[4544, 8457, 8514]),
     (6, None, &[1086, 1278, 2335, 2474, 2508, 2744, 2950]),
+    (8, None, &[103_912]),
 ];
 
 fn first_seeds(count: u64) -> Arguments {

@@ -27,8 +27,8 @@ pub(super) struct Vitals {
     /// Only a voter is given a seat. One that is being removed keeps its own until the next change.
     pub is_voter: bool,
     pub presence: Presence,
-    /// Its seat computes, but stores nothing of the pending checkpoint.
-    pub cannot_save: bool,
+    /// Its seat reaches too few disks to read what it needs, or to store its part of a checkpoint.
+    pub lacks_disks: bool,
     pub strikes: u32,
     pub on_probation: bool,
 }
@@ -187,7 +187,8 @@ impl Survey {
                 *degrees.entry(node).or_default() += 1;
             }
             let Some((worst, _)) = degrees.into_iter().max_by_key(|&(node, degree)| {
-                (node != self.leader, !is_spared(node), degree, self.vitals(node).strikes)
+                let Vitals { lacks_disks, strikes, .. } = *self.vitals(node);
+                (node != self.leader, lacks_disks, !is_spared(node), degree, strikes)
             }) else {
                 return severed;
             };
@@ -212,11 +213,11 @@ impl Survey {
         can_spare.then_some(straggler)
     }
 
-    /// Whether the node is to lose its seat because it cannot save. If the rest are no majority, it
-    /// is the cluster that cannot store, and another generation would do no better.
-    fn blocks_checkpoints(&self, node: NodeId) -> bool {
-        let cannot_save = |&node: &NodeId| self.vitals(node).cannot_save;
-        cannot_save(&node) && Some(self.ids().filter(cannot_save).count()) <= self.to_spare()
+    /// Whether the node is to lose its seat for want of disks. If the rest are no majority, the
+    /// fault is the cluster's, and another generation would do no better.
+    fn is_cut_off_from_disks(&self, node: NodeId) -> bool {
+        let lacks_disks = |&node: &NodeId| self.vitals(node).lacks_disks;
+        lacks_disks(&node) && Some(self.ids().filter(lacks_disks).count()) <= self.to_spare()
     }
 
     fn fault(&self, running: &Running, severed: &BTreeSet<NodeId>) -> Option<Fault> {
@@ -227,12 +228,12 @@ impl Survey {
                 blamed.push((node, Offence::Restarted));
             } else if self.vitals(node).presence == Presence::Gone {
                 blamed.push((node, Offence::Silent));
+            } else if self.is_cut_off_from_disks(node) {
+                blamed.push((node, Offence::TooFewDisks));
             } else if severed.contains(&node) {
                 blamed.push((node, Offence::Severed));
             } else if self.relieved(severed) == Some(node) {
                 blamed.push((node, Offence::Slow));
-            } else if self.blocks_checkpoints(node) {
-                blamed.push((node, Offence::CannotSave));
             }
         }
         let reason = match blamed.as_slice() {
@@ -254,7 +255,9 @@ impl Survey {
     ) -> Option<Vec<BTreeSet<NodeId>>> {
         let relieved = self.relieved(severed);
         let is_fit = |&node: &NodeId| {
-            self.is_fit(node, severed) && Some(node) != relieved && !self.blocks_checkpoints(node)
+            self.is_fit(node, severed)
+                && Some(node) != relieved
+                && !self.is_cut_off_from_disks(node)
         };
         let (mut trusted, mut doubted): (Vec<_>, Vec<_>) = (self.ids().filter(is_fit))
             .partition(|&node| !self.vitals(node).on_probation || self.is_seated(node));

@@ -8,7 +8,7 @@ fn settled(nodes: usize, replicas: usize) -> Survey {
         incarnation: Some(Incarnation(1)),
         is_voter: true,
         presence: Presence::Present,
-        cannot_save: false,
+        lacks_disks: false,
         strikes: 0,
         on_probation: false,
     };
@@ -132,10 +132,19 @@ fn from_any_set_of_failures_a_majority_ends_up_with_a_working_replica() {
 }
 
 #[test]
-fn seats_that_cannot_save_are_lost_only_if_the_rest_are_a_majority() {
+fn seats_that_reach_too_few_disks_are_lost_only_if_the_rest_are_a_majority() {
     let mut survey = settled(5, 1);
-    (2..5).for_each(|node| survey.nodes[node].cannot_save = true);
+    (2..5).for_each(|node| survey.nodes[node].lacks_disks = true);
     assert_eq!(settle(&mut survey), []);
-    survey.nodes[2].cannot_save = false;
+    survey.nodes[2].lacks_disks = false;
     assert_eq!(settle(&mut survey), [(0, vec![0, 1, 2])]);
+}
+
+#[test]
+fn a_seat_that_cannot_read_across_a_broken_link_gives_way_to_the_node_at_the_other_end() {
+    let mut survey = settled(3, 1);
+    survey.broken_links = [(NodeId(1), NodeId(2))].into();
+    assert_eq!(settle(&mut survey), [(0, vec![0, 1])]);
+    survey.nodes[1].lacks_disks = true;
+    assert_eq!(settle(&mut survey), [(0, vec![0, 2])]);
 }

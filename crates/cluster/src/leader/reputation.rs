@@ -20,7 +20,7 @@ pub(crate) struct Reputation(BTreeMap<NodeId, (u32, Duration)>);
 impl Reputation {
     pub fn blame(&mut self, node: NodeId, offence: Offence, now: Duration) {
         // Without workers such a machine looks well, so only trying it again can tell. Wait longer.
-        let strikes = if matches!(offence, Offence::Slow | Offence::CannotSave) { 5 } else { 1 };
+        let strikes = if matches!(offence, Offence::Slow | Offence::TooFewDisks) { 5 } else { 1 };
         self.0.insert(node, (self.strikes(node, now) + strikes, now));
     }
 

@@ -31,7 +31,7 @@ struct Entry {
     heard_at: Duration,
     /// Since when the node has reported without a break.
     present_since: Duration,
-    /// Since when it has also kept pace with the others and been able to save, and since when it has lagged.
+    /// Since when it has also kept pace with the others and reached enough disks, and since when it has lagged.
     sound_since: Duration,
     lagging_since: Option<Duration>,
     /// Since when its round trips have been so long that no epoch could be on time.
@@ -134,7 +134,7 @@ impl Roster {
             entry.lagging_since =
                 (lags || is_crippled).then(|| entry.lagging_since.unwrap_or(cx.now));
             entry.sound_since =
-                if lags || entry.cannot_save(cx) { cx.now } else { entry.sound_since };
+                if lags || entry.lacks_disks(cx) { cx.now } else { entry.sound_since };
             let is_distant = entry.report.as_ref().is_some_and(|it| it.pace.is_distant(typical));
             entry.distant_since = is_distant.then(|| entry.distant_since.unwrap_or(cx.now));
         }
@@ -227,7 +227,7 @@ impl Roster {
             incarnation: cx.state().incarnation(node),
             is_voter: cx.state().membership().is_voter(node),
             presence: entry.presence(cx, self.patience),
-            cannot_save: entry.cannot_save(cx),
+            lacks_disks: entry.lacks_disks(cx),
             strikes: reputation.strikes(node, cx.now),
             on_probation: cx.now - entry.present_since.max(entry.sound_since)
                 < reputation.probation(node, cx.now, cx.config.evict_after),
@@ -298,9 +298,12 @@ impl Entry {
                 || cx.now >= self.reached_at + patience * 3 / 5)
     }
 
-    fn cannot_save(&self, cx: &Context) -> bool {
-        let seat = self.report.as_ref().and_then(|report| report.seat.as_ref());
-        seat.is_some_and(|seat| seat.cannot_save && cx.generation(seat.generation).is_some())
+    /// A read is the node's own problem only if it has a broken link. Otherwise the data is
+    /// unreadable for every node, or the network is merely busy.
+    fn lacks_disks(&self, cx: &Context) -> bool {
+        let Some(Report { seat: Some(seat), unreachable, .. }) = &self.report else { return false };
+        let is_stuck = seat.cannot_save || (seat.cannot_read && !unreachable.is_empty());
+        is_stuck && cx.generation(seat.generation).is_some()
     }
 
     fn has_been_distant(&self, cx: &Context, time: Duration) -> bool {

@@ -142,9 +142,12 @@ impl Feeder {
         self.queued_bytes
     }
 
-    /// Whether the next batch has yet to be read.
-    pub fn is_reading(&self) -> bool {
-        matches!(self.queue.front(), Some(Step::Feed { payload: None, .. }))
+    /// The read of the next batch, if that is still under way.
+    pub fn awaited_read(&self) -> Option<Ticket> {
+        match self.queue.front() {
+            Some(&Step::Feed { ticket, payload: None, .. }) => Some(ticket),
+            _ => None,
+        }
     }
 
     /// Feeds what is ready, as far as the next close, which it returns.

@@ -37,6 +37,8 @@ use crate::{Announcement, BuildEngine, Chain, Holdup, Seated};
 
 /// The checkpoint that follows a longer replay than this is saved at full speed.
 const REPLAY_WORTH_HURRYING: Duration = Duration::from_secs(8);
+/// A seat that has waited this long for one read tells the leader that it cannot read.
+const STUCK_READ: Duration = Duration::from_secs(8);
 
 /// One node's time in one seat.
 pub(crate) struct Tenure {
@@ -67,6 +69,8 @@ pub(crate) struct Tenure {
     progressed_at: Duration,
     /// The last time that a read succeeded.
     read_at: Duration,
+    /// The read that the seat needs next, and since when it has waited for that one.
+    awaited_read: (Option<Ticket>, Duration),
     tardiness: Tardiness,
     verdict: Verdict,
     /// Another replica's checkpoint trimmed something that this seat still needed.
@@ -113,6 +117,7 @@ impl Tenure {
             chain: restored.map_or(Chain::default(), |last| last.chain),
             progressed_at: cx.now,
             read_at: cx.now,
+            awaited_read: (None, cx.now),
             tardiness: Tardiness::default(),
             overtaken: sealed.map(|base| base.cut()) != record.base,
             workers,
@@ -132,6 +137,11 @@ impl Tenure {
             self.announce(cx, announcer, completed);
             self.save(cx, announcer);
             self.feed(cx, announcer, congested);
+        }
+        let read =
+            self.restorer.as_ref().map_or(self.feeder.awaited_read(), Restorer::awaited_read);
+        if read != self.awaited_read.0 {
+            self.awaited_read = (read, cx.now);
         }
         self.verdict.tell(cx, &self.seated, self.restorer.is_none().then_some(self.unfinished));
     }
@@ -365,7 +375,7 @@ impl Tenure {
     /// The nodes that this seat may be waiting for: those late in acknowledging its packets, or,
     /// if its reads are getting nowhere, every node that fragments come from.
     pub fn awaited_nodes(&self, cx: &Context) -> Vec<NodeId> {
-        let is_reading = self.restorer.is_some() || self.feeder.is_reading();
+        let is_reading = self.restorer.is_some() || self.feeder.awaited_read().is_some();
         if is_reading && cx.now - self.read_at > cx.config.evict_after / 5 {
             return Neighbourhood::of(cx).direct_peers(&cx.ledger.reachable());
         }
@@ -402,11 +412,17 @@ impl Tenure {
         self.seated.engine.backlog_bytes() as u64 > cx.config.max_backlog_bytes
     }
 
+    fn cannot_read(&self, cx: &Context) -> bool {
+        let (read, since) = self.awaited_read;
+        read.is_some() && cx.now > since + STUCK_READ + cx.ledger.backoff()
+    }
+
     pub fn report(&self, cx: &Context) -> SeatReport {
         SeatReport {
             generation: self.seated.generation,
             congested: self.is_congested(cx),
             overtaken: self.overtaken,
+            cannot_read: self.cannot_read(cx),
             cannot_save: self.saver.as_ref().is_some_and(|saver| saver.is_stuck(cx)),
             slow_epochs: self.tardiness.epochs,
             overrun_millis: self.tardiness.overrun.as_millis() as u64,

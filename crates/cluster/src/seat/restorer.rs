@@ -79,6 +79,11 @@ impl Restorer {
         }
     }
 
+    /// The read that has been under way the longest.
+    pub fn awaited_read(&self) -> Option<Ticket> {
+        self.reading.keys().next().copied()
+    }
+
     pub fn restored(&mut self) {
         self.loading -= 1;
     }
