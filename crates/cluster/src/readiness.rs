@@ -48,7 +48,8 @@ impl Readiness {
         let allowance = ELECTION_ALLOWANCE + BACKOFFS_IN_AN_ELECTION * ledger.backoff();
         match serving {
             Ok(()) => self.electing_until = now + allowance,
-            Err(Doubt::Ledger(Standing::NoMajority)) => {}
+            // A leader that does not hear this node is no election: this node is the one that failed.
+            Err(Doubt::Ledger(Standing::NoMajority)) if ledger.leader().is_none() => {}
             Err(_) => self.electing_until = Duration::ZERO,
         }
     }
