@@ -48,8 +48,7 @@ impl Readiness {
         let allowance = ELECTION_ALLOWANCE + BACKOFFS_IN_AN_ELECTION * ledger.backoff();
         match serving {
             Ok(()) => self.electing_until = now + allowance,
-            // A leader that does not hear this node is no election: this node is the one that failed.
-            Err(Doubt::Ledger(Standing::NoMajority)) if ledger.leader().is_none() => {}
+            Err(Doubt::Ledger(Standing::NoMajority)) => {}
             Err(_) => self.electing_until = Duration::ZERO,
         }
     }
