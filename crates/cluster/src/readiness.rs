@@ -18,6 +18,8 @@ use crate::Doubt;
 const ELECTION_ALLOWANCE: Duration = Duration::from_secs(5);
 /// An election takes several syncs in a row, so on slow disks the ledger's back-off is added so often.
 const BACKOFFS_IN_AN_ELECTION: u32 = 4;
+/// A node that has taken no step for this long is itself the one that failed, and gets no allowance.
+const PAUSE: Duration = Duration::from_secs(1);
 
 /// Why a node is not ready.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -40,15 +42,17 @@ pub enum Unready {
 pub(crate) struct Readiness {
     /// Until when the lack of a leader is taken for an election.
     electing_until: Duration,
+    observed_at: Duration,
 }
 
 impl Readiness {
     /// Notes, after each step, whether the node is serving.
     pub fn observe(&mut self, serving: Result<(), Doubt>, ledger: &Ledger, now: Duration) {
         let allowance = ELECTION_ALLOWANCE + BACKOFFS_IN_AN_ELECTION * ledger.backoff();
+        let was_paused = now > std::mem::replace(&mut self.observed_at, now) + PAUSE;
         match serving {
             Ok(()) => self.electing_until = now + allowance,
-            Err(Doubt::Ledger(Standing::NoMajority)) => {}
+            Err(Doubt::Ledger(Standing::NoMajority)) if !was_paused => {}
             Err(_) => self.electing_until = Duration::ZERO,
         }
     }

@@ -159,9 +159,9 @@ fn seeds_that_once_failed_while_resizing_pass() {
 }
 
 #[test]
-fn seeds_that_once_stalled_around_a_job_change_pass() {
+fn seeds_that_once_failed_with_releases_pass() {
     let arguments = Arguments { releases: true, edition: Some(8), ..Arguments::default() };
-    [2281, 3794, 3933].par_iter().for_each(|&seed| {
+    [2281, 3794, 3933, 200_224].par_iter().for_each(|&seed| {
         assert_eq!(run(arguments.scenario(seed, None)).violation, None, "seed {seed}");
     });
 }
