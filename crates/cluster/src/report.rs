@@ -4,7 +4,7 @@
 //! report proves that the path works both ways.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_ledger::{Incarnation, NodeId, State};
+use tidewater_ledger::{Build, Incarnation, NodeId, State};
 use tidewater_progress::{Epoch, Generation};
 
 use crate::pace::Pace;
@@ -14,6 +14,7 @@ use crate::{Backpressure, MemoryStatus};
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Report {
     pub incarnation: Incarnation,
+    pub build: Build,
     pub position: Position,
     /// The first epoch that this node has not announced.
     pub unannounced: Epoch,

@@ -86,7 +86,9 @@ impl Roster {
     pub fn heard(&mut self, cx: &Context, node: NodeId, report: Report) -> bool {
         self.enrol_new_nodes(cx);
         let Some(entry) = self.entries.get_mut(node.0 as usize) else { return false };
-        if cx.state().incarnation(node) != Some(report.incarnation) {
+        // A node that lags may not know yet that its build has been replaced.
+        let is_refused = report.build != cx.state().builds().current;
+        if is_refused || cx.state().incarnation(node) != Some(report.incarnation) {
             return false;
         }
         let is_back = entry.report.as_ref().is_none_or(|it| it.incarnation != report.incarnation);

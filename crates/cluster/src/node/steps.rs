@@ -135,6 +135,7 @@ impl Node {
             self.next_report = cx.now + cx.config.report_every;
             let report = Report {
                 incarnation,
+                build: cx.config.ledger.build,
                 position: Position::of(cx.state(), cx.config.replicas),
                 unannounced: self.announcer.retained().unannounced(),
                 seat: self.tenure.as_ref().map(|tenure| tenure.report(cx)),
