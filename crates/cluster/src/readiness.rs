@@ -66,6 +66,9 @@ impl Readiness {
         let is_electing = now < self.electing_until;
         match serving {
             _ if ledger.state().unreadable_blobs() > 0 => Err(Unready::Unreadable),
+            _ if now > self.observed_at + PAUSE => Err(Unready::NotServing(
+                serving.err().unwrap_or(Doubt::Ledger(Standing::CatchingUp)),
+            )),
             Err(doubt) if !is_electing => Err(Unready::NotServing(doubt)),
             _ if !ledger.is_whole() => Err(Unready::Rebuilding),
             _ => Ok(()),

@@ -249,7 +249,7 @@ impl Control {
             folder: ledger.folder(),
             secret: ledger.incarnation().map(|_| ledger.state().secret()),
             doubt: self.node.vouches().err(),
-            unready: self.node.ready().err(),
+            unready: self.node.ready(self.now()).err(),
             door: self.node.door().err(),
         };
         let before = self.view.borrow().health;

@@ -13,7 +13,7 @@ const ONCE_FAILED: &[(u32, Option<Ending>, &[u64])] = &[
     (2, None, &[38, 2763, 4894]),
     (4, None, &[4544, 8457, 8514]),
     (6, None, &[1086, 1278, 2335, 2474, 2508, 2744, 2950]),
-    (8, None, &[103_912]),
+    (8, None, &[103_912, 120_846, 122_552, 124_001]),
 ];
 
 fn first_seeds(count: u64) -> Arguments {
@@ -164,6 +164,12 @@ fn seeds_that_once_failed_with_releases_pass() {
     [2281, 3794, 3933, 200_224].par_iter().for_each(|&seed| {
         assert_eq!(run(arguments.scenario(seed, None)).violation, None, "seed {seed}");
     });
+}
+
+#[test]
+fn the_seed_that_once_seated_nodes_of_a_replaced_build_passes() {
+    let arguments = Arguments { slow_disks: true, edition: Some(8), ..Arguments::default() };
+    assert_eq!(run(arguments.scenario(320_473, None)).violation, None);
 }
 
 #[test]

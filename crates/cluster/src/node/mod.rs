@@ -221,9 +221,10 @@ impl Node {
         }
     }
 
-    /// Whether this node serves and its own log and fragments are whole, as of its last poll.
-    pub fn ready(&self) -> Result<(), Unready> {
-        self.readiness.judge(self.vouches(), &self.cx.ledger, self.cx.now)
+    /// Whether this node serves and its own log and fragments are whole. One that has not been
+    /// polled lately, as after a pause, cannot know, and so is not.
+    pub fn ready(&self, now: Duration) -> Result<(), Unready> {
+        self.readiness.judge(self.vouches(), &self.cx.ledger, now)
     }
 
     /// Whether the door is open to input, so that a server can refuse before reading a body.
@@ -265,7 +266,7 @@ impl Node {
             .map(|reason| Holdup { epoch: unannounced, reason, nodes: Vec::new() });
         Status {
             doubt: self.vouches().err(),
-            unready: self.ready().err(),
+            unready: self.ready(self.cx.now).err(),
             unreadable_blobs: state.unreadable_blobs() as u64,
             door: self.door().err(),
             // An announcement from another node can outrun this node's copy of the ledger.

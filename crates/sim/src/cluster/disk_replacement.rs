@@ -4,7 +4,7 @@
 //! It checks readiness both ways. A node that says that it is ready must be as good as a sound one,
 //! and a node that nothing has been done to must stay ready, even while the leader is the one down.
 
-use tidewater_cluster::NodeId;
+use tidewater_cluster::{NodeId, Unready};
 
 use super::Promise;
 use super::aftermath::REBUILT_WITHIN;
@@ -46,7 +46,7 @@ impl World {
         let unready_bystander = |world: &World| {
             let mut bystanders =
                 world.operator.members().into_iter().filter(|it| !down.contains(it));
-            bystanders.find_map(|node| Some((node, world.awake(node)?.ready().err()?)))
+            bystanders.find_map(|node| Some((node, world.readiness(node)?.err()?)))
         };
         self.wait_until(deadline, "every node to be ready again", |world| {
             world.all(World::is_ready) || unready_bystander(world).is_some()
@@ -58,6 +58,12 @@ impl World {
     }
 
     fn is_ready(&self, id: NodeId) -> bool {
-        self.awake(id).is_some_and(|node| node.ready().is_ok())
+        self.readiness(id) == Some(Ok(()))
+    }
+
+    /// What a probe would be told now, if it got an answer.
+    pub(super) fn readiness(&self, id: NodeId) -> Option<Result<(), Unready>> {
+        let clock = &self.machines[id.index()].process.as_ref()?.clock;
+        Some(self.awake(id)?.ready(clock.read(self.now())))
     }
 }

@@ -75,7 +75,7 @@ impl World {
             self.crash(leader, FOR_GOOD);
             let unserved = |world: &World| {
                 world.operator.members().into_iter().find_map(|node| {
-                    let why = world.awake(node)?.ready().err()?;
+                    let why = world.readiness(node)?.err()?;
                     matches!(why, Unready::NotServing(_)).then_some((node, why))
                 })
             };
