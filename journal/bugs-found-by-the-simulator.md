@@ -154,3 +154,29 @@ Seed 32 with one machine failed after an unrelated change had shifted its timing
 the configuration that it began with, which is exactly what a new cluster of one looks like. It founded a second cluster, heard of the first, and stopped. We first had it listen for
 five heartbeats, which hid the seed and left the hole open for a node that is also cut off. Now [such growth is refused](membership.md#founders-that-forget) unless
 a founder leaves, and the simulated operator does as the refusal says. Edition 6 wipes and cuts off all remaining founders after every change that makes them a minority.
+
+## Ten thousand fresh seeds, four times
+
+Once [the known stalls](last-stalls.md) were mended, we ran 14,000 seeds that had never been run, fixed what they found,
+and began again with new ones. Each row takes under five minutes on 10 threads. No seed gave a wrong answer or lost data.
+
+| Commit | 10,000 default, from | Failed | 2,000 `--releases`, from | Failed | 2,000 `--slow-disks`, from | Failed |
+|---|--:|--:|--:|--:|--:|--:|
+| 8bb69fe | 100,000 | 1 | 200,000 | 1 | 300,000 | 0 |
+| e54a4b7 | 110,000 | 51 | 210,000 | 7 | 310,000 | 9 |
+| af9e8ec | 120,000 | 3 | 220,000 | 0 | 320,000 | 1 |
+| **f4599d8** | 130,000 | **0** | 230,000 | **0** | 330,000 | **0** |
+
+The first and third rows found about one failure in 5,000 seeds, so a clean row does not show that none is left.
+
+- **103912: the seats were a connected majority, and could not read their input.** Two wiped nodes were cut off from two
+  sound ones. The planner dropped the sound ones, which held fragments that the wiped ones needed. A seat that has waited
+  8 s for one read, and has a broken link, now gives way to the node at the other end.
+- **200224 with `--releases`: a node that had been paused said that it was ready.** It took its own pause for an election,
+  so the operator wiped the leader, and then its 5 s ran out. Our first fix gave no allowance to a node that has a leader
+  and is not heard by it. **That was wrong,** and is the whole of the second row: a new leader's first heartbeat may name
+  no other node. Comparing terms failed too. The rule now is that a node which has itself stood still for a second gets no allowance.
+- **120846, 122552 and 124001: the same, asked at the very moment of waking.** Readiness was as of the node's last step,
+  which was before the pause. It now takes the time of the question, and a node that has not stepped lately is not ready.
+- **320473 with `--slow-disks`: nodes of a replaced build were given seats.** They had been away through a job change, and
+  reported before they had read of it. No checkpoint was sealed until they stopped. A report now names its build.
