@@ -73,6 +73,8 @@ pub(crate) struct Shape {
     pub early_doors: BTreeMap<String, Door>,
     /// The doors behind [`Scope::epochs`](crate::Scope::epochs). The first is the engine's own.
     pub epoch_doors: Vec<Door>,
+    /// The doors behind [`Scope::epoch_starts`](crate::Scope::epoch_starts).
+    pub start_doors: Vec<Door>,
 }
 
 /// The parts of a worker that other threads may use while it runs.

@@ -81,7 +81,7 @@ pub use retention::{Horizons, Reads, Retention};
 pub use scope::{Scope, Stream};
 pub use scratch::Scratch;
 pub use setup::Setup;
-pub use state::{Keyed, Packing, Placement, RestoreError, State};
+pub use state::{Keyed, Locked, Packing, Placement, RestoreError, State};
 pub use step::Step;
 pub use sums::Sums;
 pub use tidewater_progress::{

@@ -249,3 +249,29 @@ fn the_early_part_of_an_input_is_finished_while_its_epoch_is_open() {
         assert_eq!(*sums.lock(), [320, 4000]);
     }
 }
+
+#[test]
+fn work_from_the_start_of_an_epoch_passes_its_frontiers_before_any_close_or_last_call() {
+    for seed in 0..30 {
+        let finished = Arc::new(Mutex::new(Vec::new()));
+        let seen = finished.clone();
+        let count_starts = move |scope: &Scope| {
+            let (finished, mut waiting) = (seen.clone(), Waiting::<usize>::default());
+            let _ = scope.input::<u64>("numbers");
+            let starts = scope.epoch_starts().send_to(|_| WorkerId(1));
+            starts.unary::<()>("count", Watch::Exact, move |input, _, _| {
+                input.by_ref().for_each(|(at, starts)| *waiting.at(at) += starts.len());
+                while let Some((at, count)) = waiting.next_passed(&[&input.frontier()]) {
+                    finished.lock().push((at.epoch().0, count));
+                }
+            });
+        };
+        let mut run = Rehearsal::new(count_starts, 3, 7, seed).unwrap();
+        // The job has no input in two parts, so this only runs it until it has nothing to do.
+        run.last_call();
+        assert_eq!(*finished.lock(), [(0, 7)]);
+        run.finish_epoch();
+        run.last_call();
+        assert_eq!(*finished.lock(), [(0, 7), (1, 7)]);
+    }
+}

@@ -101,9 +101,9 @@ impl Engine {
         let routes = Routes::new(&setup);
         let (shape, slots) = build_workers(dataflow, routes.local_workers(), &surroundings)?;
         let paths = Arc::new(Paths::new(shape.graph.clone())?);
-        Ok(Self {
+        let engine = Self {
             schedule: Mutex::new(Schedule::new(slots.len(), &shape.graph, setup.first_epoch)),
-            progress: Mutex::new(Progress::new(paths, &setup, &pacing)),
+            progress: Mutex::new(Progress::new(paths, &shape, &setup, &pacing)),
             post: Mutex::new(Post::new(&setup)),
             timers: Mutex::default(),
             wanted: Wanted::default(),
@@ -119,7 +119,9 @@ impl Engine {
             slots,
             cut,
             horizons,
-        })
+        };
+        engine.start_epoch(engine.setup.first_epoch);
+        Ok(engine)
     }
 
     /// Makes a panic in an operator this engine's [failure](Engine::failure). Otherwise it passes

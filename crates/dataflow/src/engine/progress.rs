@@ -9,14 +9,14 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use tidewater_progress::{
-    Antichain, Completion, Epoch, Location, Paths, Protocol, Report, Seat, Tree,
+    Antichain, Completion, Epoch, Location, Paths, Protocol, Report, Seat, Time, Tracker, Tree,
 };
 
 use super::flush::Reason;
 use super::timeline::{Milestone, Timeline};
 use super::{Engine, Pacing};
 use crate::Setup;
-use crate::blueprint::Door;
+use crate::blueprint::{Door, Shape};
 use crate::view::Interest;
 
 pub(super) struct Progress {
@@ -25,6 +25,10 @@ pub(super) struct Progress {
     pub open: Epoch,
     /// Whether this seat has made its last call for that epoch.
     called: bool,
+    /// By watch, the frontier that open inputs alone imply, given for epoch 0.
+    pinned: Vec<Antichain>,
+    /// Whether work from the start of the open epoch holds some frontier further back than that.
+    is_starting: bool,
     /// The first epoch that this seat does not know to be complete.
     pub unfinished: Epoch,
     /// Closed epochs that are to be checkpoints and are not complete yet.
@@ -36,9 +40,11 @@ pub(super) struct Progress {
 }
 
 impl Progress {
-    pub fn new(paths: Arc<Paths>, setup: &Setup, pacing: &Pacing) -> Self {
+    pub fn new(paths: Arc<Paths>, shape: &Shape, setup: &Setup, pacing: &Pacing) -> Self {
         let (tree, first) = (Tree::with_max_fan_in(setup.seats, pacing.fan_in), setup.first_epoch);
         Self {
+            pinned: pinned_frontiers(&paths, shape),
+            is_starting: !shape.start_doors.is_empty(),
             protocol: Protocol::new(paths, setup.generation, tree, setup.seat, first),
             open: first,
             called: false,
@@ -59,8 +65,26 @@ impl Progress {
     /// Whether this seat has ended some input of an epoch that is not complete, so that a frontier
     /// may be waiting for it.
     pub fn is_awaited(&self) -> bool {
-        self.unfinished < self.open || self.called
+        self.unfinished < self.open || self.called || self.is_starting
     }
+
+    fn is_pinned(&self, frontiers: &[Arc<Antichain>]) -> bool {
+        let is_pinned = |time: &Time, pinned: &Antichain| {
+            let iterations = time.iterations().iter().copied();
+            time.epoch() > self.open || !pinned.has_passed(&Time::at(Epoch(0), iterations))
+        };
+        let mut watches = frontiers.iter().zip(&self.pinned);
+        watches.all(|(frontier, pinned)| frontier.times().iter().all(|it| is_pinned(it, pinned)))
+    }
+}
+
+fn pinned_frontiers(paths: &Arc<Paths>, shape: &Shape) -> Vec<Antichain> {
+    let mut tracker = Tracker::new(paths.clone());
+    for door in shape.inputs.values().chain(shape.early_doors.values()).chain(&shape.epoch_doors) {
+        tracker.update(door.input, Epoch(0).into(), 1);
+    }
+    tracker.propagate();
+    shape.graph.watches().map(|(watch, ..)| tracker.frontier(watch).clone()).collect()
 }
 
 impl Engine {
@@ -111,8 +135,19 @@ impl Engine {
         for door in &shape.epoch_doors[1..] {
             self.post_from_outside(door, epoch, slots.iter().map(|slot| slot.id), &[]);
         }
+        self.start_epoch(epoch.next());
         self.add_to_sum(Report::default());
         self.want_flush(Reason::Closed);
+    }
+
+    /// Tells the local workers that `epoch` has opened.
+    pub(super) fn start_epoch(&self, epoch: Epoch) {
+        for door in &self.shape.start_doors {
+            let mut report = move_on([door].into_iter(), epoch);
+            report.deltas.add(door.channel_location, epoch.into(), self.slots.len() as i64);
+            self.schedule.lock().sum.merge(report);
+            self.post_from_outside(door, epoch, self.slots.iter().map(|slot| slot.id), &[]);
+        }
     }
 
     /// The epochs that have become complete, in order. Every seat learns of every one.
@@ -201,8 +236,14 @@ impl Engine {
                     view.frontiers[watch.index()] = Arc::new(frontier);
                 }
             });
+            let was_awaited = progress.is_awaited();
+            progress.is_starting = !self.shape.start_doors.is_empty()
+                && !progress.is_pinned(&schedule.view().frontiers);
             drop(schedule);
             self.wake_threads(woken);
+            if progress.is_awaited() && !was_awaited {
+                self.want_flush(Reason::Closed);
+            }
         }
     }
 

@@ -43,6 +43,14 @@ impl Scope {
         closes
     }
 
+    /// One record on every worker as each epoch opens. Unlike an input's, this stream's frontier
+    /// passes the epoch at once, so work that needs frontiers can be done while nobody is waiting.
+    pub fn epoch_starts(&self) -> Stream<()> {
+        let (door, starts) = self.door("epoch starts");
+        self.blueprint().shape.start_doors.push(door);
+        starts
+    }
+
     pub(crate) fn door<T: Record>(&self, name: &str) -> (Door, Stream<T>) {
         let (channel, arrivals) = self.with_id(Graph::TOP).channel(name);
         let graph = &mut self.blueprint().shape.graph;

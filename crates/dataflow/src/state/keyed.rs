@@ -23,9 +23,6 @@ const PREFETCHED: usize = 32;
 /// About how much one call of `save_some` writes before it lets go of the lock.
 const SAVE_BYTES: usize = 64 << 10;
 
-/// The most entries that are packed together.
-const RUN: usize = 16;
-
 /// One worker's part of a keyed state. Keep each value small, a few KiB at most: a value is
 /// copied whole when it changes during a checkpoint.
 ///
@@ -215,13 +212,13 @@ impl<K: Record + Hash + Eq, V: Record> Keyed<K, V> {
         let enough = entries.len() + SAVE_BYTES;
         self.save_set_aside(cut, entries);
         let saving = self.saving.as_mut().filter(|saving| saving.cut == cut)?;
-        let mut run = Vec::with_capacity(RUN);
+        let (mut run, longest) = (Vec::new(), self.packing.longest_run);
         while entries.len() < enough
             && let Some(last) = saving.owed.len().checked_sub(1)
         {
-            let positions = std::iter::from_fn(|| saving.owed[last].pop()).take(RUN);
+            let positions = std::iter::from_fn(|| saving.owed[last].pop()).take(longest);
             run.extend(positions.map(|position| &self.segments[last].entries()[position]));
-            if run.len() < RUN {
+            if run.len() < longest {
                 saving.owed.truncate(last);
             }
             if !run.is_empty() {

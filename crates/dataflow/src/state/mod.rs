@@ -13,7 +13,6 @@ mod restore_error;
 mod segment;
 
 use std::hash::Hash;
-use std::ops::DerefMut;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -43,6 +42,9 @@ pub struct State<K, V> {
     ownership: Arc<Ownership<K>>,
 }
 
+/// The map of a [`State`], for as long as it is locked.
+pub type Locked<'a, K, V> = MutexGuard<'a, Keyed<K, V>>;
+
 /// A [`State`] of any type.
 pub(crate) trait Saveable: Send + Sync {
     /// Appends some of the entries as they were at the end of `epoch`, holding the lock only
@@ -69,13 +71,16 @@ impl<K: Record + Hash + Eq, V: Record> State<K, V> {
     }
 
     /// The map. Lock it once for a batch, and do not keep it locked from one run to the next.
-    pub fn lock(&self) -> impl DerefMut<Target = Keyed<K, V>> + '_ {
-        self.guard()
+    pub fn lock(&self) -> Locked<'_, K, V> {
+        let mut map = self.map.lock();
+        let cut = self.cut.load(Ordering::Acquire);
+        map.follow_cut((cut != NO_CUT).then_some(Epoch(cut)));
+        map
     }
 
     /// Saving comes straight back for the lock, so it is handed to a worker that is waiting.
     fn briefly<R>(&self, task: impl FnOnce(&mut Keyed<K, V>) -> R) -> R {
-        let mut map = self.guard();
+        let mut map = self.lock();
         let result = task(&mut map);
         MutexGuard::unlock_fair(map);
         result
@@ -89,13 +94,6 @@ impl<K: Record + Hash + Eq, V: Record> State<K, V> {
                 Err(RestoreError::Misplaced { state: name.clone(), holder: *worker, owner })
             }
         }
-    }
-
-    fn guard(&self) -> MutexGuard<'_, Keyed<K, V>> {
-        let mut map = self.map.lock();
-        let cut = self.cut.load(Ordering::Acquire);
-        map.follow_cut((cut != NO_CUT).then_some(Epoch(cut)));
-        map
     }
 }
 

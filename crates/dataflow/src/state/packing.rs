@@ -18,6 +18,8 @@ pub struct Packing<K, V> {
     pub pack: fn(&[&(K, V)], &mut Vec<u8>),
     /// Takes what one call of `pack` wrote from the front of the bytes, and appends the entries.
     pub unpack: Unpack<(K, V)>,
+    /// The most entries in a run, from 1 to 255. The state is locked while a run is packed.
+    pub longest_run: usize,
 }
 
 type Unpack<T> = fn(&mut &[u8], &mut Vec<T>) -> io::Result<()>;
@@ -30,7 +32,13 @@ impl<K: Record, V: Record> Packing<K, V> {
             unpack: |bytes, entries| {
                 BorshDeserialize::deserialize(bytes).map(|entry| entries.push(entry))
             },
+            longest_run: 16,
         }
+    }
+
+    /// Like [`Packing::plain`], for values so large that each should be a run of its own.
+    pub fn one_by_one() -> Self {
+        Self { longest_run: 1, ..Self::plain() }
     }
 }
 

@@ -43,7 +43,7 @@ pub fn packing<K, V>() -> Packing<K, V>
 where
     (K, V): Packed,
 {
-    Packing { pack: pack_run, unpack: unpack_run }
+    Packing { pack: pack_run, unpack: unpack_run, longest_run: 16 }
 }
 
 fn pack_run<T: Packed>(run: &[&T], bytes: &mut Vec<u8>) {
