@@ -35,7 +35,8 @@ fn main() -> Result<(), Box<dyn Error>> {
         let cpu_before = cpu();
         let closed = feed(&run, Epoch(epoch), &changes, Duration::from_millis(epoch_ms.parse()?));
         let done = run.wait_for(Epoch(epoch));
-        let (latency, cost) = (closed.elapsed(), (cpu() - cpu_before) / changes.len() as u32);
+        let (latency, cost) =
+            (closed.elapsed(), (cpu() - cpu_before) / changes.len().max(1) as u32);
         eprintln!("{epoch}: {latency:.1?}, {cost:?} a change, {} iterations", done.iterations);
         digests.push(digests[digests.len() - 1].wrapping_add(done.digest_change));
         latencies.push(latency);
@@ -75,7 +76,8 @@ fn load(run: &Standalone, workload: &Workload) -> u64 {
 /// Feeds and closes one epoch, and returns when the close was due.
 fn feed(run: &Standalone, epoch: Epoch, changes: &[Change], length: Duration) -> Instant {
     let started = Instant::now();
-    for (moment, due) in (1..).zip(changes.chunks(changes.len().div_ceil(MOMENTS as usize))) {
+    for (moment, due) in (1..).zip(changes.chunks(changes.len().div_ceil(MOMENTS as usize).max(1)))
+    {
         thread::sleep((length * moment / MOMENTS).saturating_sub(started.elapsed()));
         if moment == LAST_CALL && !length.is_zero() {
             run.engine().last_call();

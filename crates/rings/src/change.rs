@@ -31,8 +31,8 @@ pub(crate) fn digest_term(account: u64, ring: u64) -> u64 {
     if account == ring { 0 } else { mix(account).wrapping_mul(mix(ring) | 1) }
 }
 
-/// SplitMix64's step.
-pub(crate) fn mix(x: u64) -> u64 {
+/// SplitMix64's step, from which the digest is made.
+pub fn mix(x: u64) -> u64 {
     let x = x.wrapping_add(0x9E37_79B9_7F4A_7C15);
     let x = (x ^ x >> 30).wrapping_mul(0xBF58_476D_1CE4_E5B9);
     let x = (x ^ x >> 27).wrapping_mul(0x94D0_49BB_1331_11EB);

@@ -13,11 +13,29 @@ mod record;
 mod replay;
 mod ring;
 
+use std::process::ExitCode;
+
 use anyhow::Result;
+use clap::Parser;
 use tidewater::Job;
 
+/// Runs `job` with the standard command line, and a few tools for rings.
+pub fn main(job: &Job) -> ExitCode {
+    // `demo` and `bench` run nodes in this process.
+    tidewater::abort_on_panic();
+    tidewater::exit(Arguments::parse().command.run(job))
+}
+
+/// Finds rings of linked accounts in a stream of changes, and says exactly when each result is final.
+#[derive(Parser)]
+#[command(name = "tidewater", version)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
 #[derive(clap::Subcommand)]
-pub enum Command {
+enum Command {
     /// Watch the job find a fraud ring in generated data, with nothing to set up.
     Demo(demo::Demo),
     #[command(flatten)]
@@ -37,7 +55,7 @@ pub enum Command {
 }
 
 impl Command {
-    pub fn run(self, job: &Job) -> Result<()> {
+    fn run(self, job: &Job) -> Result<()> {
         match self {
             Self::Demo(demo) => demo.run(job),
             Self::Standard(standard) => standard.run(job),

@@ -1,6 +1,7 @@
 //! What look-ups need and what they give, whatever the algorithm and wherever its workers run.
 
-use tidewater::{Record, Router, WorkerId};
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater::{Record, Router, WorkerId, varint};
 
 /// The job's workers as of one complete epoch: on a cluster, or in a rehearsal.
 pub trait AsOf: Sync {
@@ -30,11 +31,12 @@ pub trait AsOf: Sync {
 }
 
 /// A ring as of some epoch.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Ring {
     /// Its smallest account.
     pub id: u64,
     /// How many accounts it has: 1 for an account with no links.
+    #[borsh(serialize_with = "varint::write", deserialize_with = "varint::read")]
     pub size: u64,
 }
 

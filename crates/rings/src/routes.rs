@@ -2,8 +2,8 @@
 
 use std::io::Write;
 
-use axum::Json;
 use axum::extract::State;
+use axum::{Extension, Json};
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tidewater::{Epoch, Job, Path, Problem, Query, Record, Router, Snapshot, WorkerId, Workers};
@@ -11,15 +11,18 @@ use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use crate::{AsOf, Change, Feed, LINKS};
+use crate::{Algorithm, AsOf, Change, Feed, LINKS};
 
 const DEFAULT_PAGE: usize = 1000;
 const LARGEST_PAGE: usize = 10_000;
 
 /// The whole job, ready for a cluster.
-pub fn job() -> Job {
+pub fn job(algorithm: &'static dyn Algorithm) -> Job {
     let routes = OpenApiRouter::new().routes(routes!(account)).routes(routes!(members));
-    Job::new("rings", crate::dataflow).input::<Change>(LINKS).feed(changes).routes(routes)
+    Job::new("rings", |scope| algorithm.dataflow(scope))
+        .input::<Change>(LINKS)
+        .feed(move |snapshot| changes(algorithm, snapshot))
+        .routes(routes.layer(Extension(algorithm)))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -74,11 +77,12 @@ struct Members {
 )]
 async fn account(
     State(workers): State<Workers>,
+    Extension(algorithm): Extension<&'static dyn Algorithm>,
     Path(id): Path<u64>,
     Query(when): Query<When>,
 ) -> Result<Json<Account>, Problem> {
     let snapshot = workers.as_of(when.epoch.map(Epoch)).await?;
-    let ring = crate::ring_of(&snapshot, id).await?;
+    let ring = algorithm.ring_of(&snapshot, id).await?;
     Ok(Json(Account { epoch: snapshot.epoch().0, ring: ring.id.to_string(), size: ring.size }))
 }
 
@@ -91,6 +95,7 @@ async fn account(
 )]
 async fn members(
     State(workers): State<Workers>,
+    Extension(algorithm): Extension<&'static dyn Algorithm>,
     Path(id): Path<u64>,
     Query(when): Query<When>,
     Query(paging): Query<Paging>,
@@ -100,9 +105,9 @@ async fn members(
         return Err(Problem::bad_request("`limit` must be at least 1"));
     }
     let snapshot = workers.as_of(when.epoch.map(Epoch)).await?;
-    let ring = crate::ring_of(&snapshot, id).await?;
+    let ring = algorithm.ring_of(&snapshot, id).await?;
     // One more than a page shows whether there is another.
-    let found = crate::members(&snapshot, ring, paging.after, limit + 1).await?;
+    let found = algorithm.members(&snapshot, ring, paging.after, limit + 1).await?;
     Ok(Json(Members {
         epoch: snapshot.epoch().0,
         ring: ring.id.to_string(),
@@ -112,10 +117,14 @@ async fn members(
     }))
 }
 
-fn changes(snapshot: Snapshot) -> impl Stream<Item = Result<Vec<u8>, Problem>> {
+fn changes(
+    algorithm: &'static dyn Algorithm,
+    snapshot: Snapshot,
+) -> impl Stream<Item = Result<Vec<u8>, Problem>> {
     let header = stream::once(async { Ok(b"kind,subject,ring\n".to_vec()) });
     // Writing out a large feed would hold up every request that shares this thread.
-    header.chain(crate::feed(snapshot).and_then(|part| tidewater::compute(move || Ok(csv(part)))))
+    header
+        .chain(algorithm.feed(snapshot).and_then(|part| tidewater::compute(move || Ok(csv(part)))))
 }
 
 fn csv(feed: Feed) -> Vec<u8> {

@@ -3,9 +3,10 @@
 //! `RINGS_SEEDS=100000 cargo test --test rehearsed` searches for longer.
 
 use fastrand::Rng;
-use tidewater_rings::Limits;
 use tidewater_workload::Change;
 
+use crate::brisk;
+use crate::subject::Limits;
 use crate::trial::{Ending, Trial};
 
 type Link = (u64, u64);
@@ -63,12 +64,6 @@ fn seeds(slowness: u64) -> std::ops::Range<u64> {
 
 fn erode(links: impl IntoIterator<Item = Link>) {
     let links: Vec<Link> = links.into_iter().collect();
-    let brisk = |random: &mut Rng| Limits {
-        step: 500,
-        in_flight: 2000,
-        woken: 1000,
-        ..Limits::tiny(random)
-    };
     for seed in seeds(100) {
         Gamble::new(seed, |_| Limits::default()).erode(&links);
         Gamble::new(seed, brisk).erode(&links);

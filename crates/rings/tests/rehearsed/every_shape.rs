@@ -1,13 +1,13 @@
 //! Every shape that the generator has, made small.
 
 use rayon::prelude::*;
-use tidewater_rings::Limits;
 use tidewater_workload::{Part, Recipe, Shape, Workload};
 
+use crate::subject::Limits;
 use crate::trial::{Ending, Trial};
 
 /// Runs past epoch 15, by which every shape has done all that it does.
-fn check_every_shape(limits: Limits) {
+pub fn check_every_shape(limits: Limits) {
     Shape::ALL.par_iter().zip(0..u32::MAX).for_each(|(&shape, seed)| {
         let workload = Workload::new(Recipe::new(shape, 0.000_016, seed.into())).unwrap();
         let run = || {
@@ -30,10 +30,4 @@ fn check_every_shape(limits: Limits) {
 #[test]
 fn every_shape_gets_the_right_digests_feed_and_look_ups() {
     check_every_shape(Limits::default());
-}
-
-#[test]
-fn it_still_does_when_it_is_too_large_to_gather() {
-    let (small_ring, piece, spread, in_flight) = (16, 500, 15, 5000);
-    check_every_shape(Limits { small_ring, piece, spread, in_flight, ..Limits::default() });
 }

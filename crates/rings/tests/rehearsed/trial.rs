@@ -4,9 +4,11 @@ use std::collections::BTreeMap;
 
 use futures_util::{FutureExt, TryStreamExt};
 use tidewater::{Epoch, Record, Rehearsal, Router, WorkerId};
-use tidewater_rings::{AsOf, LINKS, Limits, Ring};
+use tidewater_rings::{AsOf, LINKS, Ring};
 use tidewater_workload::Change;
 use tidewater_workload::oracle::{Graph, Rings};
+
+use crate::subject::{self, Limits};
 
 /// How an epoch ends.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -19,7 +21,7 @@ pub enum Ending {
 }
 
 pub struct Trial {
-    run: Rehearsal,
+    pub run: Rehearsal,
     graph: Graph,
     /// By epoch, the right output and some accounts that changes touched.
     expected: Vec<(Rings, Vec<u64>)>,
@@ -38,7 +40,7 @@ impl Trial {
     }
 
     pub fn within(limits: Limits, seats: u32, workers: u32, seed: u64) -> Self {
-        let job = move |scope: &_| tidewater_rings::dataflow_within(scope, limits);
+        let job = move |scope: &_| subject::dataflow_within(scope, limits);
         let run = Rehearsal::new(job, seats, workers, seed).unwrap();
         Self { run, graph: Graph::default(), expected: Vec::new(), unchecked: 0 }
     }
@@ -85,7 +87,7 @@ impl Trial {
 
     /// Panics if the feed is wrong.
     pub fn feed_is_right(&self, epoch: u64) -> Result<(), Forgotten> {
-        let parts = tidewater_rings::feed(Rehearsed(&self.run, Epoch(epoch)));
+        let parts = subject::feed(Rehearsed(&self.run, Epoch(epoch)));
         let parts: Vec<_> = ready(parts.try_collect())?;
         let before = epoch.checked_sub(1).into_iter().flat_map(|last| self.rings(last).iter());
         let mut folded: BTreeMap<u64, u64> = before.collect();
@@ -109,13 +111,13 @@ impl Trial {
         let touched = self.expected[epoch as usize..].iter().take(2).flat_map(|it| &it.1);
         for &account in touched {
             let members = self.rings(epoch).members(account);
-            let ring = ready(tidewater_rings::ring_of(&job, account))?;
+            let ring = ready(subject::ring_of(&job, account))?;
             let right = Ring { id: members[0], size: members.len() as u64 };
             assert_eq!(ring, right, "ring of {account} at epoch {epoch}");
 
             let (limit, mut after) = (members.len() / 2 + 1, None);
             for page in members.chunks(limit).chain([&[][..]]) {
-                let found = ready(tidewater_rings::members(&job, ring, after, limit))?;
+                let found = ready(subject::members(&job, ring, after, limit))?;
                 assert_eq!(found, page, "members of {} at epoch {epoch}", ring.id);
                 after = page.last().copied();
             }

@@ -8,13 +8,13 @@ use futures_util::future::try_join_all;
 use rskafka::record::RecordAndOffset;
 use serde_json::json;
 use tidewater::client::{Client, Error, Producer, SendError};
-use tidewater_rings::LINKS;
 use tidewater_workload::Change;
 use tokio::time::{Instant, sleep};
 
 use super::broker::{Brokers, Partition};
 use super::change;
 use super::progress::{Progress, Round};
+use crate::LINKS;
 use crate::commands::batch::encode;
 
 /// Part of what a batch id means: changing it would misread a round that is half sent.

@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use tidewater::client::{Client, Producer, SendError};
-use tidewater_rings::LINKS;
 use tidewater_workload::{Change, Part};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
+use crate::LINKS;
 use crate::commands::batch::encode;
 
 /// How many nodes one producer sends to at once, when it has that much to send.
