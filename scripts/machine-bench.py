@@ -1,0 +1,109 @@
+#!/usr/bin/env python3
+"""Plays one machine's part in a benchmark on many machines. Start it on all of them at once.
+
+    tidewater init cluster --hosts "$HOSTS" --workers 512 --epoch-every manual    # once; copy `cluster` to every machine
+    scripts/machine-bench.py cluster --hosts "$HOSTS" --index I --feeders 2 --data DIR --out DIR -- --shape twins --scale 1
+
+The first machines are the nodes, in the order of `--hosts`. The next `--feeders` generate the load, in `--parts`
+producers each. A node leaves its log, its timings and its use of memory and CPU in `--out`, and a producer its record.
+Gather those, and run `tidewater check part-*.jsonl` on any machine. Linux only.
+"""
+
+import argparse
+import json
+import os
+import re
+import shutil
+import ssl
+import subprocess
+import time
+import urllib.request
+from pathlib import Path
+
+PORT = 7400
+
+
+def get(options, path):
+    """One of this machine's node's JSON replies, or None while it has none to give."""
+    token = (options.cluster / "read.token").read_text().strip()
+    url = f"https://{options.hosts[options.index]}:{PORT}{path}"
+    request = urllib.request.Request(url, headers={"Authorization": f"Bearer {token}"})
+    try:
+        context = ssl.create_default_context(cafile=options.cluster / "ca.pem")
+        with urllib.request.urlopen(request, context=context, timeout=5) as reply:
+            return json.load(reply)
+    except OSError:
+        return None
+
+
+def usage(process):
+    status = Path(f"/proc/{process.pid}/status").read_text()
+    ticks = Path(f"/proc/{process.pid}/stat").read_text().rpartition(")")[2].split()[11:13]
+    now, peak = (int(re.search(rf"{name}:\s*(\d+)", status)[1]) / 2**20 for name in ("VmRSS", "VmHWM"))
+    return {"gib": now, "peak_gib": peak, "cpu_s": sum(map(int, ticks)) / os.sysconf("SC_CLK_TCK")}
+
+
+def serve(options, deadline):
+    """Runs the node until it has announced the last epoch."""
+    shutil.rmtree(options.data, ignore_errors=True)
+    words = [options.program, "node", "--config", options.cluster / "cluster.toml", "--id", str(options.index)]
+    with open(options.out / f"node-{options.index}.log", "w") as log:
+        node = subprocess.Popen([*words, "--data", options.data], stderr=log)
+    figures = {}
+    try:
+        while node.poll() is None and time.monotonic() < deadline:
+            status = get(options, "/v1/status") or {}
+            if (epoch := status.get("announced_epoch")) is not None:
+                figures.setdefault("loaded", usage(node))
+                if epoch >= options.epochs:
+                    break
+            time.sleep(1)
+        figures |= {"end": usage(node), "status": status, "timings": get(options, "/v1/timings")}
+        (options.out / f"node-{options.index}.json").write_text(json.dumps(figures))
+        # The others need a majority until they have heard of the last epoch too.
+        time.sleep(3)
+    finally:
+        node.kill()
+        node.wait()
+        shutil.rmtree(options.data, ignore_errors=True)
+
+
+def feed(options, deadline):
+    subprocess.run([options.program, "form", options.cluster], check=True, stdout=subprocess.DEVNULL)
+    words = [options.driver or options.program, "bench", "--to", ",".join(f"{host}:{PORT}" for host in options.hosts)]
+    words += ["--ca", options.cluster / "ca.pem", "--token-file", options.cluster / "write.token"]
+    words += ["--epochs", str(options.epochs), "--no-check", "--json", *options.bench]
+    first, producers = (options.index - len(options.hosts)) * options.parts, []
+    for part in range(first, first + options.parts):
+        with open(options.out / f"part-{part}.jsonl", "w") as record:
+            share = f"{part}/{options.feeders * options.parts}"
+            producers.append(subprocess.Popen([*words, "--part", share], stdout=record))
+    while time.monotonic() < deadline and any(producer.poll() is None for producer in producers):
+        time.sleep(0.2)
+    for producer in producers:
+        producer.kill()
+    print((options.out / f"part-{first}.jsonl").read_text().splitlines()[-1:])
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("cluster", type=Path, help="the folder that `init` wrote")
+    parser.add_argument("bench", nargs="*", help="flags for `bench`, after `--`")
+    parser.add_argument("--hosts", required=True, type=lambda text: text.split(","), help="as given to `init`")
+    parser.add_argument("--index", required=True, type=int, help="this machine's number, from 0")
+    parser.add_argument("--feeders", type=int, default=1)
+    parser.add_argument("--parts", type=int, default=2)
+    parser.add_argument("--epochs", type=int, default=30)
+    parser.add_argument("--timeout", type=float, default=540, help="seconds")
+    parser.add_argument("--data", required=True, type=Path, help="the node's folder, which is deleted")
+    parser.add_argument("--out", required=True, type=Path)
+    parser.add_argument("--program", default="target/release/tidewater")
+    parser.add_argument("--driver", help="another program to feed with")
+    options = parser.parse_intermixed_args()
+    options.out.mkdir(parents=True, exist_ok=True)
+    role = serve if options.index < len(options.hosts) else feed
+    role(options, time.monotonic() + options.timeout)
+
+
+if __name__ == "__main__":
+    main()
