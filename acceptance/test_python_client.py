@@ -129,6 +129,17 @@ def test_a_new_cluster_at_the_same_addresses_is_refused(start_cluster):
         client.status()
 
 
+def test_a_subscriber_is_told_of_a_new_cluster_that_has_yet_to_reach_its_epoch(start_cluster):
+    old = start_cluster()
+    client = old.client(patience=5)
+    client.close(0)
+    client.wait_for(0)
+    old.stop()
+    start_cluster(port=old.port)
+    with pytest.raises(tidewater.ClusterChanged):
+        next(client.announcements(1))
+
+
 def test_a_cluster_restored_from_a_copy_is_refused(start_cluster):
     cluster = start_cluster()
     cluster.copy_disks()

@@ -13,7 +13,7 @@ from dataclasses import dataclass, fields
 
 import urllib3
 
-from ._errors import Error, HistoryChanged, Rejected, Unavailable
+from ._errors import ClusterChanged, Error, HistoryChanged, Rejected, Unavailable
 from ._failover import Nodes
 
 #: A node that announces nothing for this many seconds may be cut off from the rest.
@@ -107,6 +107,8 @@ class History:
         """A node does not reply until it has announced the epoch to compare. Is it even closed?"""
         try:
             status = self._nodes.request("GET", "/v1/status", until=time.monotonic() + 3).json()
+        except ClusterChanged:
+            raise
         except Error:
             return False
         return bool(status["open_epoch"] <= epoch)

@@ -68,7 +68,7 @@ impl Nodes {
             Err(error) if error.code() == Some("history-changed") => {
                 Err(Error::HistoryChanged { epoch: *epoch })
             }
-            Err(Error::Unavailable { .. }) if self.has_reopened(*epoch).await => {
+            Err(Error::Unavailable { .. }) if self.has_reopened(*epoch).await? => {
                 Err(Error::HistoryChanged { epoch: *epoch })
             }
             other => other,
@@ -83,7 +83,8 @@ impl Nodes {
 
     /// A node does not reply until it has announced the epoch to compare. If it has been silent for
     /// all our patience because that epoch is not even closed, the cluster has gone back in time.
-    async fn has_reopened(&self, epoch: u64) -> bool {
+    /// If it is another cluster altogether, that is the error.
+    async fn has_reopened(&self, epoch: u64) -> Result<bool, Error> {
         #[derive(Deserialize)]
         struct Status {
             open_epoch: u64,
@@ -91,7 +92,10 @@ impl Nodes {
         let mut nodes = self.clone();
         nodes.patience = DIAGNOSIS_PATIENCE;
         let reply = nodes.fetch(Call::new(Method::GET, "/v1/status".to_owned())).await;
-        reply.and_then(|json| parse::<Status>(&json)).is_ok_and(|it| it.open_epoch <= epoch)
+        match reply.and_then(|json| parse::<Status>(&json)) {
+            Err(error @ Error::ClusterChanged { .. }) => Err(error),
+            status => Ok(status.is_ok_and(|it| it.open_epoch <= epoch)),
+        }
     }
 
     /// Has the newest position compared. One that the cluster has forgotten is the error `gone`.

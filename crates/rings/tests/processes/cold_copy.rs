@@ -94,3 +94,18 @@ fn a_client_notices_a_restored_copy_in_any_later_subscription_even_if_the_digest
         assert!(matches!(hear(&client, epoch), Err(Error::HistoryChanged { epoch: 2 })));
     }
 }
+
+#[test]
+fn a_subscriber_is_told_of_a_new_cluster_that_has_yet_to_reach_its_epoch() {
+    let (mut cluster, client) = cluster::start(NODES);
+    link(&client, 0, 1);
+    hear(&client, 0).unwrap();
+
+    while_stopped(&mut cluster, |folder| fs::remove_dir_all(folder).unwrap());
+    let addresses = cluster.addresses();
+    let config = cluster.data_dir(0).parent().unwrap().to_owned();
+    assert!(Command::new(PROGRAM).arg("form").arg(config).output().unwrap().status.success());
+    block_on(Client::new(addresses).unwrap().status()).unwrap();
+    let heard = hear(&client.with_patience(Duration::from_secs(1)), 1);
+    assert!(matches!(heard, Err(Error::ClusterChanged { .. })), "{heard:?}");
+}
