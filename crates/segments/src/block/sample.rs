@@ -1,0 +1,79 @@
+//! A random sample of a segment's links out, which stays fair as links come and go.
+//!
+//! A link is in the sample if its hash falls below a threshold. Where a segment has few links out for
+//! its weight, as in a tree, each is likely to be needed, and the threshold lets them all in.
+
+use fastrand::Rng;
+
+use super::Map;
+use super::segments::Segment;
+use crate::ids::Address;
+
+/// About how many links a sample has, if it does not have them all.
+const AIMED_AT: u64 = 12;
+
+#[derive(Clone)]
+pub struct Sample {
+    /// By the link's hash.
+    far_ends: Map<u128, Address>,
+    threshold: u32,
+    /// It differs between segments, so that two neighbours do not favour the same link.
+    salt: u32,
+    /// The size at which the threshold is lowered.
+    most: u32,
+}
+
+/// How many of a segment's links out to probe: `probes`, or all if it has few for its weight.
+pub fn probes_for(segment: &Segment, probes: usize) -> usize {
+    let links_out = segment.links_out as usize;
+    if links_out <= probes * few(segment.weight) as usize { links_out } else { probes }
+}
+
+fn few(weight: u32) -> u32 {
+    1 + weight.ilog2() / 3 + weight / 384
+}
+
+impl Sample {
+    /// An empty sample, for a segment whose links out are about to be toggled.
+    pub fn new(&Segment { weight, links_out, root, .. }: &Segment) -> Self {
+        let most = 8 * few(weight) + 2 * AIMED_AT as u32;
+        let threshold = if links_out <= most / 2 { u32::MAX } else { thinned(u32::MAX, links_out) };
+        let salt = (root ^ weight << 12).wrapping_mul(0x9E37_79B9);
+        Self { far_ends: Map::default(), threshold, salt, most }
+    }
+
+    pub fn len(&self) -> usize {
+        self.far_ends.len()
+    }
+
+    #[inline]
+    pub fn toggle(&mut self, hash: u128, far: Address) {
+        if draw(hash, self.salt) <= self.threshold && self.far_ends.remove(&hash).is_none() {
+            self.far_ends.insert(hash, far);
+            if self.far_ends.len() > self.most as usize {
+                self.threshold = thinned(self.threshold, self.most);
+                self.far_ends.retain(|&hash, _| draw(hash, self.salt) <= self.threshold);
+            }
+        }
+    }
+
+    /// The far ends of up to `count` of the links.
+    pub fn choose(
+        &self,
+        count: usize,
+        random: &mut Rng,
+    ) -> impl Iterator<Item = Address> + use<'_> {
+        let skipped = if count < self.len() { random.usize(..self.len()) } else { 0 };
+        self.far_ends.values().copied().cycle().skip(skipped).take(count.min(self.len()))
+    }
+}
+
+#[inline]
+fn draw(hash: u128, salt: u32) -> u32 {
+    ((hash >> 64) as u32).wrapping_add(salt)
+}
+
+/// The threshold that lets in about [`AIMED_AT`] links, where `threshold` lets in `links`.
+fn thinned(threshold: u32, links: u32) -> u32 {
+    (u64::from(threshold) * AIMED_AT / u64::from(links)) as u32
+}

@@ -1,0 +1,78 @@
+//! The blocks that one worker is home to.
+
+use tidewater::{Epoch, Locked, Packing, Placement, Scope, State, WorkerId};
+
+use crate::block::{Block, Settings};
+use crate::ids::BlockId;
+
+#[derive(Clone)]
+pub struct SavedBlocks {
+    home: WorkerId,
+    workers: u32,
+    settings: Settings,
+    /// By index. A block may be empty, but is never removed.
+    blocks: State<u32, Block>,
+}
+
+pub struct Blocks<'a> {
+    saved: &'a SavedBlocks,
+    blocks: Locked<'a, u32, Block>,
+}
+
+impl SavedBlocks {
+    pub fn new(scope: &Scope, settings: Settings) -> Self {
+        let blocks = scope.keyed_with("blocks", Placement::Local, Packing::one_by_one());
+        Self { home: scope.worker(), workers: scope.workers(), settings, blocks }
+    }
+
+    pub fn lock(&self) -> Blocks<'_> {
+        Blocks { saved: self, blocks: self.blocks.lock() }
+    }
+}
+
+impl Blocks<'_> {
+    pub fn ids(&self) -> impl DoubleEndedIterator<Item = BlockId> + use<> {
+        let SavedBlocks { home, workers, .. } = *self.saved;
+        (0..self.blocks.len() as u32).map(move |index| BlockId::new(home, index, workers))
+    }
+
+    #[inline]
+    pub fn is_local(&self, block: BlockId) -> bool {
+        block.home(self.saved.workers) == self.saved.home
+    }
+
+    pub fn weight(&self) -> u64 {
+        self.blocks.iter().map(|(_, block)| block.weight()).sum()
+    }
+
+    pub fn vertices(&self) -> u64 {
+        self.blocks.iter().map(|(_, block)| block.vertices() as u64).sum()
+    }
+
+    /// The first block that `has_room`, or else a new one.
+    pub fn find_or_add(&mut self, epoch: Epoch, has_room: impl Fn(&Block) -> bool) -> BlockId {
+        self.ids().find(|&id| has_room(&self[id])).unwrap_or_else(|| {
+            let index = self.blocks.len() as u32;
+            self.blocks.insert(index, Block::new(self.saved.settings, epoch));
+            BlockId::new(self.saved.home, index, self.saved.workers)
+        })
+    }
+}
+
+impl std::ops::Index<BlockId> for Blocks<'_> {
+    type Output = Block;
+
+    #[inline]
+    fn index(&self, id: BlockId) -> &Block {
+        debug_assert!(self.is_local(id));
+        self.blocks.get(&id.index(self.saved.workers)).expect("blocks are never removed")
+    }
+}
+
+impl std::ops::IndexMut<BlockId> for Blocks<'_> {
+    #[inline]
+    fn index_mut(&mut self, id: BlockId) -> &mut Block {
+        debug_assert!(self.is_local(id));
+        self.blocks.get_mut(&id.index(self.saved.workers)).expect("blocks are never removed")
+    }
+}

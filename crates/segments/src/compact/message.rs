@@ -1,0 +1,82 @@
+//! The messages of compaction.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater::{Router, WorkerId, varint};
+
+use crate::block::{Provenance, Shipment};
+use crate::ids::{Address, BlockId, Range, SegmentId};
+use crate::phase::{Needs, Routed};
+
+/// A light segment asks to become part of the segment at the far end of one of its links.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct Request {
+    pub segment: SegmentId,
+    #[borsh(serialize_with = "varint::write", deserialize_with = "varint::read")]
+    pub weight: u32,
+    pub provenance: Provenance,
+    pub neighbour: Address,
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub enum Message {
+    /// To the neighbour's owner, which passes it on.
+    Find(Request),
+    Request(BlockId, Request),
+    /// A request that is refused gets no reply.
+    Grant {
+        segment: SegmentId,
+        into: SegmentId,
+    },
+    Merge(SegmentId, Box<Shipment>),
+    /// One worker tells another how much it holds.
+    Weight {
+        to: WorkerId,
+        of: WorkerId,
+        weight: u64,
+    },
+    /// Segments from a block that is being repacked, for one block of that worker.
+    Bundle(WorkerId, Vec<Shipment>),
+    /// To a vertex's owner. A range of `None` is the whole account.
+    Moved {
+        account: u64,
+        range: Option<Range>,
+        block: BlockId,
+    },
+    /// To the owner of an account that has no links any more.
+    Forget(u64),
+}
+
+impl Message {
+    #[inline]
+    pub fn moved(account: u64, range: Range, block: BlockId) -> Self {
+        Self::Moved { account, range: Some(range).filter(|&range| range != Range::ALL), block }
+    }
+
+    #[inline]
+    pub fn needs(&self) -> Needs {
+        match *self {
+            Self::Find(request) => Needs::Owner(request.neighbour.account),
+            Self::Moved { account, .. } | Self::Forget(account) => Needs::Owner(account),
+            Self::Request(block, request) => Needs::Home(block, Some(request.neighbour.account)),
+            Self::Grant { segment, .. } | Self::Merge(segment, _) => {
+                Needs::Home(segment.block, None)
+            }
+            Self::Weight { .. } | Self::Bundle(..) => Needs::Nothing,
+        }
+    }
+}
+
+impl Routed for Message {
+    #[inline]
+    fn worker(&self, router: &Router) -> WorkerId {
+        match self {
+            Self::Find(request) => router.worker_for(&request.neighbour.account),
+            Self::Moved { account, .. } | Self::Forget(account) => router.worker_for(account),
+            Self::Request(block, _) => block.home(router.workers()),
+            Self::Grant { segment, .. } | Self::Merge(segment, _) => {
+                segment.block.home(router.workers())
+            }
+            Self::Weight { to, .. } | Self::Bundle(to, _) => *to,
+        }
+    }
+}

@@ -1,0 +1,163 @@
+//! The phase that moves vertices, so that segments stay few and blocks stay small and evenly spread.
+//!
+//! It changes no answer, and only makes solving cheaper, so it runs while nobody is waiting. In a round,
+//! each block is either [repacked](balance) or has some of its segments [merge](merge). A vertex moves
+//! at most once in a round, and its owner has heard of that by the end of it.
+
+mod balance;
+mod merge;
+mod message;
+
+use self::balance::Balance;
+use self::merge::Merge;
+pub use self::message::Message;
+use crate::block::Shipment;
+use crate::ids::{BlockId, Label, Range};
+use crate::phase::{Context, Phase, handle_by_block};
+
+/// A block is swept once in this many epochs.
+const SWEEP_EVERY: u64 = 16;
+
+/// The fewest merges for which a round is repeated in epoch 0, where nobody minds the wait.
+const BULK_WHILE_LOADING: usize = 16;
+
+/// Compaction stops when it has little left to do, and these bounds make sure that it stops. A bulk load
+/// gets more rounds for each time that a worker's weight holds what may be in flight at once.
+const MOST_ROUNDS_AT_START: u32 = 4;
+const MOST_ROUNDS_IN_BULK: u32 = 64;
+const ROUNDS_A_BATCH: u64 = 20;
+
+/// The part of a worker's weight that may move after the last call, when the close is near.
+const MOVED_AT_LAST_CALL_ONE_IN: u64 = 64;
+
+/// When in an epoch compaction is running.
+#[derive(Clone, Copy, PartialEq, Default)]
+pub enum Occasion {
+    /// Before its changes. Segments merge only if the last epoch's last call left that to do.
+    #[default]
+    Start,
+    /// After its early changes, so that few of the segments which they split off are left to solve.
+    /// There is one round, which only merges.
+    LastCall,
+    /// After changes that brought very many new accounts, on those alone.
+    BulkLoad,
+}
+
+#[derive(Default)]
+pub struct Compact {
+    occasion: Occasion,
+    /// Whether the last round was at a last call.
+    was_last_call: bool,
+    /// The fewest merges for which another round is worthwhile, if there may be one.
+    repeats_after: Option<usize>,
+    /// The blocks that this round has yet to look at.
+    blocks: Vec<BlockId>,
+    merge: Merge,
+    balance: Balance,
+}
+
+impl Compact {
+    /// The phase, as it runs on this occasion.
+    pub fn on(&mut self, occasion: Occasion) -> &mut Self {
+        self.occasion = occasion;
+        self
+    }
+
+    /// How much weight may ask to merge in the round that is beginning.
+    fn budget(&self, cx: &Context) -> u64 {
+        let weight = cx.blocks.weight().max(cx.limits.block.into());
+        match self.occasion {
+            Occasion::Start if self.was_last_call && !self.merge.is_spent() => 0,
+            Occasion::Start => 2 * cx.limits.in_flight,
+            Occasion::LastCall => 1 + weight / MOVED_AT_LAST_CALL_ONE_IN,
+            Occasion::BulkLoad => cx.limits.in_flight,
+        }
+    }
+
+    fn handle_one(&mut self, message: Message, cx: &mut Context, out: &mut Vec<Message>) {
+        match message {
+            Message::Find(request) => {
+                // If the vertex is on its way to another block, its old one will drop the request.
+                let block = cx.directory.block_of(request.neighbour);
+                out.push(Message::Request(block.expect("a link has two ends"), request));
+            }
+            Message::Request(block, request) => self.merge.consider(block, request, cx, out),
+            Message::Grant { segment, into } => self.merge.leave(segment, into, cx, out),
+            Message::Merge(into, shipment) => {
+                receive(into.block, Some(into.label), *shipment, cx, out)
+            }
+            Message::Weight { of, weight, .. } => self.balance.hear_of(of, weight),
+            Message::Bundle(_, shipments) => {
+                let block = balance::block_for(&shipments, cx);
+                cx.blocks[block].expect(&shipments);
+                shipments.into_iter().for_each(|it| receive(block, None, it, cx, out));
+            }
+            Message::Moved { account, range, block } => {
+                cx.directory.moved(account, range.unwrap_or(Range::ALL), block, cx.epoch);
+            }
+            Message::Forget(account) => cx.directory.forget(account, cx.epoch),
+        }
+    }
+}
+
+fn receive(
+    block: BlockId,
+    into: Option<Label>,
+    shipment: Shipment,
+    cx: &mut Context,
+    out: &mut Vec<Message>,
+) {
+    cx.blocks[block].receive(shipment, into, |account, range| {
+        out.push(Message::moved(account, range, block));
+    });
+}
+
+impl Phase for Compact {
+    type Message = Message;
+
+    fn begin(&mut self, round: u32, cx: &mut Context, out: &mut Vec<Message>) {
+        self.blocks = cx.blocks.ids().collect();
+        cx.random.shuffle(&mut self.blocks);
+        self.merge = Merge::within(self.budget(cx));
+        self.was_last_call = self.occasion == Occasion::LastCall;
+        let rounds = match self.occasion {
+            Occasion::LastCall => return self.repeats_after = None,
+            Occasion::Start => MOST_ROUNDS_AT_START,
+            Occasion::BulkLoad => {
+                MOST_ROUNDS_IN_BULK
+                    + (ROUNDS_A_BATCH * cx.blocks.weight() / cx.limits.in_flight) as u32
+            }
+        };
+        let bulk =
+            cx.limits.bulk.min(if cx.epoch.0 == 0 { BULK_WHILE_LOADING } else { usize::MAX });
+        self.repeats_after = (round + 1 < rounds).then_some(bulk);
+        self.balance.begin(cx, out);
+    }
+
+    fn work(&mut self, cx: &mut Context, out: &mut Vec<Message>) -> Option<usize> {
+        let (id, sent) = (self.blocks.pop()?, out.len());
+        cx.blocks[id].verify();
+        let is_bulk = self.occasion == Occasion::BulkLoad;
+        if self.occasion != Occasion::LastCall
+            && let Some(vertices) = self.balance.repack_if_due(id, is_bulk, cx, out)
+        {
+            return Some(vertices);
+        }
+        let turn = cx.epoch.0 + u64::from(id.index(cx.router.workers()));
+        if self.occasion == Occasion::Start && turn.is_multiple_of(SWEEP_EVERY) {
+            out.extend(cx.blocks[id].sweep().into_iter().map(Message::Forget));
+        }
+        self.merge.request(id, is_bulk, cx, out);
+        Some(1 + out.len() - sent)
+    }
+
+    fn handle(&mut self, messages: Vec<Message>, cx: &mut Context, out: &mut Vec<Message>) {
+        handle_by_block(messages, cx, Message::needs, |it, cx| self.handle_one(it, cx, out));
+    }
+
+    fn needs_next_round(&self) -> bool {
+        // Segments that found their neighbours' blocks full may have better luck after a repacking.
+        let made_room = self.occasion == Occasion::BulkLoad && self.balance.split_a_block();
+        self.repeats_after.is_some_and(|enough| made_room || self.merge.merged() >= enough)
+    }
+}

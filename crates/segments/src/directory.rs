@@ -1,0 +1,139 @@
+//! Which block each vertex is in. An account's entry is on its *owner*, the worker that its id hashes to.
+//!
+//! Entries change only while compaction runs, and when an account first appears. So every message
+//! of the other phases finds its vertex by going to the owner, and from there to the home.
+
+use std::collections::BTreeMap;
+
+use smallvec::SmallVec;
+use tidewater::{Epoch, Locked, Scope, State};
+
+use crate::ids::{Address, BlockId, Range};
+
+/// An account's id as two halves, so that an entry needs no padding. It is encoded as the id is, so
+/// it has the same owner.
+type Key = (u32, u32);
+
+/// In place of a block: the account has vertices in several.
+const SEVERAL: BlockId = BlockId(u32::MAX);
+
+/// By the low end of each range, its block. A range ends where the next begins, and the first at 0.
+type Ranges = BTreeMap<u64, BlockId>;
+
+#[derive(Clone)]
+pub struct SavedDirectory {
+    blocks: State<Key, BlockId>,
+    ranges: State<u64, Ranges>,
+    departures: State<Epoch, Vec<(Key, BlockId)>>,
+}
+
+pub struct Directory<'a> {
+    blocks: Locked<'a, Key, BlockId>,
+    ranges: Locked<'a, u64, Ranges>,
+    /// By epoch, the accounts whose first vertex left a block, each with that block.
+    departures: Locked<'a, Epoch, Vec<(Key, BlockId)>>,
+}
+
+#[inline]
+fn key(account: u64) -> Key {
+    (account as u32, (account >> 32) as u32)
+}
+
+impl SavedDirectory {
+    pub fn new(scope: &Scope) -> Self {
+        Self {
+            blocks: scope.keyed("directory"),
+            ranges: scope.keyed("directory of hubs"),
+            departures: scope.local("departures"),
+        }
+    }
+
+    pub fn lock(&self) -> Directory<'_> {
+        let Self { blocks, ranges, departures } = self;
+        Directory { blocks: blocks.lock(), ranges: ranges.lock(), departures: departures.lock() }
+    }
+}
+
+impl Directory<'_> {
+    #[inline]
+    pub fn block_of(&self, address: Address) -> Option<BlockId> {
+        match *self.blocks.get(&key(address.account))? {
+            SEVERAL => Some(block_in(self.ranges.get(&address.account)?, address.key)),
+            block => Some(block),
+        }
+    }
+
+    /// Brings these accounts' entries into the cache, quicker than looking them up would.
+    pub fn prefetch(&self, accounts: &[u64]) {
+        self.blocks.prefetch(&accounts.iter().copied().map(key).collect::<SmallVec<[_; 32]>>());
+    }
+
+    pub fn add(&mut self, account: u64, block: BlockId) {
+        self.blocks.insert(key(account), block);
+    }
+
+    pub fn forget(&mut self, account: u64, epoch: Epoch) {
+        let block = self.blocks.remove(&key(account)).expect("it was in the directory");
+        self.log_departure(account, block, epoch);
+    }
+
+    /// Notes that the vertex with `range` is now in `block`. The order of such news does not matter.
+    pub fn moved(&mut self, account: u64, range: Range, block: BlockId, epoch: Epoch) {
+        let entry = self.blocks.get_mut(&key(account)).expect("it is in the directory");
+        if range == Range::ALL && *entry != SEVERAL {
+            let old = std::mem::replace(entry, block);
+            return self.log_departure(account, old, epoch);
+        }
+        let ranges = self.ranges.get_or_insert_with(account, || [(0, *entry)].into());
+        let old = block_in(ranges, range.low);
+        assign(ranges, range, block);
+        *entry = if ranges.len() == 1 { block } else { SEVERAL };
+        if *entry != SEVERAL {
+            self.ranges.remove(&account);
+        }
+        if range.low == 0 {
+            self.log_departure(account, old, epoch);
+        }
+    }
+
+    /// The block that had an account's first vertex when `epoch` ended, if it had one. If not, this
+    /// may still name a block that it has been in since.
+    pub fn block_as_of(&self, account: u64, epoch: Epoch) -> Option<BlockId> {
+        let mut later: Vec<_> = self.departures.iter().filter(|(at, _)| **at > epoch).collect();
+        later.sort_unstable_by_key(|(at, _)| **at);
+        let first = later.into_iter().flat_map(|(_, log)| log).find(|it| it.0 == key(account));
+        first.map(|&(_, block)| block).or_else(|| self.block_of(Address { account, key: 0 }))
+    }
+
+    /// Drops what only look-ups as of epochs that are no longer `kept` would need.
+    pub fn expire(&mut self, kept: impl Fn(Epoch) -> bool) {
+        let epochs = self.departures.iter().map(|(epoch, _)| *epoch);
+        for epoch in epochs.filter(|&epoch| !kept(epoch)).collect::<Vec<_>>() {
+            self.departures.remove(&epoch);
+        }
+    }
+
+    fn log_departure(&mut self, account: u64, block: BlockId, epoch: Epoch) {
+        if epoch > Epoch(0) {
+            self.departures.get_or_insert_with(epoch, Vec::new).push((key(account), block));
+        }
+    }
+}
+
+fn block_in(ranges: &Ranges, key: u64) -> BlockId {
+    *ranges.range(..=key).next_back().expect("the first range starts at 0").1
+}
+
+/// Gives `range` to `block`, and leaves no two adjacent ranges with the same block.
+fn assign(ranges: &mut Ranges, Range { low, high }: Range, block: BlockId) {
+    if let Some(next) = high.checked_add(1) {
+        match block_in(ranges, next) {
+            same if same == block => ranges.remove(&next),
+            other => ranges.insert(next, other),
+        };
+    }
+    ranges.extract_if(low..=high, |_, _| true).for_each(drop);
+    if low == 0 || block_in(ranges, low - 1) != block {
+        ranges.insert(low, block);
+    }
+}

@@ -1,0 +1,113 @@
+//! Look-ups and the feed, put together from the workers' answers.
+//!
+//! The answers to one look-up must all come from one run of the job, since blocks differ from run to
+//! run. A snapshot sees to that.
+
+use futures_util::{Stream, StreamExt, TryStreamExt, stream};
+use tidewater::{Record, WorkerId};
+use tidewater_rings::{AsOf, Feed, Ring};
+
+use super::answers::{self, Found, MembersWanted, Moves, MovesWanted};
+use crate::ids::BlockId;
+
+/// About how many rows all workers together put in the first part of a feed, which is usually all of it.
+const FIRST_ROWS: u64 = 1 << 21;
+/// About how many one worker puts in each later part.
+const LATER_ROWS: u64 = 1 << 18;
+
+/// The ring that `account` is in.
+pub async fn ring_of<J: AsOf>(job: &J, account: u64) -> Result<Ring, J::Error> {
+    Ok(find(job, account).await?.map_or(Ring { id: account, size: 1 }, |(_, (ring, _))| ring))
+}
+
+/// The first `limit` members of `ring` that are above `after`, in ascending order.
+pub async fn members<J: AsOf>(
+    job: &J,
+    ring: Ring,
+    after: Option<u64>,
+    limit: usize,
+) -> Result<Vec<u64>, J::Error> {
+    let Some(first) = after.map_or(Some(0), |id| id.checked_add(1)) else { return Ok(Vec::new()) };
+    let Some((block, (_, is_one_segment))) = find(job, ring.id).await? else {
+        return Ok([ring.id].into_iter().filter(|&id| id >= first).take(limit).collect());
+    };
+    let (workers, limit) = (job.router().workers(), limit as u32);
+    let mut wanted = MembersWanted { ring: ring.id, only_block: None, first, count: limit };
+    if is_one_segment {
+        wanted.only_block = Some(block);
+        return ask(job, block.home(workers), answers::MEMBERS, wanted).await;
+    }
+    // A large ring is usually spread evenly, so each worker is first asked for little over its share.
+    wanted.count = 2 * limit / workers + 16;
+    loop {
+        let shares: Vec<Vec<u64>> = ask_all(job, answers::MEMBERS, wanted).await?;
+        let cut_short = shares.iter().filter(|share| share.len() == wanted.count as usize);
+        let complete_to = cut_short.filter_map(|share| share.last().copied()).min();
+        let mut members = shares.concat();
+        members.retain(|&id| complete_to.is_none_or(|last| id <= last));
+        if complete_to.is_none() || members.len() >= limit as usize {
+            members.sort_unstable();
+            members.truncate(limit as usize);
+            return Ok(members);
+        }
+        wanted.count = limit.min(8 * wanted.count);
+    }
+}
+
+/// The epoch's changes, in parts of bounded size. The first part has all the renames.
+pub fn feed<J: AsOf + Clone>(job: J) -> impl Stream<Item = Result<Feed, J::Error>> {
+    let parts = async move {
+        let renames: Vec<Vec<_>> = ask_all(&job, answers::RENAMES, ()).await?;
+        let rows = FIRST_ROWS / u64::from(job.router().workers());
+        let wanted = MovesWanted { blocks_read: 0, rows, at_least_one_block: false };
+        let shares: Vec<Moves> = ask_all(&job, answers::MOVES, wanted).await?;
+        let unfinished = (0..).map(WorkerId).zip(&shares);
+        let unfinished = unfinished.filter_map(|(worker, it)| Some((worker, it.next?))).collect();
+        let moves = shares.into_iter().flat_map(|share| share.rows).collect();
+        let first = stream::once(async move { Ok(Feed { renames: renames.concat(), moves }) });
+        Ok(first.chain(stream::try_unfold((job, unfinished), more_moves)))
+    };
+    stream::once(parts).try_flatten()
+}
+
+/// The job, and each worker that has more moves, with how many of its blocks have been read.
+type Bookmark<J> = (J, Vec<(WorkerId, u32)>);
+
+async fn more_moves<J: AsOf>(
+    (job, mut unfinished): Bookmark<J>,
+) -> Result<Option<(Feed, Bookmark<J>)>, J::Error> {
+    let Some((worker, blocks_read)) = unfinished.pop() else { return Ok(None) };
+    let wanted = MovesWanted { blocks_read, rows: LATER_ROWS, at_least_one_block: true };
+    let Moves { rows, next } = ask(&job, worker, answers::MOVES, wanted).await?;
+    unfinished.extend(next.map(|next| (worker, next)));
+    Ok(Some((Feed { renames: Vec::new(), moves: rows }, (job, unfinished))))
+}
+
+/// An account's block and ring, unless it was in no block.
+async fn find<J: AsOf>(job: &J, account: u64) -> Result<Option<(BlockId, Found)>, J::Error> {
+    let router = job.router();
+    let block: Option<BlockId> =
+        ask(job, router.worker_for(&account), answers::BLOCK_OF, account).await?;
+    let Some(block) = block else { return Ok(None) };
+    let found: Option<Found> =
+        ask(job, block.home(router.workers()), answers::RING_OF, (block, account)).await?;
+    Ok(found.map(|found| (block, found)))
+}
+
+async fn ask<J: AsOf, A: Record>(
+    job: &J,
+    worker: WorkerId,
+    name: &str,
+    question: impl Record + Sync,
+) -> Result<A, J::Error> {
+    job.ask::<_, Option<A>>(worker, name, &question).await?.ok_or_else(|| job.forgotten())
+}
+
+async fn ask_all<J: AsOf, A: Record>(
+    job: &J,
+    name: &str,
+    question: impl Record + Sync,
+) -> Result<Vec<A>, J::Error> {
+    let answers = job.ask_all::<_, Option<A>>(name, &question).await?;
+    answers.into_iter().collect::<Option<_>>().ok_or_else(|| job.forgotten())
+}

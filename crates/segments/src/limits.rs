@@ -1,0 +1,72 @@
+//! The sizes at which the job changes its approach. No answer depends on them, only its cost, so
+//! the tests shrink them until graphs of a dozen accounts take every path.
+//!
+//! A *weight* counts vertices and link ends, and so stands for both memory and work.
+
+/// Thresholds for the job. The defaults suit any number of workers.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// The most link ends of one vertex, from 3 to 250. An account with more has several vertices.
+    pub degree: u8,
+    /// The weight from which a segment's summary is cached, and not computed when needed.
+    pub cached: u32,
+    /// The weight from which a segment, or a set of them, is *heavy*: the coordinator hears of it in
+    /// every epoch, and it never moves to a neighbour. All others are *light*.
+    pub heavy: u32,
+    /// The weight above which a block is repacked into smaller ones.
+    pub block: u32,
+    /// The weight that is moved in an epoch for each light segment that has links out, on average.
+    pub effort: u32,
+    /// How many of its links out a segment probes, if it has too many to probe them all.
+    pub probes: usize,
+    /// The most weight that a worker moves before it waits for that to arrive.
+    pub in_flight: u64,
+    /// How many segments a worker must have moved for another round of compaction to be worthwhile.
+    pub bulk: usize,
+    /// The feed of an epoch lists at most one in this many of a worker's accounts. Any others that
+    /// change ring are found when it is read.
+    pub listed_one_in: u64,
+    /// Roughly how many messages a worker handles before it gives its thread back.
+    pub step: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            degree: 160,
+            cached: 128,
+            heavy: 1 << 14,
+            block: 1 << 18,
+            effort: 64,
+            probes: 3,
+            in_flight: 1 << 19,
+            bulk: 1 << 15,
+            listed_one_in: 64,
+            step: 1 << 13,
+        }
+    }
+}
+
+impl Limits {
+    /// Random limits, so low that a graph of a few dozen accounts takes every path. For tests.
+    pub fn tiny(random: &mut fastrand::Rng) -> Self {
+        let mut one_of = |choices: &[u32]| choices[random.usize(..choices.len())];
+        Self {
+            degree: one_of(&[3, 4, 7, 250]) as u8,
+            cached: one_of(&[0, 6, 10_000]),
+            heavy: one_of(&[1, 8, 30, 10_000]),
+            block: one_of(&[16, 40, 200, 10_000]),
+            effort: one_of(&[0, 3, 10_000]),
+            probes: one_of(&[0, 1, 3]) as usize,
+            in_flight: one_of(&[10, 100, 10_000]).into(),
+            bulk: one_of(&[1, 4, 10_000]) as usize,
+            listed_one_in: one_of(&[1, 8, 10_000]).into(),
+            step: one_of(&[1, 7, 1000]) as usize,
+        }
+    }
+
+    /// The weight up to which blocks are filled, which leaves them room to grow.
+    pub(crate) fn fill(&self) -> u32 {
+        self.block / 8 * 5
+    }
+}

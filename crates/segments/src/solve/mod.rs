@@ -1,0 +1,200 @@
+//! The phase that puts every unsolved segment in its ring, once the epoch's changes are all applied.
+//!
+//! It starts from nothing in each epoch, and moves no vertex. Rounds come in pairs:
+//!
+//! 1. **Unite.** Open segments probe a few of their links out, and the [`forest`] unites what they find.
+//! 2. **Judge.** A set with no link out is a ring, and its segments are told so. Any other sums its
+//!    segments' sketches, and probes the links that this [`search`] finds in the next pair of rounds.
+//!
+//! Probes are only guesses at what is connected. It is the boundary that proves a set to be whole.
+
+mod coordinator;
+mod forest;
+mod message;
+mod probes;
+mod search;
+mod totals;
+
+use self::coordinator::Coordinator;
+use self::forest::Forest;
+pub use self::message::Message;
+use self::message::{Name, Report, Verdict};
+use self::probes::Probes;
+use self::search::{Salts, Search};
+use self::totals::Totals;
+use crate::block::{Answer, Members, probes_for};
+use crate::ids::{BlockId, SegmentId};
+use crate::phase::{Context, Phase, handle_by_block};
+
+#[derive(Default)]
+pub struct Solve {
+    round: u32,
+    /// The blocks whose segments have yet to probe.
+    blocks: Vec<BlockId>,
+    /// The roots that have yet to be judged, and the report that waits for that.
+    roots: Vec<Name>,
+    report: Option<Report>,
+    probes: Probes,
+    forest: Forest,
+    search: Search,
+    salts: Salts,
+    coordinator: Coordinator,
+    /// How many more accounts this epoch's feed may list.
+    listable: u64,
+    goes_on: bool,
+}
+
+impl Solve {
+    fn is_uniting(&self) -> bool {
+        self.round.is_multiple_of(2)
+    }
+
+    /// Settles a block's segments that are whole rings, and has the others probe.
+    fn start_block(&mut self, id: BlockId, cx: &mut Context, out: &mut Vec<Message>) -> usize {
+        cx.blocks[id].verify();
+        let labels = cx.blocks[id].unsolved();
+        for &label in &labels {
+            let (block, id) = (&mut cx.blocks[id], SegmentId { block: id, label });
+            let (summary, segment) = (block.summary(label), *block.segment(label));
+            let anchored = block.anchored_ring(label, summary.members);
+            let totals = Totals::of(summary, segment.weight, anchored);
+            if let Some(answer) = totals.answer() {
+                self.settle(id, summary.members, answer, cx);
+                continue;
+            }
+            let name = self.forest.add(id, summary.members, totals);
+            let count = probes_for(&segment, cx.limits.probes);
+            block.far_ends(label, count, cx.random, |far| {
+                self.probes.send(name, far, &mut self.forest, out);
+            });
+        }
+        1 + 4 * labels.len()
+    }
+
+    fn judge(&mut self, root: Name, cx: &mut Context, out: &mut Vec<Message>) {
+        let report = self.report.as_mut().expect("it is sent after the last root is judged");
+        let totals = &mut self.forest.node(root.id).expect("it is local").totals;
+        if root.is_heavy() {
+            return report.sets.push((root.id, std::mem::replace(totals, Totals::NONE)));
+        }
+        let verdict = totals.answer().map(Verdict::Ring).unwrap_or_else(|| {
+            report.is_searching = true;
+            Verdict::Search {
+                collector: root.id,
+                salt: self.salts.choose(totals.boundary, self.round),
+            }
+        });
+        self.pass_down(root.id, verdict, cx, out);
+    }
+
+    /// Acts on a verdict at a local segment, and hands it to that segment's children.
+    fn pass_down(
+        &mut self,
+        id: SegmentId,
+        verdict: Verdict,
+        cx: &mut Context,
+        out: &mut Vec<Message>,
+    ) {
+        let (children, verdict) = match verdict {
+            Verdict::Ring(answer) => {
+                let node = self.forest.remove(id);
+                self.settle(id, node.members, answer, cx);
+                (node.children, Verdict::Ring(Answer { is_anchor: false, ..answer }))
+            }
+            Verdict::Search { collector, salt } => {
+                self.search.include(id, collector, salt);
+                (self.forest.node(id).expect("it is local").children.clone(), verdict)
+            }
+        };
+        for child in children {
+            if cx.blocks.is_local(child.block) {
+                self.pass_down(child, verdict, cx, out);
+            } else {
+                out.push(Message::Verdict(child, verdict));
+            }
+        }
+    }
+
+    fn settle(&mut self, id: SegmentId, members: Members, answer: Answer, cx: &mut Context) {
+        let block = &mut cx.blocks[id.block];
+        // To find epoch 0's accounts when its feed is read would mean keeping every move since.
+        let is_worth_listing = cx.epoch.0 == 0 || block.segment(id.label).weight < cx.limits.heavy;
+        let may_list = |accounts| {
+            let left = self.listable.checked_sub(accounts).filter(|_| is_worth_listing);
+            left.map(|left| self.listable = left).is_some()
+        };
+        cx.digest = cx.digest.wrapping_add(block.settle((id.label, members), answer, may_list));
+    }
+
+    fn handle_one(&mut self, message: Message, cx: &mut Context, out: &mut Vec<Message>) {
+        match message {
+            Message::Find(source, address) => {
+                let block = cx.directory.block_of(address).expect("a link has two ends");
+                out.push(Message::Probe(source, address, block));
+            }
+            Message::Probe(source, address, block) => {
+                let label = cx.blocks[block].segment_at(address).expect("the directory is right");
+                self.forest.probed(source, SegmentId { block, label }, out);
+            }
+            Message::Climb(source, target) => self.forest.probed(source, target, out),
+            Message::Unite(a, b) => self.forest.unite(a, b, out),
+            Message::Adjacent(own, other) => self.forest.note_adjacent(own, other),
+            Message::Join { into, child, totals } => self.forest.join(into, child, &totals, out),
+            Message::Report(report) => {
+                self.coordinator.receive(*report, self.round, cx.router.workers(), out);
+            }
+            Message::Verdicts { verdicts, again, .. } => {
+                self.goes_on = again;
+                verdicts.into_iter().for_each(|(id, it)| self.pass_down(id, it, cx, out));
+            }
+            Message::Verdict(id, verdict) => self.pass_down(id, verdict, cx, out),
+            Message::Cells(collector, salt, cells) => self.search.collect(collector, salt, cells),
+        }
+    }
+}
+
+impl Phase for Solve {
+    type Message = Message;
+
+    fn begin(&mut self, round: u32, cx: &mut Context, out: &mut Vec<Message>) {
+        (self.round, self.goes_on) = (round, false);
+        if round == 0 {
+            self.blocks = cx.blocks.ids().collect();
+            self.forest.begin_epoch(cx.limits.heavy, cx.keys.tables ^ cx.epoch.0 << 32);
+            (self.probes, self.salts, self.coordinator) = Default::default();
+            let share = cx.blocks.vertices().max(cx.limits.block.into()) / cx.limits.listed_one_in;
+            self.listable = if cx.epoch.0 == 0 { u64::MAX } else { share };
+        } else if self.is_uniting() {
+            // A sketch does not say which end of a link is outside the set, so both are probed.
+            self.search.decode(&cx.keys, |collector, link| {
+                out.extend(link.ends().map(|end| Message::Find(self.forest.name(collector), end)));
+            });
+        } else {
+            (self.roots, self.report) = (self.forest.roots(), Some(Report::default()));
+        }
+    }
+
+    fn work(&mut self, cx: &mut Context, out: &mut Vec<Message>) -> Option<usize> {
+        if let Some(block) = self.blocks.pop() {
+            return Some(self.start_block(block, cx, out));
+        }
+        if let Some(root) = self.roots.pop() {
+            self.judge(root, cx, out);
+            return Some(1);
+        }
+        let mut report = self.report.take()?;
+        report.edges = self.forest.take_edges();
+        out.push(Message::Report(Box::new(report)));
+        self.search.send_sketches(cx, out);
+        Some(1)
+    }
+
+    fn handle(&mut self, messages: Vec<Message>, cx: &mut Context, out: &mut Vec<Message>) {
+        handle_by_block(messages, cx, Message::needs, |it, cx| self.handle_one(it, cx, out));
+        self.search.send_sketches(cx, out);
+    }
+
+    fn needs_next_round(&self) -> bool {
+        self.is_uniting() || self.goes_on
+    }
+}
