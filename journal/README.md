@@ -88,7 +88,7 @@ how things work now, see [docs/](../docs), starting with [design.md](../docs/des
 | [large-pieces](large-pieces.md) | Let the larger piece stay put, drop a remembered branch in one hop, and talk to a solver in lists. |
 | [rings-state](rings-state.md) | Pack the state, page the hubs, and fetch for many messages at once. |
 | [hot-account](hot-account.md) | Keep a hot anchor's links on its neighbours' workers. |
-| [segments](segments.md) | Solve a small graph of connected groups, so that no graph can stall an epoch. It is not yet the default, since ordinary days are slower. |
+| [segments](segments.md) | Solve a small graph of connected groups, so that an epoch's cost follows its changes. It is not yet the default, since ordinary days are slower. |
 
 ## Measuring and testing
 

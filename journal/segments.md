@@ -1,6 +1,7 @@
 # Rings from segments
 
-We built a second algorithm that no graph can stall. It is not the default yet, because on 128 machines it takes 420 ms for
+We built a second algorithm, which keeps 32 of 35 hostile graphs within 300 ms where the first keeps 5. It is not the default yet,
+because on 128 machines it takes 420 ms for
 an ordinary epoch, against 140 to 220. [segments.md](../docs/segments.md) explains it.
 
 ## The problem
@@ -75,7 +76,8 @@ too many, and one of them should go.
    call and keep the resulting spanning forest of segments. After the close only the late changes would be solved, among the parts that they cut off.
 2. **Remember the edges between heavy sets,** which seldom change, so that an ordinary epoch probes from few of them.
 3. **Load in slices,** compacting as the input arrives. That would take a third off the peak of memory.
-4. **Log links,** so that they and paths can be read as of an epoch.
+4. **Spread a hub as it arrives.** All the links that an account gains in one epoch go to one worker, so `star` did not load in 90 s.
+5. **Log links,** so that they and paths can be read as of an epoch.
 
 ## Wrong guesses
 

@@ -1,4 +1,4 @@
-//! A second algorithm for the rings job, which no graph can stall.
+//! A second algorithm for the rings job, which suits hostile graphs.
 //!
 //! Accounts live in *segments*: connected groups of bounded size, each whole on one worker. An epoch
 //! finds which segments make up each ring, so its cost follows its changes, and not the number of
