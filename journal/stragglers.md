@@ -69,11 +69,15 @@ With the change, latency was back after 7.2 s instead of 17.3. For the leader it
 
 ## On 128 machines, relief feeds on itself
 
-This is not fixed. In [five runs](../docs/benchmarks.md#on-128-machines) on busy hosts, in which no node failed, the leader started 9 to 40 generations. Most left out one more node than
-the last, at times three in a second, until a replica was down from 64 nodes to as few as 48. The bursts came as a load began, and while a replica was being restored. Where `status` still had the reason, it was that a node "is much slower than the rest".
+This is not fixed. In [five runs](../docs/benchmarks.md#on-128-machines) on busy hosts, in which no node failed, the leader
+started 9 to 40 generations. Most left out one more node than
+the last, at times three in a second, until a replica was down from 64 nodes to as few as 48. The bursts came as a load began, and
+while a replica was being restored. Where `status` still had the reason, it was that a node "is much slower than the rest".
 The nodes differed from burst to burst, though a few came up often.
 
-We think that a restore or a load lengthens some nodes' round trips, which the leader takes for a slow network, and that each relief then causes another restore. We did not log which of the three rules fired, so that is a guess.
+We think that a restore or a load lengthens some nodes' round trips, which the leader takes for a slow network, and that each
+relief then causes another restore. We did not log which of the three rules fired, so that is a guess.
 In four runs the second replica was restarted while the first was still catching up, and announcements stalled for 6 to 15 s. `e010b61` does it too.
 
-To try, on 128 machines and with the choked links above: count no round trip from a time of bulk traffic, order no relief until the last has been seen to help, and never restart the only replica that is keeping up.
+To try, on 128 machines and with the choked links above: count no round trip from a time of bulk traffic, order no relief until
+the last has been seen to help, and never restart the only replica that is keeping up.
