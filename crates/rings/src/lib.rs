@@ -17,7 +17,7 @@ pub use algorithm::{Algorithm, Labels, LookUp};
 pub use change::{Change, mix};
 pub use commands::main;
 pub use labels::{Limits, dataflow, dataflow_within, feed, members, ring_of};
-pub use look_up::{AsOf, Feed, Ring};
+pub use look_up::{AsOf, Feed, Ring, ask_all_retained, ask_retained};
 pub use routes::job;
 
 /// The name of the job's one input.

@@ -30,6 +30,26 @@ pub trait AsOf: Sync {
     fn forgotten(&self) -> Self::Error;
 }
 
+/// Puts a question to one worker, which answers `None` if it no longer has the epoch.
+pub async fn ask_retained<J: AsOf, A: Record>(
+    job: &J,
+    worker: WorkerId,
+    name: &str,
+    question: impl Record + Sync,
+) -> Result<A, J::Error> {
+    job.ask::<_, Option<A>>(worker, name, &question).await?.ok_or_else(|| job.forgotten())
+}
+
+/// Like [`ask_retained`], for every worker.
+pub async fn ask_all_retained<J: AsOf, A: Record>(
+    job: &J,
+    name: &str,
+    question: impl Record + Sync,
+) -> Result<Vec<A>, J::Error> {
+    let answers = job.ask_all::<_, Option<A>>(name, &question).await?;
+    answers.into_iter().collect::<Option<_>>().ok_or_else(|| job.forgotten())
+}
+
 /// A ring as of some epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Ring {

@@ -5,14 +5,14 @@
 
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use hashbrown::HashMap;
-use tidewater::{Epoch, Reads, Record, Scope, WorkerId};
+use tidewater::{Epoch, Reads, Record, Scope};
 
 use super::account::{Handle, Label};
 use super::feed::{Names, SomeMoves};
 use super::history::SomeMembers;
 use super::large_ring::Summary;
 use super::tables::{Store, Tables};
-use crate::{AsOf, Feed, Ring};
+use crate::{AsOf, Feed, Ring, ask_all_retained, ask_retained};
 
 const LABEL: &str = "label";
 const SMALL_RING: &str = "small ring";
@@ -27,11 +27,11 @@ const CHUNKS_A_PART: u32 = 2048;
 /// The ring that `account` is in.
 pub async fn ring_of<J: AsOf>(job: &J, account: u64) -> Result<Ring, J::Error> {
     let router = job.router();
-    match ask(job, router.worker_for(&account), LABEL, account).await? {
+    match ask_retained(job, router.worker_for(&account), LABEL, account).await? {
         Label::Name(id) => Ok(Ring { id, size: small_members(job, id).await?.len() as u64 }),
         Label::Handle(ring) => {
             let Summary { name, size } =
-                ask(job, ring.home(router.workers()), LARGE_RING, ring).await?;
+                ask_retained(job, ring.home(router.workers()), LARGE_RING, ring).await?;
             Ok(Ring { id: name, size })
         }
     }
@@ -44,10 +44,11 @@ pub async fn members<J: AsOf>(
     after: Option<u64>,
     limit: usize,
 ) -> Result<Vec<u64>, J::Error> {
-    let mut members = match ask(job, job.router().worker_for(&ring.id), LABEL, ring.id).await? {
-        Label::Name(name) => small_members(job, name).await?,
-        Label::Handle(handle) => large_members(job, handle, after, limit).await?,
-    };
+    let mut members =
+        match ask_retained(job, job.router().worker_for(&ring.id), LABEL, ring.id).await? {
+            Label::Name(name) => small_members(job, name).await?,
+            Label::Handle(handle) => large_members(job, handle, after, limit).await?,
+        };
     members.retain(|&id| Some(id) > after);
     members.sort_unstable();
     members.truncate(limit);
@@ -58,7 +59,7 @@ pub async fn members<J: AsOf>(
 pub fn feed<J: AsOf + Clone>(job: J) -> impl Stream<Item = Result<Feed, J::Error>> {
     let with_names = async move {
         let (mut renames, mut names) = (Vec::new(), HashMap::new());
-        for share in ask_all::<J, Names>(&job, NAMES, ()).await? {
+        for share in ask_all_retained::<J, Names>(&job, NAMES, ()).await? {
             renames.extend(share.renames);
             names.extend(share.names);
         }
@@ -76,7 +77,7 @@ async fn more_moves<J: AsOf>(
 ) -> Result<Option<(Feed, Bookmark<J>)>, J::Error> {
     let Some((job, names, first)) = bookmark else { return Ok(None) };
     let chunks = CHUNKS_A_PART.div_ceil(job.router().workers());
-    let shares: Vec<SomeMoves> = ask_all(&job, MOVES, (first, chunks)).await?;
+    let shares: Vec<SomeMoves> = ask_all_retained(&job, MOVES, (first, chunks)).await?;
     let mut part = Feed::default();
     shares.iter().for_each(|share| share.add_to(&mut part.moves, &names));
     let has_more = shares.iter().any(|share| share.has_more);
@@ -84,7 +85,7 @@ async fn more_moves<J: AsOf>(
 }
 
 async fn small_members<J: AsOf>(job: &J, name: u64) -> Result<Vec<u64>, J::Error> {
-    ask(job, job.router().worker_for(&name), SMALL_RING, name).await
+    ask_retained(job, job.router().worker_for(&name), SMALL_RING, name).await
 }
 
 /// Members are spread evenly, so each worker is asked for little more than its share of a page.
@@ -97,31 +98,13 @@ async fn large_members<J: AsOf>(
     let wanted = (2 * limit / job.router().workers() as usize + 16) as u64;
     let (mut members, mut next) = (Vec::new(), after.map_or(Some(0), |id| id.checked_add(1)));
     while let Some(first) = next.filter(|_| members.len() < limit) {
-        let shares: Vec<SomeMembers> = ask_all(job, SHARE, (ring, first, wanted)).await?;
+        let shares: Vec<SomeMembers> = ask_all_retained(job, SHARE, (ring, first, wanted)).await?;
         let complete_to = shares.iter().map(|share| share.complete_to).min().unwrap_or(u64::MAX);
         let found = shares.into_iter().flat_map(|share| share.members);
         members.extend(found.filter(|&id| id <= complete_to));
         next = complete_to.checked_add(1);
     }
     Ok(members)
-}
-
-async fn ask<J: AsOf, A: Record>(
-    job: &J,
-    worker: WorkerId,
-    name: &str,
-    question: impl Record + Sync,
-) -> Result<A, J::Error> {
-    job.ask::<_, Option<A>>(worker, name, &question).await?.ok_or_else(|| job.forgotten())
-}
-
-async fn ask_all<J: AsOf, A: Record>(
-    job: &J,
-    name: &str,
-    question: impl Record + Sync,
-) -> Result<Vec<A>, J::Error> {
-    let answers = job.ask_all::<_, Option<A>>(name, &question).await?;
-    answers.into_iter().collect::<Option<_>>().ok_or_else(|| job.forgotten())
 }
 
 /// Makes one worker answer all of these questions.

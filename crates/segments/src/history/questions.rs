@@ -4,8 +4,8 @@
 //! run. A snapshot sees to that.
 
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
-use tidewater::{Record, WorkerId};
-use tidewater_rings::{AsOf, Feed, Ring};
+use tidewater::WorkerId;
+use tidewater_rings::{AsOf, Feed, Ring, ask_all_retained, ask_retained};
 
 use super::answers::{self, Found, MembersWanted, Moves, MovesWanted};
 use crate::ids::BlockId;
@@ -35,12 +35,12 @@ pub async fn members<J: AsOf>(
     let mut wanted = MembersWanted { ring: ring.id, only_block: None, first, count: limit };
     if is_one_segment {
         wanted.only_block = Some(block);
-        return ask(job, block.home(workers), answers::MEMBERS, wanted).await;
+        return ask_retained(job, block.home(workers), answers::MEMBERS, wanted).await;
     }
     // A large ring is usually spread evenly, so each worker is first asked for little over its share.
     wanted.count = 2 * limit / workers + 16;
     loop {
-        let shares: Vec<Vec<u64>> = ask_all(job, answers::MEMBERS, wanted).await?;
+        let shares: Vec<Vec<u64>> = ask_all_retained(job, answers::MEMBERS, wanted).await?;
         let cut_short = shares.iter().filter(|share| share.len() == wanted.count as usize);
         let complete_to = cut_short.filter_map(|share| share.last().copied()).min();
         let mut members = shares.concat();
@@ -57,10 +57,10 @@ pub async fn members<J: AsOf>(
 /// The epoch's changes, in parts of bounded size. The first part has all the renames.
 pub fn feed<J: AsOf + Clone>(job: J) -> impl Stream<Item = Result<Feed, J::Error>> {
     let parts = async move {
-        let renames: Vec<Vec<_>> = ask_all(&job, answers::RENAMES, ()).await?;
+        let renames: Vec<Vec<_>> = ask_all_retained(&job, answers::RENAMES, ()).await?;
         let rows = FIRST_ROWS / u64::from(job.router().workers());
         let wanted = MovesWanted { blocks_read: 0, rows, at_least_one_block: false };
-        let shares: Vec<Moves> = ask_all(&job, answers::MOVES, wanted).await?;
+        let shares: Vec<Moves> = ask_all_retained(&job, answers::MOVES, wanted).await?;
         let unfinished = (0..).map(WorkerId).zip(&shares);
         let unfinished = unfinished.filter_map(|(worker, it)| Some((worker, it.next?))).collect();
         let moves = shares.into_iter().flat_map(|share| share.rows).collect();
@@ -78,7 +78,7 @@ async fn more_moves<J: AsOf>(
 ) -> Result<Option<(Feed, Bookmark<J>)>, J::Error> {
     let Some((worker, blocks_read)) = unfinished.pop() else { return Ok(None) };
     let wanted = MovesWanted { blocks_read, rows: LATER_ROWS, at_least_one_block: true };
-    let Moves { rows, next } = ask(&job, worker, answers::MOVES, wanted).await?;
+    let Moves { rows, next } = ask_retained(&job, worker, answers::MOVES, wanted).await?;
     unfinished.extend(next.map(|next| (worker, next)));
     Ok(Some((Feed { renames: Vec::new(), moves: rows }, (job, unfinished))))
 }
@@ -87,27 +87,9 @@ async fn more_moves<J: AsOf>(
 async fn find<J: AsOf>(job: &J, account: u64) -> Result<Option<(BlockId, Found)>, J::Error> {
     let router = job.router();
     let block: Option<BlockId> =
-        ask(job, router.worker_for(&account), answers::BLOCK_OF, account).await?;
+        ask_retained(job, router.worker_for(&account), answers::BLOCK_OF, account).await?;
     let Some(block) = block else { return Ok(None) };
     let found: Option<Found> =
-        ask(job, block.home(router.workers()), answers::RING_OF, (block, account)).await?;
+        ask_retained(job, block.home(router.workers()), answers::RING_OF, (block, account)).await?;
     Ok(found.map(|found| (block, found)))
-}
-
-async fn ask<J: AsOf, A: Record>(
-    job: &J,
-    worker: WorkerId,
-    name: &str,
-    question: impl Record + Sync,
-) -> Result<A, J::Error> {
-    job.ask::<_, Option<A>>(worker, name, &question).await?.ok_or_else(|| job.forgotten())
-}
-
-async fn ask_all<J: AsOf, A: Record>(
-    job: &J,
-    name: &str,
-    question: impl Record + Sync,
-) -> Result<Vec<A>, J::Error> {
-    let answers = job.ask_all::<_, Option<A>>(name, &question).await?;
-    answers.into_iter().collect::<Option<_>>().ok_or_else(|| job.forgotten())
 }
