@@ -1,15 +1,20 @@
 //! Running other programs from the root of the repository.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 /// Success, or what to tell the person at the terminal.
 pub type Outcome<T = ()> = Result<T, String>;
 
+/// The root of the repository.
+pub fn root() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("..")
+}
+
 /// A program and its arguments, to be run from the root of the repository.
 pub fn command(program: &str, arguments: &[&str]) -> Command {
     let mut command = Command::new(program);
-    command.args(arguments).current_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join(".."));
+    command.args(arguments).current_dir(root());
     // Cargo describes this package to us in the environment. Some build scripts watch those
     // variables, so passing them on would rebuild what a plain `cargo build` has just built.
     let ours = |name: &str| name.starts_with("CARGO_PKG_") || name.starts_with("CARGO_MANIFEST_");

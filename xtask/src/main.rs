@@ -14,6 +14,7 @@ use command::{Outcome, cargo, run};
 const USAGE: &str = "\
 usage: cargo xtask test [STEP...]    check formatting and lints, and run every test
        cargo xtask sim SIMULATOR...  run a simulator; see `cargo xtask sim --help`
+       cargo xtask wrap              wrap the documents' prose, and look for broken links
        cargo xtask audit             look for known vulnerabilities in the dependencies";
 
 /// The feature that compiles in the deliberate bugs with which the simulators are tested.
@@ -24,6 +25,7 @@ fn main() -> ExitCode {
     let outcome = match arguments.split_first() {
         Some((chore, rest)) if chore == "test" => test::run_steps(rest),
         Some((chore, rest)) if chore == "sim" => simulate(rest),
+        Some((chore, [])) if chore == "wrap" => documents::wrap(),
         Some((chore, [])) if chore == "audit" => dependencies::audit(),
         _ => Err(USAGE.to_owned()),
     };

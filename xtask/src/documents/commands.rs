@@ -6,9 +6,8 @@
 
 use std::fs;
 use std::net::TcpListener;
-use std::path::Path;
 
-use crate::command::{Outcome, command, output};
+use crate::command::{Outcome, command, output, root};
 
 const DOCUMENTS: [&str; 2] = ["README.md", "docs/guide.md"];
 /// The guide's job, which it promises to be under 60 lines.
@@ -102,6 +101,5 @@ fn free_ports() -> Outcome<u16> {
 }
 
 fn read(path: &str) -> Outcome<String> {
-    fs::read_to_string(Path::new(env!("CARGO_MANIFEST_DIR")).join("..").join(path))
-        .map_err(|error| format!("cannot read {path}: {error}"))
+    fs::read_to_string(root().join(path)).map_err(|error| format!("cannot read {path}: {error}"))
 }
