@@ -1,8 +1,8 @@
 # The journal
 
-Why Tidewater is as it is. Each entry is one decision: the problem and how we knew, the options with their numbers, what we chose,
-and what we got wrong. Where a choice was argued and not measured, the entry says so. An entry describes its own moment; for
-how things work now, see [docs/](../docs), starting with [design.md](../docs/design.md).
+Why Tidewater is as it is. Each entry is one decision: the problem and how we knew, the options with their numbers, what
+we chose, and what we got wrong. Where a choice was argued and not measured, the entry says so. An entry describes its
+own moment; for how things work now, see [docs/](../docs), starting with [design.md](../docs/design.md).
 
 ## Where to start
 
@@ -10,7 +10,8 @@ how things work now, see [docs/](../docs), starting with [design.md](../docs/des
 2. [tree-of-sums](tree-of-sums.md): how an epoch is known to be complete.
 3. [ledger](ledger.md): what "any majority" costs.
 4. [generations](generations.md): one cure for every failure.
-5. [first-version](first-version.md), then [fast-rings](fast-rings.md): the obvious algorithm for rings, and what replaced it.
+5. [first-version](first-version.md), then [fast-rings](fast-rings.md): the obvious algorithm for rings, and what
+   replaced it.
 6. [bugs-found-by-the-simulator](bugs-found-by-the-simulator.md): what broke when we tried.
 
 ## Progress and the engine

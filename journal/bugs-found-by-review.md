@@ -1,10 +1,13 @@
 # Bugs found by reading what the simulator does not run
 
-A sceptical reading of the disk, the HTTP layer, the connectors and the ledger's rarer branches found eight bugs, two of which could lose acknowledged data, and nearly all of them lay between two parts that were each right by their own tests.
+A sceptical reading of the disk, the HTTP layer, the connectors and the ledger's rarer branches found eight bugs, two of
+which could lose acknowledged data, and nearly all of them lay between two parts that were each right by their own
+tests.
 
-The simulator runs the ledger, the cluster and the engine, against a model of a disk that we wrote ourselves. So we read the
-real disk, the transport, the handlers, the engine's locks, the clients and the look-ups, asking of each line how it could lose
-data, answer wrongly, hang or grow without bound. Each suspicion below was first shown on the unfixed code, and has a test.
+The simulator runs the ledger, the cluster and the engine, against a model of a disk that we wrote ourselves. So we read
+the real disk, the transport, the handlers, the engine's locks, the clients and the look-ups, asking of each line how it
+could lose data, answer wrongly, hang or grow without bound. Each suspicion below was first shown on the unfixed code,
+and has a test.
 
 ## What we found
 
@@ -21,33 +24,34 @@ data, answer wrongly, hang or grow without bound. Each suspicion below was first
 
 ## A full disk stopped the node
 
-The black-box checker found this one, on real machines. We had tried a full disk only on `tmpfs`. On ext4, up to 16 MiB of
-the blocks that count as free are kept even from root, so our check for room passed, the ballast stayed, the write failed and
-`fjall` refused all further ones. We now leave those blocks out of the count. Looking first can never be enough, though, since
-another program can take the room before we write. So a write that runs out of space closes the store, and it is opened again when
-there is room, after dropping its cached pages so that we read what the disk really holds. We ran that path alone, with the old
-count put back: 83 failed writes on five nodes, no exit and no violation.
+The black-box checker found this one, on real machines. We had tried a full disk only on `tmpfs`. On ext4, up to 16 MiB
+of the blocks that count as free are kept even from root, so our check for room passed, the ballast stayed, the write
+failed and `fjall` refused all further ones. We now leave those blocks out of the count. Looking first can never be
+enough, though, since another program can take the room before we write. So a write that runs out of space closes the
+store, and it is opened again when there is room, after dropping its cached pages so that we read what the disk really
+holds. We ran that path alone, with the old count put back: 83 failed writes on five nodes, no exit and no violation.
 
 ## A test that had been loosened
 
-The test of the progress simulator had gone from "one of 100 seeds finds each planted bug" to "one of 1,000", because any change
-to the engine deals the seeds afresh. That was ten times weaker, and since only 500 seeds run on the real code, it no longer showed
-that the test command would catch the bug. It now wants one of the first 100 again, and ten of 1,000 as well. The rarest bug had its
-tenth at seed 326.
+The test of the progress simulator had gone from "one of 100 seeds finds each planted bug" to "one of 1,000", because
+any change to the engine deals the seeds afresh. That was ten times weaker, and since only 500 seeds run on the real
+code, it no longer showed that the test command would catch the bug. It now wants one of the first 100 again, and ten of
+1,000 as well. The rarest bug had its tenth at seed 326.
 
 ## What we suspected wrongly
 
-- A leak of disk: it grew by about 7 KB an epoch for 8,000 epochs. That is `fjall`'s journal, which starts afresh at 64 MB. Over three
-  million writes shaped like the ledger's, journals never passed 68 MiB, nor tables 4 MiB.
-- A leak of memory: nodes held 300 MB and more for a state of a few dozen, and crept upwards. With the allocator's huge pages off and
-  its purging immediate, a node rose to about 180 MB in 3,000 epochs and stayed there for 3,000 more. See
+- A leak of disk: it grew by about 7 KB an epoch for 8,000 epochs. That is `fjall`'s journal, which starts afresh at 64
+  MB. Over three million writes shaped like the ledger's, journals never passed 68 MiB, nor tables 4 MiB.
+- A leak of memory: nodes held 300 MB and more for a state of a few dozen, and crept upwards. With the allocator's huge
+  pages off and its purging immediate, a node rose to about 180 MB in 3,000 epochs and stayed there for 3,000 more. See
   [the long run](../docs/recovery.md#a-long-run).
-- The order of syncs and directory syncs, `refused` against `unknown`, the engine's lock order, the cut of a checkpoint against a
-  running step, and the edges of retention, before and after a restart, all held.
+- The order of syncs and directory syncs, `refused` against `unknown`, the engine's lock order, the cut of a checkpoint
+  against a running step, and the edges of retention, before and after a restart, all held.
 
 ## What remains
 
-- The tally was not synced, so a log damaged at a power cut could still pass for sound. [An echo](finding-damage.md) has replaced it.
-- Every blob is coded for all the ids ever given out, so a small cluster that has replaced hundreds of nodes by adding and removing
-  them pays for that. Starting a new machine under the old id costs nothing.
+- The tally was not synced, so a log damaged at a power cut could still pass for sound. [An echo](finding-damage.md) has
+  replaced it.
+- Every blob is coded for all the ids ever given out, so a small cluster that has replaced hundreds of nodes by adding
+  and removing them pays for that. Starting a new machine under the old id costs nothing.
 - A Kafka topic written with transactions is refused, not read.

@@ -4,9 +4,10 @@ The ledger names the only executable that may run. Another takes over at an epoc
 
 ## The problem
 
-We stopped every node, doubled an amount in the job and started them again, which is what our own runbook said to do. Epoch 0 got a
-new digest under the same cluster id, with no warning. Announcements since the last checkpoint live only in memory, because they can
-be computed again. We had written "a job's output is a function of the ledger", and never noticed that it is also a function of the code.
+We stopped every node, doubled an amount in the job and started them again, which is what our own runbook said to do.
+Epoch 0 got a new digest under the same cluster id, with no warning. Announcements since the last checkpoint live only
+in memory, because they can be computed again. We had written "a job's output is a function of the ledger", and never
+noticed that it is also a function of the code.
 
 ## Naming a build
 
@@ -16,18 +17,20 @@ be computed again. We had written "a job's output is a function of the ledger", 
 | A hash of the dataflow's graph | It misses the edit that we made, since doubling an amount changes no edge. |
 | **A hash of the executable** | Chosen. It took about 15 ms for a 41 MB file, in one timing. |
 
-The price is that a rebuild with a new comment is also a new build, and so is the same source for another architecture. `--build`
-overrides the hash for those, and for a lost executable. We read `/proc/self/exe`, so a file that is replaced under a running node does
-not rename it.
+The price is that a rebuild with a new comment is also a new build, and so is the same source for another architecture.
+`--build` overrides the hash for those, and for a lost executable. We read `/proc/self/exe`, so a file that is replaced
+under a running node does not rename it.
 
-A node learns that it is refused only once it has caught up, since an old copy of the ledger may lack the handover to this very build.
-It then votes for 5 s more. If all nodes have the wrong build and each left at once, the last would have no majority to tell it why.
+A node learns that it is refused only once it has caught up, since an old copy of the ledger may lack the handover to
+this very build. It then votes for 5 s more. If all nodes have the wrong build and each left at once, the last would
+have no majority to tell it why.
 
 ## The fence
 
-Any node announces without a vote, so the ledger does not know what has been announced. For a healthy job that does not matter. The fence
-goes at the open epoch, and every node reads of it in the log before it reads of that epoch's close. The hard case is a closed epoch that the
-old build cannot finish. These options were argued, and only the last was built.
+Any node announces without a vote, so the ledger does not know what has been announced. For a healthy job that does not
+matter. The fence goes at the open epoch, and every node reads of it in the log before it reads of that epoch's close.
+The hard case is a closed epoch that the old build cannot finish. These options were argued, and only the last was
+built.
 
 | Option | Why not |
 |---|---|
@@ -38,30 +41,34 @@ old build cannot finish. These options were argued, and only the last was built.
 | Take a panic as proof that the epoch never finished | Our first design. A job that panics only after a restore fails on epochs that it announced before the restart. |
 | **Fence first, then ask every node** | Chosen. A node answers after it has read of the fence, so its "no" stays true. |
 
-A node that has restarted since the epoch closed cannot know, and one that is down cannot say. The ledger notes the open epoch at every restart,
-and so can tell when no proof is possible. It then says so, and waits for `--force`. To make that rare, a failure starts the poll
-at once, without waiting for an operator, and the proof is kept in the ledger. Restarts after that do no harm.
+A node that has restarted since the epoch closed cannot know, and one that is down cannot say. The ledger notes the open
+epoch at every restart, and so can tell when no proof is possible. It then says so, and waits for `--force`. To make
+that rare, a failure starts the poll at once, without waiting for an operator, and the proof is kept in the ledger.
+Restarts after that do no harm.
 
-`--force` at first applied to whichever fence there was. While writing the simulator's operator we saw that a failure could move the fence
-between the operator's check and the request. So it now counts only for the epoch that it names.
+`--force` at first applied to whichever fence there was. While writing the simulator's operator we saw that a failure
+could move the fence between the operator's check and the request. So it now counts only for the epoch that it names.
 
 ## Two ways forward, with one mechanism
 
-A **job change** has the old build replay to the fence and seal a checkpoint there. We could have saved that replay for a healthy job by cutting
-at the open epoch, but a failed job needs it anyway, and one path is enough. The new code would work out old look-ups from the old state in its
-own way, so those get `410`. The standard feed is stored rows, and is kept.
+A **job change** has the old build replay to the fence and seal a checkpoint there. We could have saved that replay for
+a healthy job by cutting at the open epoch, but a failed job needs it anyway, and one path is enough. The new code would
+work out old look-ups from the old state in its own way, so those get `410`. The standard feed is stored rows, and is
+kept.
 
-An **upgrade** cannot just compare digests with the nodes' memory, which a restart wipes. So the old build's digests since the last checkpoint
-go into the ledger, and the new build must give them all. That is a test on recent epochs, and no proof of equality. But the epochs that it
-does not cover are never computed by both builds, so no announcement can be contradicted.
+An **upgrade** cannot just compare digests with the nodes' memory, which a restart wipes. So the old build's digests
+since the last checkpoint go into the ledger, and the new build must give them all. That is a test on recent epochs, and
+no proof of equality. But the epochs that it does not cover are never computed by both builds, so no announcement can be
+contradicted.
 
-We weighed a **rolling upgrade**. While two builds are allowed, each announcement would have to be committed first, a generation must not mix
-builds, and an even split has no majority of either. We left it out, so every handover restarts every node. We have not timed one at scale.
+We weighed a **rolling upgrade**. While two builds are allowed, each announcement would have to be committed first, a
+generation must not mix builds, and an even split has no majority of either. We left it out, so every handover restarts
+every node. We have not timed one at scale.
 
 ## What the simulator showed
 
-`--releases` adds an operator who starts wrong builds, lies about upgrades and gives up epochs at random. Each build marks its digests and
-look-ups, so the checker can tell which one computed what. One seed in six does this by default.
+`--releases` adds an operator who starts wrong builds, lies about upgrades and gives up epochs at random. Each build
+marks its digests and look-ups, so the checker can tell which one computed what. One seed in six does this by default.
 
 | Planted bug | Of 400 seeds, those with a wrong or contradicted answer |
 |---|--:|
@@ -69,13 +76,15 @@ look-ups, so the checker can tell which one computed what. One seed in six does 
 | The fence is taken as proven without a poll | 29 |
 | An upgrade's digests are not compared | 91 |
 
-Without a planted bug, no seed has given a wrong answer. The stalls were of two kinds. A build that hangs in its trial stays on trial until the
-operator runs `resume`, which our simulated operator did not know. And in 4 seeds of 4,000 a job change never got its checkpoint, because a
-machine that was left half broken kept its seat; the one that we read closely had a full disk. The cluster has always announced through that, and so
-never needed to move such a seat. We first had the simulated operator stop that node after 60 s, which it came to in 15 of those seeds.
-That hid the stall and cured nothing, so [the seat now makes way by itself](last-stalls.md#a-seat-that-cannot-save).
+Without a planted bug, no seed has given a wrong answer. The stalls were of two kinds. A build that hangs in its trial
+stays on trial until the operator runs `resume`, which our simulated operator did not know. And in 4 seeds of 4,000 a
+job change never got its checkpoint, because a machine that was left half broken kept its seat; the one that we read
+closely had a full disk. The cluster has always announced through that, and so never needed to move such a seat. We
+first had the simulated operator stop that node after 60 s, which it came to in 15 of those seeds. That hid the stall
+and cured nothing, so [the seat now makes way by itself](last-stalls.md#a-seat-that-cannot-save).
 
 ## What it taught us
 
-"It can be recomputed" is a claim about the code as well as the data. And what is said without a vote cannot be counted afterwards: that
-is the true price of our short path to an announcement, and an operator pays it on the rare day that needs `--force`.
+"It can be recomputed" is a claim about the code as well as the data. And what is said without a vote cannot be counted
+afterwards: that is the true price of our short path to an announcement, and an operator pays it on the rare day that
+needs `--force`.

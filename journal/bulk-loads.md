@@ -1,7 +1,7 @@
 # A bulk load's claim to a checkpoint
 
-The close of a bulk load marks it in the ledger. Every generation cuts its state there, and no seat announces it while the
-mark stands.
+The close of a bulk load marks it in the ledger. Every generation cuts its state there, and no seat announces it while
+the mark stands.
 
 ## The problem
 
@@ -27,13 +27,14 @@ These were argued, not measured.
 | Let the leader plan a cut at a closed epoch, and start a generation for it | Computes the load twice even when nothing failed. |
 | **Decide at the close, in the ledger** | All nodes agree, before any seat can have passed the epoch. |
 
-So whether an epoch is a bulk load is now a function of the log. It used to depend also on the epoch having taken 300 ms,
-which no two nodes agree on. In its place the epoch must be at least half as large as all that came before, so that the
-checkpoint that it waits for is in proportion to it. That alone made a job with a tiny state and heavy steady input wait
-for a checkpoint in every epoch, so it must also be [over twice any recent epoch](last-stalls.md#steady-input-passed-for-a-bulk-load).
+So whether an epoch is a bulk load is now a function of the log. It used to depend also on the epoch having taken 300
+ms, which no two nodes agree on. In its place the epoch must be at least half as large as all that came before, so that
+the checkpoint that it waits for is in proportion to it. That alone made a job with a tiny state and heavy steady input
+wait for a checkpoint in every epoch, so it must also be
+[over twice any recent epoch](last-stalls.md#steady-input-passed-for-a-bulk-load).
 
-The hold moved from each node's announcer to the seats. A node can hear of an epoch before its copy of the ledger has the
-close, but a seat never can, and every announcement starts at a seat. That deleted the module `embargo`.
+The hold moved from each node's announcer to the seats. A node can hear of an epoch before its copy of the ledger has
+the close, but a seat never can, and every announcement starts at a seat. That deleted the module `embargo`.
 
 A cut costs nothing until a key changes, so every replica makes it. If the one that was to save fails, the ledger hands
 the checkpoint to the oldest that still runs, which may have finished already.
@@ -51,5 +52,6 @@ epochs were bulk loads, so we changed the thresholds for one build until nearly 
 
 ## What it taught us
 
-A promise that must outlive a restart cannot rest on anything that a node has merely seen. And a timeout that looks like a
-special case may be hiding several: before removing one, make the rare path the common one, and see what it was covering.
+A promise that must outlive a restart cannot rest on anything that a node has merely seen. And a timeout that looks like
+a special case may be hiding several: before removing one, make the rare path the common one, and see what it was
+covering.

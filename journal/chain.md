@@ -1,13 +1,13 @@
 # Telling two histories apart
 
-Every announcement carries a *chain*: a hash of the chain before it and of the epoch's batches and digest. A client hands
-back the last one when it resumes, and the node compares it before it sends anything.
+Every announcement carries a *chain*: a hash of the chain before it and of the epoch's batches and digest. A client
+hands back the last one when it resumes, and the node compares it before it sends anything.
 
 ## The problem
 
 An operator stopped three nodes, copied their folders, ran on, and later put the copies back. The cluster announced the
-same epochs again with other digests, under the same id. `watch` printed epoch 1 of the first history and then epoch 2 of
-the second, and said nothing. Our test of that took 2 s to fail.
+same epochs again with other digests, under the same id. `watch` printed epoch 1 of the first history and then epoch 2
+of the second, and said nothing. Our test of that took 2 s to fail.
 
 All our guards against old disks rely on some node that knows better. Here there is none: the disks are, bit for bit,
 those of a restart. The only memory of the lost epochs is in the clients.
@@ -25,33 +25,34 @@ None of these was measured. The chosen one costs one small hash for each batch a
 | **A chain over batches and digests** | It is equal exactly when a client has no reason to care. |
 
 The ledger sums a hash of each batch's id and contents into its epoch's record, and the seat that completes the epoch
-extends the chain. The chain is part of the announcement, so checkpoints and gossip already carry it. Nothing new is agreed
-on, and no message is added.
+extends the chain. The chain is part of the announcement, so checkpoints and gossip already carry it. Nothing new is
+agreed on, and no message is added.
 
 ## What was harder than it looked
 
-- **One subscription is not enough.** Our first design checked the chain when a stream reconnected. But `wait_for` opens a
-  new stream for each epoch, and would never have been checked. So a *client* remembers its newest announcement, and every
-  subscription begins by having that compared.
-- **The Rust client listens to two nodes at once.** One listener can open with a chain that both histories share, while the
-  other delivers more from the lost one. So an event is delivered only if its own stream has also passed through the last
-  event that the caller got. We found this by reasoning, and no test forces that race.
+- **One subscription is not enough.** Our first design checked the chain when a stream reconnected. But `wait_for` opens
+  a new stream for each epoch, and would never have been checked. So a *client* remembers its newest announcement, and
+  every subscription begins by having that compared.
+- **The Rust client listens to two nodes at once.** One listener can open with a chain that both histories share, while
+  the other delivers more from the lost one. So an event is delivered only if its own stream has also passed through the
+  last event that the caller got. We found this by reasoning, and no test forces that race.
 - **A restored cluster is behind,** and cannot compare an epoch that it has not reached. It could refuse at once, but it
-  may be sent the same batches again, and then it is the same history. So it waits. A client whose patience runs out asks for
-  the status, and if the epoch is open again, says that the history changed and not that no node answered.
-- **The Kafka connector must check before it feeds.** Otherwise each restart by a supervisor would add records to a cluster
-  that has a hole in it.
+  may be sent the same batches again, and then it is the same history. So it waits. A client whose patience runs out
+  asks for the status, and if the epoch is open again, says that the history changed and not that no node answered.
+- **The Kafka connector must check before it feeds.** Otherwise each restart by a supervisor would add records to a
+  cluster that has a hole in it.
 
 ## How it is tested
 
 One simulated run in ten now ends with a cold copy. We meant to save the disks and rewind the checkers' records by hand.
 But a restored copy *is* a restart, so the simulator plays the seed a second time up to the copy, and then lets the
-clients draw other batches. Both histories are held to every promise, and from the first epoch in which they differ, all their chains must.
+clients draw other batches. Both histories are held to every promise, and from the first epoch in which they differ, all
+their chains must.
 
-In half of those runs the new batches are empty, so that the digests agree. At first only 2 of 400 seeds caught the planted
-bug `chain-forgets-the-past`, because the two histories seldom looked alike again once they had parted. With three quiet
-epochs at the end of each, 14 do. Of 1,000 seeds without the bug, 98 announced epochs afresh, and 46 of those had one that
-only its chain told apart.
+In half of those runs the new batches are empty, so that the digests agree. At first only 2 of 400 seeds caught the
+planted bug `chain-forgets-the-past`, because the two histories seldom looked alike again once they had parted. With
+three quiet epochs at the end of each, 14 do. Of 1,000 seeds without the bug, 98 announced epochs afresh, and 46 of
+those had one that only its chain told apart.
 
 ## What it taught us
 

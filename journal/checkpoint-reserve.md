@@ -5,10 +5,10 @@ checkpoint is tried whenever input waits for one.
 
 ## The problem
 
-Three nodes had disks of 250 MiB, of which 128 are kept for the log. One open epoch took 119 MB of input, and left 3 MiB.
-Fifteen closes later input was still refused, though a checkpoint needed only 21 MB. Only a checkpoint frees input, and
-two things stood in its way. Input had taken its room. And the leader guessed that it would be as large as the input, and
-did not try what it guessed would not fit.
+Three nodes had disks of 250 MiB, of which 128 are kept for the log. One open epoch took 119 MB of input, and left 3
+MiB. Fifteen closes later input was still refused, though a checkpoint needed only 21 MB. Only a checkpoint frees input,
+and two things stood in its way. Input had taken its room. And the leader guessed that it would be as large as the
+input, and did not try what it guessed would not fit.
 
 Our first attempt to reproduce this failed: its checkpoint took 42 kB, and fitted in what was left.
 

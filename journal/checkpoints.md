@@ -25,11 +25,11 @@ same epochs. So a checkpoint is due when they add up to **3 s**. Two more trigge
 120 epochs, and input of 8 MiB a node and half the last checkpoint. The last of these fires while a
 bulk load is still open, so the cut falls right behind it.
 
-We began with 6 s. With that, on 16 machines at scale 0.1, the [black-box checker](black-box-checker.md) saw the
-backlog announced 7.2 to 7.4 s after one machine was lost, and 7.8 s after seven were. **We aimed for
-5 s and missed.** Silence takes 2.5 s of that, and a generation with little to replay stalled for 2 to 3 s,
-which leaves no room for any replay. We halved the budget so that the unluckiest moment would still be within 10 s.
-It was not, and [we halved it again](slow-recoveries.md#making-it-cheaper), to 1.5 s, and cut the longest save from 30 s to 20.
+We began with 6 s. With that, on 16 machines at scale 0.1, the [black-box checker](black-box-checker.md) saw the backlog
+announced 7.2 to 7.4 s after one machine was lost, and 7.8 s after seven were. **We aimed for 5 s and missed.** Silence
+takes 2.5 s of that, and a generation with little to replay stalled for 2 to 3 s, which leaves no room for any replay.
+We halved the budget so that the unluckiest moment would still be within 10 s. It was not, and
+[we halved it again](slow-recoveries.md#making-it-cheaper), to 1.5 s, and cut the longest save from 30 s to 20.
 
 Every seat must know of a cut before it closes that epoch, and asking at the close would add a round
 to it. So the leader marks the *open* epoch in the ledger, ahead of time.
@@ -49,8 +49,8 @@ with each of them turned off.
 
 ## What went wrong
 
-Three clusters of 16 processes on one overloaded machine (load average over 100), sharing one disk,
-showed how this fails when the hardware cannot keep up. Slow epochs count as work, so they brought on
-checkpoints back to back. The disk filled, leaders changed and sound nodes were evicted, which cost
-further restores. Latency reached 67 s. Every answer in the runs that finished was right, but nothing
-in the schedule backs off when checkpoints are themselves the cause of slowness. [A later entry](slow-recoveries.md) takes that up.
+Three clusters of 16 processes on one overloaded machine (load average over 100), sharing one disk, showed how this
+fails when the hardware cannot keep up. Slow epochs count as work, so they brought on checkpoints back to back. The disk
+filled, leaders changed and sound nodes were evicted, which cost further restores. Latency reached 67 s. Every answer in
+the runs that finished was right, but nothing in the schedule backs off when checkpoints are themselves the cause of
+slowness. [A later entry](slow-recoveries.md) takes that up.

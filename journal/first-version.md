@@ -1,6 +1,7 @@
 # The first version: smallest label, with ranks
 
-A plain, careful algorithm ran end to end in tens of milliseconds an epoch, and showed that renaming the giant ring would cost seconds.
+A plain, careful algorithm ran end to end in tens of milliseconds an epoch, and showed that renaming the giant ring
+would cost seconds.
 
 It is kept at the tag `first-version` (`1f219e0`), in `crates/rings/src/labels`. Later versions are measured against it.
 
@@ -25,15 +26,15 @@ We built `cached` alone, since its p99 is seven times better for little more cod
 - **Two waits, not seventy.** Forty lock-step rounds with no work in them had cost 316–426 ms on 64 machines. So time is
   `(epoch, phase, hop)`, and hops run free. Losses spread while the epoch is still open. After one wait labels spread,
   and after another they are published. The first wait is what stops a stale label from being offered.
-- **One bit on each link, not a rank.** A rank is fixed when a label is taken, so an account needs to know only whether a
-  neighbour supports it. Half a link is then 16 bytes, with a 63-bit sum.
+- **One bit on each link, not a rank.** A rank is fixed when a label is taken, so an account needs to know only whether
+  a neighbour supports it. Half a link is then 16 bytes, with a 63-bit sum.
 - **Ids break ties between ranks,** so one end of every link supports the other, and fewer accounts are lost.
 - **Only a lost account with no smaller neighbour proposes its own id.** Any other is sure to hear a better label.
 
 We did not measure these four one by one.
 
-Running free has one trap. The two ends of a link see an epoch's deltas in different orders, so a link that is removed and
-added again may vanish for a moment at only one end. If that end is lost in that moment, the other is never told. An
+Running free has one trap. The two ends of a link see an epoch's deltas in different orders, so a link that is removed
+and added again may vanish for a moment at only one end. If that end is lost in that moment, the other is never told. An
 account therefore repeats its loss over any link that comes back. Taking that line out fails both property tests within
 two seconds; with it, 20,000 cases of each pass.
 
@@ -47,7 +48,8 @@ tidewater bench --nodes 3 --shape SHAPE --scale 0.01 --epochs 70 --seed SEED
 ```
 
 The peer is differential-dataflow 0.26.1's prioritised `propagate_at` on 16 workers in one process, given the same rows
-already in memory, with nothing durable. Each cell has the three seeds, in milliseconds. With 70 epochs, p99 is the worst.
+already in memory, with nothing durable. Each cell has the three seeds, in milliseconds. With 70 epochs, p99 is the
+worst.
 
 | | p50 | Worst | Epochs over 300 ms | Peak memory, GiB |
 |---|--:|--:|--:|--:|
@@ -67,9 +69,9 @@ delays its next.
 ## Why it had to go
 
 The label is the ring's name, so a new name floods the ring. On `payments`, a smaller account's arrival took 457–661 ms.
-Its departure took 2.9–6.6 s, because all 3.8M accounts are lost and must elect another, and the next several epochs queued
-behind it. That was at a hundredth of the target size, and our workload does one or the other every 20 epochs. No tuning
-would close that gap: the label must stop being the name.
+Its departure took 2.9–6.6 s, because all 3.8M accounts are lost and must elect another, and the next several epochs
+queued behind it. That was at a hundredth of the target size, and our workload does one or the other every 20 epochs. No
+tuning would close that gap: the label must stop being the name.
 
 Two lesser costs were accepted on purpose. A renamed ring goes into the feed as a move for every member, and a page of
 members is found by reading every account on every worker.

@@ -1,17 +1,19 @@
 # Forming only on command
 
-An empty node only ever joins. A cluster comes to be when an operator runs `form`, and the decision is one write on node 0.
+An empty node only ever joins. A cluster comes to be when an operator runs `form`, and the decision is one write on
+node 0.
 
 ## The problem
 
-A cluster used to form when all its nodes were up with empty folders. But a node cannot tell its first day from the day after it
-lost its disk. [We had patched that](membership.md#founders-that-forget) with a limit on growth, `add-node --replacing`, a note
-beside the configuration, a second of listening, and a hunt for second clusters, and still had to list a case that got past them
-all. The simplest case was not even on the list: wipe every disk, and a supervisor brought up a new, empty cluster that took input.
-The test that we began with did that to `up`, and its batch was acknowledged.
+A cluster used to form when all its nodes were up with empty folders. But a node cannot tell its first day from the day
+after it lost its disk. [We had patched that](membership.md#founders-that-forget) with a limit on growth,
+`add-node --replacing`, a note beside the configuration, a second of listening, and a hunt for second clusters, and
+still had to list a case that got past them all. The simplest case was not even on the list: wipe every disk, and a
+supervisor brought up a new, empty cluster that took input. The test that we began with did that to `up`, and its batch
+was acknowledged.
 
-We had weighed a command before, and turned it down because "every cluster would pay with an extra step". We then spent over 200
-lines, and a rule that operators had to learn, on saving that step.
+We had weighed a command before, and turned it down because "every cluster would pay with an extra step". We then spent
+over 200 lines, and a rule that operators had to learn, on saving that step.
 
 ## Who decides
 
@@ -23,36 +25,41 @@ These were argued, not measured.
 | The command only gives node 0 permission, and that node polls the rest as before | Node 0 would go by its own `cluster.toml`, which is just the file that may be stale. It also keeps the polling code. |
 | **The command reads every node's folder id, and hands the list to node 0** | Chosen. It goes by the operator's `cluster.toml`, remembers nothing, and can name the node that it is waiting for. It must reach every node's HTTP port. |
 
-The list makes a late request harmless. Node 0 refuses it unless its own folder is the one named, and a node whose folder is not named
-counts as a lost disk, which cannot vote. `up` needs one more thing, since it runs `form` unasked: the file `DIR/formed`. `form`
-itself ignores that file, so an operator who has emptied every folder on purpose gets a new cluster.
+The list makes a late request harmless. Node 0 refuses it unless its own folder is the one named, and a node whose
+folder is not named counts as a lost disk, which cannot vote. `up` needs one more thing, since it runs `form` unasked:
+the file `DIR/formed`. `form` itself ignores that file, so an operator who has emptied every folder on purpose gets a
+new cluster.
 
 ## What could then go
 
-The five guards went at once. A sixth piece followed. Empty nodes used to call out all the time, so a large cluster needed its own
-rules for relaying while most relays had not started. Now an empty node says nothing until a cluster writes to it, and by the time that node 0
-does, `form` has seen every node up. We measured the busiest machine of a simulated start, one run each:
+The five guards went at once. A sixth piece followed. Empty nodes used to call out all the time, so a large cluster
+needed its own rules for relaying while most relays had not started. Now an empty node says nothing until a cluster
+writes to it, and by the time that node 0 does, `form` has seen every node up. We measured the busiest machine of a
+simulated start, one run each:
 
 | Machines | Talked to, with those rules | Without | Control messages, with | Without |
 |--:|--:|--:|--:|--:|
 | 250 | 59 | 61 | 8,301 | 8,072 |
 | 500 | 81 | 98 | 10,189 | 10,993 |
 
-We expected no change, and did not find out why 500 machines talk to a fifth more. We did not run 1,000. In return, a cluster that waits
-a long time to form costs nothing. Five real nodes formed in 0.3 s, once, where listening alone used to take a second.
+We expected no change, and did not find out why 500 machines talk to a fifth more. We did not run 1,000. In return, a
+cluster that waits a long time to form costs nothing. Five real nodes formed in 0.3 s, once, where listening alone used
+to take a second.
 
 ## What the limit on growth had been hiding
 
-We took the limit for a guard against second clusters alone, and the simulator's share of the test command passed without it. Then we ran 600
-seeds each of clusters that grow from one, two and three nodes. **10, 2 and 0 failed,** all by forking the history under the *same* id, with a minority failed.
+We took the limit for a guard against second clusters alone, and the simulator's share of the test command passed
+without it. Then we ran 600 seeds each of clusters that grow from one, two and three nodes. **10, 2 and 0 failed,** all
+by forking the history under the *same* id, with a minority failed.
 
-**Two empty nodes took five for a pair** (one seed). In a pair, a node with a lost disk may vote, since nothing could recover otherwise. A node with no log
-knows only the size that the cluster began with, so two such nodes, of a cluster that began as two, elected each other. The exception now also needs
-the partner to have answered with a sound disk.
+**Two empty nodes took five for a pair** (one seed). In a pair, a node with a lost disk may vote, since nothing could
+recover otherwise. A node with no log knows only the size that the cluster began with, so two such nodes, of a cluster
+that began as two, elected each other. The exception now also needs the partner to have answered with a sound disk.
 
-**A disk from before the growth was a majority by itself** (eleven seeds). Put back node 0's disk from when it was the whole cluster, and it commits at
-once. By the same reasoning, two old disks could always do that to a cluster that had grown from three to five, which the limit allowed. Cut off, such a node
-holds bit for bit what it would after an ordinary restart, so it needs something from outside its folder.
+**A disk from before the growth was a majority by itself** (eleven seeds). Put back node 0's disk from when it was the
+whole cluster, and it commits at once. By the same reasoning, two old disks could always do that to a cluster that had
+grown from three to five, which the limit allowed. Cut off, such a node holds bit for bit what it would after an
+ordinary restart, so it needs something from outside its folder.
 
 | Option | Verdict |
 |---|---|
@@ -60,12 +67,14 @@ holds bit for bit what it would after an ordinary restart, so it needs something
 | Distrust a log that knows fewer nodes than `cluster.toml` lists | A change can commit just before a power cut, with no disk knowing that it did. Every node would then distrust itself for good. |
 | **Have `cluster.toml` name a committed entry from after the change** | Chosen. It feeds a rule that we had already: elect no log that lacks a known commit. Every sound majority has the entry, so nothing can block. |
 
-With both fixes, 1,200 seeds of each size passed. The simulated operator now hands out the configuration after each change, as the runbook always
-asked. Without that, the planted bug `old-configuration`, 10 of 600 seeds still fail, and that is the truth about a machine that is restored whole, with its old
-configuration. We list it as known to be broken. The other planted bug, which forms a cluster whenever the initial nodes are all empty, fails 144 of 600.
+With both fixes, 1,200 seeds of each size passed. The simulated operator now hands out the configuration after each
+change, as the runbook always asked. Without that, the planted bug `old-configuration`, 10 of 600 seeds still fail, and
+that is the truth about a machine that is restored whole, with its old configuration. We list it as known to be broken.
+The other planted bug, which forms a cluster whenever the initial nodes are all empty, fails 144 of 600.
 
-A further 600 seeds that grow from one node then found a stall, in two of them. While the new nodes were still joining, trouble on one of them made the only voter
-resign "so that another may try", and sit out for 10 s, again and again. A leader now resigns only if some other node may lead.
+A further 600 seeds that grow from one node then found a stall, in two of them. While the new nodes were still joining,
+trouble on one of them made the only voter resign "so that another may try", and sit out for 10 s, again and again. A
+leader now resigns only if some other node may lead.
 
 ## A second reading of every changed test
 
@@ -104,10 +113,11 @@ an empty message still waited behind the throttle. It now sends until no message
 be told to stop. And a second cluster, which now takes `form` with a stale configuration, is not stopped by the first.
 
 Every planted bug is still caught. All 44 older kept seeds have the same settings, but only 17 still suffer the same
-kinds of fault in the same order, 5 of them on the same nodes. Faults wait for moments such as an election, so any change to a
-node moves the rest. A kept seed is no substitute for a test that sets up its case.
+kinds of fault in the same order, 5 of them on the same nodes. Faults wait for moments such as an election, so any
+change to a node moves the rest. A kept seed is no substitute for a test that sets up its case.
 
 ## What it taught us
 
-When no rule on a node can be right both times, ask the operator: each guard that we had added instead only made the bad case rarer. And a limit hides
-more than the thing that it was put there for. Whoever lifts one should aim the simulator at the cases that it used to forbid, since the usual seeds seldom go there.
+When no rule on a node can be right both times, ask the operator: each guard that we had added instead only made the bad
+case rarer. And a limit hides more than the thing that it was put there for. Whoever lifts one should aim the simulator
+at the cases that it used to forbid, since the usual seeds seldom go there.

@@ -28,8 +28,8 @@ clients that is a dead end. Here it is an answer: the connector sends in order, 
 sequence at or above ours proves that ours was applied.
 
 We chose `rskafka` over `rdkafka` so that building Tidewater needs no C++ compiler. The price is that it cannot filter
-aborted transactions, so the connector refuses topics whose offsets have gaps. It reads on to the end of a partition before it
-applies anything, because the gap that gives a transaction away comes only after its records.
+aborted transactions, so the connector refuses topics whose offsets have gaps. It reads on to the end of a partition
+before it applies anything, because the gap that gives a transaction away comes only after its records.
 
 ## Tests
 

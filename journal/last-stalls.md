@@ -1,13 +1,14 @@
 # The stalls between the fixes
 
 Readiness, builds, bulk loads, salvage and slow disks were built side by side. Each passed its own tests, and the
-simulator still stalled in about one seed in a thousand where two of them met. Every fix below has a test that failed first.
+simulator still stalled in about one seed in a thousand where two of them met. Every fix below has a test that failed
+first.
 
 ## A dead leader kept being heard
 
-A follower took any message from its leader as a sign of life. The simulated network repeats packets up to 10 s late, and
-each copy put the election off by a whole timeout, and made the follower refuse its vote. That had only ever cost part of
-the 30 s. It showed once a node had to stay ready through the loss of its leader, for which it allows 5 s.
+A follower took any message from its leader as a sign of life. The simulated network repeats packets up to 10 s late,
+and each copy put the election off by a whole timeout, and made the follower refuse its vote. That had only ever cost
+part of the 30 s. It showed once a node had to stay ready through the loss of its leader, for which it allows 5 s.
 
 | Option (argued, not measured) | Verdict |
 |---|---|
@@ -34,13 +35,13 @@ ordinary checkpoints coped, but they did not: the ledger was simply never trimme
 | **The seat reports it, and the planner moves its workers** | Chosen. It is one more reason for a generation, with the same probation as a slow node. |
 
 The seat waits 20 s, plus back-off, without storing anything. A shorter wait would risk unseating nodes that are only
-congested, [which has hurt before](slow-recoveries.md). If the other nodes are no majority, the fault is the cluster's and
-nobody is moved.
+congested, [which has hurt before](slow-recoveries.md). If the other nodes are no majority, the fault is the cluster's
+and nobody is moved.
 
 ## Steady input passed for a bulk load
 
-An epoch was [a bulk load](bulk-loads.md) if it was large beside the state. With a small state, so is every epoch of heavy
-steady input, and each would wait for a checkpoint. In a test with 34 MB an epoch, every epoch with any input did.
+An epoch was [a bulk load](bulk-loads.md) if it was large beside the state. With a small state, so is every epoch of
+heavy steady input, and each would wait for a checkpoint. In a test with 34 MB an epoch, every epoch with any input did.
 
 | Option (argued, not measured) | Verdict |
 |---|---|
@@ -71,11 +72,11 @@ processes now shows that `status` gives the advice, and that `resume` and `chang
 ## Salvage
 
 We read each part of the ledger's state against `salvage`. The build, its handover, the chain's inputs, batch ids,
-sessions and the clock are carried, and `--without-checkpoint` keeps only the clock, which fragments' names depend on. One
-thing was wrong: the new nodes counted as never having restarted, so a poll could "prove" that the old cluster had not
-announced an epoch. Giving up such an epoch now needs `--force`.
+sessions and the clock are carried, and `--without-checkpoint` keeps only the clock, which fragments' names depend on.
+One thing was wrong: the new nodes counted as never having restarted, so a poll could "prove" that the old cluster had
+not announced an epoch. Giving up such an epoch now needs `--force`.
 
 ## What it taught us
 
-When a simulated operator needs a new trick to get a run to finish, a real one has been given a new duty, and usually the
-system should have it. And a fixed allowance in one module is a claim about every timeout in another.
+When a simulated operator needs a new trick to get a run to finish, a real one has been given a new duty, and usually
+the system should have it. And a fixed allowance in one module is a claim about every timeout in another.

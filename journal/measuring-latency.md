@@ -1,6 +1,7 @@
 # Measuring latency without flattering it
 
-The load generator fixes every due instant in advance, sends no row early, and lets skew between producers count against us.
+The load generator fixes every due instant in advance, sends no row early, and lets skew between producers count against
+us.
 
 ## The tail after the due instant
 

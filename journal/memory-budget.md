@@ -5,10 +5,10 @@ computed. Input is refused while any forecast is over 75% of the smallest budget
 
 ## The problem
 
-We sent random links to three nodes, and killed any whose resident size passed 800 MiB, as a cgroup would. All three were
-killed within 8 s: after 3.8M rows in one open epoch, and after 6.9M with timed epochs. They were killed again within 6 s
-of each restart, because an acknowledged batch must be replayed. The only backpressure was on the engine's mailboxes,
-and an operator that moves records into a queue or table of its own empties those.
+We sent random links to three nodes, and killed any whose resident size passed 800 MiB, as a cgroup would. All three
+were killed within 8 s: after 3.8M rows in one open epoch, and after 6.9M with timed epochs. They were killed again
+within 6 s of each restart, because an acknowledged batch must be replayed. The only backpressure was on the engine's
+mailboxes, and an operator that moves records into a queue or table of its own empties those.
 
 ## What a row costs
 
@@ -35,9 +35,9 @@ the close, when nothing can be refused any more.
 | Add a constant for each byte of unfinished input | No constant will do: 49 would refuse `payments` at a tenth of what fits. |
 | **Measure the process, and learn each epoch's cost for a byte as it is computed** | It needs nothing from the job. It is an estimate, so it needs margins. |
 
-Each replica holds its own copy, so replicas are not added up. But one carries on with three quarters of its nodes, which
-is fewer than a majority, and so that is what must fit. A checkpoint records the size of a worker, so that a cluster
-that has restarted refuses input before it has restored anything.
+Each replica holds its own copy, so replicas are not added up. But one carries on with three quarters of its nodes,
+which is fewer than a majority, and so that is what must fit. A checkpoint records the size of a worker, so that a
+cluster that has restarted refuses input before it has restored anything.
 
 ## What failed
 
@@ -50,8 +50,8 @@ two, and restarted those together, in four workloads with budgets of 400 and 800
    how 0.8M rows got in. The forecast of a node without workers is now made at every step.
 3. **Small nodes grew by 3.2 times at a close,** and we had allowed 1.75. Allowing more for all would refuse `payments`
    at scale 1, so the rest is an allowance of at most 256 MiB.
-4. **A restore with a replay reached 807 MiB,** once, and at most 742 in 36 more tries. That allowance now grows with the
-   settled state too, and a node that is short gives free memory back at once.
+4. **A restore with a replay reached 807 MiB,** once, and at most 742 in 36 more tries. That allowance now grows with
+   the settled state too, and a node that is short gives free memory back at once.
 
 We also erred the other way. Letting only idle workers lower the estimate kept a `bench` load refused for much of its
 time, at a third of its budget.
@@ -67,11 +67,11 @@ expect about 88 GiB against 94 at scale 1. **We have not run that,** and a job t
 
 ## Shrinking the state
 
-Removals are refused like any input, since the engine cannot tell which rows shrink a job. In the main job, removing a link
-that is not there adds one with a negative sum. We weighed a flag by which a client promises that a batch shrinks the state.
-But removing half of the links first *raised* a node from 414 to 481 MiB, and only a restart brought it down, to 373. So an
-operator must make room in any case, and [the runbook](../docs/runbook.md#short-of-memory) has them raise the budget for
-a while. Adding two nodes to three cleared a refusal as soon as they had joined.
+Removals are refused like any input, since the engine cannot tell which rows shrink a job. In the main job, removing a
+link that is not there adds one with a negative sum. We weighed a flag by which a client promises that a batch shrinks
+the state. But removing half of the links first *raised* a node from 414 to 481 MiB, and only a restart brought it down,
+to 373. So an operator must make room in any case, and [the runbook](../docs/runbook.md#short-of-memory) has them raise
+the budget for a while. Adding two nodes to three cleared a refusal as soon as they had joined.
 
 ## What it taught us
 

@@ -1,11 +1,13 @@
 # What a node's memory went on
 
-Over two fifths of a small node was not its data but the allocator's: requests rounded up, pages kept for each thread, and memory that loading had left.
+Over two fifths of a small node was not its data but the allocator's: requests rounded up, pages kept for each thread,
+and memory that loading had left.
 
 ## The problem
 
-The aim is 64 GiB in all, which is 1 GiB for each of 64 nodes. `payments` took 53 GiB in one process, and 77 in twenty. So we ran four nodes with TLS at a sixteenth of scale 1, each with
-the share that it would have among 64, and counted what each had allocated, by size. **One held 750 MiB of data, and was 1,330 MiB large.**
+The aim is 64 GiB in all, which is 1 GiB for each of 64 nodes. `payments` took 53 GiB in one process, and 77 in twenty.
+So we ran four nodes with TLS at a sixteenth of scale 1, each with the share that it would have among 64, and counted
+what each had allocated, by size. **One held 750 MiB of data, and was 1,330 MiB large.**
 
 All of these runs shared a 32-core machine with other work, at load averages of 35 to 125.
 
@@ -18,13 +20,16 @@ All of these runs shared a 32-core machine with other work, at load averages of 
 | The `mimalloc` crate asks for every block to be aligned, which puts one of 12,288 bytes in the class of 14,336 | 47 MiB | [Our own few lines](../crates/tidewater/src/allocator.rs) call plain `malloc`. |
 | Each segment's entries grew by copying, with room to spare | 25 MiB | Keep them in [blocks](../crates/dataflow/src/state/blocks.rs). |
 
-**We first blamed the segments,** and put them in blocks, which did almost nothing, [as it had before](rings-state.md#what-we-tried). Only a walk over the allocator's own pages showed the second and third causes, and the third
-had been hiding what blocks gain. A job that is built outside this repository needs the same line in its own `.cargo/config.toml` to have the second cure.
+**We first blamed the segments,** and put them in blocks, which did almost nothing,
+[as it had before](rings-state.md#what-we-tried). Only a walk over the allocator's own pages showed the second and third
+causes, and the third had been hiding what blocks gain. A job that is built outside this repository needs the same line
+in its own `.cargo/config.toml` to have the second cure.
 
 ## Giving memory back costs huge pages
 
-Our first change gave memory back whenever a node had grown by 64 MiB. It was smaller, and slower. Each time, the kernel splits the huge page around every hole, and the job's state then moves into those holes.
-Runs side by side, for `payments`; the two groups had 40 and 30 epochs:
+Our first change gave memory back whenever a node had grown by 64 MiB. It was smaller, and slower. Each time, the kernel
+splits the huge page around every hole, and the job's state then moves into those holes. Runs side by side, for
+`payments`; the two groups had 40 and 30 epochs:
 
 | During a load, give back | Peak, MiB | Afterwards | In huge pages | CPU of loading, s | Workers' CPU afterwards, s |
 |---|--:|--:|--:|--:|--:|
@@ -33,13 +38,16 @@ Runs side by side, for `payments`; the two groups had 40 and 30 epochs:
 | At every 64 MiB | 4,274 | 3,887 | 1,592 | 272 | 22.7 |
 | **Only at its end** | 4,592 | 3,920 | 3,368 | 248 | 20.4 |
 
-We took the last, with a limit: a load still gives back after each GiB of growth, or each sixteenth. `MIMALLOC_MINIMAL_PURGE_SIZE=2048` should have spared the huge pages, and did not.
+We took the last, with a limit: a load still gives back after each GiB of growth, or each sixteenth.
+`MIMALLOC_MINIMAL_PURGE_SIZE=2048` should have spared the huge pages, and did not.
 
-This is also part of why loading had become slower since `47c9881`. Giving back costs it a tenth of its CPU, and it waits for its checkpoint. We did not trace the rest.
+This is also part of why loading had become slower since `47c9881`. Giving back costs it a tenth of its CPU, and it
+waits for its checkpoint. We did not trace the rest.
 
 ## Before and after
 
-`3a45dc1` and `84f0633`, alternately, on seeds 521, 522 and 523, with every digest right. These are the four nodes together, in MiB. A sixteenth of the aim is 4,096.
+`3a45dc1` and `84f0633`, alternately, on seeds 521, 522 and 523, with every digest right. These are the four nodes
+together, in MiB. A sixteenth of the aim is 4,096.
 
 | | | Peak while loading | Peak in 30 epochs | After a restart | CPU of loading, s | Workers' CPU in the epochs, s |
 |---|---|--:|--:|--:|--:|--:|
@@ -48,8 +56,11 @@ This is also part of why loading had become slower since `47c9881`. Giving back 
 | `identity` | Before | 5,391, 5,497, 5,350 | 5,412, 5,383, 5,280 | 5,035, 5,106, 5,080 | 152, 133, 135 | 25.7, 26.2, 25.0 |
 | | After | 4,270, 4,278, 4,221 | **3,550, 3,663, 3,495** | 3,329, 3,354, 3,362 | 121, 120, 128 | 26.4, 25.4, 24.8 |
 
-Few of those epochs overlapped a checkpoint. So we also ran `payments` once with each node's share among 32: four nodes at scale 0.125, for 165 epochs, with checkpoints being saved and every digest right.
-They peaked at 7,947 MiB while loading and 7,976 afterwards. **Eight times that is 62.3 GiB.**
+Few of those epochs overlapped a checkpoint. So we also ran `payments` once with each node's share among 32: four nodes
+at scale 0.125, for 165 epochs, with checkpoints being saved and every digest right. They peaked at 7,947 MiB while
+loading and 7,976 afterwards. **Eight times that is 62.3 GiB.**
 
-**The aim is not safely met.** Loading goes over it in this model of 64 nodes, though some of its queues have one size at any scale, and so weigh 16 times too much here. Real nodes have more peers, and
-`identity`'s feed and history grow for 320 epochs. On 30 machines of 4 cores at scale 1, with all of this but the last rule for giving back, `identity` ended at 62.6 GiB, and the nodes' peaks added up to 64.7. The run before, with none of it, had 74.1 and 74.8.
+**The aim is not safely met.** Loading goes over it in this model of 64 nodes, though some of its queues have one size
+at any scale, and so weigh 16 times too much here. Real nodes have more peers, and `identity`'s feed and history grow
+for 320 epochs. On 30 machines of 4 cores at scale 1, with all of this but the last rule for giving back, `identity`
+ended at 62.6 GiB, and the nodes' peaks added up to 64.7. The run before, with none of it, had 74.1 and 74.8.

@@ -1,6 +1,7 @@
 # Jobs of your own: make the contract hard to break
 
-Writing two small jobs showed that the engine's API left every author to keep order-independence by hand, so we added operators that keep it for them, and a kit that names the mistake.
+Writing two small jobs showed that the engine's API left every author to keep order-independence by hand, so we added
+operators that keep it for them, and a kit that names the mistake.
 
 ## The problem
 
@@ -17,8 +18,8 @@ with a budget of 60 lines, showed three obstacles.
 
 `by_key` takes times in their *total* order, and sorts each key's values. Its logic then sees the same calls under any
 schedule, so even a fold that depends on order is safe. That cannot deadlock: the least time anywhere is always free to
-go. It costs a cluster-wide wait at every iteration, about 17 ms on 64 machines, which is right for ten hops and wrong for
-the rings job. The cycles example shows the way out, with an inner loop that runs free.
+go. It costs a cluster-wide wait at every iteration, about 17 ms on 64 machines, which is right for ten hops and wrong
+for the rings job. The cycles example shows the way out, with an inner loop that runs free.
 
 We considered operators in the manner of differential dataflow, which would undo work for the author at any depth of
 loop. They need each key's history by time, which is a second engine to write and to checkpoint; we did not build them.

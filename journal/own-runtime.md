@@ -4,9 +4,10 @@ We wrote progress tracking and the dataflow runtime ourselves, and keep the `tim
 
 ## The problem
 
-Timely is the natural thing to build on: it is Naiad's successor, in Rust, and well tried. We need three things of a runtime. It must finish 40 rounds
-among 512 workers well inside 300 ms, carry on when a machine is lost, and run inside a deterministic simulator. We measured version 0.32 before deciding, on
-virtual machines of 4 cores with about 1.2 ms a hop. Figures are milliseconds for 40 rounds with no computation, p50 / worst.
+Timely is the natural thing to build on: it is Naiad's successor, in Rust, and well tried. We need three things of a
+runtime. It must finish 40 rounds among 512 workers well inside 300 ms, carry on when a machine is lost, and run inside
+a deterministic simulator. We measured version 0.32 before deciding, on virtual machines of 4 cores with about 1.2 ms a
+hop. Figures are milliseconds for 40 rounds with no computation, p50 / worst.
 
 | | 16 machines | 64 machines |
 |---|--:|--:|
@@ -27,14 +28,16 @@ virtual machines of 4 cores with about 1.2 ms a hop. Figures are milliseconds fo
 
 ## Is it right?
 
-On 400 random graphs with loops up to three deep, and 12 batches of random updates to each, every frontier of our tracker equals timely's
-(`crates/progress/tests/beside_timely.rs`). Timely runs real nested scopes for this. Of the frontiers compared, 7,526 were three loops deep and 8,838 had several
-times. They agreed at the first attempt. [checking-progress.md](checking-progress.md) covers the rest.
+On 400 random graphs with loops up to three deep, and 12 batches of random updates to each, every frontier of our
+tracker equals timely's (`crates/progress/tests/beside_timely.rs`). Timely runs real nested scopes for this. Of the
+frontiers compared, 7,526 were three loops deep and 8,838 had several times. They agreed at the first attempt.
+[checking-progress.md](checking-progress.md) covers the rest.
 
 ## Is it slower?
 
-`cargo bench -p tidewater-pool --bench beside_timely -- 2 4 8 16` runs both in one process, a worker to a thread, in alternation. We ran it three times on an
-idle machine of 32 cores (AMD EPYC). Each figure is one run's median of five, in nanoseconds. A ratio below 1 is in our favour.
+`cargo bench -p tidewater-pool --bench beside_timely -- 2 4 8 16` runs both in one process, a worker to a thread, in
+alternation. We ran it three times on an idle machine of 32 cores (AMD EPYC). Each figure is one run's median of five,
+in nanoseconds. A ratio below 1 is in our favour.
 
 | | Threads | Tidewater | timely | Ratio | Ratio at `first-version` |
 |---|--:|--:|--:|--:|--:|
@@ -47,11 +50,13 @@ idle machine of 32 cores (AMD EPYC). Each figure is one run's median of five, in
 | | 8 | 31.3, 31.1, 31.8 | 18.1, 19.8, 19.1 | 1.73, 1.57, 1.66 | 1.89, 1.63, 1.46 |
 | | 16 | 56.9, 55.2, 54.0 | 19.9, 21.0, 21.2 | 2.86, 2.63, 2.54 | 3.12, 2.60, 2.52 |
 
-The barrier gained when the pool stopped waking a thread for steps too small to share. One of our threads now runs all the workers of an empty loop, which timely cannot do.
+The barrier gained when the pool stopped waking a thread for steps too small to share. One of our threads now runs all
+the workers of an empty loop, which timely cannot do.
 
-The exchange was measured with the system's allocator. The benchmark has since moved to the one that nodes use, and mailboxes no longer grow a buffer under their lock. After
-both, one run on a busy machine gave ratios of 1.30 on 4 threads and 0.95 on 16, which is too noisy to count. With one worker the ratio is about 6.
+The exchange was measured with the system's allocator. The benchmark has since moved to the one that nodes use, and
+mailboxes no longer grow a buffer under their lock. After both, one run on a busy machine gave ratios of 1.30 on 4
+threads and 0.95 on 16, which is too noisy to count. With one worker the ratio is about 6.
 
-**The exchange misses our aim of being no slower,** from 8 threads up. We hash each key with a secret and encode each record, even within one machine,
-while timely uses the record as its own hash and moves it as it is. With one worker it skips the exchange altogether.
-[workers-and-threads.md](workers-and-threads.md) says why we accept that.
+**The exchange misses our aim of being no slower,** from 8 threads up. We hash each key with a secret and encode each
+record, even within one machine, while timely uses the record as its own hash and moves it as it is. With one worker it
+skips the exchange altogether. [workers-and-threads.md](workers-and-threads.md) says why we accept that.

@@ -45,8 +45,8 @@ refusal. Ending a session only when its ids are forgotten anyway needs none.
 
 The old code made room for an id and then recorded it. With sessions, making room can end the very session that is
 sending, and recording would then begin it afresh without its highest forgotten sequence. So the id is recorded first.
-We put that order back on purpose, and separately an error of one in the epoch that is remembered. Each failed a scripted test and
-the random one.
+We put that order back on purpose, and separately an error of one in the epoch that is remembered. Each failed a
+scripted test and the random one.
 
 ## Measured
 
@@ -55,9 +55,10 @@ On one real node, 400 connections took 1,000,034 names in 35 s, and were then re
 
 ## What it costs
 
-While an attack lasts, an honest new ordinary name competes with it for each second. Names in use and sessions do not. The
-flood also shortens the window in which ids are remembered, as it always did. The Python client now asks for the status before
-its first batch and after ten idle seconds, so such a client waits while every node is replaying after a restart.
+While an attack lasts, an honest new ordinary name competes with it for each second. Names in use and sessions do not.
+The flood also shortens the window in which ids are remembered, as it always did. The Python client now asks for the
+status before its first batch and after ten idle seconds, so such a client waits while every node is replaying after a
+restart.
 
 ## What it taught us
 

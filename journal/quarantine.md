@@ -34,12 +34,13 @@ The copy is a whole data folder, so nothing new is needed to read it. It costs n
 set of fragments as the live names are deleted.
 
 A snapshot names none of the entries behind it, so the state now records where each of the last 4,096 terms ended, at 24
-bytes a term. A node that had applied an entry beyond the end of its term knows that it has been left behind. The running
-hash would not do, since it cannot be checked against a prefix.
+bytes a term. A node that had applied an entry beyond the end of its term knows that it has been left behind. The
+running hash would not do, since it cannot be checked against a prefix.
 
-Our first version compared terms alone. The test on real processes then failed once, and showed why: the old disk had also
-forgotten its vote, so the other history had a second leader in the *same* term. Each term's record now has a hash of its
-first entry. The same run had the node blame its own machine, so no reason now claims to know that nothing was lost.
+Our first version compared terms alone. The test on real processes then failed once, and showed why: the old disk had
+also forgotten its vote, so the other history had a second leader in the *same* term. Each term's record now has a hash
+of its first entry. The same run had the node blame its own machine, so no reason now claims to know that nothing was
+lost.
 
 ## What it cannot do
 

@@ -32,11 +32,13 @@ only when slack is restored, and no safety rests on them. Blobs coded for fewer 
 node caught up, need no rule of their own.
 
 "A minority down never changes it" includes the leader, and nobody serves during an election. So a node that was serving
-stays ready for 5 s without a leader. The price is that one which is cut off says so 5 s late. `/servingz` says so at once.
+stays ready for 5 s without a leader. The price is that one which is cut off says so 5 s late. `/servingz` says so at
+once.
 
 ## Saying that data is lost
 
-A reader knows: every node that is up has answered, and the fragments are too few. The question was how to tell the rest.
+A reader knows: every node that is up has answered, and the fragments are too few. The question was how to tell the
+rest.
 
 | Way | Why not |
 |---|---|
@@ -49,15 +51,16 @@ The leader keeps reading what is listed, so the alarm ends by itself when a node
 
 ## What we measured
 
-On three processes, the old code was ready with 50 of 50 fragments missing, and said nothing for a minute about fragments
-that were all gone. The simulator has a new last act, which replaces every disk going by readiness alone, and requires
-the other nodes to stay ready meanwhile. In 600 seeds it replaced 486 disks with no violation. It catches the old rule,
-planted as a bug, within a second.
+On three processes, the old code was ready with 50 of 50 fragments missing, and said nothing for a minute about
+fragments that were all gone. The simulator has a new last act, which replaces every disk going by readiness alone, and
+requires the other nodes to stay ready meanwhile. In 600 seeds it replaced 486 disks with no violation. It catches the
+old rule, planted as a bug, within a second.
 
 Three processes then took `bench --scale 0.003` for 100 epochs, in one run of a test build. All 4,848 probes in 40 s of
 steady load were `200`. We then wiped each node twice: it was ready 2.4 to 2.7 s after its start, of which 2 s is the
-pause before a repair. The other two stayed ready in all 2,290 probes, though `/servingz` failed in 90 while a leader was
-elected. Every digest was right. We have not measured readiness at full scale, where reading back a disk takes far longer.
+pause before a repair. The other two stayed ready in all 2,290 probes, though `/servingz` failed in 90 while a leader
+was elected. Every digest was right. We have not measured readiness at full scale, where reading back a disk takes far
+longer.
 
 We had not expected the ordinary storms to list anything as unreadable. They did in 13 of the 600, since any number of
 nodes may be down while a minority of disks is harmed. Each cleared in time for promise 5.

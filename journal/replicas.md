@@ -1,6 +1,7 @@
 # One replica or two
 
-Two replicas hide a lost machine almost completely, for 1.5 times the CPU and 1.7 times the memory, so they are the default from 16 hosts up.
+Two replicas hide a lost machine almost completely, for 1.5 times the CPU and 1.7 times the memory, so they are the
+default from 16 hosts up.
 
 ## The problem
 
@@ -18,16 +19,19 @@ that it hears of, and compares the digests of the rest.
 - **Stop, don't merge.** A replica with under three quarters of its home stops, and its nodes idle. Only
   when none can run are all the survivors made into one. The three quarters is a guess at how much
   spare memory an operator leaves.
-- **One checkpoint for all.** Any replica restores from it. At first the one furthest ahead saved it, which between epochs is a tie, and so was nearly always the last.
-  If the other had a slow machine, both were handicapped. Now the one that was first in the fewest of the last 32 epochs saves, if it keeps up.
-  Sealing trims the ledger, so it waits up to a minute for a replica that is behind, unless the replay is a long one. One that is
-  overtaken anyway starts again from the new checkpoint.
+- **One checkpoint for all.** Any replica restores from it. At first the one furthest ahead saved it, which between
+  epochs is a tie, and so was nearly always the last. If the other had a slow machine, both were handicapped. Now the
+  one that was first in the fewest of the last 32 epochs saves, if it keeps up. Sealing trims the ledger, so it waits up
+  to a minute for a replica that is behind, unless the replay is a long one. One that is overtaken anyway starts again
+  from the new checkpoint.
 - **The laggard gives way.** It restores between the other's epochs, and its backlog shuts no door.
 
 ## What we measured
 
-First, 16 processes on one busy machine, at a two-hundredth of the target. A paused follower cost 5,135 ms with one replica and 176 with two. But memory and CPU were mostly each
-process's overhead, which hid the cost, so we kept one replica as the default. Then 16 real machines at their share of the target (`payments` at 0.125, the hot account at 10%, all 635 digests right):
+First, 16 processes on one busy machine, at a two-hundredth of the target. A paused follower cost 5,135 ms with one
+replica and 176 with two. But memory and CPU were mostly each process's overhead, which hid the cost, so we kept one
+replica as the default. Then 16 real machines at their share of the target (`payments` at 0.125, the hot account at 10%,
+all 635 digests right):
 
 | | One replica | Two |
 |---|--:|--:|
@@ -38,17 +42,20 @@ process's overhead, which hid the cost, so we kept one replica as the default. T
 | The same for the leader | 7.9 s, 8.6 s | 1.4 s, 1.0 s |
 | Worst epoch when a node is taken back | 2.6 to 4.6 s | 379 ms |
 
-We had expected two replicas to be slower, with twice the work on each node. Here they were not. These machines are mostly idle, an epoch among 8 nodes has fewer to wait for than among 16,
-and the client gets the quicker of two.
+We had expected two replicas to be slower, with twice the work on each node. Here they were not. These machines are
+mostly idle, an epoch among 8 nodes has fewer to wait for than among 16, and the client gets the quicker of two.
 
-A second visit gave 75 / 143 ms for one replica, 97 / 178 for two and 106 / 230 for four, on machines whose speed changed by nearly half between runs. A node's median CPU was 38, 54 and 68% of a core.
-So two may cost some latency after all. Four took 36 GiB against 22, and 56 s to load against 30, and we did not try them under faults: two already hide any one.
-[A third visit](../docs/benchmarks.md#stragglers) had two no slower than one. At the full load on busy hosts they were [far better in the tail](crowded-machines.md).
+A second visit gave 75 / 143 ms for one replica, 97 / 178 for two and 106 / 230 for four, on machines whose speed
+changed by nearly half between runs. A node's median CPU was 38, 54 and 68% of a core. So two may cost some latency
+after all. Four took 36 GiB against 22, and 56 s to load against 30, and we did not try them under faults: two already
+hide any one. [A third visit](../docs/benchmarks.md#stragglers) had two no slower than one. At the full load on busy
+hosts they were [far better in the tail](crowded-machines.md).
 
 ## The choice
 
-Two, from 16 hosts up. The price is capacity: the state must fit on three eighths of the nodes, not a bare majority, and a cluster that is short of CPU with one replica will be shorter with two.
-There, pass `--replicas 1`. Small clusters keep one, since half of five nodes is no cluster.
+Two, from 16 hosts up. The price is capacity: the state must fit on three eighths of the nodes, not a bare majority, and
+a cluster that is short of CPU with one replica will be shorter with two. There, pass `--replicas 1`. Small clusters
+keep one, since half of five nodes is no cluster.
 
 ## What the faults showed
 
@@ -62,10 +69,14 @@ There, pass `--replicas 1`. Small clusters keep one, since half of five nodes is
 | The leader's network is slow | 13, then 8.8 | 2,256, then 304 |
 
 - **A slow disk costs nothing,** on a follower or the leader.
-- **A slow network cost little until a checkpoint began.** The node sat at about 200 ms an epoch, under the limit. Then the checkpoint filled its link, epochs took 4 s, and waiting for three
-  slow ones took 6 s. Now one stalled epoch is enough, if the node's round trips are 50 ms beyond three times the median.
-- **A leader with a slow network delays both replicas,** because they share the ledger. It resigns, but the others then waited a second for its silence, which made 2.3 s. Now it tells them.
-- **So does a producer's node.** The client had moved its batches off the slow node, but not its closes, because the node still answered probes. That was the epoch of 350 ms. A close now goes to a
-  second node after 100 ms in any case.
-- **With one replica, the replay was the largest part:** 5.7 s of the 10.5. [Checkpoints now come sooner](slow-recoveries.md#making-it-cheaper).
-- **We did not explain the 379 ms,** in which one producer's acknowledgement took 315 ms, nine seconds after a killed node had restarted. It did not recur.
+- **A slow network cost little until a checkpoint began.** The node sat at about 200 ms an epoch, under the limit. Then
+  the checkpoint filled its link, epochs took 4 s, and waiting for three slow ones took 6 s. Now one stalled epoch is
+  enough, if the node's round trips are 50 ms beyond three times the median.
+- **A leader with a slow network delays both replicas,** because they share the ledger. It resigns, but the others then
+  waited a second for its silence, which made 2.3 s. Now it tells them.
+- **So does a producer's node.** The client had moved its batches off the slow node, but not its closes, because the
+  node still answered probes. That was the epoch of 350 ms. A close now goes to a second node after 100 ms in any case.
+- **With one replica, the replay was the largest part:** 5.7 s of the 10.5.
+  [Checkpoints now come sooner](slow-recoveries.md#making-it-cheaper).
+- **We did not explain the 379 ms,** in which one producer's acknowledgement took 315 ms, nine seconds after a killed
+  node had restarted. It did not recur.

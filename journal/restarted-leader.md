@@ -10,15 +10,15 @@ restarted before it is exposed keeps those false entries, and had written that a
 action at once". We had not tested that sentence, and it was wrong.
 
 On three nodes, the leader L and a keeper K commit a batch that a laggard lacks, and the power fails. L is put back,
-writes an entry alone, and is restarted. All three are now up and connected, and only L has failed. K refuses L's
-log, but the laggard elects it, since it is no shorter. K is then stopped for having the *true* entry. The test that
-tells this story failed at once. With two false entries its log is the best, and the rule that protects against old disks
+writes an entry alone, and is restarted. All three are now up and connected, and only L has failed. K refuses L's log,
+but the laggard elects it, since it is no shorter. K is then stopped for having the *true* entry. The test that tells
+this story failed at once. With two false entries its log is the best, and the rule that protects against old disks
 works for the wrong side.
 
 ## Options
 
-When two logs differ at one place in one term, that term's leader wrote both. So the two cannot tell which entry is false,
-but the author knows that it is the one that went back. It kept that knowledge only in memory.
+When two logs differ at one place in one term, that term's leader wrote both. So the two cannot tell which entry is
+false, but the author knows that it is the one that went back. It kept that knowledge only in memory.
 
 | Cure | Why, or why not |
 |---|---|
@@ -36,9 +36,9 @@ that the voter has heard of, the voter refuses. Only the author is refused, so t
 
 ## What is left
 
-Peers that were frozen ever since the snapshot, and make a majority with the leader, still commit a false entry. They are
-out of action at the moment that it fails, so that is a majority failed. We found this by argument, as we did the claim
-above, and nothing here has run on real virtual machines: the tests are stories on the ledger's simulated network.
+Peers that were frozen ever since the snapshot, and make a majority with the leader, still commit a false entry. They
+are out of action at the moment that it fails, so that is a majority failed. We found this by argument, as we did the
+claim above, and nothing here has run on real virtual machines: the tests are stories on the ledger's simulated network.
 
 ## What it taught us
 

@@ -1,8 +1,8 @@
 # Rings from segments
 
-We built a second algorithm, which keeps 32 of 35 hostile graphs within 300 ms where the first keeps 5. It is not the default yet,
-because on 128 machines it takes 420 ms for
-an ordinary epoch, against 140 to 220. [segments.md](../docs/segments.md) explains it.
+We built a second algorithm, which keeps 32 of 35 hostile graphs within 300 ms where the first keeps 5. It is not the
+default yet, because on 128 machines it takes 420 ms for an ordinary epoch, against 140 to 220.
+[segments.md](../docs/segments.md) explains it.
 
 ## The problem
 
@@ -50,8 +50,8 @@ One machine of 32 cores at scale 0.1 or less, shared with other work, unless it 
 
 ## The race
 
-[benchmarks.md](../docs/benchmarks.md#every-shape) has every shape. These are ordinary days, as p50 / worst in ms. Each is one run, and not
-the three alternating ones that a close result would need. The digests at scale 1 were checked.
+[benchmarks.md](../docs/benchmarks.md#every-shape) has every shape. These are ordinary days, as p50 / worst in ms. Each
+is one run, and not the three alternating ones that a close result would need. The digests at scale 1 were checked.
 
 | Machines | Scale | Graph | Default | Segments | Loading, s |
 |---|--:|---|--:|--:|--:|
@@ -61,22 +61,24 @@ the three alternating ones that a close result would need. The digests at scale 
 | 60 of 4 cores | 1 | `payments` | 152 / 397 | 371 / 590 | 93 against 135 |
 | 128 of 4 cores, leaving out [needless restarts](../docs/benchmarks.md#on-128-machines) | 1 | `payments` | 142 / 217, 166 / 209, 218 / 357 | 420 / 692 | 76 to 91 against 98 |
 
-On 128 machines, segments take about 80 ms until the close is acknowledged, 110 to apply the late changes and see the frontier
-pass them, and 230 to solve. Solving is 10 or 11 hops and rounds over some 290,000 open segments, of which 20,000 sets reach the coordinator.
-On 60 machines we also varied the engine's rests between packets, the effort and the time of the last call, epoch by epoch. None
-got below 230 ms, and the noise hid any difference between them.
+On 128 machines, segments take about 80 ms until the close is acknowledged, 110 to apply the late changes and see the
+frontier pass them, and 230 to solve. Solving is 10 or 11 hops and rounds over some 290,000 open segments, of which
+20,000 sets reach the coordinator. On 60 machines we also varied the engine's rests between packets, the effort and the
+time of the last call, epoch by epoch. None got below 230 ms, and the noise hid any difference between them.
 
-**Why the default stays.** The target is the one thing that the first user asked for, and segments miss it in every epoch.
-They would be the better choice for anyone under attack, so both are built and tested, behind one trait. That is one path
-too many, and one of them should go.
+**Why the default stays.** The target is the one thing that the first user asked for, and segments miss it in every
+epoch. They would be the better choice for anyone under attack, so both are built and tested, behind one trait. That is
+one path too many, and one of them should go.
 
 ## What we would try next
 
-1. **Solve before the close.** The default is quick because most of its work is done by then. Segments could unite at the last
-   call and keep the resulting spanning forest of segments. After the close only the late changes would be solved, among the parts that they cut off.
+1. **Solve before the close.** The default is quick because most of its work is done by then. Segments could unite at
+   the last call and keep the resulting spanning forest of segments. After the close only the late changes would be
+   solved, among the parts that they cut off.
 2. **Remember the edges between heavy sets,** which seldom change, so that an ordinary epoch probes from few of them.
 3. **Load in slices,** compacting as the input arrives. That would take a third off the peak of memory.
-4. **Spread a hub as it arrives.** All the links that an account gains in one epoch go to one worker, so `star` did not load in 90 s.
+4. **Spread a hub as it arrives.** All the links that an account gains in one epoch go to one worker, so `star` did not
+   load in 90 s.
 5. **Log links,** so that they and paths can be read as of an epoch.
 
 ## Wrong guesses
@@ -87,5 +89,5 @@ too many, and one of them should go.
   busy machines it is about 10 ms, and segments make all their hops after the close.
 - **Work "while nobody is waiting" was not free.** The engine [paces](pacing.md) such work gently, so compaction crawled
   and ran into the close. The engine now hurries whenever a frontier is waiting for work from an epoch's start.
-- **Gathering messages to sort them by block livelocked** when a step was one message long. The tests that draw the limits at
-  random found it.
+- **Gathering messages to sort them by block livelocked** when a step was one message long. The tests that draw the
+  limits at random found it.

@@ -45,8 +45,8 @@ The older half's protection, and fairness between addresses, are tested only on 
 
 A flood of real work still competes with honest work: TLS handshakes, or feeds asked for again and again. A burst of
 slow readers can make others queue for 5 s and get `429`. An attacker who came first keeps half of a bound for as long
-as it trickles. A holder of a read token who opens over 4,096 connections can close other clients' connections, and those
-clients must reconnect.
+as it trickles. A holder of a read token who opens over 4,096 connections can close other clients' connections, and
+those clients must reconnect.
 
 ## A hangup
 

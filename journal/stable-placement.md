@@ -4,11 +4,12 @@
 
 Reading the code found three ways in which a restore could change an answer without a sign. A test reproduced each.
 
-1. An entry that encodes to no bytes vanished, since a restore read until the bytes ran out. `changes` on a stream of `()`
-   has such an entry, so a yes/no question said yes twice and never took it back. Writing that test found a neighbour:
-   borsh refuses a map whose keys take no room, so `Sums<()>` could not be saved at all.
+1. An entry that encodes to no bytes vanished, since a restore read until the bytes ran out. `changes` on a stream of
+   `()` has such an entry, so a yes/no question said yes twice and never took it back. Writing that test found a
+   neighbour: borsh refuses a map whose keys take no room, so `Sums<()>` could not be saved at all.
 2. A key's worker came from `std::hash::Hash`. Our hasher was stable, but what `Hash` feeds it is not promised: a new
-   compiler, or a changed implementation, would leave saved keys where no record looks for them. Digests had the same flaw.
+   compiler, or a changed implementation, would leave saved keys where no record looks for them. Digests had the same
+   flaw.
 3. A restore put any key on any worker.
 
 ## What we chose

@@ -1,6 +1,7 @@
 # A machine that is slow but never dead
 
-Take its workers away when it is three times worse than the median and epochs are suffering, by measures that a hot key cannot fake.
+Take its workers away when it is three times worse than the median and epochs are suffering, by measures that a hot key
+cannot fake.
 
 ## The problem
 
@@ -25,7 +26,8 @@ its workers). It is relieved only after three epochs in a row over 300 ms, and n
 in eight at a time. The factor of three is a guess, between the tenfold faults that we must catch and
 the ordinary spread between machines.
 
-On real machines three slow epochs took too long, so [a choked link is now acted on sooner](replicas.md#what-the-faults-showed).
+On real machines three slow epochs took too long, so
+[a choked link is now acted on sooner](replicas.md#what-the-faults-showed).
 
 A node without workers shows no load, so only a trial can tell whether its processor has recovered.
 Being slow therefore counts as five failures: 40 s before the first trial, and five minutes before the next.
@@ -42,42 +44,55 @@ three to seven machines and some already down, and a node is never relieved belo
 
 ## At the full load
 
-Relief is a new generation, so it costs what a recovery does. In one run at scale 1 on 20 machines, with one replica, epochs were taking 300 to 600 ms and one machine had lost half its cores. Relieving it
-stalled announcements for 11 s. That pays only if the machine stays slow for minutes. The cure would be to restore the new generation while the old one runs on, which we have not built.
+Relief is a new generation, so it costs what a recovery does. In one run at scale 1 on 20 machines, with one replica,
+epochs were taking 300 to 600 ms and one machine had lost half its cores. Relieving it stalled announcements for 11 s.
+That pays only if the machine stays slow for minutes. The cure would be to restore the new generation while the old one
+runs on, which we have not built.
 
-So the cost is now weighed first, as in renting skis until the rent would have bought them. A machine that is short of processor time is relieved only once an unbroken run of slow epochs has run over by as long as a restore and a replay
-would take. At that scale, with epochs of 500 ms, that is over a minute. One quick epoch starts the count again. A slow network is still acted on after three epochs, since it is a fault and not a busy neighbour.
-With two replicas, neither is relieved while the other is starting, unless its link is choked. This was argued, and tested in a story, but not measured on real machines.
+So the cost is now weighed first, as in renting skis until the rent would have bought them. A machine that is short of
+processor time is relieved only once an unbroken run of slow epochs has run over by as long as a restore and a replay
+would take. At that scale, with epochs of 500 ms, that is over a minute. One quick epoch starts the count again. A slow
+network is still acted on after three epochs, since it is a fault and not a busy neighbour. With two replicas, neither
+is relieved while the other is starting, unless its link is choked. This was argued, and tested in a story, but not
+measured on real machines.
 
 ## With two replicas, relief did harm
 
-In two runs of `identity` at scale 1 on 60 machines of 4 cores, under the old rule, the losing replica was relieved of a machine whose slowness no client had seen. It then restored for about 10 s and replayed for over 20, and meanwhile the other
-had to serve its fragments, save the checkpoints and win every epoch. In one run the median epoch went from about 190 ms to about 240. Both times a *second* machine was then relieved, before the replica had caught up. We think that its backlog did that:
-a replayed epoch took about 400 ms, as none of its work had been done early, and so counted as slow.
+In two runs of `identity` at scale 1 on 60 machines of 4 cores, under the old rule, the losing replica was relieved of a
+machine whose slowness no client had seen. It then restored for about 10 s and replayed for over 20, and meanwhile the
+other had to serve its fragments, save the checkpoints and win every epoch. In one run the median epoch went from about
+190 ms to about 240. Both times a *second* machine was then relieved, before the replica had caught up. We think that
+its backlog did that: a replayed epoch took about 400 ms, as none of its work had been done early, and so counted as
+slow.
 
-Now an epoch that gains on the backlog of a recovery is never slow, and a replica that keeps up is left alone while another does.
+Now an epoch that gains on the backlog of a recovery is never slow, and a replica that keeps up is left alone while
+another does.
 
 ## Not waiting for the stall
 
-On 16 machines with one replica, we slowed a follower's network tenfold. For 12 s, epochs took about 110 ms instead of 50, so by our own rule nothing was wrong. Then one stalled, and the relief cost 4.4 s.
-An earlier run had gone the same way when a checkpoint began. Waiting saved nothing, and let the replay grow.
+On 16 machines with one replica, we slowed a follower's network tenfold. For 12 s, epochs took about 110 ms instead of
+50, so by our own rule nothing was wrong. Then one stalled, and the relief cost 4.4 s. An earlier run had gone the same
+way when a checkpoint began. Waiting saved nothing, and let the replay grow.
 
-So a node whose round trips have been over three times the median plus 8 ms for 2 s is now relieved without any stall, if recovery is cheap and no other replica is serving. The price is a needless stall
-of a few seconds where a link has only become longer, and not narrower.
+So a node whose round trips have been over three times the median plus 8 ms for 2 s is now relieved without any stall,
+if recovery is cheap and no other replica is serving. The price is a needless stall of a few seconds where a link has
+only become longer, and not narrower.
 
-With the change, latency was back after 7.2 s instead of 17.3. For the leader it was 9.0 s instead of 10.7, but there it is a poor bargain: the worst epoch took 5 s, where bearing the slow link had cost 650 ms.
+With the change, latency was back after 7.2 s instead of 17.3. For the leader it was 9.0 s instead of 10.7, but there it
+is a poor bargain: the worst epoch took 5 s, where bearing the slow link had cost 650 ms.
 
 ## On 128 machines, relief feeds on itself
 
-This is not fixed. In [five runs](../docs/benchmarks.md#on-128-machines) on busy hosts, in which no node failed, the leader
-started 9 to 40 generations. Most left out one more node than
-the last, at times three in a second, until a replica was down from 64 nodes to as few as 48. The bursts came as a load began, and
-while a replica was being restored. Where `status` still had the reason, it was that a node "is much slower than the rest".
-The nodes differed from burst to burst, though a few came up often.
+This is not fixed. In [five runs](../docs/benchmarks.md#on-128-machines) on busy hosts, in which no node failed, the
+leader started 9 to 40 generations. Most left out one more node than the last, at times three in a second, until a
+replica was down from 64 nodes to as few as 48. The bursts came as a load began, and while a replica was being restored.
+Where `status` still had the reason, it was that a node "is much slower than the rest". The nodes differed from burst to
+burst, though a few came up often.
 
-We think that a restore or a load lengthens some nodes' round trips, which the leader takes for a slow network, and that each
-relief then causes another restore. We did not log which of the three rules fired, so that is a guess.
-In four runs the second replica was restarted while the first was still catching up, and announcements stalled for 6 to 15 s. `e010b61` does it too.
+We think that a restore or a load lengthens some nodes' round trips, which the leader takes for a slow network, and that
+each relief then causes another restore. We did not log which of the three rules fired, so that is a guess. In four runs
+the second replica was restarted while the first was still catching up, and announcements stalled for 6 to 15 s.
+`e010b61` does it too.
 
-To try, on 128 machines and with the choked links above: count no round trip from a time of bulk traffic, order no relief until
-the last has been seen to help, and never restart the only replica that is keeping up.
+To try, on 128 machines and with the choked links above: count no round trip from a time of bulk traffic, order no
+relief until the last has been seen to help, and never restart the only replica that is keeping up.

@@ -1,7 +1,7 @@
 # A route takes only the parameters that its description lists
 
-`GET /v1/accounts/3?epcoh=0` got `200`, with the answer for the latest epoch. Someone who tried the API from outside found
-it. Of all the ways in which a client could be hurt by a request, this one alone gave a wrong answer.
+`GET /v1/accounts/3?epcoh=0` got `200`, with the answer for the latest epoch. Someone who tried the API from outside
+found it. Of all the ways in which a client could be hurt by a request, this one alone gave a wrong answer.
 
 Two routes already refused unknown parameters, each with `deny_unknown_fields` and a comment on why that route was
 special. We had thought about misspellings for writes, and not for reads.
