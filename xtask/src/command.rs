@@ -6,6 +6,9 @@ use std::process::{Command, Stdio};
 /// Success, or what to tell the person at the terminal.
 pub type Outcome<T = ()> = Result<T, String>;
 
+/// The feature that compiles in the deliberate bugs with which the simulators are tested.
+pub const PLANTED_BUGS: &str = "--features=tidewater-sim/planted-bugs";
+
 /// The root of the repository.
 pub fn root() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("..")

@@ -1,6 +1,7 @@
 //! The project's chores, run as `cargo xtask CHORE`.
 
 mod command;
+mod cycles;
 mod dependencies;
 mod documents;
 mod programs;
@@ -9,22 +10,21 @@ mod test;
 
 use std::process::ExitCode;
 
-use command::{Outcome, cargo, run};
+use command::{Outcome, PLANTED_BUGS, cargo, run};
 
 const USAGE: &str = "\
 usage: cargo xtask test [STEP...]    check formatting and lints, and run every test
        cargo xtask sim SIMULATOR...  run a simulator; see `cargo xtask sim --help`
+       cargo xtask cycles [CRATE...] look for import cycles between the modules of a crate
        cargo xtask wrap              wrap the documents' prose, and look for broken links
        cargo xtask audit             look for known vulnerabilities in the dependencies";
-
-/// The feature that compiles in the deliberate bugs with which the simulators are tested.
-const PLANTED_BUGS: &str = "--features=tidewater-sim/planted-bugs";
 
 fn main() -> ExitCode {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
     let outcome = match arguments.split_first() {
         Some((chore, rest)) if chore == "test" => test::run_steps(rest),
         Some((chore, rest)) if chore == "sim" => simulate(rest),
+        Some((chore, rest)) if chore == "cycles" => cycles::check(rest),
         Some((chore, [])) if chore == "wrap" => documents::wrap(),
         Some((chore, [])) if chore == "audit" => dependencies::audit(),
         _ => Err(USAGE.to_owned()),

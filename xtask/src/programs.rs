@@ -5,8 +5,7 @@
 
 use std::path::Path;
 
-use crate::PLANTED_BUGS;
-use crate::command::{Outcome, cargo, run};
+use crate::command::{Outcome, PLANTED_BUGS, cargo, run};
 
 /// Builds `tidewater` and `hops`, unless the tests have, and returns their folder.
 pub fn build() -> Outcome<String> {

@@ -3,8 +3,7 @@
 use std::fs;
 use std::path::Path;
 
-use crate::PLANTED_BUGS;
-use crate::command::{Outcome, cargo, command, output, run};
+use crate::command::{Outcome, PLANTED_BUGS, cargo, command, output, run};
 
 pub fn check() -> Outcome {
     let promtool = promtool()?;

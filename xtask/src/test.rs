@@ -2,8 +2,7 @@
 
 use std::time::Instant;
 
-use crate::PLANTED_BUGS;
-use crate::command::{Outcome, cargo, command, output, run};
+use crate::command::{Outcome, PLANTED_BUGS, cargo, command, output, run};
 
 type Step = (&'static str, fn() -> Outcome);
 
