@@ -80,6 +80,6 @@ pub use status::{CheckpointStatus, Doubt, GenerationStatus, NodeStatus, Status};
 pub use task::{Task, TaskDone};
 pub use tidewater_ledger as ledger;
 pub use tidewater_ledger::{
-    ClusterId, DiskError, DiskId, DiskRequest, DiskResult, MemoryDisk, NewBatch, NodeId, Part,
-    Standing, StartError, Statistics, Stored, Ticket, Urgency,
+    Availability, ClusterId, DiskError, DiskId, DiskRequest, DiskResult, MemoryDisk, NewBatch,
+    NodeId, Part, StartError, Statistics, Stored, Ticket, Urgency,
 };

@@ -10,7 +10,7 @@
 
 use std::time::Duration;
 
-use tidewater_ledger::{Failure, Ledger, Standing};
+use tidewater_ledger::{Availability, Failure, Ledger};
 
 use crate::Doubt;
 
@@ -52,7 +52,7 @@ impl Readiness {
         let was_paused = now > std::mem::replace(&mut self.observed_at, now) + PAUSE;
         match serving {
             Ok(()) => self.electing_until = now + allowance,
-            Err(Doubt::Ledger(Standing::NoMajority)) if !was_paused => {}
+            Err(Doubt::Ledger(Availability::NoMajority)) if !was_paused => {}
             Err(_) => self.electing_until = Duration::ZERO,
         }
     }
@@ -67,7 +67,7 @@ impl Readiness {
         match serving {
             _ if ledger.state().unreadable_blobs() > 0 => Err(Unready::Unreadable),
             _ if now > self.observed_at + PAUSE => Err(Unready::NotServing(
-                serving.err().unwrap_or(Doubt::Ledger(Standing::CatchingUp)),
+                serving.err().unwrap_or(Doubt::Ledger(Availability::CatchingUp)),
             )),
             Err(doubt) if !is_electing => Err(Unready::NotServing(doubt)),
             _ if !ledger.is_whole() => Err(Unready::Rebuilding),

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tidewater_ledger::{GenerationRecord, NodeId, Role, Stage, Standing, State};
+use tidewater_ledger::{Availability, GenerationRecord, NodeId, Role, Stage, State};
 use tidewater_progress::{Epoch, Generation};
 
 use crate::context::Context;
@@ -14,7 +14,7 @@ use crate::{Backpressure, BuildStatus, Holdup, MemoryStatus, WrongBuild};
 pub enum Doubt {
     /// It is not in touch with a majority, or is still reading the ledger.
     #[error("{0}")]
-    Ledger(Standing),
+    Ledger(Availability),
     /// It has restarted, and clients may have been told of epochs that it does not know again yet.
     #[error("this node has restarted, and is catching up to epoch {until}; try again shortly")]
     Replaying {

@@ -1,6 +1,8 @@
 //! Everything that the ledger wants done in the outside world.
 
-use crate::{DiskId, DiskRequest, Fact, Failure, Message, NodeId, Reply, Task, Ticket, Urgency};
+use crate::{
+    DiskId, DiskRequest, Failure, Message, NodeId, Reply, StateEvent, Task, Ticket, Urgency,
+};
 
 /// Something for the ledger's host to do.
 #[derive(Debug)]
@@ -23,15 +25,15 @@ pub enum Effect {
     },
     /// Run this on another thread, then call [`Ledger::task_done`](crate::Ledger::task_done).
     Run(Task),
-    /// A request has ended. This follows any facts that the request caused.
+    /// A request has ended. This follows any events that the request caused.
     Answer {
         /// Which request.
         ticket: Ticket,
         /// How it ended.
         result: Result<Reply, Failure>,
     },
-    /// The state has changed. Facts come in the ledger's order.
-    Fact(Fact),
+    /// The state has changed. Events come in the ledger's order.
+    Event(StateEvent),
     /// This node cannot safely go on. Show the line to the operator and exit.
     Stop(String),
     /// This node's log is not part of the cluster's history, for the reason given, and may hold the

@@ -62,12 +62,13 @@ pub use membership::{MAX_NODES, Membership, Role, Stage};
 pub use message::Message;
 pub use placement::{fragments_needed, holders_required};
 pub use request::{
-    Cut, Failure, MAX_EPOCHS_AHEAD, NewBatch, NewChunk, NewGeneration, Objection, Reply, Standing,
+    Availability, Cut, Failure, MAX_EPOCHS_AHEAD, NewBatch, NewChunk, NewGeneration, Objection,
+    Reply,
 };
 pub use salvage::{LostCheckpoint, Salvage, SalvageError, SalvageReport};
 pub use state::{
-    After, Batch, Builds, Checkpoint, EpochRecord, Fact, GenerationRecord, MissingBatch, Part,
-    Resize, State,
+    After, Batch, Builds, Checkpoint, EpochRecord, GenerationRecord, MissingBatch, Part, Resize,
+    State, StateEvent,
 };
 pub use statistics::Statistics;
 pub use urgency::Urgency;

@@ -7,7 +7,7 @@ use crate::admission::RollCall;
 use crate::applied::Applied;
 use crate::blobs::FragmentMessage;
 use crate::consensus::RaftMessage;
-use crate::relay::{Letter, RelayMessage};
+use crate::relay::{Envelope, RelayMessage};
 use crate::state::Command;
 
 /// A message between ledgers. Cloning one copies no payload.
@@ -28,7 +28,7 @@ impl Message {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Body {
     RollCall(RollCall),
-    Letter(Letter),
+    Envelope(Envelope),
     Relay(RelayMessage),
     /// Commands for the leader to put in the log.
     Propose(Vec<Command>),
@@ -42,12 +42,12 @@ impl From<RollCall> for Body {
 
 impl From<RaftMessage> for Body {
     fn from(message: RaftMessage) -> Self {
-        Self::Letter(Letter::Raft(message))
+        Self::Envelope(Envelope::Raft(message))
     }
 }
 
 impl From<FragmentMessage> for Body {
     fn from(message: FragmentMessage) -> Self {
-        Self::Letter(Letter::Fragment(message))
+        Self::Envelope(Envelope::Fragment(message))
     }
 }

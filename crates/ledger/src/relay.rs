@@ -31,7 +31,7 @@ const GATHER_FOR: Duration = Duration::from_millis(2);
 
 /// A message that may be relayed.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) enum Letter {
+pub(crate) enum Envelope {
     Raft(RaftMessage),
     Fragment(FragmentMessage),
 }
@@ -43,7 +43,7 @@ pub(crate) enum Topic {
     Fragment,
 }
 
-impl Letter {
+impl Envelope {
     pub fn topic(&self) -> Topic {
         match self {
             Self::Raft(_) => Topic::Raft,
@@ -58,24 +58,24 @@ impl Letter {
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum RelayMessage {
-    /// Letters, each with the nodes that are to get it.
-    Spread(Vec<(Vec<NodeId>, Letter)>),
+    /// Envelopes, each with the nodes that are to get it.
+    Spread(Vec<(Vec<NodeId>, Envelope)>),
     Passed {
         origin: NodeId,
-        letter: Letter,
+        envelope: Envelope,
     },
     Reply {
         origin: NodeId,
-        letter: Letter,
+        envelope: Envelope,
     },
-    Gathered(Vec<(NodeId, Letter)>),
+    Gathered(Vec<(NodeId, Envelope)>),
 }
 
 /// The replies that a relay holds for one origin.
 #[derive(Default)]
 struct Gathering {
     awaited: Vec<NodeId>,
-    replies: Vec<(NodeId, Letter)>,
+    replies: Vec<(NodeId, Envelope)>,
     due: Option<Duration>,
 }
 
@@ -83,7 +83,7 @@ struct Gathering {
 pub(crate) struct Relays {
     /// The fewest nodes that are worth relaying to.
     threshold: usize,
-    /// The relay that brought an origin's last letter, if one did. Replies go back the same way.
+    /// The relay that brought an origin's last envelope, if one did. Replies go back the same way.
     routes: BTreeMap<(NodeId, Topic), NodeId>,
     gatherings: BTreeMap<(NodeId, Topic), Gathering>,
 }
@@ -103,27 +103,28 @@ impl Relays {
 }
 
 impl Outbox {
-    /// Sends many letters at once. Those for nodes that are not `lively` go directly.
-    pub fn spread(&mut self, letters: Vec<(NodeId, Letter)>, lively: &NodeSet) {
-        let is_worthwhile = letters.len() >= self.relays.threshold;
+    /// Sends many envelopes at once. Those for nodes that are not `lively` go directly.
+    pub fn spread(&mut self, envelopes: Vec<(NodeId, Envelope)>, lively: &NodeSet) {
+        let is_worthwhile = envelopes.len() >= self.relays.threshold;
         let count = match self.grid.is_sparse() {
             true => self.grid.columns(),
             false => (lively.len() as usize).isqrt().next_power_of_two(),
         };
         let mut groups = vec![Vec::new(); count];
-        for (to, letter) in letters {
+        for (to, envelope) in envelopes {
             if is_worthwhile && to != self.node && lively.contains(to) {
-                groups[self.group_of(to, count)].push((to, letter));
+                groups[self.group_of(to, count)].push((to, envelope));
             } else {
-                self.send(to, letter);
+                self.send(to, envelope);
             }
         }
         for mut group in groups.into_iter().filter(|group| !group.is_empty()) {
             group.sort_by_key(|&(to, _)| to);
             let relay = self.relay_among(&group, count);
             let alike = group.chunk_by(|(_, one), (_, other)| one == other);
-            let once =
-                |run: &[(NodeId, Letter)]| (run.iter().map(|it| it.0).collect(), run[0].1.clone());
+            let once = |run: &[(NodeId, Envelope)]| {
+                (run.iter().map(|it| it.0).collect(), run[0].1.clone())
+            };
             self.send(relay, RelayMessage::Spread(alike.map(once).collect()));
         }
     }
@@ -133,7 +134,7 @@ impl Outbox {
     }
 
     /// Always the same relay for one origin, and different ones for different origins.
-    fn relay_among(&self, group: &[(NodeId, Letter)], groups: usize) -> NodeId {
+    fn relay_among(&self, group: &[(NodeId, Envelope)], groups: usize) -> NodeId {
         let index = if self.grid.is_sparse() {
             let row_of = |node| self.grid.place_of(node).0;
             group.partition_point(|&(node, _)| row_of(node) < row_of(self.node))
@@ -143,31 +144,32 @@ impl Outbox {
         group[index % group.len()].0
     }
 
-    /// Answers `origin` by the way that its letter came.
-    pub fn reply(&mut self, origin: NodeId, letter: Letter) {
-        match self.relays.routes.get(&(origin, letter.topic())) {
-            Some(&relay) => self.send(relay, RelayMessage::Reply { origin, letter }),
-            None => self.send(origin, letter),
+    /// Answers `origin` by the way that its envelope came.
+    pub fn reply(&mut self, origin: NodeId, envelope: Envelope) {
+        match self.relays.routes.get(&(origin, envelope.topic())) {
+            Some(&relay) => self.send(relay, RelayMessage::Reply { origin, envelope }),
+            None => self.send(origin, envelope),
         }
     }
 
-    /// Does a relay's part, and returns the letters that are for this node, with their senders.
+    /// Does a relay's part, and returns the envelopes that are for this node, with their senders.
     pub fn relay(
         &mut self,
         from: NodeId,
         message: RelayMessage,
         now: Duration,
-    ) -> Vec<(NodeId, Letter)> {
+    ) -> Vec<(NodeId, Envelope)> {
         match message {
-            RelayMessage::Spread(letters) => self.pass_on(from, letters),
-            RelayMessage::Passed { origin, letter } => {
-                self.relays.routes.insert((origin, letter.topic()), from);
-                return vec![(origin, letter)];
+            RelayMessage::Spread(envelopes) => self.pass_on(from, envelopes),
+            RelayMessage::Passed { origin, envelope } => {
+                self.relays.routes.insert((origin, envelope.topic()), from);
+                return vec![(origin, envelope)];
             }
-            RelayMessage::Reply { origin, letter } => {
-                let gathering = self.relays.gatherings.entry((origin, letter.topic())).or_default();
+            RelayMessage::Reply { origin, envelope } => {
+                let gathering =
+                    self.relays.gatherings.entry((origin, envelope.topic())).or_default();
                 gathering.awaited.retain(|&node| node != from);
-                gathering.replies.push((from, letter));
+                gathering.replies.push((from, envelope));
                 let due = gathering.due.get_or_insert(now + GATHER_FOR);
                 *due = if gathering.awaited.is_empty() { now } else { *due };
             }
@@ -176,14 +178,15 @@ impl Outbox {
         Vec::new()
     }
 
-    fn pass_on(&mut self, origin: NodeId, letters: Vec<(Vec<NodeId>, Letter)>) {
-        if let Some((_, first)) = letters.first().filter(|(_, letter)| letter.expects_reply()) {
+    fn pass_on(&mut self, origin: NodeId, envelopes: Vec<(Vec<NodeId>, Envelope)>) {
+        if let Some((_, first)) = envelopes.first().filter(|(_, envelope)| envelope.expects_reply())
+        {
             let gathering = self.relays.gatherings.entry((origin, first.topic())).or_default();
-            gathering.awaited = letters.iter().flat_map(|(nodes, _)| nodes).copied().collect();
+            gathering.awaited = envelopes.iter().flat_map(|(nodes, _)| nodes).copied().collect();
         }
-        for (nodes, letter) in letters {
+        for (nodes, envelope) in envelopes {
             for node in nodes {
-                self.send(node, RelayMessage::Passed { origin, letter: letter.clone() });
+                self.send(node, RelayMessage::Passed { origin, envelope: envelope.clone() });
             }
         }
     }
@@ -201,9 +204,9 @@ impl Outbox {
     }
 }
 
-impl From<Letter> for Body {
-    fn from(letter: Letter) -> Self {
-        Self::Letter(letter)
+impl From<Envelope> for Body {
+    fn from(envelope: Envelope) -> Self {
+        Self::Envelope(envelope)
     }
 }
 

@@ -78,7 +78,7 @@ pub enum Reply {
 
 /// Whether a node can take requests.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Standing {
+pub enum Availability {
     /// This node has found no cluster to join.
     #[error(
         "this node has joined no cluster; if the cluster is new, start every node and run `form`, \
@@ -113,7 +113,7 @@ pub enum Standing {
 pub enum Failure {
     /// This node cannot take requests now.
     #[error("{0}")]
-    Unavailable(Standing),
+    Unavailable(Availability),
     /// Too much is waiting already.
     #[error("too much input is waiting; slow down and send it again")]
     Overloaded,

@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use tidewater_cluster::{
-    Doubt, Effect, Message, Node, NodeId, Seated, Standing, Task, Ticket, Unready, Urgency,
+    Availability, Doubt, Effect, Message, Node, NodeId, Seated, Task, Ticket, Unready, Urgency,
 };
 use tokio::sync::{oneshot, watch};
 use tracing::{debug, error, info, warn};
@@ -267,7 +267,9 @@ impl Control {
         });
         match health.doubt {
             doubt if doubt == before.doubt => {}
-            Some(why @ Doubt::Ledger(Standing::DisksLost { .. })) => error!(%why, "disks are lost"),
+            Some(why @ Doubt::Ledger(Availability::DisksLost { .. })) => {
+                error!(%why, "disks are lost")
+            }
             Some(doubt) if before.doubt.is_none() => warn!(why = %doubt, "no longer serving"),
             Some(doubt) => info!(why = %doubt, "not serving"),
             None => info!(cluster = health.cluster.map(tracing::field::display), "serving"),

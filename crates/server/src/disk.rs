@@ -6,6 +6,7 @@
 mod census;
 mod echo;
 mod files;
+mod fingerprint;
 mod folder;
 mod fragments;
 mod inventory;
@@ -15,7 +16,6 @@ mod log_store;
 mod offline;
 mod quarantine;
 mod segment;
-mod stamp;
 #[cfg(test)]
 mod tests;
 

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use tidewater_cluster::{Announcement, Backpressure, ClusterId, Doubt, Standing, Unready};
+use tidewater_cluster::{Announcement, Availability, Backpressure, ClusterId, Doubt, Unready};
 use tidewater_dataflow::{Horizons, Reads};
 use tidewater_ledger::Folder;
 use tidewater_progress::Epoch;
@@ -35,7 +35,7 @@ pub(crate) struct Health {
 
 impl Default for Health {
     fn default() -> Health {
-        let doubt = Some(Doubt::Ledger(Standing::Forming));
+        let doubt = Some(Doubt::Ledger(Availability::Forming));
         let unready = doubt.map(Unready::NotServing);
         Health { cluster: None, folder: None, secret: None, doubt, unready, door: None }
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_ledger::{self as ledger, DiskId, DiskResult, Fact, NodeId, Ticket};
+use tidewater_ledger::{self as ledger, DiskId, DiskResult, NodeId, StateEvent, Ticket};
 use tidewater_progress::Generation;
 
 use super::Node;
@@ -118,17 +118,17 @@ impl Node {
             ledger::Effect::Quarantine(why) => effects.push(Effect::Quarantine(why)),
             ledger::Effect::Run(task) => self.cx.run(Work::Ledger(task)),
             ledger::Effect::Answer { ticket, result } => self.on_ledger_answer(ticket, result),
-            ledger::Effect::Fact(fact) => self.on_fact(fact),
+            ledger::Effect::Event(event) => self.on_state_event(event),
         }
     }
 
-    /// Facts serve only to note when things happened. All else reads the ledger's state, which is
-    /// right even when a snapshot has skipped some facts.
-    fn on_fact(&mut self, fact: Fact) {
-        match fact {
+    /// Events serve only to note when things happened. All else reads the ledger's state, which is
+    /// right even when a snapshot has skipped some events.
+    fn on_state_event(&mut self, event: StateEvent) {
+        match event {
             _ if self.open_at_start.is_none() => {}
-            Fact::Closed(epoch) => self.announcer.closed(epoch, self.cx.now),
-            Fact::Generation(record) => {
+            StateEvent::Closed(epoch) => self.announcer.closed(epoch, self.cx.now),
+            StateEvent::Generation(record) => {
                 for (node, offence) in Plan::of(&record).blamed {
                     self.reputation.blame(node, offence, self.cx.now);
                     self.prober.must_sweep |= offence == Offence::Severed;

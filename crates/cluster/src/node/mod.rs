@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidewater_ledger::{
-    BuildStep, FolderId, FormError, Ledger, NewBatch, NewBuild, NodeId, Part, Resize, Standing,
+    Availability, BuildStep, FolderId, FormError, Ledger, NewBatch, NewBuild, NodeId, Part, Resize,
     StartError, Stored, Ticket,
 };
 use tidewater_progress::{Epoch, Generation};
@@ -213,11 +213,13 @@ impl Node {
         // No client was told of an epoch behind a proven fence, however long ago it closed.
         let fence = self.cx.state().builds().proven_fence();
         let owed = self.open_at_start.map(|open| open.min(fence.unwrap_or(open)));
-        match (self.cx.ledger.standing(), owed) {
-            (Standing::Ready, Some(open)) if self.announcements().unannounced() >= open => Ok(()),
-            (Standing::Ready, Some(open)) => Err(Doubt::Replaying { until: Epoch(open.0 - 1) }),
-            (Standing::Ready, None) => Err(Doubt::Ledger(Standing::CatchingUp)),
-            (standing, _) => Err(Doubt::Ledger(standing)),
+        match (self.cx.ledger.availability(), owed) {
+            (Availability::Ready, Some(open)) if self.announcements().unannounced() >= open => {
+                Ok(())
+            }
+            (Availability::Ready, Some(open)) => Err(Doubt::Replaying { until: Epoch(open.0 - 1) }),
+            (Availability::Ready, None) => Err(Doubt::Ledger(Availability::CatchingUp)),
+            (availability, _) => Err(Doubt::Ledger(availability)),
         }
     }
 
@@ -232,7 +234,7 @@ impl Node {
         let cx = &self.cx;
         let behind = cx.state().open_epoch().0.saturating_sub(self.announcements().unannounced().0);
         let is_congested = self.tenure.as_ref().is_some_and(|tenure| tenure.is_congested(cx));
-        if cx.ledger.standing() != Standing::Ready || cx.state().unreadable_blobs() > 0 {
+        if cx.ledger.availability() != Availability::Ready || cx.state().unreadable_blobs() > 0 {
             // The ledger will refuse, and with the better reason.
             Ok(())
         } else if let Some(shortage) = Shortage::among(&[(cx.node(), cx.memory_status())]) {

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tidewater_dataflow::Saved;
-use tidewater_ledger::{Cut, Failure, NewChunk, Standing, Ticket};
+use tidewater_ledger::{Availability, Cut, Failure, NewChunk, Ticket};
 use tidewater_progress::WorkerId;
 
 use crate::announcer::Announcer;
@@ -118,7 +118,7 @@ impl Saver {
 
     /// Notes, at every poll once the cut is made, whether any wait now is for this seat's chunks.
     pub fn watch_progress(&mut self, cx: &Context) {
-        if self.is_idle() || cx.ledger.standing() != Standing::Ready {
+        if self.is_idle() || cx.ledger.availability() != Availability::Ready {
             self.progressed_at = cx.now;
         }
     }

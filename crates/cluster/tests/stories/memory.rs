@@ -1,7 +1,7 @@
 //! A state that grows towards the nodes' memory budgets. Each story says how large the workers are,
 //! and a process measures as large as those that it holds.
 
-use tidewater_cluster::ledger::{Resize, Standing};
+use tidewater_cluster::ledger::{Availability, Resize};
 use tidewater_cluster::{Backpressure, Config, NewBatch, NodeId, Shortage};
 use tidewater_progress::Epoch;
 
@@ -91,7 +91,7 @@ fn nodes_that_have_all_restarted_refuse_input_before_they_have_restored_anything
     (0..3).for_each(|node| world.kill(node));
     (0..2).for_each(|node| world.start(node));
     world.run_until(|world| {
-        let is_ready = world.node(0).ledger().standing() == Standing::Ready;
+        let is_ready = world.node(0).ledger().availability() == Availability::Ready;
         assert!(!is_ready || shortage(world, 0).is_some(), "{:#?}", world.node(0).status());
         is_ready && world.seated(0).len() == 2
     });

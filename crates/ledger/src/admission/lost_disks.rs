@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::{Config, Membership, NodeId, Standing};
+use crate::{Availability, Config, Membership, NodeId};
 
 /// How many election timeouts pass between two notices, and before the first.
 const NOTICE_EVERY: u32 = 2;
@@ -45,15 +45,15 @@ impl LostDisks {
     }
 
     /// Why a node that hears no leader cannot take requests.
-    pub fn standing(&self, membership: &Membership) -> Standing {
+    pub fn availability(&self, membership: &Membership) -> Availability {
         let is_lost = |node: &NodeId| self.lost_until.contains_key(node);
         // Looking first spares a large cluster building the set at every poll.
         if self.lost_until.is_empty()
             || membership.is_quorum(&membership.nodes().filter(|it| !is_lost(it)).collect())
         {
-            return Standing::NoMajority;
+            return Availability::NoMajority;
         }
         let (lost, of) = (membership.nodes().filter(is_lost).count(), membership.nodes().count());
-        Standing::DisksLost { lost: lost as u32, of: of as u32 }
+        Availability::DisksLost { lost: lost as u32, of: of as u32 }
     }
 }

@@ -35,8 +35,10 @@ use crate::ids::Position;
 use crate::log_store::{LogWriter, Mark};
 use crate::message::Body;
 use crate::outbox::Outbox;
-use crate::state::{Charter, Command, Start};
-use crate::{ClusterId, Config, Incarnation, LogKey, Membership, NodeId, Stage, Standing, State};
+use crate::state::{ClusterSettings, Command, Start};
+use crate::{
+    Availability, ClusterId, Config, Incarnation, LogKey, Membership, NodeId, Stage, State,
+};
 
 /// For how many election timeouts a bare majority waits to hear from the rest.
 const WAIT_FOR_ALL: u32 = 2;
@@ -65,7 +67,7 @@ pub(crate) struct Admission {
     /// Nothing is said to anyone until this start, and the cluster's id, are on disk.
     silent_until: Mark,
     nonce: u64,
-    charter: Charter,
+    settings: ClusterSettings,
     /// The id that the cluster gets if this node forms it.
     fresh_id: ClusterId,
     strangers: BTreeSet<NodeId>,
@@ -105,7 +107,7 @@ impl Admission {
             identity,
             silent_until: writer.mark(),
             nonce,
-            charter: Charter {
+            settings: ClusterSettings {
                 secret: rng.r#gen(),
                 retained_epochs: config.retained_epochs,
                 max_remembered_batches: config.max_remembered_batches as u64,
@@ -425,9 +427,9 @@ impl Admission {
             return;
         }
         self.last_asked = Some((leader, context.now));
-        let (node, nonce, charter) = (self.config.node, self.nonce, self.charter);
+        let (node, nonce, settings) = (self.config.node, self.nonce, self.settings);
         let replaces = self.recorded.map(|start| start.incarnation);
-        let start = Command::Start { node, nonce, replaces, charter };
+        let start = Command::Start { node, nonce, replaces, settings };
         context.out.send(leader, Body::Propose(vec![start]));
         if leader != node {
             context.out.send(leader, RollCall::Call { nonce });
@@ -447,8 +449,8 @@ impl Admission {
     }
 
     /// Why this node cannot take requests, given that it hears no leader.
-    pub fn standing_without_leader(&self) -> Standing {
-        self.lost_disks.standing(&self.membership)
+    pub fn availability_without_leader(&self) -> Availability {
+        self.lost_disks.availability(&self.membership)
     }
 
     fn check_for_twin(&self, context: &mut Context) {

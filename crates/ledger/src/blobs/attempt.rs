@@ -14,7 +14,7 @@ use super::{Coding, Context, FragmentMessage};
 use crate::config::planted;
 use crate::node_set::NodeSet;
 use crate::placement::Placement;
-use crate::relay::Letter;
+use crate::relay::Envelope;
 use crate::state::Descriptor;
 use crate::{BlobId, Incarnation, NodeId, Urgency};
 
@@ -65,8 +65,8 @@ impl Attempt {
         let holders =
             coding.holders_in_order(blob).filter(|&node| context.reachable.contains(node));
         if urgency == Urgency::Urgent && attempt.encoded.fragments[0].len() <= MAX_RELAYED_BYTES {
-            let letters = holders.map(|node| (node, Letter::Fragment(attempt.offer(node))));
-            context.out.spread(letters.collect(), usable);
+            let envelopes = holders.map(|node| (node, Envelope::Fragment(attempt.offer(node))));
+            context.out.spread(envelopes.collect(), usable);
         } else {
             holders.for_each(|node| attempt.send_fragment(node, context));
         }

@@ -13,7 +13,7 @@ use super::task::Work;
 use super::writer::LIFETIME_TICKS;
 use super::{Context, FragmentMessage, Task};
 use crate::config::planted;
-use crate::relay::Letter;
+use crate::relay::Envelope;
 use crate::{BlobId, DiskError, DiskId, DiskRequest, DiskResult, NodeId, State, Urgency};
 
 /// A fragment that is still unclaimed at this age is probably an orphan.
@@ -389,7 +389,7 @@ fn confirm(blob: BlobId, context: &mut Context) {
     if let Some(incarnation) = context.incarnation {
         context
             .out
-            .reply(blob.node, Letter::Fragment(FragmentMessage::Stored { blob, incarnation }));
+            .reply(blob.node, Envelope::Fragment(FragmentMessage::Stored { blob, incarnation }));
     }
 }
 

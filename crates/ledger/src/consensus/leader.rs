@@ -15,9 +15,9 @@ use crate::ids::Position;
 use crate::log_store::encode;
 use crate::node_set::NodeSet;
 use crate::outbox::Outbox;
-use crate::relay::Letter;
+use crate::relay::Envelope;
 use crate::state::{Changes, Command};
-use crate::{Config, Fact, Membership, NodeId};
+use crate::{Config, Membership, NodeId, StateEvent};
 
 /// How often the ledger's clock advances.
 const TICK: Duration = Duration::from_secs(1);
@@ -195,17 +195,17 @@ impl Leader {
         }
     }
 
-    /// A batch matters at once only to the node that took it. Any other fact matters to all.
+    /// A batch matters at once only to the node that took it. Any other event matters to all.
     pub fn note_applied(&mut self, changes: &Changes) {
-        if changes.facts.iter().any(|fact| !matches!(fact, Fact::Batch(_))) {
+        if changes.events.iter().any(|event| !matches!(event, StateEvent::Batch(_))) {
             self.audience = self.reachable.clone();
         }
         changes.outcomes.iter().for_each(|(origin, ..)| self.audience.insert(origin.node));
     }
 
     fn tell(&self, nodes: impl Iterator<Item = NodeId>, kind: Kind, out: &mut Outbox) {
-        let letter = Letter::Raft(RaftMessage { term: self.term, kind });
-        out.spread(nodes.map(|node| (node, letter.clone())).collect(), &self.lively);
+        let envelope = Envelope::Raft(RaftMessage { term: self.term, kind });
+        out.spread(nodes.map(|node| (node, envelope.clone())).collect(), &self.lively);
     }
 }
 

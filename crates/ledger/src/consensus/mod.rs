@@ -39,7 +39,7 @@ use crate::ids::Position;
 use crate::log_store::{LogWriter, encode};
 use crate::node_set::NodeSet;
 use crate::outbox::Outbox;
-use crate::relay::Letter;
+use crate::relay::Envelope;
 use crate::state::{Changes, Command};
 use crate::{Config, Membership, NodeId, State};
 
@@ -236,7 +236,10 @@ impl Consensus {
                     self.heard.reachable = reachable.clone();
                 }
                 if rights.follows && !rights.is_stalled {
-                    out.reply(from, Letter::Raft(RaftMessage { term, kind: Kind::HeartbeatReply }));
+                    out.reply(
+                        from,
+                        Envelope::Raft(RaftMessage { term, kind: Kind::HeartbeatReply }),
+                    );
                 }
             }
             Kind::Append { after, entries, .. } if is_current => {
@@ -265,7 +268,7 @@ impl Consensus {
             Kind::AskVote { last, tail, is_author, .. } if self.disputes(tail, *is_author) => {
                 return out.send(from, RaftMessage { term, kind: Kind::Disputed(*last) });
             }
-            Kind::Standing
+            Kind::Campaigning
                 if term > self.term() && rights.follows && self.leader(now).is_none() =>
             {
                 self.driver.stand_down(term);
@@ -368,7 +371,7 @@ impl Consensus {
     pub fn tend(&mut self, rights: Rights, now: Duration, out: &mut Outbox) {
         if self.driver.is_candidate() && self.driver.is_syncing() && !rights.is_stalled {
             for node in self.membership.nodes().filter(|&node| node != self.config.node) {
-                out.send(node, RaftMessage { term: self.term(), kind: Kind::Standing });
+                out.send(node, RaftMessage { term: self.term(), kind: Kind::Campaigning });
             }
         }
         let backoff = self.backoff();

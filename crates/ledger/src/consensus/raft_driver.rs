@@ -15,7 +15,7 @@ use crate::ids::Position;
 use crate::log_store::{LogWriter, Mark};
 use crate::node_set::NodeSet;
 use crate::outbox::Outbox;
-use crate::relay::Letter;
+use crate::relay::Envelope;
 use crate::{Config, Membership, NodeId};
 
 const MAX_MESSAGE_BYTES: u64 = 1 << 20;
@@ -178,13 +178,13 @@ impl RaftDriver {
         }
     }
 
-    /// Appends an entry, and returns the letters that carry it to the followers.
-    pub fn propose(&mut self, entry: Vec<u8>) -> Vec<(NodeId, Letter)> {
+    /// Appends an entry, and returns the envelopes that carry it to the followers.
+    pub fn propose(&mut self, entry: Vec<u8>) -> Vec<(NodeId, Envelope)> {
         self.raft.propose(Vec::new(), entry).expect("a leader takes every proposal");
         let is_append = |message: &mut Message| message.msg_type == MessageType::MsgAppend;
         let appends: Vec<_> = self.raft.raft.msgs.extract_if(.., is_append).collect();
         let appends = appends.into_iter().filter_map(|message| self.mirror(message));
-        appends.map(|(to, message)| (to, Letter::Raft(message))).collect()
+        appends.map(|(to, message)| (to, Envelope::Raft(message))).collect()
     }
 
     fn mirror(&self, message: Message) -> Option<(NodeId, RaftMessage)> {
@@ -195,7 +195,7 @@ impl RaftDriver {
     fn send(&self, messages: Vec<Message>, out: &mut Outbox) {
         for (to, message) in messages.into_iter().filter_map(|message| self.mirror(message)) {
             match message.kind {
-                Kind::Appended { .. } => out.reply(to, Letter::Raft(message)),
+                Kind::Appended { .. } => out.reply(to, Envelope::Raft(message)),
                 _ => out.send_as(message.urgency(), to, message),
             }
         }

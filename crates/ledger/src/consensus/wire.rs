@@ -79,7 +79,7 @@ pub(super) enum Kind {
     },
     /// Ours: the sender will ask for votes in this term once its own is synced. The receiver enters
     /// the term, so that it cannot stand in it too and split the vote. Entering a term is always safe.
-    Standing,
+    Campaigning,
 }
 
 /// All the rest of a log, or else the snapshot that has replaced the start of it.
@@ -207,7 +207,7 @@ impl RaftMessage {
             Kind::HeartbeatReply => MsgHeartbeatResponse,
             Kind::Commit(_)
             | Kind::Farewell
-            | Kind::Standing
+            | Kind::Campaigning
             | Kind::Contradicted
             | Kind::Disputed(_)
             | Kind::Borrow(_)

@@ -22,11 +22,11 @@ use crate::log_store::{Corrupt, LogWriter, load};
 use crate::message::Body;
 use crate::outbox::Outbox;
 use crate::proposals::Proposals;
-use crate::relay::Letter;
+use crate::relay::Envelope;
 use crate::state::{Action, Changes, Command};
 use crate::{
-    Config, DiskId, DiskResult, Effect, Fact, FolderId, FormError, Grid, LogKey, MAX_NODES, Member,
-    Message, NodeId, Role, Standing, StartError, State, Stored, TaskDone,
+    Availability, Config, DiskId, DiskResult, Effect, FolderId, FormError, Grid, LogKey, MAX_NODES,
+    Member, Message, NodeId, Role, StartError, State, StateEvent, Stored, TaskDone,
 };
 
 /// One node's share of the ledger.
@@ -142,14 +142,14 @@ impl Ledger {
         match body {
             Body::RollCall(_) => {}
             Body::Propose(commands) => self.consensus.enqueue(commands, self.now),
-            Body::Letter(letter) => {
-                self.out.relays.heard_directly(from, letter.topic());
-                self.read_letter(from, letter);
+            Body::Envelope(envelope) => {
+                self.out.relays.heard_directly(from, envelope.topic());
+                self.read_envelope(from, envelope);
             }
             Body::Relay(message) => {
-                for (sender, letter) in self.out.relay(from, message, self.now) {
+                for (sender, envelope) in self.out.relay(from, message, self.now) {
                     if self.is_peer(sender) {
-                        self.read_letter(sender, letter);
+                        self.read_envelope(sender, envelope);
                     }
                 }
             }
@@ -160,12 +160,12 @@ impl Ledger {
         node.0 < MAX_NODES && node != self.config.node
     }
 
-    fn read_letter(&mut self, from: NodeId, letter: Letter) {
-        match letter {
-            Letter::Raft(message) => {
+    fn read_envelope(&mut self, from: NodeId, envelope: Envelope) {
+        match envelope {
+            Envelope::Raft(message) => {
                 self.consensus.receive(from, message, self.rights(), self.now, &mut self.out);
             }
-            Letter::Fragment(message) => {
+            Envelope::Fragment(message) => {
                 let (blobs, mut context) = self.blobs();
                 blobs.receive(from, message, &mut context);
             }
@@ -266,7 +266,7 @@ impl Ledger {
     }
 
     fn disavow_orphans(&mut self) {
-        if self.standing() == Standing::Ready
+        if self.availability() == Availability::Ready
             && let Some(through) = self.blobs.due_to_disavow(&self.state)
         {
             let action = Action::Disavow { node: self.config.node, through };
@@ -275,7 +275,7 @@ impl Ledger {
     }
 
     fn report_unreadable(&mut self) {
-        if self.standing() == Standing::Ready {
+        if self.availability() == Availability::Ready {
             let leads = self.leader() == Some(self.config.node);
             let (blobs, mut context) = self.blobs();
             if let Some(action) = blobs.review_unreadable(leads, &mut context) {
@@ -295,7 +295,7 @@ impl Ledger {
         // Any request at all tells the leader that a new node has caught up.
         let is_awaited =
             membership.role(node) == Some(Role::Joining) && !self.state.has_spoken(node);
-        if is_awaited && self.standing() == Standing::Ready {
+        if is_awaited && self.availability() == Availability::Ready {
             self.proposals.push(Action::Nothing, Vec::new(), self.deadline());
         }
     }
@@ -327,7 +327,7 @@ impl Ledger {
                     self.out.quarantine(FORKED);
                 }
                 self.blobs.reconcile(&self.state);
-                changes.facts.push(Fact::Reset);
+                changes.events.push(StateEvent::Reset);
             }
             // A new leader begins with an empty entry.
             Committed::Entry { at, data } => {
@@ -346,16 +346,20 @@ impl Ledger {
             changes.outcomes.clear();
         }
         self.blobs.follow(&changes, &self.state, self.incarnation().is_some());
-        if changes.facts.iter().any(|fact| matches!(fact, Fact::Reset | Fact::Membership(_))) {
+        if changes
+            .events
+            .iter()
+            .any(|event| matches!(event, StateEvent::Reset | StateEvent::Membership(_)))
+        {
             self.consensus.reconfigure(self.state.membership());
             self.out.grid = Grid::new(self.state.membership().nodes(), self.config.mesh_up_to);
         }
         self.consensus.note_applied(&changes);
-        for fact in changes.facts {
-            if let Fact::Started(member) = fact {
+        for event in changes.events {
+            if let StateEvent::Started(member) = event {
                 self.welcome(member.node);
             }
-            self.out.effects.push(Effect::Fact(fact));
+            self.out.effects.push(Effect::Event(event));
         }
         for (origin, serial, outcome) in changes.outcomes {
             if Some(origin) == self.member() {

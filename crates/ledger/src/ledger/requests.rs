@@ -9,8 +9,8 @@ use tidewater_progress::{Epoch, Generation};
 use super::Ledger;
 use crate::state::Action;
 use crate::{
-    Batch, BlobId, BuildStep, Cut, Failure, NewBatch, NewChunk, NewGeneration, Part, Resize,
-    Standing, Ticket,
+    Availability, Batch, BlobId, BuildStep, Cut, Failure, NewBatch, NewChunk, NewGeneration, Part,
+    Resize, Ticket,
 };
 
 impl Ledger {
@@ -121,12 +121,12 @@ impl Ledger {
     /// Begins a request that needs a majority, or refuses it with the reason.
     fn admit(&mut self, now: Duration, begin: impl FnOnce(&mut Self, Ticket)) -> Ticket {
         let ticket = self.new_ticket(now);
-        match self.standing() {
-            Standing::Ready if self.proposals.is_full() => {
+        match self.availability() {
+            Availability::Ready if self.proposals.is_full() => {
                 self.out.answer(ticket, Err(Failure::Overloaded));
             }
-            Standing::Ready => begin(self, ticket),
-            standing => self.out.answer(ticket, Err(Failure::Unavailable(standing))),
+            Availability::Ready => begin(self, ticket),
+            availability => self.out.answer(ticket, Err(Failure::Unavailable(availability))),
         }
         ticket
     }

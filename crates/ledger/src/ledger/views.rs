@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::Ledger;
 use crate::config::planted;
 use crate::{
-    ClusterId, Folder, Grid, Incarnation, KnownCommit, NodeId, Standing, State, Statistics,
+    Availability, ClusterId, Folder, Grid, Incarnation, KnownCommit, NodeId, State, Statistics,
 };
 
 impl Ledger {
@@ -15,18 +15,18 @@ impl Ledger {
     }
 
     /// Whether this node can take requests, and if not, why.
-    pub fn standing(&self) -> Standing {
+    pub fn availability(&self) -> Availability {
         if self.cluster().is_none() {
-            Standing::Forming
+            Availability::Forming
         } else if self.leader().is_none() {
-            self.admission.standing_without_leader()
+            self.admission.availability_without_leader()
         } else if self.incarnation().is_none() || self.rights().is_stalled {
-            Standing::CatchingUp
+            Availability::CatchingUp
         } else if !self.consensus.reachable().contains(self.config.node) {
             // It hears the leader but is not heard, so whatever it proposed would only time out.
-            Standing::NoMajority
+            Availability::NoMajority
         } else {
-            Standing::Ready
+            Availability::Ready
         }
     }
 

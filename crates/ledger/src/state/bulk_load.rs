@@ -33,7 +33,7 @@ impl State {
         let earlier_input: u64 = untrimmed().map(|record| record.bytes).sum();
         let earlier = earlier_input + self.checkpoint().map_or(0, Checkpoint::bytes);
         let voters = self.membership.voter_count().into();
-        let least = self.charter.bulk_bytes_per_node.saturating_mul(voters).max(earlier / 2);
+        let least = self.settings.bulk_bytes_per_node.saturating_mul(voters).max(earlier / 2);
         let record = self.epochs.entry(self.open).or_default();
         let peak = self.peak_epoch_bytes;
         self.peak_epoch_bytes = record.bytes.max(peak - peak.div_ceil(PEAK_FADES_BY));
@@ -71,7 +71,7 @@ mod tests {
     /// checkpoint of no size, which is the state beside which an epoch looks largest.
     fn bulk_loads(megabytes: impl IntoIterator<Item = u64>) -> Vec<u64> {
         let (mut state, changes) = (State::new(1), &mut Changes::default());
-        state.charter.bulk_bytes_per_node = 8 << 20;
+        state.settings.bulk_bytes_per_node = 8 << 20;
         let close = |megabytes| {
             let epoch = state.open;
             state.batch_bytes = megabytes * MB;

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use tidewater_progress::{Epoch, Generation, WorkerId};
 
 use super::command::{ChunkHeader, Descriptor};
-use super::{Changes, Fact, State};
+use super::{Changes, State, StateEvent};
 use crate::{BlobId, Cut, Failure, Urgency, fragments_needed};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -105,7 +105,7 @@ impl State {
         let cut = Cut { generation, epoch };
         self.epochs.entry(epoch).or_default().cut_for = Some(generation);
         self.pending = Some(Checkpoint { cut, summary: None, workers: BTreeMap::new(), bytes: 0 });
-        changes.facts.push(Fact::CheckpointPlanned(cut));
+        changes.events.push(StateEvent::CheckpointPlanned(cut));
     }
 
     /// The checkpoint at `cut` if it can be added to, or `None` if it is sealed already.
@@ -158,7 +158,7 @@ impl State {
         }
         self.trim_through(cut.epoch, changes);
         self.release_bulk_load(cut);
-        changes.facts.push(Fact::CheckpointSealed(cut));
+        changes.events.push(StateEvent::CheckpointSealed(cut));
     }
 
     pub(super) fn abandon(&mut self, cut: Cut, changes: &mut Changes) {
@@ -175,6 +175,6 @@ impl State {
             self.epochs.entry(self.open).or_default().cut_for = None;
         }
         dropped.blobs().for_each(|blob| self.catalog.let_go_of(blob, changes));
-        changes.facts.push(Fact::CheckpointDropped(cut));
+        changes.events.push(StateEvent::CheckpointDropped(cut));
     }
 }

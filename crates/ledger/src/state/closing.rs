@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_progress::Epoch;
 
-use super::{BatchId, Changes, Fact, State};
+use super::{BatchId, Changes, State, StateEvent};
 use crate::Failure;
 
 /// One of the producers that must all ask for an epoch to close.
@@ -98,11 +98,11 @@ impl State {
 
     pub(super) fn close_open_epoch(&mut self, changes: &mut Changes) {
         self.recognize_bulk_load();
-        changes.facts.push(Fact::Closed(self.open));
+        changes.events.push(StateEvent::Closed(self.open));
         self.open = self.open.next();
         self.epochs.entry(self.open).or_default();
         self.votes = None;
-        let oldest_retained = self.open.0.saturating_sub(self.charter.retained_epochs);
+        let oldest_retained = self.open.0.saturating_sub(self.settings.retained_epochs);
         self.batch_ids.forget_before(Epoch(oldest_retained));
     }
 }

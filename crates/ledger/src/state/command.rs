@@ -21,7 +21,7 @@ pub(crate) enum Command {
     /// Ends the stage that the membership is in, if it is still at this version.
     AdvanceMembership { version: u64 },
     /// Records a node's start. `replaces` keeps a late copy from undoing a later start.
-    Start { node: NodeId, nonce: u64, replaces: Option<Incarnation>, charter: Charter },
+    Start { node: NodeId, nonce: u64, replaces: Option<Incarnation>, settings: ClusterSettings },
     /// Something that `origin` waits for. It no longer waits for serials below `floor`.
     Request { origin: Member, serial: u64, floor: u64, action: Action },
     /// These nodes have synced the log through a committed entry. The leader adds one to each entry.
@@ -31,7 +31,7 @@ pub(crate) enum Command {
 /// Settings that steer the state. The first node to start sets them for good, so that nodes whose
 /// configurations differ cannot drift apart.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Charter {
+pub(crate) struct ClusterSettings {
     pub secret: u64,
     pub retained_epochs: u64,
     pub max_remembered_batches: u64,

@@ -5,7 +5,7 @@ use tidewater_progress::{Epoch, Generation};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::command::{BatchHeader, BatchId, Descriptor};
-use super::{Changes, Fact, Outcome, State};
+use super::{Changes, Outcome, State, StateEvent};
 use crate::{BlobId, Failure, MAX_EPOCHS_AHEAD, Reply};
 
 /// A committed batch, and where its payload is.
@@ -83,7 +83,7 @@ impl State {
             return Err(Failure::EpochNotOpen { epoch, open });
         }
         self.check_descriptor(descriptor)?;
-        let limit = self.charter.max_remembered_batches;
+        let limit = self.settings.max_remembered_batches;
         self.batch_ids.remember(id, (epoch, content_hash), limit, open, self.clock)?;
 
         if let Some(votes) = self.votes.as_mut().filter(|_| epoch == open) {
@@ -98,7 +98,7 @@ impl State {
         record.bytes += len;
         record.batches_hash = record.batches_hash.wrapping_add(batch_hash(id, content_hash));
         self.batch_bytes += len;
-        changes.facts.push(Fact::Batch(batch));
+        changes.events.push(StateEvent::Batch(batch));
         Ok(epoch)
     }
 

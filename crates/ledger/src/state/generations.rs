@@ -5,7 +5,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tidewater_progress::Generation;
 
-use super::{Changes, Checkpoint, Fact, State};
+use super::{Changes, Checkpoint, State, StateEvent};
 use crate::{Cut, Failure, Member, NewGeneration};
 
 /// One line of execution, as the ledger recorded it.
@@ -46,7 +46,7 @@ impl State {
         let base = self.checkpoint().map(Checkpoint::cut);
         let record = GenerationRecord { generation, replica, members, base, plan };
         self.generations.insert(replica, record.clone());
-        changes.facts.push(Fact::Generation(record));
+        changes.events.push(StateEvent::Generation(record));
         self.plan_last_checkpoint(generation, changes);
         Ok(())
     }

@@ -30,7 +30,7 @@ pub use self::checkpoints::Checkpoint;
 use self::closing::Votes;
 pub use self::closing::{After, Part};
 pub(crate) use self::command::{
-    Action, BatchHeader, BatchId, Charter, ChunkHeader, Command, Descriptor,
+    Action, BatchHeader, BatchId, ChunkHeader, ClusterSettings, Command, Descriptor,
 };
 use self::confirmations::Confirmations;
 pub use self::epochs::{Batch, EpochRecord};
@@ -49,8 +49,8 @@ use crate::{BlobId, Cut, Failure, Incarnation, Member, NodeId, Reply};
 
 /// A change to the [`State`].
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Fact {
-    /// The state was replaced by a later one, so facts were skipped. Read it afresh.
+pub enum StateEvent {
+    /// The state was replaced by a later one, so events were skipped. Read it afresh.
     Reset,
     /// A node started, so its earlier incarnations are dead.
     Started(Member),
@@ -80,7 +80,7 @@ pub(crate) enum Outcome {
 /// What applying some commands did.
 #[derive(Debug, Default)]
 pub(crate) struct Changes {
-    pub facts: Vec<Fact>,
+    pub events: Vec<StateEvent>,
     /// By origin and serial.
     pub outcomes: Vec<(Member, u64, Outcome)>,
     /// Blobs that must be kept from now on.
@@ -96,7 +96,7 @@ pub struct State {
     applied: u64,
     pub(crate) terms: Terms,
     clock: u64,
-    charter: Charter,
+    settings: ClusterSettings,
     membership: Membership,
     /// The entry that gave the membership its present version.
     pub(crate) membership_changed_at: Position,
@@ -125,7 +125,7 @@ impl State {
             applied: 0,
             terms: Terms::default(),
             clock: 0,
-            charter: Charter::default(),
+            settings: ClusterSettings::default(),
             membership: Membership::initial(initial_nodes),
             membership_changed_at: Position::default(),
             addresses: BTreeMap::new(),
@@ -228,7 +228,7 @@ impl State {
 
     /// A random number that only the cluster knows, fixed once any node has an incarnation.
     pub fn secret(&self) -> u64 {
-        self.charter.secret
+        self.settings.secret
     }
 
     /// The index of the last log entry applied. Two nodes at the same index have equal states.
@@ -282,9 +282,9 @@ impl State {
                     self.advance_membership(version, changes);
                     self.builds.forgotten_before = self.open;
                 }
-                Command::Start { node, nonce, replaces, charter } => {
+                Command::Start { node, nonce, replaces, settings } => {
                     if self.incarnation(node) == replaces && self.membership.contains(node) {
-                        self.start(node, nonce, charter, changes);
+                        self.start(node, nonce, settings, changes);
                     }
                 }
                 Command::Request { origin, serial, floor, action } => {
@@ -301,18 +301,24 @@ impl State {
         }
     }
 
-    fn start(&mut self, node: NodeId, nonce: u64, charter: Charter, changes: &mut Changes) {
+    fn start(
+        &mut self,
+        node: NodeId,
+        nonce: u64,
+        settings: ClusterSettings,
+        changes: &mut Changes,
+    ) {
         // A salvaged cluster has its predecessor's, by which the checkpoint's keys were placed.
-        if self.charter == Charter::default() {
-            self.charter = charter;
-            self.builds.current = charter.first_build;
+        if self.settings == ClusterSettings::default() {
+            self.settings = settings;
+            self.builds.current = settings.first_build;
         }
         if self.runs.contains_key(&node) {
             self.builds.forgotten_before = self.open;
         }
         let incarnation = Incarnation(self.applied);
         self.runs.insert(node, Run::new(Start { incarnation, nonce }));
-        changes.facts.push(Fact::Started(Member { node, incarnation }));
+        changes.events.push(StateEvent::Started(Member { node, incarnation }));
     }
 
     fn act(&mut self, action: Action, changes: &mut Changes) -> Outcome {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{Changes, Descriptor, Fact, State};
+use super::{Changes, Descriptor, State, StateEvent};
 use crate::membership::{MAX_NODES, Stage};
 use crate::node_set::NodeSet;
 use crate::placement::is_readable_by;
@@ -131,6 +131,6 @@ impl State {
     fn note_new_membership(&mut self, changes: &mut Changes) {
         self.runs.retain(|&node, _| self.membership.contains(node));
         self.addresses.retain(|&node, _| self.membership.contains(node));
-        changes.facts.push(Fact::Membership(self.membership.stage()));
+        changes.events.push(StateEvent::Membership(self.membership.stage()));
     }
 }

@@ -64,7 +64,7 @@ impl Churn {
         let awake: Vec<_> = world.running().into_iter().filter(is_awake).collect();
         let Some(&via) = awake.choose(&mut world.rng) else { return };
         let chance = if self.latest.1.stage() == Stage::Stable { 0.1 } else { 0.005 };
-        if !world.rng.gen_bool(chance) || world.ledger(via).standing() != Standing::Ready {
+        if !world.rng.gen_bool(chance) || world.ledger(via).availability() != Availability::Ready {
             return;
         }
         let mut staying = self.target();

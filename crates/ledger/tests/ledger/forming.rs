@@ -30,7 +30,10 @@ fn a_cluster_forms_only_on_command_and_has_a_fresh_id() {
     for nodes in 1..=3 {
         let (mut world, _) = waiting(nodes, 0);
         world.run_for(seconds(20));
-        assert_eq!(world.submit(0, batch(1, None)), Err(Failure::Unavailable(Standing::Forming)));
+        assert_eq!(
+            world.submit(0, batch(1, None)),
+            Err(Failure::Unavailable(Availability::Forming))
+        );
         world.form();
         world.settle();
         assert_ne!(world.ledger(0).cluster(), World::with(nodes, 1, |_| {}).ledger(0).cluster());
@@ -76,7 +79,7 @@ fn a_cluster_forms_however_slow_its_disks() {
 #[test]
 fn a_request_that_is_repeated_at_any_later_time_changes_nothing() {
     let (mut world, folders) = waiting(3, 0);
-    while world.ledger(0).standing() != Standing::Ready {
+    while world.ledger(0).availability() != Availability::Ready {
         world.ask_to_form(0, &folders).unwrap();
         world.run_for(millis(1));
     }

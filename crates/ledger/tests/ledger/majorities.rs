@@ -46,7 +46,7 @@ fn a_minority_refuses_input_and_says_why() {
     assert!(world.submit(nodes[0], batch(1, None)).unwrap_err().is_refusal());
     assert_eq!(
         world.submit(nodes[1], batch(2, None)),
-        Err(Failure::Unavailable(Standing::NoMajority))
+        Err(Failure::Unavailable(Availability::NoMajority))
     );
     assert_eq!(world.submit(nodes[2], batch(3, None)), acknowledged(0));
     world.cuts.clear();

@@ -89,7 +89,8 @@ fn a_node_that_remembers_what_a_failed_majority_forgot_stops_and_says_so() {
         world.isolate(&[keeper]);
         world.replace_disk(victim, old);
         world.start(victim);
-        let is_ready = |world: &World, node| world.ledger(node).standing() == Standing::Ready;
+        let is_ready =
+            |world: &World, node| world.ledger(node).availability() == Availability::Ready;
         world.run_until("a leader", |world| is_ready(world, victim) && is_ready(world, laggard));
         (0..closes).for_each(|epoch| assert_eq!(world.close(laggard, epoch), Ok(Reply::Done)));
         world.cuts.clear();
@@ -110,7 +111,7 @@ fn a_last_copy_is_quarantined_even_if_the_others_have_trimmed_their_logs() {
     world.isolate(&[keeper]);
     world.replace_disk(victim, old);
     world.start(victim);
-    let is_ready = |world: &World, node| world.ledger(node).standing() == Standing::Ready;
+    let is_ready = |world: &World, node| world.ledger(node).availability() == Availability::Ready;
     world.run_until("a leader", |world| is_ready(world, victim) && is_ready(world, laggard));
     (0..200).for_each(|epoch| assert_eq!(world.close(laggard, epoch), Ok(Reply::Done)));
     let last_copy = world.machines[keeper].disk.clone();

@@ -67,20 +67,23 @@ fn every_node_says_that_disks_are_lost_once_the_rest_are_no_majority_and_not_bef
             world.replace_disk(node, MemoryDisk::default());
             world.start(node);
         };
-        let is_said = |world: &World, standing| {
-            world.running().into_iter().all(|node| world.ledger(node).standing() == standing)
+        let is_said = |world: &World, availability| {
+            world
+                .running()
+                .into_iter()
+                .all(|node| world.ledger(node).availability() == availability)
         };
         // The sound disks are a majority, but some of them are down.
         let minority = (nodes - 1) / 2;
         (minority..lost).for_each(|node| world.kill(node));
         (0..minority).for_each(|node| wipe(&mut world, node));
         world.run_for(seconds(20));
-        assert!(is_said(&world, Standing::NoMajority));
+        assert!(is_said(&world, Availability::NoMajority));
 
         let kept = Vec::from_iter((minority..lost).map(|node| world.machines[node].disk.clone()));
         (minority..lost).for_each(|node| wipe(&mut world, node));
         world.run_for(seconds(20));
-        assert!(is_said(&world, Standing::DisksLost { lost: lost as u32, of: nodes as u32 }));
+        assert!(is_said(&world, Availability::DisksLost { lost: lost as u32, of: nodes as u32 }));
 
         // The disks were only mislaid.
         for (node, disk) in (minority..).zip(kept) {

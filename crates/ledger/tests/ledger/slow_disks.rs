@@ -10,7 +10,11 @@ use crate::world::*;
 fn restart_leader(world: &mut World, allowed: Duration) {
     world.start(world.leader_first()[0]);
     let deadline = world.now + allowed;
-    while !world.running().iter().all(|&node| world.ledger(node).standing() == Standing::Ready) {
+    while !world
+        .running()
+        .iter()
+        .all(|&node| world.ledger(node).availability() == Availability::Ready)
+    {
         assert!(world.now < deadline, "no leader after {allowed:?}");
         world.run_for(millis(10));
     }
@@ -71,6 +75,9 @@ fn a_long_time_without_a_majority_does_not_delay_the_election_after_it() {
         world.run_for(seconds(600));
         world.cuts.clear();
         world.run_for(millis(2500));
-        assert!((0..3).all(|node| world.ledger(node).standing() == Standing::Ready), "seed {seed}");
+        assert!(
+            (0..3).all(|node| world.ledger(node).availability() == Availability::Ready),
+            "seed {seed}"
+        );
     }
 }

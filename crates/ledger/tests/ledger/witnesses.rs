@@ -135,7 +135,9 @@ fn a_restarted_leaders_false_entries_are_refused_by_a_voter_that_has_heard_the_k
         cut_the_power(&mut world);
         cut(&mut world, victim, &[keeper]);
         nodes.into_iter().for_each(|node| world.start(node));
-        world.run_until("a leader", |world| world.ledger(laggard).standing() == Standing::Ready);
+        world.run_until("a leader", |world| {
+            world.ledger(laggard).availability() == Availability::Ready
+        });
         assert_eq!(what_is_kept(world, keeper), (1, Epoch(0)));
     }
 }
@@ -153,7 +155,9 @@ fn a_restarted_leaders_false_entries_are_not_borrowed_by_a_node_that_has_heard_a
         cut_the_power(&mut world);
         cut(&mut world, victim, &keepers);
         keepers.into_iter().chain([victim, laggard]).for_each(|node| world.start(node));
-        world.run_until("a leader", |world| world.ledger(laggard).standing() == Standing::Ready);
+        world.run_until("a leader", |world| {
+            world.ledger(laggard).availability() == Availability::Ready
+        });
         assert_eq!(what_is_kept(world, keepers[0]).1, Epoch(1));
     }
 }

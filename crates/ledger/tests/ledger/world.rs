@@ -245,7 +245,9 @@ impl World {
 
     /// Reads and checks every batch in the ledger, and gives each one's epoch by its sequence.
     pub fn read_everything(&mut self, node: usize) -> BTreeMap<u64, u64> {
-        self.run_until("catching up", |world| world.ledger(node).standing() == Standing::Ready);
+        self.run_until("catching up", |world| {
+            world.ledger(node).availability() == Availability::Ready
+        });
         while self.call(node, Ledger::catch_up).is_err() {
             self.run_for(millis(100));
         }
@@ -266,10 +268,9 @@ impl World {
     pub fn settle(&mut self) {
         let running: Vec<_> = self.running().iter().map(|&node| NodeId(node as u32)).collect();
         self.run_until("every node to be ready", |world| {
-            running
-                .iter()
-                .map(|node| world.ledger(node.index()))
-                .all(|ledger| ledger.standing() == Standing::Ready && ledger.reachable() == running)
+            running.iter().map(|node| world.ledger(node.index())).all(|ledger| {
+                ledger.availability() == Availability::Ready && ledger.reachable() == running
+            })
         });
     }
 
@@ -356,7 +357,7 @@ impl World {
                     let earlier = self.answers.insert(Asked(node, run, ticket), result);
                     assert_eq!(earlier, None, "a ticket is answered once");
                 }
-                Effect::Fact(_) => {}
+                Effect::Event(_) => {}
                 Effect::Stop(ref reason) | Effect::Quarantine(ref reason) => {
                     self.machines[node].is_quarantined = matches!(effect, Effect::Quarantine(_));
                     self.machines[node].stopped = Some(reason.clone());

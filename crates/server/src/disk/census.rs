@@ -8,13 +8,13 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use super::stamp::Stamp;
+use super::fingerprint::Fingerprint;
 
 const EVERY: Duration = Duration::from_millis(500);
 
 pub(super) struct Census {
     dir: PathBuf,
-    files: BTreeMap<PathBuf, Stamp>,
+    files: BTreeMap<PathBuf, Fingerprint>,
     taken_at: Instant,
     /// Whether the last census found a new file. That may be unfinished, and old ones about to go.
     was_busy: bool,
@@ -38,14 +38,14 @@ impl Census {
 }
 
 /// All but the files that each write changes, which are looked at before each.
-fn files_in(dir: &Path) -> Vec<(PathBuf, Stamp)> {
+fn files_in(dir: &Path) -> Vec<(PathBuf, Fingerprint)> {
     let mut files = Vec::new();
     for entry in fs::read_dir(dir).into_iter().flatten().flatten() {
         let (path, name) = (entry.path(), entry.file_name().to_string_lossy().into_owned());
         if path.is_dir() {
             files.extend(files_in(&path));
         } else if !name.ends_with(".jnl") && !name.starts_with("echo-") {
-            files.push((path.clone(), Stamp::of(&path)));
+            files.push((path.clone(), Fingerprint::of(&path)));
         }
     }
     files

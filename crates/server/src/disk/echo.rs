@@ -16,7 +16,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use super::files::sync_dir;
-use super::stamp::Stamp;
+use super::fingerprint::Fingerprint;
 
 /// One atomic write to the log, and how many there have been with it.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -35,7 +35,7 @@ pub(super) struct Echo {
 struct EchoFile {
     path: PathBuf,
     file: File,
-    left_as: Stamp,
+    left_as: Fingerprint,
 }
 
 impl Echo {
@@ -55,13 +55,13 @@ impl Echo {
         self.files.swap(0, 1);
         let EchoFile { path, file, left_as } = &mut self.files[0];
         file.write_all_at(&record, 0)?;
-        *left_as = left_as.after_own_write(Stamp::of(path));
+        *left_as = left_as.after_own_write(Fingerprint::of(path));
         file.sync_data()
     }
 
     /// Whether both files are as this process left them.
     pub(super) fn is_intact(&self) -> bool {
-        self.files.iter().all(|it| Stamp::of(&it.path) == it.left_as)
+        self.files.iter().all(|it| Fingerprint::of(&it.path) == it.left_as)
     }
 }
 
@@ -73,7 +73,7 @@ impl EchoFile {
         file.sync_data()?;
         let mut bytes = Vec::new();
         let write = file.read_to_end(&mut bytes).ok().and_then(|_| unseal(&bytes));
-        Ok((EchoFile { left_as: Stamp::of(&path), path, file }, write))
+        Ok((EchoFile { left_as: Fingerprint::of(&path), path, file }, write))
     }
 }
 

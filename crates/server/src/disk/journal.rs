@@ -3,24 +3,25 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use super::stamp::Stamp;
+use super::fingerprint::Fingerprint;
 
 pub(super) struct Journal {
     dir: PathBuf,
     number: Option<u64>,
-    left_as: Stamp,
+    left_as: Fingerprint,
 }
 
 impl Journal {
     pub(super) fn newest_in(dir: &Path) -> Journal {
         let names = fs::read_dir(dir).into_iter().flatten().flatten().map(|it| it.file_name());
         let number = names.filter_map(|it| it.to_str()?.strip_suffix(".jnl")?.parse().ok()).max();
-        let unseen = Journal { dir: dir.to_owned(), number, left_as: Stamp::Absent };
+        let unseen = Journal { dir: dir.to_owned(), number, left_as: Fingerprint::Absent };
         Journal { left_as: unseen.stamp(), ..unseen }
     }
 
-    fn stamp(&self) -> Stamp {
-        self.number.map_or(Stamp::Absent, |it| Stamp::of(&self.dir.join(format!("{it}.jnl"))))
+    fn stamp(&self) -> Fingerprint {
+        self.number
+            .map_or(Fingerprint::Absent, |it| Fingerprint::of(&self.dir.join(format!("{it}.jnl"))))
     }
 
     /// To be asked before each write. `fjall` may begin a new journal at any time, and then deletes

@@ -14,14 +14,14 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 
-use super::stamp::Stamp;
+use super::fingerprint::Fingerprint;
 
 pub(super) const HEADER_BYTES: usize = 48;
 
 pub(super) struct Segment {
     pub(super) path: PathBuf,
     /// How this process left the file. It is locked for each write of our own.
-    left_as: Mutex<Stamp>,
+    left_as: Mutex<Fingerprint>,
     is_altered: AtomicBool,
     /// Whether some of it could not be read at the start. It is then kept for the next start to try.
     is_unread: AtomicBool,
@@ -37,7 +37,12 @@ pub(super) struct Header {
 impl Segment {
     pub(super) fn at(path: PathBuf) -> Arc<Segment> {
         let (is_altered, is_unread) = Default::default();
-        Arc::new(Segment { left_as: Mutex::new(Stamp::of(&path)), path, is_altered, is_unread })
+        Arc::new(Segment {
+            left_as: Mutex::new(Fingerprint::of(&path)),
+            path,
+            is_altered,
+            is_unread,
+        })
     }
 
     /// Deletes the file if this was the last use of it. Merely dropping a segment, as at shutdown,
@@ -56,7 +61,7 @@ impl Segment {
     pub(super) fn has_changed(&self) -> bool {
         // A writer is at work, and asked just before it began.
         let Some(mut left_as) = self.left_as.try_lock() else { return false };
-        let found = Stamp::of(&self.path);
+        let found = Fingerprint::of(&self.path);
         let has_changed = std::mem::replace(&mut *left_as, found) != found;
         self.is_altered.fetch_or(has_changed, Relaxed);
         has_changed
@@ -71,7 +76,7 @@ impl Segment {
     pub(super) fn change(&self, write: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
         let mut left_as = self.left_as.lock();
         let result = write();
-        *left_as = left_as.after_own_write(Stamp::of(&self.path));
+        *left_as = left_as.after_own_write(Fingerprint::of(&self.path));
         result
     }
 

@@ -6,14 +6,14 @@ use std::path::Path;
 
 /// Differs once the file at a path has been deleted, replaced, cut short or written to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Stamp {
+pub(super) enum Fingerprint {
     Absent,
     File { inode: u64, len: u64, modified: (i64, i64) },
 }
 
-impl Stamp {
-    pub(super) fn of(path: &Path) -> Stamp {
-        fs::metadata(path).map_or(Stamp::Absent, |file| Stamp::File {
+impl Fingerprint {
+    pub(super) fn of(path: &Path) -> Fingerprint {
+        fs::metadata(path).map_or(Fingerprint::Absent, |file| Fingerprint::File {
             inode: file.ino(),
             len: file.len(),
             modified: (file.mtime(), file.mtime_nsec()),
@@ -22,9 +22,13 @@ impl Stamp {
 
     /// What to expect from now on, having `found` this after writing. If the file was deleted or
     /// replaced meanwhile, that is still to be noticed.
-    pub(super) fn after_own_write(self, found: Stamp) -> Stamp {
+    pub(super) fn after_own_write(self, found: Fingerprint) -> Fingerprint {
         match (self, found) {
-            (Stamp::File { inode, .. }, Stamp::File { inode: now, .. }) if inode == now => found,
+            (Fingerprint::File { inode, .. }, Fingerprint::File { inode: now, .. })
+                if inode == now =>
+            {
+                found
+            }
             _ => self,
         }
     }
