@@ -25,13 +25,13 @@ use crate::build::BuildLog;
 use crate::crew::Crew;
 use crate::disk::Disk;
 use crate::events::{Answer, Event, Events, Inspection};
+use crate::gateway::{Health, View};
 use crate::lane::Lane;
-use crate::memory::Gauge;
 use crate::metrics::{Metrics, Readings};
+use crate::os::MemoryGauge;
 use crate::seat::Seat;
 use crate::steal::Steal;
 use crate::transport::Transport;
-use crate::view::{Health, View};
 
 /// Longer messages are encoded off this thread, and yield to the dataflow's packets.
 const SMALL_MESSAGE_BYTES: usize = 64 << 10;
@@ -51,7 +51,7 @@ pub(crate) struct Control {
     pub(crate) urgent: Crew,
     pub(crate) background: Crew,
     pub(crate) disk: Disk,
-    pub(crate) gauge: Gauge,
+    pub(crate) gauge: MemoryGauge,
     pub(crate) view: watch::Sender<View>,
     pub(crate) metrics: Arc<Metrics>,
     pub(crate) waiting: HashMap<Ticket, oneshot::Sender<Answer>>,

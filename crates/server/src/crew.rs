@@ -6,7 +6,7 @@ use std::thread::{self, JoinHandle};
 
 use parking_lot::{Condvar, Mutex};
 
-use crate::priority::Priority;
+use crate::os::Priority;
 
 type Chore = Box<dyn FnOnce() + Send>;
 

@@ -41,7 +41,7 @@ use self::log::Log;
 pub(crate) use self::offline::{NewFolder, OldFolder};
 use crate::crew::{self, Crew};
 use crate::metrics::Syncs;
-use crate::priority::Priority;
+use crate::os::Priority;
 
 /// Fragments are refused when they would leave less than this free, so that the log has room.
 const RESERVE_BYTES: u64 = 128 << 20;

@@ -12,6 +12,7 @@ use tidewater_ledger::{FolderId, FormError, Testimony};
 use tokio::sync::oneshot;
 
 use crate::metrics::Readings;
+use crate::timings::DISK_CHECK_TIMEOUT;
 
 pub(crate) type Answer = Result<Reply, Failure>;
 type Request = Box<dyn FnOnce(&mut Node, Duration) -> Ticket + Send>;
@@ -82,8 +83,7 @@ impl Events {
     pub(crate) async fn patrol(&self) {
         let (reply, done) = oneshot::channel();
         self.send(Event::Patrol(reply));
-        // Metrics matter most when the disk hangs.
-        tokio::time::timeout(Duration::from_secs(1), done).await.ok();
+        tokio::time::timeout(DISK_CHECK_TIMEOUT, done).await.ok();
     }
 
     /// The engine that the node is running, if any.

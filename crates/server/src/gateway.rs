@@ -1,4 +1,9 @@
 //! How a client's request reaches the node, whether it came by our routes or by a job's own.
+//!
+//! Whatever a request holds on its way is bounded, and no client can keep it from the others.
+
+mod limits;
+mod view;
 
 use std::time::Duration;
 
@@ -6,13 +11,12 @@ use tidewater_cluster::{Node, Reply, Ticket};
 use tidewater_progress::Epoch;
 use tokio::sync::watch;
 
-use crate::Problem;
+use self::limits::Limits;
+pub(crate) use self::limits::{MAX_BODY_BYTES, overloaded};
+pub(crate) use self::view::{Health, View};
 use crate::events::Events;
-use crate::limits::Limits;
-use crate::view::View;
-
-/// How long a request waits for a node in doubt, which is about as long as an election takes.
-pub(crate) const DOUBT_PATIENCE: Duration = Duration::from_secs(2);
+use crate::problem::Problem;
+use crate::timings::DOUBT_TIMEOUT;
 
 pub(crate) struct Gateway {
     pub(crate) events: Events,
@@ -48,7 +52,7 @@ impl Gateway {
             view.health.doubt.filter(|_| !known)
         };
         let mut view = self.view.clone();
-        tokio::time::timeout(DOUBT_PATIENCE, view.wait_for(|it| doubt(it).is_none())).await.ok();
+        tokio::time::timeout(DOUBT_TIMEOUT, view.wait_for(|it| doubt(it).is_none())).await.ok();
         let view = view.borrow();
         doubt(&view).map_or_else(|| Ok(read(&view)), |it| Err(Problem::unavailable(it.to_string())))
     }

@@ -1,6 +1,7 @@
 //! The HTTP API that every node serves. `docs/api.md` describes it for users.
 
 mod announcements;
+mod api;
 mod batches;
 mod builds;
 mod connections;
@@ -20,88 +21,70 @@ use axum::http::{Uri, header};
 use axum::routing::get;
 use axum::{Router, middleware};
 use bytes::Bytes;
-use tidewater_cluster::NodeId;
-use tokio::sync::watch;
+use tokio::net::TcpListener;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityRequirement, SecurityScheme};
 use utoipa::openapi::{Info, OpenApi};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-pub(crate) use self::connections::serve;
+pub(crate) use self::api::Api;
 pub use self::extract::{Path, Query};
 use self::parameters::Parameters;
-use crate::gateway::Gateway;
-use crate::metrics::Metrics;
+use crate::job::Workers;
 use crate::problem::{Code, Problem};
-use crate::{Config, Job, Workers};
+use crate::security::Tls;
 
-/// What every handler can reach.
-pub(crate) struct Api {
-    pub(crate) job: Job,
-    pub(crate) config: Config,
-    pub(crate) node: NodeId,
-    pub(crate) gateway: Arc<Gateway>,
-    /// Whether the node has been told to stop, and is finishing the requests in hand.
-    pub(crate) stopping: watch::Receiver<bool>,
-    pub(crate) metrics: Arc<Metrics>,
-    /// Held while `/readyz` is being answered.
-    pub(crate) readiness_turn: Arc<tokio::sync::Mutex<()>>,
+/// Serves clients until the node is told to stop, and its requests have finished.
+pub(crate) async fn serve(listener: TcpListener, tls: Option<Tls>, api: Arc<Api>) {
+    connections::serve(listener, tls, router(&api), api).await;
 }
 
-impl Api {
-    /// The cluster's id. It is known on any node that has something to say.
-    fn cluster(&self) -> String {
-        self.gateway.view.borrow().health.cluster.map(|id| id.to_string()).unwrap_or_default()
-    }
+fn router(api: &Arc<Api>) -> Router {
+    let job_routes = api.job.routes.clone().layer(middleware::from_fn(panics::catch_in_route));
+    let (router, description) = OpenApiRouter::new()
+        .routes(routes!(batches::put))
+        .routes(routes!(epochs::close))
+        .routes(routes!(epochs::changes))
+        .routes(routes!(announcements::subscribe))
+        .routes(routes!(status::status))
+        .routes(routes!(formation::read, formation::form))
+        .routes(routes!(nodes::change))
+        .routes(routes!(builds::read, builds::change))
+        .routes(routes!(builds::resume))
+        .routes(routes!(console::timings))
+        .routes(routes!(console::dataflow))
+        .routes(routes!(status::metrics))
+        .routes(routes!(status::healthz))
+        .routes(routes!(status::servingz))
+        .routes(routes!(status::readyz))
+        .merge(job_routes.with_state(Workers(api.gateway.clone())))
+        .split_for_parts();
+    let parameters = Arc::new(Parameters::described_in(&description));
+    let description = ([(header::CONTENT_TYPE, "application/json")], describe(api, description));
+    router
+        .route("/openapi.json", get(description))
+        .route("/", get(console::page))
+        .route_layer(middleware::from_fn_with_state(parameters, parameters::check))
+        .fallback(async |uri: Uri| {
+            Problem::not_found(format!("nothing is at {}; see /openapi.json", uri.path()))
+        })
+        .method_not_allowed_fallback(async || {
+            Problem::new(Code::WrongMethod, "this path takes another method; see /openapi.json")
+        })
+        .layer(middleware::from_fn_with_state(api.clone(), guard::guard))
+        .with_state(api.clone())
+}
 
-    fn router(self: &Arc<Api>) -> Router {
-        let job_routes = self.job.routes.clone().layer(middleware::from_fn(panics::catch_in_route));
-        let (router, description) = OpenApiRouter::new()
-            .routes(routes!(batches::put))
-            .routes(routes!(epochs::close))
-            .routes(routes!(epochs::changes))
-            .routes(routes!(announcements::subscribe))
-            .routes(routes!(status::status))
-            .routes(routes!(formation::read, formation::form))
-            .routes(routes!(nodes::change))
-            .routes(routes!(builds::read, builds::change))
-            .routes(routes!(builds::resume))
-            .routes(routes!(console::timings))
-            .routes(routes!(console::dataflow))
-            .routes(routes!(status::metrics))
-            .routes(routes!(status::healthz))
-            .routes(routes!(status::servingz))
-            .routes(routes!(status::readyz))
-            .merge(job_routes.with_state(Workers(self.gateway.clone())))
-            .split_for_parts();
-        let parameters = Arc::new(Parameters::described_in(&description));
-        let description =
-            ([(header::CONTENT_TYPE, "application/json")], self.describe(description));
-        router
-            .route("/openapi.json", get(description))
-            .route("/", get(console::page))
-            .route_layer(middleware::from_fn_with_state(parameters, parameters::check))
-            .fallback(async |uri: Uri| {
-                Problem::not_found(format!("nothing is at {}; see /openapi.json", uri.path()))
-            })
-            .method_not_allowed_fallback(async || {
-                Problem::new(Code::WrongMethod, "this path takes another method; see /openapi.json")
-            })
-            .layer(middleware::from_fn_with_state(self.clone(), guard::guard))
-            .with_state(self.clone())
+/// Completes the description that was gathered from the handlers.
+fn describe(api: &Api, mut openapi: OpenApi) -> Bytes {
+    let inputs = api.job.inputs.iter();
+    let inputs = inputs.map(|(name, input)| format!("`{name}` ({})", input.columns.join(",")));
+    openapi.info = Info::new(format!("Tidewater: {}", api.job.name), "1".to_owned());
+    openapi.info.description = Some(format!("Inputs: {}.", Vec::from_iter(inputs).join(", ")));
+    if api.config.tokens.is_some() {
+        let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+        openapi.components.get_or_insert_default().add_security_scheme("token", bearer);
+        openapi.security = Some(vec![SecurityRequirement::new("token", [""; 0])]);
     }
-
-    /// Completes the description that was gathered from the handlers.
-    fn describe(&self, mut openapi: OpenApi) -> Bytes {
-        let inputs = self.job.inputs.iter();
-        let inputs = inputs.map(|(name, input)| format!("`{name}` ({})", input.columns.join(",")));
-        openapi.info = Info::new(format!("Tidewater: {}", self.job.name), "1".to_owned());
-        openapi.info.description = Some(format!("Inputs: {}.", Vec::from_iter(inputs).join(", ")));
-        if self.config.tokens.is_some() {
-            let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
-            openapi.components.get_or_insert_default().add_security_scheme("token", bearer);
-            openapi.security = Some(vec![SecurityRequirement::new("token", [""; 0])]);
-        }
-        openapi.to_pretty_json().expect("a description is plain data").into()
-    }
+    openapi.to_pretty_json().expect("a description is plain data").into()
 }

@@ -1,4 +1,7 @@
-//! What a job tells the server about itself.
+//! What a job tells the server about itself, and what its routes and feeds may call.
+
+mod compute;
+mod snapshot;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -9,10 +12,13 @@ use futures_util::stream::{self, BoxStream};
 use futures_util::{Stream, StreamExt, TryStreamExt};
 use serde::Serialize;
 use tidewater_dataflow::{Dataflow, FEED, Scope};
+use tidewater_ledger::Build;
 use utoipa_axum::router::OpenApiRouter;
 
+pub use self::compute::compute;
+pub use self::snapshot::{Snapshot, Workers};
+use crate::problem::Problem;
 use crate::rows::{self, Format, Malformed, Records, Row};
-use crate::{Build, Problem, Snapshot, Workers, compute};
 
 pub(crate) type Parse = fn(Format, &[u8], &AtomicBool) -> Result<Records, Malformed>;
 type Feed = Arc<dyn Fn(Snapshot) -> BoxStream<'static, Result<Vec<u8>, Problem>> + Send + Sync>;

@@ -16,7 +16,6 @@
 
 mod build;
 mod capacity;
-mod compute;
 mod config;
 mod control;
 mod crew;
@@ -26,11 +25,8 @@ mod gateway;
 mod http;
 mod job;
 mod lane;
-mod limits;
-mod listen;
-mod memory;
 mod metrics;
-mod priority;
+mod os;
 mod problem;
 mod rows;
 mod salvage;
@@ -38,17 +34,15 @@ mod seat;
 mod security;
 mod server;
 mod steal;
+mod timings;
 mod transport;
-mod view;
-mod workers;
 
-pub use compute::compute;
 pub use config::{
     Address, CONFIG_FORMAT, Committed, Config, EpochEvery, NodeAddresses, TokenHashes,
 };
 pub use disk::DISK_FORMAT;
 pub use http::{Path, Query};
-pub use job::Job;
+pub use job::{Job, Snapshot, Workers, compute};
 pub use problem::Problem;
 pub use rows::{Fields, Invalid, Row};
 pub use salvage::salvage;
@@ -57,4 +51,3 @@ pub use server::{Options, Server, Stopper};
 pub use tidewater_cluster::Shortage;
 pub use tidewater_cluster::ledger::Build;
 pub use tidewater_ledger::{LostCheckpoint, MissingBatch, SalvageReport};
-pub use workers::{Snapshot, Workers};

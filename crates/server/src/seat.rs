@@ -17,7 +17,7 @@ use tidewater_pool::{Bell, Pool};
 use crate::crew;
 use crate::events::{Event, Events};
 use crate::lane::Lane;
-use crate::priority::Priority;
+use crate::os::Priority;
 use crate::transport::{Inbox, Transport};
 
 /// Runs whichever engine the node has been given, if any.

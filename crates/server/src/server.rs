@@ -20,15 +20,15 @@ use crate::crew::{self, Crew};
 use crate::disk::{Disk, Owner};
 use crate::events::{Event, Events};
 use crate::gateway::Gateway;
+use crate::gateway::View;
 use crate::http::{self, Api};
-use crate::memory::Gauge;
 use crate::metrics::Metrics;
-use crate::priority::Priority;
+use crate::os::MemoryGauge;
+use crate::os::Priority;
 use crate::seat::Seat;
 use crate::security::{Tls, random_bytes};
 use crate::transport::{Identity, Transport};
-use crate::view::View;
-use crate::{Config, Job, listen};
+use crate::{Config, Job, os};
 
 /// What is particular to one node.
 #[derive(Clone, Debug)]
@@ -149,7 +149,7 @@ impl Parts {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let threads =
             options.threads.unwrap_or(cores.div_ceil(config.neighbours(addresses))).max(1);
-        let mut gauge = Gauge::new()?;
+        let mut gauge = MemoryGauge::new()?;
         let memory = options.memory.unwrap_or_else(|| gauge.default_budget(&config, addresses));
 
         let (metrics, fingerprint) = (Arc::new(Metrics::new()), config.fingerprint(&job.name));
@@ -157,8 +157,7 @@ impl Parts {
         let reports = events.clone();
         let report = move |id, result| reports.send(Event::Disk(id, result));
         let (disk, stored) = Disk::open(&options.data, &owner, &metrics.syncs, report)?;
-        let (for_clients, for_peers) =
-            (listen::bind(&addresses.http)?, listen::bind(&addresses.peer)?);
+        let (for_clients, for_peers) = (os::bind(&addresses.http)?, os::bind(&addresses.peer)?);
 
         let identity = Identity { node: id, fingerprint, tls: tls.clone() };
         let peer_addresses = config.nodes.iter().map(|node| node.peer.clone()).collect();

@@ -41,9 +41,9 @@ use self::link::Link;
 use crate::capacity::{Capacity, Holder};
 use crate::config::MAX_NODES;
 use crate::lane::Lane;
-use crate::limits::ConnectionLimits;
 use crate::metrics::Traffic;
-use crate::{Address, listen};
+use crate::os::ConnectionLimits;
+use crate::{Address, os};
 
 /// Up to here, every pair stays connected, so that no message ever waits for a handshake. Beyond
 /// it a node talks to few of the others, and keeping the rest alive would be most of its work.
@@ -179,7 +179,7 @@ impl Transport {
         loop {
             let may_accept = handshakes.len() < most_handshakes + ConnectionLimits::CLOSING;
             tokio::select! {
-                (socket, address) = listen::accept(&listener), if may_accept => {
+                (socket, address) = os::accept(&listener), if may_accept => {
                     // Anyone can call, so a new caller evicts one that has yet to prove itself.
                     let (transport, caller) = (self.clone(), Holder::at(address.ip()));
                     let Some(place) = places.take(&caller, 1) else { continue };

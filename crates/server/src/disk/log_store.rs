@@ -15,7 +15,7 @@ use super::echo::{Echo, Write};
 use super::inventory::Inventory;
 use super::journal::Journal;
 use crate::crew::Crew;
-use crate::priority::Priority;
+use crate::os::Priority;
 
 /// Holds the latest write's number and checksum. The ledger never sees it.
 const WRITES: u64 = u64::MAX;

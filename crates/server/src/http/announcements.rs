@@ -5,7 +5,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use axum::extract::State;
 use axum::http::HeaderMap;
@@ -19,13 +19,11 @@ use tidewater_progress::Epoch;
 use tokio::time::timeout;
 use utoipa::{IntoParams, ToSchema};
 
-use super::{Api, Query};
-use crate::gateway::DOUBT_PATIENCE;
+use super::api::Api;
+use super::extract::Query;
+use crate::gateway::View;
 use crate::problem::{Code, Problem};
-use crate::view::View;
-
-/// A client that hears nothing for a few of these can take the node for dead.
-const KEEP_ALIVE: Duration = Duration::from_secs(1);
+use crate::timings::{DOUBT_TIMEOUT, KEEP_ALIVE};
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -168,7 +166,7 @@ impl Subscriber {
         if arrived || doubt.is_none() {
             self.content_at = Instant::now();
         }
-        if *self.api.stopping.borrow() || self.content_at.elapsed() >= DOUBT_PATIENCE {
+        if *self.api.stopping.borrow() || self.content_at.elapsed() >= DOUBT_TIMEOUT {
             return None;
         } else if !arrived {
             return Some(Event::default().comment(""));

@@ -16,13 +16,15 @@ use tidewater_progress::Epoch;
 use tokio::time::timeout;
 use utoipa::{IntoParams, ToSchema};
 
+use super::api::Api;
 use super::connections::Connection;
-use super::{Api, Path, Query};
+use super::extract::{Path, Query};
 use crate::capacity::{Holder, Lease};
-use crate::job::Parse;
-use crate::limits::{IDLE, MAX_BODY_BYTES, UPLOAD, overloaded};
+use crate::gateway::{MAX_BODY_BYTES, overloaded};
+use crate::job::{Parse, compute};
 use crate::problem::{Code, Outcome, Problem};
 use crate::rows::{Format, Records};
+use crate::timings::{CLIENT_IDLE, UPLOAD};
 
 const MAX_PRODUCER_BYTES: usize = 128;
 /// Parsing this much takes about as long as handing it to another thread would.
@@ -140,7 +142,7 @@ impl Upload {
 
     async fn fill(&mut self, body: Body) -> Result<(), Problem> {
         let mut chunks = body.into_data_stream();
-        while let Some(chunk) = timeout(IDLE, chunks.next()).await.map_err(|_| too_slow())? {
+        while let Some(chunk) = timeout(CLIENT_IDLE, chunks.next()).await.map_err(|_| too_slow())? {
             let chunk =
                 chunk.map_err(|it| Problem::bad_request(format!("the body broke off: {it}")))?;
             check_size(self.bytes.len() + chunk.len())?;
@@ -170,7 +172,7 @@ impl Upload {
         }
         // The turn goes with the work, which outlives this request by up to a row.
         let turn = api.gateway.limits.parser().await?;
-        crate::compute(move || {
+        compute(move || {
             let _turn = turn;
             parse()
         })

@@ -11,7 +11,7 @@ use tidewater_cluster::{BuildStatus, Doubt};
 use tidewater_progress::Epoch;
 use utoipa::ToSchema;
 
-use super::Api;
+use super::api::Api;
 use crate::DISK_FORMAT;
 use crate::problem::Problem;
 

@@ -19,15 +19,12 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
-use super::Api;
+use super::api::Api;
 use crate::capacity::{Capacity, Holder, Lease};
-use crate::limits::{ConnectionLimits, IDLE};
-use crate::listen;
+use crate::os::{self, ConnectionLimits};
 use crate::security::{Stream, Tls};
+use crate::timings::{CLIENT_IDLE, DRAIN, HANDSHAKE};
 
-const HANDSHAKE: Duration = Duration::from_secs(5);
-/// How long the requests in hand may take once the node has been told to stop.
-const DRAIN: Duration = Duration::from_secs(3);
 /// Bounds a request's head, and what is buffered for each connection.
 const BUFFER_BYTES: usize = 128 << 10;
 
@@ -65,15 +62,15 @@ impl Connection {
 }
 
 /// Serves clients until the node is told to stop, and its requests have finished.
-pub(crate) async fn serve(listener: TcpListener, tls: Option<Tls>, api: Arc<Api>) {
+pub(super) async fn serve(listener: TcpListener, tls: Option<Tls>, router: Router, api: Arc<Api>) {
     let limits = ConnectionLimits::of_this_process();
     let anonymous = Capacity::new(limits.anonymous, Duration::ZERO);
     let authorized = Arc::new(Capacity::new(limits.authorized, Duration::ZERO));
     let most_sockets = limits.anonymous + limits.authorized + ConnectionLimits::CLOSING;
-    let (router, sockets) = (api.router(), Arc::new(Semaphore::new(most_sockets)));
+    let sockets = Arc::new(Semaphore::new(most_sockets));
     let accept = async {
         while let Ok(permit) = sockets.clone().acquire_owned().await {
-            let (socket, from) = listen::accept(&listener).await;
+            let (socket, from) = os::accept(&listener).await;
             let Some(connection) = Connection::admit(from.ip(), &anonymous, authorized.clone())
             else {
                 continue;
@@ -109,7 +106,7 @@ async fn serve_socket(
     socket.set_nodelay(true)?;
     // Ends a connection whose client has vanished, or has stopped reading.
     #[cfg(target_os = "linux")]
-    socket2::SockRef::from(&socket).set_tcp_user_timeout(Some(IDLE))?;
+    socket2::SockRef::from(&socket).set_tcp_user_timeout(Some(CLIENT_IDLE))?;
     match tls {
         Some(tls) => {
             let stream = timeout(HANDSHAKE, tls.accept_client(socket)).await??;
@@ -133,7 +130,7 @@ async fn speak(
     let mut exchange = std::pin::pin!(
         http1::Builder::new()
             .timer(TokioTimer::new())
-            .header_read_timeout(IDLE)
+            .header_read_timeout(CLIENT_IDLE)
             .max_buf_size(BUFFER_BYTES)
             .serve_connection(TokioIo::new(stream), service)
     );

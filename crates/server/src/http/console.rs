@@ -13,7 +13,7 @@ use tidewater_dataflow::{Engine, Milestone};
 use tidewater_progress::{Graph, Holds, Location, Summary};
 use utoipa::ToSchema;
 
-use super::Api;
+use super::api::Api;
 use crate::problem::Problem;
 
 /// One reply holds everything, so the console needs neither other routes nor the internet.

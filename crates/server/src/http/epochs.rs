@@ -16,11 +16,12 @@ use tidewater_dataflow::Reads;
 use tidewater_progress::Epoch;
 use utoipa::{IntoParams, ToSchema};
 
+use super::api::Api;
 use super::connections::Connection;
+use super::extract::{Path, Query};
 use super::panics::catch_in_feed;
-use super::{Api, Path, Query};
-use crate::Snapshot;
 use crate::capacity::Lease;
+use crate::job::Snapshot;
 use crate::problem::Problem;
 
 const MAX_PARTS: u32 = 4096;

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_cluster::ledger::{Folder, FolderId};
 use utoipa::ToSchema;
 
-use super::Api;
+use super::api::Api;
 use crate::problem::Problem;
 
 /// What one node's data folder holds.

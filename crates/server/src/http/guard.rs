@@ -1,7 +1,6 @@
 //! What every request passes through: the check of its token, and what every reply carries.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::{MatchedPath, Request, State};
@@ -10,17 +9,17 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use futures_util::StreamExt;
 
-use super::Api;
+use super::api::Api;
 use super::connections::Connection;
 use crate::config::Role;
 use crate::problem::{Code, Outcome, Problem};
+use crate::timings::LINGER;
 
 /// Routes that reveal nothing of the data, and that probes and browsers reach with no token.
 const PUBLIC: [&str; 5] = ["/", "/healthz", "/servingz", "/readyz", "/openapi.json"];
 const WRITES: [&str; 2] =
     ["/v1/inputs/{input}/batches/{producer}/{sequence}", "/v1/epochs/{epoch}/close"];
 const CLUSTER_HEADER: &str = "tidewater-cluster";
-const LINGER: Duration = Duration::from_secs(5);
 
 pub(super) async fn guard(State(api): State<Arc<Api>>, request: Request, next: Next) -> Response {
     let route = request.extensions().get::<MatchedPath>().cloned();

@@ -10,7 +10,7 @@ use tidewater_cluster::ledger::{MAX_NODES, Resize};
 use tidewater_cluster::{NodeId, Reply};
 use utoipa::ToSchema;
 
-use super::Api;
+use super::api::Api;
 use crate::problem::Problem;
 use crate::{Address, Committed};
 

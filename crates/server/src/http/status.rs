@@ -11,7 +11,7 @@ use tidewater_cluster::ledger::Role;
 use tidewater_cluster::{self as cluster, NodeId, Unready};
 use utoipa::ToSchema;
 
-use super::Api;
+use super::api::Api;
 use super::builds::Builds;
 use crate::problem::Problem;
 

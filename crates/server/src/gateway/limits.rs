@@ -4,21 +4,16 @@
 //! client is a [`Capacity`], from which slow clients are evicted.
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use rustix::process::{Resource, getrlimit};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::capacity::{Capacity, Holder, Lease};
 use crate::problem::{Code, Problem};
+use crate::timings::{EVICTION_GRACE, QUEUE_TIMEOUT};
 
 /// The largest body of a batch.
 pub(crate) const MAX_BODY_BYTES: usize = 32 << 20;
-/// A client that sends nothing, or reads nothing, for this long is cut off.
-pub(crate) const IDLE: Duration = Duration::from_secs(30);
-/// The time allowed for a whole body, however steadily it trickles in.
-pub(crate) const UPLOAD: Duration = Duration::from_secs(60);
 
 const UPLOAD_BYTES: usize = 256 << 20;
 const DOWNLOAD_BYTES: usize = 512 << 20;
@@ -26,37 +21,6 @@ const STREAMS: usize = 8;
 const PARSERS: usize = 8;
 const FEEDS: usize = 8;
 const ASKS: usize = 1024;
-/// How long a request may queue for its turn before it is told to come back.
-const QUEUE: Duration = Duration::from_secs(5);
-/// How long a body may keep the node waiting before others can evict it. It is well under
-/// [`QUEUE`], so that a reply that queues behind slow readers outlasts their grace.
-const GRACE: Duration = Duration::from_secs(1);
-
-/// How many connections of each kind a node accepts. Together they take under half of its file
-/// descriptors, so that its disk and its peers always have some.
-pub(crate) struct ConnectionLimits {
-    /// Clients that have made a request that their token allows.
-    pub(crate) authorized: usize,
-    /// Clients that have not, or not yet.
-    pub(crate) anonymous: usize,
-    /// Callers on the peers' port that have not yet proved who they are.
-    pub(crate) peer_handshakes: usize,
-}
-
-impl ConnectionLimits {
-    /// How many evicted connections may still be closing before a port stops accepting.
-    pub(crate) const CLOSING: usize = 16;
-
-    pub(crate) fn of_this_process() -> ConnectionLimits {
-        let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-        let descriptors = descriptors.clamp(64, 16_384) as usize;
-        ConnectionLimits {
-            authorized: descriptors / 4,
-            anonymous: descriptors / 8,
-            peer_handshakes: descriptors / 16,
-        }
-    }
-}
 
 pub(crate) struct Limits {
     upload_bytes: Capacity,
@@ -70,9 +34,9 @@ pub(crate) struct Limits {
 impl Limits {
     pub(crate) fn new() -> Limits {
         Limits {
-            upload_bytes: Capacity::new(UPLOAD_BYTES, GRACE),
-            download_bytes: Capacity::new(DOWNLOAD_BYTES, GRACE),
-            streams: Capacity::new(STREAMS, GRACE),
+            upload_bytes: Capacity::new(UPLOAD_BYTES, EVICTION_GRACE),
+            download_bytes: Capacity::new(DOWNLOAD_BYTES, EVICTION_GRACE),
+            streams: Capacity::new(STREAMS, EVICTION_GRACE),
             parsers: Arc::new(Semaphore::new(PARSERS)),
             feeds: Arc::new(Semaphore::new(FEEDS)),
             asks: Arc::new(Semaphore::new(ASKS)),
@@ -109,7 +73,7 @@ impl Limits {
 }
 
 async fn turn(turns: &Arc<Semaphore>, what: &str) -> Result<OwnedSemaphorePermit, Problem> {
-    timeout(QUEUE, turns.clone().acquire_owned())
+    timeout(QUEUE_TIMEOUT, turns.clone().acquire_owned())
         .await
         .ok()
         .and_then(Result::ok)
@@ -123,11 +87,11 @@ async fn queue_for(
     amount: usize,
     what: &str,
 ) -> Result<Lease, Problem> {
-    let deadline = Instant::now() + QUEUE;
+    let deadline = Instant::now() + QUEUE_TIMEOUT;
     loop {
         match capacity.take(holder, amount) {
             Some(lease) => return Ok(lease),
-            None if Instant::now() < deadline => sleep(GRACE / 50).await,
+            None if Instant::now() < deadline => sleep(EVICTION_GRACE / 50).await,
             None => return Err(overloaded(what)),
         }
     }

@@ -9,9 +9,8 @@ use tidewater_cluster::{Ask, Failure, Reply};
 use tidewater_dataflow::{Reads, Router};
 use tidewater_progress::{Epoch, Generation, WorkerId};
 
-use crate::Problem;
-use crate::gateway::Gateway;
-use crate::view::View;
+use crate::gateway::{Gateway, View};
+use crate::problem::Problem;
 
 const ASKS_AHEAD: usize = 16;
 

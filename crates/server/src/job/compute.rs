@@ -2,8 +2,8 @@
 
 use tidewater_dataflow::catch_job_panic;
 
-use crate::Problem;
-use crate::priority::Priority;
+use crate::os::Priority;
+use crate::problem::Problem;
 
 /// Does long work for a route or a feed on another thread, where it holds up no announcement.
 pub async fn compute<T: Send + 'static>(

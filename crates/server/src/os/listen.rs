@@ -1,13 +1,13 @@
 //! Listening sockets.
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
-use std::time::Duration;
 
 use anyhow::{Context, Result};
 use socket2::{Domain, Socket, Type};
 use tokio::net::{TcpListener, TcpStream};
 
-use crate::Address;
+use crate::config::Address;
+use crate::timings::ACCEPT_RETRY;
 
 /// Listens on a loopback address as it is, and for any other on every interface: the name by which
 /// others know a machine is often not one that it can bind.
@@ -38,7 +38,7 @@ pub(crate) async fn accept(listener: &TcpListener) -> (TcpStream, SocketAddr) {
             Ok(accepted) => return accepted,
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
-                tokio::time::sleep(Duration::from_millis(250)).await;
+                tokio::time::sleep(ACCEPT_RETRY).await;
             }
         }
     }

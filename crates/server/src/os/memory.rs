@@ -3,18 +3,18 @@
 use anyhow::{Context, Result};
 use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate, System};
 
-use crate::{Config, NodeAddresses};
+use crate::config::{Config, NodeAddresses};
 
 /// Asks the operating system about this process.
-pub(crate) struct Gauge {
+pub(crate) struct MemoryGauge {
     system: System,
     process: Pid,
 }
 
-impl Gauge {
-    pub(crate) fn new() -> Result<Gauge> {
+impl MemoryGauge {
+    pub(crate) fn new() -> Result<MemoryGauge> {
         let system = System::new().context("cannot ask the system about memory")?;
-        Ok(Gauge { system, process: Pid::from_u32(std::process::id()) })
+        Ok(MemoryGauge { system, process: Pid::from_u32(std::process::id()) })
     }
 
     /// The process's resident size. It leaves out the page cache, which the kernel can take back.
@@ -80,7 +80,7 @@ mod tests {
 
     #[test]
     fn the_gauge_sees_memory_that_is_in_use_and_finds_a_budget() {
-        let (mut gauge, config) = (Gauge::new().unwrap(), Config::for_tests(1, "".as_ref()));
+        let (mut gauge, config) = (MemoryGauge::new().unwrap(), Config::for_tests(1, "".as_ref()));
         let held = std::hint::black_box(vec![1u8; 64 << 20]);
         let used = gauge.used_bytes().unwrap();
         let budget = gauge.default_budget(&config, &config.nodes[0]);

@@ -1,0 +1,31 @@
+//! The state that every handler shares.
+
+use std::sync::Arc;
+
+use tidewater_cluster::NodeId;
+use tokio::sync::watch;
+
+use crate::config::Config;
+use crate::gateway::Gateway;
+use crate::job::Job;
+use crate::metrics::Metrics;
+
+/// What every handler can reach.
+pub(crate) struct Api {
+    pub(crate) job: Job,
+    pub(crate) config: Config,
+    pub(crate) node: NodeId,
+    pub(crate) gateway: Arc<Gateway>,
+    /// Whether the node has been told to stop, and is finishing the requests in hand.
+    pub(crate) stopping: watch::Receiver<bool>,
+    pub(crate) metrics: Arc<Metrics>,
+    /// Held while `/readyz` is being answered.
+    pub(crate) readiness_turn: Arc<tokio::sync::Mutex<()>>,
+}
+
+impl Api {
+    /// The cluster's id. It is known on any node that has something to say.
+    pub(super) fn cluster(&self) -> String {
+        self.gateway.view.borrow().health.cluster.map(|id| id.to_string()).unwrap_or_default()
+    }
+}

@@ -1,0 +1,12 @@
+//! What a node asks of the operating system, besides files and connected sockets. Nothing here
+//! decides anything, and a system that cannot answer gives a harmless default.
+
+mod descriptors;
+mod listen;
+mod memory;
+mod priority;
+
+pub(crate) use self::descriptors::ConnectionLimits;
+pub(crate) use self::listen::{accept, bind};
+pub(crate) use self::memory::MemoryGauge;
+pub(crate) use self::priority::Priority;

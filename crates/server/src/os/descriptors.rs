@@ -1,0 +1,29 @@
+//! How the process's file descriptors are shared out.
+
+use rustix::process::{Resource, getrlimit};
+
+/// How many connections of each kind a node accepts. Together they take under half of its file
+/// descriptors, so that its disk and its peers always have some.
+pub(crate) struct ConnectionLimits {
+    /// Clients that have made a request that their token allows.
+    pub(crate) authorized: usize,
+    /// Clients that have not, or not yet.
+    pub(crate) anonymous: usize,
+    /// Callers on the peers' port that have not yet proved who they are.
+    pub(crate) peer_handshakes: usize,
+}
+
+impl ConnectionLimits {
+    /// How many evicted connections may still be closing before a port stops accepting.
+    pub(crate) const CLOSING: usize = 16;
+
+    pub(crate) fn of_this_process() -> ConnectionLimits {
+        let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let descriptors = descriptors.clamp(64, 16_384) as usize;
+        ConnectionLimits {
+            authorized: descriptors / 4,
+            anonymous: descriptors / 8,
+            peer_handshakes: descriptors / 16,
+        }
+    }
+}

@@ -1,0 +1,33 @@
+//! Every duration in this crate, with its reason. None stands for the speed of a link or a disk.
+
+use std::time::Duration;
+
+// Clients.
+
+/// A client that sends nothing, or reads nothing, for this long is cut off. One that makes any
+/// progress is not.
+pub(crate) const CLIENT_IDLE: Duration = Duration::from_secs(30);
+/// The time allowed for a whole body, however steadily it trickles in.
+pub(crate) const UPLOAD: Duration = Duration::from_secs(60);
+/// The time allowed for a client's TLS handshake.
+pub(crate) const HANDSHAKE: Duration = Duration::from_secs(5);
+/// How long the body of a refused request is still read.
+pub(crate) const LINGER: Duration = Duration::from_secs(5);
+/// How long a request may queue for its turn before it is told to come back.
+pub(crate) const QUEUE_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a body may keep the node waiting before others can evict it. It is well under
+/// [`QUEUE_TIMEOUT`], so that a reply that queues behind slow readers outlasts their grace.
+pub(crate) const EVICTION_GRACE: Duration = Duration::from_secs(1);
+/// How long a request waits for a node that cannot vouch for its answers: about an election.
+pub(crate) const DOUBT_TIMEOUT: Duration = Duration::from_secs(2);
+/// The longest silence on a stream of announcements. After a few, a client takes the node for dead.
+pub(crate) const KEEP_ALIVE: Duration = Duration::from_secs(1);
+/// How long the requests in hand may take once the node has been told to stop.
+pub(crate) const DRAIN: Duration = Duration::from_secs(3);
+/// The pause after a failure to accept a connection, in which descriptors may come free.
+pub(crate) const ACCEPT_RETRY: Duration = Duration::from_millis(250);
+
+// The machine.
+
+/// How long a probe waits for the disk to be checked. Metrics matter most when the disk hangs.
+pub(crate) const DISK_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
