@@ -12,12 +12,15 @@ mod recipe;
 mod record;
 mod replay;
 mod ring;
+mod runtime;
 
 use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::Parser;
 use tidewater::Job;
+
+use self::runtime::block_on;
 
 /// Runs `job` with the standard command line, and a few tools for rings.
 pub fn main(job: &Job) -> ExitCode {
@@ -67,15 +70,4 @@ impl Command {
             Self::Check(check) => check.run(),
         }
     }
-}
-
-/// Runs a client's work on a few threads, which leaves most cores to any node on this machine.
-fn block_on<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
-    let threads =
-        std::thread::available_parallelism().map_or(1, |cores| cores.get() / 4).clamp(2, 8);
-    tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(threads)
-        .enable_all()
-        .build()?
-        .block_on(work)
 }

@@ -10,16 +10,15 @@
 //! ```
 
 mod authority;
+mod private_file;
 mod tls;
 
-use std::fs::OpenOptions;
-use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 
 pub use self::authority::certify;
+use self::private_file::write_private;
 pub(crate) use self::tls::{Stream, Tls};
 use crate::config::{Config, Role, TokenHashes};
 
@@ -35,13 +34,6 @@ fn issue_token(dir: &Path, role: Role) -> Result<String> {
     let token = format!("tw-{}-{}", role.name(), hex::encode(random_bytes::<24>()));
     write_private(&dir.join(format!("{}.token", role.name())), &format!("{token}\n"))?;
     Ok(token)
-}
-
-/// Writes a new file that only its owner can read, from the moment it exists.
-fn write_private(path: &Path, contents: &str) -> Result<()> {
-    let file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path);
-    file.and_then(|mut file| file.write_all(contents.as_bytes()))
-        .with_context(|| format!("cannot create {}", path.display()))
 }
 
 /// Bytes from the operating system's generator, fit for secrets.

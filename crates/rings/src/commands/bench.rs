@@ -6,10 +6,11 @@ use tidewater::client::Client;
 use tidewater::local::{LocalCluster, Plan};
 use tidewater_workload::{Part, Workload};
 
+use super::check;
 use super::load::{Feeder, Pace, Source};
 use super::recipe::RecipeFlags;
 use super::record::{self, EpochLine, Heading, Summary};
-use super::{block_on, check};
+use super::runtime::block_on;
 
 #[derive(clap::Args)]
 pub struct Bench {

@@ -15,7 +15,8 @@ use tidewater_workload::{Change, Part, Recipe, Shape, Workload, oracle};
 
 use super::load::{Feeder, Pace, Source, Timing};
 use super::record::{self, EpochLine};
-use super::{block_on, ring};
+use super::ring;
+use super::runtime::block_on;
 
 /// The known fraudster. Generated ids are scattered over all 64 bits, so small ones are free.
 const FRAUDSTER: u64 = 1000;

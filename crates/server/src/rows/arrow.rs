@@ -13,7 +13,8 @@ use std::sync::atomic::AtomicBool;
 use arrow_ipc::{Endianness, Field, Message, Precision, RecordBatch, Type};
 use flatbuffers::VerifierOptions;
 
-use super::{Malformed, Records, Row, Value, positions};
+use super::records::{Malformed, Records, Value, positions};
+use super::row::Row;
 
 /// The most that a body may decode to, and the most text that its rows may hold between them.
 const MAX_DECODED_BYTES: usize = 96 << 20;

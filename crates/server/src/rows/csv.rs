@@ -5,7 +5,8 @@ use std::sync::atomic::AtomicBool;
 
 use csv::{ByteRecord, ReaderBuilder};
 
-use super::{Malformed, Records, Row, Value, positions};
+use super::records::{Malformed, Records, Value, positions};
+use super::row::Row;
 
 /// Each field of a row costs the reader a word of memory, so it is given only so much for each row.
 /// Bounding lines would not do, because a quoted field may hold line breaks.

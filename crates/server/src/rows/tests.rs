@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use arrow_array::*;
+use borsh::BorshSerialize;
 use proptest::collection::vec;
 use proptest::prelude::*;
 

@@ -10,9 +10,9 @@ use rcgen::{
 };
 use tidewater_ledger::NodeId;
 
+use super::private_file::write_private;
 use super::tls::node_name;
-use super::write_private;
-use crate::Config;
+use crate::config::Config;
 
 const DAY: Duration = Duration::from_secs(24 * 3600);
 

@@ -1,0 +1,162 @@
+//! What both formats share: turning fields into a job's records, and saying what is wrong.
+
+use std::fmt;
+use std::marker::PhantomData;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use super::row::{Fields, Invalid, Row};
+
+/// The records of one batch, in borsh, end to end.
+#[derive(Debug, Default, PartialEq)]
+pub(crate) struct Records {
+    pub(crate) rows: u64,
+    pub(crate) bytes: Vec<u8>,
+}
+
+/// What is wrong with a body, and where.
+#[derive(Debug)]
+pub(crate) struct Malformed {
+    /// Counted from 1, without the header.
+    pub(crate) row: Option<u64>,
+    /// Counted from 1, with the header. Only CSV has lines.
+    pub(crate) line: Option<u64>,
+    pub(crate) column: Option<&'static str>,
+    pub(super) why: String,
+}
+
+impl Malformed {
+    pub(super) fn new(why: impl Into<String>) -> Malformed {
+        Malformed { row: None, line: None, column: None, why: why.into() }
+    }
+}
+
+impl fmt::Display for Malformed {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let row = self.row.map(|row| format!("row {row}"));
+        let line = self.line.map(|line| format!("line {line}"));
+        let column = self.column.map(|column| format!("column `{column}`"));
+        let place: Vec<String> = [row, line, column].into_iter().flatten().collect();
+        let colon = if place.is_empty() { "" } else { ": " };
+        write!(f, "{}{colon}{}", place.join(", "), self.why)
+    }
+}
+
+/// A field as its format holds it, before the job says what it wants.
+pub(super) enum Value<'a> {
+    Text(&'a [u8]),
+    Integer(i128),
+    Float(f64),
+    Null,
+}
+
+/// One row, given as a function from an index into [`Row::COLUMNS`] to a value.
+struct Cursor<'a, F> {
+    value: F,
+    taken: usize,
+    body: PhantomData<&'a [u8]>,
+}
+
+impl Records {
+    pub(super) fn push<'a, T: Row>(
+        &mut self,
+        cancelled: &AtomicBool,
+        value: impl Fn(usize) -> Value<'a>,
+    ) -> Result<(), Malformed> {
+        if cancelled.load(Ordering::Relaxed) {
+            return Err(Malformed::new("the request was cancelled"));
+        }
+        let mut cursor = Cursor { value, taken: 0, body: PhantomData };
+        self.rows += 1;
+        T::read(&mut cursor)
+            .and_then(|row| row.serialize(&mut self.bytes).map_err(|it| Invalid(it.to_string())))
+            .map_err(|Invalid(why)| Malformed {
+                row: Some(self.rows),
+                column: cursor.taken.checked_sub(1).map(|last| T::COLUMNS[last]),
+                ..Malformed::new(why)
+            })
+    }
+}
+
+impl<'a, F: Fn(usize) -> Value<'a>> Cursor<'a, F> {
+    fn take(&mut self) -> Value<'a> {
+        self.taken += 1;
+        (self.value)(self.taken - 1)
+    }
+
+    #[inline]
+    fn integer<N: TryFrom<i128>>(&mut self, wanted: &str) -> Result<N, Invalid> {
+        let value = self.take();
+        let number = match value {
+            Value::Integer(number) => Some(number),
+            Value::Text([b'-', digits @ ..]) => whole_number(digits).map(|it| -i128::from(it)),
+            Value::Text([b'+', digits @ ..] | digits) => whole_number(digits).map(i128::from),
+            Value::Float(_) | Value::Null => None,
+        };
+        number.and_then(|number| number.try_into().ok()).ok_or_else(|| value.is_not(wanted))
+    }
+}
+
+impl<'a, F: Fn(usize) -> Value<'a>> Fields for Cursor<'a, F> {
+    fn u64(&mut self) -> Result<u64, Invalid> {
+        self.integer("a whole number from 0 to 18446744073709551615")
+    }
+
+    fn i64(&mut self) -> Result<i64, Invalid> {
+        self.integer("a whole number that fits 64 bits with a sign")
+    }
+
+    fn f64(&mut self) -> Result<f64, Invalid> {
+        let value = self.take();
+        let number = match value {
+            Value::Float(number) => Some(number),
+            Value::Integer(number) => Some(number as f64),
+            Value::Text(text) => str::from_utf8(text).ok().and_then(|text| text.parse().ok()),
+            Value::Null => None,
+        };
+        number.ok_or_else(|| value.is_not("a number"))
+    }
+
+    fn str(&mut self) -> Result<&str, Invalid> {
+        match self.take() {
+            Value::Text(text) => str::from_utf8(text).map_err(|_| Invalid::new("must be UTF-8")),
+            other => Err(other.is_not("text")),
+        }
+    }
+}
+
+impl Value<'_> {
+    #[cold]
+    fn is_not(&self, wanted: &str) -> Invalid {
+        Invalid(match self {
+            Value::Text(text) => format!("must be {wanted}, not `{}`", excerpt(text)),
+            Value::Integer(number) => format!("must be {wanted}, not {number}"),
+            Value::Float(number) => format!("must be {wanted}, not the float {number:?}"),
+            Value::Null => format!("must be {wanted}, not null"),
+        })
+    }
+}
+
+/// Like `str::parse`, without first checking the bytes for UTF-8.
+#[inline]
+fn whole_number(digits: &[u8]) -> Option<u64> {
+    let add = |sum: u64, byte: &u8| {
+        let digit = byte.is_ascii_digit().then(|| u64::from(byte - b'0'))?;
+        sum.checked_mul(10)?.checked_add(digit)
+    };
+    digits.iter().try_fold(0, add).filter(|_| !digits.is_empty())
+}
+
+pub(super) fn excerpt(text: &[u8]) -> String {
+    let more = if text.len() > 60 { "…" } else { "" };
+    format!("{}{more}", String::from_utf8_lossy(&text[..text.len().min(60)]))
+}
+
+/// For each of the job's columns, its position among those that the client sent.
+pub(super) fn positions<T: Row>(sent: &[&[u8]]) -> Result<Vec<usize>, Malformed> {
+    let position = |name: &&str| sent.iter().position(|it| *it == name.as_bytes());
+    let positions: Option<Vec<usize>> = T::COLUMNS.iter().map(position).collect();
+    positions.filter(|positions| positions.len() == sent.len()).ok_or_else(|| {
+        let (wanted, sent) = (T::COLUMNS.join(","), excerpt(&sent.join(&b',')));
+        Malformed::new(format!("the header must name the columns `{wanted}`, not `{sent}`"))
+    })
+}

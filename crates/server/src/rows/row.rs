@@ -1,0 +1,64 @@
+//! What a job implements so that clients can send its records as rows.
+
+use borsh::BorshSerialize;
+
+/// A record that clients can send as a row of CSV or Arrow.
+///
+/// ```
+/// use tidewater_server::{Fields, Invalid, Row};
+///
+/// #[derive(borsh::BorshSerialize)]
+/// struct Payment { payer: u64, cents: i64 }
+///
+/// impl Row for Payment {
+///     const COLUMNS: &[&str] = &["payer", "cents"];
+///
+///     fn read(row: &mut impl Fields) -> Result<Payment, Invalid> {
+///         match (row.u64()?, row.i64()?) {
+///             (_, 0) => Err(Invalid::new("must not be zero")),
+///             (payer, cents) => Ok(Payment { payer, cents }),
+///         }
+///     }
+/// }
+/// ```
+pub trait Row: BorshSerialize + Sized + 'static {
+    /// The names of the columns. A batch must have exactly these, in any order.
+    const COLUMNS: &'static [&'static str];
+
+    /// Reads the fields in the order of [`Row::COLUMNS`]. An error is blamed on the last one read.
+    fn read(row: &mut impl Fields) -> Result<Self, Invalid>;
+
+    /// For a row that is a change: how many times it adds the rest of itself, or removes it if
+    /// negative. Implement this together with [`Row::with_delta`], so that the test kit can sum rows.
+    fn delta(&self) -> Option<i64> {
+        None
+    }
+
+    /// The same change with another delta, if the row can hold that.
+    fn with_delta(&self, _delta: i64) -> Option<Self> {
+        None
+    }
+}
+
+/// The fields of one row. Each call takes the next column.
+pub trait Fields {
+    /// A whole number from 0 to 2⁶⁴ − 1.
+    fn u64(&mut self) -> Result<u64, Invalid>;
+    /// A whole number, with or without a sign.
+    fn i64(&mut self) -> Result<i64, Invalid>;
+    /// Any number.
+    fn f64(&mut self) -> Result<f64, Invalid>;
+    /// Text.
+    fn str(&mut self) -> Result<&str, Invalid>;
+}
+
+/// Why a field cannot be accepted.
+#[derive(Debug)]
+pub struct Invalid(pub(super) String);
+
+impl Invalid {
+    /// `why` follows the row and column in the client's error, as in "must not be zero".
+    pub fn new(why: impl Into<String>) -> Invalid {
+        Invalid(why.into())
+    }
+}
