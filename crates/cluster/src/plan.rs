@@ -5,7 +5,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tidewater_ledger::{BlobId, GenerationRecord, Member, NodeId};
-use tidewater_progress::{Epoch, Seat};
+use tidewater_progress::{Epoch, Rank};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Plan {
@@ -52,7 +52,7 @@ impl Plan {
 }
 
 /// The seat of each worker.
-pub(crate) fn placement(record: &GenerationRecord, workers: u32) -> Vec<Seat> {
+pub(crate) fn placement(record: &GenerationRecord, workers: u32) -> Vec<Rank> {
     let laggards = Plan::of(record).laggards;
     let limit = |member: &Member| {
         laggards.iter().find(|it| it.node == member.node).map_or(workers, |it| it.max_workers)
@@ -62,11 +62,11 @@ pub(crate) fn placement(record: &GenerationRecord, workers: u32) -> Vec<Seat> {
 
 /// Deals in rounds, passing over each seat once it has reached its limit, unless all have. Rounds
 /// go from the last seat down, so the root of the progress tree never has extra.
-fn deal(limits: &[u32], workers: u32) -> Vec<Seat> {
+fn deal(limits: &[u32], workers: u32) -> Vec<Rank> {
     let highest = limits.iter().copied().max().expect("a generation with workers has seats");
     let round = |round: u32| {
         let has_room = move |&seat: &usize| round < limits[seat] || round >= highest;
-        (0..limits.len()).rev().filter(has_room).map(|seat| Seat(seat as u32))
+        (0..limits.len()).rev().filter(has_room).map(|seat| Rank(seat as u32))
     };
     (0..).flat_map(round).take(workers as usize).collect()
 }
@@ -92,11 +92,11 @@ pub(crate) fn first_epoch(record: &GenerationRecord) -> Epoch {
 ///
 /// The node that took a live batch still has it in memory. Anything else has to be read from
 /// fragments, and is spread evenly so that a replay uses every seat's network.
-pub(crate) fn seat_of_blob(blob: BlobId, is_live: bool, members: &[Member]) -> Seat {
+pub(crate) fn seat_of_blob(blob: BlobId, is_live: bool, members: &[Member]) -> Rank {
     let taker = Member { node: blob.node, incarnation: blob.incarnation };
     let in_memory = is_live.then(|| members.iter().position(|member| *member == taker)).flatten();
     let spread = blob.turn().wrapping_add(u64::from(blob.node.0) * 7919) % members.len() as u64;
-    Seat(in_memory.unwrap_or(spread as usize) as u32)
+    Rank(in_memory.unwrap_or(spread as usize) as u32)
 }
 
 #[cfg(test)]

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use tidewater_dataflow::Engine;
 use tidewater_ledger::NodeId;
-use tidewater_progress::{Generation, Seat};
+use tidewater_progress::{Generation, Rank};
 
 /// This node's engine, and where the other seats of its generation are.
 ///
@@ -23,13 +23,13 @@ pub struct Seated {
 
 impl Seated {
     /// The seat that `node` holds in this generation, if any.
-    pub fn seat_of(&self, node: NodeId) -> Option<Seat> {
+    pub fn seat_of(&self, node: NodeId) -> Option<Rank> {
         let seat = self.nodes.iter().position(|&seated| seated == node)?;
-        Some(Seat(seat as u32))
+        Some(Rank(seat as u32))
     }
 
     /// The node that holds `seat`.
-    pub fn node_of(&self, seat: Seat) -> NodeId {
+    pub fn node_of(&self, seat: Rank) -> NodeId {
         self.nodes[seat.0 as usize]
     }
 }

@@ -31,7 +31,7 @@ pub enum BuildError {
     /// [`Stream::by_key`](crate::Stream::by_key) was given a state inside a loop.
     #[error(
         "`{0}` is a `by_key` that keeps state inside a loop, so its answers could be wrong after a \
-         removal: use `reduce`, or solve each epoch afresh with `whole`"
+         removal: use `reduce`, or solve each epoch afresh with `integrate`"
     )]
     StateInLoop(String),
     /// The graph depends on which worker it was built for.
@@ -58,7 +58,7 @@ pub(crate) struct Watcher {
 
 /// A way into the dataflow from outside: where its capabilities are held, and the channel it feeds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Door {
+pub(crate) struct InputPort {
     pub input: Location,
     pub channel: usize,
     pub channel_location: Location,
@@ -68,13 +68,13 @@ pub(crate) struct Door {
 #[derive(Clone, Default, PartialEq, Eq)]
 pub(crate) struct Shape {
     pub graph: Graph,
-    pub inputs: BTreeMap<String, Door>,
-    /// For inputs in two parts, the doors that are used until an epoch's last call.
-    pub early_doors: BTreeMap<String, Door>,
-    /// The doors behind [`Scope::epochs`](crate::Scope::epochs). The first is the engine's own.
-    pub epoch_doors: Vec<Door>,
-    /// The doors behind [`Scope::epoch_starts`](crate::Scope::epoch_starts).
-    pub start_doors: Vec<Door>,
+    pub inputs: BTreeMap<String, InputPort>,
+    /// For inputs in two parts, the ports that are used until an epoch's cut-off.
+    pub early_inputs: BTreeMap<String, InputPort>,
+    /// The ports behind [`Scope::epochs`](crate::Scope::epochs). The first is the engine's own.
+    pub closes: Vec<InputPort>,
+    /// The ports behind [`Scope::epoch_starts`](crate::Scope::epoch_starts).
+    pub starts: Vec<InputPort>,
 }
 
 /// The parts of a worker that other threads may use while it runs.
@@ -86,7 +86,7 @@ pub(crate) struct Reachable {
 
 /// What a worker is told about where it runs.
 #[derive(Clone)]
-pub(crate) struct Surroundings {
+pub(crate) struct Environment {
     pub router: Router,
     pub secret: u64,
     /// Identifies the checkpoint being saved; see [`crate::state`].
@@ -97,7 +97,7 @@ pub(crate) struct Surroundings {
 
 pub(crate) struct Blueprint {
     pub worker: WorkerId,
-    pub surroundings: Surroundings,
+    pub environment: Environment,
     pub log: SharedLog,
     pub shape: Shape,
     pub reachable: Reachable,
@@ -123,10 +123,10 @@ impl Blueprint {
         }
     }
 
-    pub fn blank(worker: WorkerId, surroundings: &Surroundings) -> Self {
+    pub fn blank(worker: WorkerId, environment: &Environment) -> Self {
         Self {
             worker,
-            surroundings: surroundings.clone(),
+            environment: environment.clone(),
             log: SharedLog::default(),
             shape: Shape::default(),
             reachable: Reachable::default(),

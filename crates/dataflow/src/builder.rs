@@ -7,7 +7,7 @@ use tidewater_progress::{Holds, Location, ScopeId, Summary};
 
 use crate::blueprint::{Operator, Watcher};
 use crate::capability::Holder;
-use crate::port::{Passage, Queue, SharedFrontier};
+use crate::port::{Queue, ScopeEdge, SharedFrontier};
 use crate::{Input, Output, Scope, Step, Stream};
 
 /// How much an operator needs to know about the frontier at one of its inputs.
@@ -65,7 +65,7 @@ impl Scope {
 impl OperatorBuilder {
     /// Adds an input that receives this worker's share of `stream`.
     pub fn input<T>(&mut self, stream: &Stream<T>, watch: Watch) -> Input<T> {
-        let mut input = self.loose_input(self.scope.id, Passage::Within(Summary::SAME));
+        let mut input = self.loose_input(self.scope.id, ScopeEdge::Within(Summary::SAME));
         stream.lead_to(&input.queue);
         input.frontier = match watch {
             Watch::Nothing => None,
@@ -88,17 +88,17 @@ impl OperatorBuilder {
     }
 
     /// An input in the scope `from`, which no stream leads to yet.
-    pub(crate) fn loose_input<T>(&mut self, from: ScopeId, passage: Passage) -> Input<T> {
+    pub(crate) fn loose_input<T>(&mut self, from: ScopeId, edge: ScopeEdge) -> Input<T> {
         let Holder { name, operator, location: own, .. } = &*self.holder;
         let graph = &mut self.scope.blueprint().shape.graph;
         let location = graph.add_location(from, name, Holds::Records);
-        match passage {
-            Passage::Within(summary) => graph.connect(location, *own, summary),
-            Passage::Enter => graph.enter(location, *own),
-            Passage::Leave => graph.leave(location, *own),
+        match edge {
+            ScopeEdge::Within(summary) => graph.connect(location, *own, summary),
+            ScopeEdge::Enter => graph.enter(location, *own),
+            ScopeEdge::Leave => graph.leave(location, *own),
         }
         let queue = Arc::new(Queue { location, operator: *operator, batches: Mutex::default() });
-        Input { queue, holder: self.holder.clone(), passage, frontier: None }
+        Input { queue, holder: self.holder.clone(), edge, frontier: None }
     }
 
     /// Says that this operator sends to `location` other than through an output.

@@ -21,7 +21,7 @@ pub(crate) struct Holder {
 /// Lets the operator that holds it send at one time, on any of its outputs.
 ///
 /// While it is held its epoch cannot complete, and the operator is run whenever a frontier that it
-/// watches moves. Drop it when done; a forgotten one shows up in [`Engine::holdups`].
+/// watches moves. Drop it when done; a forgotten one shows up in [`Engine::blockers`].
 ///
 /// There is no way to make one from nothing:
 ///
@@ -32,7 +32,7 @@ pub(crate) struct Holder {
 /// }
 /// ```
 ///
-/// [`Engine::holdups`]: crate::Engine::holdups
+/// [`Engine::blockers`]: crate::Engine::blockers
 pub struct Capability {
     time: Time,
     holder: Arc<Holder>,

@@ -1,6 +1,6 @@
-//! The receiving end of an exchange: parcels turn back into typed batches.
+//! The receiving end of an exchange: frames turn back into typed batches.
 //!
-//! Many small parcels of one time become one batch, so an operator's fixed costs are paid once a
+//! Many small frames of one time become one batch, so an operator's fixed costs are paid once a
 //! step however many workers wrote to it.
 
 use std::collections::BTreeMap;
@@ -9,14 +9,14 @@ use std::sync::Arc;
 use tidewater_progress::{Location, Time};
 
 use crate::Record;
-use crate::parcel::{Contents, Garbled};
+use crate::frame::{Contents, Malformed};
 use crate::port::Consumers;
 
 /// A [`Channel`] of any type.
 pub(crate) trait Arrivals: Send {
-    /// Decodes one parcel. If it is garbled its records are never retired, so its epoch stalls
+    /// Decodes one frame. If it is malformed its records are never retired, so its epoch stalls
     /// rather than completing without them.
-    fn accept(&mut self, parcel: Contents) -> Result<(), Garbled>;
+    fn accept(&mut self, frame: Contents) -> Result<(), Malformed>;
 
     /// Passes on what was accepted.
     fn deliver(&mut self);
@@ -30,15 +30,15 @@ pub(crate) struct Channel<T> {
 }
 
 impl<T: Record> Arrivals for Channel<T> {
-    fn accept(&mut self, parcel: Contents) -> Result<(), Garbled> {
-        let Contents { time, count, mut records, .. } = parcel;
+    fn accept(&mut self, frame: Contents) -> Result<(), Malformed> {
+        let Contents { time, count, mut records, .. } = frame;
         if time.depth() != self.depth {
-            return Err(Garbled);
+            return Err(Malformed);
         }
         let batch = self.batches.entry(time).or_default();
         batch.reserve(records.len().min(count as usize));
         for _ in 0..count {
-            batch.push(T::deserialize(&mut records).map_err(|_| Garbled)?);
+            batch.push(T::deserialize(&mut records).map_err(|_| Malformed)?);
         }
         Ok(())
     }

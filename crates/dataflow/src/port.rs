@@ -7,11 +7,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tidewater_progress::{Antichain, Location, Summary, Time, Totals};
+use tidewater_progress::{Antichain, Location, Summary, Time};
 
 use crate::Capability;
 use crate::capability::Holder;
 use crate::step_log::SharedLog;
+use crate::totals::Totals;
 
 /// The records waiting at one input of one operator. Batches of equal time are merged.
 pub(crate) struct Queue<T> {
@@ -28,7 +29,7 @@ pub(crate) struct Consumers<T> {
 
 /// What happens to a record's time as an operator takes it in.
 #[derive(Clone, Copy)]
-pub(crate) enum Passage {
+pub(crate) enum ScopeEdge {
     Within(Summary),
     Enter,
     Leave,
@@ -42,7 +43,7 @@ pub(crate) type SharedFrontier = Arc<Mutex<Arc<Antichain>>>;
 pub struct Input<T> {
     pub(crate) queue: Arc<Queue<T>>,
     pub(crate) holder: Arc<Holder>,
-    pub(crate) passage: Passage,
+    pub(crate) edge: ScopeEdge,
     pub(crate) frontier: Option<SharedFrontier>,
 }
 
@@ -96,10 +97,10 @@ impl<T> Iterator for Input<T> {
         log.count(self.queue.location, &time, -(records.len() as i64));
         log.total(time.epoch(), Totals { iterations, digest_change: 0 });
         drop(log);
-        let time = match self.passage {
-            Passage::Within(summary) => time.advanced(summary),
-            Passage::Enter => time.entered(),
-            Passage::Leave => time.truncated(time.depth() - 1),
+        let time = match self.edge {
+            ScopeEdge::Within(summary) => time.advanced(summary),
+            ScopeEdge::Enter => time.entered(),
+            ScopeEdge::Leave => time.truncated(time.depth() - 1),
         };
         Some((Capability::new(&self.holder, time), records))
     }

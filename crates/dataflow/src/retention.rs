@@ -73,7 +73,7 @@ pub struct Retention {
 }
 
 impl Retention {
-    /// The epochs that have expired since the last call, oldest first: often one, but none while
+    /// The epochs that have expired since the cut-off, oldest first: often one, but none while
     /// announcements lag and then many. Forget them all. Like any change to keyed state, this needs
     /// a capability to be held.
     #[must_use = "each epoch is returned only once"]
@@ -97,7 +97,7 @@ impl Scope {
     /// Says when this worker may forget what it keeps for [answers](Scope::answer) about past
     /// epochs. `name` is that of a keyed state, and must be used for no other.
     pub fn retention(&self, name: &str, reads: Reads) -> Retention {
-        let horizons = self.blueprint().surroundings.horizons.clone();
+        let horizons = self.blueprint().environment.horizons.clone();
         Retention { reads, horizons, oldest: self.local(name) }
     }
 }

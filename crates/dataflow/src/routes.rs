@@ -1,8 +1,8 @@
-//! Where each worker is, as seen from this seat.
+//! Where each worker is, as seen from this rank.
 
 use std::sync::Arc;
 
-use tidewater_progress::{Seat, WorkerId};
+use tidewater_progress::{Rank, WorkerId};
 
 use crate::Setup;
 
@@ -10,8 +10,8 @@ use crate::Setup;
 pub(crate) enum Destination {
     /// The mailbox of a local worker.
     Slot(usize),
-    /// Another seat.
-    Seat(Seat),
+    /// Another rank.
+    Rank(Rank),
 }
 
 /// Cheap to clone, and clones can be recognised.
@@ -27,17 +27,17 @@ pub(crate) struct Routes {
 impl Routes {
     pub fn new(setup: &Setup) -> Self {
         let (mut local, mut destinations, mut by_worker) = (Vec::new(), Vec::new(), Vec::new());
-        let mut index_of_seat = vec![None; setup.seats as usize];
-        for (worker, &seat) in (0..).map(WorkerId).zip(&setup.placement) {
+        let mut index_of_rank = vec![None; setup.ranks as usize];
+        for (worker, &rank) in (0..).map(WorkerId).zip(&setup.placement) {
             let mut add = |destination| {
                 destinations.push(destination);
                 destinations.len() as u32 - 1
             };
-            by_worker.push(if seat == setup.seat {
+            by_worker.push(if rank == setup.rank {
                 local.push(worker);
                 add(Destination::Slot(local.len() - 1))
             } else {
-                *index_of_seat[seat.index()].get_or_insert_with(|| add(Destination::Seat(seat)))
+                *index_of_rank[rank.index()].get_or_insert_with(|| add(Destination::Rank(rank)))
             });
         }
         Self { local: local.into(), destinations: destinations.into(), by_worker: by_worker.into() }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tidewater_progress::{Epoch, Graph, Holds, Location, ScopeId, WorkerId};
 
-use crate::blueprint::{Blueprint, Surroundings};
+use crate::blueprint::{Blueprint, Environment};
 use crate::channel::Channel;
 use crate::limit::LoopLimit;
 use crate::port::Consumers;
@@ -36,11 +36,11 @@ impl Scope {
     pub(crate) fn draw(
         dataflow: &dyn Fn(&Scope),
         worker: WorkerId,
-        surroundings: &Surroundings,
+        environment: &Environment,
     ) -> Result<Blueprint, BuildError> {
-        let blueprint = Rc::new(RefCell::new(Blueprint::blank(worker, surroundings)));
+        let blueprint = Rc::new(RefCell::new(Blueprint::blank(worker, environment)));
         dataflow(&Self { blueprint: blueprint.clone(), id: Graph::TOP });
-        blueprint.replace(Blueprint::blank(worker, surroundings)).checked()
+        blueprint.replace(Blueprint::blank(worker, environment)).checked()
     }
 
     /// The worker that this copy of the dataflow is being built for.
@@ -55,13 +55,13 @@ impl Scope {
 
     /// Says which worker each key belongs to.
     pub fn router(&self) -> Router {
-        self.blueprint().surroundings.router
+        self.blueprint().environment.router
     }
 
     /// A hasher for an operator's own maps: fast, safe against chosen keys, the same on every
     /// worker, and unrelated to the router's.
     pub fn hasher(&self) -> SecretHasher {
-        SecretHasher::new(self.blueprint().surroundings.secret, 1)
+        SecretHasher::new(self.blueprint().environment.secret, 1)
     }
 
     /// Opens a loop inside this scope. Times in it have one more coordinate.
@@ -98,8 +98,8 @@ impl Scope {
         let (router, worker) = (self.router(), self.worker());
         let ownership = Ownership { name: name.into(), placement, router, worker };
         let mut blueprint = self.blueprint();
-        let hasher = SecretHasher::new(blueprint.surroundings.secret, 2);
-        let state = State::new(hasher, ownership, packing, blueprint.surroundings.cut.clone());
+        let hasher = SecretHasher::new(blueprint.environment.secret, 2);
+        let state = State::new(hasher, ownership, packing, blueprint.environment.cut.clone());
         let taken = blueprint.reachable.states.insert(name.into(), Box::new(state.clone()));
         blueprint.refuse_if(taken.is_some(), name);
         state
@@ -140,7 +140,7 @@ impl Scope {
         Stream { scope: self.clone(), source, consumers: Arc::new(consumers) }
     }
 
-    /// A new channel that any worker can post parcels to: its number, and the stream of arrivals.
+    /// A new channel that any worker can post frames to: its number, and the stream of arrivals.
     pub(crate) fn channel<T: Record>(&self, name: &str) -> (usize, Stream<T>) {
         let location = self.blueprint().shape.graph.add_location(self.id, name, Holds::Records);
         let arrivals = self.stream(location);

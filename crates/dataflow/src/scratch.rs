@@ -7,7 +7,7 @@ use borsh::BorshSerialize;
 use tidewater_progress::WorkerId;
 
 use crate::encode;
-use crate::parcel::Label;
+use crate::frame::Label;
 use crate::routes::{Destination, Routes};
 
 /// A buffer that grew beyond this is given back, so one burst does not hold memory for ever.
@@ -21,8 +21,8 @@ pub struct Scratch {
     /// By worker: how many records of the present batch are for it, and their bytes.
     records: Vec<(u32, Vec<u8>)>,
     addressed: Vec<WorkerId>,
-    /// By destination: whole parcels.
-    parcels: Vec<Vec<u8>>,
+    /// By destination: whole frames.
+    frames: Vec<Vec<u8>>,
     filled: Vec<usize>,
 }
 
@@ -30,7 +30,7 @@ impl Scratch {
     pub(crate) fn follow(&mut self, routes: &Routes) {
         if !self.routes.is(routes) {
             self.routes = routes.clone();
-            self.parcels.resize_with(routes.destinations.len(), Vec::new);
+            self.frames.resize_with(routes.destinations.len(), Vec::new);
             self.records.clear();
         }
     }
@@ -49,12 +49,12 @@ impl Scratch {
         encode(record, bytes);
     }
 
-    /// Ends the present batch, making a parcel for each worker. Returns how many records it had.
+    /// Ends the present batch, making a frame for each worker. Returns how many records it had.
     pub(crate) fn wrap(&mut self, label: &Label) -> i64 {
         let mut total = 0;
         while let Some(worker) = self.addressed.pop() {
             let (count, mut bytes) = std::mem::take(&mut self.records[worker.index()]);
-            label.wrap(worker, count, &bytes, self.parcels_for(worker));
+            label.wrap(worker, count, &bytes, self.frames_for(worker));
             total += i64::from(count);
             recycle(&mut bytes);
             self.records[worker.index()].1 = bytes;
@@ -62,21 +62,21 @@ impl Scratch {
         total
     }
 
-    /// The buffer that a parcel for `worker` must now be appended to.
+    /// The buffer that a frame for `worker` must now be appended to.
     #[inline]
-    pub(crate) fn parcels_for(&mut self, worker: WorkerId) -> &mut Vec<u8> {
+    pub(crate) fn frames_for(&mut self, worker: WorkerId) -> &mut Vec<u8> {
         let destination = self.routes.by_worker[worker.index()] as usize;
-        if self.parcels[destination].is_empty() {
+        if self.frames[destination].is_empty() {
             self.filled.push(destination);
         }
-        &mut self.parcels[destination]
+        &mut self.frames[destination]
     }
 
-    /// Shows each destination's parcels to `deliver`, which may take them, and then forgets them.
+    /// Shows each destination's frames to `deliver`, which may take them, and then forgets them.
     pub(crate) fn drain(&mut self, mut deliver: impl FnMut(Destination, &mut Vec<u8>)) {
         for destination in self.filled.drain(..) {
-            deliver(self.routes.destinations[destination], &mut self.parcels[destination]);
-            recycle(&mut self.parcels[destination]);
+            deliver(self.routes.destinations[destination], &mut self.frames[destination]);
+            recycle(&mut self.frames[destination]);
         }
     }
 

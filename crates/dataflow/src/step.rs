@@ -2,9 +2,8 @@
 
 use std::sync::Arc;
 
-use tidewater_progress::Totals;
-
 use crate::capability::Holder;
+use crate::totals::Totals;
 use crate::{Capability, Scratch};
 
 /// What an operator can ask of its worker while it runs.

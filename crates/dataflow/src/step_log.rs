@@ -7,7 +7,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tidewater_progress::{Epoch, Location, Report, Time, Totals};
+use tidewater_progress::{Aggregate, Epoch, Location, Time};
+
+use crate::totals::{Report, Totals};
 
 /// Only one thread runs a worker at a time, so this lock is never contended. It is what lets a
 /// worker move between threads.

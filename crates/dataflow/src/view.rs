@@ -1,10 +1,10 @@
-//! What a seat shows its workers, and which changes to it each of them is waiting for.
+//! What a rank shows its workers, and which changes to it each of them is waiting for.
 
 use std::sync::Arc;
 
 use tidewater_progress::{Antichain, Epoch, WatchId};
 
-/// What a seat knows that its workers need to.
+/// What a rank knows that its workers need to.
 #[derive(Clone)]
 pub(crate) struct View {
     /// By watch.

@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
-use tidewater_progress::{Epoch, Report};
+use tidewater_progress::Epoch;
 
 use crate::blueprint::{Blueprint, Operator, Watcher};
 use crate::channel::Arrivals;
-use crate::parcel::{Garbled, Parcel};
+use crate::frame::{Frame, Malformed};
 use crate::step_log::SharedLog;
+use crate::totals::Report;
 use crate::view::{Interest, View};
 use crate::{Failure, Scratch, Step};
 
@@ -32,7 +33,7 @@ pub(crate) struct Worker {
     operators: Vec<Operator>,
     channels: Vec<Box<dyn Arrivals>>,
     watchers: Vec<Watcher>,
-    /// Parcels of epochs that were not admitted when they came, and the earliest such epoch.
+    /// Frames of epochs that were not admitted when they came, and the earliest such epoch.
     held_back: Option<(Epoch, Vec<u8>)>,
     /// The operator whose logic is running, or was when it panicked.
     running: Option<usize>,
@@ -54,7 +55,7 @@ impl Worker {
     pub fn step(&mut self, mut mail: Vec<Vec<u8>>, view: &View, scratch: &mut Scratch) -> Outcome {
         let mut failure = None;
         mail.extend(self.held_back.take_if(|held| held.0 <= view.admitted).map(|held| held.1));
-        let opened = self.open(&mail, view.admitted).unwrap_or_else(|Garbled| {
+        let opened = self.open(&mail, view.admitted).unwrap_or_else(|Malformed| {
             failure =
                 Some(self.failure(view, "a worker was sent records that it cannot read".into()));
             0
@@ -74,20 +75,20 @@ impl Worker {
         Outcome { report: log.take_report(), again, interest, opened, failure }
     }
 
-    fn open(&mut self, mail: &[Vec<u8>], admitted: Epoch) -> Result<usize, Garbled> {
+    fn open(&mut self, mail: &[Vec<u8>], admitted: Epoch) -> Result<usize, Malformed> {
         let mut opened = 0;
-        for mut parcels in mail.iter().map(Vec::as_slice) {
-            while !parcels.is_empty() {
-                let parcel = Parcel::take(&mut parcels)?;
-                let contents = parcel.open()?;
+        for mut frames in mail.iter().map(Vec::as_slice) {
+            while !frames.is_empty() {
+                let frame = Frame::take(&mut frames)?;
+                let contents = frame.open()?;
                 let epoch = contents.time.epoch();
                 if epoch <= admitted {
-                    self.channels.get_mut(contents.channel).ok_or(Garbled)?.accept(contents)?;
-                    opened += parcel.bytes.len();
+                    self.channels.get_mut(contents.channel).ok_or(Malformed)?.accept(contents)?;
+                    opened += frame.bytes.len();
                 } else {
                     let (earliest, held) = self.held_back.get_or_insert((epoch, Vec::new()));
                     *earliest = epoch.min(*earliest);
-                    held.extend_from_slice(parcel.bytes);
+                    held.extend_from_slice(frame.bytes);
                 }
             }
         }

@@ -6,17 +6,17 @@ use parking_lot::Mutex;
 use tidewater_dataflow::*;
 
 /// Clusters from one node up to one large enough to relay, including a node with no worker.
-fn rehearsals(dataflow: fn(&Scope)) -> impl Iterator<Item = Rehearsal> {
+fn rehearsals(dataflow: fn(&Scope)) -> impl Iterator<Item = TestCluster> {
     let sizes = [(1, 1), (1, 4), (3, 7), (4, 3), (23, 30)].into_iter().cycle();
-    (0..30).zip(sizes).map(move |(seed, (seats, workers))| {
-        Rehearsal::new(dataflow, seats, workers, seed).expect("a sound dataflow")
+    (0..30).zip(sizes).map(move |(seed, (ranks, workers))| {
+        TestCluster::new(dataflow, ranks, workers, seed).expect("a sound dataflow")
     })
 }
 
 /// The running total for each key, kept in keyed state, as a feed of `(key, total)` rows.
 fn totals(scope: &Scope) {
     let totals = scope.keyed::<u8, u64>("totals");
-    let mut waiting = Waiting::<Vec<(u8, u64)>>::default();
+    let mut waiting = Notificator::<Vec<(u8, u64)>>::default();
     let amounts = scope.input::<(u8, u64)>("amounts").exchange(|amount| amount.0);
     let changes = amounts.unary("total", Watch::Exact, move |input, output, _| {
         input.by_ref().for_each(|(capability, batch)| waiting.at(capability).extend(batch));
@@ -70,7 +70,7 @@ fn census(scope: &Scope) {
     let entering = tokens.enter(&outer).concat(&again);
     let mut counts = None;
     entering.iterate("inner", Limit::Unlimited, |tokens| {
-        let mut waiting = Waiting::<usize>::default();
+        let mut waiting = Notificator::<usize>::default();
         let gathered = tokens.send_to(|_| WorkerId(0));
         counts = Some(gathered.unary("count", Watch::Exact, move |input, output, _| {
             input.by_ref().for_each(|(capability, batch)| *waiting.at(capability) += batch.len());
@@ -118,7 +118,7 @@ fn a_broadcast_and_each_close_reach_every_worker() {
 }
 
 fn refusal(dataflow: fn(&Scope)) -> String {
-    Rehearsal::new(dataflow, 1, 2, 0).err().expect("it must be refused").to_string()
+    TestCluster::new(dataflow, 1, 2, 0).err().expect("it must be refused").to_string()
 }
 
 fn relay(stream: &Stream<u8>, name: &str) -> Stream<u8> {
@@ -150,7 +150,7 @@ fn other_mistakes_in_building_are_refused_too() {
 }
 
 fn run_one_record(dataflow: fn(&Scope)) {
-    let mut run = Rehearsal::new(dataflow, 2, 2, 0).unwrap();
+    let mut run = TestCluster::new(dataflow, 2, 2, 0).unwrap();
     run.feed("bytes", &[1u8]);
     run.finish_epoch();
 }
@@ -184,7 +184,7 @@ fn a_capability_cannot_leave_its_epoch() {
 }
 
 #[test]
-#[should_panic(expected = "epoch 0 is stuck: `hoarder` is still at work at (0, 0) (seats 1)")]
+#[should_panic(expected = "epoch 0 is stuck: `hoarder` is still at work at (0, 0) (ranks 1)")]
 fn a_stuck_epoch_is_explained_by_operator_time_and_node() {
     run_one_record(|scope| {
         let (mut hoard, bytes) = (Vec::new(), scope.input::<u8>("bytes").send_to(|_| WorkerId(1)));
@@ -209,7 +209,7 @@ fn a_stuck_loop_is_blamed_before_the_output_that_waits_for_it() {
         });
         result.concat(&scope.input("more rows")).output();
     };
-    let mut run = Rehearsal::new(hoarding, 1, 1, 0).unwrap();
+    let mut run = TestCluster::new(hoarding, 1, 1, 0).unwrap();
     ["rows", "more rows"].into_iter().for_each(|input| run.feed(input, &[(1u8, 1i64)]));
     run.finish_epoch();
 }
@@ -222,7 +222,7 @@ fn the_early_part_of_an_input_is_finished_while_its_epoch_is_open() {
         let sum_each_part = move |scope: &Scope| {
             let (early, late) = scope.input_in_two_parts::<u64>("numbers");
             for (part, numbers) in [early, late].into_iter().enumerate() {
-                let (sums, mut waiting) = (seen.clone(), Waiting::<u64>::default());
+                let (sums, mut waiting) = (seen.clone(), Notificator::<u64>::default());
                 numbers.exchange(|n| *n).unary::<()>("sum", Watch::Exact, move |input, _, _| {
                     for (capability, numbers) in input.by_ref() {
                         *waiting.at(capability) += numbers.iter().sum::<u64>();
@@ -233,17 +233,17 @@ fn the_early_part_of_an_input_is_finished_while_its_epoch_is_open() {
                 });
             }
         };
-        let mut run = Rehearsal::new(sum_each_part, 3, 7, seed).unwrap();
-        run.last_call();
+        let mut run = TestCluster::new(sum_each_part, 3, 7, seed).unwrap();
+        run.cut_off();
         run.feed("numbers", &[1u64; 20]);
         run.finish_epoch();
         assert_eq!(*sums.lock(), [20, 0], "all of epoch 0 is early");
 
         run.feed("numbers", &[300u64]);
-        run.last_call();
+        run.cut_off();
         assert_eq!(*sums.lock(), [320, 0]);
         run.feed("numbers", &[1000u64; 4]);
-        run.last_call();
+        run.cut_off();
         assert_eq!(*sums.lock(), [320, 0], "the late part waits for the close");
         run.finish_epoch();
         assert_eq!(*sums.lock(), [320, 4000]);
@@ -251,12 +251,12 @@ fn the_early_part_of_an_input_is_finished_while_its_epoch_is_open() {
 }
 
 #[test]
-fn work_from_the_start_of_an_epoch_passes_its_frontiers_before_any_close_or_last_call() {
+fn work_from_the_start_of_an_epoch_passes_its_frontiers_before_any_close_or_cut_off() {
     for seed in 0..30 {
         let finished = Arc::new(Mutex::new(Vec::new()));
         let seen = finished.clone();
         let count_starts = move |scope: &Scope| {
-            let (finished, mut waiting) = (seen.clone(), Waiting::<usize>::default());
+            let (finished, mut waiting) = (seen.clone(), Notificator::<usize>::default());
             let _ = scope.input::<u64>("numbers");
             let starts = scope.epoch_starts().send_to(|_| WorkerId(1));
             starts.unary::<()>("count", Watch::Exact, move |input, _, _| {
@@ -266,12 +266,12 @@ fn work_from_the_start_of_an_epoch_passes_its_frontiers_before_any_close_or_last
                 }
             });
         };
-        let mut run = Rehearsal::new(count_starts, 3, 7, seed).unwrap();
+        let mut run = TestCluster::new(count_starts, 3, 7, seed).unwrap();
         // The job has no input in two parts, so this only runs it until it has nothing to do.
-        run.last_call();
+        run.cut_off();
         assert_eq!(*finished.lock(), [(0, 7)]);
         run.finish_epoch();
-        run.last_call();
+        run.cut_off();
         assert_eq!(*finished.lock(), [(0, 7), (1, 7)]);
     }
 }

@@ -9,9 +9,14 @@ use tidewater_dataflow::*;
 fn the_answer_to_a_yes_or_no_question_survives_a_restore() {
     // The only row is `()`, so the state behind `changes` has an entry that encodes to no bytes.
     let is_any_present = |scope: &Scope| {
-        scope.input::<(u8, i64)>("items").whole("items").map(|_| ()).changes("any").output();
+        scope
+            .input::<(u8, i64)>("items")
+            .integrate("items")
+            .map(|_| ())
+            .differentiate("any")
+            .output();
     };
-    let mut run = Rehearsal::new(is_any_present, 2, 3, 0).unwrap();
+    let mut run = TestCluster::new(is_any_present, 2, 3, 0).unwrap();
     run.feed("items", &[(7u8, 1i64)]);
     run.finish_epoch_and_restart();
     run.finish_epoch_and_restart();
@@ -23,9 +28,9 @@ fn the_answer_to_a_yes_or_no_question_survives_a_restore() {
 
 #[test]
 fn sums_of_items_that_encode_to_no_bytes_can_be_saved() {
-    let mut sums = Sums::default();
+    let mut sums = ZSet::default();
     sums.add((), 3);
-    assert_eq!(Sums::try_from_slice(&borsh::to_vec(&sums).unwrap()).unwrap(), sums);
+    assert_eq!(ZSet::try_from_slice(&borsh::to_vec(&sums).unwrap()).unwrap(), sums);
 }
 
 #[test]
@@ -42,8 +47,8 @@ fn a_key_stays_on_its_worker_when_its_hash_changes() {
 }
 
 fn engine(dataflow: fn(&Scope), secret: u64) -> Engine {
-    let (generation, first_epoch, placement) = (Generation(0), Epoch(0), vec![Seat(0); 2]);
-    let setup = Setup { generation, seats: 1, seat: Seat(0), placement, secret, first_epoch };
+    let (generation, first_epoch, placement) = (Generation(0), Epoch(0), vec![Rank(0); 2]);
+    let setup = Setup { generation, ranks: 1, rank: Rank(0), placement, secret, first_epoch };
     Engine::new(&(Arc::new(dataflow) as Dataflow), setup, Arc::new(Polled)).unwrap()
 }
 
@@ -98,7 +103,7 @@ fn a_job_that_places_its_keys_otherwise_cannot_take_over_a_checkpoint() {
 #[should_panic(expected = "put a key into state `seen` that belongs to worker")]
 fn a_misplaced_key_is_found_when_it_is_added_and_not_only_by_the_next_restore() {
     let mismatched = |scope: &Scope| remember(scope, scope.keyed("seen"), |pair| pair.0);
-    let mut run = Rehearsal::new(mismatched, 1, 2, 0).unwrap();
+    let mut run = TestCluster::new(mismatched, 1, 2, 0).unwrap();
     run.feed("pairs", &Vec::from_iter((0..100u8).map(|n| (n, !n))));
     run.finish_epoch();
 }

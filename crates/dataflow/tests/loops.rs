@@ -15,7 +15,7 @@ fn count_down(numbers: [u32; 2]) -> Vec<(u32, i64)> {
         });
         rounds.map(|(start, _)| (start, 1)).output();
     };
-    let mut run = Rehearsal::new(dataflow, 2, 3, 0).unwrap();
+    let mut run = TestCluster::new(dataflow, 2, 3, 0).unwrap();
     for number in numbers {
         run.feed("numbers", &[number]);
         run.finish_epoch();

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tidewater_dataflow::{
-    BuildError, Completion, Dataflow, Engine, Epoch, Generation, Horizons, Record, Scope, Seat,
+    BuildError, Completion, Dataflow, Engine, Epoch, Generation, Horizons, Rank, Record, Scope,
     Setup, Wake, encode_batch,
 };
 
@@ -55,9 +55,9 @@ impl Standalone {
         let signals = Arc::new(Signals { bell: pool.bell(), flush, completed });
         let setup = Setup {
             generation: Generation(0),
-            seats: 1,
-            seat: Seat(0),
-            placement: vec![Seat(0); workers as usize],
+            ranks: 1,
+            rank: Rank(0),
+            placement: vec![Rank(0); workers as usize],
             secret: std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), 0),
             first_epoch: Epoch(0),
         };

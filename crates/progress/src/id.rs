@@ -48,6 +48,6 @@ id! {
 }
 
 id! {
-    /// A node's place among the members of one generation, from 0. Seat 0 is the tree's root.
-    Seat(u32)
+    /// A node's place among the members of one generation, from 0. Rank 0 is the tree's root.
+    Rank(u32)
 }

@@ -2,8 +2,9 @@
 //!
 //! Every piece of outstanding work, a record in flight or a capability held, is a [`Pointstamp`]:
 //! a [`Time`] at a [`Location`] of the [`Graph`]. Workers describe each step they take as
-//! [`Deltas`] to the counts of pointstamps. The [`Protocol`] sums those up a [`Tree`] of seats. At
-//! the root, the [`Tracker`] turns the complete sum into frontiers, which travel back down.
+//! [`Deltas`] to the counts of pointstamps. The [`Protocol`] sums those up a [`Tree`] of nodes,
+//! which are numbered by [`Rank`]. At the root, the [`Tracker`] turns the complete sum into
+//! frontiers, which travel back down.
 //!
 //! ```text
 //!    workers ──Report──▶ leaf ──Report──▶ branch ──Report──▶ root: Tracker
@@ -13,32 +14,28 @@
 //! The invariant: **no frontier is ever ahead of the work that is really outstanding.**
 //! `docs/progress.md` gives the argument. Nothing here has a socket, a clock or a thread.
 //!
-//! A good order to read in: `id`, `time`, `antichain`, `counts`, `graph`, `paths`, `tracker`, and
-//! then `deltas`, `report`, `link`, `tree`, `root`, `protocol`.
+//! Each module uses only those above it, so this is also the order to read them in:
+//!
+//! | Module | What it holds |
+//! |---|---|
+//! | `id`, [`varint`] | The numbers that name things, and their encoding |
+//! | `order` | Times and frontiers |
+//! | `reachability` | The graph, and the frontiers that follow from counts of pointstamps |
+//! | [`reliable`] | Delivery in order and exactly once |
+//! | `protocol` | The tree that sums the counts of all workers |
 
-mod antichain;
-mod counts;
-mod deltas;
-mod graph;
 mod id;
-pub mod link;
-mod paths;
+mod order;
 mod protocol;
-mod report;
-mod root;
-mod time;
-mod tracker;
-mod tree;
+mod reachability;
+pub mod reliable;
 pub mod varint;
 
-pub use antichain::Antichain;
-pub use deltas::{Deltas, Pointstamp};
-pub use graph::{Graph, Holds, Location, ScopeId, WatchId};
-pub use id::{Epoch, Generation, Seat, WorkerId};
-pub use paths::{Paths, StuckCycle};
-pub use protocol::{Body, Malformed, Message, Protocol};
-pub use report::{Advance, Completion, Report, Totals};
-pub use root::Outstanding;
-pub use time::{Summary, Time};
-pub use tracker::Tracker;
-pub use tree::Tree;
+pub use id::{Epoch, Generation, Rank, WorkerId};
+pub use order::{Antichain, Summary, Time};
+pub use protocol::{
+    Advance, Aggregate, Body, Malformed, Message, Outstanding, Protocol, Report, Tree,
+};
+pub use reachability::{
+    Deltas, Graph, Holds, Location, Paths, Pointstamp, ScopeId, StuckCycle, Tracker, WatchId,
+};

@@ -1,7 +1,7 @@
 //! A model checker tries every schedule of a small cluster that runs the real [`Protocol`].
 //!
-//! Three seats close epoch 0. Seat 2 keeps a capability, sends a record while it does, and drops
-//! it. Seat 1 takes the record and sends it round the loop, and seat 2 retires it. So a retirement
+//! Three ranks close epoch 0. Rank 2 keeps a capability, sends a record while it does, and drops
+//! it. Rank 1 takes the record and sends it round the loop, and rank 2 retires it. So a retirement
 //! can overtake its creation, and a creation can be alone in a report.
 //!
 //! ```text
@@ -10,16 +10,16 @@
 //! ```
 //!
 //! Sums go up at any moment and messages arrive in any order. On top of that the network may have one
-//! mishap to spend: it drops a message, repeats one, or stalls until a seat probes.
+//! mishap to spend: it drops a message, repeats one, or stalls until a rank probes.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use stateright::{Checker, Model, Property};
-use tidewater_progress::link::Content;
+use tidewater_progress::reliable::Content;
 use tidewater_progress::{
-    Antichain, Completion, Epoch, Generation, Graph, Holds, Location, Message, Paths, Protocol,
-    Report, Seat, Summary, Time, Totals, Tree,
+    Aggregate, Antichain, Epoch, Generation, Graph, Holds, Location, Message, Paths, Protocol,
+    Rank, Report, Summary, Time, Tree,
 };
 
 const INPUT: Location = Location(0);
@@ -29,9 +29,9 @@ const RECORDS: Location = Location(2);
 /// A location, an epoch and, inside the loop, an iteration.
 type Work = (Location, u64, u32);
 
-/// One step of one seat's worker. It can be taken once the step that it comes `after` has been.
+/// One step of one rank's worker. It can be taken once the step that it comes `after` has been.
 struct Step {
-    seat: usize,
+    rank: usize,
     after: Option<usize>,
     retires: Option<Work>,
     creates: &'static [Work],
@@ -40,21 +40,32 @@ struct Step {
 const OPEN: Option<Work> = Some((INPUT, 0, 0));
 const NEXT: Work = (INPUT, 1, 0);
 const STEPS: [Step; 7] = [
-    Step { seat: 0, after: None, retires: OPEN, creates: &[NEXT] },
-    Step { seat: 1, after: None, retires: OPEN, creates: &[NEXT] },
-    Step { seat: 2, after: None, retires: OPEN, creates: &[NEXT, (KEEPER, 0, 0)] },
-    Step { seat: 2, after: Some(2), retires: None, creates: &[(RECORDS, 0, 0)] },
-    Step { seat: 2, after: Some(3), retires: Some((KEEPER, 0, 0)), creates: &[] },
-    Step { seat: 1, after: Some(3), retires: Some((RECORDS, 0, 0)), creates: &[(RECORDS, 0, 1)] },
-    Step { seat: 2, after: Some(5), retires: Some((RECORDS, 0, 1)), creates: &[] },
+    Step { rank: 0, after: None, retires: OPEN, creates: &[NEXT] },
+    Step { rank: 1, after: None, retires: OPEN, creates: &[NEXT] },
+    Step { rank: 2, after: None, retires: OPEN, creates: &[NEXT, (KEEPER, 0, 0)] },
+    Step { rank: 2, after: Some(2), retires: None, creates: &[(RECORDS, 0, 0)] },
+    Step { rank: 2, after: Some(3), retires: Some((KEEPER, 0, 0)), creates: &[] },
+    Step { rank: 1, after: Some(3), retires: Some((RECORDS, 0, 0)), creates: &[(RECORDS, 0, 1)] },
+    Step { rank: 2, after: Some(5), retires: Some((RECORDS, 0, 1)), creates: &[] },
 ];
 
 /// Each step adds its own bit to the digest.
-const COMPLETE: Completion =
-    Completion { epoch: Epoch(0), digest_change: (1 << STEPS.len()) - 1, iterations: 0 };
+const COMPLETE: (Epoch, Sum) = (Epoch(0), Sum((1 << STEPS.len()) - 1));
+
+/// Each step adds a bit of its own, so a total shows which steps it counts, and how often.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, Hash, borsh::BorshSerialize, borsh::BorshDeserialize,
+)]
+struct Sum(u64);
+
+impl Aggregate for Sum {
+    fn merge(&mut self, other: Self) {
+        self.0 += other.0;
+    }
+}
 
 struct Cluster {
-    /// 1 makes a chain, in which seat 1 sums for seat 2. 2 makes a star.
+    /// 1 makes a chain, in which rank 1 sums for rank 2. 2 makes a star.
     fan_in: u32,
     mishaps: u8,
     /// The planted bug: each payload is given the next number when it arrives.
@@ -66,9 +77,9 @@ type Letter = (usize, usize, Vec<u8>);
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct State {
-    seats: Vec<Protocol>,
+    ranks: Vec<Protocol<Sum>>,
     frontiers: Vec<Antichain>,
-    completions: Vec<Vec<Completion>>,
+    completions: Vec<Vec<(Epoch, Sum)>>,
     taken: [bool; STEPS.len()],
     network: BTreeSet<Letter>,
     mishaps: u8,
@@ -97,14 +108,14 @@ impl State {
             u8::from(matches!(action, Action::Drop(_) | Action::Repeat(_) | Action::Stall(_)));
         match action {
             Action::Take(step) => self.take(step),
-            Action::SendUp(seat) => self.on(seat, Protocol::send_up),
+            Action::SendUp(rank) => self.on(rank, Protocol::send_up),
             Action::Deliver(letter) => {
                 self.network.remove(&letter);
                 self.receive(letter);
             }
             Action::Drop(letter) => _ = self.network.remove(&letter),
             Action::Repeat(letter) => self.receive(letter),
-            Action::Stall(seat) => self.stall(seat),
+            Action::Stall(rank) => self.stall(rank),
         }
     }
 
@@ -112,40 +123,40 @@ impl State {
         let (step, mut report) = (&STEPS[number], Report::default());
         step.retires.into_iter().for_each(|work| report.deltas.add(work.0, time(work), -1));
         step.creates.iter().for_each(|&work| report.deltas.add(work.0, time(work), 1));
-        report.totals.insert(Epoch(0), Totals { digest_change: 1 << number, iterations: 0 });
+        report.totals.insert(Epoch(0), Sum(1 << number));
         self.taken[number] = true;
-        self.on(step.seat, |protocol| protocol.report(report));
+        self.on(step.rank, |protocol| protocol.report(report));
     }
 
     fn receive(&mut self, (from, to, bytes): Letter) {
-        let mut message: Message = borsh::from_slice(&bytes).unwrap();
+        let mut message: Message<Sum> = borsh::from_slice(&bytes).unwrap();
         if let Some(arrivals) = &mut self.arrivals
             && let Content::Payload(number, _) = &mut message.packet.content
         {
             let arrived = arrivals.entry((from, to)).or_default();
             (*number, *arrived) = (*arrived, *arrived + 1);
         }
-        self.on(to, |protocol| protocol.receive(Seat(from as u32), message).unwrap());
+        self.on(to, |protocol| protocol.receive(Rank(from as u32), message).unwrap());
     }
 
     /// Long enough for whatever is unacknowledged to be overdue.
-    fn stall(&mut self, seat: usize) {
-        self.on(seat, |protocol| (0..3).for_each(|_| protocol.tick()));
+    fn stall(&mut self, rank: usize) {
+        self.on(rank, |protocol| (0..3).for_each(|_| protocol.tick()));
     }
 
-    /// Does something to a seat, and then sends its messages and tells its worker the news.
-    fn on(&mut self, seat: usize, act: impl FnOnce(&mut Protocol)) {
-        let protocol = &mut self.seats[seat];
+    /// Does something to a rank, and then sends its messages and tells its worker the news.
+    fn on(&mut self, rank: usize, act: impl FnOnce(&mut Protocol<Sum>)) {
+        let protocol = &mut self.ranks[rank];
         act(protocol);
         protocol.send_down();
         for (to, message) in protocol.take_messages() {
-            self.network.insert((seat, to.index(), borsh::to_vec(&message).unwrap()));
+            self.network.insert((rank, to.index(), borsh::to_vec(&message).unwrap()));
         }
         let advance = protocol.take_advance();
-        self.completions[seat].extend(advance.completions);
+        self.completions[rank].extend(advance.completions);
         for frontier in advance.frontiers.into_values() {
-            self.went_back |= !frontier.is_at_or_beyond(&self.frontiers[seat]);
-            self.frontiers[seat] = frontier;
+            self.went_back |= !frontier.is_at_or_beyond(&self.frontiers[rank]);
+            self.frontiers[rank] = frontier;
         }
     }
 
@@ -159,15 +170,15 @@ impl State {
         })
     }
 
-    /// Whether every seat learns the right end, if from here on nothing more goes wrong.
+    /// Whether every rank learns the right end, if from here on nothing more goes wrong.
     fn can_finish(mut self) -> bool {
         while let Some(step) = self.taken.iter().position(|taken| !taken) {
             self.take(step);
         }
         let end = [time((RECORDS, 1, 0))];
         for _ in 0..8 {
-            for seat in (0..self.seats.len()).rev() {
-                self.on(seat, Protocol::send_up);
+            for rank in (0..self.ranks.len()).rev() {
+                self.on(rank, Protocol::send_up);
                 while let Some(letter) = self.network.pop_first() {
                     self.receive(letter);
                 }
@@ -175,7 +186,7 @@ impl State {
             if self.completions.iter().all(|completions| completions == &[COMPLETE]) {
                 return self.frontiers.iter().all(|frontier| frontier.times() == end);
             }
-            (0..self.seats.len()).for_each(|seat| self.stall(seat));
+            (0..self.ranks.len()).for_each(|rank| self.stall(rank));
         }
         false
     }
@@ -187,9 +198,9 @@ impl Model for Cluster {
 
     fn init_states(&self) -> Vec<State> {
         let (paths, tree) = (Arc::new(paths()), Tree::with_max_fan_in(3, self.fan_in));
-        let seat = |seat| Protocol::new(paths.clone(), Generation(1), tree, Seat(seat), Epoch(0));
+        let rank = |rank| Protocol::new(paths.clone(), Generation(1), tree, Rank(rank), Epoch(0));
         let mut state = State {
-            seats: (0..3).map(seat).collect(),
+            ranks: (0..3).map(rank).collect(),
             frontiers: vec![time((RECORDS, 0, 0)).into(); 3],
             completions: vec![Vec::new(); 3],
             taken: [false; STEPS.len()],
@@ -211,7 +222,7 @@ impl Model for Cluster {
         let ready = |step: &usize| STEPS[*step].after.is_none_or(|cause| state.taken[cause]);
         let untaken = (0..STEPS.len()).filter(|step| !state.taken[*step]);
         actions.extend(untaken.filter(ready).map(Action::Take));
-        actions.extend((0..3).filter(|seat| state.seats[*seat].has_sum()).map(Action::SendUp));
+        actions.extend((0..3).filter(|rank| state.ranks[*rank].has_sum()).map(Action::SendUp));
         actions.extend(state.network.iter().cloned().map(Action::Deliver));
         if state.mishaps > 0 {
             actions.extend(state.network.iter().cloned().map(Action::Drop));

@@ -16,7 +16,7 @@ use tidewater_workload::{Part, Recipe, Workload, oracle};
 
 const MOMENTS: u32 = 20;
 /// The first of them whose changes are late.
-const LAST_CALL: u32 = 15;
+const CUT_OFF: u32 = 15;
 const BACKLOG_BYTES: usize = 256 << 20;
 
 fn main() -> Result<(), Box<dyn Error>> {
@@ -79,8 +79,8 @@ fn feed(run: &Standalone, epoch: Epoch, changes: &[Change], length: Duration) ->
     for (moment, due) in (1..).zip(changes.chunks(changes.len().div_ceil(MOMENTS as usize).max(1)))
     {
         thread::sleep((length * moment / MOMENTS).saturating_sub(started.elapsed()));
-        if moment == LAST_CALL && !length.is_zero() {
-            run.engine().last_call();
+        if moment == CUT_OFF && !length.is_zero() {
+            run.engine().cut_off();
         }
         due.chunks(8192).for_each(|batch| run.feed(LINKS, epoch, batch));
     }

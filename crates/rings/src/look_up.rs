@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater::{Record, Router, WorkerId, varint};
 
-/// The job's workers as of one complete epoch: on a cluster, or in a rehearsal.
+/// The job's workers as of one complete epoch: on a cluster, or in a test cluster.
 pub trait AsOf: Sync {
     /// Why a look-up failed.
     type Error: Send;

@@ -62,12 +62,12 @@ fn row(size: Size, traffic: &str, [all, busiest]: [Volume; 2]) -> Row {
 
 /// The traffic in all, and at an average machine, if each of `reporters` told all the others.
 fn broadcast(size: Size, reporters: u32, gap: Duration) -> Result<[Volume; 2], String> {
-    let report_gap = Pacing::for_seats(size.machines).report_gap;
+    let report_gap = Pacing::for_ranks(size.machines).report_gap;
     let pacing = Pacing {
         fan_in: reporters,
         report_gap,
         advance_gap: report_gap,
-        ..Pacing::for_seats(reporters)
+        ..Pacing::for_ranks(reporters)
     };
     let traffic = Traffic::measure(Size { machines: reporters, ..size }, pacing, gap)?;
     let (reporters, machines) = (f64::from(reporters), f64::from(size.machines));
@@ -78,7 +78,7 @@ fn broadcast(size: Size, reporters: u32, gap: Duration) -> Result<[Volume; 2], S
 }
 
 fn tree(size: Size, gap: Duration) -> Result<Row, String> {
-    let traffic = Traffic::measure(size, Pacing::for_seats(size.machines), gap)?;
+    let traffic = Traffic::measure(size, Pacing::for_ranks(size.machines), gap)?;
     let [(progress, _), (data, _)] =
         [("tree", true), ("(records)", false)].map(|(name, progress)| {
             let kind = |load: &tidewater_sim::progress::Load| {

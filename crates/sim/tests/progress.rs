@@ -56,7 +56,7 @@ fn tampering_that_the_theory_allows_is_not_taken_for_a_bug() {
 #[test]
 fn traffic_is_measured_with_all_twenty_epochs_in_flight() {
     let size = Size { machines: 4, workers: 16 };
-    let traffic = Traffic::measure(size, Pacing::for_seats(4), OVERLAPPING).unwrap();
+    let traffic = Traffic::measure(size, Pacing::for_ranks(4), OVERLAPPING).unwrap();
     assert_eq!(traffic.in_flight, 20);
     // In a tree of one level, every message is to the root or from it.
     let (root, all) = (traffic.loads[0].progress, traffic.total(|load| load.progress));

@@ -37,7 +37,7 @@ pub use schedule::Strain;
 
 use self::input::Insertion;
 use self::schedule::{Observed, Schedule};
-use crate::{Dataflow, Epoch, Record, Rehearsal, Row, Scope, Sums};
+use crate::{Dataflow, Epoch, Record, Row, Scope, TestCluster, ZSet};
 
 /// The input of some epochs.
 pub struct Script {
@@ -100,8 +100,8 @@ impl Script {
         &self,
         dataflow: impl Fn(&Scope) + Send + Sync + 'static,
     ) -> Result<Vec<Vec<R>>, Divergence> {
-        let mut output = Sums::default();
-        let epochs = self.compare(Arc::new(dataflow), Rehearsal::changes::<R>)?;
+        let mut output = ZSet::default();
+        let epochs = self.compare(Arc::new(dataflow), TestCluster::changes::<R>)?;
         let fold = |epoch: Observed<R>| {
             output.extend(epoch.changes);
             output.present().cloned().collect()
@@ -121,7 +121,7 @@ impl Script {
     fn compare<R: Clone + Ord + Debug>(
         &self,
         dataflow: Dataflow,
-        changes: fn(&Rehearsal, Epoch) -> Vec<(R, i64)>,
+        changes: fn(&TestCluster, Epoch) -> Vec<(R, i64)>,
     ) -> Result<Vec<Observed<R>>, Divergence> {
         assert!(self.open.is_empty(), "the script's last epoch is open: end it with `close()`");
         let run = |schedule: Schedule, epochs: &[_]| {
@@ -133,7 +133,7 @@ impl Script {
             Divergence::find(schedule, &plain, &strained).map_or(Ok(()), Err)?;
         }
         if !self.depends_on_history {
-            let mut output = Sums::default();
+            let mut output = ZSet::default();
             for (epoch, Observed { digest, changes }) in plain.iter().enumerate() {
                 output.extend(changes.iter().cloned());
                 let whole = Observed { digest: *digest, changes: Vec::from_iter(output.clone()) };

@@ -38,8 +38,8 @@ pub fn job() -> Job {
 
 pub fn dataflow(scope: &Scope) {
     let payments = scope.input::<Payment>("payments").filter(|it| it.from != it.to);
-    let links = payments.map(|it| ((it.from, it.to), it.delta.into())).whole("links");
-    links.repeat("rounds", Limit::Unlimited, round).changes("cycles").output();
+    let links = payments.map(|it| ((it.from, it.to), it.delta.into())).integrate("links");
+    links.repeat("rounds", Limit::Unlimited, round).differentiate("cycles").output();
 }
 
 /// Settles some links as `(account, cycle)`, drops others, and sends the rest round again.

@@ -3,7 +3,7 @@
 use std::ops::ControlFlow::{Break, Continue};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater::{Job, Limit, Scope, Sums};
+use tidewater::{Job, Limit, Scope, ZSet};
 
 tidewater::row! { pub struct Payment { from: u64, to: u64, delta: i8 } }
 tidewater::row! { pub struct Flag { account: u64, delta: i8 } }
@@ -41,7 +41,7 @@ pub fn dataflow(scope: &Scope) {
 }
 
 /// The account's own distance, and the distance that it gives each payee.
-fn conclude(&account: &u64, facts: &Sums<Fact>) -> Vec<Conclusion> {
+fn conclude(&account: &u64, facts: &ZSet<Fact>) -> Vec<Conclusion> {
     let Some(&Fact::Within(hops)) = facts.present().next() else { return Vec::new() };
     let offers = facts.present().filter_map(|fact| match *fact {
         Fact::Pays(payee) if hops < 10 => Some(Conclusion::Offer(payee, hops + 1)),

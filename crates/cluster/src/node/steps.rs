@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidewater_ledger::Member;
-use tidewater_progress::Seat;
+use tidewater_progress::Rank;
 
 use super::Node;
 use crate::leader::Leader;
@@ -82,7 +82,7 @@ impl Node {
         };
         self.joined = Some(record.generation);
         let record = record.clone();
-        let effect = match Tenure::begin(cx, &record, Seat(seat as u32), &mut self.build) {
+        let effect = match Tenure::begin(cx, &record, Rank(seat as u32), &mut self.build) {
             Ok(tenure) => Effect::Seat(Some(self.tenure.insert(tenure).seated.clone())),
             Err(error) => Effect::Stop(format!("the job's dataflow cannot be built: {error}")),
         };

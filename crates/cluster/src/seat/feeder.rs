@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidewater_dataflow::Engine;
 use tidewater_ledger::{Batch, GenerationRecord, Member, State, Ticket};
-use tidewater_progress::{Epoch, Generation, Seat};
+use tidewater_progress::{Epoch, Generation, Rank};
 
 use crate::context::{Context, Waiter};
 use crate::plan::{Plan, seat_of_blob};
@@ -51,7 +51,7 @@ enum Step {
 pub(super) struct Feeder {
     generation: Generation,
     members: Vec<Member>,
-    seat: Seat,
+    seat: Rank,
     live_from: Epoch,
     /// The next batch to consider: its epoch, and its place in that epoch.
     cursor: (Epoch, usize),
@@ -63,7 +63,7 @@ pub(super) struct Feeder {
 }
 
 impl Feeder {
-    pub fn new(record: &GenerationRecord, seat: Seat, first_epoch: Epoch) -> Feeder {
+    pub fn new(record: &GenerationRecord, seat: Rank, first_epoch: Epoch) -> Feeder {
         Feeder {
             generation: record.generation,
             members: record.members.clone(),

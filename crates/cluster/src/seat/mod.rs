@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use tidewater_dataflow::{Saved, Setup};
 use tidewater_ledger::{self as ledger, Cut, GenerationRecord, NodeId, Ticket};
-use tidewater_progress::{Epoch, Seat, WorkerId};
+use tidewater_progress::{Epoch, Rank, WorkerId};
 
 use self::feeder::{Closed, Feeder};
 use self::last_call::LastCall;
@@ -44,7 +44,7 @@ const STUCK_READ: Duration = Duration::from_secs(8);
 pub(crate) struct Tenure {
     pub seated: Seated,
     pub workers: Vec<WorkerId>,
-    seat: Seat,
+    seat: Rank,
     /// When the engine started.
     started_at: Duration,
     /// How long its replay took, until a checkpoint is on its way to cover that.
@@ -81,7 +81,7 @@ impl Tenure {
     pub fn begin(
         cx: &mut Context,
         record: &GenerationRecord,
-        seat: Seat,
+        seat: Rank,
         build: &mut BuildEngine,
     ) -> Result<Tenure, String> {
         let nodes: Arc<[NodeId]> = record.members.iter().map(|member| member.node).collect();
@@ -92,8 +92,8 @@ impl Tenure {
         let workers: Vec<_> = dealt.filter(|&(_, &it)| it == seat).map(|(it, _)| it).collect();
         let mut engine = build(Setup {
             generation: record.generation,
-            seats: seats as u32,
-            seat,
+            ranks: seats as u32,
+            rank: seat,
             placement,
             secret: cx.state().secret(),
             first_epoch,
@@ -282,13 +282,13 @@ impl Tenure {
             let is_allowed = announcer.lull.allows_saving(
                 cx.now,
                 saver.lateness(cx),
-                self.seated.engine.wants_last_calls(),
+                self.seated.engine.has_early_inputs(),
                 announcer.is_covered(cx, self.seated.generation),
             );
             if saver.is_hurrying(cx) || (is_allowed && !is_catching_up) {
                 saver.advance(cx, &self.seated);
             }
-            if self.seat == Seat(0) {
+            if self.seat == Rank(0) {
                 saver.summarize(cx, announcer, &self.withheld);
             }
         }
@@ -300,7 +300,7 @@ impl Tenure {
             announcer.fed(closed.epoch, cx.now);
             self.closed.push_back(closed);
             let is_newest = closed.epoch.next() == cx.state().open_epoch();
-            self.last_call.moved_on(is_newest && engine.wants_last_calls());
+            self.last_call.moved_on(is_newest && engine.has_early_inputs());
             if closed.is_cut {
                 let cut = Cut { generation: self.seated.generation, epoch: closed.epoch };
                 let saver = self.saver.insert(Saver::new(cx, cut, &self.workers));
@@ -316,7 +316,7 @@ impl Tenure {
         // Behind a backlog, a second pass would only add to it.
         if self.last_call.take_due(cx.now, announcer.lull.beat.forecast()) && self.closed.len() <= 1
         {
-            engine.last_call();
+            engine.cut_off();
         }
         self.overtaken |= self.feeder.read_ahead(cx).is_err();
     }
@@ -379,7 +379,7 @@ impl Tenure {
         if is_reading && cx.now - self.read_at > cx.config.evict_after / 5 {
             return Neighbourhood::of(cx).direct_peers(&cx.ledger.reachable());
         }
-        let seats = self.seated.engine.overdue_seats();
+        let seats = self.seated.engine.overdue_ranks();
         seats.into_iter().map(|seat| self.seated.node_of(seat)).collect()
     }
 
@@ -426,7 +426,7 @@ impl Tenure {
             cannot_save: self.saver.as_ref().is_some_and(|saver| saver.is_stuck(cx)),
             slow_epochs: self.tardiness.epochs,
             overrun_millis: self.tardiness.overrun.as_millis() as u64,
-            holdup: (self.seat == Seat(0) && self.is_stalled(cx)).then(|| self.holdup()),
+            holdup: (self.seat == Rank(0) && self.is_stalled(cx)).then(|| self.holdup()),
         }
     }
 
@@ -439,13 +439,13 @@ impl Tenure {
             (format!("restoring the checkpoint: {} chunks to go", restorer.remaining()), here)
         } else if self.closed.is_empty() {
             ("reading and feeding the batches".to_owned(), here)
-        } else if let Some(mut first) = engine.holdups().into_iter().next() {
-            let seats = std::mem::take(&mut first.seats);
+        } else if let Some(mut first) = engine.blockers().into_iter().next() {
+            let seats = std::mem::take(&mut first.ranks);
             (first.to_string(), seats)
         } else {
             (
                 format!("computing, with {} workers busy", engine.busy_workers()),
-                engine.overdue_seats(),
+                engine.overdue_ranks(),
             )
         };
         let nodes = seats.into_iter().map(|seat| self.seated.node_of(seat)).collect();

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidewater_cluster::NewBatch;
-use tidewater_dataflow::{Dataflow, Epoch, Scope, Waiting, Watch, encode_batch};
+use tidewater_dataflow::{Dataflow, Epoch, Notificator, Scope, Watch, encode_batch};
 
 const BATCHES_PER_EPOCH: u64 = 3;
 const KEYS: u64 = 20;
@@ -19,7 +19,7 @@ pub fn counting_by(stride: u64) -> Dataflow {
         scope.answer("rows", move |as_of, (): ()| -> u64 {
             history.lock().iter().filter(|(epoch, _)| **epoch <= as_of).map(|(_, rows)| rows).sum()
         });
-        let mut waiting = Waiting::<Vec<u64>>::default();
+        let mut waiting = Notificator::<Vec<u64>>::default();
         scope.input::<u64>("ballast");
         let keys = scope.input::<u64>("keys").exchange(|key| *key);
         keys.unary::<()>("count", Watch::Exact, move |input, _, step| {

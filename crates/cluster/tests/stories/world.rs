@@ -232,7 +232,7 @@ impl Machine {
     fn measure_memory(&mut self, worker_bytes: u64) {
         let setup = self.seated.as_ref().map(|seated| seated.engine.setup());
         let held =
-            setup.map_or(0, |it| it.placement.iter().filter(|&&seat| seat == it.seat).count());
+            setup.map_or(0, |it| it.placement.iter().filter(|&&seat| seat == it.rank).count());
         self.node.iter_mut().for_each(|node| node.set_used_memory(held as u64 * worker_bytes));
     }
 

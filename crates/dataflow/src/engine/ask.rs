@@ -8,7 +8,7 @@ use crate::Horizons;
 /// Why a question has no answer.
 #[derive(Debug, thiserror::Error)]
 pub enum AskError {
-    /// The worker is on another seat.
+    /// The worker is on another rank.
     #[error("worker {0} is not on this node")]
     Elsewhere(WorkerId),
     /// The engine has not been started, so its state may be only partly restored.

@@ -21,7 +21,7 @@ const OVERSHOOT: usize = 256 << 10;
 /// The next piece of a worker's checkpoint.
 #[derive(Debug)]
 pub enum Saved {
-    /// This seat does not yet know the epoch to be complete.
+    /// This rank does not yet know the epoch to be complete.
     NotYet,
     /// Bytes for [`Engine::restore`].
     Chunk {
@@ -48,7 +48,7 @@ impl Engine {
         // What has been set aside goes first, or it would pile up until its own state's turn came.
         for (name, state) in &slot.reachable.states {
             let (empty, start) = (chunk.len(), begin_section(name, &mut chunk));
-            while chunk.len() < max_bytes && state.save_set_aside(epoch, &mut chunk) {}
+            while chunk.len() < max_bytes && state.save_pre_images(epoch, &mut chunk) {}
             end_section(start, &mut chunk);
             if chunk.len() == start {
                 chunk.truncate(empty);

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicU8, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewater_progress::Seat;
+use tidewater_progress::Rank;
 
 use super::Engine;
 use super::receive::Wire;
@@ -13,14 +13,14 @@ use crate::encode;
 /// What [`Engine::flush`] wants done.
 #[derive(Debug, Default)]
 pub struct Flush {
-    /// Packets for other seats' [`Engine::receive`].
-    pub packets: Vec<(Seat, Bytes)>,
+    /// Packets for other ranks' [`Engine::receive`].
+    pub packets: Vec<(Rank, Bytes)>,
     /// When to flush again even if not woken, on the same clock as `now`. It replaces any earlier
     /// request.
     pub again: Option<Duration>,
 }
 
-/// What a seat has sent so far, acknowledgements and resends included.
+/// What a rank has sent so far, acknowledgements and resends included.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Traffic {
     /// Packets of the progress protocol.
@@ -37,7 +37,7 @@ pub struct Traffic {
 #[derive(Clone, Copy)]
 pub(super) enum Reason {
     Now = 1,
-    Parcels = 2,
+    Frames = 2,
     Sum = 4,
     /// There is a sum, and no local worker is going to add to it.
     Idle = 8,
@@ -52,7 +52,7 @@ pub(super) struct Wanted(AtomicU8);
 
 #[derive(Default)]
 pub(super) struct Timers {
-    parcels_sent_at: Duration,
+    frames_sent_at: Duration,
     rest: Duration,
     report_due: Duration,
     advance_due: Duration,
@@ -69,22 +69,22 @@ impl Wanted {
 }
 
 impl Engine {
-    /// Sends what is due. Call it when woken, and at the time that the last call asked for.
+    /// Sends what is due. Call it when woken, and at the time that the cut-off asked for.
     pub fn flush(&self, now: Duration) -> Flush {
         let mut timers = self.timers.lock();
         // Cleared before looking, so that whatever is added from here on wakes the caller again.
         self.wanted.0.store(Reason::Now as u8 | Reason::Tick as u8, Ordering::SeqCst);
-        let parcels_due = self.flush_parcels(&mut timers, now);
+        let frames_due = self.flush_frames(&mut timers, now);
         let report_due = self.flush_sum(&mut timers, now);
         self.wanted.0.fetch_and(!(Reason::Now as u8 | Reason::Tick as u8), Ordering::SeqCst);
         self.progress.lock().timeline.date(now);
         let advance_due = self.flush_advance(&mut timers, now);
         let tick_due = self.tick_links(&mut timers, now);
-        let again = [parcels_due, report_due, advance_due, tick_due].into_iter().flatten().min();
+        let again = [frames_due, report_due, advance_due, tick_due].into_iter().flatten().min();
         Flush { packets: self.take_packets(&mut timers.traffic), again }
     }
 
-    /// What this seat has sent so far.
+    /// What this rank has sent so far.
     pub fn traffic(&self) -> Traffic {
         self.timers.lock().traffic
     }
@@ -95,26 +95,27 @@ impl Engine {
         }
     }
 
-    fn flush_parcels(&self, timers: &mut Timers, now: Duration) -> Option<Duration> {
-        let slowdown = if self.progress.lock().is_awaited() { 1 } else { self.pacing.leisure };
+    fn flush_frames(&self, timers: &mut Timers, now: Duration) -> Option<Duration> {
+        let slowdown =
+            if self.progress.lock().is_awaited() { 1 } else { self.pacing.background_factor };
         let mut post = self.post.lock();
-        if !post.has_parcels() {
+        if !post.has_frames() {
             return None;
         }
-        let due = timers.parcels_sent_at + timers.rest * slowdown;
+        let due = timers.frames_sent_at + timers.rest * slowdown;
         if now < due {
-            self.wanted.add(Reason::Parcels);
+            self.wanted.add(Reason::Frames);
             return Some(due);
         }
-        let rest = self.pacing.rest_per_packet * post.send_parcels(self.pacing.most_direct);
-        (timers.parcels_sent_at, timers.rest) = (now, rest.min(self.pacing.longest_rest));
+        let rest = self.pacing.rest_per_packet * post.send_frames(self.pacing.most_direct);
+        (timers.frames_sent_at, timers.rest) = (now, rest.min(self.pacing.longest_rest));
         None
     }
 
     fn flush_sum(&self, timers: &mut Timers, now: Duration) -> Option<Duration> {
         let mut progress = self.progress.lock();
         if !progress.is_awaited() {
-            // This seat's own open inputs pin every frontier, so no sum could move one.
+            // This rank's own open inputs pin every frontier, so no sum could move one.
             self.wanted.add(Reason::Sum);
             self.wanted.add(Reason::Idle);
             timers.sum_held_since = None;
@@ -171,19 +172,18 @@ impl Engine {
         post_is_quiet && protocol.is_quiet() && !protocol.has_messages()
     }
 
-    fn take_packets(&self, traffic: &mut Traffic) -> Vec<(Seat, Bytes)> {
+    fn take_packets(&self, traffic: &mut Traffic) -> Vec<(Rank, Bytes)> {
         let progress = self.progress.lock().protocol.take_messages();
-        let parcels = self.post.lock().take_packets();
+        let frames = self.post.lock().take_packets();
         let progress = progress.into_iter().map(|(to, message)| (to, Wire::Progress(message)));
         let generation = self.setup.generation;
-        let parcels =
-            parcels.into_iter().map(|(to, packet)| (to, Wire::Parcels(generation, packet)));
-        let encoded = progress.chain(parcels).map(|(to, wire)| {
+        let frames = frames.into_iter().map(|(to, packet)| (to, Wire::Frames(generation, packet)));
+        let encoded = progress.chain(frames).map(|(to, wire)| {
             let mut bytes = Vec::with_capacity(borsh::object_length(&wire).unwrap_or(0));
             encode(&wire, &mut bytes);
             let (packets, total) = match wire {
                 Wire::Progress(_) => (&mut traffic.progress_packets, &mut traffic.progress_bytes),
-                Wire::Parcels(..) => (&mut traffic.data_packets, &mut traffic.data_bytes),
+                Wire::Frames(..) => (&mut traffic.data_packets, &mut traffic.data_bytes),
             };
             *packets += 1;
             *total += bytes.len() as u64;

@@ -1,29 +1,29 @@
 //! Relaying over a grid.
 //!
-//! A packet costs a machine far more than a byte does. So a seat with parcels for many others
-//! sends them along its row, to be passed down the columns. Each seat then writes to about 2√N
+//! A packet costs a machine far more than a byte does. So a rank with frames for many others
+//! sends them along its row, to be passed down the columns. Each rank then writes to about 2√N
 //! others, in packets that are about √N times fuller, for the price of one more hop.
 
-use tidewater_progress::Seat;
+use tidewater_progress::Rank;
 
-/// How many seats share a row or a column with any one.
-pub(super) fn neighbours(seats: u32) -> u32 {
-    2 * (columns(seats) - 1)
+/// How many ranks share a row or a column with any one.
+pub(super) fn neighbours(ranks: u32) -> u32 {
+    2 * (columns(ranks) - 1)
 }
 
-fn columns(seats: u32) -> u32 {
-    (seats - 1).isqrt() + 1
+fn columns(ranks: u32) -> u32 {
+    (ranks - 1).isqrt() + 1
 }
 
-pub(super) fn next_hop(seats: u32, from: Seat, to: Seat) -> Seat {
-    let columns = columns(seats);
+pub(super) fn next_hop(ranks: u32, from: Rank, to: Rank) -> Rank {
+    let columns = columns(ranks);
     let corner =
-        |row_of: Seat, column_of: Seat| row_of.0 / columns * columns + column_of.0 % columns;
+        |row_of: Rank, column_of: Rank| row_of.0 / columns * columns + column_of.0 % columns;
     match corner(from, to) {
         same_column if same_column == from.0 => to,
-        along_row if along_row < seats => Seat(along_row),
+        along_row if along_row < ranks => Rank(along_row),
         // The last row may be short. Then the other corner exists.
-        _ => Seat(corner(to, from)),
+        _ => Rank(corner(to, from)),
     }
 }
 
@@ -34,17 +34,17 @@ mod tests {
     use super::*;
 
     #[test]
-    fn every_seat_is_two_hops_away_through_few_neighbours() {
-        for seats in (2..70).chain([128, 1000]) {
-            for from in (0..seats).map(Seat) {
+    fn every_rank_is_two_hops_away_through_few_neighbours() {
+        for ranks in (2..70).chain([128, 1000]) {
+            for from in (0..ranks).map(Rank) {
                 let mut neighbours = BTreeSet::new();
-                for to in (0..seats).map(Seat).filter(|to| *to != from) {
-                    let hop = next_hop(seats, from, to);
-                    assert!(hop != from && hop.0 < seats);
-                    assert!(hop == to || next_hop(seats, hop, to) == to);
+                for to in (0..ranks).map(Rank).filter(|to| *to != from) {
+                    let hop = next_hop(ranks, from, to);
+                    assert!(hop != from && hop.0 < ranks);
+                    assert!(hop == to || next_hop(ranks, hop, to) == to);
                     neighbours.insert(hop);
                 }
-                assert!(neighbours.len() as u32 <= 2 * seats.isqrt() + 1);
+                assert!(neighbours.len() as u32 <= 2 * ranks.isqrt() + 1);
             }
         }
     }

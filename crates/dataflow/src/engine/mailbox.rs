@@ -1,4 +1,4 @@
-//! Parcels waiting for a worker, or for a flush.
+//! Frames waiting for a worker, or for a flush.
 
 use std::collections::VecDeque;
 
@@ -16,21 +16,21 @@ pub(super) struct Mailbox {
 }
 
 impl Mailbox {
-    /// Adds whole parcels. It may take the buffer, or leave it to be used again.
-    pub fn put(&mut self, parcels: &mut Vec<u8>) {
-        if parcels.len() > BUNDLE_BYTES / 4 {
-            return self.bundles.push_back(std::mem::take(parcels));
+    /// Adds whole frames. It may take the buffer, or leave it to be used again.
+    pub fn put(&mut self, frames: &mut Vec<u8>) {
+        if frames.len() > BUNDLE_BYTES / 4 {
+            return self.bundles.push_back(std::mem::take(frames));
         }
         // A bundle is never grown, since that would copy it while the mailbox is locked.
         let (room, size) = self
             .bundles
             .back()
             .map_or((0, 0), |last| (last.capacity() - last.len(), last.capacity()));
-        if parcels.len() > room {
-            let size = (4 * size).clamp(FIRST_BUNDLE_BYTES, BUNDLE_BYTES).max(parcels.len());
+        if frames.len() > room {
+            let size = (4 * size).clamp(FIRST_BUNDLE_BYTES, BUNDLE_BYTES).max(frames.len());
             self.bundles.push_back(Vec::with_capacity(size));
         }
-        self.bundles.back_mut().into_iter().for_each(|last| last.extend_from_slice(parcels));
+        self.bundles.back_mut().into_iter().for_each(|last| last.extend_from_slice(frames));
     }
 
     pub fn append(&mut self, mut other: Self) {

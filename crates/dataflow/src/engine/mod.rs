@@ -13,10 +13,10 @@
 //! `progress`, `schedule`, `post`, a mailbox.
 
 mod ask;
+mod blocker;
 mod checkpoint;
 mod flush;
 mod grid;
-mod holdup;
 mod mailbox;
 mod pacing;
 mod post;
@@ -31,14 +31,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
 pub use ask::AskError;
+pub use blocker::Blocker;
 use bytes::Bytes;
 pub use checkpoint::Saved;
 pub use flush::{Flush, Traffic};
-pub use holdup::Holdup;
 pub use pacing::Pacing;
 use parking_lot::Mutex;
 pub use receive::Wire;
-use tidewater_progress::{Epoch, Graph, Paths, Report, Time, WorkerId};
+use tidewater_progress::{Epoch, Graph, Paths, Time, WorkerId};
 pub use timeline::Milestone;
 pub use wake::{Polled, Wake};
 
@@ -47,10 +47,11 @@ use self::post::Post;
 use self::progress::Progress;
 use self::schedule::Schedule;
 use self::slot::{Slot, build_workers};
-use crate::blueprint::{Door, Shape, Surroundings};
-use crate::parcel::Label;
+use crate::blueprint::{Environment, InputPort, Shape};
+use crate::frame::Label;
 use crate::routes::{Destination, Routes};
 use crate::state::NO_CUT;
+use crate::totals::Report;
 use crate::{
     BuildError, Dataflow, Failure, Horizons, Router, Scratch, Setup, catch_job_panic, encode,
 };
@@ -72,7 +73,7 @@ pub struct Engine {
     cut: Arc<AtomicU64>,
     /// The oldest epochs that the workers must keep.
     horizons: Arc<Mutex<Horizons>>,
-    /// Bytes of parcels that local workers have yet to open.
+    /// Bytes of frames that local workers have yet to open.
     unopened: AtomicUsize,
     batches_fed: AtomicUsize,
     failure: Mutex<Option<Failure>>,
@@ -80,13 +81,13 @@ pub struct Engine {
 }
 
 impl Engine {
-    /// Builds this seat's workers. Nothing runs until [`Engine::start`].
+    /// Builds this rank's workers. Nothing runs until [`Engine::start`].
     pub fn new(dataflow: &Dataflow, setup: Setup, wake: Arc<dyn Wake>) -> Result<Self, BuildError> {
-        let pacing = Pacing::for_seats(setup.seats);
+        let pacing = Pacing::for_ranks(setup.ranks);
         Self::with_pacing(dataflow, setup, pacing, wake)
     }
 
-    /// Like [`Engine::new`], for measuring other ways of sending. Every seat must use the same.
+    /// Like [`Engine::new`], for measuring other ways of sending. Every rank must use the same.
     pub fn with_pacing(
         dataflow: &Dataflow,
         setup: Setup,
@@ -96,10 +97,10 @@ impl Engine {
         let cut = Arc::new(AtomicU64::new(NO_CUT));
         let router = Router::new(setup.secret, setup.placement.len() as u32);
         let (secret, horizons) = (setup.secret, Arc::<Mutex<Horizons>>::default());
-        let surroundings =
-            Surroundings { router, secret, cut: cut.clone(), horizons: horizons.clone() };
+        let environment =
+            Environment { router, secret, cut: cut.clone(), horizons: horizons.clone() };
         let routes = Routes::new(&setup);
-        let (shape, slots) = build_workers(dataflow, routes.local_workers(), &surroundings)?;
+        let (shape, slots) = build_workers(dataflow, routes.local_workers(), &environment)?;
         let paths = Arc::new(Paths::new(shape.graph.clone())?);
         let engine = Self {
             schedule: Mutex::new(Schedule::new(slots.len(), &shape.graph, setup.first_epoch)),
@@ -143,16 +144,16 @@ impl Engine {
         self.want_flush(Reason::Closed);
     }
 
-    /// Gives the input called `input` a batch of records, encoded end to end. Exactly one seat
+    /// Gives the input called `input` a batch of records, encoded end to end. Exactly one rank
     /// must feed each batch.
     ///
     /// # Panics
-    /// If this seat has closed `epoch`.
+    /// If this rank has closed `epoch`.
     pub fn feed(&self, input: &str, epoch: Epoch, batch: Bytes) {
-        let Some(door) = self.shape.inputs.get(input) else {
+        let Some(port) = self.shape.inputs.get(input) else {
             // Counted but never retired, so that the epoch stalls rather than losing the batch.
             let mut lost = Report::default();
-            lost.deltas.add(self.shape.epoch_doors[0].input, epoch.into(), 1);
+            lost.deltas.add(self.shape.closes[0].input, epoch.into(), 1);
             self.add_to_sum(lost);
             let message = format!("this job has no input called `{input}`");
             return self.record(Failure { operator: None, epoch, message });
@@ -164,8 +165,8 @@ impl Engine {
         };
         let mut record = Vec::with_capacity(batch.len() + 4);
         encode(&&batch[..], &mut record);
-        let door = self.count_batch(epoch, self.shape.early_doors.get(input), door);
-        self.post_from_outside(door, epoch, [worker], &record);
+        let port = self.count_batch(epoch, self.shape.early_inputs.get(input), port);
+        self.post_from_outside(port, epoch, [worker], &record);
     }
 
     /// Runs one step of one waiting worker. Returns false if none was waiting.
@@ -202,7 +203,7 @@ impl Engine {
         true
     }
 
-    /// The bytes of records that this seat has taken in but not yet handled or got rid of.
+    /// The bytes of records that this rank has taken in but not yet handled or got rid of.
     /// Queues inside the engine never block, so whoever feeds it must watch this.
     pub fn backlog_bytes(&self) -> usize {
         self.unopened.load(Ordering::Relaxed) + self.post.lock().backlog_bytes()
@@ -227,42 +228,42 @@ impl Engine {
     fn slot(&self, worker: WorkerId) -> Option<&Slot> {
         match self.routes.destination(worker)? {
             Destination::Slot(slot) => Some(&self.slots[slot]),
-            Destination::Seat(_) => None,
+            Destination::Rank(_) => None,
         }
     }
 
-    /// Sends each of `workers` one record through `door`. They must have been counted.
+    /// Sends each of `workers` one record through `port`. They must have been counted.
     fn post_from_outside(
         &self,
-        door: &Door,
+        port: &InputPort,
         epoch: Epoch,
         workers: impl IntoIterator<Item = WorkerId>,
         record: &[u8],
     ) {
         let (label, mut scratch) =
-            (Label::new(door.channel, &Time::new(epoch)), Scratch::default());
+            (Label::new(port.channel, &Time::new(epoch)), Scratch::default());
         scratch.follow(&self.routes);
         for worker in workers {
-            label.wrap(worker, 1, record, scratch.parcels_for(worker));
+            label.wrap(worker, 1, record, scratch.frames_for(worker));
         }
         self.deliver_and_wake(&mut scratch);
     }
 
-    /// Moves the parcels in `scratch` to mailboxes and to the post. Returns the slots that got any.
+    /// Moves the frames in `scratch` to mailboxes and to the post. Returns the slots that got any.
     fn deliver(&self, scratch: &mut Scratch) -> Vec<usize> {
         let (mut recipients, mut post) = (Vec::new(), None);
-        scratch.drain(|destination, parcels| match destination {
+        scratch.drain(|destination, frames| match destination {
             Destination::Slot(slot) => {
-                self.unopened.fetch_add(parcels.len(), Ordering::Relaxed);
-                self.slots[slot].mailbox.lock().put(parcels);
+                self.unopened.fetch_add(frames.len(), Ordering::Relaxed);
+                self.slots[slot].mailbox.lock().put(frames);
                 recipients.push(slot);
             }
-            Destination::Seat(seat) => {
-                post.get_or_insert_with(|| self.post.lock()).put(seat, parcels)
+            Destination::Rank(rank) => {
+                post.get_or_insert_with(|| self.post.lock()).put(rank, frames)
             }
         });
         if post.take().is_some() {
-            self.want_flush(Reason::Parcels);
+            self.want_flush(Reason::Frames);
         }
         recipients
     }

@@ -1,28 +1,28 @@
-//! How eagerly a seat sends. None of this affects safety.
+//! How eagerly a rank sends. None of this affects safety.
 
 use std::time::Duration;
 
-use tidewater_progress::{Seat, Tree};
+use tidewater_progress::{Rank, Tree};
 
 /// The engine's trade-offs between waiting and sending many packets.
 #[derive(Clone, Copy, Debug)]
 pub struct Pacing {
-    /// Small parcels for more seats than this are relayed over a grid, not sent straight to each.
+    /// Small frames for more ranks than this are relayed over a grid, not sent straight to each.
     /// At 0 everything is, which also bounds the number of connections.
     pub most_direct: u32,
-    /// The most children that a seat has in the progress tree.
+    /// The most children that a rank has in the progress tree.
     pub fan_in: u32,
-    /// After sending parcels, a seat rests this long for each packet. A lone record then travels
+    /// After sending frames, a rank rests this long for each packet. A lone record then travels
     /// at once, while a flood is gathered into fewer, fuller packets.
     pub rest_per_packet: Duration,
     /// The longest such rest.
     pub longest_rest: Duration,
     /// How many times longer those rests are while no closed epoch is unfinished. Early work then
     /// takes fewer packets, and leaves the network to the ledger.
-    pub leisure: u32,
+    pub background_factor: u32,
     /// The least time between two reports, so that a parent can keep up with all its children.
     pub report_gap: Duration,
-    /// The least time between two advances, so that a seat's work in passing them down does not
+    /// The least time between two advances, so that a rank's work in passing them down does not
     /// grow with the number of its children. One that follows a lull goes at once.
     pub advance_gap: Duration,
     /// The longest that a sum is held because local workers are still busy.
@@ -33,26 +33,26 @@ pub struct Pacing {
 
 impl Pacing {
     /// What suits a generation of this size.
-    pub fn for_seats(seats: u32) -> Self {
-        let children = Tree::new(seats).children(Seat(0)).len() as u32;
+    pub fn for_ranks(ranks: u32) -> Self {
+        let children = Tree::new(ranks).children(Rank(0)).len() as u32;
         // Measured with the main job on 16, 30 and 64 machines. We have no figures for more.
-        let (rest_micros, longest_millis) = match seats {
+        let (rest_micros, longest_millis) = match ranks {
             21..=32 => (250, 6),
             16..=20 | 33..=64 => (150, 4),
             _ => (60, 2),
         };
         Self {
-            most_direct: match seats {
-                ..=32 => seats,
-                33..=128 => super::grid::neighbours(seats),
+            most_direct: match ranks {
+                ..=32 => ranks,
+                33..=128 => super::grid::neighbours(ranks),
                 _ => 0,
             },
-            fan_in: Tree::max_fan_in(seats),
+            fan_in: Tree::max_fan_in(ranks),
             rest_per_packet: Duration::from_micros(rest_micros),
             longest_rest: Duration::from_millis(longest_millis),
-            leisure: 4,
+            background_factor: 4,
             report_gap: Duration::from_micros(40) * children,
-            advance_gap: Duration::from_micros(if children + 1 < seats { 40 } else { 0 })
+            advance_gap: Duration::from_micros(if children + 1 < ranks { 40 } else { 0 })
                 * children,
             longest_hold: Duration::from_millis(5),
             tick: Duration::from_millis(200),

@@ -1,10 +1,10 @@
-//! Parcels bound for other seats, and the links that carry them exactly once.
+//! Frames bound for other ranks, and the links that carry them exactly once.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tidewater_progress::Seat;
-use tidewater_progress::link::{Link, Packet};
+use tidewater_progress::Rank;
+use tidewater_progress::reliable::{Endpoint, Packet};
 
 use super::grid;
 use super::mailbox::Mailbox;
@@ -17,23 +17,23 @@ const ACKNOWLEDGE_BYTES: usize = 1 << 20;
 /// double the bytes to save little.
 const FULL_PACKET_BYTES: usize = 8 << 10;
 
-/// Parcels end to end. Shared, because the link keeps them until they are acknowledged.
+/// Frames end to end. Shared, because the link keeps them until they are acknowledged.
 pub(super) type Bundles = Arc<Vec<Vec<u8>>>;
 
 #[derive(Default)]
 struct Peer {
-    link: Link<Bundles>,
+    link: Endpoint<Bundles>,
     bytes_since_acknowledging: usize,
 }
 
 pub(super) struct Post {
-    seat: Seat,
-    seats: u32,
-    /// By the seat that they are finally for.
-    waiting: BTreeMap<Seat, Mailbox>,
-    peers: BTreeMap<Seat, Peer>,
+    rank: Rank,
+    ranks: u32,
+    /// By the rank that they are finally for.
+    waiting: BTreeMap<Rank, Mailbox>,
+    peers: BTreeMap<Rank, Peer>,
     waiting_bytes: usize,
-    outgoing: Vec<(Seat, Packet<Bundles>)>,
+    outgoing: Vec<(Rank, Packet<Bundles>)>,
 }
 
 fn size(bundles: &Bundles) -> usize {
@@ -43,32 +43,32 @@ fn size(bundles: &Bundles) -> usize {
 impl Post {
     pub fn new(setup: &Setup) -> Self {
         let (waiting, peers, waiting_bytes, outgoing) = Default::default();
-        Self { seat: setup.seat, seats: setup.seats, waiting, peers, waiting_bytes, outgoing }
+        Self { rank: setup.rank, ranks: setup.ranks, waiting, peers, waiting_bytes, outgoing }
     }
 
-    pub fn put(&mut self, to: Seat, parcels: &mut Vec<u8>) {
-        self.waiting_bytes += parcels.len();
-        self.waiting.entry(to).or_default().put(parcels);
+    pub fn put(&mut self, to: Rank, frames: &mut Vec<u8>) {
+        self.waiting_bytes += frames.len();
+        self.waiting.entry(to).or_default().put(frames);
     }
 
-    pub fn has_parcels(&self) -> bool {
+    pub fn has_frames(&self) -> bool {
         self.waiting_bytes > 0
     }
 
-    /// Turns every waiting parcel into packets. Returns how many peers they are for.
-    pub fn send_parcels(&mut self, most_direct: u32) -> u32 {
+    /// Turns every waiting frame into packets. Returns how many peers they are for.
+    pub fn send_frames(&mut self, most_direct: u32) -> u32 {
         let mut waiting = std::mem::take(&mut self.waiting);
         let thin = self.waiting_bytes < FULL_PACKET_BYTES * waiting.len();
         if most_direct == 0 || thin && waiting.len() > most_direct as usize {
-            for (to, parcels) in std::mem::take(&mut waiting) {
-                let hop = grid::next_hop(self.seats, self.seat, to);
-                waiting.entry(hop).or_default().append(parcels);
+            for (to, frames) in std::mem::take(&mut waiting) {
+                let hop = grid::next_hop(self.ranks, self.rank, to);
+                waiting.entry(hop).or_default().append(frames);
             }
         }
-        for (seat, parcels) in &mut waiting {
-            let peer = self.peers.entry(*seat).or_default();
-            while !parcels.is_empty() {
-                self.outgoing.push((*seat, peer.link.send(Arc::new(parcels.take().0))));
+        for (rank, frames) in &mut waiting {
+            let peer = self.peers.entry(*rank).or_default();
+            while !frames.is_empty() {
+                self.outgoing.push((*rank, peer.link.send(Arc::new(frames.take().0))));
             }
             peer.bytes_since_acknowledging = 0;
         }
@@ -76,8 +76,8 @@ impl Post {
         waiting.len() as u32
     }
 
-    /// Returns the parcels that have now arrived for the first time.
-    pub fn receive(&mut self, from: Seat, packet: Packet<Bundles>) -> Vec<Bundles> {
+    /// Returns the frames that have now arrived for the first time.
+    pub fn receive(&mut self, from: Rank, packet: Packet<Bundles>) -> Vec<Bundles> {
         let peer = self.peers.entry(from).or_default();
         let received = peer.link.receive(packet);
         self.outgoing.extend(received.replies.into_iter().map(|reply| (from, reply)));
@@ -90,8 +90,8 @@ impl Post {
     }
 
     pub fn tick(&mut self) {
-        for (seat, peer) in &mut self.peers {
-            self.outgoing.extend(peer.link.tick().map(|packet| (*seat, packet)));
+        for (rank, peer) in &mut self.peers {
+            self.outgoing.extend(peer.link.tick().map(|packet| (*rank, packet)));
         }
     }
 
@@ -99,7 +99,7 @@ impl Post {
         !self.outgoing.is_empty()
     }
 
-    pub fn take_packets(&mut self) -> Vec<(Seat, Packet<Bundles>)> {
+    pub fn take_packets(&mut self) -> Vec<(Rank, Packet<Bundles>)> {
         std::mem::take(&mut self.outgoing)
     }
 
@@ -107,8 +107,8 @@ impl Post {
         self.peers.values().all(|peer| peer.link.is_quiet())
     }
 
-    pub fn overdue(&self) -> impl Iterator<Item = Seat> {
-        self.peers.iter().filter(|(_, peer)| peer.link.is_overdue()).map(|(seat, _)| *seat)
+    pub fn overdue(&self) -> impl Iterator<Item = Rank> {
+        self.peers.iter().filter(|(_, peer)| peer.link.is_overdue()).map(|(rank, _)| *rank)
     }
 
     pub fn backlog_bytes(&self) -> usize {

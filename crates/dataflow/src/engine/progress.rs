@@ -1,35 +1,34 @@
 //! The engine's side of progress: closing epochs, settling the sum, and acting on advances.
 //!
 //! It also decides which epochs are *admitted*. A worker handles the records of an epoch only once
-//! this seat has closed the one before, and so knows whether that one is to be a checkpoint. If it
+//! this rank has closed the one before, and so knows whether that one is to be a checkpoint. If it
 //! is, the records wait until it is complete and has been cut.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use tidewater_progress::{
-    Antichain, Completion, Epoch, Location, Paths, Protocol, Report, Seat, Time, Tracker, Tree,
-};
+use tidewater_progress::{Antichain, Epoch, Location, Paths, Protocol, Rank, Time, Tracker, Tree};
 
 use super::flush::Reason;
 use super::timeline::{Milestone, Timeline};
 use super::{Engine, Pacing};
 use crate::Setup;
-use crate::blueprint::{Door, Shape};
+use crate::blueprint::{InputPort, Shape};
+use crate::totals::{Completion, Report};
 use crate::view::Interest;
 
 pub(super) struct Progress {
-    pub protocol: Protocol,
-    /// The first epoch that this seat has not closed.
+    pub protocol: Protocol<crate::Totals>,
+    /// The first epoch that this rank has not closed.
     pub open: Epoch,
-    /// Whether this seat has made its last call for that epoch.
+    /// Whether this rank has made its cut-off for that epoch.
     called: bool,
     /// By watch, the frontier that open inputs alone imply, given for epoch 0.
     pinned: Vec<Antichain>,
     /// Whether work from the start of the open epoch holds some frontier further back than that.
     is_starting: bool,
-    /// The first epoch that this seat does not know to be complete.
+    /// The first epoch that this rank does not know to be complete.
     pub unfinished: Epoch,
     /// Closed epochs that are to be checkpoints and are not complete yet.
     pub cuts_ahead: VecDeque<Epoch>,
@@ -41,11 +40,11 @@ pub(super) struct Progress {
 
 impl Progress {
     pub fn new(paths: Arc<Paths>, shape: &Shape, setup: &Setup, pacing: &Pacing) -> Self {
-        let (tree, first) = (Tree::with_max_fan_in(setup.seats, pacing.fan_in), setup.first_epoch);
+        let (tree, first) = (Tree::with_max_fan_in(setup.ranks, pacing.fan_in), setup.first_epoch);
         Self {
             pinned: pinned_frontiers(&paths, shape),
-            is_starting: !shape.start_doors.is_empty(),
-            protocol: Protocol::new(paths, setup.generation, tree, setup.seat, first),
+            is_starting: !shape.starts.is_empty(),
+            protocol: Protocol::new(paths, setup.generation, tree, setup.rank, first),
             open: first,
             called: false,
             unfinished: first,
@@ -62,7 +61,7 @@ impl Progress {
         if Some(self.unfinished) <= self.singly_through { self.unfinished } else { admitted }
     }
 
-    /// Whether this seat has ended some input of an epoch that is not complete, so that a frontier
+    /// Whether this rank has ended some input of an epoch that is not complete, so that a frontier
     /// may be waiting for it.
     pub fn is_awaited(&self) -> bool {
         self.unfinished < self.open || self.called || self.is_starting
@@ -80,8 +79,8 @@ impl Progress {
 
 fn pinned_frontiers(paths: &Arc<Paths>, shape: &Shape) -> Vec<Antichain> {
     let mut tracker = Tracker::new(paths.clone());
-    for door in shape.inputs.values().chain(shape.early_doors.values()).chain(&shape.epoch_doors) {
-        tracker.update(door.input, Epoch(0).into(), 1);
+    for port in shape.inputs.values().chain(shape.early_inputs.values()).chain(&shape.closes) {
+        tracker.update(port.input, Epoch(0).into(), 1);
     }
     tracker.propagate();
     shape.graph.watches().map(|(watch, ..)| tracker.frontier(watch).clone()).collect()
@@ -89,15 +88,15 @@ fn pinned_frontiers(paths: &Arc<Paths>, shape: &Shape) -> Vec<Antichain> {
 
 impl Engine {
     /// Whether the job has an [input in two parts](crate::Scope::input_in_two_parts).
-    pub fn wants_last_calls(&self) -> bool {
-        !self.shape.early_doors.is_empty()
+    pub fn has_early_inputs(&self) -> bool {
+        !self.shape.early_inputs.is_empty()
     }
 
-    /// Ends the early part of this seat's inputs for its open epoch, unless that is epoch 0. Seats
+    /// Ends the early part of this rank's inputs for its open epoch. Ranks
     /// need not agree on when, and closing the epoch does it too.
-    pub fn last_call(&self) {
+    pub fn cut_off(&self) {
         let mut progress = self.progress.lock();
-        if progress.open > Epoch(0) && self.wants_last_calls() {
+        if self.has_early_inputs() {
             self.end_early_parts(&mut progress);
             drop(progress);
             self.add_to_sum(Report::default());
@@ -107,19 +106,19 @@ impl Engine {
 
     fn end_early_parts(&self, progress: &mut Progress) {
         if !std::mem::replace(&mut progress.called, true) {
-            let report = move_on(self.shape.early_doors.values(), progress.open);
+            let report = move_on(self.shape.early_inputs.values(), progress.open);
             self.schedule.lock().sum.merge(report);
         }
     }
 
-    /// Says that this seat will feed no more for `epoch`. Every seat must close every epoch, in
+    /// Says that this rank will feed no more for `epoch`. Every rank must close every epoch, in
     /// order, and all must agree on whether it is a `checkpoint`, to be saved once it is complete.
     pub fn close(&self, epoch: Epoch, checkpoint: bool) {
         let Self { shape, slots, .. } = self;
-        let mut report = move_on(shape.inputs.values().chain(&shape.epoch_doors), epoch);
+        let mut report = move_on(shape.inputs.values().chain(&shape.closes), epoch);
         // The first of these is the engine's own, and nothing listens to it.
-        for door in &shape.epoch_doors[1..] {
-            report.deltas.add(door.channel_location, epoch.into(), slots.len() as i64);
+        for port in &shape.closes[1..] {
+            report.deltas.add(port.channel_location, epoch.into(), slots.len() as i64);
         }
 
         let mut progress = self.progress.lock();
@@ -132,8 +131,8 @@ impl Engine {
         self.pass_on_advance(&mut progress);
         drop(progress);
 
-        for door in &shape.epoch_doors[1..] {
-            self.post_from_outside(door, epoch, slots.iter().map(|slot| slot.id), &[]);
+        for port in &shape.closes[1..] {
+            self.post_from_outside(port, epoch, slots.iter().map(|slot| slot.id), &[]);
         }
         self.start_epoch(epoch.next());
         self.add_to_sum(Report::default());
@@ -142,38 +141,38 @@ impl Engine {
 
     /// Tells the local workers that `epoch` has opened.
     pub(super) fn start_epoch(&self, epoch: Epoch) {
-        for door in &self.shape.start_doors {
-            let mut report = move_on([door].into_iter(), epoch);
-            report.deltas.add(door.channel_location, epoch.into(), self.slots.len() as i64);
+        for port in &self.shape.starts {
+            let mut report = move_on([port].into_iter(), epoch);
+            report.deltas.add(port.channel_location, epoch.into(), self.slots.len() as i64);
             self.schedule.lock().sum.merge(report);
-            self.post_from_outside(door, epoch, self.slots.iter().map(|slot| slot.id), &[]);
+            self.post_from_outside(port, epoch, self.slots.iter().map(|slot| slot.id), &[]);
         }
     }
 
-    /// The epochs that have become complete, in order. Every seat learns of every one.
+    /// The epochs that have become complete, in order. Every rank learns of every one.
     pub fn take_completed(&self) -> Vec<Completion> {
         std::mem::take(&mut self.progress.lock().completed)
     }
 
-    /// Each watched frontier, as this seat knows it.
+    /// Each watched frontier, as this rank knows it.
     pub fn frontiers(&self) -> Vec<(Location, Antichain)> {
         let schedule = self.schedule.lock();
         let watches = self.shape.graph.watches().zip(&schedule.view().frontiers);
         watches.map(|((_, location, _), frontier)| (location, Antichain::clone(frontier))).collect()
     }
 
-    /// Chooses the door for a batch, and counts it while that door's capability is still held.
+    /// Chooses the port for a batch, and counts it while that port's capability is still held.
     pub(super) fn count_batch<'a>(
         &self,
         epoch: Epoch,
-        early: Option<&'a Door>,
-        late: &'a Door,
-    ) -> &'a Door {
+        early: Option<&'a InputPort>,
+        late: &'a InputPort,
+    ) -> &'a InputPort {
         let progress = self.progress.lock();
         assert!(epoch >= progress.open, "epoch {epoch} was fed after it was closed");
-        let door = early.filter(|_| epoch > progress.open || !progress.called).unwrap_or(late);
-        self.schedule.lock().sum.deltas.add(door.channel_location, epoch.into(), 1);
-        door
+        let port = early.filter(|_| epoch > progress.open || !progress.called).unwrap_or(late);
+        self.schedule.lock().sum.deltas.add(port.channel_location, epoch.into(), 1);
+        port
     }
 
     pub(super) fn add_to_sum(&self, report: Report) {
@@ -207,18 +206,18 @@ impl Engine {
         for time in earliest.filter(|time| time.epoch() < progress.open) {
             progress.timeline.note_frontier(time);
         }
-        for completion in &advance.completions {
-            progress.timeline.note(completion.epoch, Milestone::Complete);
+        for (epoch, _) in &advance.completions {
+            progress.timeline.note(*epoch, Milestone::Complete);
         }
         if progress.protocol.has_messages() || progress.timeline.needs_dating() {
             self.want_flush(Reason::Now);
         }
-        if let Some(last) = advance.completions.last() {
-            progress.unfinished = last.epoch.next();
-            while let Some(cut) = progress.cuts_ahead.pop_front_if(|cut| *cut <= last.epoch) {
+        if let Some(&(last, _)) = advance.completions.last() {
+            progress.unfinished = last.next();
+            while let Some(cut) = progress.cuts_ahead.pop_front_if(|cut| *cut <= last) {
                 self.cut.store(cut.0, Ordering::Release);
             }
-            progress.completed.extend(advance.completions);
+            progress.completed.extend(advance.completions.into_iter().map(Completion::from));
             self.wake.completed();
         }
 
@@ -237,8 +236,8 @@ impl Engine {
                 }
             });
             let was_awaited = progress.is_awaited();
-            progress.is_starting = !self.shape.start_doors.is_empty()
-                && !progress.is_pinned(&schedule.view().frontiers);
+            progress.is_starting =
+                !self.shape.starts.is_empty() && !progress.is_pinned(&schedule.view().frontiers);
             drop(schedule);
             self.wake_threads(woken);
             if progress.is_awaited() && !was_awaited {
@@ -248,16 +247,16 @@ impl Engine {
     }
 
     pub(super) fn is_root(&self) -> bool {
-        self.setup.seat == Seat(0)
+        self.setup.rank == Rank(0)
     }
 }
 
-/// Trades a seat's capabilities for `epoch` at these doors for ones for the next.
-fn move_on<'a>(doors: impl Iterator<Item = &'a Door>, epoch: Epoch) -> Report {
+/// Trades a rank's capabilities for `epoch` at these ports for ones for the next.
+fn move_on<'a>(ports: impl Iterator<Item = &'a InputPort>, epoch: Epoch) -> Report {
     let mut report = Report::default();
-    for door in doors {
-        report.deltas.add(door.input, epoch.into(), -1);
-        report.deltas.add(door.input, epoch.next().into(), 1);
+    for port in ports {
+        report.deltas.add(port.input, epoch.into(), -1);
+        report.deltas.add(port.input, epoch.next().into(), 1);
     }
     report
 }

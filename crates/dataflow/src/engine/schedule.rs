@@ -7,8 +7,9 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use tidewater_progress::{Antichain, Epoch, Graph, Report, Time};
+use tidewater_progress::{Antichain, Epoch, Graph, Time};
 
+use crate::totals::Report;
 use crate::view::{Interest, View};
 use crate::worker::Outcome;
 
@@ -99,7 +100,7 @@ impl Schedule {
         self.started
     }
 
-    /// A seat that is still restoring reports nothing, so no epoch can complete without its state.
+    /// A rank that is still restoring reports nothing, so no epoch can complete without its state.
     pub fn has_sum(&self) -> bool {
         self.started && !self.sum.is_empty()
     }

@@ -1,14 +1,14 @@
-//! A seat's workers. Each is built from the dataflow, and all must come out in one shape.
+//! A rank's workers. Each is built from the dataflow, and all must come out in one shape.
 
 use parking_lot::Mutex;
 use tidewater_progress::WorkerId;
 
 use super::mailbox::Mailbox;
-use crate::blueprint::{Reachable, Shape, Surroundings};
+use crate::blueprint::{Environment, Reachable, Shape};
 use crate::worker::Worker;
 use crate::{BuildError, Dataflow, Scope};
 
-/// One of this seat's workers.
+/// One of this rank's workers.
 pub(super) struct Slot {
     pub id: WorkerId,
     pub worker: Mutex<Worker>,
@@ -19,7 +19,7 @@ pub(super) struct Slot {
 pub(super) fn build_workers(
     dataflow: &Dataflow,
     workers: &[WorkerId],
-    surroundings: &Surroundings,
+    environment: &Environment,
 ) -> Result<(Shape, Vec<Slot>), BuildError> {
     let draw = |worker| {
         let whole = |scope: &Scope| {
@@ -27,7 +27,7 @@ pub(super) fn build_workers(
             scope.epochs();
             dataflow(scope);
         };
-        Scope::draw(&whole, worker, surroundings)
+        Scope::draw(&whole, worker, environment)
     };
     let (mut shape, mut slots) = (None, Vec::new());
     for &id in workers {
@@ -39,7 +39,7 @@ pub(super) fn build_workers(
         let worker = Mutex::new(Worker::new(blueprint));
         slots.push(Slot { id, worker, mailbox: Mutex::default(), reachable });
     }
-    // A seat with no workers still takes part in progress, so it needs the graph.
+    // A rank with no workers still takes part in progress, so it needs the graph.
     let shape = shape.map_or_else(|| draw(WorkerId(0)).map(|blueprint| blueprint.shape), Ok)?;
     Ok((shape, slots))
 }

@@ -12,10 +12,10 @@ use super::Engine;
 const KEPT_EPOCHS: usize = 512;
 const MOST_PER_EPOCH: usize = 32;
 
-/// A point in the life of an epoch, as one seat saw it.
+/// A point in the life of an epoch, as one rank saw it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Milestone {
-    /// This seat closed the epoch.
+    /// This rank closed the epoch.
     Closed,
     /// A watched frontier passed every iteration of the outermost loop before this one.
     Reached(u32),
@@ -63,7 +63,7 @@ impl Timeline {
 }
 
 impl Engine {
-    /// The milestones of a recent epoch, each with how long after this seat's close it came.
+    /// The milestones of a recent epoch, each with how long after this rank's close it came.
     pub fn timeline(&self, epoch: Epoch) -> Vec<(Milestone, Duration)> {
         let progress = self.progress.lock();
         let noted = progress.timeline.epochs.get(&epoch).map_or(&[][..], Vec::as_slice);

@@ -49,7 +49,7 @@ impl<K: Record + Hash + Ord, V: Record + Ord> Stream<(K, V)> {
 
     /// Pairs each value with each of `other`'s that has the same key and the same time: the same
     /// epoch, and in a loop the same iteration. Nothing is remembered from one time to the next, so
-    /// this suits sets that are sent [`whole`](Self::whole). For changes, use [`join`](Self::join).
+    /// this suits sets that are sent [`integrate`](Self::integrate). For changes, use [`join`](Self::join).
     pub fn join_same_time<W: Record + Ord>(
         &self,
         other: &Stream<(K, W)>,

@@ -3,7 +3,7 @@
 use crate::{Input, Output, Step, Stream, Watch};
 
 impl<T: Send + 'static> Stream<T> {
-    /// An operator of your own on this stream. See [`Waiting`](crate::Waiting) for an example.
+    /// An operator of your own on this stream. See [`Notificator`](crate::Notificator) for an example.
     pub fn unary<U: Send + 'static>(
         &self,
         name: &str,

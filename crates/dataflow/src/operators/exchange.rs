@@ -3,7 +3,7 @@
 use borsh::BorshSerialize;
 use tidewater_progress::WorkerId;
 
-use crate::parcel::Label;
+use crate::frame::Label;
 use crate::{Record, Stream, Watch};
 
 impl<T: Record> Stream<T> {

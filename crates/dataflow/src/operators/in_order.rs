@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::Hash;
 
-use crate::{Record, Stream, Time, Waiting, Watch};
+use crate::{Notificator, Record, Stream, Time, Watch};
 
 /// What a key's logic asks for. Times must be the present one or later ones of the same epoch.
 pub(super) struct Effects<U> {
@@ -35,7 +35,7 @@ impl<K: Record + Hash + Ord, V: Record + Ord> Stream<(K, V)> {
     ) -> Stream<U> {
         let states = self.scope.keyed::<K, S>(name);
         // A revisit waits as a key with no value.
-        let mut waiting = Waiting::<Vec<(K, Option<V>)>>::default();
+        let mut waiting = Notificator::<Vec<(K, Option<V>)>>::default();
         self.exchange(|(key, _)| key.clone()).unary(name, Watch::Exact, move |input, output, _| {
             for (capability, batch) in input.by_ref() {
                 waiting.at(capability).extend(batch.into_iter().map(|(key, it)| (key, Some(it))));

@@ -15,7 +15,7 @@ use std::hash::Hash;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::side::Side;
-use crate::{Record, Stream, Sums, Time};
+use crate::{Record, Stream, Time, ZSet};
 
 impl<K: Record + Hash + Ord, V: Record + Ord> Stream<((K, V), i64)> {
     /// Keeps `logic` of each key's values up to date, and gives the changes to its results.
@@ -36,14 +36,14 @@ impl<K: Record + Hash + Ord, V: Record + Ord> Stream<((K, V), i64)> {
     pub fn reduce<I: IntoIterator<Item: Record + Ord>>(
         &self,
         name: &str,
-        logic: impl Fn(&K, &Sums<V>) -> I + Send + 'static,
+        logic: impl Fn(&K, &ZSet<V>) -> I + Send + 'static,
     ) -> Stream<(I::Item, i64)> {
         let changes = self.map(|((key, value), delta)| (key, (value, delta)));
         changes.in_order(name, move |time, key, traces, changes, effects| {
             let (input, output): &mut (Trace<V>, Trace<I::Item>) = traces;
             changes.into_iter().for_each(|(value, delta)| input.add(value, time, delta));
 
-            let (values, mut corrections) = (input.as_of(time), Sums::default());
+            let (values, mut corrections) = (input.as_of(time), ZSet::default());
             if !values.is_empty() {
                 corrections.extend(logic(key, &values).into_iter().map(|result| (result, 1)));
             }
@@ -71,7 +71,7 @@ impl<K: Record + Hash + Ord, V: Record + Ord> Stream<((K, V), i64)> {
         left.concat(&right).in_order(name, |time, key, traces, changes, effects| {
             let (lefts, rights): &mut (Trace<V>, Trace<W>) = traces;
             // Each change meets those before it and is then kept, so each pair is made once.
-            for (value, delta) in Sums::from_iter(changes) {
+            for (value, delta) in ZSet::from_iter(changes) {
                 let mut pair = |left: &V, right: &W, time, sum: i64| {
                     let row = (key.clone(), (left.clone(), right.clone()));
                     effects.send(time, [(row, sum.wrapping_mul(delta))]);
@@ -96,7 +96,7 @@ type Paired<K, V, W> = ((K, (V, W)), i64);
 
 /// The changes to one key's values, each with its iterations, summed over all epochs so far.
 #[derive(Clone, PartialEq, BorshSerialize, BorshDeserialize)]
-struct Trace<T: Ord>(Sums<(T, Vec<u32>)>);
+struct Trace<T: Ord>(ZSet<(T, Vec<u32>)>);
 
 impl<T: Ord + Clone> Trace<T> {
     fn add(&mut self, value: T, time: &Time, delta: i64) {
@@ -113,7 +113,7 @@ impl<T: Ord + Clone> Trace<T> {
     }
 
     /// The sums of the changes that `time` can see.
-    fn as_of(&self, time: &Time) -> Sums<T> {
+    fn as_of(&self, time: &Time) -> ZSet<T> {
         let seen = self.meet(time).filter(|(_, at, _)| at == time);
         seen.map(|(value, _, sum)| (value.clone(), sum)).collect()
     }
@@ -126,6 +126,6 @@ impl<T: Ord + Clone> Trace<T> {
 
 impl<T: Ord> Default for Trace<T> {
     fn default() -> Self {
-        Self(Sums::default())
+        Self(ZSet::default())
     }
 }

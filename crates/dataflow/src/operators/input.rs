@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use tidewater_progress::{Graph, Holds, Summary};
 
-use crate::blueprint::Door;
+use crate::blueprint::InputPort;
 use crate::{Capability, Record, Scope, Stream, Watch};
 
 /// How many records of a large batch are let in at each step: few enough to stay in cache.
@@ -17,8 +17,8 @@ impl Scope {
     /// Records of one epoch may arrive while earlier epochs are still at work. An operator that
     /// changes keyed state should hold them until its frontier has passed those epochs.
     pub fn input<T: Record>(&self, name: &str) -> Stream<T> {
-        let (door, batches) = self.door::<Vec<u8>>(name);
-        let taken = self.blueprint().shape.inputs.insert(name.into(), door);
+        let (port, batches) = self.port::<Vec<u8>>(name);
+        let taken = self.blueprint().shape.inputs.insert(name.into(), port);
         self.blueprint().refuse_if(taken.is_some(), name);
         batches.unpack(name)
     }
@@ -27,36 +27,36 @@ impl Scope {
     /// frontier passes, while the epoch is still open. So even work that must wait for a frontier
     /// can be done on most of an epoch's records before anyone is waiting for it.
     ///
-    /// Each node ends the early part with a *last call*, a little before it expects the close. That
-    /// is a guess, so the output must not depend on which part a record is in. If closes come at
-    /// no steady beat, and always in epoch 0, every record is early.
+    /// Each node ends the early part with a *cut-off*, a little before it expects the close. That
+    /// is a guess, so the output must not depend on which part a record is in. While the closes
+    /// cannot be predicted, as before the first one, every record is early.
     pub fn input_in_two_parts<T: Record>(&self, name: &str) -> (Stream<T>, Stream<T>) {
-        let (door, batches) = self.door::<Vec<u8>>(name);
-        self.blueprint().shape.early_doors.insert(name.into(), door);
+        let (port, batches) = self.port::<Vec<u8>>(name);
+        self.blueprint().shape.early_inputs.insert(name.into(), port);
         (batches.unpack(name), self.input(name))
     }
 
     /// One record on every worker as each epoch closes, even an epoch with no input.
     pub fn epochs(&self) -> Stream<()> {
-        let (door, closes) = self.door("epochs");
-        self.blueprint().shape.epoch_doors.push(door);
+        let (port, closes) = self.port("epochs");
+        self.blueprint().shape.closes.push(port);
         closes
     }
 
     /// One record on every worker as each epoch opens. Unlike an input's, this stream's frontier
     /// passes the epoch at once, so work that needs frontiers can be done while nobody is waiting.
     pub fn epoch_starts(&self) -> Stream<()> {
-        let (door, starts) = self.door("epoch starts");
-        self.blueprint().shape.start_doors.push(door);
+        let (port, starts) = self.port("epoch starts");
+        self.blueprint().shape.starts.push(port);
         starts
     }
 
-    pub(crate) fn door<T: Record>(&self, name: &str) -> (Door, Stream<T>) {
+    pub(crate) fn port<T: Record>(&self, name: &str) -> (InputPort, Stream<T>) {
         let (channel, arrivals) = self.with_id(Graph::TOP).channel(name);
         let graph = &mut self.blueprint().shape.graph;
         let input = graph.add_location(Graph::TOP, name, Holds::Input);
         graph.connect(input, arrivals.source, Summary::SAME);
-        (Door { input, channel, channel_location: arrivals.source }, arrivals)
+        (InputPort { input, channel, channel_location: arrivals.source }, arrivals)
     }
 }
 

@@ -16,7 +16,7 @@ use std::sync::Arc;
 
 use tidewater_progress::{ScopeId, Summary};
 
-use crate::port::{Passage, Queue};
+use crate::port::{Queue, ScopeEdge};
 use crate::{Limit, Scope, Stream};
 
 /// The open end of a feedback edge.
@@ -43,22 +43,22 @@ impl Scope {
         iterations: u32,
     ) -> (Feedback<T>, Stream<T>) {
         let (queue, stream) =
-            self.passage("feedback", self.id, Passage::Within(Summary(iterations)));
+            self.edge("feedback", self.id, ScopeEdge::Within(Summary(iterations)));
         (Feedback(queue), stream)
     }
 
     /// An operator in this scope that passes on records from the scope `from`, changing their time.
-    fn passage<T: Clone + Send + 'static>(
+    fn edge<T: Clone + Send + 'static>(
         &self,
         name: &str,
         from: ScopeId,
-        passage: Passage,
+        edge: ScopeEdge,
     ) -> (Arc<Queue<T>>, Stream<T>) {
         let mut operator = self.operator(name);
-        let mut input = operator.loose_input(from, passage);
+        let mut input = operator.loose_input(from, edge);
         let (mut output, stream) = operator.output();
         let queue = input.queue.clone();
-        let is_feedback = matches!(passage, Passage::Within(_));
+        let is_feedback = matches!(edge, ScopeEdge::Within(_));
         let limit = self.blueprint().limits.get(&self.id).filter(|_| is_feedback).cloned();
         operator.build(move |_| {
             for (capability, batch) in &mut input {
@@ -75,7 +75,7 @@ impl Scope {
 impl<T: Clone + Send + 'static> Stream<T> {
     /// Brings this stream into a loop directly inside its scope, at iteration 0.
     pub fn enter(&self, inner: &Scope) -> Stream<T> {
-        let (queue, entered) = inner.passage("enter", self.scope.id, Passage::Enter);
+        let (queue, entered) = inner.edge("enter", self.scope.id, ScopeEdge::Enter);
         self.lead_to(&queue);
         entered
     }
@@ -84,7 +84,7 @@ impl<T: Clone + Send + 'static> Stream<T> {
     pub fn leave(&self) -> Stream<T> {
         let parent = self.scope.blueprint().shape.graph.parent(self.scope.id);
         let outer = self.scope.with_id(parent.expect("`leave` needs a stream that is in a loop"));
-        let (queue, left) = outer.passage("leave", self.scope.id, Passage::Leave);
+        let (queue, left) = outer.edge("leave", self.scope.id, ScopeEdge::Leave);
         self.lead_to(&queue);
         left
     }

@@ -6,13 +6,13 @@ mod exchange;
 mod in_order;
 mod incremental;
 mod input;
+mod integrate;
 mod loops;
+mod notificator;
 mod output;
 mod side;
 mod transform;
-mod waiting;
-mod whole;
 
 pub use loops::Feedback;
+pub use notificator::Notificator;
 pub use output::{FEED, digest_of_change};
-pub use waiting::Waiting;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::{Epoch, Reads, Record, SecretHasher, Stream, Waiting, Watch, encode};
+use crate::{Epoch, Notificator, Reads, Record, SecretHasher, Stream, Watch, encode};
 
 /// The name under which each worker answers for its share of the feed. The question is `()`, and
 /// the answer an `Option<Vec<(Row, i64)>>`, which is `None` for an epoch that is not kept.
@@ -27,7 +27,7 @@ impl<Row: Record> Stream<(Row, i64)> {
             kept.contains_key(&(epoch, 0)).then(|| pages.flatten().cloned().collect::<Vec<_>>())
         });
 
-        let mut waiting = Waiting::<BTreeMap<Vec<u8>, (Row, i64)>>::default();
+        let mut waiting = Notificator::<BTreeMap<Vec<u8>, (Row, i64)>>::default();
         let mut operator = scope.operator("output");
         let mut closes = operator.input(&scope.epochs(), Watch::Nothing);
         let mut changes = operator.input(&self.exchange(|(row, _)| row.clone()), Watch::Exact);

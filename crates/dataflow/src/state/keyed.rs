@@ -10,9 +10,9 @@ use std::sync::Arc;
 
 use tidewater_progress::Epoch;
 
-use super::owed::Owed;
 use super::placement::Ownership;
 use super::segment::Segment;
+use super::unsaved::Unsaved;
 use crate::{Packing, Record, SecretHasher};
 
 const SEGMENTS: usize = 128;
@@ -42,19 +42,19 @@ struct Saving<K, V> {
     cut: Epoch,
     /// By segment, the entries that have been neither saved nor set aside. The last segment is
     /// saved first, and then dropped from this list.
-    owed: Vec<Owed>,
+    unsaved: Vec<Unsaved>,
     /// Entries as they were at the cut, in blocks, so that no change ever has to copy them all.
-    set_aside: Vec<Vec<u8>>,
+    pre_images: Vec<Vec<u8>>,
 }
 
 impl<K, V> Saving<K, V> {
     /// Sets an entry aside, if the checkpoint still needs it.
     #[inline]
     fn before_change(&mut self, segment: usize, position: usize, entry: &(K, V)) {
-        if self.owed.get_mut(segment).is_some_and(|owed| owed.take(position)) {
-            match self.set_aside.last_mut().filter(|block| block.len() < SAVE_BYTES) {
+        if self.unsaved.get_mut(segment).is_some_and(|unsaved| unsaved.take(position)) {
+            match self.pre_images.last_mut().filter(|block| block.len() < SAVE_BYTES) {
                 Some(block) => self.packing.write_run(&[entry], block),
-                None => self.packing.write_run(&[entry], self.set_aside.push_mut(Vec::new())),
+                None => self.packing.write_run(&[entry], self.pre_images.push_mut(Vec::new())),
             }
         }
     }
@@ -172,8 +172,8 @@ impl<K: Record + Hash + Eq, V: Record> Keyed<K, V> {
         let (position, entry) = segment.remove(hash, key, |key| hasher.hash_one(key))?;
         if let Some(saving) = &mut self.saving {
             saving.before_change(number, position, &entry);
-            if let Some(owed) = saving.owed.get_mut(number) {
-                owed.follow(segment.len(), position);
+            if let Some(unsaved) = saving.unsaved.get_mut(number) {
+                unsaved.follow(segment.len(), position);
             }
         }
         self.len -= 1;
@@ -195,38 +195,38 @@ impl<K: Record + Hash + Eq, V: Record> Keyed<K, V> {
 
     pub(super) fn follow_cut(&mut self, cut: Option<Epoch>) {
         if cut != self.saving.as_ref().map(|saving| saving.cut) {
-            let owed = || self.segments.iter().map(|it| Owed::all(it.len())).collect();
+            let unsaved = || self.segments.iter().map(|it| Unsaved::all(it.len())).collect();
             let packing = self.packing;
             self.saving =
-                cut.map(|cut| Saving { packing, cut, owed: owed(), set_aside: Vec::new() });
+                cut.map(|cut| Saving { packing, cut, unsaved: unsaved(), pre_images: Vec::new() });
         }
     }
 
-    pub(super) fn save_set_aside(&mut self, cut: Epoch, entries: &mut Vec<u8>) -> bool {
+    pub(super) fn save_pre_images(&mut self, cut: Epoch, entries: &mut Vec<u8>) -> bool {
         let saving = self.saving.as_mut().filter(|saving| saving.cut == cut);
-        let block = saving.and_then(|saving| saving.set_aside.pop());
+        let block = saving.and_then(|saving| saving.pre_images.pop());
         block.map(|block| entries.extend_from_slice(&block)).is_some()
     }
 
     pub(super) fn save_some(&mut self, cut: Epoch, entries: &mut Vec<u8>) -> Option<bool> {
         let enough = entries.len() + SAVE_BYTES;
-        self.save_set_aside(cut, entries);
+        self.save_pre_images(cut, entries);
         let saving = self.saving.as_mut().filter(|saving| saving.cut == cut)?;
         let (mut run, longest) = (Vec::new(), self.packing.longest_run);
         while entries.len() < enough
-            && let Some(last) = saving.owed.len().checked_sub(1)
+            && let Some(last) = saving.unsaved.len().checked_sub(1)
         {
-            let positions = std::iter::from_fn(|| saving.owed[last].pop()).take(longest);
+            let positions = std::iter::from_fn(|| saving.unsaved[last].pop()).take(longest);
             run.extend(positions.map(|position| &self.segments[last].entries()[position]));
             if run.len() < longest {
-                saving.owed.truncate(last);
+                saving.unsaved.truncate(last);
             }
             if !run.is_empty() {
                 self.packing.write_run(&run, entries);
             }
             run.clear();
         }
-        Some(saving.owed.is_empty() && saving.set_aside.is_empty())
+        Some(saving.unsaved.is_empty() && saving.pre_images.is_empty())
     }
 
     /// Takes in all of `entries`. They were saved a segment at a time, so most segments grow once.

@@ -6,11 +6,11 @@
 
 mod blocks;
 mod keyed;
-mod owed;
 mod packing;
 mod placement;
 mod restore_error;
 mod segment;
+mod unsaved;
 
 use std::hash::Hash;
 use std::sync::Arc;
@@ -53,7 +53,7 @@ pub(crate) trait Saveable: Send + Sync {
 
     /// Appends some of the entries that were set aside because they changed, and says whether there
     /// were any.
-    fn save_set_aside(&self, epoch: Epoch, entries: &mut Vec<u8>) -> bool;
+    fn save_pre_images(&self, epoch: Epoch, entries: &mut Vec<u8>) -> bool;
 
     fn restore(&self, entries: &[u8]) -> Result<(), RestoreError>;
 }
@@ -102,8 +102,8 @@ impl<K: Record + Hash + Eq, V: Record> Saveable for State<K, V> {
         self.briefly(|map| map.save_some(epoch, entries))
     }
 
-    fn save_set_aside(&self, epoch: Epoch, entries: &mut Vec<u8>) -> bool {
-        self.briefly(|map| map.save_set_aside(epoch, entries))
+    fn save_pre_images(&self, epoch: Epoch, entries: &mut Vec<u8>) -> bool {
+        self.briefly(|map| map.save_pre_images(epoch, entries))
     }
 
     fn restore(&self, mut bytes: &[u8]) -> Result<(), RestoreError> {

@@ -7,7 +7,7 @@ use tidewater_progress::WorkerId;
 /// Why a chunk cannot be restored.
 #[derive(Debug, thiserror::Error)]
 pub enum RestoreError {
-    /// The worker is on another seat.
+    /// The worker is on another rank.
     #[error("worker {0} is not on this node")]
     Elsewhere(WorkerId),
     /// The checkpoint has a keyed state that the dataflow does not.

@@ -18,7 +18,7 @@ use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use tidewater_dataflow::{Dataflow, Engine, Epoch, Generation, Pacing, Seat, Setup, Wake};
+use tidewater_dataflow::{Dataflow, Engine, Epoch, Generation, Pacing, Rank, Setup, Wake};
 use tidewater_pool::{Bell, Pool};
 use traffic::Traffic;
 
@@ -41,15 +41,15 @@ impl Wake for Signals {
 fn main() -> io::Result<()> {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
     let [place, hosts, trials @ ..] = &arguments[..] else { panic!("see the top of main.rs") };
-    let (seat, hosts): (u32, Vec<_>) =
+    let (rank, hosts): (u32, Vec<_>) =
         (place.parse().expect("a place"), hosts.split(',').collect());
     let pool = Pool::new(thread::available_parallelism()?.get());
     let (signal, woken) = mpsc::sync_channel(1);
     let wake = Arc::new(Signals(pool.bell(), signal));
     // Every engine is built first, so that no packet finds its trial missing.
-    let plans = (0..).zip(trials).map(|(number, trial)| plan(trial, number, seat, &hosts, &wake));
+    let plans = (0..).zip(trials).map(|(number, trial)| plan(trial, number, rank, &hosts, &wake));
     let (engines, epochs): (Vec<_>, Vec<_>) = plans.unzip();
-    let mut sockets = connect(seat, &hosts, &engines)?;
+    let mut sockets = connect(rank, &hosts, &engines)?;
 
     for (number, (engine, epochs)) in engines.iter().zip(epochs).enumerate() {
         pool.run(Some(engine.clone()));
@@ -71,7 +71,7 @@ fn main() -> io::Result<()> {
 fn plan(
     trial: &str,
     number: u64,
-    seat: u32,
+    rank: u32,
     hosts: &[&str],
     wake: &Arc<Signals>,
 ) -> (Arc<Engine>, usize) {
@@ -88,7 +88,7 @@ fn plan(
         deep: get("deep", 0),
         lock_step: get("lock_step", 0) == 1,
     };
-    let (seats, usual) = (hosts.len() as u32, Pacing::for_seats(hosts.len() as u32));
+    let (ranks, usual) = (hosts.len() as u32, Pacing::for_ranks(hosts.len() as u32));
     let pacing = Pacing {
         most_direct: get("most_direct", usual.most_direct),
         fan_in: get("fan_in", usual.fan_in),
@@ -98,9 +98,9 @@ fn plan(
         longest_hold: micros("hold_us", usual.longest_hold),
         ..usual
     };
-    let placement = (0..get("workers", 8 * seats)).map(|worker| Seat(worker % seats)).collect();
-    let (generation, seat) = (Generation(number), Seat(seat));
-    let setup = Setup { generation, seats, seat, placement, secret: 1, first_epoch: Epoch(0) };
+    let placement = (0..get("workers", 8 * ranks)).map(|worker| Rank(worker % ranks)).collect();
+    let (generation, rank) = (Generation(number), Rank(rank));
+    let setup = Setup { generation, ranks, rank, placement, secret: 1, first_epoch: Epoch(0) };
     let dataflow: Dataflow = Arc::new(move |scope| traffic::build(scope, traffic));
     let engine = Engine::with_pacing(&dataflow, setup, pacing, wake.clone()).expect("it builds");
     (Arc::new(engine), WARM_UP_EPOCHS + get("epochs", 12) as usize)
@@ -125,7 +125,7 @@ fn run(
             }
         }
         let flush = engine.flush(start.elapsed());
-        let mut frames: BTreeMap<Seat, Vec<u8>> = BTreeMap::new();
+        let mut frames: BTreeMap<Rank, Vec<u8>> = BTreeMap::new();
         for (to, packet) in flush.packets {
             let header = (packet.len() as u32).to_le_bytes();
             frames.entry(to).or_default().extend([&header[..], &[trial], &packet].concat());
@@ -142,18 +142,18 @@ fn run(
     }
 }
 
-/// One connection for each pair, by seat, each with a thread that reads it.
-fn connect(seat: u32, hosts: &[&str], engines: &[Arc<Engine>]) -> io::Result<Vec<TcpStream>> {
-    let port = hosts[seat as usize].rsplit(':').next().expect("HOST:PORT");
+/// One connection for each pair, by rank, each with a thread that reads it.
+fn connect(rank: u32, hosts: &[&str], engines: &[Arc<Engine>]) -> io::Result<Vec<TcpStream>> {
+    let port = hosts[rank as usize].rsplit(':').next().expect("HOST:PORT");
     let listener = TcpListener::bind(format!("0.0.0.0:{port}"))?;
     let mut sockets = BTreeMap::new();
-    for peer in 0..=seat {
+    for peer in 0..=rank {
         let attempt = |_| TcpStream::connect(hosts[peer as usize]).inspect_err(|_| pause()).ok();
         let mut socket = (0..600).find_map(attempt).expect("a peer never came up");
-        socket.write_all(&seat.to_le_bytes())?;
+        socket.write_all(&rank.to_le_bytes())?;
         sockets.insert(peer, socket);
     }
-    for socket in listener.incoming().take(hosts.len() - seat as usize) {
+    for socket in listener.incoming().take(hosts.len() - rank as usize) {
         let (mut socket, mut peer) = (socket?, [0; 4]);
         socket.read_exact(&mut peer)?;
         sockets.insert(u32::from_le_bytes(peer), socket);
@@ -161,12 +161,12 @@ fn connect(seat: u32, hosts: &[&str], engines: &[Arc<Engine>]) -> io::Result<Vec
     for (&peer, socket) in &sockets {
         socket.set_nodelay(true)?;
         let (socket, engines) = (socket.try_clone()?, engines.to_vec());
-        thread::spawn(move || read(Seat(peer), socket, &engines));
+        thread::spawn(move || read(Rank(peer), socket, &engines));
     }
     Ok(sockets.into_values().collect())
 }
 
-fn read(from: Seat, socket: TcpStream, engines: &[Arc<Engine>]) -> io::Result<()> {
+fn read(from: Rank, socket: TcpStream, engines: &[Arc<Engine>]) -> io::Result<()> {
     let (mut socket, mut header) = (BufReader::with_capacity(1 << 16, socket), [0; 5]);
     loop {
         socket.read_exact(&mut header)?;

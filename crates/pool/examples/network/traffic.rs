@@ -1,6 +1,6 @@
 //! A dataflow that computes nothing, and only sends what an epoch of a graph job would.
 
-use tidewater_dataflow::{Limit, Scope, Time, Waiting, Watch};
+use tidewater_dataflow::{Limit, Notificator, Scope, Time, Watch};
 
 /// The traffic of one epoch.
 #[derive(Clone, Copy)]
@@ -32,7 +32,7 @@ pub fn build(scope: &Scope, traffic: Traffic) {
     feedback.connect(&sent.exchange(|token: &Token| token.0));
 
     let deep = (traffic.deep + scope.worker().0) / scope.workers();
-    let (mut next_phase, mut waiting) = (None, Waiting::<Vec<Token>>::default());
+    let (mut next_phase, mut waiting) = (None, Notificator::<Vec<Token>>::default());
     let start = |count, hops: u32| (0..count).map(move |_| (fastrand::u64(..), hops - 1, [0; 12]));
     let onward = |batch: Vec<Token>| {
         let unfinished = batch.into_iter().filter(|token| token.1 > 0);

@@ -1,10 +1,10 @@
 //! Works out what the job would ask of many machines: the hops from close to completion, and what
 //! the busiest machine has to do in each.
 //!
-//! `cargo run --release --example hops -- SHAPE SCALE EPOCHS SEATS LATE_PERCENT [SEED [WORKERS]]`
+//! `cargo run --release --example hops -- SHAPE SCALE EPOCHS RANKS LATE_PERCENT [SEED [WORKERS]]`
 //!
 //! `LATE_PERCENT` of each epoch's changes arrive with the close, and the rest in good time: up to
-//! 60% before the last call. By default a seat has one worker. Every digest is checked at the end.
+//! 60% before the cut-off. By default a rank has one worker. Every digest is checked at the end.
 
 mod network;
 
@@ -21,7 +21,7 @@ const LOADED_TOGETHER: u64 = 16 << 20;
 
 /// What one epoch cost.
 struct Row {
-    /// From the last call to the end of the early pass.
+    /// From the cut-off to the end of the early pass.
     early: Cost,
     /// From the close to the end of loosening, and from there to completion.
     late: [Cost; 2],
@@ -32,7 +32,7 @@ type Column = (&'static str, fn(&Row) -> f64);
 
 const COLUMNS: [Column; 7] = [
     ("hops", |row| row.after_close().hops),
-    ("CPU of the median seat, ms", |row| row.after_close().median_ms),
+    ("CPU of the median rank, ms", |row| row.after_close().median_ms),
     ("CPU of the busiest beyond that, ms", |row| row.after_close().excess_ms),
     ("MB of the busiest", |row| row.after_close().megabytes),
     ("estimate from the close, ms", |row| row.after_close().estimate_ms()),
@@ -48,13 +48,13 @@ impl Row {
 
 fn main() -> Result<(), Box<dyn Error>> {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
-    let [shape, scale, epochs, seats, late, rest @ ..] = &arguments[..] else {
-        return Err("give SHAPE SCALE EPOCHS SEATS LATE_PERCENT [SEED [WORKERS]]".into());
+    let [shape, scale, epochs, ranks, late, rest @ ..] = &arguments[..] else {
+        return Err("give SHAPE SCALE EPOCHS RANKS LATE_PERCENT [SEED [WORKERS]]".into());
     };
     let seed = rest.first().map_or(Ok(1), |seed| seed.parse())?;
     let recipe = Recipe::new(shape.parse()?, scale.parse()?, seed);
     let (workload, late) = (Workload::new(recipe)?, late.parse()?);
-    let mut network = Network::new(seats.parse()?, rest.get(1).unwrap_or(seats).parse()?)?;
+    let mut network = Network::new(ranks.parse()?, rest.get(1).unwrap_or(ranks).parse()?)?;
 
     for part in workload.pieces(0, Part::WHOLE, LOADED_TOGETHER) {
         network.feed(Epoch(0), &workload.changes(0, part));
@@ -88,7 +88,7 @@ fn run(network: &mut Network, workload: &Workload, epoch: u64, late_percent: usi
     if !early.is_empty() {
         network.feed(epoch, early);
         network.settle();
-        network.last_call();
+        network.cut_off();
     }
     let early = network.settle();
     network.feed(epoch, middling);

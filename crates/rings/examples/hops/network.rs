@@ -1,4 +1,4 @@
-//! Seats that take turns: all work until idle, then all packets arrive. One turn is one hop, so a
+//! Ranks that take turns: all work until idle, then all packets arrive. One turn is one hop, so a
 //! wait for the frontier counts as two.
 
 use std::sync::Arc;
@@ -19,60 +19,60 @@ const SLOWDOWN: f64 = 2.0;
 const MS_A_MEGABYTE: f64 = 5.0;
 
 pub struct Network {
-    seats: Vec<Machine>,
+    ranks: Vec<Machine>,
     now: Duration,
     pub bytes_sent: usize,
 }
 
 struct Machine {
     engine: Engine,
-    arriving: Vec<(Seat, Bytes)>,
+    arriving: Vec<(Rank, Bytes)>,
 }
 
 /// Sums over some hops.
 #[derive(Clone, Copy, Default)]
 pub struct Cost {
     pub hops: f64,
-    /// The CPU time of the median seat, which its cores can share.
+    /// The CPU time of the median rank, which its cores can share.
     pub median_ms: f64,
-    /// What the busiest seat used beyond that. We take it to be one worker's, on one core.
+    /// What the busiest rank used beyond that. We take it to be one worker's, on one core.
     pub excess_ms: f64,
-    /// The most that one seat took in or sent.
+    /// The most that one rank took in or sent.
     pub megabytes: f64,
 }
 
 impl Network {
-    pub fn new(seats: u32, workers: u32) -> Result<Self, BuildError> {
+    pub fn new(ranks: u32, workers: u32) -> Result<Self, BuildError> {
         let job: Dataflow = Arc::new(dataflow);
-        let machines = (0..seats).map(Seat).map(|seat| {
-            let placement = (0..workers).map(|worker| Seat(worker % seats)).collect();
+        let machines = (0..ranks).map(Rank).map(|rank| {
+            let placement = (0..workers).map(|worker| Rank(worker % ranks)).collect();
             let (generation, first_epoch) = (Generation(0), Epoch(0));
-            let setup = Setup { generation, seats, seat, placement, secret: 1, first_epoch };
-            let pacing = Pacing { most_direct: seats, ..Pacing::for_seats(seats) };
+            let setup = Setup { generation, ranks, rank, placement, secret: 1, first_epoch };
+            let pacing = Pacing { most_direct: ranks, ..Pacing::for_ranks(ranks) };
             let engine = Engine::with_pacing(&job, setup, pacing, Arc::new(Polled))?;
             engine.start();
             Ok(Machine { engine, arriving: Vec::new() })
         });
-        let seats = machines.collect::<Result<_, BuildError>>()?;
-        Ok(Self { seats, now: Duration::ZERO, bytes_sent: 0 })
+        let ranks = machines.collect::<Result<_, BuildError>>()?;
+        Ok(Self { ranks, now: Duration::ZERO, bytes_sent: 0 })
     }
 
     pub fn feed(&self, epoch: Epoch, changes: &[tidewater_workload::Change]) {
-        let batches = changes.par_chunks(changes.len().div_ceil(self.seats.len()).max(1));
-        self.seats.par_iter().zip(batches).for_each(|(seat, batch)| {
+        let batches = changes.par_chunks(changes.len().div_ceil(self.ranks.len()).max(1));
+        self.ranks.par_iter().zip(batches).for_each(|(rank, batch)| {
             let batch = batch.iter().map(|it| Change { from: it.from, to: it.to, delta: it.delta });
-            seat.engine.feed(LINKS, epoch, encode_batch(&batch.collect::<Vec<_>>()));
+            rank.engine.feed(LINKS, epoch, encode_batch(&batch.collect::<Vec<_>>()));
         });
     }
 
-    pub fn last_call(&self) {
-        self.seats.iter().for_each(|seat| seat.engine.last_call());
+    pub fn cut_off(&self) {
+        self.ranks.iter().for_each(|rank| rank.engine.cut_off());
     }
 
     /// Runs until nothing is sent.
     pub fn settle(&mut self) -> Cost {
         let mut cost = self.turn();
-        while self.seats.iter().any(|seat| !seat.arriving.is_empty()) {
+        while self.ranks.iter().any(|rank| !rank.arriving.is_empty()) {
             cost = cost + self.turn();
         }
         cost
@@ -81,18 +81,18 @@ impl Network {
     /// Closes `epoch` and runs it to its end. Returns the change in the digest, and the costs of
     /// loosening and of the rest.
     pub fn finish(&mut self, epoch: Epoch) -> (u64, [Cost; 2]) {
-        self.seats.iter().for_each(|seat| seat.engine.close(epoch, false));
+        self.ranks.iter().for_each(|rank| rank.engine.close(epoch, false));
         let mut costs = [Cost::default(); 2];
         loop {
             let cost = self.turn();
-            let frontiers = self.seats[self.seats.len() - 1].engine.frontiers();
+            let frontiers = self.ranks[self.ranks.len() - 1].engine.frontiers();
             let times = frontiers.iter().filter_map(|(_, frontier)| frontier.times().first());
             let is_loosening = times
                 .min()
                 .is_some_and(|time| time.epoch() == epoch && time.iterations()[0] % 4 == 0);
             let sum = &mut costs[usize::from(!is_loosening)];
             *sum = *sum + cost;
-            if let Some(done) = self.seats[0].engine.take_completed().pop() {
+            if let Some(done) = self.ranks[0].engine.take_completed().pop() {
                 return (done.digest_change, costs);
             }
         }
@@ -102,16 +102,16 @@ impl Network {
     fn turn(&mut self) -> Cost {
         self.now += Duration::from_millis(10);
         let now = self.now;
-        let work = |scratch: &mut Scratch, seat: &mut Machine| {
+        let work = |scratch: &mut Scratch, rank: &mut Machine| {
             let (began, mut received) = (cpu_ms(), 0);
-            for (from, packet) in seat.arriving.drain(..) {
+            for (from, packet) in rank.arriving.drain(..) {
                 received += packet.len();
-                seat.engine.receive(from, packet);
+                rank.engine.receive(from, packet);
             }
-            while seat.engine.work(scratch) {}
-            (seat.engine.flush(now).packets, received, cpu_ms() - began)
+            while rank.engine.work(scratch) {}
+            (rank.engine.flush(now).packets, received, cpu_ms() - began)
         };
-        let done: Vec<_> = self.seats.par_iter_mut().map_init(Scratch::default, work).collect();
+        let done: Vec<_> = self.ranks.par_iter_mut().map_init(Scratch::default, work).collect();
         let (mut times, mut most_bytes) = (Vec::new(), 0);
         for (from, (packets, received, time)) in (0..).zip(done) {
             let sent: usize = packets.iter().map(|(_, packet)| packet.len()).sum();
@@ -119,7 +119,7 @@ impl Network {
             most_bytes = most_bytes.max(sent).max(received);
             times.push(time);
             for (to, packet) in packets {
-                self.seats[to.index()].arriving.push((Seat(from), packet));
+                self.ranks[to.index()].arriving.push((Rank(from), packet));
             }
         }
         times.sort_by(f64::total_cmp);

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
 use fastrand::Rng;
-use tidewater::{Rehearsal, Scope, Stream, Watch};
+use tidewater::{Scope, Stream, TestCluster, Watch};
 
 use super::account::{Handle, Link, Place, Weight};
 use super::message::Message;
@@ -135,7 +135,7 @@ fn churn(seed: u64) {
         let random = Rng::with_seed(seed + u64::from(scope.worker().0));
         connect(scope, |messages| propagate(&disorder(messages, random), store, limits));
     };
-    let mut run = Rehearsal::new(job, random.u32(1..4), random.u32(1..7), seed).unwrap();
+    let mut run = TestCluster::new(job, random.u32(1..4), random.u32(1..7), seed).unwrap();
     let mut epoch = |changes: &[Change]| {
         run.feed(LINKS, changes);
         run.finish_epoch();

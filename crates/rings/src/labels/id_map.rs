@@ -161,7 +161,7 @@ mod tests {
     use std::collections::BTreeMap;
 
     use proptest::prelude::*;
-    use tidewater::Rehearsal;
+    use tidewater::TestCluster;
 
     use super::*;
 
@@ -189,7 +189,7 @@ mod tests {
                 }
                 assert!(map.is_empty() && pages.is_empty());
             };
-            Rehearsal::new(check, 1, 1, 0).unwrap();
+            TestCluster::new(check, 1, 1, 0).unwrap();
         }
     }
 }

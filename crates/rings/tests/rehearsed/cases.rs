@@ -92,7 +92,7 @@ proptest! {
     /// So few accounts that links repeat, cancel within an epoch, go negative and join themselves.
     #[test]
     fn any_changes_among_a_few_accounts_match_the_oracle(
-        (seats, workers, seed) in (1..4u32, 3..7u32, any::<u64>()),
+        (ranks, workers, seed) in (1..4u32, 3..7u32, any::<u64>()),
         accounts in 2..14u64,
         epochs in prop::collection::vec(
             (prop::collection::vec((any::<u64>(), any::<u64>(), any::<bool>()), 0..40), any_ending()),
@@ -101,7 +101,7 @@ proptest! {
     ) {
         // Ids wrap around, so 0 and the largest are both among them.
         let id = |random: u64| (random % accounts).wrapping_sub(2);
-        let mut trial = Trial::new(seats, workers, seed);
+        let mut trial = Trial::new(ranks, workers, seed);
         for (rows, ending) in epochs {
             let change = |(from, to, up)| if up { add(id(from), id(to)) } else { remove(id(from), id(to)) };
             trial.epoch(&rows.into_iter().map(change).collect::<Vec<_>>(), ending);
@@ -112,11 +112,11 @@ proptest! {
     /// Near one link an account, rings are long and stringy, and most changes merge or split one.
     #[test]
     fn sparse_graphs_that_keep_merging_and_splitting_match_the_oracle(
-        (seats, workers, seed) in (1..4u32, 3..9u32, any::<u64>()),
+        (ranks, workers, seed) in (1..4u32, 3..9u32, any::<u64>()),
         (accounts, links_percent) in (20..300u64, 40..160u64),
         epochs in prop::collection::vec((0..60usize, any_ending()), 1..10),
     ) {
-        let (mut trial, mut random) = (Trial::new(seats, workers, seed), fastrand::Rng::with_seed(seed));
+        let (mut trial, mut random) = (Trial::new(ranks, workers, seed), fastrand::Rng::with_seed(seed));
         let mut link = || add(random.u64(..accounts), random.u64(..accounts));
         let mut live: Vec<_> = (0..accounts * links_percent / 100).map(|_| link()).collect();
         trial.epoch(&live, Ending::Overlap);

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use futures_util::{FutureExt, TryStreamExt};
-use tidewater::{Epoch, Record, Rehearsal, Router, WorkerId};
+use tidewater::{Epoch, Record, Router, TestCluster, WorkerId};
 use tidewater_rings::{AsOf, LINKS, Ring};
 use tidewater_workload::Change;
 use tidewater_workload::oracle::{Graph, Rings};
@@ -21,7 +21,7 @@ pub enum Ending {
 }
 
 pub struct Trial {
-    pub run: Rehearsal,
+    pub run: TestCluster,
     graph: Graph,
     /// By epoch, the right output and some accounts that changes touched.
     expected: Vec<(Rings, Vec<u64>)>,
@@ -32,16 +32,16 @@ pub struct Trial {
 pub struct Forgotten;
 
 #[derive(Clone)]
-struct Rehearsed<'a>(&'a Rehearsal, Epoch);
+struct Rehearsed<'a>(&'a TestCluster, Epoch);
 
 impl Trial {
-    pub fn new(seats: u32, workers: u32, seed: u64) -> Self {
-        Self::within(Limits::default(), seats, workers, seed)
+    pub fn new(ranks: u32, workers: u32, seed: u64) -> Self {
+        Self::within(Limits::default(), ranks, workers, seed)
     }
 
-    pub fn within(limits: Limits, seats: u32, workers: u32, seed: u64) -> Self {
+    pub fn within(limits: Limits, ranks: u32, workers: u32, seed: u64) -> Self {
         let job = move |scope: &_| subject::dataflow_within(scope, limits);
-        let run = Rehearsal::new(job, seats, workers, seed).unwrap();
+        let run = TestCluster::new(job, ranks, workers, seed).unwrap();
         Self { run, graph: Graph::default(), expected: Vec::new(), unchecked: 0 }
     }
 
@@ -131,7 +131,7 @@ impl Trial {
 }
 
 fn ready<T>(look_up: impl Future<Output = T>) -> T {
-    look_up.now_or_never().expect("a rehearsal answers at once")
+    look_up.now_or_never().expect("a test cluster answers at once")
 }
 
 impl AsOf for Rehearsed<'_> {

@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_dataflow::{
-    Dataflow, Epoch, Limit, Packing, Placement, Scope, Stream, Waiting, Watch,
+    Dataflow, Epoch, Limit, Notificator, Packing, Placement, Scope, Stream, Watch,
 };
 
 use super::releases::Release;
@@ -113,7 +113,7 @@ fn visit(tokens: &Stream<Token>, cells: u32, saves_loop_state: bool, factor: u64
         answers.lock().get(&slot).map_or(0, |totals| totals.as_of(epoch).wrapping_mul(factor))
     });
 
-    let mut waiting = Waiting::<BTreeMap<u32, Vec<Token>>>::default();
+    let mut waiting = Notificator::<BTreeMap<u32, Vec<Token>>>::default();
     tokens.unary("visit", Watch::Exact, move |input, output, _| {
         for (capability, tokens) in input.by_ref() {
             let by_cell = waiting.at(capability);

@@ -1,17 +1,18 @@
 //! Known ways to get the protocol wrong. A simulator that cannot catch them proves nothing.
 //!
-//! Each is a rule for rewriting what a seat sends up the tree or is sent down it, so the product
+//! Each is a rule for rewriting what a rank sends up the tree or is sent down it, so the product
 //! has no trace of them. Two harmless rules show that the rewriting itself is not what is caught.
 
 use std::collections::BTreeMap;
 
 use fastrand::Rng;
+use tidewater_dataflow::Totals;
 use tidewater_progress::{Advance, Body, Deltas, Pointstamp, Report};
 
 /// A way to tamper with the protocol.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Bug {
-    /// A seat's deltas are applied one by one, in any order.
+    /// A rank's deltas are applied one by one, in any order.
     Reorder,
     /// Reports are applied whole, but in any order. Most schedules forgive this.
     ReorderReports,
@@ -23,9 +24,9 @@ pub enum Bug {
     ChannelPerLocation,
     /// Only the changes to a report's oldest epoch are sent at once.
     OldestEpochFirst,
-    /// A seat changes its route to the root without waiting for the old one to drain.
+    /// A rank changes its route to the root without waiting for the old one to drain.
     Reparent,
-    /// A seat keeps running counts, and will not let them go below zero.
+    /// A rank keeps running counts, and will not let them go below zero.
     ClampNegatives,
     /// Frontiers come down with no numbers, so an old one can replace a new one.
     UnnumberedFrontiers,
@@ -37,9 +38,9 @@ pub enum Bug {
     PositivesFirst,
 }
 
-/// Part of what a seat was sent or meant to send.
+/// Part of what a rank was sent or meant to send.
 pub(super) struct Piece {
-    pub body: Body,
+    pub body: Body<Totals>,
     /// Pieces in one lane stay in order. Those in none may pass anything.
     pub lane: Option<u64>,
     /// Whether it is held back for a while.
@@ -91,7 +92,7 @@ impl Bug {
     }
 
     /// What becomes of one advance.
-    pub(super) fn cut_advance(self, mut advance: Advance, random: &mut Rng) -> Vec<Piece> {
+    pub(super) fn cut_advance(self, mut advance: Advance<Totals>, random: &mut Rng) -> Vec<Piece> {
         let mut pieces = Vec::new();
         if self == Self::UnnumberedFrontiers {
             let frontiers = std::mem::take(&mut advance.frontiers);

@@ -1,25 +1,26 @@
 //! The things that can be on the agenda of a run.
 
 use bytes::Bytes;
-use tidewater_progress::{Body, Seat};
+use tidewater_dataflow::Totals;
+use tidewater_progress::{Body, Rank};
 
 /// A packet, with its sender and its receiver.
 #[derive(Clone)]
 pub struct Letter {
-    pub from: Seat,
-    pub to: Seat,
+    pub from: Rank,
+    pub to: Rank,
     pub packet: Bytes,
 }
 
 pub enum Event {
     /// Something that a machine does, and so cannot do while it is paused.
-    On(Seat, Act),
+    On(Rank, Act),
     /// A packet comes off the network.
     Arrive(Letter),
-    /// The saboteur lets go of something that it had held back at a seat.
-    Release(Seat, Body),
-    /// The saboteur looks for lost packets at a seat.
-    Repair(Seat),
+    /// The saboteur lets go of something that it had held back at a rank.
+    Release(Rank, Body<Totals>),
+    /// The saboteur looks for lost packets at a rank.
+    Repair(Rank),
 }
 
 pub enum Act {
@@ -31,7 +32,7 @@ pub enum Act {
     Flush,
     /// Flushes, if this is still the time that the engine asked for.
     Alarm,
-    Receive(Seat, Bytes),
+    Receive(Rank, Bytes),
 }
 
 pub(crate) type Agenda = crate::agenda::Agenda<Event>;

@@ -90,7 +90,7 @@ pub fn simulate(options: &Options) -> Result<bool, String> {
     let measured = size.unwrap_or(MEASURED);
     let (mut failures, traffic) = rayon::join(
         || run_seeds(seeds.clone(), run),
-        || Traffic::measure(measured, Pacing::for_seats(measured.machines), OVERLAPPING),
+        || Traffic::measure(measured, Pacing::for_ranks(measured.machines), OVERLAPPING),
     );
     let busiest = traffic.map(|traffic| traffic.busiest(|load| load.progress));
     let busiest = busiest.unwrap_or_else(|violation| {

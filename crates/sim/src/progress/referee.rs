@@ -3,7 +3,7 @@
 use std::fmt::Display;
 
 use tidewater_dataflow::Engine;
-use tidewater_progress::{Antichain, Completion, Epoch, Seat, Time, Totals};
+use tidewater_dataflow::{Antichain, Completion, Epoch, Rank, Time, Totals};
 
 use super::Scenario;
 use super::plan::Plan;
@@ -16,12 +16,12 @@ pub struct Referee {
     /// The true frontiers as they once were. They only advance, so what is safe against these is
     /// safe now, and they need be worked out again only when a frontier seems to be early.
     once_true: Vec<Vec<Time>>,
-    seats: Vec<Said>,
+    ranks: Vec<Said>,
     checkpoints: Vec<Epoch>,
     violation: Option<String>,
 }
 
-/// What one seat has said so far.
+/// What one rank has said so far.
 #[derive(Clone)]
 struct Said {
     frontiers: Vec<Option<Antichain>>,
@@ -43,7 +43,7 @@ impl Referee {
         let said = Said { frontiers: vec![None; watched.len()], unfinished: Epoch(first) };
         Self {
             once_true: truth.frontiers(),
-            seats: vec![said; scenario.machines.len()],
+            ranks: vec![said; scenario.machines.len()],
             checkpoints: scenario.checkpoints.clone(),
             violation: None,
             watched,
@@ -59,16 +59,16 @@ impl Referee {
         self.violation.get_or_insert(violation);
     }
 
-    /// Checks every frontier of a seat. To be called after everything that the seat does.
-    pub fn check_seat(&mut self, seat: Seat, engine: &Engine) {
-        let mut said = std::mem::take(&mut self.seats[seat.index()].frontiers);
+    /// Checks every frontier of a rank. To be called after everything that the rank does.
+    pub fn check_rank(&mut self, rank: Rank, engine: &Engine) {
+        let mut said = std::mem::take(&mut self.ranks[rank.index()].frontiers);
         let frontiers = engine.frontiers();
         assert_eq!(frontiers.len(), said.len(), "each watched edge has one watch");
         for (watch, (_, frontier)) in frontiers.iter().enumerate() {
-            let who = format_args!("seat {seat}");
+            let who = format_args!("rank {rank}");
             self.check_frontier(who, self.watched[watch], &mut said[watch], frontier);
         }
-        self.seats[seat.index()].frontiers = said;
+        self.ranks[rank.index()].frontiers = said;
         if let Some(failure) = engine.failure() {
             self.object(format!("garbled: {failure}"));
         }
@@ -100,17 +100,17 @@ impl Referee {
         }
     }
 
-    pub fn check_completion(&mut self, seat: Seat, completion: Completion) {
+    pub fn check_completion(&mut self, rank: Rank, completion: Completion) {
         let Completion { epoch, digest_change, iterations } = completion;
-        let due = std::mem::replace(&mut self.seats[seat.index()].unfinished, epoch.next());
+        let due = std::mem::replace(&mut self.ranks[rank.index()].unfinished, epoch.next());
         let (told, real) = (Totals { digest_change, iterations }, self.truth.totals(epoch));
         let (time, place) = self.truth.oldest();
         if epoch != due {
-            self.object(format!("disorder: seat {seat} completed epoch {epoch}, not {due}"));
+            self.object(format!("disorder: rank {rank} completed epoch {epoch}, not {due}"));
         } else if time.epoch() <= epoch {
-            self.object(format!("early: seat {seat} completed {epoch}, but {place:?} has {time}"));
+            self.object(format!("early: rank {rank} completed {epoch}, but {place:?} has {time}"));
         } else if told != real {
-            self.object(format!("totals: seat {seat} has {told:?} for {epoch}, not {real:?}"));
+            self.object(format!("totals: rank {rank} has {told:?} for {epoch}, not {real:?}"));
         }
     }
 
@@ -122,17 +122,17 @@ impl Referee {
         }
     }
 
-    /// Once nothing more will happen, every seat must know all there is to know.
+    /// Once nothing more will happen, every rank must know all there is to know.
     pub fn check_end(&mut self, open: Epoch) -> Result<(), String> {
         let truth = self.truth.frontiers();
-        for (seat, said) in self.seats.iter().enumerate() {
+        for (rank, said) in self.ranks.iter().enumerate() {
             if said.unfinished != open {
-                return Err(format!("seat {seat} never completed epoch {}", said.unfinished));
+                return Err(format!("rank {rank} never completed epoch {}", said.unfinished));
             }
             for (edge, frontier) in self.watched.iter().zip(&said.frontiers) {
                 let times = frontier.as_ref().map_or(&[][..], Antichain::times);
                 if let Some(time) = passed(&truth[*edge], times) {
-                    return Err(format!("on edge {edge}, seat {seat} still expects {time}"));
+                    return Err(format!("on edge {edge}, rank {rank} still expects {time}"));
                 }
             }
         }

@@ -1,7 +1,7 @@
-//! Plants a [`Bug`] in a running cluster from outside, by tapping each seat's link to its parent.
+//! Plants a [`Bug`] in a running cluster from outside, by tapping each rank's link to its parent.
 //!
 //! ```text
-//!   seat ◀── near link ──▶ tap: cut, hold, release ◀── far link, over the network ──▶ parent
+//!   rank ◀── near link ──▶ tap: cut, hold, release ◀── far link, over the network ──▶ parent
 //! ```
 //!
 //! A tap ends the link on both sides, so it can split and hold back what passes without losing
@@ -12,9 +12,9 @@ use std::time::Duration;
 
 use borsh::BorshDeserialize;
 use fastrand::Rng;
-use tidewater_dataflow::Wire;
-use tidewater_progress::link::{Link, Packet};
-use tidewater_progress::{Body, Deltas, Generation, Message, Report, Seat, Tree};
+use tidewater_dataflow::{Totals, Wire};
+use tidewater_progress::reliable::{Endpoint, Packet};
+use tidewater_progress::{Body, Deltas, Generation, Message, Rank, Report, Tree};
 
 use super::bugs::{Bug, Piece};
 use super::event::{Agenda, Event, Letter};
@@ -27,34 +27,34 @@ pub struct Saboteur {
     /// A late piece is held for between one of these and a hundred or so.
     delay: Duration,
     tick: Duration,
-    /// At every seat but the root.
-    taps: BTreeMap<Seat, Tap>,
+    /// At every rank but the root.
+    taps: BTreeMap<Rank, Tap>,
     /// What is to go over the network.
     posted: Vec<Letter>,
 }
 
 #[derive(Default)]
 struct Tap {
-    parent: Seat,
-    near: Link<Body>,
-    far: Link<Body>,
+    parent: Rank,
+    near: Endpoint<Body<Totals>>,
+    far: Endpoint<Body<Totals>>,
     repair_is_due: bool,
     /// When the last piece in each lane of each route is to be released.
-    lanes: BTreeMap<(Seat, u64), Duration>,
-    /// The seat whose link carries this one's reports: itself, unless it has been given another.
-    via: Seat,
+    lanes: BTreeMap<(Rank, u64), Duration>,
+    /// The rank whose link carries this one's reports: itself, unless it has been given another.
+    via: Rank,
     /// The sum of the reports that have passed.
     running: Deltas,
 }
 
 impl Saboteur {
     pub fn new(bug: Bug, scenario: &Scenario, random: Rng) -> Self {
-        let seats = scenario.machines.len() as u32;
-        let tree = Tree::with_max_fan_in(seats, scenario.pacing.fan_in);
+        let ranks = scenario.machines.len() as u32;
+        let tree = Tree::with_max_fan_in(ranks, scenario.pacing.fan_in);
         let tap =
-            |seat| Some((seat, Tap { parent: tree.parent(seat)?, via: seat, ..Tap::default() }));
+            |rank| Some((rank, Tap { parent: tree.parent(rank)?, via: rank, ..Tap::default() }));
         Self {
-            taps: (0..seats).map(Seat).filter_map(tap).collect(),
+            taps: (0..ranks).map(Rank).filter_map(tap).collect(),
             delay: scenario.weather.latency + scenario.pacing.report_gap,
             tick: scenario.pacing.tick,
             posted: Vec::new(),
@@ -68,10 +68,10 @@ impl Saboteur {
         let Some(packet) = self.tapped(letter.from, letter.to, &letter) else {
             return vec![letter];
         };
-        let (seat, tap) = (letter.from, self.tap(letter.from));
+        let (rank, tap) = (letter.from, self.tap(letter.from));
         let received = tap.near.receive(packet);
-        agenda.hand_over(wrap(tap.parent, seat, tap.near.acknowledge()));
-        received.delivered.into_iter().for_each(|body| self.tamper(seat, body, agenda));
+        agenda.hand_over(wrap(tap.parent, rank, tap.near.acknowledge()));
+        received.delivered.into_iter().for_each(|body| self.tamper(rank, body, agenda));
         Vec::new()
     }
 
@@ -79,18 +79,18 @@ impl Saboteur {
     pub fn handle(&mut self, event: Event, agenda: &mut Agenda) -> Vec<Letter> {
         match event {
             Event::Arrive(letter) => self.arriving(letter, agenda),
-            Event::Release(seat, body @ Body::Advance(_)) => {
-                let tap = self.tap(seat);
-                agenda.hand_over(wrap(tap.parent, seat, tap.near.send(body)));
+            Event::Release(rank, body @ Body::Advance(_)) => {
+                let tap = self.tap(rank);
+                agenda.hand_over(wrap(tap.parent, rank, tap.near.send(body)));
             }
-            Event::Release(seat, body) => {
-                let packet = self.tap(seat).far.send(body);
-                self.post(seat, [packet], agenda);
+            Event::Release(rank, body) => {
+                let packet = self.tap(rank).far.send(body);
+                self.post(rank, [packet], agenda);
             }
-            Event::Repair(seat) => {
-                self.tap(seat).repair_is_due = false;
-                let packet = self.tap(seat).far.tick();
-                self.post(seat, packet, agenda);
+            Event::Repair(rank) => {
+                self.tap(rank).repair_is_due = false;
+                let packet = self.tap(rank).far.tick();
+                self.post(rank, packet, agenda);
             }
             Event::On(..) => unreachable!("machines act for themselves"),
         }
@@ -109,27 +109,27 @@ impl Saboteur {
         received.delivered.into_iter().for_each(|body| self.tamper(letter.to, body, agenda));
     }
 
-    fn tamper(&mut self, seat: Seat, body: Body, agenda: &mut Agenda) {
+    fn tamper(&mut self, rank: Rank, body: Body<Totals>, agenda: &mut Agenda) {
         let (via, pieces) = match body {
-            Body::Advance(advance) => (seat, self.bug.cut_advance(advance, &mut self.random)),
+            Body::Advance(advance) => (rank, self.bug.cut_advance(advance, &mut self.random)),
             Body::Report(report) if matches!(self.bug, Bug::ReorderReports | Bug::Reparent) => {
                 let lane = (self.bug == Bug::Reparent).then_some(0);
                 let whole = Piece { body: Body::Report(report), lane, late: self.random.bool() };
-                (self.route(seat), vec![whole])
+                (self.route(rank), vec![whole])
             }
             Body::Report(Report { deltas, totals }) => {
                 // Totals go ahead, which is safe, so that a bug is caught by its effect on counts.
                 let totals = Report { totals, ..Report::default() };
-                agenda.after(Duration::ZERO, Event::Release(seat, Body::Report(totals)));
+                agenda.after(Duration::ZERO, Event::Release(rank, Body::Report(totals)));
 
-                let deltas = self.clamp(seat, deltas);
-                (seat, self.bug.cut_deltas(deltas, &mut self.random))
+                let deltas = self.clamp(rank, deltas);
+                (rank, self.bug.cut_deltas(deltas, &mut self.random))
             }
         };
         for Piece { body, lane, late } in pieces {
             let mut due = agenda.now() + self.delay * (u32::from(late) << self.random.u8(..8));
             if let Some(lane) = lane {
-                let last = self.tap(seat).lanes.entry((via, lane)).or_default();
+                let last = self.tap(rank).lanes.entry((via, lane)).or_default();
                 due = due.max(*last);
                 *last = due;
             }
@@ -137,18 +137,18 @@ impl Saboteur {
         }
     }
 
-    fn route(&mut self, seat: Seat) -> Seat {
+    fn route(&mut self, rank: Rank) -> Rank {
         if self.bug == Bug::Reparent && self.random.bool() {
-            self.tap(seat).via = Seat(self.random.u32(1..=self.taps.len() as u32));
+            self.tap(rank).via = Rank(self.random.u32(1..=self.taps.len() as u32));
         }
-        self.tap(seat).via
+        self.tap(rank).via
     }
 
-    fn clamp(&mut self, seat: Seat, deltas: Deltas) -> Deltas {
+    fn clamp(&mut self, rank: Rank, deltas: Deltas) -> Deltas {
         if self.bug != Bug::ClampNegatives {
             return deltas;
         }
-        let (running, mut clamped) = (&mut self.tap(seat).running, Deltas::default());
+        let (running, mut clamped) = (&mut self.tap(rank).running, Deltas::default());
         for (at, delta) in deltas {
             // Inputs start above zero, and are outside every loop.
             let floor = if at.time.depth() == 0 { i64::MIN } else { -running.get(&at) };
@@ -160,19 +160,19 @@ impl Saboteur {
 
     fn post(
         &mut self,
-        seat: Seat,
-        packets: impl IntoIterator<Item = Packet<Body>>,
+        rank: Rank,
+        packets: impl IntoIterator<Item = Packet<Body<Totals>>>,
         agenda: &mut Agenda,
     ) {
-        let tap = self.taps.get_mut(&seat).expect("the seat is tapped");
-        self.posted.extend(packets.into_iter().map(|packet| wrap(seat, tap.parent, packet)));
+        let tap = self.taps.get_mut(&rank).expect("the rank is tapped");
+        self.posted.extend(packets.into_iter().map(|packet| wrap(rank, tap.parent, packet)));
         if !tap.far.is_quiet() && !std::mem::replace(&mut tap.repair_is_due, true) {
-            agenda.after(self.tick, Event::Repair(seat));
+            agenda.after(self.tick, Event::Repair(rank));
         }
     }
 
     /// The link's packet in `letter`, if that is progress between `child` and its `parent`.
-    fn tapped(&self, child: Seat, parent: Seat, letter: &Letter) -> Option<Packet<Body>> {
+    fn tapped(&self, child: Rank, parent: Rank, letter: &Letter) -> Option<Packet<Body<Totals>>> {
         self.taps.get(&child).filter(|tap| tap.parent == parent)?;
         match Wire::try_from_slice(&letter.packet) {
             Ok(Wire::Progress(Message { generation: GENERATION, packet })) => Some(packet),
@@ -180,19 +180,19 @@ impl Saboteur {
         }
     }
 
-    fn tap(&mut self, seat: Seat) -> &mut Tap {
-        self.taps.get_mut(&seat).expect("the seat is tapped")
+    fn tap(&mut self, rank: Rank) -> &mut Tap {
+        self.taps.get_mut(&rank).expect("the rank is tapped")
     }
 }
 
-fn wrap(from: Seat, to: Seat, packet: Packet<Body>) -> Letter {
+fn wrap(from: Rank, to: Rank, packet: Packet<Body<Totals>>) -> Letter {
     let wire = Wire::Progress(Message { generation: GENERATION, packet });
     Letter { from, to, packet: borsh::to_vec(&wire).expect("memory takes any bytes").into() }
 }
 
 fn relabel(letter: &mut Letter, as_from: Generation) {
     let mut wire = Wire::try_from_slice(&letter.packet).expect("an engine wrote this");
-    let (Wire::Progress(Message { generation, .. }) | Wire::Parcels(generation, _)) = &mut wire;
+    let (Wire::Progress(Message { generation, .. }) | Wire::Frames(generation, _)) = &mut wire;
     *generation = as_from;
     letter.packet = borsh::to_vec(&wire).expect("memory takes any bytes").into();
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fastrand::Rng;
-use tidewater_dataflow::{Epoch, Pacing, Seat};
+use tidewater_dataflow::{Epoch, Pacing, Rank};
 
 use super::job::{Gait, Token};
 use super::plan::Plan;
@@ -22,7 +22,7 @@ const LARGE_EVERY: u64 = 200;
 /// How many machines, and how many workers in all.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Size {
-    /// Each is one seat.
+    /// Each is one rank.
     pub machines: u32,
     /// Spread over the machines.
     pub workers: u32,
@@ -31,7 +31,7 @@ pub struct Size {
 pub struct Scenario {
     pub plan: Arc<Plan>,
     pub machines: Vec<Machine>,
-    pub placement: Vec<Seat>,
+    pub placement: Vec<Rank>,
     pub pacing: Pacing,
     pub weather: Weather,
     pub epochs: Range<u64>,
@@ -91,7 +91,7 @@ impl Scenario {
             checkpoints,
             plan: Arc::new(Plan::random(random, size.workers <= 32)),
             machines: (0..size.machines).map(|_| Machine::random(&weather, random)).collect(),
-            placement: (0..size.workers).map(|_| Seat(random.u32(..size.machines))).collect(),
+            placement: (0..size.workers).map(|_| Rank(random.u32(..size.machines))).collect(),
             pacing: random_pacing(size, random),
             clock_token: Token { gait, laps: u8::from(!large), key: 0 },
             dawdle: if large { 12 } else { [4, 30, 200][random.usize(..3)] },
@@ -127,7 +127,7 @@ impl Scenario {
         let mut scenario = Self {
             plan: Arc::new(Plan::lock_step()),
             machines: vec![machine; size.machines as usize],
-            placement: (0..size.workers).map(|worker| Seat(worker % size.machines)).collect(),
+            placement: (0..size.workers).map(|worker| Rank(worker % size.machines)).collect(),
             weather: Weather::FAIR,
             epochs: 0..EPOCHS,
             checkpoints: Vec::new(),
@@ -167,8 +167,8 @@ impl Scenario {
 
     /// A batch may be fed at any time before its epoch closes, even while earlier ones are open.
     fn add_batch(&mut self, epoch: Epoch, tokens: Vec<Token>, random: &mut Rng) {
-        let seat = random.usize(..self.machines.len());
-        let script = &mut self.machines[seat].script;
+        let rank = random.usize(..self.machines.len());
+        let script = &mut self.machines[rank].script;
         let close = script.iter().position(|cue| matches!(cue.1, Cue::Close(e) if e == epoch));
         let place = random.usize(..=close.expect("every machine closes every epoch"));
         script.insert(place, (script[place].0, Cue::Feed(epoch, tokens)));
@@ -199,7 +199,7 @@ fn random_token(random: &mut Rng) -> Token {
 
 /// Pacing must never affect safety, so anything goes: from a chain to a star, eager or idle.
 fn random_pacing(size: Size, random: &mut Rng) -> Pacing {
-    let mut pacing = Pacing::for_seats(size.machines);
+    let mut pacing = Pacing::for_ranks(size.machines);
     if random.u8(..4) > 0 {
         let narrowest = if size.machines <= 8 { 1 } else { 2 };
         pacing.fan_in = [narrowest, 2, 3, size.machines][random.usize(..4)];

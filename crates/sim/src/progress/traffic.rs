@@ -8,9 +8,9 @@ use std::time::Duration;
 use borsh::BorshDeserialize;
 use fastrand::Rng;
 use parking_lot::Mutex;
-use tidewater_dataflow::{Pacing, Seat, Wire};
+use tidewater_dataflow::{Pacing, Rank, Wire};
 use tidewater_progress::Body;
-use tidewater_progress::link::Content;
+use tidewater_progress::reliable::Content;
 
 use super::GENERATION;
 use super::event::Letter;
@@ -39,7 +39,7 @@ pub struct Load {
     /// The reports that it sent to its parent.
     pub reports: Volume,
     /// The machines that it sent to or heard from.
-    pub peers: BTreeSet<Seat>,
+    pub peers: BTreeSet<Rank>,
 }
 
 /// What 20 epochs of 40 iterations cost, with an exchange and a barrier at every iteration.
@@ -101,12 +101,12 @@ fn count(letter: &Letter, loads: &mut [Load]) {
     let volume =
         Volume { messages: 1.0, bytes: letter.packet.len() as f64 }.times(1.0 / EPOCHS as f64);
     let wire = Wire::try_from_slice(&letter.packet).expect("an engine wrote this");
-    for (seat, peer) in [(letter.from, letter.to), (letter.to, letter.from)] {
-        let load = &mut loads[seat.index()];
+    for (rank, peer) in [(letter.from, letter.to), (letter.to, letter.from)] {
+        let load = &mut loads[rank.index()];
         load.peers.insert(peer);
         match wire {
             Wire::Progress(_) => load.progress += volume,
-            Wire::Parcels(..) => load.data += volume,
+            Wire::Frames(..) => load.data += volume,
         }
     }
     if let Wire::Progress(message) = wire

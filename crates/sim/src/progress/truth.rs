@@ -7,14 +7,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tidewater_progress::{Epoch, Time, Totals};
+use tidewater_dataflow::Totals;
+use tidewater_progress::{Epoch, Time};
 
 use super::plan::{Passage, Plan};
 
 /// Where work can be.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Place {
-    /// A record on an edge, at the time it will arrive with; or a seat's right to feed that edge.
+    /// A record on an edge, at the time it will arrive with; or a rank's right to feed that edge.
     Edge(usize),
     /// A capability that an operator holds.
     Operator(usize),
@@ -82,7 +83,7 @@ impl Truth {
 
     /// The first piece of work of the oldest epoch. There always is one: inputs never end.
     pub fn oldest(&self) -> &(Time, Place) {
-        self.counts.keys().next().expect("every seat holds the input open")
+        self.counts.keys().next().expect("every rank holds the input open")
     }
 
     /// A number that stops growing when nothing is getting done.

@@ -64,7 +64,7 @@ impl Weather {
         let happens = |chance, random: &mut Rng| now < self.calm && random.u8(..100) < chance;
         let copies = [!happens(self.loss, random), happens(self.repetition, random)];
         let congested =
-            self.congestion > 1 && matches!(Wire::try_from_slice(packet), Ok(Wire::Parcels(..)));
+            self.congestion > 1 && matches!(Wire::try_from_slice(packet), Ok(Wire::Frames(..)));
         let queueing = self.latency * if congested { self.congestion - 1 } else { 0 };
         let delay = |random: &mut Rng| match happens(self.straggling, random) {
             true => up_to(100 * self.latency, random),

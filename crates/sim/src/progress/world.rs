@@ -9,7 +9,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use parking_lot::{Mutex, MutexGuard};
 use tidewater_dataflow::{
-    Dataflow, Engine, Epoch, Generation, Scratch, Seat, Setup, Wake, encode_batch,
+    Dataflow, Engine, Epoch, Generation, Rank, Scratch, Setup, Wake, encode_batch,
 };
 
 use super::event::{Act, Agenda, Event, Letter};
@@ -85,8 +85,8 @@ impl World {
     pub fn new(scenario: &Arc<Scenario>, generation: Generation, random: Rng) -> Arc<Mutex<Self>> {
         Arc::new_cyclic(|this| {
             let mut agenda = Agenda::new();
-            for (seat, machine) in (0..).map(Seat).zip(&scenario.machines) {
-                machine.script.iter().for_each(|cue| agenda.at(cue.0, Event::On(seat, Act::Cue)));
+            for (rank, machine) in (0..).map(Rank).zip(&scenario.machines) {
+                machine.script.iter().for_each(|cue| agenda.at(cue.0, Event::On(rank, Act::Cue)));
             }
             Mutex::new(Self {
                 nodes: nodes(scenario, generation, this),
@@ -112,8 +112,8 @@ impl World {
         let backlog = world.nodes.iter().position(|node| node.engine.backlog_bytes() > 0);
         if let Err(why) = world.referee.check_end(open) {
             world.give_up(&why);
-        } else if let Some(seat) = backlog {
-            world.give_up(&format!("seat {seat} has a backlog that it will never clear"));
+        } else if let Some(rank) = backlog {
+            world.give_up(&format!("rank {rank} has a backlog that it will never clear"));
         }
         world.referee.violation().cloned().map_or(Ok(()), Err)
     }
@@ -123,9 +123,9 @@ impl World {
         let mut world = shared.lock();
         match world.next_event() {
             None => return false,
-            Some(Event::On(seat, act)) => match world.paused_until(seat) {
-                Some(end) => world.agenda.at(end, Event::On(seat, act)),
-                None => Self::act(&mut world, seat, act),
+            Some(Event::On(rank, act)) => match world.paused_until(rank) {
+                Some(end) => world.agenda.at(end, Event::On(rank, act)),
+                None => Self::act(&mut world, rank, act),
             },
             Some(event) => world.on_the_wire(event),
         }
@@ -157,39 +157,39 @@ impl World {
     }
 
     fn give_up(&mut self, why: &str) {
-        let holdup = self.nodes[0].engine.holdups().first().map(|holdup| format!("; {holdup}"));
-        self.referee.object(format!("stuck: {why}{}", holdup.unwrap_or_default()));
+        let blocker = self.nodes[0].engine.blockers().first().map(|blocker| format!("; {blocker}"));
+        self.referee.object(format!("stuck: {why}{}", blocker.unwrap_or_default()));
     }
 
-    fn paused_until(&self, seat: Seat) -> Option<Duration> {
-        let pauses = &self.scenario.machines[seat.index()].pauses;
+    fn paused_until(&self, rank: Rank) -> Option<Duration> {
+        let pauses = &self.scenario.machines[rank.index()].pauses;
         pauses.iter().find(|pause| pause.contains(&self.agenda.now())).map(|pause| pause.end)
     }
 
-    fn act(world: &mut MutexGuard<Self>, seat: Seat, act: Act) {
+    fn act(world: &mut MutexGuard<Self>, rank: Rank, act: Act) {
         let now = world.agenda.now();
-        let node = &mut world.nodes[seat.index()];
+        let node = &mut world.nodes[rank.index()];
         match act {
-            Act::Cue => world.follow_cue(seat),
-            Act::Work => Self::work(world, seat),
+            Act::Cue => world.follow_cue(rank),
+            Act::Work => Self::work(world, rank),
             Act::Alarm if node.alarm.take_if(|alarm| *alarm <= now).is_none() => return,
-            Act::Flush | Act::Alarm => world.flush(seat),
+            Act::Flush | Act::Alarm => world.flush(rank),
             Act::Receive(from, packet) => node.engine.receive(from, packet),
         }
-        world.answer_calls(seat);
+        world.answer_calls(rank);
     }
 
-    fn follow_cue(&mut self, seat: Seat) {
-        let (node, truth) = (&mut self.nodes[seat.index()], &mut self.referee.truth);
+    fn follow_cue(&mut self, rank: Rank) {
+        let (node, truth) = (&mut self.nodes[rank.index()], &mut self.referee.truth);
         node.cues_followed += 1;
-        match &self.scenario.machines[seat.index()].script[node.cues_followed - 1].1 {
+        match &self.scenario.machines[rank.index()].script[node.cues_followed - 1].1 {
             Cue::Start => node.engine.start(),
             Cue::Feed(epoch, tokens) => {
                 truth.create(Place::Edge(Plan::INPUT), &(*epoch).into(), tokens.len());
                 node.engine.feed(job::INPUT, *epoch, encode_batch(tokens));
             }
             &Cue::Close(epoch) => {
-                let workers = self.scenario.placement.iter().filter(|at| **at == seat).count();
+                let workers = self.scenario.placement.iter().filter(|at| **at == rank).count();
                 truth.create(Place::Edge(Plan::CLOCK), &epoch.into(), workers);
                 for source in [Plan::INPUT, Plan::CLOCK].map(Place::Edge) {
                     truth.create(source, &epoch.next().into(), 1);
@@ -202,27 +202,27 @@ impl World {
         }
     }
 
-    fn work(world: &mut MutexGuard<Self>, seat: Seat) {
-        let node = &mut world.nodes[seat.index()];
+    fn work(world: &mut MutexGuard<Self>, rank: Rank) {
+        let node = &mut world.nodes[rank.index()];
         let (engine, mut scratch) = (node.engine.clone(), node.scratches.pop().unwrap_or_default());
         let worked = MutexGuard::unlocked(world, || engine.work(&mut scratch));
-        world.nodes[seat.index()].scratches.push(scratch);
+        world.nodes[rank.index()].scratches.push(scratch);
         match worked {
-            true => world.soon(seat, Act::Work),
-            false => world.nodes[seat.index()].awake -= 1,
+            true => world.soon(rank, Act::Work),
+            false => world.nodes[rank.index()].awake -= 1,
         }
     }
 
-    fn flush(&mut self, seat: Seat) {
-        let node = &mut self.nodes[seat.index()];
+    fn flush(&mut self, rank: Rank) {
+        let node = &mut self.nodes[rank.index()];
         let flush = node.engine.flush(self.agenda.now());
         if std::mem::replace(&mut node.alarm, flush.again) != flush.again
             && let Some(again) = flush.again
         {
-            self.agenda.at(again, Event::On(seat, Act::Alarm));
+            self.agenda.at(again, Event::On(rank, Act::Alarm));
         }
         for (to, packet) in flush.packets {
-            let letter = Letter { from: seat, to, packet };
+            let letter = Letter { from: rank, to, packet };
             self.listener.iter_mut().for_each(|listen| listen(&letter));
             match &mut self.saboteur {
                 Some(saboteur) => {
@@ -254,25 +254,25 @@ impl World {
     }
 
     /// Does what the engine asked for while it was being called, and checks what it now says.
-    fn answer_calls(&mut self, seat: Seat) {
-        let Node { engine, calls, awake, .. } = &mut self.nodes[seat.index()];
-        self.referee.check_seat(seat, engine);
+    fn answer_calls(&mut self, rank: Rank) {
+        let Node { engine, calls, awake, .. } = &mut self.nodes[rank.index()];
+        self.referee.check_rank(rank, engine);
         if calls.completed.swap(false, Relaxed) {
             let completed = engine.take_completed().into_iter();
-            completed.for_each(|completion| self.referee.check_completion(seat, completion));
+            completed.for_each(|completion| self.referee.check_completion(rank, completion));
         }
-        let asleep = self.scenario.machines[seat.index()].threads - *awake;
+        let asleep = self.scenario.machines[rank.index()].threads - *awake;
         let woken = calls.work.swap(0, Relaxed).min(asleep);
         *awake += woken;
         if calls.flush.swap(false, Relaxed) {
-            self.soon(seat, Act::Flush);
+            self.soon(rank, Act::Flush);
         }
-        (0..woken).for_each(|_| self.soon(seat, Act::Work));
+        (0..woken).for_each(|_| self.soon(rank, Act::Work));
     }
 
-    fn soon(&mut self, seat: Seat, act: Act) {
-        let delay = up_to(self.scenario.machines[seat.index()].step, &mut self.random);
-        self.agenda.after(delay, Event::On(seat, act));
+    fn soon(&mut self, rank: Rank, act: Act) {
+        let delay = up_to(self.scenario.machines[rank.index()].step, &mut self.random);
+        self.agenda.after(delay, Event::On(rank, act));
     }
 }
 
@@ -285,13 +285,13 @@ fn nodes(
         let (scenario, world) = (scenario.clone(), world.clone());
         Arc::new(move |scope| job::build(scope, &scenario, &world))
     };
-    let (seats, first_epoch) = (scenario.machines.len() as u32, Epoch(scenario.epochs.start));
-    let node = |seat| {
+    let (ranks, first_epoch) = (scenario.machines.len() as u32, Epoch(scenario.epochs.start));
+    let node = |rank| {
         let (placement, calls) = (scenario.placement.clone(), Arc::new(Calls::default()));
-        let setup = Setup { generation, seats, seat, placement, secret: 1, first_epoch };
+        let setup = Setup { generation, ranks, rank, placement, secret: 1, first_epoch };
         let engine = Engine::with_pacing(&dataflow, setup, scenario.pacing, calls.clone());
         let engine = Arc::new(engine.expect("every cycle of a plan advances time"));
         Node { engine, calls, awake: 0, scratches: Vec::new(), alarm: None, cues_followed: 0 }
     };
-    (0..seats).map(Seat).map(node).collect()
+    (0..ranks).map(Rank).map(node).collect()
 }

@@ -12,7 +12,7 @@ use serde_json::json;
 use tidewater_server::{Build, Config, DISK_FORMAT};
 
 use crate::client::Client;
-use crate::{Job, Rehearsal, Target};
+use crate::{Job, Target, TestCluster};
 
 /// Lets a program pass for another build.
 #[derive(clap::Args)]
@@ -69,7 +69,7 @@ impl Handover {
     pub(super) async fn run(self, job: &Job, equal_answers: bool) -> Result<()> {
         // Once the old build has gone, only nodes of this one can take a request to go back.
         let dataflow = job.dataflow().clone();
-        Rehearsal::new(move |scope| dataflow(scope), 1, 2, 0)
+        TestCluster::new(move |scope| dataflow(scope), 1, 2, 0)
             .context("this build's dataflow cannot be built")?;
         let (ours, client) = (self.name.apply_to(job).build()?.to_string(), admin(&self.dir)?);
         let Handover { give_up, force, .. } = self;

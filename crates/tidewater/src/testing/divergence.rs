@@ -73,7 +73,7 @@ impl Display for Divergence {
             Strain::Overlap => (
                 "epochs overlap",
                 "Some state is changed for one epoch while an earlier one is at work. Hold records \
-                 in a `Waiting`, and take them with `next_in_order`.",
+                 in a `Notificator`, and take them with `next_in_order`.",
             ),
             Strain::Restart => (
                 "workers are restored from a checkpoint",

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use crate::{Record, Rehearsal, Row};
+use crate::{Record, Row, TestCluster};
 
 /// One row for one input.
 #[derive(Clone)]
@@ -14,14 +14,14 @@ pub(super) struct Insertion {
 
 /// A [`Row`] of any type.
 trait AnyRow {
-    fn feed(&self, run: &mut Rehearsal, input: &str);
+    fn feed(&self, run: &mut TestCluster, input: &str);
     fn delta(&self) -> Option<i64>;
     fn with_delta(&self, delta: i64) -> Option<Rc<dyn AnyRow>>;
     fn encoded(&self) -> Vec<u8>;
 }
 
 impl<T: Row + Record> AnyRow for T {
-    fn feed(&self, run: &mut Rehearsal, input: &str) {
+    fn feed(&self, run: &mut TestCluster, input: &str) {
         run.feed(input, std::slice::from_ref(self));
     }
 
@@ -44,7 +44,7 @@ impl Insertion {
     }
 
     /// Puts the row into the open epoch.
-    pub fn feed(&self, run: &mut Rehearsal) {
+    pub fn feed(&self, run: &mut TestCluster) {
         self.row.feed(run, &self.input);
     }
 }

@@ -1,7 +1,7 @@
 //! One way of running a script.
 
 use super::input::Insertion;
-use crate::{Dataflow, Epoch, Rehearsal};
+use crate::{Dataflow, Epoch, TestCluster};
 
 /// Something that a cluster will do to a job. Each is tried on top of those before it, so the
 /// first to change the output says what kind of mistake to look for.
@@ -52,7 +52,7 @@ impl Schedule {
         dataflow: &Dataflow,
         epochs: &[Vec<Insertion>],
         max_steps: u64,
-        changes: fn(&Rehearsal, Epoch) -> Vec<(R, i64)>,
+        changes: fn(&TestCluster, Epoch) -> Vec<(R, i64)>,
     ) -> Vec<Observed<R>> {
         let mut random = fastrand::Rng::with_seed(self.seed);
         let mut run = self.start(dataflow.clone(), &mut random);
@@ -82,10 +82,10 @@ impl Schedule {
         observed
     }
 
-    fn start(self, dataflow: Dataflow, random: &mut fastrand::Rng) -> Rehearsal {
+    fn start(self, dataflow: Dataflow, random: &mut fastrand::Rng) -> TestCluster {
         let (nodes, workers) =
             if self.has(Strain::Workers) { (random.u32(1..=3), random.u32(2..=6)) } else { (1, 1) };
-        Rehearsal::new(move |scope| dataflow(scope), nodes, workers, self.seed)
+        TestCluster::new(move |scope| dataflow(scope), nodes, workers, self.seed)
             .unwrap_or_else(|error| panic!("{error}"))
     }
 

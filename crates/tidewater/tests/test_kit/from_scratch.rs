@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::ops::ControlFlow::{Break, Continue};
 
 use tidewater::testing::{Script, Strain};
-use tidewater::{Epoch, Limit, Rehearsal, Scope, Stream, Sums, Waiting, Watch};
+use tidewater::{Epoch, Limit, Notificator, Scope, Stream, TestCluster, Watch, ZSet};
 
 tidewater::row! { struct Link { from: u8, to: u8, delta: i8 } }
 
@@ -29,7 +29,7 @@ fn links(scope: &Scope, input: &str) -> Changes<Pair> {
 }
 
 /// The account's label (`None`), and its offer of that label to each neighbour.
-fn conclude(&account: &u8, facts: &Sums<Fact>) -> Vec<Conclusion> {
+fn conclude(&account: &u8, facts: &ZSet<Fact>) -> Vec<Conclusion> {
     let told = |is_link| facts.present().filter(move |it| it.0 == is_link).map(|it| it.1);
     let label = told(false).fold(account, u8::min);
     let own = told(true).next().map(|_| None);
@@ -50,8 +50,8 @@ fn components(scope: &Scope, step: fn(&Changes<(u8, Fact)>) -> Changes<Conclusio
 }
 
 /// Takes back what an account concluded before the news, and says what it concludes after.
-fn learn(account: &u8, facts: &mut Sums<Fact>, news: Vec<(Fact, i64)>) -> Sums<Conclusion> {
-    let mut changes = Sums::from_iter(conclude(account, facts).into_iter().map(|it| (it, -1)));
+fn learn(account: &u8, facts: &mut ZSet<Fact>, news: Vec<(Fact, i64)>) -> ZSet<Conclusion> {
+    let mut changes = ZSet::from_iter(conclude(account, facts).into_iter().map(|it| (it, -1)));
     facts.extend(news);
     changes.extend(conclude(account, facts).into_iter().map(|it| (it, 1)));
     changes
@@ -61,8 +61,8 @@ fn learn(account: &u8, facts: &mut Sums<Fact>, news: Vec<(Fact, i64)>) -> Sums<C
 fn labels_that_support_each_other_after_a_removal_are_caught() {
     // This is `by_key`, written out: one state for all iterations.
     let step = |facts: &Changes<(u8, Fact)>| {
-        let known = facts.scope().keyed::<u8, Sums<Fact>>("facts");
-        let mut waiting = Waiting::<BTreeMap<u8, Vec<(Fact, i64)>>>::default();
+        let known = facts.scope().keyed::<u8, ZSet<Fact>>("facts");
+        let mut waiting = Notificator::<BTreeMap<u8, Vec<(Fact, i64)>>>::default();
         facts.exchange(|it| it.0.0).unary("learn", Watch::Exact, move |input, output, _| {
             for (capability, batch) in input.by_ref() {
                 let news = waiting.at(capability);
@@ -73,7 +73,7 @@ fn labels_that_support_each_other_after_a_removal_are_caught() {
             while let Some((capability, news)) = waiting.next_in_order(&input.frontier()) {
                 let mut known = known.lock();
                 let changes = news.into_iter().flat_map(|(account, news)| {
-                    learn(&account, known.get_or_insert_with(account, Sums::default), news)
+                    learn(&account, known.get_or_insert_with(account, ZSet::default), news)
                 });
                 output.send(&capability, changes.collect());
             }
@@ -94,7 +94,7 @@ fn by_key_with_state_inside_a_loop_is_refused() {
     let step = |facts: &Changes<(u8, Fact)>| {
         facts.map(|((account, fact), delta)| (account, (fact, delta))).by_key("facts", learn)
     };
-    let refusal = Rehearsal::new(move |scope| components(scope, step), 1, 1, 0).err().unwrap();
+    let refusal = TestCluster::new(move |scope| components(scope, step), 1, 1, 0).err().unwrap();
     assert!(refusal.to_string().contains("`facts` is a `by_key` that keeps state inside a loop"));
 }
 
@@ -159,7 +159,7 @@ fn reach(scope: &Scope) {
 fn reduce_and_join_in_nested_loops_match_a_plain_closure_under_every_strain() {
     for seed in 0..20 {
         let (mut random, mut script) = (fastrand::Rng::with_seed(seed), Script::default().seeds(1));
-        let (mut sums, mut expected) = (Sums::<(&str, Pair)>::default(), Vec::new());
+        let (mut sums, mut expected) = (ZSet::<(&str, Pair)>::default(), Vec::new());
         for _ in 0..8 {
             let removed = sums.present().filter(|_| random.u8(..4) == 0);
             let mut changes = Vec::from_iter(removed.map(|&link| (link, -1)));

@@ -5,7 +5,7 @@ mod from_scratch;
 use std::collections::HashMap;
 
 use tidewater::testing::{Script, Strain};
-use tidewater::{Limit, Scope, Stream, Waiting, Watch};
+use tidewater::{Limit, Notificator, Scope, Stream, Watch};
 
 /// Each job outputs `(key, total)` for every total that a key has ever had.
 type Pair = (u8, u32);
@@ -21,7 +21,7 @@ fn script() -> Script {
 
 /// Adds up each epoch's amounts for each key, on whichever worker they are.
 fn totals_here(amounts: &Stream<Pair>, mut add: impl FnMut(u8, u32) -> u32 + Send + 'static) {
-    let mut waiting = Waiting::<HashMap<u8, u32>>::default();
+    let mut waiting = Notificator::<HashMap<u8, u32>>::default();
     let totals = amounts.unary("totals", Watch::Exact, move |input, output, _| {
         for (capability, amounts) in input.by_ref() {
             let sums = waiting.at(capability);

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use tidewater_cluster::{
     BuildEngine, Config, DiskId, Message, Node, NodeId, Seated, StartError, Task, Ticket,
 };
-use tidewater_dataflow::{Engine, Epoch, Generation, Scratch, Seat, Wake};
+use tidewater_dataflow::{Engine, Epoch, Generation, Rank, Scratch, Wake};
 
 use super::clock::Clock;
 use super::disk::Disk;
@@ -163,7 +163,7 @@ impl Process {
         let flush = seated.engine.flush(now);
         self.flush_at = flush.again;
         let address =
-            |(seat, bytes): (Seat, Bytes)| (seated.node_of(seat), Packet::Dataflow(bytes));
+            |(seat, bytes): (Rank, Bytes)| (seated.node_of(seat), Packet::Dataflow(bytes));
         flush.packets.into_iter().map(address).collect()
     }
 

@@ -1,7 +1,7 @@
-//! One seat's part in the distributed protocol.
+//! One rank's part in the distributed protocol.
 //!
-//! A seat adds its workers' reports to its children's, and sends the sum to its parent. Because
-//! reports are added whole and links deliver in order, exactly once, the root has always applied
+//! A rank adds its workers' reports to its children's, and sends the sum to its parent. Because
+//! reports are added whole and channels deliver in order, exactly once, the root has always applied
 //! **a prefix of every worker's steps**. That is all that safety needs, so the caller may hold a
 //! sum for as long as it likes: when to call [`Protocol::send_up`] is a matter of speed alone.
 
@@ -10,76 +10,76 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::link::{Content, Link, Packet};
-use crate::root::Root;
-use crate::{Advance, Epoch, Generation, Outstanding, Paths, Report, Seat, Tree};
+use super::root::Root;
+use crate::reliable::{Content, Endpoint, Packet};
+use crate::{Advance, Aggregate, Epoch, Generation, Outstanding, Paths, Rank, Report, Tree};
 
-/// What one seat sends to its parent or to a child.
+/// What one rank sends to its parent or to a child.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub struct Message {
+pub struct Message<A> {
     /// The generation that it belongs to. Any other ignores it.
     pub generation: Generation,
-    /// The link's packet.
-    pub packet: Packet<Body>,
+    /// The channel's packet.
+    pub packet: Packet<Body<A>>,
 }
 
 /// The payload of a [`Message`].
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub enum Body {
+pub enum Body<A> {
     /// From a child.
-    Report(Report),
+    Report(Report<A>),
     /// From the parent.
-    Advance(Advance),
+    Advance(Advance<A>),
 }
 
-/// A message that no correct seat of this generation would send. It is ignored.
+/// A message that no correct rank of this generation would send. It is ignored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("seat {0} sent progress that does not fit this dataflow: run one build on every node")]
-pub struct Malformed(pub Seat);
+#[error("rank {0} sent progress that does not fit this dataflow: run one build on every node")]
+pub struct Malformed(pub Rank);
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-enum Role {
-    Root(Box<Root>),
-    Branch { parent: Seat, sum: Report },
+enum Role<A> {
+    Root(Box<Root<A>>),
+    Branch { parent: Rank, sum: Report<A> },
 }
 
-/// One seat's state in the protocol. Reports and messages go in; messages and advances come out.
+/// One rank's state in the protocol. Reports and messages go in; messages and advances come out.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct Protocol {
+pub struct Protocol<A> {
     paths: Arc<Paths>,
     generation: Generation,
-    seat: Seat,
+    rank: Rank,
     tree: Tree,
-    role: Role,
-    links: BTreeMap<Seat, Link<Body>>,
-    for_workers: Advance,
-    for_children: Advance,
-    outgoing: Vec<(Seat, Packet<Body>)>,
+    role: Role<A>,
+    endpoints: BTreeMap<Rank, Endpoint<Body<A>>>,
+    for_workers: Advance<A>,
+    for_children: Advance<A>,
+    outgoing: Vec<(Rank, Packet<Body<A>>)>,
 }
 
-impl Protocol {
-    /// The state of `seat` as `generation` begins, with `first` as its first epoch.
+impl<A: Aggregate> Protocol<A> {
+    /// The state of `rank` as `generation` begins, with `first` as its first epoch.
     pub fn new(
         paths: Arc<Paths>,
         generation: Generation,
         tree: Tree,
-        seat: Seat,
+        rank: Rank,
         first: Epoch,
     ) -> Self {
-        let role = match tree.parent(seat) {
+        let role = match tree.parent(rank) {
             Some(parent) => Role::Branch { parent, sum: Report::default() },
             None => Role::Root(Box::new(Root::new(paths.clone(), tree, first))),
         };
-        let neighbours = tree.children(seat).chain(tree.parent(seat));
-        let links = neighbours.map(|neighbour| (neighbour, Link::default())).collect();
+        let neighbours = tree.children(rank).chain(tree.parent(rank));
+        let endpoints = neighbours.map(|neighbour| (neighbour, Endpoint::default())).collect();
         let (for_workers, for_children, outgoing) = Default::default();
         let mut protocol = Self {
             paths,
             generation,
-            seat,
+            rank,
             tree,
             role,
-            links,
+            endpoints,
             for_workers,
             for_children,
             outgoing,
@@ -92,19 +92,20 @@ impl Protocol {
     }
 
     /// Takes in one or more whole steps of a local worker. A worker's steps must come in order.
-    pub fn report(&mut self, report: Report) {
-        self.add(self.seat, report);
+    pub fn report(&mut self, report: Report<A>) {
+        self.add(self.rank, report);
     }
 
-    /// Takes in a message from another seat.
-    pub fn receive(&mut self, from: Seat, message: Message) -> Result<(), Malformed> {
+    /// Takes in a message from another rank.
+    pub fn receive(&mut self, from: Rank, message: Message<A>) -> Result<(), Malformed> {
         if message.generation != self.generation {
             return Ok(());
         }
         if matches!(&message.packet.content, Content::Payload(_, body) if !self.fits(from, body)) {
             return Err(Malformed(from));
         }
-        let received = self.links.get_mut(&from).ok_or(Malformed(from))?.receive(message.packet);
+        let received =
+            self.endpoints.get_mut(&from).ok_or(Malformed(from))?.receive(message.packet);
         self.outgoing.extend(received.replies.into_iter().map(|reply| (from, reply)));
         for body in received.delivered {
             match body {
@@ -139,7 +140,7 @@ impl Protocol {
     pub fn send_down(&mut self) {
         let advance = std::mem::take(&mut self.for_children);
         if !advance.is_empty() {
-            for child in self.tree.children(self.seat) {
+            for child in self.tree.children(self.rank) {
                 self.send(child, Body::Advance(advance.clone()));
             }
         }
@@ -147,19 +148,19 @@ impl Protocol {
 
     /// To be called at a steady pace while the protocol is not quiet, to repair lost messages.
     pub fn tick(&mut self) {
-        for (neighbour, link) in &mut self.links {
-            self.outgoing.extend(link.tick().map(|packet| (*neighbour, packet)));
+        for (neighbour, endpoint) in &mut self.endpoints {
+            self.outgoing.extend(endpoint.tick().map(|packet| (*neighbour, packet)));
         }
     }
 
-    /// Whether every message to and from this seat has been acknowledged.
+    /// Whether every message to and from this rank has been acknowledged.
     pub fn is_quiet(&self) -> bool {
-        self.links.values().all(Link::is_quiet)
+        self.endpoints.values().all(Endpoint::is_quiet)
     }
 
     /// The neighbours that are late in acknowledging.
-    pub fn overdue(&self) -> impl Iterator<Item = Seat> {
-        self.links.iter().filter(|(_, link)| link.is_overdue()).map(|(seat, _)| *seat)
+    pub fn overdue(&self) -> impl Iterator<Item = Rank> {
+        self.endpoints.iter().filter(|(_, endpoint)| endpoint.is_overdue()).map(|(rank, _)| *rank)
     }
 
     /// Whether there is an advance to send down, or a message to take.
@@ -168,13 +169,13 @@ impl Protocol {
     }
 
     /// The messages to send.
-    pub fn take_messages(&mut self) -> Vec<(Seat, Message)> {
+    pub fn take_messages(&mut self) -> Vec<(Rank, Message<A>)> {
         let generation = self.generation;
         self.outgoing.drain(..).map(|(to, packet)| (to, Message { generation, packet })).collect()
     }
 
-    /// What this seat's workers may now be told.
-    pub fn take_advance(&mut self) -> Advance {
+    /// What this rank's workers may now be told.
+    pub fn take_advance(&mut self) -> Advance<A> {
         std::mem::take(&mut self.for_workers)
     }
 
@@ -186,7 +187,7 @@ impl Protocol {
         }
     }
 
-    fn add(&mut self, from: Seat, report: Report) {
+    fn add(&mut self, from: Rank, report: Report<A>) {
         match &mut self.role {
             Role::Root(root) => root.apply(from, report),
             Role::Branch { sum, .. } => sum.merge(report),
@@ -201,31 +202,31 @@ impl Protocol {
         }
     }
 
-    fn pass_down(&mut self, advance: Advance) {
-        if self.tree.children(self.seat).len() > 0 {
+    fn pass_down(&mut self, advance: Advance<A>) {
+        if self.tree.children(self.rank).len() > 0 {
             self.for_children.merge(advance.clone());
         }
         self.for_workers.merge(advance);
     }
 
-    fn send(&mut self, to: Seat, body: Body) {
-        let link = self.links.get_mut(&to).expect("a seat has a link to each neighbour");
-        self.outgoing.push((to, link.send(body)));
+    fn send(&mut self, to: Rank, body: Body<A>) {
+        let endpoint = self.endpoints.get_mut(&to).expect("a rank has a channel to each neighbour");
+        self.outgoing.push((to, endpoint.send(body)));
     }
 
     /// Whether `body` is going the right way, and names only things that this graph has.
-    fn fits(&self, from: Seat, body: &Body) -> bool {
+    fn fits(&self, from: Rank, body: &Body<A>) -> bool {
         let graph = self.paths.graph();
         match body {
             Body::Report(report) => {
-                self.tree.parent(from) == Some(self.seat)
+                self.tree.parent(from) == Some(self.rank)
                     && report.deltas.iter().all(|(at, _)| {
                         at.location.index() < graph.locations().len()
                             && at.time.depth() == graph.depth(at.location)
                     })
             }
             Body::Advance(advance) => {
-                self.tree.parent(self.seat) == Some(from)
+                self.tree.parent(self.rank) == Some(from)
                     && advance.frontiers.keys().all(|watch| watch.index() < graph.watches().len())
             }
         }

@@ -10,7 +10,7 @@ use crate::{Antichain, Capability, Time};
 /// # use tidewater_dataflow::*;
 /// /// One sum for each time: each epoch, or inside a loop each iteration.
 /// fn sums(numbers: &Stream<u64>) -> Stream<u64> {
-///     let mut sums = Waiting::<u64>::default();
+///     let mut sums = Notificator::<u64>::default();
 ///     numbers.send_to(|_| WorkerId(0)).unary("sum", Watch::Exact, move |input, output, _| {
 ///         for (capability, numbers) in input.by_ref() {
 ///             *sums.at(capability) += numbers.iter().sum::<u64>();
@@ -22,17 +22,17 @@ use crate::{Antichain, Capability, Time};
 /// }
 /// ```
 #[derive(Debug)]
-pub struct Waiting<S> {
+pub struct Notificator<S> {
     by_time: BTreeMap<Time, (Capability, S)>,
 }
 
-impl<S> Default for Waiting<S> {
+impl<S> Default for Notificator<S> {
     fn default() -> Self {
         Self { by_time: BTreeMap::new() }
     }
 }
 
-impl<S> Waiting<S> {
+impl<S> Notificator<S> {
     /// What has been gathered for the capability's time so far.
     pub fn at(&mut self, capability: Capability) -> &mut S
     where

@@ -5,8 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::graph::ScopeId;
-use crate::{Graph, Location, Summary};
+use crate::{Graph, Location, ScopeId, Summary};
 
 /// A cycle that a record could go round without its time advancing. No frontier could ever pass it.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -2,11 +2,11 @@
 
 /// A set of positions that can only shrink, or have a member moved down.
 #[derive(Default)]
-pub(super) struct Owed {
+pub(super) struct Unsaved {
     words: Vec<u64>,
 }
 
-impl Owed {
+impl Unsaved {
     /// Every position below `len`.
     pub fn all(len: usize) -> Self {
         let mut words = vec![u64::MAX; len / 64];
@@ -14,7 +14,7 @@ impl Owed {
         Self { words }
     }
 
-    /// Returns whether `position` was owed.
+    /// Returns whether `position` was unsaved.
     #[inline]
     pub fn take(&mut self, position: usize) -> bool {
         let Some(word) = self.words.get_mut(position / 64) else { return false };
@@ -31,7 +31,7 @@ impl Owed {
         Some(position)
     }
 
-    /// The entry at `from` has moved down to `to`, which is not owed.
+    /// The entry at `from` has moved down to `to`, which is not unsaved.
     pub fn follow(&mut self, from: usize, to: usize) {
         if self.take(from) {
             self.words[to / 64] |= 1 << (to % 64);

@@ -6,13 +6,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{Antichain, Deltas, Epoch, WatchId};
 
-/// Figures about an epoch that every worker contributes to.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub struct Totals {
-    /// The wrapping sum of all changes to the output's digest.
-    pub digest_change: u64,
-    /// The greatest sum of loop coordinates at which any record was handled.
-    pub iterations: u64,
+/// A value for each epoch to which any step may contribute, such as a checksum of the output.
+///
+/// Contributions are merged in any order and grouping, so `merge` must be associative and
+/// commutative, with the default as its identity.
+pub trait Aggregate: Clone + Default {
+    /// Takes in another contribution to the same epoch.
+    fn merge(&mut self, other: Self);
 }
 
 /// The net effect of some whole steps, of one worker or of many.
@@ -20,42 +20,23 @@ pub struct Totals {
 /// Reports are only ever added together, never split. Totals ride with the deltas of the step that
 /// made them, so the root has all of an epoch's totals by the time it sees that epoch complete.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub struct Report {
+pub struct Report<A> {
     /// What the steps created and retired.
     pub deltas: Deltas,
-    /// What they contributed to each epoch.
-    pub totals: BTreeMap<Epoch, Totals>,
-}
-
-/// The news that no work is left anywhere for an epoch, nor for any before it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub struct Completion {
-    /// The epoch that is complete.
-    pub epoch: Epoch,
-    /// What to add, wrapping, to the previous epoch's digest.
-    pub digest_change: u64,
-    /// See [`Totals::iterations`].
-    pub iterations: u64,
+    /// What they contributed to each epoch's [`Aggregate`].
+    pub totals: BTreeMap<Epoch, A>,
 }
 
 /// What the root has concluded since the last advance.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub struct Advance {
+pub struct Advance<A> {
     /// The new frontier of each watch that moved.
     pub frontiers: BTreeMap<WatchId, Antichain>,
-    /// The epochs that became complete, in order and without gaps.
-    pub completions: Vec<Completion>,
+    /// The epochs for which no work is left anywhere, in order and without gaps, with their totals.
+    pub completions: Vec<(Epoch, A)>,
 }
 
-impl Totals {
-    /// Takes in another contribution to the same epoch.
-    pub fn merge(&mut self, other: Self) {
-        self.digest_change = self.digest_change.wrapping_add(other.digest_change);
-        self.iterations = self.iterations.max(other.iterations);
-    }
-}
-
-impl Report {
+impl<A: Aggregate> Report<A> {
     /// Adds all of `other`.
     pub fn merge(&mut self, other: Self) {
         self.deltas.merge(other.deltas);
@@ -70,7 +51,7 @@ impl Report {
     }
 }
 
-impl Advance {
+impl<A> Advance<A> {
     /// Follows this advance with a later one.
     pub fn merge(&mut self, later: Self) {
         self.frontiers.extend(later.frontiers);

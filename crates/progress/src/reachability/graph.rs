@@ -38,7 +38,7 @@ pub enum Holds {
     Records,
     /// Capabilities. The worker that counts one up is the one that counts it down.
     Capabilities,
-    /// The capabilities of an input. Every seat starts with one, at the first epoch.
+    /// The capabilities of an input. Every rank starts with one, at the first epoch.
     Input,
 }
 

@@ -5,12 +5,12 @@
 use std::collections::BTreeSet;
 use std::hash::Hash;
 
-use crate::{Keyed, Record, Stream, Waiting, Watch};
+use crate::{Keyed, Notificator, Record, Stream, Watch};
 
 impl<T: Record + Hash + Ord> Stream<(T, i64)> {
     /// At every epoch, each item whose deltas so far add up to more than zero, once.
     /// The sums are saved under `name`.
-    pub fn whole(&self, name: &str) -> Stream<T> {
+    pub fn integrate(&self, name: &str) -> Stream<T> {
         let changes = self.exchange(|(item, _)| item.clone());
         changes.at_every_epoch(name, |sums: &mut Keyed<T, i64>, changes| {
             for (item, delta) in changes {
@@ -25,7 +25,7 @@ impl<T: Record + Hash + Ord> Stream<(T, i64)> {
 impl<T: Record + Hash + Ord> Stream<T> {
     /// Takes each epoch's records as a set, and gives what it has gained (1) and lost (-1) since
     /// the epoch before. The last set is saved under `name`.
-    pub fn changes(&self, name: &str) -> Stream<(T, i64)> {
+    pub fn differentiate(&self, name: &str) -> Stream<(T, i64)> {
         self.exchange(T::clone).at_every_epoch(name, |last: &mut Keyed<T, ()>, items| {
             let items = BTreeSet::from_iter(items);
             let lost = last.iter().filter(|(item, ())| !items.contains(item));
@@ -45,7 +45,7 @@ impl<T: Record> Stream<T> {
         name: &str,
         logic: impl Fn(&mut Keyed<K, V>, Vec<T>) -> Vec<U> + Send + 'static,
     ) -> Stream<U> {
-        let (state, mut waiting) = (self.scope.keyed(name), Waiting::<Vec<T>>::default());
+        let (state, mut waiting) = (self.scope.keyed(name), Notificator::<Vec<T>>::default());
         // As one stream they have one frontier, so a close cannot come after its epoch has passed.
         let records_and_closes = self.map(Some).concat(&self.scope.epochs().map(|()| None));
         records_and_closes.unary(name, Watch::Exact, move |input, output, _| {

@@ -5,7 +5,8 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Location, Time, counts, varint};
+use super::counts;
+use crate::{Location, Time, varint};
 
 /// A time at a location: where and when some work is outstanding.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

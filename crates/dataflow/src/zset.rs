@@ -11,14 +11,14 @@ use borsh::{BorshDeserialize, BorshSerialize};
 /// Sums may go below zero, so a removal that overtakes its addition does no harm.
 ///
 /// ```
-/// let mut sums = tidewater_dataflow::Sums::default();
+/// let mut sums = tidewater_dataflow::ZSet::default();
 /// sums.extend([('b', -1), ('c', 2), ('a', 1), ('b', 1)]);
 /// assert!(sums.present().eq(&['a', 'c']));
 /// ```
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Sums<T: Ord>(BTreeMap<T, i64>);
+pub struct ZSet<T: Ord>(BTreeMap<T, i64>);
 
-impl<T: Ord> Sums<T> {
+impl<T: Ord> ZSet<T> {
     /// Adds `delta` to the sum of `item`. A sum of zero takes no room.
     pub fn add(&mut self, item: T, delta: i64) {
         let mut entry = match self.0.entry(item) {
@@ -48,31 +48,31 @@ impl<T: Ord> Sums<T> {
 }
 
 /// It is saved as a list of pairs, because borsh refuses a map whose keys take no room, like `()`.
-impl<T: Ord + BorshSerialize> BorshSerialize for Sums<T> {
+impl<T: Ord + BorshSerialize> BorshSerialize for ZSet<T> {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         Vec::from_iter(&self.0).serialize(writer)
     }
 }
 
-impl<T: Ord + BorshDeserialize> BorshDeserialize for Sums<T> {
+impl<T: Ord + BorshDeserialize> BorshDeserialize for ZSet<T> {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         Vec::<(T, i64)>::deserialize_reader(reader).map(Self::from_iter)
     }
 }
 
-impl<T: Ord> Default for Sums<T> {
+impl<T: Ord> Default for ZSet<T> {
     fn default() -> Self {
         Self(BTreeMap::new())
     }
 }
 
-impl<T: Ord> Extend<(T, i64)> for Sums<T> {
+impl<T: Ord> Extend<(T, i64)> for ZSet<T> {
     fn extend<I: IntoIterator<Item = (T, i64)>>(&mut self, changes: I) {
         changes.into_iter().for_each(|(item, delta)| self.add(item, delta));
     }
 }
 
-impl<T: Ord> FromIterator<(T, i64)> for Sums<T> {
+impl<T: Ord> FromIterator<(T, i64)> for ZSet<T> {
     fn from_iter<I: IntoIterator<Item = (T, i64)>>(changes: I) -> Self {
         let mut sums = Self::default();
         sums.extend(changes);
@@ -81,7 +81,7 @@ impl<T: Ord> FromIterator<(T, i64)> for Sums<T> {
 }
 
 /// Every item whose sum is not zero, with that sum.
-impl<T: Ord> IntoIterator for Sums<T> {
+impl<T: Ord> IntoIterator for ZSet<T> {
     type Item = (T, i64);
     type IntoIter = std::collections::btree_map::IntoIter<T, i64>;
 

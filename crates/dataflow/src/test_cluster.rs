@@ -4,48 +4,49 @@
 //! different orders and one seed always repeats. A job that keeps its contract, that an epoch's
 //! output does not depend on the order of arrival, gives the same digests under every seed.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 
 use crate::{
-    BuildError, Completion, Dataflow, Engine, Epoch, FEED, Generation, Horizons, Polled, Record,
-    Router, Saved, Scope, Scratch, Seat, Setup, WorkerId, encode_batch,
+    BuildError, Completion, Dataflow, Engine, Epoch, FEED, Generation, Horizons, Polled, Rank,
+    Record, Router, Saved, Scope, Scratch, Setup, WorkerId, encode_batch,
 };
 
 /// Runs a dataflow under a shuffled schedule. The [crate's documentation](crate) has an example.
-pub struct Rehearsal {
+pub struct TestCluster {
     dataflow: Dataflow,
     setup: Setup,
     engines: Vec<Engine>,
     random: fastrand::Rng,
     scratch: Scratch,
-    in_flight: Vec<(Seat, Seat, Bytes)>,
+    in_flight: Vec<(Rank, Rank, Bytes)>,
     now: Duration,
     open: Epoch,
     completed: Vec<Completion>,
     max_steps: u64,
 }
 
-impl Rehearsal {
-    /// Starts `dataflow` with `workers` workers spread over `seats` nodes.
+impl TestCluster {
+    /// Starts `dataflow` with `workers` workers spread over `ranks` nodes.
     pub fn new(
         dataflow: impl Fn(&Scope) + Send + Sync + 'static,
-        seats: u32,
+        ranks: u32,
         workers: u32,
         seed: u64,
     ) -> Result<Self, BuildError> {
         let mut random = fastrand::Rng::with_seed(seed);
         let setup = Setup {
             generation: Generation(0),
-            seats,
-            seat: Seat(0),
-            placement: (0..workers).map(|worker| Seat(worker % seats)).collect(),
+            ranks,
+            rank: Rank(0),
+            placement: (0..workers).map(|worker| Rank(worker % ranks)).collect(),
             secret: random.u64(..),
             first_epoch: Epoch(0),
         };
-        let mut rehearsal = Self {
+        let mut cluster = Self {
             dataflow: Arc::new(dataflow),
             setup,
             engines: Vec::new(),
@@ -57,8 +58,8 @@ impl Rehearsal {
             completed: Vec::new(),
             max_steps: u64::MAX,
         };
-        rehearsal.begin_generation(&[])?;
-        Ok(rehearsal)
+        cluster.begin_generation(&[])?;
+        Ok(cluster)
     }
 
     /// Makes every wait panic after so many steps, where a loop that never ends would hang it. A
@@ -71,19 +72,19 @@ impl Rehearsal {
     /// work done in between.
     pub fn feed<T: Record>(&mut self, input: &str, mut records: &[T]) {
         while let Some(batch) = records.split_off(..self.random.usize(1..=records.len().max(1))) {
-            let seat = self.random.usize(..self.engines.len());
-            self.engines[seat].feed(input, self.open, encode_batch(batch));
+            let rank = self.random.usize(..self.engines.len());
+            self.engines[rank].feed(input, self.open, encode_batch(batch));
             self.run_a_little();
-            if self.engines[seat].wants_last_calls() && self.random.u8(..3) == 0 {
-                self.make_some_last_calls();
+            if self.engines[rank].has_early_inputs() && self.random.u8(..3) == 0 {
+                self.cut_some_off();
             }
         }
     }
 
     /// Ends the early part of the open epoch on every node, and runs until there is nothing to do.
-    /// Left alone, nodes make their [last calls](Scope::input_in_two_parts) at random.
-    pub fn last_call(&mut self) {
-        self.engines.iter().for_each(Engine::last_call);
+    /// Left alone, nodes make their [cut-offs](Scope::input_in_two_parts) at random.
+    pub fn cut_off(&mut self) {
+        self.cut_off_ranks(0..self.engines.len());
         self.run_until(|_| false);
     }
 
@@ -162,7 +163,7 @@ impl Rehearsal {
 
     fn begin_generation(&mut self, chunks: &[(WorkerId, Bytes)]) -> Result<(), BuildError> {
         let setups =
-            (0..self.setup.seats).map(|seat| Setup { seat: Seat(seat), ..self.setup.clone() });
+            (0..self.setup.ranks).map(|rank| Setup { rank: Rank(rank), ..self.setup.clone() });
         let engines = setups.map(|setup| Engine::new(&self.dataflow, setup, Arc::new(Polled)));
         self.engines = engines.collect::<Result<_, _>>()?;
         for (worker, chunk) in chunks {
@@ -173,10 +174,10 @@ impl Rehearsal {
     }
 
     fn close_as(&mut self, checkpoint: bool) -> Epoch {
-        let mut seats: Vec<_> = (0..self.engines.len()).collect();
-        self.random.shuffle(&mut seats);
-        for seat in seats {
-            self.engines[seat].close(self.open, checkpoint);
+        let mut ranks: Vec<_> = (0..self.engines.len()).collect();
+        self.random.shuffle(&mut ranks);
+        for rank in ranks {
+            self.engines[rank].close(self.open, checkpoint);
             self.run_a_little();
         }
         let next = self.open.next();
@@ -190,7 +191,7 @@ impl Rehearsal {
                 Saved::NotYet => {
                     assert!(self.turn(), "a node never heard that {epoch} is complete")
                 }
-                Saved::Abandoned => unreachable!("a rehearsal saves one checkpoint at a time"),
+                Saved::Abandoned => unreachable!("a test cluster saves one checkpoint at a time"),
                 Saved::Chunk { bytes, last } => {
                     chunks.push((worker, bytes));
                     if last {
@@ -201,11 +202,18 @@ impl Rehearsal {
         }
     }
 
-    fn make_some_last_calls(&mut self) {
+    fn cut_some_off(&mut self) {
         match self.random.usize(..2 * self.engines.len()) {
-            seat if seat < self.engines.len() => self.engines[seat].last_call(),
-            _ if self.random.bool() => self.engines.iter().for_each(Engine::last_call),
-            _ => self.last_call(),
+            rank if rank < self.engines.len() => self.cut_off_ranks(rank..rank + 1),
+            _ if self.random.bool() => self.cut_off_ranks(0..self.engines.len()),
+            _ => self.cut_off(),
+        }
+    }
+
+    /// A real node predicts a close from earlier ones, so it makes no cut-off before the first.
+    fn cut_off_ranks(&self, ranks: Range<usize>) {
+        if self.open > Epoch(0) {
+            self.engines[ranks].iter().for_each(Engine::cut_off);
         }
     }
 
@@ -220,8 +228,8 @@ impl Rehearsal {
                 return is_done(self);
             }
         }
-        let holdups = self.engines[0].holdups();
-        let culprit = holdups.iter().find_map(|holdup| holdup.in_loop.as_ref());
+        let blockers = self.engines[0].blockers();
+        let culprit = blockers.iter().find_map(|blocker| blocker.in_loop.as_ref());
         let culprit = culprit.map_or("the dataflow".into(), |name| format!("loop `{name}`"));
         panic!(
             "{culprit} has not ended in epoch {} after {} steps: make it run out of records, or \
@@ -238,8 +246,8 @@ impl Rehearsal {
         let first = self.random.usize(..choices);
         let acted = (first..first + choices).map(|choice| choice % choices).any(|choice| {
             match (choice / 3, choice % 3) {
-                (seat, 0) => self.engines[seat].work(&mut self.scratch),
-                (seat, 1) => self.flush(seat),
+                (rank, 0) => self.engines[rank].work(&mut self.scratch),
+                (rank, 1) => self.flush(rank),
                 _ => self.deliver(),
             }
         });
@@ -252,11 +260,11 @@ impl Rehearsal {
         acted || self.engines.iter().any(|engine| engine.busy_workers() > 0)
     }
 
-    fn flush(&mut self, seat: usize) -> bool {
+    fn flush(&mut self, rank: usize) -> bool {
         self.now += Duration::from_micros(self.random.u64(..2000));
-        let flush = self.engines[seat].flush(self.now);
+        let flush = self.engines[rank].flush(self.now);
         let acted = flush.again.is_some() || !flush.packets.is_empty();
-        let from = Seat(seat as u32);
+        let from = Rank(rank as u32);
         self.in_flight.extend(flush.packets.into_iter().map(|(to, packet)| (from, to, packet)));
         acted
     }
@@ -273,11 +281,11 @@ impl Rehearsal {
     }
 
     fn explain(&self) -> String {
-        let holdups = self.engines[0].holdups().into_iter().map(|holdup| holdup.to_string());
+        let blockers = self.engines[0].blockers().into_iter().map(|blocker| blocker.to_string());
         self.engines
             .iter()
             .filter_map(|engine| Some(engine.failure()?.to_string()))
-            .chain(holdups)
+            .chain(blockers)
             .collect::<Vec<_>>()
             .join("; ")
     }

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-/// What one end of a link sends to the other.
+/// What one end of a channel sends to the other.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Packet<T> {
     /// How many payloads the sender of this packet has delivered at its own end.
@@ -47,9 +47,9 @@ pub struct Received<T> {
     pub replies: Vec<Packet<T>>,
 }
 
-/// One end of a link.
+/// One end of a reliable channel.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct Link<T> {
+pub struct Endpoint<T> {
     sent: u64,
     /// The last payloads sent, which the peer may not have.
     unacknowledged: VecDeque<T>,
@@ -62,7 +62,7 @@ pub struct Link<T> {
     owes_acknowledgement: bool,
 }
 
-impl<T> Default for Link<T> {
+impl<T> Default for Endpoint<T> {
     fn default() -> Self {
         Self {
             sent: 0,
@@ -76,7 +76,7 @@ impl<T> Default for Link<T> {
     }
 }
 
-impl<T: Clone> Link<T> {
+impl<T: Clone> Endpoint<T> {
     /// Numbers `payload`, and keeps a copy until the peer has it.
     pub fn send(&mut self, payload: T) -> Packet<T> {
         self.unacknowledged.push_back(payload.clone());
@@ -105,7 +105,7 @@ impl<T: Clone> Link<T> {
         received
     }
 
-    /// To be called at a steady pace, slower than a round trip, while the link is not quiet.
+    /// To be called at a steady pace, slower than a round trip, while the channel is not quiet.
     pub fn tick(&mut self) -> Option<Packet<T>> {
         // The peer acknowledges at its own next tick, so two of ours have to pass.
         let overdue = self.is_overdue();
@@ -174,7 +174,7 @@ mod tests {
 
     #[derive(Default)]
     struct Pair {
-        ends: [Link<u32>; 2],
+        ends: [Endpoint<u32>; 2],
         in_flight: Vec<(usize, Packet<u32>)>,
         delivered: Vec<u32>,
     }
@@ -219,7 +219,7 @@ mod tests {
                 }
             }
             prop_assert_eq!(pair.delivered, (0..sent).collect::<Vec<_>>());
-            prop_assert!(pair.ends.iter().all(Link::is_quiet));
+            prop_assert!(pair.ends.iter().all(Endpoint::is_quiet));
         }
     }
 }

@@ -3,13 +3,13 @@
 use std::collections::BTreeSet;
 use std::fmt;
 
-use tidewater_progress::{Epoch, Holds, Outstanding, Seat, Time};
+use tidewater_progress::{Epoch, Holds, Outstanding, Rank, Time};
 
 use super::Engine;
 
 /// Something that the oldest unfinished epoch is waiting for.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Holdup {
+pub struct Blocker {
     /// The operator that has the work, or that it is on its way to.
     pub operator: String,
     /// The innermost loop around that operator.
@@ -20,46 +20,46 @@ pub struct Holdup {
     pub holds: Holds,
     /// How many.
     pub count: i64,
-    /// The seats that hold the capabilities. For records, the seats that the root cannot reach;
-    /// [`Engine::overdue_seats`] and [`Engine::busy_workers`] on each seat tell more.
-    pub seats: Vec<Seat>,
+    /// The ranks that hold the capabilities. For records, the ranks that the root cannot reach;
+    /// [`Engine::overdue_ranks`] and [`Engine::busy_workers`] on each rank tell more.
+    pub ranks: Vec<Rank>,
 }
 
 impl Engine {
-    /// What the oldest unfinished epoch is waiting for, likeliest cause first. Only seat 0 has the
-    /// complete sum, so on any other seat this is empty.
-    pub fn holdups(&self) -> Vec<Holdup> {
-        let (graph, overdue) = (&self.shape.graph, self.overdue_seats());
+    /// What the oldest unfinished epoch is waiting for, likeliest cause first. Only rank 0 has the
+    /// complete sum, so on any other rank this is empty.
+    pub fn blockers(&self) -> Vec<Blocker> {
+        let (graph, overdue) = (&self.shape.graph, self.overdue_ranks());
         let outstanding = self.progress.lock().protocol.outstanding();
-        let mut holdups: Vec<Holdup> = Vec::new();
-        for Outstanding { pointstamp, count, seats } in outstanding {
+        let mut blockers: Vec<Blocker> = Vec::new();
+        for Outstanding { pointstamp, count, ranks } in outstanding {
             let holds = graph.holds(pointstamp.location);
-            let is_epoch_door =
-                self.shape.epoch_doors.iter().any(|door| door.input == pointstamp.location);
-            // Epoch doors close with the inputs, and would only repeat what those say.
-            if !is_epoch_door || self.shape.inputs.is_empty() {
+            let is_epoch_port =
+                self.shape.closes.iter().any(|port| port.input == pointstamp.location);
+            // Epoch ports close with the inputs, and would only repeat what those say.
+            if !is_epoch_port || self.shape.inputs.is_empty() {
                 let operator = graph.name(pointstamp.location).into();
-                let seats = if holds == Holds::Records { overdue.clone() } else { seats };
+                let ranks = if holds == Holds::Records { overdue.clone() } else { ranks };
                 let in_loop = graph.loop_name(graph.scope(pointstamp.location)).map(Into::into);
-                holdups.push(Holdup {
+                blockers.push(Blocker {
                     operator,
                     in_loop,
                     time: pointstamp.time,
                     holds,
                     count,
-                    seats,
+                    ranks,
                 });
             }
         }
-        holdups.sort_by_cached_key(Holdup::turn);
-        holdups
+        blockers.sort_by_cached_key(Blocker::turn);
+        blockers
     }
 
-    /// The seats that are late in acknowledging what this one sent them.
-    pub fn overdue_seats(&self) -> Vec<Seat> {
-        let mut seats: BTreeSet<_> = self.post.lock().overdue().collect();
-        seats.extend(self.progress.lock().protocol.overdue());
-        seats.into_iter().collect()
+    /// The ranks that are late in acknowledging what this one sent them.
+    pub fn overdue_ranks(&self) -> Vec<Rank> {
+        let mut ranks: BTreeSet<_> = self.post.lock().overdue().collect();
+        ranks.extend(self.progress.lock().protocol.overdue());
+        ranks.into_iter().collect()
     }
 
     /// How many local workers are running, or waiting for a thread.
@@ -68,7 +68,7 @@ impl Engine {
     }
 }
 
-impl Holdup {
+impl Blocker {
     /// Records are work, while a capability may only be waiting for it. And whatever is outside a
     /// loop is most often waiting for that loop, so it comes after all the loop's iterations.
     fn turn(&self) -> (u8, Epoch, Vec<u32>) {
@@ -81,7 +81,7 @@ impl Holdup {
     }
 }
 
-impl fmt::Display for Holdup {
+impl fmt::Display for Blocker {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { operator, time, count, .. } = self;
         match self.holds {
@@ -91,7 +91,7 @@ impl fmt::Display for Holdup {
                 write!(formatter, "{count} records are bound for `{operator}` at {time}")
             }
         }?;
-        let seats: Vec<_> = self.seats.iter().map(Seat::to_string).collect();
-        if seats.is_empty() { Ok(()) } else { write!(formatter, " (seats {})", seats.join(", ")) }
+        let ranks: Vec<_> = self.ranks.iter().map(Rank::to_string).collect();
+        if ranks.is_empty() { Ok(()) } else { write!(formatter, " (ranks {})", ranks.join(", ")) }
     }
 }

@@ -7,8 +7,8 @@
 
 use std::sync::Arc;
 
-use crate::counts::Counts;
-use crate::paths::Observer;
+use super::counts::Counts;
+use super::paths::Observer;
 use crate::{Antichain, Epoch, Location, Paths, Pointstamp, Time, WatchId};
 
 /// The frontiers implied by a set of counts.
