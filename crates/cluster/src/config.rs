@@ -14,11 +14,11 @@ pub struct Config {
     /// How many copies of the job run, on disjoint sets of nodes, while enough nodes are up.
     pub replicas: u32,
     /// How often each node reports to the leader.
-    pub report_every: Duration,
+    pub heartbeat_interval: Duration,
     /// How long a node may be silent before its workers move.
-    pub evict_after: Duration,
+    pub failure_timeout: Duration,
     /// While epochs take longer than this, a node that is much slower than the rest loses its seat.
-    pub slow_epoch: Duration,
+    pub latency_target: Duration,
     /// How long a look-up waits for its epoch, or for a recovery.
     pub ask_timeout: Duration,
     /// The most memory that this node's process may take, in bytes.
@@ -50,9 +50,9 @@ impl Config {
             ledger: ledger::Config::new(node, nodes),
             workers,
             replicas: 1,
-            report_every: Duration::from_millis(200),
-            evict_after: Duration::from_millis(2500),
-            slow_epoch: Duration::from_millis(300),
+            heartbeat_interval: Duration::from_millis(200),
+            failure_timeout: Duration::from_millis(2500),
+            latency_target: Duration::from_millis(300),
             ask_timeout: Duration::from_secs(5),
             memory_budget: u64::MAX,
             max_backlog_bytes: 256 << 20,

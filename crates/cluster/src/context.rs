@@ -6,10 +6,10 @@ use std::time::Duration;
 use tidewater_ledger::{GenerationRecord, Ledger, NodeId, State, Ticket};
 use tidewater_progress::{Epoch, Generation};
 
+use crate::driver::task::Work;
 use crate::memory::{Memory, MemoryStatus};
-use crate::message::Body;
-use crate::plan::fewest_nodes;
-use crate::task::Work;
+use crate::placement::plan::fewest_nodes;
+use crate::protocol::message::Body;
 use crate::{Config, Effect, Failure, Reply, Task};
 
 /// Who is waiting for the answer to a request made of the ledger.

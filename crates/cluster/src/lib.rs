@@ -21,63 +21,40 @@
 //! A [`Node`] has no sockets, disks, clocks or threads. Events and the time go in, [`Effect`]s
 //! come out, and so the simulator runs the very code that ships. `docs/recovery.md` tells the
 //! same story for operators.
-//!
-//! A good order to read in: `node/steps.rs` for one poll, `seat` for one generation's work, `leader`
-//! for who gets a seat, and then `announcer`, `lookup` and `builds`. The rest serve one of four ends:
-//!
-//! - noticing a node that is gone, cut off or slow: `report`, `probe`, `pace` and `stopwatch`;
-//! - taking no more input than fits: `memory` and `door`;
-//! - timing background work: `beat`, `lull` and `outlay`;
-//! - sparing a large cluster packets: `neighbourhood`, `courier` and `overlay`.
 
-mod announcements;
-mod announcer;
-mod beat;
+mod admission;
+mod announce;
 mod builds;
-mod chain;
-mod compression;
+mod checkpoint;
 mod config;
 mod context;
-mod courier;
-mod door;
-mod effect;
+mod driver;
+mod execution;
+mod health;
 mod leader;
-mod lookup;
-mod lull;
 mod memory;
-mod message;
-mod neighbourhood;
 mod node;
-mod outlay;
 mod overlay;
-mod pace;
-mod plan;
-mod probe;
-mod question;
-mod readiness;
-mod report;
-mod request;
-mod seat;
-mod seated;
+mod placement;
+mod protocol;
+mod query;
 mod status;
-mod stopwatch;
-mod task;
 
-pub use announcements::{Announcement, Announcements, Timing};
 pub use builds::{BuildStatus, WrongBuild};
-pub use chain::Chain;
 pub use config::{CheckpointPolicy, Config};
-pub use effect::{BuildEngine, Effect};
+pub use driver::effect::{BuildEngine, Effect};
+pub use driver::engine_handle::EngineHandle;
+pub use driver::task::{Task, TaskDone};
+pub use health::readiness::Unready;
 pub use memory::{MemoryStatus, Shortage};
-pub use message::Message;
 pub use node::Node;
-pub use plan::fewest_nodes;
-pub use readiness::Unready;
-pub use report::Holdup;
-pub use request::{Ask, Backpressure, Failure, Reply};
-pub use seated::Seated;
-pub use status::{CheckpointStatus, Doubt, GenerationStatus, NodeStatus, Status};
-pub use task::{Task, TaskDone};
+pub use placement::plan::fewest_nodes;
+pub use protocol::announcements::{Announcement, Announcements, Timing};
+pub use protocol::chain::Chain;
+pub use protocol::heartbeat::Blocker;
+pub use protocol::message::Message;
+pub use protocol::request::{Ask, Backpressure, Failure, Reply};
+pub use status::{CheckpointStatus, GenerationStatus, NodeStatus, NotServing, Status};
 pub use tidewater_ledger as ledger;
 pub use tidewater_ledger::{
     Availability, ClusterId, DiskError, DiskId, DiskRequest, DiskResult, MemoryDisk, NewBatch,

@@ -26,7 +26,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_ledger::{NodeId, State};
 use tidewater_progress::Epoch;
 
-use crate::announcements::worker_memory_of;
+use crate::protocol::announcements::worker_memory_of;
 
 /// The part of the budget that the forecast may reach. The rest is for the forecast's errors, and for
 /// saving a checkpoint, which has added 28% to the main job.

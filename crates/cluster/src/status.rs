@@ -6,12 +6,12 @@ use tidewater_ledger::{Availability, GenerationRecord, NodeId, Role, Stage, Stat
 use tidewater_progress::{Epoch, Generation};
 
 use crate::context::Context;
-use crate::plan::{Plan, first_epoch, placement};
-use crate::{Backpressure, BuildStatus, Holdup, MemoryStatus, WrongBuild};
+use crate::placement::plan::{Plan, first_epoch, placement};
+use crate::{Backpressure, Blocker, BuildStatus, MemoryStatus, WrongBuild};
 
 /// Why a node cannot vouch for its idea of the latest epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Doubt {
+pub enum NotServing {
     /// It is not in touch with a majority, or is still reading the ledger.
     #[error("{0}")]
     Ledger(Availability),
@@ -37,13 +37,13 @@ pub enum Doubt {
 #[derive(Clone, Debug)]
 pub struct Status {
     /// If present, the rest may be out of date.
-    pub doubt: Option<Doubt>,
+    pub not_serving: Option<NotServing>,
     /// If present, this node counts as failed.
     pub unready: Option<crate::Unready>,
     /// How many blobs the cluster is known to be unable to read.
     pub unreadable_blobs: u64,
     /// If present, input is being refused.
-    pub door: Option<Backpressure>,
+    pub backpressure: Option<Backpressure>,
     /// The first epoch that is not closed.
     pub open_epoch: Epoch,
     /// The latest epoch that is announced.
@@ -69,7 +69,7 @@ pub struct Status {
     /// The nodes that are up and have a quarantined copy, which may be the last of something.
     pub quarantined: Vec<NodeId>,
     /// Absent when every closed epoch is announced.
-    pub holding_back: Option<Holdup>,
+    pub holding_back: Option<Blocker>,
     /// The work queued in this node's engine.
     pub backlog_bytes: u64,
     /// The input that a recovery would replay.
@@ -175,9 +175,9 @@ pub(crate) fn resizing(state: &State, nodes: &[NodeStatus]) -> Option<String> {
     })
 }
 
-impl Holdup {
+impl Blocker {
     /// The most fundamental cause that this node can see. `at_work` is what some seat says.
-    pub(crate) fn find(epoch: Epoch, nodes: &[NodeStatus], at_work: Option<Holdup>) -> Holdup {
+    pub(crate) fn find(epoch: Epoch, nodes: &[NodeStatus], at_work: Option<Blocker>) -> Blocker {
         let seated = || nodes.iter().filter(|node| node.replica.is_some());
         let down: Vec<NodeId> = seated().filter(|node| !node.up).map(|node| node.node).collect();
         let (reason, nodes) = if seated().next().is_none() {
@@ -193,6 +193,6 @@ impl Holdup {
                 None => ("computing on other nodes".to_owned(), Vec::new()),
             }
         };
-        Holdup { epoch, reason, nodes }
+        Blocker { epoch, reason, nodes }
     }
 }

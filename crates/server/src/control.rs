@@ -3,7 +3,7 @@
 //! ```text
 //! transport ─┐                      ┌─▶ transport
 //! disk ──────┼─▶ events ─▶ Node ────┼─▶ disk
-//! crews ─────┤                      ├─▶ crews
+//! threads ───┤                      ├─▶ threads
 //! HTTP ──────┘                      └─▶ HTTP (answers, and the View)
 //! ```
 //!
@@ -16,21 +16,22 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use tidewater_cluster::{
-    Availability, Doubt, Effect, Message, Node, NodeId, Seated, Task, Ticket, Unready, Urgency,
+    Availability, Effect, EngineHandle, Message, Node, NodeId, NotServing, Task, Ticket, Unready,
+    Urgency,
 };
 use tokio::sync::{oneshot, watch};
 use tracing::{debug, error, info, warn};
 
 use crate::build::BuildLog;
-use crate::crew::Crew;
 use crate::disk::Disk;
+use crate::engine_runner::EngineRunner;
 use crate::events::{Answer, Event, Events, Inspection};
 use crate::gateway::{Health, View};
 use crate::lane::Lane;
 use crate::metrics::{Metrics, Readings};
 use crate::os::MemoryGauge;
-use crate::seat::Seat;
 use crate::steal::Steal;
+use crate::threads::ThreadPool;
 use crate::transport::Transport;
 
 /// Longer messages are encoded off this thread, and yield to the dataflow's packets.
@@ -47,9 +48,9 @@ pub(crate) struct Control {
     pub(crate) started: Instant,
     pub(crate) events: Events,
     pub(crate) transport: Arc<Transport>,
-    pub(crate) seat: Seat,
-    pub(crate) urgent: Crew,
-    pub(crate) background: Crew,
+    pub(crate) runner: EngineRunner,
+    pub(crate) urgent: ThreadPool,
+    pub(crate) background: ThreadPool,
     pub(crate) disk: Disk,
     pub(crate) gauge: MemoryGauge,
     pub(crate) view: watch::Sender<View>,
@@ -177,7 +178,7 @@ impl Control {
                         self.metrics.announced(&announcement, &timing);
                     }
                 }
-                Effect::Seat(seated) => self.take_seat(seated),
+                Effect::Engine(handle) => self.run_engine(handle),
                 Effect::Stop(why) => bail!(why),
                 Effect::Quarantine(why) => return self.quarantine(&why),
             }
@@ -205,7 +206,7 @@ impl Control {
             }
         };
         let (transport, times_deposed) = (self.transport.clone(), self.transport.times_deposed());
-        self.crew(urgency).add(move || {
+        self.pool(urgency).add(move || {
             let bytes = encode(&message);
             // A leader's entries are urgent, and must not outlast its time in office.
             if lane == Lane::Bulk || transport.times_deposed() == times_deposed {
@@ -217,26 +218,26 @@ impl Control {
 
     fn start(&self, task: Task) {
         let events = self.events.clone();
-        self.crew(task.urgency()).add(move || events.send(Event::Task(task.run())));
+        self.pool(task.urgency()).add(move || events.send(Event::Task(task.run())));
     }
 
-    fn crew(&self, urgency: Urgency) -> &Crew {
+    fn pool(&self, urgency: Urgency) -> &ThreadPool {
         match urgency {
             Urgency::Urgent => &self.urgent,
             Urgency::Bulk => &self.background,
         }
     }
 
-    fn take_seat(&self, seated: Option<Seated>) {
-        match &seated {
-            Some(Seated { generation, nodes, .. }) => {
+    fn run_engine(&self, handle: Option<EngineHandle>) {
+        match &handle {
+            Some(EngineHandle { generation, nodes, .. }) => {
                 info!(generation = generation.0, nodes = nodes.len(), "joined a generation");
                 self.metrics.generations.inc();
             }
             None => info!("left the generation"),
         }
         // Freeing an engine's state can take seconds.
-        let old = self.seat.replace(seated);
+        let old = self.runner.replace(handle);
         self.background.add(move || drop(old));
     }
 
@@ -248,9 +249,9 @@ impl Control {
             cluster: ledger.cluster(),
             folder: ledger.folder(),
             secret: ledger.incarnation().map(|_| ledger.state().secret()),
-            doubt: self.node.vouches().err(),
+            doubt: self.node.serving().err(),
             unready: self.node.ready(self.now()).err(),
-            door: self.node.door().err(),
+            backpressure: self.node.admission().err(),
         };
         let before = self.view.borrow().health;
         self.view.send_if_modified(|view| {
@@ -267,7 +268,7 @@ impl Control {
         });
         match health.doubt {
             doubt if doubt == before.doubt => {}
-            Some(why @ Doubt::Ledger(Availability::DisksLost { .. })) => {
+            Some(why @ NotServing::Ledger(Availability::DisksLost { .. })) => {
                 error!(%why, "disks are lost")
             }
             Some(doubt) if before.doubt.is_none() => warn!(why = %doubt, "no longer serving"),
@@ -281,7 +282,7 @@ impl Control {
             Some(Unready::NotServing(_)) => {}
             None => info!("ready"),
         }
-        match (before.door, health.door) {
+        match (before.backpressure, health.backpressure) {
             (None, Some(why)) => info!(%why, "refusing input"),
             (Some(_), None) => info!("taking input again"),
             _ => {}
@@ -292,7 +293,7 @@ impl Control {
     fn answer(&self, inspection: Inspection) {
         match inspection {
             Inspection::Readings(reply) => drop(reply.send(self.readings())),
-            Inspection::Engine(reply) => drop(reply.send(self.seat.engine())),
+            Inspection::Engine(reply) => drop(reply.send(self.runner.engine())),
         }
     }
 
@@ -304,7 +305,7 @@ impl Control {
             room_bytes: self.disk.room_bytes(),
             quarantined_copies: self.disk.quarantined_copies(),
             fragment_bytes: self.disk.fragment_bytes(),
-            engine: self.seat.engine().map(|engine| engine.traffic()).unwrap_or_default(),
+            engine: self.runner.engine().map(|engine| engine.traffic()).unwrap_or_default(),
         }
     }
 }

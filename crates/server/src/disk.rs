@@ -39,9 +39,9 @@ pub(crate) use self::folder::Owner;
 use self::fragments::{Fragments, Tail};
 use self::log::Log;
 pub(crate) use self::offline::{NewFolder, OldFolder};
-use crate::crew::{self, Crew};
 use crate::metrics::Syncs;
 use crate::os::Priority;
+use crate::threads::{self, ThreadPool};
 
 /// Fragments are refused when they would leave less than this free, so that the log has room.
 const RESERVE_BYTES: u64 = 128 << 20;
@@ -62,10 +62,10 @@ pub(crate) struct Disk {
     bulk: Sender<FragmentWrite>,
     /// After the senders, whose dropping is what ends these threads.
     _writers: Writers,
-    readers: Crew,
-    checkers: Crew,
+    readers: ThreadPool,
+    checkers: ThreadPool,
     /// One thread, so that no patrol reports before an earlier one that found something.
-    patrol: Crew,
+    patrol: ThreadPool,
     store: Arc<Store>,
 }
 
@@ -119,7 +119,7 @@ impl Disk {
         let (log_writes, writes) = mpsc::channel();
         let (report, timer) = (store.report.clone(), syncs.log.clone());
         let body = move || write_log(log, &writes, &report, &timer);
-        let mut writers = vec![crew::spawn("disk-log", Priority::Prompt, body)];
+        let mut writers = vec![threads::spawn("disk-log", Priority::Prompt, body)];
         let mut fragment_writer = |name, urgency, timer: &Histogram| {
             let priority = match urgency {
                 Urgency::Urgent => Priority::Prompt,
@@ -127,7 +127,7 @@ impl Disk {
             };
             let ((sender, writes), store, timer) = (mpsc::channel(), store.clone(), timer.clone());
             let body = move || store.write_all(urgency, &writes, &timer);
-            writers.push(crew::spawn(name, priority, body));
+            writers.push(threads::spawn(name, priority, body));
             sender
         };
         let disk = Disk {
@@ -135,9 +135,9 @@ impl Disk {
             urgent: fragment_writer("disk-urgent", Urgency::Urgent, &syncs.urgent),
             bulk: fragment_writer("disk-bulk", Urgency::Bulk, &syncs.bulk),
             _writers: Writers(writers),
-            readers: Crew::spawn("disk-read", READERS, Priority::Prompt),
-            checkers: Crew::spawn("disk-check", CHECKERS, Priority::Background),
-            patrol: Crew::spawn("disk-patrol", 1, Priority::Normal),
+            readers: ThreadPool::spawn("disk-read", READERS, Priority::Prompt),
+            checkers: ThreadPool::spawn("disk-check", CHECKERS, Priority::Background),
+            patrol: ThreadPool::spawn("disk-patrol", 1, Priority::Normal),
             store,
         };
         Ok((disk, stored))

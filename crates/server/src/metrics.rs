@@ -204,12 +204,16 @@ impl Collector for Readings {
         let announced = status.announced_epoch.map_or(0, |epoch| epoch.0 + 1);
         let checkpoint = status.checkpoint.as_ref();
         let up = status.nodes.iter().filter(|node| node.up).count();
-        let is_short_of_memory = matches!(status.door, Some(Backpressure::Memory(_)));
+        let is_short_of_memory = matches!(status.backpressure, Some(Backpressure::Memory(_)));
         let gauges = [
-            ("serving", "1 if this node vouches for its answers", status.doubt.is_none().into()),
+            (
+                "serving",
+                "1 if this node vouches for its answers",
+                status.not_serving.is_none().into(),
+            ),
             ("ready", "1 if it serves and its disk is whole", status.unready.is_none().into()),
             ("unreadable_blobs", "Blobs that the cluster cannot read", status.unreadable_blobs),
-            ("refusing_input", "1 under backpressure", status.door.is_some().into()),
+            ("refusing_input", "1 under backpressure", status.backpressure.is_some().into()),
             ("cannot_checkpoint", "1 if no checkpoint fits", status.cannot_checkpoint.into()),
             (
                 "job_failed",

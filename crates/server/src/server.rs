@@ -16,8 +16,8 @@ use tokio::runtime::{self, Runtime};
 use tokio::sync::watch;
 
 use crate::control::Control;
-use crate::crew::{self, Crew};
 use crate::disk::{Disk, Owner};
+use crate::engine_runner::EngineRunner;
 use crate::events::{Event, Events};
 use crate::gateway::Gateway;
 use crate::gateway::View;
@@ -25,8 +25,8 @@ use crate::http::{self, Api};
 use crate::metrics::Metrics;
 use crate::os::MemoryGauge;
 use crate::os::Priority;
-use crate::seat::Seat;
 use crate::security::{Tls, random_bytes};
+use crate::threads::{self, ThreadPool};
 use crate::transport::{Identity, Transport};
 use crate::{Config, Job, os};
 
@@ -67,7 +67,7 @@ impl Server {
         let (started, outcome) = mpsc::channel();
         // The control thread builds and drops the runtimes, which the caller could not do in one.
         let handles = stopper.clone();
-        let thread = crew::spawn("control", Priority::Prompt, move || {
+        let thread = threads::spawn("control", Priority::Prompt, move || {
             let mut parts = Parts::assemble(job, config, &options, handles)?;
             started.send(parts.control.view.subscribe()).ok();
             parts.control.run(&queue)
@@ -92,7 +92,7 @@ impl Server {
     /// A function that tells any thread whether input is being refused for want of memory, and why.
     pub fn memory_shortage(&self) -> impl Fn() -> Option<Shortage> + Send + use<> {
         let view = self.view.clone();
-        move || match view.borrow().health.door {
+        move || match view.borrow().health.backpressure {
             Some(Backpressure::Memory(shortage)) => Some(shortage),
             _ => None,
         }
@@ -163,16 +163,16 @@ impl Parts {
         let peer_addresses = config.nodes.iter().map(|node| node.peer.clone()).collect();
         let transport = Transport::new(identity, peer_addresses, metrics.traffic.clone());
         let transport = Arc::new(transport.with_initial_nodes(config.initial_nodes()));
-        let seat = Seat::spawn(threads, transport.clone(), events.clone());
+        let runner = EngineRunner::spawn(threads, transport.clone(), events.clone());
         let control = Control {
-            node: build_node(&job, &config, id, memory, stored, &seat)?,
+            node: build_node(&job, &config, id, memory, stored, &runner)?,
             started: Instant::now(),
             events: events.clone(),
             transport: transport.clone(),
-            seat,
+            runner,
             // Look-ups wait for workers' locks, and must not take every thread while they do.
-            urgent: Crew::spawn("urgent", threads.min(16) + 2, Priority::Prompt),
-            background: Crew::spawn("background", threads, Priority::Background),
+            urgent: ThreadPool::spawn("urgent", threads.min(16) + 2, Priority::Prompt),
+            background: ThreadPool::spawn("background", threads, Priority::Background),
             disk,
             gauge,
             view: view.clone(),
@@ -191,7 +191,7 @@ impl Parts {
         }
         transport.testify(control.node.ledger().testimony());
         let peers = runtime("peers", threads.div_ceil(8))?;
-        peers.spawn(transport.run(register(for_peers, &peers)?, control.seat.inbox()));
+        peers.spawn(transport.run(register(for_peers, &peers)?, control.runner.inbox()));
         let clients = runtime("clients", threads.div_ceil(4).clamp(2, 4))?;
         let gateway = Arc::new(Gateway::new(events.clone(), view.subscribe(), config.workers));
         let stopping = stopping.subscribe();
@@ -226,7 +226,7 @@ fn build_node(
     id: NodeId,
     memory: u64,
     stored: Stored,
-    seat: &Seat,
+    runner: &EngineRunner,
 ) -> Result<Node> {
     let mut settings =
         tidewater_cluster::Config::new(id, config.nodes.len() as u32, config.workers);
@@ -239,7 +239,7 @@ fn build_node(
     settings.ledger.epoch_every = config.epoch_every.0;
     settings.ledger.retained_epochs =
         settings.ledger.retained_epochs.max(Reads::Feeds.promised_epochs() + 1);
-    let (dataflow, wake) = (job.dataflow().clone(), seat.wake());
+    let (dataflow, wake) = (job.dataflow().clone(), runner.wake());
     let build =
         move |setup| Engine::new(&dataflow, setup, wake.clone()).map_err(|it| it.to_string());
     let seed = u64::from_le_bytes(random_bytes());

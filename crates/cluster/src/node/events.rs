@@ -7,10 +7,10 @@ use tidewater_progress::Generation;
 
 use super::Node;
 use crate::context::Waiter;
-use crate::message::{Body, Wire};
-use crate::plan::{Offence, Plan};
-use crate::seat::Tenure;
-use crate::task::{Outcome, Work};
+use crate::driver::task::{Outcome, Work};
+use crate::execution::runtime::Tenure;
+use crate::placement::plan::{Offence, Plan};
+use crate::protocol::message::{Body, Wire};
 use crate::{Effect, Failure, Message, Reply, TaskDone};
 
 impl Node {
@@ -143,7 +143,7 @@ impl Node {
         match cx.waiters.remove(&ticket).expect("the ledger answers each request once") {
             Waiter::Submit(client) => {
                 if let Err(ledger::Failure::NotStored { .. }) = result {
-                    self.door.failing_until = cx.now + cx.config.evict_after;
+                    self.door.failing_until = cx.now + cx.config.failure_timeout;
                 }
                 let result = result.map(|reply| match reply {
                     ledger::Reply::Acknowledged(epoch) => Reply::Acknowledged(epoch),

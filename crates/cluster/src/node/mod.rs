@@ -12,21 +12,22 @@ use tidewater_ledger::{
 };
 use tidewater_progress::{Epoch, Generation};
 
-use crate::announcer::Announcer;
+use crate::admission::door::Door;
+use crate::announce::announcer::Announcer;
 use crate::builds::Refusal;
 use crate::context::{Context, Waiter};
-use crate::courier::Courier;
-use crate::door::Door;
-use crate::leader::{Leader, Reputation};
-use crate::lookup::{Answerer, Asker};
+use crate::execution::runtime::Tenure;
+use crate::health::damping::Reputation;
+use crate::health::links::Prober;
+use crate::health::meter::Stopwatch;
+use crate::health::readiness::{Readiness, Unready};
+use crate::leader::Leader;
 use crate::overlay::Overlay;
-use crate::probe::Prober;
-use crate::readiness::{Readiness, Unready};
-use crate::seat::Tenure;
-use crate::stopwatch::Stopwatch;
+use crate::overlay::aggregator::Courier;
+use crate::query::{Answerer, Asker};
 use crate::{
-    Announcements, Ask, Backpressure, BuildEngine, BuildStatus, CheckpointStatus, Config, Doubt,
-    Failure, GenerationStatus, Holdup, NodeStatus, Shortage, Status, WrongBuild,
+    Announcements, Ask, Backpressure, Blocker, BuildEngine, BuildStatus, CheckpointStatus, Config,
+    Failure, GenerationStatus, NodeStatus, NotServing, Shortage, Status, WrongBuild,
 };
 
 /// One node's logic, as a single-threaded state machine.
@@ -122,7 +123,7 @@ impl Node {
         let ticket = self.begin_request(now);
         // Another build may encode the same rows differently.
         let wrong_build = WrongBuild::of(&self.cx).map(Failure::WrongBuild);
-        match wrong_build.map_or_else(|| self.door().map_err(Failure::Backpressure), Err) {
+        match wrong_build.map_or_else(|| self.admission().map_err(Failure::Backpressure), Err) {
             Ok(()) => {
                 self.cx.request(Waiter::Submit(ticket), |ledger, now| ledger.submit(batch, now));
             }
@@ -203,12 +204,12 @@ impl Node {
     }
 
     /// Whether this node may tell a client which epoch is the latest.
-    pub fn vouches(&self) -> Result<(), Doubt> {
+    pub fn serving(&self) -> Result<(), NotServing> {
         if let Some(epoch) = self.announcer.mismatch.or(self.announcer.mismatch_elsewhere) {
-            return Err(Doubt::Mismatch(epoch));
+            return Err(NotServing::Mismatch(epoch));
         }
         if let Some(wrong) = WrongBuild::of(&self.cx) {
-            return Err(Doubt::WrongBuild(wrong));
+            return Err(NotServing::WrongBuild(wrong));
         }
         // No client was told of an epoch behind a proven fence, however long ago it closed.
         let fence = self.cx.state().builds().proven_fence();
@@ -217,20 +218,22 @@ impl Node {
             (Availability::Ready, Some(open)) if self.announcements().unannounced() >= open => {
                 Ok(())
             }
-            (Availability::Ready, Some(open)) => Err(Doubt::Replaying { until: Epoch(open.0 - 1) }),
-            (Availability::Ready, None) => Err(Doubt::Ledger(Availability::CatchingUp)),
-            (availability, _) => Err(Doubt::Ledger(availability)),
+            (Availability::Ready, Some(open)) => {
+                Err(NotServing::Replaying { until: Epoch(open.0 - 1) })
+            }
+            (Availability::Ready, None) => Err(NotServing::Ledger(Availability::CatchingUp)),
+            (standing, _) => Err(NotServing::Ledger(standing)),
         }
     }
 
     /// Whether this node serves and its own log and fragments are whole. One that has not been
     /// polled lately, as after a pause, cannot know, and so is not.
     pub fn ready(&self, now: Duration) -> Result<(), Unready> {
-        self.readiness.judge(self.vouches(), &self.cx.ledger, now)
+        self.readiness.judge(self.serving(), &self.cx.ledger, now)
     }
 
     /// Whether the door is open to input, so that a server can refuse before reading a body.
-    pub fn door(&self) -> Result<(), Backpressure> {
+    pub fn admission(&self) -> Result<(), Backpressure> {
         let cx = &self.cx;
         let behind = cx.state().open_epoch().0.saturating_sub(self.announcements().unannounced().0);
         let is_congested = self.tenure.as_ref().is_some_and(|tenure| tenure.is_congested(cx));
@@ -257,7 +260,7 @@ impl Node {
         let is_computed = |epoch: &Epoch| {
             self.cx.generations().any(|record| self.announcer.unfinished_in(record) > *epoch)
         };
-        let saving = state.unsaved_bulk_load().filter(is_computed).map(|epoch| Holdup {
+        let saving = state.unsaved_bulk_load().filter(is_computed).map(|epoch| Blocker {
             epoch,
             reason: "saving the checkpoint of a bulk load".to_owned(),
             nodes: Vec::new(),
@@ -265,12 +268,12 @@ impl Node {
         let at_work = || self.door.bulletin().holdup.clone().or(tenure.map(Tenure::holdup));
         let builds = BuildStatus::of(state.builds());
         let fenced = (builds.waiting_for.clone().filter(|_| state.builds().is_fenced(unannounced)))
-            .map(|reason| Holdup { epoch: unannounced, reason, nodes: Vec::new() });
+            .map(|reason| Blocker { epoch: unannounced, reason, nodes: Vec::new() });
         Status {
-            doubt: self.vouches().err(),
+            not_serving: self.serving().err(),
             unready: self.ready(self.cx.now).err(),
             unreadable_blobs: state.unreadable_blobs() as u64,
-            door: self.door().err(),
+            backpressure: self.admission().err(),
             // An announcement from another node can outrun this node's copy of the ledger.
             open_epoch: state.open_epoch().max(unannounced),
             announced_epoch: self.announcements().latest().map(|latest| latest.epoch),
@@ -285,7 +288,8 @@ impl Node {
             cannot_checkpoint: self.door.bulletin().cannot_checkpoint,
             quarantined: self.door.bulletin().quarantined.clone(),
             holding_back: is_waiting.then(|| {
-                fenced.unwrap_or_else(|| Holdup::find(unannounced, &nodes, saving.or_else(at_work)))
+                fenced
+                    .unwrap_or_else(|| Blocker::find(unannounced, &nodes, saving.or_else(at_work)))
             }),
             builds,
             backlog_bytes: tenure.map_or(0, |tenure| tenure.seated.engine.backlog_bytes() as u64),

@@ -6,10 +6,10 @@ use tidewater_ledger::Member;
 use tidewater_progress::Rank;
 
 use super::Node;
+use crate::driver::task::Work;
+use crate::execution::runtime::Tenure;
 use crate::leader::Leader;
-use crate::report::{Position, Report};
-use crate::seat::Tenure;
-use crate::task::Work;
+use crate::protocol::heartbeat::{Position, Report};
 use crate::{Effect, WrongBuild};
 
 /// How many times in each report interval the timers are looked at.
@@ -37,7 +37,7 @@ impl Node {
             }
             self.tick();
             if !self.cx.ledger_is_due && self.cx.loopback.is_empty() {
-                self.readiness.observe(self.vouches(), &self.cx.ledger, now);
+                self.readiness.observe(self.serving(), &self.cx.ledger, now);
                 let effects = std::mem::take(&mut self.cx.effects);
                 return self.overlay.dispatch(effects, &self.cx.ledger, now);
             }
@@ -68,7 +68,7 @@ impl Node {
         let cx = &mut self.cx;
         if let Some(old) = self.tenure.take_if(|old| cx.generation(old.seated.generation).is_none())
         {
-            cx.effects.push(Effect::Seat(None));
+            cx.effects.push(Effect::Engine(None));
             cx.run(Work::Free(old.seated));
         }
         let is_free = self.tenure.is_none() && WrongBuild::of(cx).is_none();
@@ -83,7 +83,7 @@ impl Node {
         self.joined = Some(record.generation);
         let record = record.clone();
         let effect = match Tenure::begin(cx, &record, Rank(seat as u32), &mut self.build) {
-            Ok(tenure) => Effect::Seat(Some(self.tenure.insert(tenure).seated.clone())),
+            Ok(tenure) => Effect::Engine(Some(self.tenure.insert(tenure).seated.clone())),
             Err(error) => Effect::Stop(format!("the job's dataflow cannot be built: {error}")),
         };
         cx.effects.push(effect);
@@ -132,7 +132,7 @@ impl Node {
             && WrongBuild::of(cx).is_none()
             && let (Some(leader), Some(incarnation)) = (cx.ledger.leader(), cx.ledger.incarnation())
         {
-            self.next_report = cx.now + cx.config.report_every;
+            self.next_report = cx.now + cx.config.heartbeat_interval;
             let report = Report {
                 incarnation,
                 build: cx.config.ledger.build,
@@ -185,7 +185,7 @@ impl Node {
         self.probe();
         self.put_catching_up_first();
         let cx = &mut self.cx;
-        self.next_tick = cx.now + cx.config.report_every / TICKS_PER_REPORT;
+        self.next_tick = cx.now + cx.config.heartbeat_interval / TICKS_PER_REPORT;
         let (busy_workers, workers) = self.tenure.as_ref().map_or((0, 0), Tenure::load);
         self.stopwatch.sample_load(busy_workers, workers);
         self.door.tick(cx.now);

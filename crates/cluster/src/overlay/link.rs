@@ -6,7 +6,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_ledger::{MAX_NODES, NodeId, Urgency};
 
-use crate::message::Body;
+use crate::protocol::message::Body;
 
 /// How long a receipt waits for a bundle to ride on.
 const RECEIPT_DELAY: Duration = Duration::from_millis(50);

@@ -14,7 +14,9 @@
 //! is silent, and a relay whose way on is silent returns the letter, for the sender to do the same.
 //! That needs neither a leader nor any agreement about who is alive.
 
+pub(crate) mod aggregator;
 mod link;
+pub(crate) mod neighbourhood;
 #[cfg(test)]
 mod tests;
 
@@ -25,7 +27,7 @@ use tidewater_ledger::{Grid, Ledger, NodeId, Urgency};
 
 pub(crate) use self::link::Bundle;
 use self::link::{Letter, Link};
-use crate::message::{Body, Wire};
+use crate::protocol::message::{Body, Wire};
 use crate::{Effect, Message};
 
 /// If many neighbours have lately been given up on and then answered, all are overloaded. Going round

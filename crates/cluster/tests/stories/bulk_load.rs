@@ -10,7 +10,7 @@ use crate::{job, look_up, seconds};
 
 /// Every epoch of the stories' job is large enough, and only a hurried checkpoint would ever end.
 fn tiny_bulk_loads(config: &mut Config) {
-    config.slow_epoch = Duration::ZERO;
+    config.latency_target = Duration::ZERO;
     config.checkpoints.every_bytes_per_node = 50;
     config.checkpoints.bytes_per_second = 1;
 }

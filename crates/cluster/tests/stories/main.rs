@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidewater_cluster::ledger::Resize;
-use tidewater_cluster::{Ask, Backpressure, Config, Doubt, Failure, NewBatch, NodeId, Reply};
+use tidewater_cluster::{Ask, Backpressure, Config, Failure, NewBatch, NodeId, NotServing, Reply};
 use tidewater_progress::Epoch;
 
 use crate::world::{WORKERS, World};
@@ -117,7 +117,7 @@ fn a_new_leader_believes_the_refusals_that_came_before_its_election() {
 #[test]
 fn a_bulk_load_is_saved_at_full_speed_and_announced_only_then() {
     let mut world = World::new(3, |config| {
-        config.slow_epoch = Duration::ZERO;
+        config.latency_target = Duration::ZERO;
         config.checkpoints.every_bytes_per_node = 100;
         config.checkpoints.bytes_per_second = 1;
     });
@@ -150,8 +150,8 @@ fn after_a_full_restart_no_node_vouches_for_less_than_was_announced() {
     assert!(world.node(0).status().checkpoint.is_some());
     (0..3).for_each(|node| world.kill(node));
     (0..3).for_each(|node| world.start(node));
-    assert!(matches!(world.node(1).vouches(), Err(Doubt::Ledger(_))));
-    world.run_until(|world| world.node(1).vouches().is_ok());
+    assert!(matches!(world.node(1).serving(), Err(NotServing::Ledger(_))));
+    world.run_until(|world| world.node(1).serving().is_ok());
     assert_eq!(world.node(1).announcements().iter().count(), 20);
     look_up(&mut world, 1, Epoch(1));
     world.finish_epochs(2, 2);
@@ -234,7 +234,7 @@ fn seated_after_a_minute(world: &mut World, client: u32) -> Vec<u32> {
 
 #[test]
 fn a_node_with_a_slow_network_is_relieved_until_it_is_well() {
-    let mut world = World::new(3, |config| config.slow_epoch = Duration::from_millis(50));
+    let mut world = World::new(3, |config| config.latency_target = Duration::from_millis(50));
     let leader = world.leader(0);
     world.slow_down((leader + 1) % 3, 1, 47);
     assert!(!seated_after_a_minute(&mut world, leader).contains(&((leader + 1) % 3)));
@@ -279,7 +279,7 @@ fn a_recovery_gives_fewer_workers_to_a_machine_that_is_short_of_processor_time()
 #[test]
 fn a_starved_machine_is_borne_until_it_has_cost_as_much_as_a_recovery() {
     let mut world = World::new(5, |config| {
-        config.slow_epoch = Duration::from_millis(50);
+        config.latency_target = Duration::from_millis(50);
         config.checkpoints.replay_budget = Duration::MAX;
     });
     let leader = world.leader(0);
@@ -308,7 +308,7 @@ fn a_job_that_gives_two_digests_for_one_epoch_stops_the_announcements() {
     world.kill(3);
     world.start_running(3, job::counting_by(2));
     world.run_until(|world| {
-        (0..4).all(|node| world.node(node).vouches() == Err(Doubt::Mismatch(Epoch(0))))
+        (0..4).all(|node| world.node(node).serving() == Err(NotServing::Mismatch(Epoch(0))))
     });
     world.send_epoch(0);
     world.run_for(seconds(5));
@@ -321,7 +321,7 @@ fn the_door_shuts_while_announcements_are_far_behind() {
     let leader = world.leader(0);
     world.pause((leader + 1) % 3, true);
     (0..3).for_each(|_| _ = world.send_epoch(leader));
-    assert_eq!(world.node(leader).door(), Err(Backpressure::Unannounced(3)));
+    assert_eq!(world.node(leader).admission(), Err(Backpressure::Unannounced(3)));
     assert_eq!(world.node(leader).status().holding_back.unwrap().epoch, Epoch(0));
     world.finish_epochs(leader, 1);
 }
@@ -347,7 +347,7 @@ fn with_two_replicas_a_paused_follower_delays_no_epoch() {
 fn a_slow_replica_is_left_alone_while_the_other_serves_unless_it_falls_behind() {
     let mut world = World::new(8, |config| {
         config.replicas = 2;
-        config.slow_epoch = Duration::from_millis(50);
+        config.latency_target = Duration::from_millis(50);
     });
     let leader = world.leader(0);
     world.slow_down((leader + 1) % 8, 1, 47);

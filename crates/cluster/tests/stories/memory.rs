@@ -17,7 +17,7 @@ fn budget(config: &mut Config) {
 }
 
 fn shortage(world: &World, node: u32) -> Option<Shortage> {
-    match world.node(node).door() {
+    match world.node(node).admission() {
         Err(Backpressure::Memory(shortage)) => Some(shortage),
         _ => None,
     }
@@ -44,7 +44,7 @@ fn input_is_refused_while_the_state_still_fits_on_a_majority_and_more_nodes_clea
 
     let change = Resize { add: vec![world.add_machine(), world.add_machine()], remove: Vec::new() };
     world.request(0, |node, now| node.resize(change, now)).unwrap();
-    world.run_until(|world| world.node(0).door().is_ok());
+    world.run_until(|world| world.node(0).admission().is_ok());
     world.finish_epochs(0, 2);
 }
 

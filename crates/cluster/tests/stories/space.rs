@@ -20,12 +20,12 @@ fn a_bare_majority_warns_then_refuses_input_while_there_is_still_room_to_remove_
 
     (9..16).for_each(|node| world.kill(node));
     world.run_for(seconds(10));
-    assert!(world.node(0).status().cannot_checkpoint && world.node(0).door().is_ok());
-    while world.node(0).door().is_ok() {
+    assert!(world.node(0).status().cannot_checkpoint && world.node(0).admission().is_ok());
+    while world.node(0).admission().is_ok() {
         send_ballast(&mut world);
         world.run_for(seconds(2));
     }
-    assert_eq!(world.node(0).door(), Err(Backpressure::Disk));
+    assert_eq!(world.node(0).admission(), Err(Backpressure::Disk));
 
     let change = Resize { add: Vec::new(), remove: (9..16).map(NodeId).collect() };
     world.request(0, |node, now| node.resize(change, now)).unwrap();
@@ -51,10 +51,10 @@ fn input_that_would_fill_the_disks_is_refused_only_until_its_epoch_closes() {
         }
         assert!(taken >= 5, "only {taken} batches of half a mebibyte were taken");
         world.run_for(seconds(10));
-        assert_eq!(world.node(0).door(), Err(Backpressure::Disk));
+        assert_eq!(world.node(0).admission(), Err(Backpressure::Disk));
 
         world.close(0, epoch);
-        world.run_until(|world| world.node(0).door().is_ok());
+        world.run_until(|world| world.node(0).admission().is_ok());
         assert_eq!(world.node(0).status().checkpoint.unwrap().epoch, epoch);
     }
 }

@@ -24,7 +24,7 @@ enum Packet {
 struct Machine {
     disk: MemoryDisk,
     node: Option<Node>,
-    seated: Option<Seated>,
+    seated: Option<EngineHandle>,
     inbox: VecDeque<(NodeId, Packet)>,
     answers: BTreeMap<Ticket, Result<Reply, Failure>>,
     paused: bool,
@@ -70,7 +70,7 @@ impl World {
         let folders = (0..nodes).flat_map(|node| folder(&world, node)).collect();
         world.machines[0].node.as_mut().unwrap().form(folders).unwrap();
         world.run_until(|world| world.machines.iter().all(|machine| machine.seated.is_some()));
-        world.run_until(|world| (0..nodes).all(|node| world.node(node).vouches().is_ok()));
+        world.run_until(|world| (0..nodes).all(|node| world.node(node).serving().is_ok()));
         world
     }
 
@@ -276,7 +276,7 @@ impl Machine {
                 Effect::Announce { announcement: Announcement { epoch, digest, .. }, .. } => {
                     assert_eq!(digest, expected[epoch.index()], "the digest of epoch {epoch}");
                 }
-                Effect::Seat(seated) => self.seated = seated,
+                Effect::Engine(seated) => self.seated = seated,
                 Effect::Stop(why) if why.contains("removed") => {
                     (self.node, self.seated) = (None, None);
                     return sent;

@@ -14,8 +14,8 @@ use tidewater_ledger::LogKey;
 use super::echo::{Echo, Write};
 use super::inventory::Inventory;
 use super::journal::Journal;
-use crate::crew::Crew;
 use crate::os::Priority;
+use crate::threads::ThreadPool;
 
 /// Holds the latest write's number and checksum. The ledger never sees it.
 const WRITES: u64 = u64::MAX;
@@ -30,7 +30,7 @@ pub(super) struct LogStore {
     journal: Journal,
     echo: Arc<Mutex<Echo>>,
     /// Syncs the echo while this thread syncs the journal, so that a commit waits for just one.
-    echoer: Crew,
+    echoer: ThreadPool,
 }
 
 impl LogStore {
@@ -62,7 +62,7 @@ impl LogStore {
             inventory: Inventory::default(),
             journal: Journal::newest_in(path),
             echo: Arc::new(Mutex::new(echo)),
-            echoer: Crew::spawn("disk-echo", 1, Priority::Prompt),
+            echoer: ThreadPool::spawn("disk-echo", 1, Priority::Prompt),
         };
         let contents = store.contents()?;
         contents.iter().for_each(|(key, value)| store.inventory.note(key.0, Some(value)));

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use tidewater_cluster::{Announcement, Availability, Backpressure, ClusterId, Doubt, Unready};
+use tidewater_cluster::{Announcement, Availability, Backpressure, ClusterId, NotServing, Unready};
 use tidewater_dataflow::{Horizons, Reads};
 use tidewater_ledger::Folder;
 use tidewater_progress::Epoch;
@@ -28,16 +28,16 @@ pub(crate) struct Health {
     pub(crate) folder: Option<Folder>,
     /// Seeds the hashing of keys to workers.
     pub(crate) secret: Option<u64>,
-    pub(crate) doubt: Option<Doubt>,
+    pub(crate) doubt: Option<NotServing>,
     pub(crate) unready: Option<Unready>,
-    pub(crate) door: Option<Backpressure>,
+    pub(crate) backpressure: Option<Backpressure>,
 }
 
 impl Default for Health {
     fn default() -> Health {
-        let doubt = Some(Doubt::Ledger(Availability::Forming));
+        let doubt = Some(NotServing::Ledger(Availability::Forming));
         let unready = doubt.map(Unready::NotServing);
-        Health { cluster: None, folder: None, secret: None, doubt, unready, door: None }
+        Health { cluster: None, folder: None, secret: None, doubt, unready, backpressure: None }
     }
 }
 

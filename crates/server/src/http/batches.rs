@@ -82,7 +82,7 @@ pub(super) async fn put(
     let declared =
         headers.get(header::CONTENT_LENGTH).and_then(|it| it.to_str().ok()?.parse().ok());
     check_size(declared.unwrap_or(0))?;
-    if let Some(why) = api.gateway.view.borrow().health.door {
+    if let Some(why) = api.gateway.view.borrow().health.backpressure {
         return Err(Failure::Backpressure(why).into());
     }
     let upload = Upload::read(&api, &connection, body).await?;

@@ -7,7 +7,7 @@ use axum::extract::State;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_cluster::ledger::{self, NewBuild};
-use tidewater_cluster::{BuildStatus, Doubt};
+use tidewater_cluster::{BuildStatus, NotServing};
 use tidewater_progress::Epoch;
 use utoipa::ToSchema;
 
@@ -96,8 +96,8 @@ impl From<BuildStatus> for Builds {
 )]
 pub(super) async fn read(State(api): State<Arc<Api>>) -> Result<Json<Builds>, Problem> {
     let status = api.gateway.events.readings().await.ok_or_else(Problem::stopping)?.status;
-    match status.doubt {
-        Some(doubt @ Doubt::Ledger(_)) => Err(Problem::unavailable(doubt.to_string())),
+    match status.not_serving {
+        Some(doubt @ NotServing::Ledger(_)) => Err(Problem::unavailable(doubt.to_string())),
         _ => Ok(Json(status.builds.into())),
     }
 }

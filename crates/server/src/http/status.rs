@@ -130,7 +130,7 @@ struct Checkpoint {
 )]
 pub(super) async fn status(State(api): State<Arc<Api>>) -> Result<Json<Status>, Problem> {
     let status = api.gateway.events.readings().await.ok_or_else(Problem::stopping)?.status;
-    let Some(doubt) = status.doubt else { return Ok(Json(describe(&api, status))) };
+    let Some(doubt) = status.not_serving else { return Ok(Json(describe(&api, status))) };
     if let Some(why) = unreadable(&status) {
         return Err(Problem::unavailable(format!("{why} (also, {doubt})")));
     }
@@ -156,7 +156,7 @@ fn warning(status: &cluster::Status) -> Option<String> {
 
 fn describe(api: &Api, status: cluster::Status) -> Status {
     let warning = warning(&status);
-    let refusing_input = unreadable(&status).or(status.door.map(|why| why.to_string()));
+    let refusing_input = unreadable(&status).or(status.backpressure.map(|why| why.to_string()));
     let ids = |nodes: Vec<NodeId>| nodes.into_iter().map(|node| node.0).collect();
     let generation = |it: cluster::GenerationStatus| Generation {
         generation: it.generation.0,
@@ -180,8 +180,11 @@ fn describe(api: &Api, status: cluster::Status) -> Status {
         replica: it.replica,
         workers: it.workers,
     };
-    let holdup =
-        |it: cluster::Holdup| Holdup { epoch: it.epoch.0, reason: it.reason, nodes: ids(it.nodes) };
+    let holdup = |it: cluster::Blocker| Holdup {
+        epoch: it.epoch.0,
+        reason: it.reason,
+        nodes: ids(it.nodes),
+    };
     Status {
         cluster: api.cluster(),
         job: api.job.name.clone(),

@@ -219,7 +219,7 @@ impl World {
     }
 
     fn resume_subscription(&mut self, id: NodeId) -> Verdict {
-        let Some(node) = self.awake(id).filter(|node| node.vouches().is_ok()) else {
+        let Some(node) = self.awake(id).filter(|node| node.serving().is_ok()) else {
             return Ok(());
         };
         let retained = node.announcements();

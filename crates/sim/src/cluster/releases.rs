@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use tidewater_cluster::ledger::{Build, Builds, JobFailure, NewBuild};
-use tidewater_cluster::{Doubt, NodeId};
+use tidewater_cluster::{NodeId, NotServing};
 use tidewater_dataflow::{Epoch, Stream, Watch};
 
 use super::call::Request;
@@ -255,7 +255,8 @@ impl World {
     fn is_released(&self, healed: &[NodeId]) -> bool {
         let Releases { builds, request, .. } = &self.releases;
         let is_refused = |&node: &NodeId| {
-            self.awake(node).is_some_and(|it| matches!(it.vouches(), Err(Doubt::WrongBuild(_))))
+            self.awake(node)
+                .is_some_and(|it| matches!(it.serving(), Err(NotServing::WrongBuild(_))))
         };
         builds.fence.is_none()
             && request.is_none()

@@ -204,12 +204,19 @@ impl World {
 
     fn tell_how_things_stand(&self) {
         for (id, node) in self.scenario.nodes().filter_map(|id| Some((id, self.awake(id)?))) {
-            let Status { doubt, door, open_epoch, leader, holding_back, resizing, .. } =
-                node.status();
+            let Status {
+                not_serving,
+                backpressure,
+                open_epoch,
+                leader,
+                holding_back,
+                resizing,
+                ..
+            } = node.status();
             let (next, figures) = (node.announcements().unannounced(), node.ledger().statistics());
             self.tell(format_args!(
                 "node {id}: leader {leader:?}, entry {}, lacks {}, open {open_epoch}, next {next}, \
-                 {doubt:?}, {door:?}, {resizing:?}, {:?}",
+                 {not_serving:?}, {backpressure:?}, {resizing:?}, {:?}",
                 figures.applied,
                 figures.missing_fragments,
                 holding_back.map(|holdup| (holdup.reason, holdup.nodes)),

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_cluster::ledger::{BlobId, Cut, State};
-use tidewater_cluster::{Doubt, NodeId};
+use tidewater_cluster::{NodeId, NotServing};
 use tidewater_dataflow::{Epoch, Generation};
 
 use super::Promise::{Correctness, Durability};
@@ -79,7 +79,7 @@ impl World {
         let failure = process.seated.as_ref().and_then(|seated| seated.engine.failure());
         let failure = failure.filter(|it| it.operator.as_deref() != Some(FLAWED_OPERATOR));
         Correctness.require(failure.is_none(), || format!("node {id}'s engine: {failure:?}"))?;
-        if let Err(doubt @ Doubt::Mismatch(_)) = process.node.vouches() {
+        if let Err(doubt @ NotServing::Mismatch(_)) = process.node.serving() {
             return Err(Correctness.broken(format!("node {id}: {doubt}")));
         }
         let ledger = process.node.ledger();

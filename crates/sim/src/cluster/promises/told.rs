@@ -120,7 +120,7 @@ impl World {
     /// A node that has restarted must not say that the latest epoch is one that clients are past.
     pub(super) fn check_first_words(&mut self, id: NodeId) -> Verdict {
         let process = self.process(id);
-        let Some(owed) = process.owed.take_if(|_| process.node.vouches().is_ok()) else {
+        let Some(owed) = process.owed.take_if(|_| process.node.serving().is_ok()) else {
             return Ok(());
         };
         let (known, cluster) =

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_cluster::{Effect, NodeId, Seated, StartError};
+use tidewater_cluster::{Effect, EngineHandle, NodeId, StartError};
 
 use super::machine::{Packet, Process};
 use super::{Event, Input, Trace, World};
@@ -206,7 +206,7 @@ impl World {
                 self.answered(id, call.expect("each request is answered once"), result)?;
             }
             Effect::Announce { announcement, .. } => self.announced(id, announcement)?,
-            Effect::Seat(seated) => self.seat(id, seated),
+            Effect::Engine(seated) => self.seat(id, seated),
             Effect::Stop(why) | Effect::Quarantine(why) => self.stop(id, &why)?,
         }
         Ok(())
@@ -236,7 +236,7 @@ impl World {
         self.agenda.at(arrival, Event::Input(to, None, Input::Packet(from, packet)));
     }
 
-    fn seat(&mut self, id: NodeId, seated: Option<Seated>) {
+    fn seat(&mut self, id: NodeId, seated: Option<EngineHandle>) {
         if let Some(seated) = &seated {
             if seated.engine.setup().first_epoch.0 > 0 {
                 self.coverage.count("seats restored");

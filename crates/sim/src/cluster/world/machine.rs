@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidewater_cluster::{
-    BuildEngine, Config, DiskId, Message, Node, NodeId, Seated, StartError, Task, Ticket,
+    BuildEngine, Config, DiskId, EngineHandle, Message, Node, NodeId, StartError, Task, Ticket,
 };
 use tidewater_dataflow::{Engine, Epoch, Generation, Rank, Scratch, Wake};
 
@@ -50,7 +50,7 @@ pub struct Machine {
 pub struct Process {
     pub node: Node,
     pub clock: Clock,
-    pub seated: Option<Seated>,
+    pub seated: Option<EngineHandle>,
     /// The clients' requests that await an answer.
     pub calls: BTreeMap<Ticket, Call>,
     /// What came while the process was paused, or its disk hung.
@@ -125,7 +125,7 @@ impl Process {
         })
     }
 
-    pub fn take_seat(&mut self, seated: Option<Seated>) {
+    pub fn take_seat(&mut self, seated: Option<EngineHandle>) {
         self.seated = seated;
         self.bells.work();
         self.bells.flush();

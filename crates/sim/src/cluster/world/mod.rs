@@ -11,7 +11,7 @@ use std::fmt;
 use std::time::Duration;
 
 use tidewater_cluster::ledger::FolderId;
-use tidewater_cluster::{Node, NodeId, Seated};
+use tidewater_cluster::{EngineHandle, Node, NodeId};
 
 pub(super) use self::clock::TRUE_RATE;
 pub(super) use self::disk::Damage;
@@ -133,12 +133,12 @@ impl World {
         machine.process.as_ref().filter(|_| self.now() >= machine.paused_until).map(|it| &it.node)
     }
 
-    pub fn seated(&self, id: NodeId) -> Option<&Seated> {
+    pub fn seated(&self, id: NodeId) -> Option<&EngineHandle> {
         self.machines[id.index()].process.as_ref()?.seated.as_ref()
     }
 
     pub fn vouches(&self, id: NodeId) -> bool {
-        self.awake(id).is_some_and(|node| node.vouches().is_ok())
+        self.awake(id).is_some_and(|node| node.serving().is_ok())
     }
 
     /// The node that leads in the latest term.

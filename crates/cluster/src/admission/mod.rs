@@ -1,0 +1,3 @@
+//! Decides whether input is taken.
+
+pub(crate) mod door;

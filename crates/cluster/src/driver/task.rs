@@ -1,0 +1,121 @@
+//! Work that grows with the size of the data, and so must stay off the control thread.
+
+use bytes::Bytes;
+use tidewater_dataflow::{Engine, Saved, catch_job_panic};
+use tidewater_ledger::{self as ledger, Cut, NodeId, Urgency};
+use tidewater_progress::{Generation, WorkerId};
+
+use crate::EngineHandle;
+use crate::driver::compression::{compress, decompress};
+use crate::protocol::question::{Answer, Question};
+
+/// Work for another thread.
+#[derive(Debug)]
+pub struct Task(pub(crate) Work);
+
+/// What a [`Task`] gave, for [`Node::task_done`](crate::Node::task_done).
+#[derive(Debug)]
+pub struct TaskDone(pub(crate) Outcome);
+
+#[derive(Debug)]
+pub(crate) enum Work {
+    Ledger(ledger::Task),
+    Restore {
+        seated: EngineHandle,
+        worker: WorkerId,
+        chunk: Bytes,
+    },
+    Save {
+        seated: EngineHandle,
+        cut: Cut,
+        worker: WorkerId,
+        max_bytes: usize,
+    },
+    Answer {
+        seated: EngineHandle,
+        asker: NodeId,
+        question: Question,
+        workers: Vec<WorkerId>,
+    },
+    /// Freeing gigabytes of state takes a while.
+    Free(EngineHandle),
+}
+
+#[derive(Debug)]
+pub(crate) enum Outcome {
+    Ledger(ledger::TaskDone),
+    Restored(Generation),
+    Saved {
+        cut: Cut,
+        worker: WorkerId,
+        saved: Saved,
+    },
+    Answered {
+        asker: NodeId,
+        answer: Answer,
+    },
+    /// Nothing is waiting for it. If it failed, its engine says why.
+    Ended,
+}
+
+impl Task {
+    /// Does the work.
+    pub fn run(self) -> TaskDone {
+        TaskDone(match self.0 {
+            Work::Ledger(task) => Outcome::Ledger(task.run()),
+            Work::Restore { seated, worker, chunk } => or_fail(&seated.engine, || {
+                restore(&seated, worker, &chunk)
+                    .map(|()| Outcome::Restored(seated.generation))
+                    .map_err(|error| format!("this build cannot load the last checkpoint: {error}"))
+            }),
+            Work::Save { seated, cut, worker, max_bytes } => or_fail(&seated.engine, || {
+                let mut saved = seated.engine.save(worker, cut.epoch, max_bytes);
+                if let Saved::Chunk { bytes, .. } = &mut saved {
+                    *bytes = compress(std::mem::take(bytes));
+                }
+                // An operator that has panicked may have left this state half changed.
+                let is_sound = seated.engine.failure().is_none();
+                Ok(if is_sound { Outcome::Saved { cut, worker, saved } } else { Outcome::Ended })
+            }),
+            Work::Answer { seated, asker, question, workers } => {
+                Outcome::Answered { asker, answer: question.put_to(&seated.engine, &workers) }
+            }
+            Work::Free(seated) => {
+                drop(seated);
+                Outcome::Ended
+            }
+        })
+    }
+
+    /// Bulk tasks should not keep urgent ones waiting.
+    pub fn urgency(&self) -> Urgency {
+        match &self.0 {
+            Work::Ledger(task) => task.urgency(),
+            Work::Answer { .. } => Urgency::Urgent,
+            Work::Restore { .. } | Work::Save { .. } | Work::Free(_) => Urgency::Bulk,
+        }
+    }
+
+    /// About how many bytes it will touch. Only ledger tasks are sure never to wait for a lock.
+    pub fn size(&self) -> usize {
+        const UNKNOWN: usize = 1 << 20;
+        match &self.0 {
+            Work::Ledger(task) => task.size(),
+            Work::Restore { chunk, .. } => chunk.len().max(UNKNOWN),
+            Work::Save { max_bytes, .. } => (*max_bytes).max(UNKNOWN),
+            Work::Answer { .. } | Work::Free(_) => UNKNOWN,
+        }
+    }
+}
+
+/// Saving and restoring run the job's own encodings, so their failure is the job's.
+fn or_fail(engine: &Engine, work: impl FnOnce() -> Result<Outcome, String>) -> Outcome {
+    catch_job_panic(work).flatten().unwrap_or_else(|message| {
+        engine.fail(message);
+        Outcome::Ended
+    })
+}
+
+fn restore(seated: &EngineHandle, worker: WorkerId, chunk: &[u8]) -> Result<(), String> {
+    seated.engine.restore(worker, &decompress(chunk)?).map_err(|error| error.to_string())
+}

@@ -1,0 +1,77 @@
+//! Tells an operator whether this node is sound, so that another may be taken down.
+//!
+//! A node is *serving* while it can vouch for its answers, which is all that a client cares about. It
+//! is *ready* when it serves and its own log and fragments are whole. Replacing disks one at a time,
+//! each once every node is ready, therefore never leaves more than one node failed.
+//!
+//! A minority of the other nodes failing must not make this one unready, or one fault would look like
+//! many. But if the leader is among them, nobody serves until the next is elected. So a node that was
+//! serving stays ready for as long as an election should take.
+
+use std::time::Duration;
+
+use tidewater_ledger::{Availability, Failure, Ledger};
+
+use crate::NotServing;
+
+/// For how long a node without a leader takes that for an election, and not for being cut off.
+const ELECTION_ALLOWANCE: Duration = Duration::from_secs(5);
+/// An election takes several syncs in a row, so on slow disks the ledger's back-off is added so often.
+const BACKOFFS_IN_AN_ELECTION: u32 = 4;
+/// A node that has taken no step for this long is itself the one that failed, and gets no allowance.
+const PAUSE: Duration = Duration::from_secs(1);
+
+/// Why a node is not ready.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unready {
+    /// The cluster cannot read some of its data, so any disk may hold the last of something.
+    #[error("{}", Failure::Unreadable)]
+    Unreadable,
+    /// It is not serving.
+    #[error("{0}")]
+    NotServing(NotServing),
+    /// It serves, but lacks fragments or has yet to check them.
+    #[error(
+        "this node is checking or rebuilding its fragments, and counts as failed until it has; \
+         take no other node down meanwhile"
+    )]
+    Rebuilding,
+}
+
+#[derive(Default)]
+pub(crate) struct Readiness {
+    /// Until when the lack of a leader is taken for an election.
+    electing_until: Duration,
+    observed_at: Duration,
+}
+
+impl Readiness {
+    /// Notes, after each step, whether the node is serving.
+    pub fn observe(&mut self, serving: Result<(), NotServing>, ledger: &Ledger, now: Duration) {
+        let allowance = ELECTION_ALLOWANCE + BACKOFFS_IN_AN_ELECTION * ledger.backoff();
+        let was_paused = now > std::mem::replace(&mut self.observed_at, now) + PAUSE;
+        match serving {
+            Ok(()) => self.electing_until = now + allowance,
+            Err(NotServing::Ledger(Availability::NoMajority)) if !was_paused => {}
+            Err(_) => self.electing_until = Duration::ZERO,
+        }
+    }
+
+    pub fn judge(
+        &self,
+        serving: Result<(), NotServing>,
+        ledger: &Ledger,
+        now: Duration,
+    ) -> Result<(), Unready> {
+        let is_electing = now < self.electing_until;
+        match serving {
+            _ if ledger.state().unreadable_blobs() > 0 => Err(Unready::Unreadable),
+            _ if now > self.observed_at + PAUSE => Err(Unready::NotServing(
+                serving.err().unwrap_or(NotServing::Ledger(Availability::CatchingUp)),
+            )),
+            Err(doubt) if !is_electing => Err(Unready::NotServing(doubt)),
+            _ if !ledger.is_whole() => Err(Unready::Rebuilding),
+            _ => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,105 @@
+//! The heartbeat: each node reports to the leader, and the leader answers if it has news.
+//!
+//! A node reports only while it hears the leader, and counts only if the leader hears it, so a
+//! report proves that the path works both ways.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_ledger::{Build, Incarnation, NodeId, State};
+use tidewater_progress::{Epoch, Generation};
+
+use crate::protocol::signals::Pace;
+use crate::{Backpressure, MemoryStatus};
+
+/// How one node is doing.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Report {
+    pub incarnation: Incarnation,
+    pub build: Build,
+    pub position: Position,
+    /// The first epoch that this node has not announced.
+    pub unannounced: Epoch,
+    pub seat: Option<SeatReport>,
+    /// The nodes that have stopped answering this node's pings.
+    pub unreachable: Vec<NodeId>,
+    /// This node cannot store input, though it is in touch with nodes that the leader is not.
+    pub wants_another_leader: bool,
+    pub pace: Pace,
+    pub free_disk: u64,
+    pub memory: MemoryStatus,
+    /// Its data folder has a quarantined copy that no operator has taken away.
+    pub has_quarantine: bool,
+    /// An epoch for which this node has seen two different digests.
+    pub mismatch: Option<Epoch>,
+    pub poll_answer: Option<PollAnswer>,
+}
+
+/// A node's answer to a [`Poll`](tidewater_ledger::Poll).
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct PollAnswer {
+    pub poll: u64,
+    pub has_announced: bool,
+}
+
+/// How a node's share of its generation is doing.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct SeatReport {
+    pub generation: Generation,
+    pub congested: bool,
+    /// What it still had to read was trimmed, so its generation can never catch up.
+    pub overtaken: bool,
+    /// It has long been waiting for one batch or chunk.
+    pub cannot_read: bool,
+    /// It has long had chunks of a checkpoint to store, and has stored none.
+    pub cannot_save: bool,
+    /// How many epochs in a row have been slow.
+    pub slow_epochs: u32,
+    /// By how much they were too slow, in all.
+    pub overrun_millis: u64,
+    /// From the root alone, while an epoch is stalled.
+    pub holdup: Option<Blocker>,
+}
+
+/// How far a node has read the ledger, in the two things that other seats wait for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Position {
+    open_epoch: Epoch,
+    newest_generation: Option<Generation>,
+}
+
+impl Position {
+    pub fn of(state: &State, replicas: u32) -> Position {
+        let generations = (0..replicas).filter_map(|replica| state.generation(replica));
+        Position {
+            open_epoch: state.open_epoch(),
+            newest_generation: generations.map(|record| record.generation).max(),
+        }
+    }
+}
+
+/// The leader's answer to a report. It lapses unless repeated, so silence means all is well.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Bulletin {
+    /// Refuse input.
+    pub door: Option<Backpressure>,
+    /// The disks have no room for a checkpoint.
+    pub cannot_checkpoint: bool,
+    /// The generations with a congested seat, which are to be fed gently.
+    pub congested: Vec<Generation>,
+    /// Some node has seen two digests for this epoch: announce no more.
+    pub mismatch: Option<Epoch>,
+    /// The nodes that have a quarantined copy.
+    pub quarantined: Vec<NodeId>,
+    /// What the root says of a stalled epoch.
+    pub holdup: Option<Blocker>,
+}
+
+/// What holds back the oldest epoch that is closed but not announced.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Blocker {
+    /// That epoch.
+    pub epoch: Epoch,
+    /// In words.
+    pub reason: String,
+    /// The nodes concerned, where known.
+    pub nodes: Vec<NodeId>,
+}

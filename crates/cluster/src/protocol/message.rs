@@ -1,0 +1,105 @@
+//! What nodes say to each other, apart from the dataflow's own packets.
+//!
+//! Any message may be lost, repeated or reordered. Each is therefore either repeated on a timer
+//! (reports, pings, questions) or repaired by one that is (announcements).
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_ledger::{self as ledger, NodeId, Urgency};
+use tidewater_progress::{Epoch, Generation};
+
+use crate::Announcement;
+use crate::overlay::Bundle;
+use crate::protocol::heartbeat::{Bulletin, Report};
+use crate::protocol::question::{Answer, Question};
+
+/// An answer of this size or more yields to the dataflow.
+const BULK_BYTES: usize = 256 << 10;
+
+/// A message from one node to another.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Message(pub(crate) Wire);
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Wire {
+    Direct(Body),
+    Bundle(Bundle),
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Body {
+    Ledger(ledger::Message),
+    /// To a relay, and from there or direct to the leader.
+    ReportToCarry(Box<Report>),
+    Reports(Vec<(NodeId, Report)>),
+    /// The leader's answer to those, and a relay's copy for each node whose report it carried.
+    Bulletin(Bulletin),
+    CarriedBulletin(Bulletin),
+    /// From the leader: your reports are not getting through.
+    ReportDirectly,
+    /// The time, if the sender wants to measure the round trip, is only echoed.
+    Ping {
+        sent_micros: Option<u64>,
+    },
+    Pong {
+        sent_micros: Option<u64>,
+    },
+    /// From a seat to a node outside its generation: how far that generation has come.
+    Completed(Completed),
+    /// Announcements that the receiver was found to lack.
+    Missed(Vec<Announcement>),
+    /// The sender lacks the announcements from this epoch on.
+    Wanted(Epoch),
+    Question(Question),
+    Answer(Answer),
+}
+
+/// A seat's news.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Completed {
+    pub generation: Generation,
+    /// The first epoch that the seat has not completed.
+    pub unfinished: Epoch,
+    /// What may now be announced. Behind an unsaved bulk load, that is less than is complete.
+    pub announcements: Vec<Announcement>,
+}
+
+impl Message {
+    /// About how many bytes it takes, without encoding it.
+    pub fn size(&self) -> usize {
+        match &self.0 {
+            Wire::Direct(body) => body.size(),
+            Wire::Bundle(bundle) => bundle.size(),
+        }
+    }
+}
+
+impl From<Body> for Message {
+    fn from(body: Body) -> Message {
+        Message(Wire::Direct(body))
+    }
+}
+
+impl Body {
+    /// Whether it would be pointless to relay it.
+    pub(crate) fn tests_a_link(&self) -> bool {
+        matches!(self, Body::Ping { .. } | Body::Pong { .. })
+    }
+
+    pub(crate) fn size(&self) -> usize {
+        match self {
+            Body::Ledger(message) => message.size(),
+            Body::Ping { .. } | Body::Pong { .. } | Body::ReportDirectly | Body::Wanted(_) => 10,
+            Body::ReportToCarry(_) | Body::Bulletin(_) | Body::CarriedBulletin(_) => 80,
+            Body::Reports(reports) => 80 * reports.len(),
+            Body::Completed(Completed { announcements: list, .. }) | Body::Missed(list) => {
+                16 + size_of_val(list.as_slice())
+            }
+            Body::Question(question) => 64 + question.ask.question.len(),
+            Body::Answer(answer) => 32 + answer.size(),
+        }
+    }
+
+    pub(crate) fn urgency(&self) -> Urgency {
+        if self.size() < BULK_BYTES { Urgency::Urgent } else { Urgency::Bulk }
+    }
+}

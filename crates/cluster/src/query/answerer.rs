@@ -1,0 +1,50 @@
+//! The answering end of a look-up: holds each question until this seat has completed its epoch.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tidewater_ledger::NodeId;
+
+use crate::context::Context;
+use crate::driver::task::Work;
+use crate::execution::runtime::Tenure;
+use crate::protocol::message::Body;
+use crate::protocol::question::{Answer, Question, QuestionId};
+
+#[derive(Default)]
+pub(crate) struct Answerer {
+    /// Questions that came early, and when each came.
+    waiting: BTreeMap<(NodeId, QuestionId), (Question, Duration)>,
+    /// Questions being answered, so that asking again does not double the work.
+    running: BTreeSet<(NodeId, QuestionId)>,
+}
+
+impl Answerer {
+    pub fn receive(&mut self, asker: NodeId, question: Question, now: Duration) {
+        if !self.running.contains(&(asker, question.id)) {
+            self.waiting.insert((asker, question.id), (question, now));
+        }
+    }
+
+    pub fn advance(&mut self, cx: &mut Context, tenure: &Tenure) {
+        let ready = self.waiting.extract_if(.., |_, (question, _)| {
+            question.generation == tenure.seated.generation
+                && tenure.has_completed(question.ask.epoch)
+        });
+        for ((asker, id), (question, _)) in ready {
+            let mut workers = tenure.workers.clone();
+            workers.retain(|&worker| question.ask.worker.is_none_or(|asked| asked == worker));
+            self.running.insert((asker, id));
+            cx.run(Work::Answer { seated: tenure.seated.clone(), asker, question, workers });
+        }
+    }
+
+    pub fn answered(&mut self, cx: &mut Context, asker: NodeId, answer: Answer) {
+        self.running.remove(&(asker, answer.id));
+        cx.send(asker, Body::Answer(answer));
+    }
+
+    pub fn tick(&mut self, cx: &Context) {
+        self.waiting.retain(|_, (_, came_at)| cx.now < *came_at + cx.config.ask_timeout);
+    }
+}

@@ -1,0 +1,195 @@
+//! The asking end of a look-up: picks a generation, gathers its answers, and tries again through
+//! lost messages and recoveries until the time is up.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidewater_dataflow::FEED;
+use tidewater_ledger::{GenerationRecord, NodeId, Ticket};
+use tidewater_progress::{Generation, WorkerId};
+
+use crate::announce::announcer::Announcer;
+use crate::context::{Context, Waiter};
+use crate::placement::plan::placement;
+use crate::protocol::message::Body;
+use crate::protocol::question::{Answer, Question, QuestionId};
+use crate::{Ask, Failure, Reply, WrongBuild};
+
+/// The wait before asking again. It doubles, since a large answer may simply be on its way.
+const FIRST_PATIENCE: Duration = Duration::from_millis(250);
+
+pub(crate) struct Asker {
+    /// Added to a ticket to name its question, so that an answer meant for this node's previous
+    /// run is not taken for one of this run's.
+    nonce: u64,
+    lookups: BTreeMap<Ticket, Lookup>,
+}
+
+struct Lookup {
+    ask: Ask,
+    deadline: Duration,
+    patience: Duration,
+    attempt: Option<Attempt>,
+}
+
+/// A look-up as put to one generation.
+struct Attempt {
+    generation: Generation,
+    awaited: BTreeSet<NodeId>,
+    answers: BTreeMap<WorkerId, Bytes>,
+    retry_at: Duration,
+}
+
+impl Asker {
+    pub fn new(nonce: u64) -> Asker {
+        Asker { nonce, lookups: BTreeMap::new() }
+    }
+
+    pub fn ask(&mut self, cx: &mut Context, announcer: &Announcer, ticket: Ticket, ask: Ask) {
+        if let Some(worker) = ask.worker.filter(|worker| worker.0 >= cx.config.workers) {
+            return cx
+                .answer(ticket, Err(Failure::Job(format!("there is no worker {}", worker.0))));
+        }
+        if ask.epoch >= cx.state().open_epoch().max(announcer.retained().unannounced()) {
+            // Our copy of the ledger may be stale: make sure before saying "not yet".
+            cx.request(Waiter::Lookup(ticket), |ledger, now| ledger.catch_up(now));
+        }
+        let deadline = cx.now + cx.config.ask_timeout;
+        let mut lookup = Lookup { ask, deadline, patience: FIRST_PATIENCE, attempt: None };
+        match lookup.advance(cx, announcer, self.id(ticket)) {
+            Ok(()) => drop(self.lookups.insert(ticket, lookup)),
+            Err(failure) => cx.answer(ticket, Err(failure)),
+        }
+    }
+
+    /// The ledger now holds all that was committed before this look-up began.
+    pub fn caught_up(&mut self, cx: &mut Context, ticket: Ticket) {
+        if let Some(epoch) = self.lookups.get(&ticket).map(|lookup| lookup.ask.epoch)
+            && epoch >= cx.state().open_epoch()
+        {
+            self.lookups.remove(&ticket);
+            cx.answer(ticket, Err(Failure::NotAnnounced(epoch)));
+        }
+    }
+
+    pub fn tick(&mut self, cx: &mut Context, announcer: &Announcer) {
+        for (ticket, mut lookup) in std::mem::take(&mut self.lookups) {
+            match lookup.advance(cx, announcer, self.id(ticket)) {
+                Ok(()) => drop(self.lookups.insert(ticket, lookup)),
+                Err(failure) => cx.answer(ticket, Err(failure)),
+            }
+        }
+    }
+
+    pub fn receive(&mut self, cx: &mut Context, from: NodeId, answer: Answer) {
+        let ticket = Ticket(answer.id.0.wrapping_sub(self.nonce));
+        if let Some(lookup) = self.lookups.get_mut(&ticket)
+            && let Some(result) = lookup.gather(cx, from, answer)
+        {
+            self.lookups.remove(&ticket);
+            cx.answer(ticket, result);
+        }
+    }
+
+    fn id(&self, ticket: Ticket) -> QuestionId {
+        QuestionId(ticket.0.wrapping_add(self.nonce))
+    }
+}
+
+impl Lookup {
+    /// Sends the question, if it is due to be sent or sent again.
+    fn advance(
+        &mut self,
+        cx: &mut Context,
+        announcer: &Announcer,
+        id: QuestionId,
+    ) -> Result<(), Failure> {
+        if cx.now >= self.deadline {
+            return Err(Failure::Recovering);
+        }
+        if let Some(wrong) = WrongBuild::of(cx) {
+            return Err(Failure::WrongBuild(wrong));
+        }
+        // The standard feed is rows that the old code stored. Any other answer is worked out anew.
+        let since = cx.state().builds().job_since;
+        if self.ask.epoch < since && self.ask.name != FEED {
+            return Err(Failure::JobChanged(since));
+        }
+        if self.ask.generation.is_some_and(|named| cx.generation(named).is_none()) {
+            return Err(Failure::Superseded);
+        }
+        self.attempt.take_if(|attempt| cx.generation(attempt.generation).is_none());
+        if self.attempt.as_ref().is_some_and(|attempt| cx.now < attempt.retry_at) {
+            return Ok(());
+        }
+        let Some(record) = self.choose_generation(cx, announcer) else { return Ok(()) };
+        self.attempt.take_if(|attempt| attempt.generation != record.generation);
+        let attempt = self.attempt.get_or_insert_with(|| Attempt::new(cx, &self.ask, record));
+        attempt.retry_at = cx.now + self.patience;
+        self.patience *= 2;
+        for &node in &attempt.awaited {
+            let question = Question { id, generation: attempt.generation, ask: self.ask.clone() };
+            cx.send(node, Body::Question(question));
+        }
+        Ok(())
+    }
+
+    /// Best is a replica that has completed the epoch, then one that has not just kept us
+    /// waiting, then the one furthest ahead, then our own.
+    fn choose_generation<'a>(
+        &self,
+        cx: &'a Context,
+        announcer: &Announcer,
+    ) -> Option<&'a GenerationRecord> {
+        // A build that is on trial may yet turn out to give other answers.
+        cx.ledger.incarnation().filter(|_| cx.state().builds().trial().is_none())?;
+        let tried = self.attempt.as_ref().map(|attempt| attempt.generation);
+        cx.generations()
+            .filter(|record| self.ask.generation.is_none_or(|named| named == record.generation))
+            .max_by_key(|record| {
+                let unfinished = announcer.unfinished_in(record);
+                let is_ours = record.members.iter().any(|member| member.node == cx.node());
+                (unfinished > self.ask.epoch, Some(record.generation) != tried, unfinished, is_ours)
+            })
+    }
+
+    /// Takes one seat's answer, and returns the whole once it is known.
+    fn gather(
+        &mut self,
+        cx: &Context,
+        from: NodeId,
+        answer: Answer,
+    ) -> Option<Result<Reply, Failure>> {
+        let attempt = self.attempt.as_mut()?;
+        if attempt.generation != answer.generation || !attempt.awaited.remove(&from) {
+            return None;
+        }
+        match answer.result {
+            Ok(answers) => attempt.answers.extend(answers),
+            Err(error) => return Some(Err(Failure::Job(error))),
+        }
+        // Large answers queue for this node's network. While they keep coming, keep waiting.
+        self.deadline = cx.now + cx.config.ask_timeout;
+        attempt.retry_at = cx.now + self.patience;
+        attempt.awaited.is_empty().then(|| {
+            let answers = std::mem::take(&mut attempt.answers).into_values().collect();
+            Ok(Reply::Answers { generation: attempt.generation, answers })
+        })
+    }
+}
+
+impl Attempt {
+    fn new(cx: &Context, ask: &Ask, record: &GenerationRecord) -> Attempt {
+        let members = &record.members;
+        let awaited = match ask.worker {
+            Some(worker) => {
+                let seat = placement(record, cx.config.workers)[worker.index()];
+                [members[seat.index()].node].into()
+            }
+            None => members.iter().map(|member| member.node).collect(),
+        };
+        let (generation, answers) = (record.generation, BTreeMap::new());
+        Attempt { generation, awaited, answers, retry_at: Duration::ZERO }
+    }
+}

@@ -1,0 +1,172 @@
+//! The engine that this node is running, and the threads that work it and flush it.
+//!
+//! Dataflow packets never touch the control thread. They go from the transport straight into the
+//! engine, and from the flushing thread straight into the socket.
+
+use std::io;
+use std::sync::Arc;
+use std::thread::JoinHandle;
+use std::time::Instant;
+
+use bytes::Bytes;
+use parking_lot::{Condvar, Mutex, RwLock};
+use tidewater_cluster::{EngineHandle, NodeId};
+use tidewater_dataflow::{Engine, Wake};
+use tidewater_pool::{Bell, Pool};
+
+use crate::events::{Event, Events};
+use crate::lane::Lane;
+use crate::os::Priority;
+use crate::threads;
+use crate::transport::{Inbox, Transport};
+
+/// Runs whichever engine the node has been given, if any.
+pub(crate) struct EngineRunner {
+    current: Arc<Current>,
+    pool: Pool,
+    flusher: Option<JoinHandle<()>>,
+}
+
+struct Current {
+    handle: RwLock<Option<EngineHandle>>,
+    signals: Arc<Signals>,
+}
+
+/// What an engine calls. It is apart from [`Current`], or the engine would keep itself alive.
+struct Signals {
+    bell: Bell,
+    events: Events,
+    flags: Mutex<Flags>,
+    raised: Condvar,
+}
+
+#[derive(Default)]
+struct Flags {
+    flush: bool,
+    stop: bool,
+}
+
+impl EngineRunner {
+    pub(crate) fn spawn(threads: usize, transport: Arc<Transport>, events: Events) -> EngineRunner {
+        let pool = threads::spawn("pool", Priority::Normal, move || Pool::new(threads)).join();
+        let (pool, (flags, raised)) = (pool.expect("a pool starts"), Default::default());
+        let signals = Arc::new(Signals { bell: pool.bell(), events, flags, raised });
+        let current = Arc::new(Current { handle: RwLock::default(), signals });
+        let flushed = current.clone();
+        let flusher =
+            threads::spawn("flush", Priority::Prompt, move || flushed.flush_all(&transport));
+        EngineRunner { current, pool, flusher: Some(flusher) }
+    }
+
+    /// For the engines that will be run here.
+    pub(crate) fn wake(&self) -> Arc<dyn Wake> {
+        self.current.signals.clone()
+    }
+
+    /// For the transport.
+    pub(crate) fn inbox(&self) -> Arc<dyn Inbox> {
+        self.current.clone()
+    }
+
+    /// What it is running.
+    pub(crate) fn engine(&self) -> Option<Arc<Engine>> {
+        self.current.handle().map(|handle| handle.engine)
+    }
+
+    /// Runs `handle` from now on, and returns what it replaces.
+    pub(crate) fn replace(&self, handle: Option<EngineHandle>) -> Option<EngineHandle> {
+        let engine = handle.as_ref().map(|handle| handle.engine.clone());
+        let old = std::mem::replace(&mut *self.current.handle.write(), handle);
+        self.pool.run(engine);
+        self.current.signals.flush();
+        old
+    }
+}
+
+impl Drop for EngineRunner {
+    fn drop(&mut self) {
+        self.current.signals.raise(|flags| flags.stop = true);
+        self.flusher.take().map(JoinHandle::join);
+    }
+}
+
+impl Current {
+    /// Has a thread to itself because its waits are far shorter than an async timer's millisecond.
+    fn flush_all(&self, transport: &Transport) {
+        let (started, mut deadline) = (Instant::now(), None);
+        while self.signals.wait_for_flush(deadline) {
+            deadline = self.handle().and_then(|handle| {
+                let flush = handle.engine.flush(started.elapsed());
+                let queue = |(seat, packet)| {
+                    transport.queue(handle.node_of(seat), Lane::Dataflow, packet);
+                    handle.node_of(seat)
+                };
+                let peers: Vec<NodeId> = flush.packets.into_iter().map(queue).collect();
+                peers.into_iter().for_each(|peer| transport.flush(peer));
+                flush.again.map(|at| started + at)
+            });
+        }
+    }
+
+    fn handle(&self) -> Option<EngineHandle> {
+        self.handle.read().clone()
+    }
+}
+
+impl Inbox for Current {
+    fn receive(&self, from: NodeId, lane: Lane, message: Bytes) -> io::Result<()> {
+        if lane != Lane::Dataflow {
+            self.signals.events.send(Event::Message(from, borsh::from_slice(&message)?));
+        } else if let Some(handle) = self.handle()
+            && let Some(seat) = handle.seat_of(from)
+        {
+            handle.engine.receive(seat, message);
+        }
+        Ok(())
+    }
+
+    fn refused(&self, peer: NodeId) {
+        self.signals.events.send(Event::Refused(peer));
+    }
+
+    fn testified(&self, testimony: tidewater_ledger::Testimony) {
+        self.signals.events.send(Event::Testimony(testimony));
+    }
+
+    fn gone_back(&self, peer: NodeId) {
+        self.signals.events.send(Event::GoneBack(peer));
+    }
+}
+
+impl Signals {
+    fn raise(&self, set: impl FnOnce(&mut Flags)) {
+        set(&mut self.flags.lock());
+        self.raised.notify_one();
+    }
+
+    /// Returns false when it is time to stop.
+    fn wait_for_flush(&self, deadline: Option<Instant>) -> bool {
+        let (mut flags, idle) =
+            (self.flags.lock(), |flags: &mut Flags| !flags.flush && !flags.stop);
+        match deadline {
+            Some(deadline) => _ = self.raised.wait_while_until(&mut flags, idle, deadline),
+            None => self.raised.wait_while(&mut flags, idle),
+        }
+        flags.flush = false;
+        !flags.stop
+    }
+}
+
+impl Wake for Signals {
+    fn work(&self) {
+        self.bell.ring();
+    }
+
+    fn flush(&self) {
+        self.raise(|flags| flags.flush = true);
+    }
+
+    fn completed(&self) {
+        self.events.send(Event::Completed);
+    }
+}

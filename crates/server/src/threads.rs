@@ -1,0 +1,75 @@
+//! Threads that take tasks from one queue, oldest first.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+
+use parking_lot::{Condvar, Mutex};
+
+use crate::os::Priority;
+
+type Task = Box<dyn FnOnce() + Send>;
+
+/// Dropping a pool discards the tasks that have not begun, and waits for those that have.
+pub(crate) struct ThreadPool {
+    queue: Arc<Queue>,
+    threads: Vec<JoinHandle<()>>,
+}
+
+struct Queue {
+    /// `None` once the pool has been dropped.
+    waiting: Mutex<Option<VecDeque<Task>>>,
+    changed: Condvar,
+}
+
+impl ThreadPool {
+    pub(crate) fn spawn(name: &str, threads: usize, priority: Priority) -> ThreadPool {
+        let waiting = Mutex::new(Some(VecDeque::new()));
+        let queue = Arc::new(Queue { waiting, changed: Condvar::new() });
+        let member = |_| {
+            let queue = queue.clone();
+            spawn(name, priority, move || std::iter::from_fn(|| queue.next()).for_each(|it| it()))
+        };
+        ThreadPool { threads: (0..threads).map(member).collect(), queue }
+    }
+
+    pub(crate) fn add(&self, task: impl FnOnce() + Send + 'static) {
+        if let Some(waiting) = &mut *self.queue.waiting.lock() {
+            waiting.push_back(Box::new(task));
+        }
+        self.queue.changed.notify_one();
+    }
+}
+
+impl Queue {
+    fn next(&self) -> Option<Task> {
+        let mut waiting = self.waiting.lock();
+        loop {
+            if let Some(task) = waiting.as_mut()?.pop_front() {
+                return Some(task);
+            }
+            self.changed.wait(&mut waiting);
+        }
+    }
+}
+
+impl Drop for ThreadPool {
+    fn drop(&mut self) {
+        *self.queue.waiting.lock() = None;
+        self.queue.changed.notify_all();
+        self.threads.drain(..).for_each(|thread| drop(thread.join()));
+    }
+}
+
+/// Starts a named thread.
+pub(crate) fn spawn<T: Send + 'static>(
+    name: &str,
+    priority: Priority,
+    body: impl FnOnce() -> T + Send + 'static,
+) -> JoinHandle<T> {
+    let body = move || {
+        priority.adopt();
+        body()
+    };
+    thread::Builder::new().name(name.to_owned()).spawn(body).expect("a thread can be started")
+}
