@@ -50,7 +50,7 @@ Each fix uncovered the next. These runs shared the machine with other work, at l
    were on the busy half of the connections. The upper third of the round trips did better.
 3. **The queues were not ours.** During a resize, 508 MB sat in the proxy's sockets, and there were 47 terms of office
    in four minutes. Lanes order messages only until they leave the process. So each lane now goes in stretches that the
-   peer echoes, and which shrink while echoes are late ([`throttle.rs`](../crates/server/src/transport/throttle.rs)).
+   peer echoes, and which shrink while echoes are late ([`window.rs`](../crates/server/src/transport/window.rs)).
    With only checkpoints throttled, a replay's records still starved single links for over 3.5 s, so every lane but the
    control lane is. The price is one small frame for each stretch, and that a lone distant link may be only half used.
 4. **Repair crowded out the restore.** Seven wiped nodes each fetch the whole checkpoint to rebuild their share, and

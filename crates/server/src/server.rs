@@ -27,7 +27,7 @@ use crate::os::MemoryGauge;
 use crate::os::Priority;
 use crate::security::{Tls, random_bytes};
 use crate::threads::{self, ThreadPool};
-use crate::transport::{Identity, Transport};
+use crate::transport::{self, Identity, Transport};
 use crate::{Config, Job, os};
 
 /// What is particular to one node.
@@ -191,7 +191,11 @@ impl Parts {
         }
         transport.testify(control.node.ledger().testimony());
         let peers = runtime("peers", threads.div_ceil(8))?;
-        peers.spawn(transport.run(register(for_peers, &peers)?, control.runner.inbox()));
+        peers.spawn(transport::run(
+            transport,
+            register(for_peers, &peers)?,
+            control.runner.inbox(),
+        ));
         let clients = runtime("clients", threads.div_ceil(4).clamp(2, 4))?;
         let gateway = Arc::new(Gateway::new(events.clone(), view.subscribe(), config.workers));
         let stopping = stopping.subscribe();

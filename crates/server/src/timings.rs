@@ -27,6 +27,19 @@ pub(crate) const DRAIN: Duration = Duration::from_secs(3);
 /// The pause after a failure to accept a connection, in which descriptors may come free.
 pub(crate) const ACCEPT_RETRY: Duration = Duration::from_millis(250);
 
+// Peers.
+
+/// The time allowed for reaching a peer, and again for the handshake.
+pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+/// The first pause between two attempts to reach a peer. It doubles with each.
+pub(crate) const SHORTEST_REDIAL_PAUSE: Duration = Duration::from_millis(50);
+/// A connection is given up once no byte at all has come for this long beyond the ping period. TCP
+/// would wait minutes, backing off so far that a healed network would sit idle for as long as it
+/// had been broken.
+pub(crate) const PEER_SILENCE: Duration = Duration::from_secs(2);
+/// How often the log repeats that a peer is misconfigured.
+pub(crate) const COMPLAIN_EVERY: Duration = Duration::from_secs(30);
+
 // The machine.
 
 /// How long a probe waits for the disk to be checked. Metrics matter most when the disk hangs.

@@ -7,16 +7,20 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tidewater_ledger::NodeId;
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpStream, lookup_host};
 use tokio::time::{interval, timeout};
 
 use super::handshake::{Hello, refusal};
-use super::link::Connection;
 use crate::Address;
 use crate::security::{Stream, Tls};
+use crate::timings::CONNECT_TIMEOUT;
 
-/// The time allowed for reaching a peer, and again for the handshake.
-pub(super) const PATIENCE: Duration = Duration::from_secs(3);
+/// The two directions of a connection that has passed its handshake.
+pub(super) struct Connection {
+    pub(super) reader: Box<dyn AsyncRead + Send + Unpin>,
+    pub(super) writer: Box<dyn AsyncWrite + Send + Unpin>,
+}
 
 /// What a node proves about itself to its peers, and demands of them.
 pub(crate) struct Identity {
@@ -32,7 +36,7 @@ impl Identity {
         address: &Address,
         again: Duration,
     ) -> io::Result<Connection> {
-        let socket = timeout(PATIENCE, reach(address, again)).await??;
+        let socket = timeout(CONNECT_TIMEOUT, reach(address, again)).await??;
         tune(&socket)?;
         let handshake = async {
             match &self.tls {
@@ -40,7 +44,7 @@ impl Identity {
                 None => Ok(plain(self.greet(peer, socket).await?)),
             }
         };
-        timeout(PATIENCE, handshake).await?
+        timeout(CONNECT_TIMEOUT, handshake).await?
     }
 
     pub(super) async fn accept(&self, mut socket: TcpStream) -> io::Result<(NodeId, Connection)> {
@@ -56,7 +60,7 @@ impl Identity {
             }
             Ok((peer, stream.into()))
         };
-        timeout(PATIENCE, handshake).await?
+        timeout(CONNECT_TIMEOUT, handshake).await?
     }
 
     async fn greet<S: Stream>(&self, peer: NodeId, mut stream: S) -> io::Result<S> {

@@ -17,7 +17,7 @@ use std::time::Instant;
 use bytes::{Buf, Bytes};
 
 use super::recall::Stamp;
-use super::throttle::Throttle;
+use super::window::Throttle;
 use crate::lane::Lane;
 
 /// The longest that one message can hold up a more urgent one: 0.16 ms at 200 MB/s.
@@ -47,7 +47,7 @@ struct Queue {
 }
 
 /// A frame that is about a lane, and not in it.
-pub(super) enum Sign {
+pub(super) enum Signal {
     Mark(Lane),
     Echo(Lane),
 }
@@ -77,10 +77,10 @@ impl Framer {
     }
 
     /// Acts on what has come the other way.
-    pub(super) fn heed(&mut self, sign: Sign) {
-        match sign {
-            Sign::Mark(lane) => self.echoes_owed.push(lane),
-            Sign::Echo(lane) => self.lanes[lane as usize].throttle.echoed(Instant::now()),
+    pub(super) fn handle(&mut self, signal: Signal) {
+        match signal {
+            Signal::Mark(lane) => self.echoes_owed.push(lane),
+            Signal::Echo(lane) => self.lanes[lane as usize].throttle.echoed(Instant::now()),
         }
     }
 
@@ -141,7 +141,7 @@ fn write_frame(out: &mut Vec<u8>, lane: u8, message: &[u8]) -> usize {
 pub(super) struct Deframer {
     lanes: [Partial; Lane::ALL.len()],
     /// For this end's [`Framer`].
-    pub(super) signs: Vec<Sign>,
+    pub(super) signals: Vec<Signal>,
     /// The latest that has come.
     pub(super) stamp: Option<Stamp>,
 }
@@ -179,7 +179,11 @@ impl Deframer {
             let (kind, index) = (lane & (MARK | ECHO), usize::from(lane & !(MARK | ECHO)));
             let lane = *Lane::ALL.get(index).ok_or_else(|| bad("an unknown lane"))?;
             if kind != 0 {
-                self.signs.push(if kind == MARK { Sign::Mark(lane) } else { Sign::Echo(lane) });
+                self.signals.push(if kind == MARK {
+                    Signal::Mark(lane)
+                } else {
+                    Signal::Echo(lane)
+                });
             } else if let Some(message) = self.lanes[index].add(remaining, body)? {
                 deliver(lane, message)?;
             }
@@ -250,7 +254,7 @@ mod tests {
         framer.push(Lane::Control, vec![7; 9 << 20].into());
         framer.fill(&mut wire, usize::MAX);
         assert!(framer.is_idle() && deframe(&wire, 999).unwrap().len() == 1);
-        framer.heed(Sign::Echo(Lane::Bulk));
+        framer.handle(Signal::Echo(Lane::Bulk));
         assert!(!framer.is_idle());
     }
 
@@ -280,7 +284,7 @@ mod tests {
                 }
             }
             while framer.lanes.iter().any(|queue| !queue.messages.is_empty()) || !framer.is_idle() {
-                Lane::ALL.into_iter().for_each(|lane| framer.heed(Sign::Echo(lane)));
+                Lane::ALL.into_iter().for_each(|lane| framer.handle(Signal::Echo(lane)));
                 framer.fill(&mut wire, usize::MAX);
             }
             let mut received = deframe(&wire, step).unwrap();

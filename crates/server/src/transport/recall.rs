@@ -16,7 +16,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_ledger::Testimony;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use super::link::Connection;
+use super::connect::Connection;
 use crate::security::random_bytes;
 
 /// Far more than are written to a connection between its breaking and our noticing.

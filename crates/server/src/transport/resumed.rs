@@ -1,16 +1,21 @@
 //! A process that is resumed from a snapshot, among peers of which only one can tell.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 
 use tempfile::TempDir;
+use tidewater_ledger::{NodeId, Testimony};
 use tokio::io::AsyncReadExt;
+use tokio::net::TcpListener;
 use tokio::time::{sleep, timeout};
 
+use super::connect::Connection;
 use super::frame::Deframer;
-use super::link::Connection;
 use super::recall::{self, Stamp};
 use super::tests::{GONE_BACK, MOMENT, Received, address, get_through, listen, plain, run};
-use super::*;
+use super::{Identity, Transport};
+use crate::lane::Lane;
+use crate::metrics::Traffic;
 use crate::{Config, Job, Options, Server};
 
 const LAGGARD: NodeId = NodeId(0);
@@ -107,7 +112,7 @@ async fn a_leader_with_one_working_connection_makes_more() {
 async fn a_follower_is_exposed_by_a_slow_witness_before_a_quick_laggard_hears_it() {
     let mut scene = Scene::new(false).await;
     assert!(!scene.is_heard_within(3).await);
-    let forgotten = scene.subject.links[WITNESS.index()].memory.lock().clone().stamp();
+    let forgotten = scene.subject.peers[WITNESS.index()].memory.lock().clone().stamp();
     let _connection = take_call(&plain(WITNESS.0), &scene.witness, forgotten).await;
     assert_eq!(scene.told.recv().await.unwrap().2, GONE_BACK);
     assert!(!scene.is_heard_within(25).await);

@@ -1,17 +1,27 @@
 //! The transport over real sockets, with and without TLS.
 
+use std::io;
 use std::net::SocketAddr;
 use std::path::Path;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::Duration;
 
+use bytes::Bytes;
 use tempfile::TempDir;
+use tidewater_ledger::NodeId;
 use tokio::io::AsyncWriteExt;
-use tokio::net::TcpStream;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
-use super::*;
+use super::handshake::is_refusal;
+use super::peers::{FULL_MESH_NODES, Upkeep};
+use super::{Identity, Inbox, Transport};
+use crate::Address;
 use crate::Config;
+use crate::lane::Lane;
+use crate::metrics::Traffic;
 use crate::security::Tls;
 
 pub(super) const MOMENT: Duration = Duration::from_millis(100);
@@ -70,7 +80,7 @@ fn start(
 pub(super) fn run(transport: Transport, listener: TcpListener) -> (Arc<Transport>, Received) {
     let transport = Arc::new(transport);
     let (inbox, received) = mpsc::unbounded_channel();
-    tokio::spawn(transport.clone().run(listener, Arc::new(inbox)));
+    tokio::spawn(super::run(transport.clone(), listener, Arc::new(inbox)));
     (transport, received)
 }
 
@@ -171,15 +181,15 @@ async fn a_process_resumed_from_a_snapshot_is_exposed_before_it_is_heard() {
             run(original, listener)
         };
         get_through(&original, 0, &mut heard, "before the snapshot").await;
-        let mut snapshot = original.links[0].memory.lock().clone();
+        let mut snapshot = original.peers[0].memory.lock().clone();
         get_through(&original, 0, &mut heard, "after it").await;
         machine.shutdown_background();
         if !is_stale {
-            snapshot = original.links[0].memory.lock().clone();
+            snapshot = original.peers[0].memory.lock().clone();
         }
 
         let resumed = node();
-        *resumed.links[0].memory.lock() = snapshot;
+        *resumed.peers[0].memory.lock() = snapshot;
         resumed.send(NodeId(0), Lane::Control, "resumed".into());
         let (resumed, mut told) = run(resumed, listen().await.0);
         if is_stale {
@@ -255,9 +265,9 @@ async fn in_a_large_cluster_either_end_connects_on_demand_and_keeps_its_first_me
         let ((first, at_first), (second, at_second)) = (listen().await, listen().await);
         let mut nodes = [(0, first), (1, second)].map(|(id, listener)| {
             let addresses = vec![address(at_first), address(at_second)];
-            let pace = Pace { close_idle_after: Some(10 * MOMENT), ..Pace::for_nodes(1000) };
+            let upkeep = Upkeep { close_idle_after: Some(10 * MOMENT), ..Upkeep::for_nodes(1000) };
             let transport = Transport::new(plain(id), addresses, Traffic::default());
-            run(Transport { pace, ..transport }, listener)
+            run(Transport { upkeep, ..transport }, listener)
         });
         sleep(MOMENT).await;
         for text in ["first", "after closing"] {

@@ -17,26 +17,18 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
 use super::continuity::Continuity;
-use super::frame::{Deframer, Framer, Sign};
+use super::frame::{Deframer, Framer, Signal};
 use super::recall::Memory;
 use crate::lane::Lane;
+use crate::timings::PEER_SILENCE;
 
 /// Frames are gathered into writes of about this size. Once gathered they cannot be overtaken.
 const WRITE_BYTES: usize = 96 << 10;
 const READ_BYTES: usize = 192 << 10;
-/// A connection is given up after this much silence beyond the ping period. TCP would wait minutes,
-/// backing off so far that a healed network would sit idle for as long as it had been broken.
-const SILENCE: Duration = Duration::from_secs(2);
-
-/// The two directions of a connection that has passed its handshake.
-pub(super) struct Connection {
-    pub(super) reader: Box<dyn AsyncRead + Send + Unpin>,
-    pub(super) writer: Box<dyn AsyncWrite + Send + Unpin>,
-}
 
 /// The way to one peer, through whichever connection is up.
 #[derive(Default)]
-pub(super) struct Link {
+pub(super) struct Peer {
     state: Mutex<State>,
     /// Locked after `state`.
     pub(super) memory: Mutex<Memory>,
@@ -48,25 +40,25 @@ pub(super) struct Link {
 
 enum State {
     /// Messages wait, because a connection may be a moment away.
-    Hoping(Framer),
+    Connecting(Framer),
     /// The last attempt to connect failed, so messages are dropped.
     Down,
-    Up(Outbox),
+    Up(SendHalf),
 }
 
 impl Default for State {
     fn default() -> State {
-        State::Hoping(Framer::default())
+        State::Connecting(Framer::default())
     }
 }
 
 impl State {
-    fn outbox(&mut self) -> Option<&mut Outbox> {
-        if let State::Up(outbox) = self { Some(outbox) } else { None }
+    fn half(&mut self) -> Option<&mut SendHalf> {
+        if let State::Up(half) = self { Some(half) } else { None }
     }
 }
 
-struct Outbox {
+struct SendHalf {
     writer: Box<dyn AsyncWrite + Send + Unpin>,
     /// Wakes the connection's task.
     waker: Waker,
@@ -79,13 +71,13 @@ struct Outbox {
     failure: Option<io::Error>,
 }
 
-impl Link {
-    /// Returns false, dropping the message, if the link is down or the lane is full.
+impl Peer {
+    /// Returns false, dropping the message, if the peer is down or the lane is full.
     pub(super) fn queue(&self, lane: Lane, message: Bytes) -> bool {
         self.used.store(true, Relaxed);
         let queued = match &mut *self.state.lock() {
-            State::Up(outbox) => return outbox.framer.push(lane, message),
-            State::Hoping(framer) => framer.push(lane, message),
+            State::Up(half) => return half.framer.push(lane, message),
+            State::Connecting(framer) => framer.push(lane, message),
             State::Down => false,
         };
         self.wanted.notify_one();
@@ -95,33 +87,33 @@ impl Link {
     /// Makes one write that never blocks, and leaves the rest to the connection's task.
     pub(super) fn flush(&self) {
         let mut state = self.state.lock();
-        let Some(outbox) = state.outbox().filter(|outbox| !outbox.delegated) else { return };
-        let waker = outbox.waker.clone();
-        match outbox.poll_write(&mut Context::from_waker(&waker), &self.memory) {
+        let Some(half) = state.half().filter(|half| !half.delegated) else { return };
+        let waker = half.waker.clone();
+        match half.poll_write(&mut Context::from_waker(&waker), &self.memory) {
             Poll::Ready(Ok(true)) => return,
             Poll::Ready(Ok(false)) => waker.wake(),
             Poll::Ready(Err(error)) => {
-                outbox.failure = Some(error);
+                half.failure = Some(error);
                 waker.wake();
             }
             Poll::Pending => {}
         }
-        outbox.delegated = true;
+        half.delegated = true;
     }
 
     pub(super) fn is_up(&self) -> bool {
-        self.state.lock().outbox().is_some()
+        self.state.lock().half().is_some()
     }
 
-    /// Starts to take messages for `writer`. Call it from the task that will [`Link::serve`].
+    /// Starts to take messages for `writer`. Call it from the task that will [`Peer::serve`].
     pub(super) async fn open(&self, writer: Box<dyn AsyncWrite + Send + Unpin>) {
         let waker = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
         let mut state = self.state.lock();
         let framer = match &mut *state {
-            State::Hoping(framer) => std::mem::take(framer),
+            State::Connecting(framer) => std::mem::take(framer),
             State::Down | State::Up(_) => Framer::default(),
         };
-        *state = State::Up(Outbox {
+        *state = State::Up(SendHalf {
             writer,
             waker,
             framer,
@@ -141,13 +133,13 @@ impl Link {
     /// Makes messages wait for a connection that is about to open.
     pub(super) fn reopen(&self) {
         let mut state = self.state.lock();
-        if !matches!(*state, State::Hoping(_)) {
+        if !matches!(*state, State::Connecting(_)) {
             *state = State::default();
         }
     }
 
     pub(super) fn drop_waiting(&self) {
-        if let State::Hoping(framer) = &mut *self.state.lock() {
+        if let State::Connecting(framer) = &mut *self.state.lock() {
             *framer = Framer::default();
         }
     }
@@ -180,14 +172,14 @@ impl Link {
         tokio::select! {
             biased;
             error = poll_fn(|context| self.poll_backlog(context)) => error,
-            Err(error) = receive(reader, SILENCE + ping_every, deliver, self, continuity) => error,
+            Err(error) = receive(reader, PEER_SILENCE + ping_every, deliver, self, continuity) => error,
             never = self.ping(ping_every) => match never {},
         }
     }
 
-    fn heed(&self, signs: Vec<Sign>) {
-        if let Some(outbox) = self.state.lock().outbox() {
-            signs.into_iter().for_each(|sign| outbox.framer.heed(sign));
+    fn handle(&self, signals: Vec<Signal>) {
+        if let Some(half) = self.state.lock().half() {
+            signals.into_iter().for_each(|signal| half.framer.handle(signal));
         }
         self.flush();
     }
@@ -195,13 +187,13 @@ impl Link {
     /// Makes one write if senders have left any. Ready only when the connection has failed.
     fn poll_backlog(&self, context: &mut Context<'_>) -> Poll<io::Error> {
         let mut state = self.state.lock();
-        let outbox = state.outbox().expect("a link is opened before it is served");
-        if let Some(error) = outbox.failure.take() {
+        let half = state.half().expect("a connection is opened before it is served");
+        if let Some(error) = half.failure.take() {
             return Poll::Ready(error);
         }
-        if outbox.delegated {
-            match ready!(outbox.poll_write(context, &self.memory)) {
-                Ok(true) => outbox.delegated = false,
+        if half.delegated {
+            match ready!(half.poll_write(context, &self.memory)) {
+                Ok(true) => half.delegated = false,
                 Ok(false) => context.waker().wake_by_ref(),
                 Err(error) => return Poll::Ready(error),
             }
@@ -212,10 +204,10 @@ impl Link {
     /// Never lets the peer go longer than `period` without hearing from us.
     async fn ping(&self, period: Duration) -> std::convert::Infallible {
         loop {
-            let quiet = self.state.lock().outbox().map_or(Duration::ZERO, |outbox| {
-                let quiet = outbox.wrote_at.elapsed();
+            let quiet = self.state.lock().half().map_or(Duration::ZERO, |half| {
+                let quiet = half.wrote_at.elapsed();
                 if quiet >= period {
-                    outbox.framer.ping();
+                    half.framer.ping();
                 }
                 quiet
             });
@@ -225,7 +217,7 @@ impl Link {
     }
 }
 
-impl Outbox {
+impl SendHalf {
     /// Makes one write, and returns whether everything has now been sent.
     fn poll_write(
         &mut self,
@@ -251,14 +243,14 @@ impl Outbox {
 
 async fn receive(
     mut reader: impl AsyncRead + Unpin,
-    patience: Duration,
+    timeout: Duration,
     mut deliver: impl FnMut(Lane, Bytes) -> io::Result<()>,
-    link: &Link,
+    peer: &Peer,
     continuity: &Continuity,
 ) -> io::Result<()> {
     let (mut buffer, mut deframer) = (Vec::with_capacity(READ_BYTES), Deframer::default());
     // One timer, moved only when it fires, costs less than a timeout around every read.
-    let mut alarm = std::pin::pin!(sleep(patience));
+    let mut alarm = std::pin::pin!(sleep(timeout));
     let mut heard_at = Instant::now();
     loop {
         tokio::select! {
@@ -271,18 +263,18 @@ async fn receive(
                 continuity.note_read();
                 let used = deframer.read(&buffer, &mut deliver);
                 if let Some(stamp) = deframer.stamp.take() {
-                    link.memory.lock().heard = stamp;
+                    peer.memory.lock().heard = stamp;
                 }
                 buffer.drain(..used?);
-                if !deframer.signs.is_empty() {
-                    link.heed(std::mem::take(&mut deframer.signs));
+                if !deframer.signals.is_empty() {
+                    peer.handle(std::mem::take(&mut deframer.signals));
                 }
             }
             () = &mut alarm => {
-                if heard_at.elapsed() >= patience {
+                if heard_at.elapsed() >= timeout {
                     return Err(io::Error::new(io::ErrorKind::TimedOut, "the peer fell silent"));
                 }
-                alarm.as_mut().reset(heard_at + patience);
+                alarm.as_mut().reset(heard_at + timeout);
             }
         }
     }

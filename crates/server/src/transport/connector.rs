@@ -16,17 +16,19 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{debug, info, warn};
 
-use super::connect::PATIENCE;
-use super::link::{Connection, Link};
-use super::{COMPLAIN_EVERY, Inbox, Transport, is_refusal, recall};
+use super::connect::Connection;
+use super::handshake::is_refusal;
+use super::peer::Peer;
+use super::peers::{Inbox, Transport};
+use super::recall;
 use crate::security::random_bytes;
+use crate::timings::{COMPLAIN_EVERY, CONNECT_TIMEOUT, SHORTEST_REDIAL_PAUSE};
 
-const SHORTEST_PAUSE: Duration = Duration::from_millis(50);
-
-pub(super) struct Keeper {
+pub(super) struct Connector {
     transport: Arc<Transport>,
     inbox: Arc<dyn Inbox>,
-    peer: NodeId,
+    /// The peer's.
+    id: NodeId,
     /// How long to wait before the next attempt. It doubles with each.
     pause: Duration,
     complain_at: Instant,
@@ -34,7 +36,7 @@ pub(super) struct Keeper {
     has_failed: bool,
 }
 
-impl Keeper {
+impl Connector {
     /// Returns where to send the connections that `peer` makes to this node.
     pub(super) fn spawn(
         transport: Arc<Transport>,
@@ -43,10 +45,11 @@ impl Keeper {
     ) -> mpsc::Sender<Connection> {
         let (accepted, arrivals) = mpsc::channel(4);
         let (pause, complain_at) = (Duration::ZERO, Instant::now());
-        let keeper = Keeper { transport, inbox, peer, pause, complain_at, has_failed: false };
-        match peer < keeper.transport.identity.node {
-            true => tokio::spawn(keeper.keep_dialling(arrivals)),
-            false => tokio::spawn(keeper.keep_accepting(arrivals)),
+        let connector =
+            Connector { transport, inbox, id: peer, pause, complain_at, has_failed: false };
+        match peer < connector.transport.identity.node {
+            true => tokio::spawn(connector.keep_dialling(arrivals)),
+            false => tokio::spawn(connector.keep_accepting(arrivals)),
         };
         accepted
     }
@@ -86,31 +89,31 @@ impl Keeper {
         self.next_attempt().await;
         if self.dial().await.map(drop).is_some() {
             // The peer's call interrupts this wait.
-            sleep(PATIENCE).await;
-            self.link().give_up();
+            sleep(CONNECT_TIMEOUT).await;
+            self.peer().give_up();
         }
     }
 
     /// Backs off, so that dead peers cost few packets. Any other peer coming back cuts the wait
     /// short, since that is how the healing of a partition shows.
     async fn next_attempt(&self) {
-        let pace = self.transport.pace_with(self.peer);
+        let upkeep = self.transport.upkeep_for(self.id);
         let pause = self.pause.mul_f32(0.5 + f32::from(random_bytes::<1>()[0]) / 512.0);
         let news = self.transport.peer_returned.notified();
-        sleep(pause.min(pace.ping_every)).await;
-        if let Some(rest) = pause.checked_sub(pace.ping_every) {
+        sleep(pause.min(upkeep.ping_every)).await;
+        if let Some(rest) = pause.checked_sub(upkeep.ping_every) {
             timeout(rest, news).await.ok();
         }
-        if pace.close_idle_after.is_some() {
-            self.link().wanted.notified().await;
+        if upkeep.close_idle_after.is_some() {
+            self.peer().wanted.notified().await;
         }
     }
 
     async fn dial(&mut self) -> Option<Connection> {
-        let Transport { identity, addresses, pace, .. } = &*self.transport;
-        self.pause = (2 * self.pause).clamp(SHORTEST_PAUSE, pace.longest_pause);
-        let (peer, address) = (self.peer.0, addresses.get(self.peer.0 as usize));
-        match OptionFuture::from(address.map(|it| identity.dial(self.peer, it, pace.ping_every)))
+        let Transport { identity, addresses, upkeep, .. } = &*self.transport;
+        self.pause = (2 * self.pause).clamp(SHORTEST_REDIAL_PAUSE, upkeep.longest_pause);
+        let (peer, address) = (self.id.0, addresses.get(self.id.0 as usize));
+        match OptionFuture::from(address.map(|it| identity.dial(self.id, it, upkeep.ping_every)))
             .await
         {
             Some(Ok(connection)) => return Some(connection),
@@ -121,69 +124,69 @@ impl Keeper {
             Some(Err(error)) => {
                 debug!(peer, %error, "cannot reach a peer");
                 if error.kind() == io::ErrorKind::ConnectionRefused {
-                    self.transport.continuity.note_answer(self.peer);
-                    self.inbox.refused(self.peer);
+                    self.transport.continuity.note_answer(self.id);
+                    self.inbox.refused(self.id);
                 }
             }
             None => {}
         }
         self.has_failed = true;
-        self.link().give_up();
+        self.peer().give_up();
         None
     }
 
     /// Whether no peer recalls anything of this process that the process itself has forgotten.
     async fn is_in_step(&self, connection: &mut Connection, follows_a_failure: bool) -> bool {
-        let heard = self.link().memory.lock().heard;
+        let heard = self.peer().memory.lock().heard;
         let ours = (heard, *self.transport.testimony.lock());
         let Ok(Ok((recalled, testimony))) =
-            timeout(PATIENCE, recall::exchange(connection, ours)).await
+            timeout(CONNECT_TIMEOUT, recall::exchange(connection, ours)).await
         else {
             return false;
         };
-        if self.link().memory.lock().has_forgotten(recalled) {
+        if self.peer().memory.lock().has_forgotten(recalled) {
             self.transport.has_gone_back.store(true, SeqCst);
-            self.inbox.gone_back(self.peer);
+            self.inbox.gone_back(self.id);
         }
         self.inbox.testified(testimony);
-        self.transport.continuity.clear(self.peer, follows_a_failure).await;
+        self.transport.continuity.clear(self.id, follows_a_failure).await;
         !self.transport.has_gone_back.load(SeqCst)
     }
 
     /// Returns when the connection has broken, or is no longer needed.
     async fn serve(&mut self, mut connection: Connection) {
         // The connection that this one replaces may still be open.
-        self.link().reopen();
+        self.peer().reopen();
         let follows_a_failure = std::mem::replace(&mut self.has_failed, true);
         if !self.is_in_step(&mut connection, follows_a_failure).await {
-            return self.link().give_up();
+            return self.peer().give_up();
         }
-        if std::mem::replace(&mut self.pause, SHORTEST_PAUSE) > SHORTEST_PAUSE {
+        if std::mem::replace(&mut self.pause, SHORTEST_REDIAL_PAUSE) > SHORTEST_REDIAL_PAUSE {
             self.transport.peer_returned.notify_waiters();
         }
-        let (traffic, pace) = (&self.transport.traffic, self.transport.pace_with(self.peer));
-        let link = self.link();
-        link.open(connection.writer).await;
+        let (traffic, upkeep) = (&self.transport.traffic, self.transport.upkeep_for(self.id));
+        let peer = self.peer();
+        peer.open(connection.writer).await;
         let deliver = |lane, message: Bytes| -> io::Result<()> {
             traffic.received(lane, message.len());
-            self.inbox.receive(self.peer, lane, message)
+            self.inbox.receive(self.id, lane, message)
         };
-        let idle = OptionFuture::from(pace.close_idle_after.map(|period| link.idle_for(period)));
+        let idle = OptionFuture::from(upkeep.close_idle_after.map(|period| peer.idle_for(period)));
         let continuity = &self.transport.continuity;
         let has_failed = tokio::select! {
-            error = link.serve(connection.reader, pace.ping_every, continuity, deliver) => {
+            error = peer.serve(connection.reader, upkeep.ping_every, continuity, deliver) => {
                 traffic.disconnected();
-                info!(peer = self.peer.0, %error, "lost a connection");
+                info!(peer = self.id.0, %error, "lost a connection");
                 // The peer may have been the one to find it idle.
-                pace.close_idle_after.is_none() || error.kind() != io::ErrorKind::UnexpectedEof
+                upkeep.close_idle_after.is_none() || error.kind() != io::ErrorKind::UnexpectedEof
             }
             Some(()) = idle => false,
         };
-        link.close();
+        peer.close();
         self.has_failed = has_failed;
     }
 
-    fn link(&self) -> &Link {
-        &self.transport.links[self.peer.0 as usize]
+    fn peer(&self) -> &Peer {
+        &self.transport.peers[self.id.0 as usize]
     }
 }

@@ -1,0 +1,164 @@
+//! One node's ways to all the others, as senders see them, and where what arrives goes.
+
+use std::io;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tidewater_ledger::{NodeId, Testimony};
+use tokio::sync::Notify;
+
+use super::connect::Identity;
+use super::continuity::Continuity;
+use super::peer::Peer;
+use crate::Address;
+use crate::config::MAX_NODES;
+use crate::lane::Lane;
+use crate::metrics::Traffic;
+
+/// Up to here, every pair stays connected, so that no message ever waits for a handshake. Beyond
+/// it a node talks to few of the others, and keeping the rest alive would be most of its work.
+pub(super) const FULL_MESH_NODES: usize = tidewater_ledger::Config::MESH_UP_TO as usize;
+
+/// Where messages from peers go. It is called on the transport's threads, and must not block.
+pub(crate) trait Inbox: Send + Sync + 'static {
+    /// An error means that the message made no sense, and drops the connection.
+    fn receive(&self, from: NodeId, lane: Lane, message: Bytes) -> io::Result<()>;
+
+    /// The peer's machine has said that nothing is listening on its port.
+    fn refused(&self, _peer: NodeId) {}
+
+    /// Comes before any message on a new connection.
+    fn testified(&self, _testimony: Testimony) {}
+
+    /// The peer has shown that this process has [gone back in time](super::recall). No connection will
+    /// be opened again.
+    fn gone_back(&self, peer: NodeId);
+}
+
+/// One node's connections to all the others.
+pub(crate) struct Transport {
+    pub(super) identity: Identity,
+    pub(super) addresses: Vec<Address>,
+    /// How many nodes every configuration lists. The others' addresses may be unknown to some.
+    pub(super) initial_nodes: u32,
+    /// One for every possible id, since a node that is not listed may call.
+    pub(super) peers: Vec<Peer>,
+    pub(super) traffic: Traffic,
+    pub(super) upkeep: Upkeep,
+    /// Raised when a peer is reached after failures.
+    pub(super) peer_returned: Notify,
+    pub(super) has_gone_back: AtomicBool,
+    pub(super) continuity: Continuity,
+    pub(super) times_deposed: AtomicU64,
+    pub(super) testimony: Mutex<Testimony>,
+}
+
+impl Transport {
+    /// `addresses` has an entry for every node, this one included.
+    pub(crate) fn new(identity: Identity, addresses: Vec<Address>, traffic: Traffic) -> Transport {
+        let peers = (0..MAX_NODES).map(|_| Peer::default()).collect();
+        let (upkeep, peer_returned) = (Upkeep::for_nodes(addresses.len()), Notify::new());
+        let (initial_nodes, has_gone_back) = (addresses.len() as u32, AtomicBool::new(false));
+        let others = (0..initial_nodes).map(NodeId).filter(|&peer| peer != identity.node);
+        Transport {
+            continuity: Continuity::new(others.collect()),
+            times_deposed: AtomicU64::new(0),
+            testimony: Mutex::default(),
+            identity,
+            addresses,
+            initial_nodes,
+            peers,
+            traffic,
+            upkeep,
+            peer_returned,
+            has_gone_back,
+        }
+    }
+
+    /// Says that the nodes from this id on were added later.
+    pub(crate) fn with_initial_nodes(self, initial_nodes: u32) -> Transport {
+        Transport { initial_nodes, ..self }
+    }
+
+    /// A node that was added later stays connected to all, since they may be unable to call it.
+    pub(super) fn upkeep_for(&self, peer: NodeId) -> Upkeep {
+        let can_both_call = peer.max(self.identity.node).0 < self.initial_nodes;
+        Upkeep {
+            close_idle_after: self.upkeep.close_idle_after.filter(|_| can_both_call),
+            ..self.upkeep
+        }
+    }
+
+    /// Queues a message, so that it can share a packet with others. Call [`Transport::flush`] next.
+    pub(crate) fn queue(&self, to: NodeId, lane: Lane, message: Bytes) {
+        let len = message.len();
+        match self.peers.get(to.0 as usize).is_some_and(|peer| peer.queue(lane, message)) {
+            true => self.traffic.sent(lane, len),
+            false => self.traffic.dropped(lane),
+        }
+    }
+
+    /// Sends what is queued for a peer.
+    pub(crate) fn flush(&self, to: NodeId) {
+        if let Some(peer) = self.peers.get(to.0 as usize) {
+            peer.flush();
+        }
+    }
+
+    pub(crate) fn send(&self, to: NodeId, lane: Lane, message: Bytes) {
+        self.queue(to, lane, message);
+        self.flush(to);
+    }
+
+    /// Sets what each new connection begins by saying.
+    pub(crate) fn testify(&self, testimony: Testimony) {
+        *self.testimony.lock() = testimony;
+    }
+
+    /// Must be called before a leader's messages are queued. See [`continuity`].
+    pub(crate) fn take_office(&self) {
+        self.continuity.set_leads(true);
+    }
+
+    /// If this node was leading, drops all that waits for a connection. Must be called after the
+    /// leader's last message is queued.
+    pub(crate) fn leave_office(&self) {
+        if self.continuity.leads() {
+            self.times_deposed.fetch_add(1, SeqCst);
+            self.peers.iter().for_each(Peer::drop_waiting);
+            self.continuity.set_leads(false);
+        }
+    }
+
+    /// Lets another thread tell that a message in its hands has been overtaken by that.
+    pub(crate) fn times_deposed(&self) -> u64 {
+        self.times_deposed.load(SeqCst)
+    }
+
+    pub(crate) fn connected_peers(&self) -> u64 {
+        self.peers.iter().filter(|peer| peer.is_up()).count() as u64
+    }
+}
+
+/// How eagerly connections are kept. Packets are dear, so a node with many peers spends fewer on each.
+#[derive(Clone, Copy)]
+pub(super) struct Upkeep {
+    pub(super) ping_every: Duration,
+    /// The longest wait between two attempts to reach a peer.
+    pub(super) longest_pause: Duration,
+    /// If set, a connection is made only when there is a message for it, and closed when unused.
+    pub(super) close_idle_after: Option<Duration>,
+}
+
+impl Upkeep {
+    pub(super) fn for_nodes(nodes: usize) -> Upkeep {
+        let per_node = |ms: u64, most| Duration::from_millis((ms * nodes as u64).clamp(250, most));
+        Upkeep {
+            ping_every: per_node(10, 2000),
+            longest_pause: per_node(50, 6000),
+            close_idle_after: (nodes > FULL_MESH_NODES).then_some(Duration::from_secs(60)),
+        }
+    }
+}
