@@ -12,9 +12,10 @@ use tidewater_dataflow::Epoch;
 use super::Scenario;
 use super::call::{Call, Request};
 use super::dice::{Dice, millis, seconds};
-use super::faults::Moment;
+use super::faults::{FOR_GOOD, Moment};
 use super::history::Sent;
 use super::job::{self, Token};
+use super::overload::{Plan, RECORD_BYTES};
 use super::promises::Verdict;
 use super::world::{Event, Input, Trace, World};
 
@@ -28,6 +29,8 @@ const LOOKUP_EPOCHS: u64 = 20;
 enum Role {
     /// With the batch that it is trying to settle.
     Producer(Option<usize>),
+    /// One stream of a backfill, likewise.
+    Backfill(Option<usize>),
     /// With its part, and the last batch that it sent along with a vote.
     Closer(u32, Option<usize>),
     Reader,
@@ -45,6 +48,10 @@ pub(super) struct Clients {
     pub is_winding_down: bool,
     /// The next epoch that the subscriber is to hear of.
     pub subscribed_from: Epoch,
+    /// Whether the backfill waits for each answer, however long that takes.
+    pub are_patient: bool,
+    /// What the backfill has yet to put in batches.
+    backlog_bytes: u64,
     abandoned: u32,
     pub dice: Dice,
 }
@@ -56,7 +63,11 @@ impl Clients {
         let roles = producers.chain(closers).chain([Role::Reader, Role::Subscriber]);
         let roles = roles.chain((scenario.spares > 0).then_some(Role::Operator));
         let roles = roles.chain(scenario.has_releases.then_some(Role::Releaser));
+        let streams = scenario.overload.as_ref().map_or(0, |plan| plan.streams);
+        let roles = roles.chain((0..streams).map(|_| Role::Backfill(None)));
         Clients {
+            are_patient: false,
+            backlog_bytes: 0,
             each: roles.map(|role| (role, 0)).collect(),
             healed: None,
             is_winding_down: false,
@@ -67,7 +78,18 @@ impl Clients {
     }
 
     pub fn are_settled(&self) -> bool {
-        !self.each.iter().any(|(role, _)| matches!(role, Role::Producer(Some(_))))
+        !self
+            .each
+            .iter()
+            .any(|(role, _)| matches!(role, Role::Producer(Some(_)) | Role::Backfill(Some(_))))
+    }
+
+    pub fn add_backlog(&mut self, bytes: u64) {
+        self.backlog_bytes += bytes;
+    }
+
+    pub fn backlog_bytes(&self) -> u64 {
+        self.backlog_bytes
     }
 }
 
@@ -93,6 +115,7 @@ impl World {
             return Ok(());
         };
         let request = match role {
+            Role::Backfill(unsettled) => return self.send_backfill(client, node, unsettled),
             Role::Producer(unsettled) => self.choose_batch(client, unsettled).map(Request::Submit),
             Role::Closer(part, last) if self.scenario.load.votes_early => {
                 Some(self.choose_batch_or_vote(client, part, last))
@@ -111,6 +134,60 @@ impl World {
             self.agenda.after(Duration::ZERO, Event::Input(node, None, Input::Call(call)));
         }
         Ok(())
+    }
+
+    /// Sends a stream's batch to its gateway, or to `other` if that cannot be relied on. As in the
+    /// server, a node that is refusing input says so before the body is read.
+    fn send_backfill(&mut self, client: usize, other: NodeId, unsettled: Option<usize>) -> Verdict {
+        let plan = self.scenario.overload.clone().expect("only an overload has a backfill");
+        let unsettled = unsettled.filter(|&it| self.history.batches[it].fate.is_none());
+        let batch = unsettled.or_else(|| self.new_backfill_batch(client, &plan));
+        self.clients.each[client].0 = Role::Backfill(batch);
+        let Some(sequence) = batch else {
+            self.next_turn(client, millis(200));
+            return Ok(());
+        };
+        let (node, patience) = match self.clients.are_patient {
+            true => (NodeId(client as u32 % plan.gateways), FOR_GOOD),
+            false => (other, self.clients.dice.spread(seconds(2), seconds(10))),
+        };
+        self.next_turn(client, patience);
+        let (request, turn) = (Request::Submit(sequence), self.clients.each[client].1);
+        self.trace(Trace::Clients, format_args!("node {node} is sent {request:?}"));
+        let call = Call { client, turn, request, open: self.history.open };
+        let sent = &mut self.history.batches[sequence];
+        sent.attempts_in_doubt += 1;
+        let bytes = sent.bytes();
+        match self.awake(node).map(|node| node.admission()) {
+            Some(Err(why)) => return self.answered(node, call, Err(Failure::Backpressure(why))),
+            Some(Ok(())) => self.resources().upload(client, node, bytes, Input::Call(call)),
+            None => {}
+        }
+        Ok(())
+    }
+
+    fn new_backfill_batch(&mut self, producer: usize, plan: &Plan) -> Option<usize> {
+        let (clients, sequence) = (&mut self.clients, self.history.batches.len());
+        if clients.backlog_bytes == 0 || clients.is_winding_down {
+            return None;
+        }
+        clients.backlog_bytes = clients.backlog_bytes.saturating_sub(plan.batch_bytes);
+        let tokens = (0..plan.records_per_batch()).map(|row| Token {
+            id: (sequence as u64) << 32 | u64::from(row),
+            value: clients.dice.u64(..),
+            hops_left: plan.hops as u16,
+            padding: RECORD_BYTES as u16,
+        });
+        self.history.batches.push(Sent {
+            producer,
+            tokens: tokens.collect(),
+            pinned: None,
+            not_before: self.history.open,
+            is_awaited: false,
+            attempts_in_doubt: 0,
+            fate: None,
+        });
+        Some(sequence)
     }
 
     /// Any node that takes a connection. Once the faults have stopped, a healed one, which must
@@ -169,7 +246,8 @@ impl World {
         let tokens = (0..dice.u32(load.rows.clone())).map(|row| Token {
             id: (sequence as u64) << 32 | u64::from(row),
             value: dice.u64(..),
-            hops_left: dice.u32(load.hops.clone()),
+            hops_left: dice.u32(load.hops.clone()) as u16,
+            padding: 0,
         });
         self.history.batches.push(Sent {
             producer,
@@ -239,7 +317,9 @@ impl World {
         self.history.record_answer(&call, &result)?;
         let load = &self.scenario.load;
         let is_closer = matches!(self.clients.each[call.client].0, Role::Closer(..));
+        let is_backfill = matches!(self.clients.each[call.client].0, Role::Backfill(_));
         let (what, rest) = match &result {
+            Ok(_) if is_backfill => ("batches of a backfill", Duration::ZERO),
             Ok(Reply::Acknowledged(_)) if is_closer => ("batches sent with a vote", millis(1)),
             Ok(Reply::Acknowledged(_)) => ("acknowledgements", self.clients.dice.up_to(load.rest)),
             Ok(Reply::Closed(true)) => ("closes", load.epoch_every),

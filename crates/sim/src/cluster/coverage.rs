@@ -12,12 +12,28 @@ pub struct Coverage {
     counts: BTreeMap<&'static str, (u64, u64)>,
     /// For each run, the time from the healing until everything was finished, and its seed.
     recoveries: Vec<(Duration, u64)>,
+    /// Other figures, by name and unit, each with its seed.
+    measurements: BTreeMap<(&'static str, &'static str), Vec<(u64, u64)>>,
 }
 
 impl Coverage {
     /// In how many runs `what` happened.
     pub fn runs_with(&self, what: &str) -> u64 {
         self.counts.get(what).map_or(0, |&(_, runs)| runs)
+    }
+
+    pub(super) fn times(&self, what: &str) -> u64 {
+        self.counts.get(what).map_or(0, |&(times, _)| times)
+    }
+
+    pub(super) fn measure(
+        &mut self,
+        what: &'static str,
+        unit: &'static str,
+        value: u64,
+        seed: u64,
+    ) {
+        self.measurements.entry((what, unit)).or_default().push((value, seed));
     }
 
     pub(super) fn count(&mut self, what: &'static str) {
@@ -40,11 +56,22 @@ impl Coverage {
             *total = (total.0 + times, total.1 + runs);
         }
         self.recoveries.extend(&run.recoveries);
+        for (&what, values) in &run.measurements {
+            self.measurements.entry(what).or_default().extend(values);
+        }
     }
 
     pub(super) fn describe(&self, summary: &mut Map<String, Value>) {
         for (what, (times, runs)) in &self.counts {
             summary.insert(what.replace(' ', "_"), json!({ "times": times, "runs": runs }));
+        }
+        for ((what, unit), values) in &self.measurements {
+            let mut values = values.clone();
+            values.sort_unstable();
+            let at = |percent: usize| values[(values.len() - 1) * percent / 100];
+            let figures =
+                json!({ "p50": at(50).0, "p99": at(99).0, "max": at(100).0, "seed": at(100).1 });
+            summary.insert(format!("{what} {unit}").replace(' ', "_"), figures);
         }
         let mut times = self.recoveries.clone();
         times.sort();

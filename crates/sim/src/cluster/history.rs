@@ -72,12 +72,21 @@ impl History {
         Epoch(self.announcements.len() as u64)
     }
 
+    pub fn backfill(&self) -> impl Iterator<Item = &Sent> {
+        self.batches.iter().filter(|sent| sent.bytes() > 0)
+    }
+
     pub fn learn_open(&mut self, epoch: Epoch) {
         self.open = self.open.max(epoch);
     }
 }
 
 impl Sent {
+    /// The size of its padding, which is nearly all of a backfill's batch. Others have none.
+    pub fn bytes(&self) -> u64 {
+        self.tokens.first().map_or(0, |token| u64::from(token.padding) * self.tokens.len() as u64)
+    }
+
     pub fn epoch(&self) -> Option<Epoch> {
         match self.fate {
             Some(Fate::Acknowledged(epoch)) => Some(epoch),

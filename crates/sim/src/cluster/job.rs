@@ -11,7 +11,9 @@
 //! that a checkpoint misses, changes the digest from then on.
 
 use std::collections::BTreeMap;
+use std::io::{self, Read, Write};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_dataflow::{
@@ -31,11 +33,67 @@ pub(super) type Slot = (u32, u32);
 /// A finished token's id and value.
 pub(super) type Row = (u64, u64);
 
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug)]
 pub(super) struct Token {
     pub id: u64,
     pub value: u64,
-    pub hops_left: u32,
+    pub hops_left: u16,
+    /// How many zeros follow it wherever it is encoded, to load links, disks and processors.
+    pub padding: u16,
+}
+
+impl BorshSerialize for Token {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        static ZEROS: [u8; 1 << 16] = [0; 1 << 16];
+        (self.id, self.value, self.hops_left, self.padding).serialize(writer)?;
+        writer.write_all(&ZEROS[..self.padding.into()])
+    }
+}
+
+impl BorshDeserialize for Token {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Token> {
+        let (id, value, hops_left, padding) = BorshDeserialize::deserialize_reader(reader)?;
+        skip(reader, usize::from(padding))?;
+        Ok(Token { id, value, hops_left, padding })
+    }
+}
+
+/// State that only makes checkpoints large: this many words that cannot be compressed.
+#[derive(Clone, Copy)]
+struct Filler {
+    seed: u64,
+    words: u32,
+}
+
+impl BorshSerialize for Filler {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        (self.seed, self.words).serialize(writer)?;
+        (0..self.words).try_for_each(|word| mix(self.seed ^ u64::from(word)).serialize(writer))
+    }
+}
+
+impl BorshDeserialize for Filler {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Filler> {
+        let (seed, words) = <(u64, u32)>::deserialize_reader(reader)?;
+        skip(reader, 8 * words as usize)?;
+        Ok(Filler { seed, words })
+    }
+}
+
+fn skip(reader: &mut impl Read, bytes: usize) -> io::Result<()> {
+    reader.read_exact(&mut vec![0; bytes])
+}
+
+/// What differs in the job from one run, or one process, to the next.
+#[derive(Clone)]
+pub(super) struct Variant {
+    pub cells: u32,
+    pub in_two_parts: bool,
+    pub saves_loop_state: bool,
+    /// How much a cell's state grows when a padded token first visits it.
+    pub filler_bytes: u64,
+    /// Counts the padding of the tokens that workers take in, which is what costs them time.
+    pub handled_bytes: Arc<AtomicU64>,
 }
 
 impl Token {
@@ -75,12 +133,8 @@ impl Totals {
     }
 }
 
-pub(super) fn dataflow(
-    cells: u32,
-    in_two_parts: bool,
-    saves_loop_state: bool,
-    release: Option<Release>,
-) -> Dataflow {
+pub(super) fn dataflow(variant: Variant, release: Option<Release>) -> Dataflow {
+    let Variant { cells, in_two_parts, .. } = variant;
     let factor = release.as_ref().map_or(1, Release::factor);
     Arc::new(move |scope: &Scope| {
         let tokens = if in_two_parts {
@@ -92,21 +146,21 @@ pub(super) fn dataflow(
         release.iter().for_each(|release| release.attach_to(&tokens));
         let hopped = tokens.iterate("hop", Limit::Unlimited, |tokens| {
             let travelling = tokens.filter(|token| token.hops_left > 0);
-            visit(
-                &travelling.exchange(move |token| token.cell(cells)),
-                cells,
-                saves_loop_state,
-                factor,
-            )
+            visit(&travelling.exchange(move |token| token.cell(cells)), variant.clone(), factor)
         });
         let finished = hopped.filter(|token| token.hops_left == 0);
         finished.map(|token| ((token.id, token.value), 1)).output();
     })
 }
 
-fn visit(tokens: &Stream<Token>, cells: u32, saves_loop_state: bool, factor: u64) -> Stream<Token> {
+fn visit(tokens: &Stream<Token>, variant: Variant, factor: u64) -> Stream<Token> {
+    let Variant { cells, saves_loop_state, filler_bytes, handled_bytes, .. } = variant;
     let by_cell = Placement::By(|router, (cell, _)| router.worker_for(cell));
     let saved = tokens.scope().keyed_with::<Slot, Totals>("totals", by_cell, Packing::plain());
+    let fillers = (filler_bytes > 0).then(|| {
+        let by_cell = Placement::By(|router, cell| router.worker_for(cell));
+        tokens.scope().keyed_with::<u32, Filler>("fillers", by_cell, Packing::plain())
+    });
     let mut unsaved = BTreeMap::<Slot, Totals>::new();
     let answers = saved.clone();
     tokens.scope().answer(TOTAL, move |epoch, slot: Slot| {
@@ -116,12 +170,22 @@ fn visit(tokens: &Stream<Token>, cells: u32, saves_loop_state: bool, factor: u64
     let mut waiting = Notificator::<BTreeMap<u32, Vec<Token>>>::default();
     tokens.unary("visit", Watch::Exact, move |input, output, _| {
         for (capability, tokens) in input.by_ref() {
+            for token in tokens.iter().filter(|token| token.padding > 0) {
+                handled_bytes.fetch_add(token.padding.into(), Ordering::Relaxed);
+            }
             let by_cell = waiting.at(capability);
             tokens.into_iter().for_each(|it| by_cell.entry(it.cell(cells)).or_default().push(it));
         }
         while let Some((capability, by_cell)) = waiting.next_passed(&[&input.frontier()]) {
             let (epoch, iteration) = (capability.epoch(), capability.time().iteration());
             for (cell, tokens) in by_cell {
+                if let Some(fillers) =
+                    fillers.as_ref().filter(|_| tokens.iter().any(|it| it.padding > 0))
+                {
+                    let filler =
+                        Filler { seed: mix(cell.into()), words: (filler_bytes / 8) as u32 };
+                    fillers.lock().get_or_insert_with(cell, || filler);
+                }
                 let (slot, mut saved) = ((cell, iteration), saved.lock());
                 let mut total = saved.get_or_insert_with(slot, Totals::default).add(epoch, &tokens);
                 if !saves_loop_state {

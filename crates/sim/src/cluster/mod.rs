@@ -25,8 +25,10 @@ mod history;
 mod job;
 mod model;
 mod operator;
+mod overload;
 mod promises;
 mod releases;
+mod resources;
 mod run;
 mod scenario;
 mod world;
@@ -38,6 +40,7 @@ use tidewater_cluster::NodeId;
 
 pub use self::bugs::Bug;
 pub use self::coverage::Coverage;
+pub use self::overload::Overrides;
 pub use self::promises::{Promise, Violation};
 pub use self::run::{Report, measure_traffic, run};
 pub use self::scenario::{Ending, Scenario};
@@ -80,6 +83,12 @@ pub struct Arguments {
     /// Slow disks down during every storm, and restart the leader on slow disks after it
     #[arg(long)]
     pub slow_disks: bool,
+    /// Give the machines finite bandwidth, disk speed and processor time, and offer them too much
+    #[arg(long)]
+    pub overload: bool,
+    /// What each seed would otherwise choose about that.
+    #[command(flatten)]
+    pub overrides: Overrides,
     /// Skip the run without faults in which traffic is measured
     #[arg(long)]
     pub unmeasured: bool,
@@ -92,8 +101,11 @@ impl Arguments {
     /// What `seed` stands for, under these flags.
     pub fn scenario(&self, seed: u64, bug: Option<Bug>) -> Scenario {
         let edition = self.edition.unwrap_or(Scenario::LATEST_EDITION);
-        let mut drawn =
-            Scenario::stormy(seed, edition, self.options.machines, self.options.workers);
+        let Options { machines, workers, .. } = self.options;
+        let mut drawn = match self.overload || self.overrides != Overrides::default() {
+            true => Scenario::overloaded(seed, edition, machines, workers, &self.overrides),
+            false => Scenario::stormy(seed, edition, machines, workers),
+        };
         drawn.spares = if self.resize { Scenario::SPARES } else { drawn.spares };
         drawn.hardware.straggler = self.straggler.then_some(NodeId(drawn.machines() - 1));
         drawn.hardware.starved = self.starved.then_some(NodeId(0));
@@ -156,6 +168,8 @@ pub fn simulate(arguments: &Arguments) -> Result<bool, String> {
         arguments.straggler.then(|| " --straggler".to_owned()),
         arguments.slow_disks.then(|| " --slow-disks".to_owned()),
         arguments.starved.then(|| " --starved".to_owned()),
+        arguments.overload.then(|| " --overload".to_owned()),
+        Some(arguments.overrides.flags()),
     ];
     let flags: String = flags.into_iter().flatten().collect();
     summary.print(&format!("cluster{flags}"), options, &failures);

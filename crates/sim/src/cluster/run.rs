@@ -79,6 +79,9 @@ pub fn measure_traffic(scenario: Scenario) -> Result<Traffic, Violation> {
 impl World {
     pub(super) fn play(&mut self) -> Verdict {
         self.form()?;
+        if let Some(plan) = self.scenario.overload.clone() {
+            self.backfill_under_shared_caps(&plan)?;
+        }
         self.storm()?;
         self.recover()?;
         if self.scenario.storm.ends_on_slow_disks {
@@ -115,7 +118,10 @@ impl World {
         if self.scenario.storm.slows_disks {
             self.slow_some_disks();
         }
-        self.run_for(self.scenario.storm.lasts)?;
+        match self.scenario.overload.clone() {
+            Some(plan) => self.run_under_uneven_caps(&plan, self.scenario.storm.lasts)?,
+            None => self.run_for(self.scenario.storm.lasts)?,
+        }
         if self.scenario.storm.awaits_leader {
             self.await_leader()?;
         }
@@ -146,14 +152,21 @@ impl World {
             self.await_sound_release(&healed)?;
         }
         let healed_at = self.now();
-        self.finish_everything(Duration::ZERO)?;
+        if let Some(plan) = self.scenario.overload.clone() {
+            self.lift_caps(&plan, healed_at + DEADLINE)?;
+        }
+        self.finish_everything_by(healed_at + DEADLINE)?;
         self.coverage.recovered_in(self.now() - healed_at, self.scenario.seed);
         Ok(())
     }
 
     /// Within the deadline and `extra`, all that was stalled must finish, and new work after it.
     pub(super) fn finish_everything(&mut self, extra: Duration) -> Verdict {
-        let (deadline, old_batches) = (self.now() + DEADLINE + extra, self.history.batches.len());
+        self.finish_everything_by(self.now() + DEADLINE + extra)
+    }
+
+    fn finish_everything_by(&mut self, deadline: Duration) -> Verdict {
+        let old_batches = self.history.batches.len();
         self.clients.is_winding_down = false;
         self.wait_until(deadline, "new input to be accepted", |world| {
             world.history.batches[old_batches..].iter().any(|sent| sent.epoch().is_some())

@@ -13,6 +13,8 @@ use tidewater_cluster::{Config, NodeId};
 
 use super::dice::{Dice, micros, millis, seconds};
 use super::faults::Kind;
+use super::job::Variant;
+use super::overload::{Overrides, Plan};
 use super::{Bug, Trace};
 
 /// The settings of one run.
@@ -38,6 +40,8 @@ pub struct Scenario {
     pub(super) load: Load,
     pub(super) hardware: Hardware,
     pub(super) storm: Storm,
+    /// Present if bandwidth, disk speed and processor time are finite.
+    pub(super) overload: Option<Plan>,
 }
 
 /// What becomes of the machines outside the bare majority that is healed.
@@ -145,6 +149,7 @@ impl Scenario {
             config: draw_config(&mut dice, machines, workers, &load),
             spares: if edition >= 5 && extras.one_in(6) { Scenario::SPARES } else { 0 },
             has_releases: edition >= 8 && is_small && Dice::new(seed, "has releases").one_in(6),
+            overload: None,
             load,
             hardware: Hardware::draw(&mut dice),
             storm: Storm { has_aftermath, ..Storm::draw(&mut dice, machines) },
@@ -161,6 +166,42 @@ impl Scenario {
         let mut slow = Dice::new(seed, "which runs have slow disks");
         scenario.storm.slows_disks = edition >= 8 && slow.one_in(8);
         scenario.storm.ends_on_slow_disks = edition >= 8 && machines <= 16 && slow.one_in(16);
+        scenario
+    }
+
+    /// The run with finite resources that `seed` stands for. It has the storm of the run without,
+    /// but none of the later acts, and the settings that ship.
+    pub fn overloaded(
+        seed: u64,
+        edition: u32,
+        machines: Option<u32>,
+        workers: Option<u32>,
+        overrides: &Overrides,
+    ) -> Scenario {
+        let mut dice = Dice::new(seed, "overloaded cluster");
+        let drawn = dice.pick(&[3, 3, 4, 5, 5, 6, 7, 7, 9, 16]);
+        let machines = machines.unwrap_or(drawn);
+        let workers = workers.unwrap_or(machines * dice.pick(&[1, 2]));
+        let mut scenario = Scenario::stormy(seed, edition, Some(machines), Some(workers));
+        let mut config = Config::new(NodeId(0), machines, workers);
+        config.replicas = dice.pick(&[1, 1, 2]).min(machines);
+        config.ledger.epoch_every = scenario.config.ledger.epoch_every;
+        // Backfills are small here, so in some runs the limits that they should meet are small too.
+        if dice.bool() {
+            config.max_backlog_bytes = 2 << 20;
+            config.ledger.max_pending_bytes = 4 << 20;
+            config.checkpoints.every_bytes_per_node = 1 << 20;
+        }
+        config.checkpoints.every_epochs = dice.pick(&[10, 120]);
+        scenario.overload = Some(Plan::draw(seed, machines, config.replicas, overrides));
+        (scenario.config, scenario.spares, scenario.has_releases) = (config, 0, false);
+        // Enough cells that no worker gets much more than its share.
+        (scenario.load.cells, scenario.load.rows) = (64 * workers, 0..=6);
+        // Connections are TCP's, and lose nothing until a fault strikes them.
+        scenario.hardware =
+            Hardware { is_ordered: true, loss: 0.0, echo: 0.0, ..scenario.hardware };
+        let Storm { kinds, lasts, longest_gap, longest_fault, .. } = scenario.storm;
+        scenario.storm = Storm { kinds, lasts, longest_gap, longest_fault, ..Storm::default() };
         scenario
     }
 
@@ -207,6 +248,7 @@ impl Scenario {
             load,
             hardware,
             storm,
+            overload: None,
         }
     }
 
@@ -218,6 +260,18 @@ impl Scenario {
     /// Every machine, spares included.
     pub(super) fn nodes(&self) -> impl ExactSizeIterator<Item = NodeId> + use<> {
         (0..self.machines() + self.spares).map(NodeId)
+    }
+
+    /// The job for a process that is starting.
+    pub(super) fn job(&self) -> Variant {
+        let state_bytes = self.overload.as_ref().map_or(0, |plan| plan.state_bytes);
+        Variant {
+            cells: self.load.cells,
+            in_two_parts: self.load.in_two_parts,
+            saves_loop_state: self.bug != Some(Bug::UnsavedLoopState),
+            filler_bytes: state_bytes / u64::from(self.load.cells),
+            handled_bytes: Default::default(),
+        }
     }
 
     pub(super) fn config_of(&self, node: NodeId, ids: u32) -> Config {

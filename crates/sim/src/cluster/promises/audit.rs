@@ -43,6 +43,10 @@ impl Audit {
         self.blobs.contains_key(&blob)
     }
 
+    pub fn open_epoch(&self) -> Epoch {
+        self.latest().open
+    }
+
     /// The first epoch that is not trimmed.
     pub fn first_epoch(&self) -> Epoch {
         self.latest().sealed.map_or(Epoch(0), |cut| cut.epoch.next())

@@ -8,6 +8,7 @@
 //! | 4, atomicity | `outputs`: an epoch holds whole batches, once, and none that was refused |
 //! | 5, completion | `run`: any bare majority finishes within 30 seconds, with no operator |
 //! | consistency | `told`: no answer contradicts an earlier one; `forming`: there is only one cluster |
+//! | overload | `overload`: useful work goes on, with little waste, and no election or new generation |
 
 mod audit;
 mod outputs;
@@ -33,6 +34,8 @@ pub enum Promise {
     Completion,
     /// Nothing that a client has been told is later contradicted.
     Consistency,
+    /// Short of network, disk or processor time, the cluster is slower and nothing worse.
+    Overload,
 }
 
 /// A promise that was not kept.

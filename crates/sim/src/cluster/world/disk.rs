@@ -73,8 +73,24 @@ impl Disk {
         self.image.spoiled.is_empty() && !self.in_flight.values().any(writes_log)
     }
 
-    /// How much longer than usual `request` takes if it begins now.
-    pub fn delay(&self, request: &DiskRequest, now: Duration) -> Duration {
+    /// How many bytes `request` reads or writes.
+    pub fn size_of(&self, request: &DiskRequest) -> u64 {
+        let bytes = match request {
+            DiskRequest::WriteLog(changes) => {
+                changes.iter().flat_map(|it| &it.1).map(Bytes::len).sum()
+            }
+            DiskRequest::PutFragment { bytes, .. } => bytes.len(),
+            DiskRequest::GetFragment { blob, .. } => {
+                self.image.stores.fragments.get(blob).map_or(0, Bytes::len)
+            }
+            DiskRequest::DeleteFragments(_) => 0,
+        };
+        bytes as u64
+    }
+
+    /// How much longer than usual a request takes if its sync begins now.
+    pub fn delay(&self, id: DiskId, now: Duration) -> Duration {
+        let request = &self.in_flight[&id];
         let syncs = matches!(request, DiskRequest::WriteLog(_) | DiskRequest::PutFragment { .. });
         let slow = self.slow_syncs.filter(|&(from, _)| syncs && now >= from);
         slow.map_or(Duration::ZERO, |(_, delay)| delay)

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use tidewater_cluster::{Effect, EngineHandle, NodeId, StartError};
+use tidewater_cluster::{
+    DiskId, DiskRequest, Effect, EngineHandle, NodeId, StartError, Task, Urgency,
+};
 
 use super::machine::{Packet, Process};
 use super::{Event, Input, Trace, World};
@@ -10,6 +12,7 @@ use crate::cluster::Bug;
 use crate::cluster::dice::{millis, seconds};
 use crate::cluster::faults::{FOR_GOOD, Moment};
 use crate::cluster::promises::{Promise, Verdict};
+use crate::cluster::resources::{Lane, Served, SliceEnd, Thread};
 
 /// How many times as long a slow machine takes over everything.
 const SLOWDOWN: u32 = 100;
@@ -62,6 +65,7 @@ impl World {
         if let Some(process) = machine.process.take() {
             self.coverage.add("fragments repaired", process.node.ledger().statistics().repaired);
             self.coverage.add("torn writes", machine.disk.crash(&mut self.dice));
+            self.resources.iter_mut().for_each(|resources| resources.crash(id));
             // What it had just sent may never have left the machine.
             let (now, hardware) = (self.agenda.now(), &self.scenario.hardware);
             for peer in
@@ -99,6 +103,7 @@ impl World {
                 process.node.disk_done(request, result, local);
             }
             Input::Task(task) => process.node.task_done(task.run(), local),
+            Input::WorkersFree => process.are_workers_busy = false,
             Input::Call(call) => {
                 let ticket = call.put_to(
                     &mut process.node,
@@ -160,7 +165,12 @@ impl World {
         let local = process.clock.read(now);
         let packets = process.run_engine(self.dice.u32(1..=8), local);
         let wants_poll = process.wants_poll(local);
-        packets.into_iter().for_each(|(to, packet)| self.send(id, to, packet));
+        if let Some((resources, bytes)) = self.resources.as_mut().zip(process.take_handled_bytes())
+        {
+            process.are_workers_busy = true;
+            resources.handle_records(id, bytes, Input::WorkersFree);
+        }
+        packets.into_iter().for_each(|(to, packet)| self.send(id, to, packet, None));
         if wants_poll {
             self.poll(id, local)?;
         }
@@ -190,17 +200,12 @@ impl World {
     }
 
     fn carry_out(&mut self, id: NodeId, effect: Effect) -> Verdict {
-        let hardware = &self.scenario.hardware;
         match effect {
-            Effect::Send { to, message, .. } => self.send(id, to, Packet::Control(message)),
-            Effect::Disk { id: request_id, request } => {
-                let least = self.machines[id.index()].disk.delay(&request, self.now());
-                self.later(id, least, hardware.disk_time, Input::Disk(request_id));
-                self.machines[id.index()].disk.begin(request_id, request);
+            Effect::Send { to, message, urgency } => {
+                self.send(id, to, Packet::Control(message), Some(urgency))
             }
-            Effect::Run(task) => {
-                self.later(id, Duration::ZERO, 4 * hardware.step_time, Input::Task(task.into()))
-            }
+            Effect::Disk { id: request_id, request } => self.use_disk(id, request_id, request),
+            Effect::Run(task) => self.run_task(id, task),
             Effect::Answer { ticket, result } => {
                 let call = self.process(id).calls.remove(&ticket);
                 self.answered(id, call.expect("each request is answered once"), result)?;
@@ -216,6 +221,46 @@ impl World {
         self.machines[id.index()].process.as_mut().expect("the node is running")
     }
 
+    fn use_disk(&mut self, id: NodeId, request_id: DiskId, request: DiskRequest) {
+        let disk = &mut self.machines[id.index()].disk;
+        if let Some(resources) = &mut self.resources {
+            resources.use_disk(id, (request_id, &request), disk.size_of(&request));
+        }
+        disk.begin(request_id, request);
+        if self.resources.is_none() {
+            self.sync(id, request_id);
+        }
+    }
+
+    fn sync(&mut self, id: NodeId, request: DiskId) {
+        let least = self.machines[id.index()].disk.delay(request, self.now());
+        self.later(id, least, self.scenario.hardware.disk_time, Input::Disk(request));
+    }
+
+    fn run_task(&mut self, id: NodeId, task: Task) {
+        let Some(resources) = &mut self.resources else {
+            let most = 4 * self.scenario.hardware.step_time;
+            return self.later(id, Duration::ZERO, most, Input::Task(task.into()));
+        };
+        let thread = match task.urgency() {
+            Urgency::Urgent => Thread::UrgentTasks,
+            Urgency::Bulk => Thread::BackgroundTasks,
+        };
+        resources.run_task(id, thread, task.size(), Input::Task(task.into()));
+    }
+
+    pub(super) fn end_slice(&mut self, end: SliceEnd) -> Verdict {
+        match self.resources().end_slice(end) {
+            Some(Served::Packet(from, to, packet)) => self.propagate(from, to, packet),
+            Some(Served::Input(id, input)) => self.deliver(id, None, input)?,
+            Some(Served::Disk(id, requests)) => {
+                requests.into_iter().for_each(|it| self.sync(id, it))
+            }
+            None => {}
+        }
+        Ok(())
+    }
+
     fn later(&mut self, id: NodeId, least: Duration, most: Duration, input: Input) {
         // Now and then a thread is descheduled, or a sync waits behind another.
         let most = if self.dice.one_in(500) { millis(200) } else { most };
@@ -223,11 +268,22 @@ impl World {
         self.agenda.after(delay, Event::Input(id, Some(self.machines[id.index()].starts), input));
     }
 
-    fn send(&mut self, from: NodeId, to: NodeId, packet: Packet) {
+    /// Only a node's own messages have an urgency. Its engine's packets have a lane to themselves.
+    fn send(&mut self, from: NodeId, to: NodeId, packet: Packet, urgency: Option<Urgency>) {
         assert_ne!(from, to, "a node never sends to itself");
         if let Some(meter) = &mut self.meter {
             meter.count(from, to, &packet);
         }
+        let Some(resources) = &mut self.resources else { return self.propagate(from, to, packet) };
+        let is_cut = self.agenda.now() < self.network.link(from, to).cut_until;
+        if !is_cut && self.machines[to.index()].process.is_some() {
+            let bytes = packet.size();
+            let lane = urgency.map_or(Lane::Dataflow, |urgency| Lane::of_message(bytes, urgency));
+            resources.send(from, to, lane, bytes, packet);
+        }
+    }
+
+    fn propagate(&mut self, from: NodeId, to: NodeId, packet: Packet) {
         let Some(arrival) = self.network.arrival(from, to, self.agenda.now()) else { return };
         if let Some(delay) = self.network.echo() {
             self.agenda

@@ -2,14 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
 use tidewater_cluster::{
     BuildEngine, Config, DiskId, EngineHandle, Message, Node, NodeId, StartError, Task, Ticket,
 };
-use tidewater_dataflow::{Engine, Epoch, Generation, Rank, Scratch, Wake};
+use tidewater_dataflow::{Dataflow, Engine, Epoch, Generation, Rank, Scratch, Wake};
 
 use super::clock::Clock;
 use super::disk::Disk;
@@ -25,12 +25,23 @@ pub enum Packet {
     Dataflow(Bytes),
 }
 
+impl Packet {
+    pub fn size(&self) -> usize {
+        match self {
+            Packet::Control(message) => message.size(),
+            Packet::Dataflow(bytes) => bytes.len(),
+        }
+    }
+}
+
 /// Something for a process to handle.
 #[derive(Debug)]
 pub enum Input {
     Packet(NodeId, Packet),
     Disk(DiskId),
     Task(Box<Task>),
+    /// The processor has done the work of the workers' last steps.
+    WorkersFree,
     Call(Call),
 }
 
@@ -66,6 +77,9 @@ pub struct Process {
     pub unannounced: Option<Epoch>,
     /// Until it first vouches: how many epochs clients had been told of when it started.
     pub owed: Option<Epoch>,
+    /// Whether the workers are waiting for the processor to do the work of their last steps.
+    pub are_workers_busy: bool,
+    handled_bytes: Arc<AtomicU64>,
     bells: Arc<Bells>,
     flush_at: Option<Duration>,
     scratch: Scratch,
@@ -106,7 +120,9 @@ impl Process {
     ) -> Result<Process, StartError> {
         let bells = Arc::<Bells>::default();
         let origin = if dice.bool() { Duration::ZERO } else { dice.up_to(seconds(1_000_000)) };
-        let build = engine_builder(scenario, release, bells.clone());
+        let variant = scenario.job();
+        let handled_bytes = variant.handled_bytes.clone();
+        let build = engine_builder(job::dataflow(variant, release), scenario.bug, bells.clone());
         Ok(Process {
             node: Node::new(config, disk.stored(), build, dice.u64(..), origin)?,
             clock: Clock::new(now, origin),
@@ -119,6 +135,8 @@ impl Process {
             spins: 0,
             unannounced: None,
             owed: None,
+            are_workers_busy: false,
+            handled_bytes,
             bells,
             flush_at: None,
             scratch: Scratch::default(),
@@ -149,7 +167,7 @@ impl Process {
 
     /// Runs up to `steps` of the workers' steps, and returns the packets that are then due.
     pub fn run_engine(&mut self, steps: u32, now: Duration) -> Vec<(NodeId, Packet)> {
-        let must_work = answer(&self.bells.work);
+        let must_work = !self.are_workers_busy && answer(&self.bells.work);
         let Some(seated) = &self.seated else {
             (self.flush_at, _) = (None, answer(&self.bells.flush));
             return Vec::new();
@@ -167,6 +185,11 @@ impl Process {
         flush.packets.into_iter().map(address).collect()
     }
 
+    /// The bytes of records that the workers have handled since this was last called, if any.
+    pub fn take_handled_bytes(&mut self) -> Option<u64> {
+        Some(self.handled_bytes.swap(0, Ordering::Relaxed)).filter(|&bytes| bytes > 0)
+    }
+
     /// Whether the node is to be polled now. Asking clears the reasons.
     pub fn wants_poll(&mut self, now: Duration) -> bool {
         answer(&self.bells.completed) | std::mem::take(&mut self.has_news)
@@ -175,7 +198,11 @@ impl Process {
 
     pub fn is_busy(&self) -> bool {
         let Bells { work, flush, completed } = &*self.bells;
-        self.has_news || [work, flush, completed].iter().any(|bell| bell.load(Ordering::Relaxed))
+        let is_rung = |bell: &AtomicBool| bell.load(Ordering::Relaxed);
+        self.has_news
+            || is_rung(flush)
+            || is_rung(completed)
+            || (is_rung(work) && !self.are_workers_busy)
     }
 
     /// The true time of its next timer.
@@ -184,14 +211,7 @@ impl Process {
     }
 }
 
-fn engine_builder(scenario: &Scenario, release: Option<Release>, bells: Arc<Bells>) -> BuildEngine {
-    let bug = scenario.bug;
-    let dataflow = job::dataflow(
-        scenario.load.cells,
-        scenario.load.in_two_parts,
-        bug != Some(Bug::UnsavedLoopState),
-        release,
-    );
+fn engine_builder(dataflow: Dataflow, bug: Option<Bug>, bells: Arc<Bells>) -> BuildEngine {
     Box::new(move |mut setup| {
         if bug == Some(Bug::StaleGeneration) {
             setup.generation = Generation(0);

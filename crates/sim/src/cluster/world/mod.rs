@@ -15,6 +15,7 @@ use tidewater_cluster::{EngineHandle, Node, NodeId};
 
 pub(super) use self::clock::TRUE_RATE;
 pub(super) use self::disk::Damage;
+use self::machine::Packet;
 pub(super) use self::machine::{Input, Machine};
 pub(super) use self::meter::Meter;
 pub use self::meter::Traffic;
@@ -28,6 +29,7 @@ use super::history::History;
 use super::operator::Operator;
 use super::promises::{Audit, Verdict};
 use super::releases::Releases;
+use super::resources::{Resources, SliceEnd};
 use super::{Coverage, Scenario};
 use crate::agenda::Agenda;
 
@@ -59,6 +61,13 @@ pub(super) enum Event {
     /// It is time to choose a fault.
     Plot,
     Strike(Box<Fault>),
+    Slice(SliceEnd),
+}
+
+impl From<SliceEnd> for Event {
+    fn from(end: SliceEnd) -> Event {
+        Event::Slice(end)
+    }
 }
 
 pub(super) struct World {
@@ -66,6 +75,8 @@ pub(super) struct World {
     pub agenda: Agenda<Event>,
     pub machines: Vec<Machine>,
     pub network: Network,
+    /// `None` in a run where bytes and steps cost nothing.
+    pub resources: Option<Resources<Packet, Input>>,
     pub nemesis: Nemesis,
     pub clients: Clients,
     pub operator: Operator,
@@ -91,6 +102,7 @@ impl World {
             agenda,
             machines: scenario.nodes().map(|_| Machine::default()).collect(),
             network: Network::new(&scenario),
+            resources: scenario.overload.as_ref().map(|_| Resources::new(scenario.nodes().len())),
             nemesis: Nemesis::new(&scenario),
             clients: Clients::new(&scenario),
             operator,
@@ -122,9 +134,17 @@ impl World {
                 Event::Form(folders) => self.ask_to_form(folders),
                 Event::Plot => self.plot(),
                 Event::Strike(fault) => self.strike(*fault)?,
+                Event::Slice(end) => self.end_slice(end)?,
+            }
+            if let Some(resources) = &mut self.resources {
+                resources.start_slices(&mut self.agenda);
             }
         }
         Ok(())
+    }
+
+    pub fn resources(&mut self) -> &mut Resources<Packet, Input> {
+        self.resources.as_mut().expect("this run has finite resources")
     }
 
     /// The node on a machine, if it is running and not paused.

@@ -1,0 +1,175 @@
+//! What a seed fixes about its overload: which resources are short, and what is offered.
+
+use std::time::Duration;
+
+use crate::cluster::dice::{Dice, millis, seconds};
+use crate::cluster::resources::{NANOS_PER_RECORD_BYTE, Speeds};
+
+/// The size of each record of the backfill. Large records keep a run cheap.
+pub const RECORD_BYTES: u32 = 4 << 10;
+
+/// The largest batch that the server takes.
+const MAX_BATCH_BYTES: u64 = 16 << 20;
+
+/// A backfill is sized to keep the limiting resource busy for about this many seconds, which is
+/// several times the longest timeout of a request.
+const BACKFILL_SECONDS: u64 = 20;
+
+/// No backfill is larger, since the simulator really codes and copies every byte.
+const MAX_BACKFILL_BYTES: u64 = 64 << 20;
+
+/// The flags that fix what a seed would otherwise choose. Each implies `--overload`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, clap::Args)]
+pub struct Overrides {
+    /// Cap every link at this speed, and cap nothing that is not named
+    #[arg(long, value_name = "MBIT/S", value_parser = clap::value_parser!(u64).range(1..))]
+    pub link_mbit: Option<u64>,
+    /// The same for every disk
+    #[arg(long, value_name = "MIB/S", value_parser = clap::value_parser!(u64).range(1..))]
+    pub disk_mib: Option<u64>,
+    /// The same for every processor
+    #[arg(long, value_name = "PERCENT", value_parser = clap::value_parser!(u64).range(1..))]
+    pub cpu_percent: Option<u64>,
+    /// The size of the backfill
+    #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u64).range(1..))]
+    pub backfill_mib: Option<u64>,
+    /// The size of each of its batches
+    #[arg(long, value_name = "KIB", value_parser = clap::value_parser!(u64).range(4..))]
+    pub batch_kib: Option<u64>,
+    /// How many of its batches are offered at once
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
+    pub streams: Option<u32>,
+}
+
+/// The shortage and the load of one run.
+#[derive(Clone, Debug)]
+pub struct Plan {
+    /// The lowest speeds that all machines are held to.
+    caps: Speeds,
+    /// The longest that the caps stay as they are. `None` if they never change.
+    pub longest_spell: Option<Duration>,
+    pub backfill_bytes: u64,
+    pub batch_bytes: u64,
+    /// Each stream sends a batch as soon as its last one is answered, so together they offer more
+    /// than any cluster can take.
+    pub streams: u32,
+    /// The backfill is sent to this many nodes, as long as they run.
+    pub gateways: u32,
+    /// How many times each record goes from one worker to another.
+    pub hops: u32,
+    /// The size of the job's state, once every cell has been visited.
+    pub state_bytes: u64,
+}
+
+impl Plan {
+    pub fn draw(seed: u64, machines: u32, replicas: u32, overrides: &Overrides) -> Plan {
+        let mut dice = Dice::new(seed, "overload");
+        let drawn = draw_caps(&mut dice, machines);
+        let longest_spell = dice.pick(&[None, Some(seconds(3)), Some(seconds(15))]);
+        let (gateways, hops) = (dice.pick(&[1, machines.div_ceil(4), machines]), dice.u32(1..=2));
+        let fixed = overrides.caps();
+        let caps = fixed.unwrap_or(drawn);
+
+        let capacity = capacity(caps, gateways, machines, hops * replicas);
+        let backfill_bytes = (capacity * BACKFILL_SECONDS).min(MAX_BACKFILL_BYTES);
+        let backfill_bytes = overrides.backfill_mib.map_or(backfill_bytes, |mib| mib << 20);
+        let batch_bytes = dice.pick(&[64 << 10, 512 << 10, 2 << 20, MAX_BATCH_BYTES]);
+        let batch_bytes = batch_bytes.min(backfill_bytes / 2);
+        let batch_bytes = overrides.batch_kib.map_or(batch_bytes, |kib| kib << 10);
+        let offered_at_once = backfill_bytes / dice.pick(&[1, 2, 8]);
+        let streams = (offered_at_once / batch_bytes).clamp(2, 64) as u32;
+        Plan {
+            caps,
+            longest_spell: longest_spell.filter(|_| fixed.is_none()),
+            backfill_bytes,
+            batch_bytes,
+            streams: overrides.streams.unwrap_or(streams),
+            gateways,
+            hops,
+            state_bytes: backfill_bytes / dice.pick(&[u64::MAX, 16, 4]),
+        }
+    }
+
+    pub fn records_per_batch(&self) -> u32 {
+        (self.batch_bytes / u64::from(RECORD_BYTES)) as u32
+    }
+
+    /// The speeds for a spell that all machines share: the caps, or up to four times as much.
+    pub fn shared_speeds(&self, dice: &mut Dice) -> Speeds {
+        let changes = self.longest_spell.is_some();
+        self.scaled(|| if changes { dice.pick(&[100, 100, 150, 400]) } else { 100 })
+    }
+
+    /// The speeds of one machine for a spell in the storm: from a quarter of the caps to no cap.
+    pub fn uneven_speeds(&self, dice: &mut Dice) -> Speeds {
+        self.scaled(|| dice.pick(&[25, 100, 100, 200, 100_000]))
+    }
+
+    /// How long the next spell lasts.
+    pub fn spell(&self, dice: &mut Dice) -> Duration {
+        dice.spread(millis(500), self.longest_spell.unwrap_or(seconds(15)))
+    }
+
+    fn scaled(&self, mut percent: impl FnMut() -> u64) -> Speeds {
+        let mut scale = |speed: fn(&Speeds) -> u64| match speed(&self.caps) {
+            cap if cap == speed(&Speeds::UNCAPPED) => cap,
+            cap => (cap * percent() / 100).min(speed(&Speeds::UNCAPPED).max(cap)),
+        };
+        Speeds {
+            link: scale(|it| it.link),
+            disk: scale(|it| it.disk),
+            processor: scale(|it| it.processor),
+        }
+    }
+}
+
+impl Overrides {
+    fn caps(&self) -> Option<Speeds> {
+        let Speeds { link, disk, processor } = Speeds::UNCAPPED;
+        self.link_mbit.or(self.disk_mib).or(self.cpu_percent).map(|_| Speeds {
+            link: self.link_mbit.map_or(link, |mbit| mbit * 125_000),
+            disk: self.disk_mib.map_or(disk, |mib| mib << 20),
+            processor: self.cpu_percent.map_or(processor, |percent| processor * percent / 100),
+        })
+    }
+
+    /// These flags as they would be typed.
+    pub fn flags(&self) -> String {
+        let flags = [
+            ("link-mbit", self.link_mbit),
+            ("disk-mib", self.disk_mib),
+            ("cpu-percent", self.cpu_percent),
+            ("backfill-mib", self.backfill_mib),
+            ("batch-kib", self.batch_kib),
+            ("streams", self.streams.map(u64::from)),
+        ];
+        flags.iter().filter_map(|(name, value)| Some(format!(" --{name} {}", (*value)?))).collect()
+    }
+}
+
+/// Half of the runs are short of one resource, and the others of any two or of all three.
+fn draw_caps(dice: &mut Dice, machines: u32) -> Speeds {
+    // The least for each peer is what 16 machines with links of 25 Mbit/s have.
+    let link = u64::from(machines.max(3) - 1) * dice.pick(&[200_000, 400_000, 800_000]);
+    let disk = dice.pick(&[1 << 20, 2 << 20, 5 << 20]);
+    let processor = Speeds::UNCAPPED.processor * dice.pick(&[2, 4, 10]) / 100;
+    let short = dice.pick(&[0b001, 0b001, 0b010, 0b100, 0b011, 0b101, 0b110, 0b111]);
+    let cap = |bit: u8, capped, uncapped| if short & bit == 0 { uncapped } else { capped };
+    Speeds {
+        link: cap(0b001, link, Speeds::UNCAPPED.link),
+        disk: cap(0b010, disk, Speeds::UNCAPPED.disk),
+        processor: cap(0b100, processor, Speeds::UNCAPPED.processor),
+    }
+}
+
+/// Roughly how many bytes of input a second the caps allow. It sizes the backfill, and no check
+/// depends on it.
+fn capacity(caps: Speeds, gateways: u32, machines: u32, crossings: u32) -> u64 {
+    const CODING_OVERHEAD: u64 = 3;
+    let (gateways, machines, crossings) =
+        (u64::from(gateways), u64::from(machines), u64::from(crossings));
+    let link = caps.link * gateways / (CODING_OVERHEAD + crossings);
+    let disk = caps.disk * machines / CODING_OVERHEAD;
+    let processor = caps.processor * machines / (NANOS_PER_RECORD_BYTE * crossings);
+    link.min(disk).min(processor)
+}
