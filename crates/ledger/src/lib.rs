@@ -20,7 +20,6 @@
 //! `docs/durability.md` is the overview.
 
 mod admission;
-mod applied;
 mod blobs;
 mod builds;
 mod code;
@@ -28,7 +27,6 @@ mod config;
 mod consensus;
 mod disk;
 mod effect;
-mod formation;
 mod grid;
 mod ids;
 mod ledger;
@@ -54,11 +52,10 @@ pub use config::Config;
 pub use config::PlantedBug;
 pub use disk::{DiskError, DiskId, DiskRequest, DiskResult, LogKey, MemoryDisk, Stored};
 pub use effect::Effect;
-pub use formation::{Folder, FolderId, FormError};
 pub use grid::Grid;
 pub use ids::{BlobId, ClusterId, Incarnation, KnownCommit, Member, NodeId, Ticket};
 pub use ledger::{Ledger, Testimony};
-pub use membership::{MAX_NODES, Membership, Role, Stage};
+pub use membership::{Folder, FolderId, FormError, MAX_NODES, Membership, Role, Stage};
 pub use message::Message;
 pub use placement::{fragments_needed, holders_required};
 pub use request::{

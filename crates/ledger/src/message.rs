@@ -4,9 +4,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::ClusterId;
 use crate::admission::RollCall;
-use crate::applied::Applied;
 use crate::blobs::FragmentMessage;
 use crate::consensus::RaftMessage;
+use crate::membership::Applied;
 use crate::relay::{Envelope, RelayMessage};
 use crate::state::Command;
 

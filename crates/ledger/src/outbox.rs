@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use crate::applied::Applied;
+use crate::membership::Applied;
 use crate::message::Body;
 use crate::relay::Relays;
 use crate::{

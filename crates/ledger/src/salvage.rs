@@ -19,10 +19,10 @@ use tidewater_progress::Epoch;
 use crate::admission::Identity;
 use crate::code::Coding;
 use crate::consensus::Log;
-use crate::formation::{FolderId, Formation};
 use crate::ids::Position;
 use crate::log_store::{LogWriter, encode, load};
-use crate::state::{Changes, MissingBatch};
+use crate::membership::{FolderId, Formation};
+use crate::state::{Command, MissingBatch};
 use crate::{BlobId, ClusterId, Config, LogKey, NodeId, State, Urgency, fragments_needed};
 
 /// All that one node's log store holds.
@@ -127,12 +127,10 @@ impl Salvage {
         let committed = usable.iter().map(|it| it.log.stored_commit()).max().unwrap_or_default();
         let mut state = best.snapshot.clone();
         let mut committed_open = state.open_epoch();
-        for (index, data) in best.log.entries_after_snapshot() {
-            // A new leader begins with an empty entry.
-            let commands = if data.is_empty() { Ok(Vec::new()) } else { borsh::from_slice(data) };
-            let commands = commands.expect("an entry has passed its checksum, in this format");
-            state.apply(index, commands, &mut Changes::default());
-            if index <= committed {
+        for (at, data) in best.log.entries_after_snapshot() {
+            let commands = Command::all_in(data).expect("an entry has passed its checksum");
+            state.apply(at, data, commands);
+            if at.index <= committed {
                 committed_open = state.open_epoch();
             }
         }

@@ -2,12 +2,12 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::formation::{Folder, FolderId, Formation};
+use crate::membership::{Folder, FolderId, Formation};
 use crate::state::Start;
 use crate::{ClusterId, Config, Incarnation, NodeId};
 
 /// The version of all that the ledger stores.
-const FORMAT: u32 = 7;
+const FORMAT: u32 = 8;
 
 /// The most unrecorded starts to remember. One that is dropped can only make a disk look old.
 const MAX_STARTS: usize = 1024;

@@ -27,12 +27,12 @@ use self::lost_disks::LostDisks;
 use self::roll_call::Answer;
 pub(crate) use self::roll_call::RollCall;
 use self::witnesses::Witnesses;
-use crate::applied::MISSED_A_CHANGE;
 use crate::config::planted;
 use crate::consensus::{Consensus, GONE_BACK, Rights};
-use crate::formation::{Folder, FolderId, FormError, Formation};
 use crate::ids::Position;
 use crate::log_store::{LogWriter, Mark};
+use crate::membership::MISSED_A_CHANGE;
+use crate::membership::{Folder, FolderId, FormError, Formation};
 use crate::message::Body;
 use crate::outbox::Outbox;
 use crate::state::{ClusterSettings, Command, Start};
@@ -287,7 +287,7 @@ impl Admission {
             last: context.consensus.last_landmark(),
             commit: context.consensus.known_commit(),
             callers_start: context.state.start_of(to),
-            callers_confirmed: context.state.confirmed_by(to),
+            callers_confirmed: context.state.synced_by(to),
         });
         context.out.send(to, RollCall::Answer { nonce, answer });
     }

@@ -3,10 +3,10 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::Membership;
-use crate::applied::Applied;
 use crate::consensus::Landmark;
-use crate::formation::Formation;
 use crate::ids::Position;
+use crate::membership::Applied;
+use crate::membership::Formation;
 use crate::state::Start;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -52,7 +52,7 @@ impl GroupCommit {
         };
         let leisure = (LEISURE_PER_NODE * config.nodes).min(config.heartbeat);
         let wait = match &command {
-            Command::Tick | Command::Confirmed { .. } => leisure,
+            Command::Tick | Command::Synced { .. } => leisure,
             Command::CloseOpenEpoch => Duration::ZERO,
             Command::Request { action: Action::Chunk { .. }, .. } => leisure,
             &Command::Request { action: Action::Close { epoch, part }, .. } => {

@@ -211,5 +211,5 @@ impl Leader {
 
 /// Makes every node a witness against any of these whose disk comes back without that entry.
 fn confirmations(through: Position, driver: &RaftDriver) -> Command {
-    Command::Confirmed { through, nodes: driver.nodes_that_have(through.index) }
+    Command::Synced { through, nodes: driver.nodes_that_have(through.index) }
 }

@@ -123,10 +123,10 @@ impl Log {
         writer.put(LogKey::VOTE, &(at.term, raft::INVALID_ID, at.index));
     }
 
-    /// Each with its index, whether or not it has committed.
-    pub fn entries_after_snapshot(&self) -> impl Iterator<Item = (u64, &Bytes)> {
+    /// Each with its position, whether or not it has committed.
+    pub fn entries_after_snapshot(&self) -> impl Iterator<Item = (Position, &Bytes)> {
         let entries = self.entries.iter().filter(|entry| entry.index > self.snapshot.at.index);
-        entries.map(|entry| (entry.index, &entry.data))
+        entries.map(|entry| (Position { term: entry.term, index: entry.index }, &entry.data))
     }
 
     /// Where it ends.

@@ -22,7 +22,7 @@ impl Ledger {
     /// Whether the state says that this run confirmed more than it remembers. What earlier runs
     /// confirmed all lies before the record of its start.
     pub(super) fn has_forgotten_entries(&self) -> bool {
-        let confirmed = self.state.confirmed_by(self.config.node).index;
+        let confirmed = self.state.synced_by(self.config.node).index;
         self.incarnation()
             .is_some_and(|start| confirmed > start.0.max(self.consensus.vouched_for()))
     }

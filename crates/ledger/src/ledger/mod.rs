@@ -15,10 +15,10 @@ use rand::{Rng, SeedableRng};
 
 pub use self::testimony::Testimony;
 use crate::admission::{self, Admission, Identity, RollCall};
-use crate::applied::Applied;
 use crate::blobs::{self, Blobs};
 use crate::consensus::{Committed, Consensus, FORKED, GONE_BACK, Log, Rights};
 use crate::log_store::{Corrupt, LogWriter, load};
+use crate::membership::Applied;
 use crate::message::Body;
 use crate::outbox::Outbox;
 use crate::proposals::Proposals;
@@ -114,7 +114,7 @@ impl Ledger {
         {
             return self.out.send(from, RollCall::Dismissed);
         }
-        let change = Applied::latest_change(&self.state);
+        let change = self.state.members().latest_change();
         if is_ours && applied.has_missed(change) {
             return self.out.send(from, RollCall::Missed(change));
         }
@@ -323,22 +323,16 @@ impl Ledger {
         match committed {
             Committed::Snapshot(state) => {
                 let replaced = mem::replace(&mut self.state, borsh::from_slice(&state)?);
-                if self.state.terms.has_forked_from(&replaced.terms) {
+                if self.state.has_forked_from(&replaced) {
                     self.out.quarantine(FORKED);
                 }
                 self.blobs.reconcile(&self.state);
                 changes.events.push(StateEvent::Reset);
             }
-            // A new leader begins with an empty entry.
             Committed::Entry { at, data } => {
-                let commands = if data.is_empty() { Vec::new() } else { borsh::from_slice(&data)? };
+                let commands = Command::all_in(&data)?;
                 has_forgotten = self.has_forgotten_any_of(&commands);
-                self.state.terms.note_applied(at, &data);
-                let version = self.state.membership().version;
-                self.state.apply(at.index, commands, &mut changes);
-                if self.state.membership().version != version {
-                    self.state.membership_changed_at = at;
-                }
+                changes = self.state.apply(at, &data, commands);
             }
         }
         if has_forgotten || self.has_forgotten_entries() {

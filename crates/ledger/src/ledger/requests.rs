@@ -79,7 +79,7 @@ impl Ledger {
     /// [`Membership::stage`](crate::Membership::stage) is stable again.
     pub fn resize(&mut self, resize: Resize, now: Duration) -> Ticket {
         self.admit(now, |ledger, ticket| {
-            match ledger.state.vet(&resize, ledger.consensus.reachable()) {
+            match ledger.state.members().vet(&resize, ledger.consensus.reachable()) {
                 Ok(()) => ledger.enqueue(Action::Resize(resize), ticket),
                 Err(objection) => ledger.out.answer(ticket, Err(objection.into())),
             }

@@ -8,9 +8,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::Ledger;
 use crate::NodeId;
-use crate::applied::Applied;
 use crate::consensus::Landmark;
 use crate::ids::Position;
+use crate::membership::Applied;
 
 /// The latest commit that a node knows of, and the end of its log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -63,6 +63,6 @@ impl Ledger {
     fn is_of_this_history(&self, theirs: Testimony) -> bool {
         self.admission.cluster().is_some_and(|ours| ours.0 == theirs.cluster)
             && self.is_peer(theirs.node())
-            && !theirs.applied.has_missed(Applied::latest_change(&self.state))
+            && !theirs.applied.has_missed(self.state.members().latest_change())
     }
 }

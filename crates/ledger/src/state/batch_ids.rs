@@ -13,10 +13,28 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_progress::Epoch;
+use xxhash_rust::xxh3::xxh3_128;
 
-use super::command::BatchId;
 use super::name_allowance::NameAllowance;
 use crate::Failure;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct BatchId {
+    /// A hash of the input's and the producer's names, so that long names cost nothing to keep.
+    pub producer: u128,
+    /// `E`, if the producer's name is a session's: `session~E~` and then anything.
+    pub session: Option<Epoch>,
+    pub sequence: u64,
+}
+
+impl BatchId {
+    pub fn new(input: &str, producer: &str, sequence: u64) -> Self {
+        let name = borsh::to_vec(&(input, producer)).expect("a vector accepts every write");
+        let began = producer.strip_prefix("session~").and_then(|rest| rest.split_once('~'));
+        let session = began.and_then(|(epoch, _)| epoch.parse().ok()).map(Epoch);
+        Self { producer: xxh3_128(&name), session, sequence }
+    }
+}
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 struct Producer {

@@ -9,8 +9,19 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_progress::{Epoch, Generation};
 
-use super::{Changes, State};
+use super::generations::Generations;
 use crate::{Build, BuildObjection, BuildStep, Fence, Handover, JobFailure, NewBuild, Poll};
+
+/// What the rules need of the rest of the state.
+pub(super) struct Context<'a> {
+    /// The index of the entry that is being applied.
+    pub applied: u64,
+    /// The first epoch that is not trimmed.
+    pub first: Epoch,
+    pub open: Epoch,
+    pub unsaved_bulk_load: Option<Epoch>,
+    pub generations: &'a mut Generations,
+}
 
 /// The build that may run, and whatever is stopping it or replacing it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -66,26 +77,24 @@ impl Builds {
     }
 
     /// The epoch before which the old build is to seal its last checkpoint, if that is due.
-    fn sealing_before(&self) -> Option<Epoch> {
+    pub(super) fn sealing_before(&self) -> Option<Epoch> {
         self.proven_fence().filter(|_| matches!(self.handover, Some(Handover::JobChange(_))))
     }
-}
 
-impl State {
-    pub(super) fn take_build_step(
+    pub(super) fn take_step(
         &mut self,
         step: BuildStep,
-        changes: &mut Changes,
+        context: &mut Context,
     ) -> Result<(), BuildObjection> {
         match step {
-            BuildStep::Request(new) => return self.request_build(new, changes),
-            BuildStep::Resume => self.resume(changes),
-            BuildStep::Failed(generation, failure) => self.fail(generation, failure, changes),
-            BuildStep::Polled { id, was_announced } => self.end_poll(id, was_announced, changes),
-            BuildStep::Digests(digests) => self.begin_trial(digests, changes),
+            BuildStep::Request(new) => return self.request_build(new, context),
+            BuildStep::Resume => self.resume(context),
+            BuildStep::Failed(generation, failure) => self.fail(generation, failure, context),
+            BuildStep::Polled { id, was_announced } => self.end_poll(id, was_announced, context),
+            BuildStep::Digests(digests) => self.begin_trial(digests, context),
             BuildStep::Passed(generation) => {
-                if self.is_running(generation) && self.builds.trial().is_some() {
-                    (self.builds.handover, self.builds.fence) = (None, None);
+                if context.generations.is_running(generation) && self.trial().is_some() {
+                    (self.handover, self.fence) = (None, None);
                 }
             }
         }
@@ -95,31 +104,31 @@ impl State {
     fn request_build(
         &mut self,
         new: NewBuild,
-        changes: &mut Changes,
+        context: &mut Context,
     ) -> Result<(), BuildObjection> {
         let NewBuild { build, gives_equal_answers, give_up, force } = new;
         // An unsaved bulk load will have been trimmed by the time that a trial begins, if the old
         // build is to compute it at all.
         let is_computed =
-            |&load: &Epoch| !self.builds.is_fenced(load) && give_up.is_none_or(|it| load < it);
-        let load = self.unsaved_bulk_load.filter(is_computed);
-        let first_replayed = load.map_or(self.first_epoch(), Epoch::next);
-        if build == self.builds.current {
+            |&load: &Epoch| !self.is_fenced(load) && give_up.is_none_or(|it| load < it);
+        let load = context.unsaved_bulk_load.filter(is_computed);
+        let first_replayed = load.map_or(context.first, Epoch::next);
+        if build == self.current {
             return Ok(());
-        } else if self.builds.trial().is_some() {
-            return Err(BuildObjection::OnTrial(self.builds.current));
-        } else if let Some(epoch) = give_up.filter(|&epoch| epoch < self.first_epoch()) {
+        } else if self.trial().is_some() {
+            return Err(BuildObjection::OnTrial(self.current));
+        } else if let Some(epoch) = give_up.filter(|&epoch| epoch < context.first) {
             return Err(BuildObjection::Announced(epoch));
-        } else if gives_equal_answers && self.open == first_replayed {
+        } else if gives_equal_answers && context.open == first_replayed {
             return Err(BuildObjection::NothingToCompare);
         }
         let handover = if gives_equal_answers { Handover::Upgrade } else { Handover::JobChange };
-        if self.builds.handover.replace(handover(build)) != Some(handover(build)) {
-            self.stop_generations(changes);
+        if self.handover.replace(handover(build)) != Some(handover(build)) {
+            context.generations.stop_all();
         }
-        self.builds.rejection = None;
-        self.fence_off(give_up.map_or(self.open, |epoch| epoch.min(self.open)), changes);
-        if let Some(Fence { epoch, poll: Some(poll) }) = &mut self.builds.fence {
+        self.rejection = None;
+        self.fence_off(give_up.map_or(context.open, |epoch| epoch.min(context.open)), context);
+        if let Some(Fence { epoch, poll: Some(poll) }) = &mut self.fence {
             // The operator's word is about one epoch, and a failure may since have fenced another.
             poll.is_forced |= force && give_up == Some(*epoch);
         }
@@ -127,109 +136,98 @@ impl State {
     }
 
     /// Makes sure that the fence is at `epoch` or before it.
-    fn fence_off(&mut self, epoch: Epoch, changes: &mut Changes) {
-        if !self.builds.is_fenced(epoch) {
-            let poll = (epoch < self.open).then_some(Poll { id: self.applied, is_forced: false });
-            self.builds.fence = Some(Fence { epoch, poll });
-            self.stop_generations(changes);
+    fn fence_off(&mut self, epoch: Epoch, context: &mut Context) {
+        if !self.is_fenced(epoch) {
+            let poll =
+                (epoch < context.open).then_some(Poll { id: context.applied, is_forced: false });
+            self.fence = Some(Fence { epoch, poll });
+            context.generations.stop_all();
         }
     }
 
-    fn resume(&mut self, changes: &mut Changes) {
-        if let Some(Handover::Trial { previous, .. }) = self.builds.handover.take() {
-            self.switch_to(previous, changes);
+    fn resume(&mut self, context: &mut Context) {
+        if let Some(Handover::Trial { previous, .. }) = self.handover.take() {
+            self.switch_to(previous, context);
         }
-        self.lift_fence(changes);
+        self.lift_fence(context);
     }
 
-    fn lift_fence(&mut self, changes: &mut Changes) {
-        if self.builds.fence.take().is_some() {
-            self.builds.failure.iter_mut().for_each(|failure| failure.is_repeated = false);
-            self.stop_generations(changes);
+    fn lift_fence(&mut self, context: &mut Context) {
+        if self.fence.take().is_some() {
+            self.failure.iter_mut().for_each(|failure| failure.is_repeated = false);
+            context.generations.stop_all();
         }
     }
 
     /// A first failure costs only its generation, since the next may fare better. A second one
     /// fences off its epoch, so that the next generation stops short of it and serves the rest.
-    fn fail(&mut self, generation: Generation, failure: JobFailure, changes: &mut Changes) {
+    fn fail(&mut self, generation: Generation, failure: JobFailure, context: &mut Context) {
         let (epoch, is_repeated) = (failure.epoch, failure.is_repeated);
-        if !self.is_running(generation) {
+        if !context.generations.is_running(generation) {
             return;
-        } else if self.builds.trial().is_some() {
-            let build = self.builds.current;
-            self.builds.rejection = Some(format!("on trial as build {build}, {failure}"));
-            return self.resume(changes);
-        } else if is_repeated && self.builds.is_fenced(epoch) {
+        } else if self.trial().is_some() {
+            let build = self.current;
+            self.rejection = Some(format!("on trial as build {build}, {failure}"));
+            return self.resume(context);
+        } else if is_repeated && self.is_fenced(epoch) {
             // It failed with nothing to compute, as in a restore. A new generation would as well.
-            return self.builds.failure = Some(failure);
+            return self.failure = Some(failure);
         }
-        self.stop_generation(generation, changes);
-        if epoch >= self.first_epoch() {
-            self.builds.failure = Some(failure);
+        context.generations.stop(generation);
+        if epoch >= context.first {
+            self.failure = Some(failure);
             if is_repeated {
-                self.fence_off(epoch, changes);
+                self.fence_off(epoch, context);
             }
         }
     }
 
-    fn end_poll(&mut self, id: u64, was_announced: bool, changes: &mut Changes) {
-        let needs_force = self.builds.needs_force();
+    fn end_poll(&mut self, id: u64, was_announced: bool, context: &mut Context) {
+        let needs_force = self.needs_force();
         let is_asked = |fence: &&mut Fence| fence.poll.is_some_and(|poll| poll.id == id);
-        let Some(fence) = self.builds.fence.as_mut().filter(is_asked) else { return };
+        let Some(fence) = self.fence.as_mut().filter(is_asked) else { return };
         if was_announced {
             // The old build can finish that epoch after all, so it keeps all that have closed.
-            self.lift_fence(changes);
-            if self.builds.handover.is_some() {
-                self.fence_off(self.open, changes);
+            self.lift_fence(context);
+            if self.handover.is_some() {
+                self.fence_off(context.open, context);
             }
         } else if !needs_force {
             fence.poll = None;
         }
     }
 
-    fn begin_trial(&mut self, digests: BTreeMap<Epoch, u64>, changes: &mut Changes) {
-        if let Some(Handover::Upgrade(build)) = self.builds.handover
-            && let Some(fence) = self.builds.proven_fence()
-            && digests.keys().map(|epoch| epoch.0).eq(self.first_epoch().0..fence.0)
+    fn begin_trial(&mut self, digests: BTreeMap<Epoch, u64>, context: &mut Context) {
+        if let Some(Handover::Upgrade(build)) = self.handover
+            && let Some(fence) = self.proven_fence()
+            && digests.keys().map(|epoch| epoch.0).eq(context.first.0..fence.0)
         {
-            self.builds.handover = Some(Handover::Trial { previous: self.builds.current, digests });
-            self.switch_to(build, changes);
+            self.handover = Some(Handover::Trial { previous: self.current, digests });
+            self.switch_to(build, context);
         }
     }
 
-    fn switch_to(&mut self, build: Build, changes: &mut Changes) {
-        self.stop_generations(changes);
-        let builds = &mut self.builds;
-        (builds.current, builds.failure) = (build, None);
-        builds.retired_through =
-            self.generations.values().map(|it| it.generation).max().unwrap_or_default();
-    }
-
-    /// Has a generation that has just started save the old build's last checkpoint, if that is due.
-    pub(super) fn plan_last_checkpoint(&mut self, generation: Generation, changes: &mut Changes) {
-        if let Some(fence) = self.builds.sealing_before()
-            && self.pending.is_none()
-            && self.is_running(generation)
-        {
-            self.plan_cut(generation, Epoch(fence.0 - 1), changes);
-        }
+    fn switch_to(&mut self, build: Build, context: &mut Context) {
+        context.generations.stop_all();
+        (self.current, self.failure) = (build, None);
+        self.retired_through = context.generations.newest();
     }
 
     /// Draws the consequences of whatever the last request did to the checkpoints.
-    pub(super) fn follow_checkpoints(&mut self, changes: &mut Changes) {
-        let first = self.first_epoch();
-        self.builds.failure.take_if(|failure| failure.epoch < first);
+    pub(super) fn follow_checkpoints(&mut self, has_pending: bool, context: &mut Context) {
+        let first = context.first;
+        self.failure.take_if(|failure| failure.epoch < first);
         let (Some(fence), Some(Handover::JobChange(build))) =
-            (self.builds.sealing_before(), &self.builds.handover)
+            (self.sealing_before(), &self.handover)
         else {
             return;
         };
         if fence == first {
-            self.switch_to(*build, changes);
-            (self.builds.handover, self.builds.fence, self.builds.job_since) = (None, None, first);
-        } else if self.pending.is_none() {
+            self.switch_to(*build, context);
+            (self.handover, self.fence, self.job_since) = (None, None, first);
+        } else if !has_pending {
             // A generation must know of a cut before it passes that epoch, so it takes a new one.
-            self.stop_generations(changes);
+            context.generations.stop_all();
         }
     }
 }

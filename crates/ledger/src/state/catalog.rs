@@ -10,7 +10,8 @@ use std::ops::Bound;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{Changes, Descriptor};
+use super::changes::Changes;
+use super::command::Descriptor;
 use crate::BlobId;
 use crate::code::Coding;
 

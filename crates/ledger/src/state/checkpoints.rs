@@ -7,11 +7,13 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use tidewater_progress::{Epoch, Generation, WorkerId};
+use tidewater_progress::{Epoch, WorkerId};
 
+use super::catalog::Catalog;
+use super::changes::{Changes, StateEvent};
 use super::command::{ChunkHeader, Descriptor};
-use super::{Changes, State, StateEvent};
-use crate::{BlobId, Cut, Failure, Urgency, fragments_needed};
+use super::epochs::Epochs;
+use crate::{BlobId, Cut, Failure};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 struct WorkerChunks {
@@ -73,108 +75,95 @@ impl Checkpoint {
     }
 }
 
-impl State {
-    /// The room that each disk keeps for the next checkpoint, and so does not give to batches.
-    ///
-    /// Only a checkpoint frees any room, and its size is not known until it has been saved. So a
-    /// disk keeps as much free as the last checkpoint and the input since take up. Any checkpoint
-    /// of up to half the disk then fits, and a larger one would leave no room for its successor.
-    ///
-    /// The room is reckoned for a cluster that has all its nodes. With fewer, each must store more,
-    /// but to keep room for that would refuse input as soon as they failed.
-    pub fn checkpoint_reserve(&self) -> u64 {
-        let bytes = |checkpoint: &Option<Checkpoint>| checkpoint.as_ref().map_or(0, |it| it.bytes);
-        let unsaved = (bytes(&self.sealed) + self.batch_bytes).saturating_sub(bytes(&self.pending));
-        let voters = self.membership.voter_count();
-        unsaved / u64::from(fragments_needed(voters, voters, Urgency::Bulk).unwrap_or(1))
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct Checkpoints {
+    sealed: Option<Checkpoint>,
+    pending: Option<Checkpoint>,
+}
+
+impl Checkpoints {
+    pub fn sealed(&self) -> Option<&Checkpoint> {
+        self.sealed.as_ref()
     }
 
-    pub(super) fn plan_checkpoint(
-        &mut self,
-        generation: Generation,
-        changes: &mut Changes,
-    ) -> Result<(), Failure> {
-        if !self.is_running(generation) || self.pending.is_some() || self.builds.fence.is_some() {
-            return Err(Failure::Superseded);
-        }
-        self.plan_cut(generation, self.open, changes);
-        Ok(())
+    pub fn pending(&self) -> Option<&Checkpoint> {
+        self.pending.as_ref()
     }
 
-    pub(super) fn plan_cut(&mut self, generation: Generation, epoch: Epoch, changes: &mut Changes) {
-        let cut = Cut { generation, epoch };
-        self.epochs.entry(epoch).or_default().cut_for = Some(generation);
+    /// There must be none pending.
+    pub fn plan(&mut self, cut: Cut, epochs: &mut Epochs, changes: &mut Changes) {
+        epochs.set_cut(cut.epoch, Some(cut.generation));
         self.pending = Some(Checkpoint { cut, summary: None, workers: BTreeMap::new(), bytes: 0 });
         changes.events.push(StateEvent::CheckpointPlanned(cut));
     }
 
     /// The checkpoint at `cut` if it can be added to, or `None` if it is sealed already.
-    fn checkpoint_to_fill(&mut self, cut: Cut) -> Result<Option<&mut Checkpoint>, Failure> {
+    fn unsealed(&mut self, cut: Cut, open: Epoch) -> Result<Option<&mut Checkpoint>, Failure> {
         match (&mut self.pending, &self.sealed) {
-            (Some(pending), _) if pending.cut == cut && cut.epoch < self.open => Ok(Some(pending)),
+            (Some(pending), _) if pending.cut == cut && cut.epoch < open => Ok(Some(pending)),
             (_, Some(sealed)) if sealed.cut == cut => Ok(None),
             _ => Err(Failure::Superseded),
         }
     }
 
-    pub(super) fn add_chunk(
+    /// Returns whether the chunk is new. `open` is the open epoch.
+    pub fn add_chunk(
         &mut self,
         descriptor: &Descriptor,
         header: ChunkHeader,
-        changes: &mut Changes,
-    ) -> Result<(), Failure> {
-        self.check_descriptor(descriptor)?;
-        let Some(checkpoint) = self.checkpoint_to_fill(header.cut)? else { return Ok(()) };
+        open: Epoch,
+    ) -> Result<bool, Failure> {
+        let Some(checkpoint) = self.unsealed(header.cut, open)? else { return Ok(false) };
         let worker = checkpoint.workers.entry(header.worker).or_default();
         if worker.chunks.contains_key(&header.index) {
-            return Ok(());
+            return Ok(false);
         }
         worker.chunks.insert(header.index, descriptor.blob);
         worker.last = worker.last.or(header.last.then_some(header.index));
         checkpoint.bytes += descriptor.coding.len;
-        self.refer_to(descriptor, changes);
-        self.seal_if_whole(changes);
-        Ok(())
+        Ok(true)
     }
 
-    pub(super) fn summarize(
+    pub fn summarize(
         &mut self,
         cut: Cut,
         summary: (u32, Bytes),
-        changes: &mut Changes,
+        open: Epoch,
     ) -> Result<(), Failure> {
-        if let Some(checkpoint) = self.checkpoint_to_fill(cut)? {
+        if let Some(checkpoint) = self.unsealed(cut, open)? {
             checkpoint.summary.get_or_insert(summary);
-            self.seal_if_whole(changes);
         }
         Ok(())
     }
 
-    fn seal_if_whole(&mut self, changes: &mut Changes) {
+    pub fn seal_if_whole(
+        &mut self,
+        epochs: &mut Epochs,
+        catalog: &mut Catalog,
+        changes: &mut Changes,
+    ) {
         let Some(whole) = self.pending.take_if(|pending| pending.is_whole()) else { return };
-        let cut = whole.cut;
-        for blob in self.sealed.replace(whole).iter().flat_map(Checkpoint::blobs) {
-            self.catalog.let_go_of(blob, changes);
+        let (cut, previous) = (whole.cut, self.sealed.replace(whole));
+        for blob in
+            previous.iter().flat_map(Checkpoint::blobs).chain(epochs.trim_through(cut.epoch))
+        {
+            catalog.let_go_of(blob, changes);
         }
-        self.trim_through(cut.epoch, changes);
-        self.release_bulk_load(cut);
+        epochs.release_bulk_load(cut.epoch);
         changes.events.push(StateEvent::CheckpointSealed(cut));
     }
 
-    pub(super) fn abandon(&mut self, cut: Cut, changes: &mut Changes) {
-        if self.pending.as_ref().is_some_and(|pending| pending.cut == cut) {
-            self.drop_pending_checkpoint(changes);
-            self.release_bulk_load(cut);
-        }
-    }
-
-    pub(super) fn drop_pending_checkpoint(&mut self, changes: &mut Changes) {
+    pub fn drop_pending(
+        &mut self,
+        epochs: &mut Epochs,
+        catalog: &mut Catalog,
+        changes: &mut Changes,
+    ) {
         let Some(dropped) = self.pending.take() else { return };
-        let cut = dropped.cut;
-        if cut.epoch == self.open {
-            self.epochs.entry(self.open).or_default().cut_for = None;
+        if dropped.cut.epoch == epochs.open() {
+            epochs.set_cut(dropped.cut.epoch, None);
         }
-        dropped.blobs().for_each(|blob| self.catalog.let_go_of(blob, changes));
-        changes.events.push(StateEvent::CheckpointDropped(cut));
+        dropped.blobs().for_each(|blob| catalog.let_go_of(blob, changes));
+        changes.events.push(StateEvent::CheckpointDropped(dropped.cut));
     }
 }

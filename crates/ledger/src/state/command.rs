@@ -3,14 +3,14 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tidewater_progress::{Epoch, Generation, WorkerId};
-use xxhash_rust::xxh3::xxh3_128;
 
+use super::batch_ids::BatchId;
+use super::members::Resize;
+use super::votes::Part;
 use crate::code::Coding;
 use crate::ids::Position;
 use crate::node_set::NodeSet;
-use crate::{
-    BlobId, Build, BuildStep, Cut, Incarnation, Member, NewGeneration, NodeId, Part, Resize,
-};
+use crate::{BlobId, Build, BuildStep, Cut, Incarnation, Member, NewGeneration, NodeId};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Command {
@@ -25,7 +25,14 @@ pub(crate) enum Command {
     /// Something that `origin` waits for. It no longer waits for serials below `floor`.
     Request { origin: Member, serial: u64, floor: u64, action: Action },
     /// These nodes have synced the log through a committed entry. The leader adds one to each entry.
-    Confirmed { through: Position, nodes: NodeSet },
+    Synced { through: Position, nodes: NodeSet },
+}
+
+impl Command {
+    /// Those of one log entry. A new leader begins with an entry that has no data at all.
+    pub fn all_in(entry: &[u8]) -> std::io::Result<Vec<Command>> {
+        if entry.is_empty() { Ok(Vec::new()) } else { borsh::from_slice(entry) }
+    }
 }
 
 /// Settings that steer the state. The first node to start sets them for good, so that nodes whose
@@ -102,24 +109,6 @@ pub(crate) struct BatchHeader {
     pub rows: u64,
     pub len: u64,
     pub content_hash: u64,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct BatchId {
-    /// A hash of the input's and the producer's names, so that long names cost nothing to keep.
-    pub producer: u128,
-    /// `E`, if the producer's name is a session's: `session~E~` and then anything.
-    pub session: Option<Epoch>,
-    pub sequence: u64,
-}
-
-impl BatchId {
-    pub fn new(input: &str, producer: &str, sequence: u64) -> Self {
-        let name = borsh::to_vec(&(input, producer)).expect("a vector accepts every write");
-        let began = producer.strip_prefix("session~").and_then(|rest| rest.split_once('~'));
-        let session = began.and_then(|(epoch, _)| epoch.parse().ok()).map(Epoch);
-        Self { producer: xxh3_128(&name), session, sequence }
-    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

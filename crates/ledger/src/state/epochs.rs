@@ -1,31 +1,27 @@
-//! What each epoch holds. An epoch's contents never change once it has closed.
+//! What each epoch holds, and which epoch is open. An epoch's contents never change once it has
+//! closed.
+//!
+//! A *bulk load* is an epoch whose input is large for the cluster, large beside the state that it
+//! adds to, and over twice that of any recent epoch, so that steady input is never one. Until a
+//! checkpoint covers it, any failure means computing it again, which can take far longer than a
+//! recovery is promised to. So its close records that it is *unsaved*, and the nodes do not announce
+//! it while it is.
+
+use std::collections::BTreeMap;
+use std::mem;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_progress::{Epoch, Generation};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::command::{BatchHeader, BatchId, Descriptor};
-use super::{Changes, Outcome, State, StateEvent};
-use crate::{BlobId, Failure, MAX_EPOCHS_AHEAD, Reply};
+use super::batch_ids::{BatchId, BatchIds};
+use super::changes::{Batch, Changes, StateEvent};
+use super::command::{BatchHeader, ClusterSettings};
+use super::votes::{Part, Votes};
+use crate::{BlobId, Failure, MAX_EPOCHS_AHEAD};
 
-/// A committed batch, and where its payload is.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Batch {
-    /// The epoch that it is in.
-    pub epoch: Epoch,
-    /// Its place among that epoch's batches.
-    pub index: u32,
-    /// The input that it feeds.
-    pub input: String,
-    /// How many records it holds.
-    pub rows: u64,
-    /// The blob that holds its payload, perhaps among others.
-    pub blob: BlobId,
-    /// Where in the blob the payload starts.
-    pub offset: u64,
-    /// The payload's length.
-    pub len: u64,
-}
+/// Each close takes one part in this many off the largest epoch, which halves it in 710 epochs.
+const PEAK_FADES_BY: u64 = 1024;
 
 /// One epoch's contents so far.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -41,40 +37,83 @@ pub struct EpochRecord {
     /// The generation that is to save a checkpoint when this epoch completes. For a running
     /// generation it is fixed by the close, even if the checkpoint is dropped later.
     pub cut_for: Option<Generation>,
-    /// Whether it closed as a [bulk load](State::unsaved_bulk_load), where every generation cuts.
+    /// Whether it closed as a [bulk load](crate::State::unsaved_bulk_load), where every generation cuts.
     pub is_bulk_load: bool,
 }
 
-impl State {
-    pub(super) fn add_batches(
-        &mut self,
-        descriptor: &Descriptor,
-        headers: Vec<BatchHeader>,
-        changes: &mut Changes,
-    ) -> Outcome {
-        let mut offset = 0;
-        let mut results = Vec::with_capacity(headers.len());
-        for header in headers {
-            let len = header.len;
-            let epoch = self.add_batch(descriptor, offset, header, changes);
-            results.push(epoch.map(Reply::Acknowledged));
-            offset += len;
+/// A batch that was in the ledger, and that a salvage could not decode.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct MissingBatch {
+    /// The epoch that it was in.
+    pub epoch: Epoch,
+    /// The input that it fed.
+    pub input: String,
+    /// Its producer's number for it, if that is remembered. The ledger keeps no producer's name.
+    pub sequence: Option<u64>,
+    /// How many records it held.
+    pub rows: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct Epochs {
+    open: Epoch,
+    votes: Option<Votes>,
+    /// From the first that is not trimmed.
+    records: BTreeMap<Epoch, EpochRecord>,
+    /// The sum of those records' bytes.
+    bytes: u64,
+    ids: BatchIds,
+    unsaved_bulk_load: Option<Epoch>,
+    /// The bytes of the largest epoch so far, fading with its age.
+    peak_bytes: u64,
+}
+
+impl Epochs {
+    /// Begins with epoch 0 open, holding `first`.
+    pub fn starting_with(first: EpochRecord) -> Self {
+        Self {
+            open: Epoch(0),
+            votes: None,
+            bytes: first.bytes,
+            records: [(Epoch(0), first)].into(),
+            ids: BatchIds::default(),
+            unsaved_bulk_load: None,
+            peak_bytes: 0,
         }
-        self.close_if_voted(changes);
-        Outcome::Each(results)
     }
 
-    fn add_batch(
+    pub fn open(&self) -> Epoch {
+        self.open
+    }
+
+    pub fn records(&self) -> &BTreeMap<Epoch, EpochRecord> {
+        &self.records
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    pub fn ids(&self) -> &BatchIds {
+        &self.ids
+    }
+
+    pub fn unsaved_bulk_load(&self) -> Option<Epoch> {
+        self.unsaved_bulk_load
+    }
+
+    /// Adds a batch whose id is new, and whose payload lies in `blob` from `offset` on. `stored`
+    /// says whether that blob is safe, and `clock` is the ledger's.
+    pub fn add(
         &mut self,
-        descriptor: &Descriptor,
-        offset: u64,
         header: BatchHeader,
+        (blob, offset): (BlobId, u64),
+        stored: Result<(), Failure>,
+        settings: &ClusterSettings,
+        clock: u64,
         changes: &mut Changes,
     ) -> Result<Epoch, Failure> {
         let BatchHeader { input, id, epoch, rows, len, content_hash } = header;
-        if let Some(joined) = self.batch_ids.find(id, content_hash)? {
-            return Ok(joined);
-        }
         let (open, epoch) = (self.open, epoch.unwrap_or(self.open));
         if epoch < open {
             return Err(Failure::EpochClosed { epoch });
@@ -82,36 +121,180 @@ impl State {
         if epoch.0 - open.0 > MAX_EPOCHS_AHEAD {
             return Err(Failure::EpochNotOpen { epoch, open });
         }
-        self.check_descriptor(descriptor)?;
-        let limit = self.settings.max_remembered_batches;
-        self.batch_ids.remember(id, (epoch, content_hash), limit, open, self.clock)?;
+        stored?;
+        self.ids.remember(
+            id,
+            (epoch, content_hash),
+            settings.max_remembered_batches,
+            open,
+            clock,
+        )?;
 
         if let Some(votes) = self.votes.as_mut().filter(|_| epoch == open) {
             votes.count_batch(id);
         }
-        self.refer_to(descriptor, changes);
-        let record = self.epochs.entry(epoch).or_default();
+        let record = self.records.entry(epoch).or_default();
         let index = record.batches.len() as u32;
-        let batch = Batch { epoch, index, input, rows, blob: descriptor.blob, offset, len };
+        let batch = Batch { epoch, index, input, rows, blob, offset, len };
         record.batches.push(batch.clone());
         record.rows = record.rows.saturating_add(rows);
         record.bytes += len;
         record.batches_hash = record.batches_hash.wrapping_add(batch_hash(id, content_hash));
-        self.batch_bytes += len;
+        self.bytes += len;
         changes.events.push(StateEvent::Batch(batch));
         Ok(epoch)
     }
 
-    /// Lets go of the batches of `epoch` and of all before it.
-    pub(super) fn trim_through(&mut self, epoch: Epoch, changes: &mut Changes) {
-        let kept = self.epochs.split_off(&epoch.next());
-        for record in std::mem::replace(&mut self.epochs, kept).into_values() {
-            self.batch_bytes -= record.bytes;
-            record.batches.iter().for_each(|batch| self.catalog.let_go_of(batch.blob, changes));
+    /// Takes a request to close `epoch`, or one vote for that. Returns whether it closes now.
+    pub fn ask_to_close(&mut self, epoch: Epoch, part: Option<Part>) -> Result<bool, Failure> {
+        if epoch > self.open {
+            return Err(Failure::EpochNotOpen { epoch, open: self.open });
         }
+        let Some(part) = part.filter(|_| epoch == self.open) else { return Ok(epoch == self.open) };
+        let of = self.votes.as_ref().map_or(part.of, Votes::parts);
+        if part.of != of || part.index >= of {
+            return Err(Failure::PartsDisagree { of });
+        }
+        let votes = self.votes.get_or_insert_with(|| Votes::new(of));
+        votes.cast(part, |producer| self.ids.count(epoch, producer));
+        Ok(self.is_voted_closed())
+    }
+
+    pub fn is_voted_closed(&self) -> bool {
+        self.votes.as_ref().is_some_and(Votes::are_in)
+    }
+
+    /// Closes the open epoch, in a cluster of so many `voters` whose checkpoint has `saved_bytes`.
+    pub fn close(
+        &mut self,
+        settings: &ClusterSettings,
+        voters: u32,
+        saved_bytes: u64,
+        changes: &mut Changes,
+    ) {
+        let least_bulk_bytes = settings.bulk_bytes_per_node.saturating_mul(voters.into());
+        self.recognize_bulk_load(least_bulk_bytes, saved_bytes);
+        changes.events.push(StateEvent::Closed(self.open));
+        self.open = self.open.next();
+        self.records.entry(self.open).or_default();
+        self.votes = None;
+        self.ids.forget_before(Epoch(self.open.0.saturating_sub(settings.retained_epochs)));
+    }
+
+    /// Decides whether the epoch that is closing is a bulk load. There is at most one between two
+    /// sealed checkpoints. If each could take the checkpoint from the last, a run of them would never
+    /// be announced; and if the last could not be saved, the next would only wait in vain.
+    fn recognize_bulk_load(&mut self, least_bytes: u64, saved_bytes: u64) {
+        let untrimmed = || self.records.range(..self.open).map(|(_, record)| record);
+        let is_first = !untrimmed().any(|record| record.is_bulk_load);
+        let earlier = saved_bytes + untrimmed().map(|record| record.bytes).sum::<u64>();
+        let (record, peak) = (self.records.entry(self.open).or_default(), self.peak_bytes);
+        self.peak_bytes = record.bytes.max(peak - peak.div_ceil(PEAK_FADES_BY));
+        if is_first && record.bytes >= least_bytes.max(earlier / 2) && record.bytes / 2 > peak {
+            record.is_bulk_load = true;
+            self.unsaved_bulk_load = Some(self.open);
+        }
+    }
+
+    /// Stops waiting for any bulk load up to `epoch`, whose checkpoint is sealed or abandoned.
+    pub fn release_bulk_load(&mut self, epoch: Epoch) {
+        self.unsaved_bulk_load.take_if(|load| *load <= epoch);
+    }
+
+    pub fn set_cut(&mut self, epoch: Epoch, generation: Option<Generation>) {
+        self.records.entry(epoch).or_default().cut_for = generation;
+    }
+
+    /// Removes `epoch` and all before it, and returns the blob of each of their batches.
+    pub fn trim_through(&mut self, epoch: Epoch) -> Vec<BlobId> {
+        let kept = self.records.split_off(&epoch.next());
+        let trimmed = mem::replace(&mut self.records, kept);
+        self.bytes -= trimmed.values().map(|record| record.bytes).sum::<u64>();
+        trimmed.values().flat_map(|record| &record.batches).map(|batch| batch.blob).collect()
+    }
+
+    /// For a salvage: takes out the batches whose blobs are lost, and frees their ids to be sent
+    /// again. The old nodes' votes and cuts go too.
+    pub fn salvage(&mut self, is_lost: impl Fn(BlobId) -> bool) -> Vec<MissingBatch> {
+        let mut missing = Vec::new();
+        self.votes = None;
+        for record in self.records.values_mut() {
+            record.cut_for = None;
+            // From the last, so that each still has the place in its epoch that its id has.
+            let lost = Vec::from_iter(record.batches.extract_if(.., |batch| is_lost(batch.blob)));
+            for Batch { epoch, index, input, rows, len, .. } in lost.into_iter().rev() {
+                let id = self.ids.withdraw(epoch, index);
+                // Without the id, any other hash will do to keep the two histories' chains apart.
+                let hash = id.map_or(1, |(id, contents)| batch_hash(id, contents));
+                record.batches_hash = record.batches_hash.wrapping_sub(hash);
+                record.rows = record.rows.saturating_sub(rows);
+                record.bytes -= len;
+                self.bytes -= len;
+                let sequence = id.map(|(id, _)| id.sequence);
+                missing.push(MissingBatch { epoch, input, sequence, rows });
+            }
+            (0..).zip(&mut record.batches).for_each(|(index, batch)| batch.index = index);
+        }
+        missing.sort_by_key(|it| (it.epoch, it.sequence));
+        missing
+    }
+
+    /// For a salvage: all the batches in the open epoch 0, with no id counted as applied.
+    pub fn into_one_epoch(self) -> Self {
+        let mut all = EpochRecord::default();
+        for record in self.records.into_values() {
+            for batch in record.batches {
+                let index = all.batches.len() as u32;
+                all.batches.push(Batch { epoch: Epoch(0), index, ..batch });
+            }
+            all.rows = all.rows.saturating_add(record.rows);
+            all.bytes += record.bytes;
+            all.batches_hash = all.batches_hash.wrapping_add(record.batches_hash);
+        }
+        Self::starting_with(all)
     }
 }
 
-pub(super) fn batch_hash(id: BatchId, content_hash: u64) -> u64 {
+fn batch_hash(id: BatchId, content_hash: u64) -> u64 {
     xxh3_64(&borsh::to_vec(&(id, content_hash)).expect("a vector accepts every write"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MB: u64 = 1_000_000;
+
+    /// Which of these epochs are bulk loads on one node. Each is trimmed at once, as if by a
+    /// checkpoint of no size, which is the state beside which an epoch looks largest.
+    fn bulk_loads(megabytes: impl IntoIterator<Item = u64>) -> Vec<u64> {
+        let mut epochs = Epochs::starting_with(EpochRecord::default());
+        let settings = ClusterSettings { bulk_bytes_per_node: 8 << 20, ..Default::default() };
+        let close = |megabytes| {
+            let epoch = epochs.open;
+            epochs.bytes = megabytes * MB;
+            epochs.records.entry(epoch).or_default().bytes = megabytes * MB;
+            epochs.close(&settings, 1, 0, &mut Changes::default());
+            epochs.trim_through(epoch);
+            epochs.unsaved_bulk_load.take().map(|it| it.0)
+        };
+        megabytes.into_iter().filter_map(close).collect()
+    }
+
+    #[test]
+    fn steady_input_is_no_bulk_load_however_small_the_state() {
+        let steady = [34, 30, 0, 0, 45].into_iter().cycle().take(10_000);
+        assert_eq!(bulk_loads([170].into_iter().chain(steady.clone())), [0]);
+        assert_eq!(bulk_loads(steady), [0], "nothing tells the very first epoch from a load");
+    }
+
+    #[test]
+    fn nor_is_the_removal_of_what_was_loaded() {
+        assert_eq!(bulk_loads([85].into_iter().chain([0; 600]).chain([85])), [0]);
+    }
+
+    #[test]
+    fn a_second_load_is_one_again_once_the_first_is_long_past() {
+        assert_eq!(bulk_loads([17_000].into_iter().chain([34; 1000]).chain([17_000])), [0, 1001]);
+    }
 }

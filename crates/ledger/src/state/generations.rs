@@ -1,71 +1,62 @@
 //! Which nodes run each replica of the computation. One generation follows another by
 //! compare-and-swap, so any node may propose one and at most one of them wins.
 
+use std::collections::BTreeMap;
+
 use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::Bytes;
 use tidewater_progress::Generation;
 
-use super::{Changes, Checkpoint, State, StateEvent};
+use super::changes::GenerationRecord;
 use crate::{Cut, Failure, Member, NewGeneration};
 
-/// One line of execution, as the ledger recorded it.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct GenerationRecord {
-    /// Its number, which no other generation of any replica shares.
-    pub generation: Generation,
-    /// The replica that it runs.
-    pub replica: u32,
-    /// Who takes part, by seat. Nobody does in a generation that has been stopped.
-    pub members: Vec<Member>,
-    /// The checkpoint that it starts from. Its first epoch is the one after that, or else 0.
-    pub base: Option<Cut>,
-    /// What its proposer wanted the members to know.
-    pub plan: Bytes,
-}
+/// The latest generation of each replica.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct Generations(BTreeMap<u32, GenerationRecord>);
 
-impl State {
-    pub(super) fn start_generation(
+impl Generations {
+    pub fn of(&self, replica: u32) -> Option<&GenerationRecord> {
+        self.0.get(&replica)
+    }
+
+    pub fn newest(&self) -> Generation {
+        self.0.values().map(|record| record.generation).max().unwrap_or_default()
+    }
+
+    pub fn running(&self) -> impl Iterator<Item = Generation> {
+        self.0.values().filter(|record| !record.members.is_empty()).map(|record| record.generation)
+    }
+
+    pub fn is_running(&self, generation: Generation) -> bool {
+        self.running().any(|it| it == generation)
+    }
+
+    pub fn members(&self) -> impl Iterator<Item = &Member> {
+        self.0.values().flat_map(|record| &record.members)
+    }
+
+    /// Starts a generation from the checkpoint at `base`, unless another got there first.
+    pub fn start(
         &mut self,
         new: NewGeneration,
-        changes: &mut Changes,
-    ) -> Result<(), Failure> {
+        base: Option<Cut>,
+    ) -> Result<GenerationRecord, Failure> {
         let NewGeneration { replica, replaces, members, plan } = new;
-        let is_running = |member: &Member| {
-            self.incarnation(member.node) == Some(member.incarnation)
-                && self.membership.is_voter(member.node)
-        };
-        let current = self.generation(replica).map(|record| record.generation);
-        if current != replaces || !members.iter().all(is_running) {
+        if self.of(replica).map(|record| record.generation) != replaces {
             return Err(Failure::Superseded);
         }
-        if self.pending.as_ref().is_some_and(|pending| Some(pending.cut().generation) == replaces) {
-            self.drop_pending_checkpoint(changes);
-        }
-        let newest = self.generations.values().map(|record| record.generation).max();
-        let generation = newest.unwrap_or_default().next();
-        let base = self.checkpoint().map(Checkpoint::cut);
+        let generation = self.newest().next();
         let record = GenerationRecord { generation, replica, members, base, plan };
-        self.generations.insert(replica, record.clone());
-        changes.events.push(StateEvent::Generation(record));
-        self.plan_last_checkpoint(generation, changes);
-        Ok(())
+        self.0.insert(replica, record.clone());
+        Ok(record)
     }
 
-    pub(super) fn is_running(&self, generation: Generation) -> bool {
-        self.generations.values().any(|it| it.generation == generation && !it.members.is_empty())
-    }
-
-    /// Takes every seat away from a generation. The leader will start another.
-    pub(super) fn stop_generation(&mut self, generation: Generation, changes: &mut Changes) {
-        let stopped = self.generations.values_mut().filter(|it| it.generation == generation);
+    /// Takes every member away from a generation. The leader will start another.
+    pub fn stop(&mut self, generation: Generation) {
+        let stopped = self.0.values_mut().filter(|record| record.generation == generation);
         stopped.for_each(|record| record.members.clear());
-        if self.pending.as_ref().is_some_and(|pending| pending.cut().generation == generation) {
-            self.drop_pending_checkpoint(changes);
-        }
     }
 
-    pub(super) fn stop_generations(&mut self, changes: &mut Changes) {
-        self.generations.values_mut().for_each(|record| record.members.clear());
-        self.drop_pending_checkpoint(changes);
+    pub fn stop_all(&mut self) {
+        self.0.values_mut().for_each(|record| record.members.clear());
     }
 }

@@ -1,159 +1,86 @@
 //! The replicated state: what every node gets by applying the log, command by command.
 //!
 //! It is a function of the log alone. Nothing here may depend on which node applies it, or when.
+//!
+//! Each part below owns its data and keeps its own rules. This file hands each command to the parts
+//! that it concerns, and keeps the two rules that span them:
+//!
+//! - A pending checkpoint belongs to a running generation.
+//! - While a running generation may compute an unsaved bulk load, a checkpoint that covers it is
+//!   pending. Every generation cuts its state at such an epoch, so any of them can save it.
 
 mod batch_ids;
 mod builds;
-mod bulk_load;
 mod catalog;
+mod changes;
 mod checkpoints;
-mod closing;
 mod command;
-mod confirmations;
 mod epochs;
 mod generations;
+mod members;
 mod name_allowance;
-mod resizing;
 mod runs;
-mod salvaging;
 mod terms;
+mod votes;
 
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_progress::Epoch;
+use tidewater_progress::{Epoch, Generation};
 
-use self::batch_ids::BatchIds;
+pub(crate) use self::batch_ids::BatchId;
 pub use self::builds::Builds;
 use self::catalog::Catalog;
+pub use self::changes::{Batch, GenerationRecord, StateEvent};
+pub(crate) use self::changes::{Changes, Outcome};
 pub use self::checkpoints::Checkpoint;
-use self::closing::Votes;
-pub use self::closing::{After, Part};
+use self::checkpoints::Checkpoints;
 pub(crate) use self::command::{
-    Action, BatchHeader, BatchId, ChunkHeader, ClusterSettings, Command, Descriptor,
+    Action, BatchHeader, ChunkHeader, ClusterSettings, Command, Descriptor,
 };
-use self::confirmations::Confirmations;
-pub use self::epochs::{Batch, EpochRecord};
-pub use self::generations::GenerationRecord;
-pub use self::resizing::Resize;
-use self::runs::Run;
+use self::epochs::Epochs;
+pub use self::epochs::{EpochRecord, MissingBatch};
+use self::generations::Generations;
+use self::members::Members;
+pub use self::members::Resize;
+use self::runs::Runs;
 pub(crate) use self::runs::Start;
-pub use self::salvaging::MissingBatch;
 use self::terms::Terms;
+pub use self::votes::{After, Part};
 use crate::code::Coding;
 use crate::ids::Position;
 use crate::membership::{Membership, Stage};
 use crate::node_set::NodeSet;
-use crate::placement::is_readable_by;
-use crate::{BlobId, Cut, Failure, Incarnation, Member, NodeId, Reply};
-
-/// A change to the [`State`].
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum StateEvent {
-    /// The state was replaced by a later one, so events were skipped. Read it afresh.
-    Reset,
-    /// A node started, so its earlier incarnations are dead.
-    Started(Member),
-    /// A batch joined its epoch.
-    Batch(Batch),
-    /// An epoch's contents are fixed for good.
-    Closed(Epoch),
-    /// A replica has a new generation.
-    Generation(GenerationRecord),
-    /// A checkpoint is to be saved.
-    CheckpointPlanned(Cut),
-    /// A checkpoint is whole, and all that came before it is trimmed.
-    CheckpointSealed(Cut),
-    /// A planned checkpoint will never be sealed.
-    CheckpointDropped(Cut),
-    /// The membership has changed, and is now at this stage.
-    Membership(Stage),
-}
-
-/// How a request ended, for the tickets that wait on it.
-#[derive(Debug, PartialEq, Eq)]
-pub(crate) enum Outcome {
-    All(Result<Reply, Failure>),
-    Each(Vec<Result<Reply, Failure>>),
-}
-
-/// What applying some commands did.
-#[derive(Debug, Default)]
-pub(crate) struct Changes {
-    pub events: Vec<StateEvent>,
-    /// By origin and serial.
-    pub outcomes: Vec<(Member, u64, Outcome)>,
-    /// Blobs that must be kept from now on.
-    pub claimed: Vec<BlobId>,
-    /// Blobs that nothing will ever refer to again.
-    pub released: Vec<BlobId>,
-}
+use crate::placement::{fragments_needed, is_readable_by};
+use crate::{BlobId, Cut, Failure, Incarnation, Member, NewGeneration, NodeId, Reply, Urgency};
 
 /// All that the cluster has agreed on, as far as one node has applied it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct State {
     /// The index of the last entry applied.
     applied: u64,
-    pub(crate) terms: Terms,
+    terms: Terms,
     clock: u64,
     settings: ClusterSettings,
-    membership: Membership,
-    /// The entry that gave the membership its present version.
-    pub(crate) membership_changed_at: Position,
-    /// Of the nodes that were added later, which the configuration of the others may not list.
-    addresses: BTreeMap<NodeId, String>,
-    runs: BTreeMap<NodeId, Run>,
-    confirmations: Confirmations,
-    open: Epoch,
-    votes: Option<Votes>,
-    epochs: BTreeMap<Epoch, EpochRecord>,
-    batch_bytes: u64,
-    batch_ids: BatchIds,
+    members: Members,
+    runs: Runs,
+    epochs: Epochs,
     builds: Builds,
-    generations: BTreeMap<u32, GenerationRecord>,
-    sealed: Option<Checkpoint>,
-    pending: Option<Checkpoint>,
-    unsaved_bulk_load: Option<Epoch>,
-    /// The bytes of the largest epoch so far, fading with its age.
-    peak_epoch_bytes: u64,
+    generations: Generations,
+    checkpoints: Checkpoints,
     catalog: Catalog,
 }
 
+/// Reading it.
 impl State {
-    pub(crate) fn new(initial_nodes: u32) -> Self {
-        Self {
-            applied: 0,
-            terms: Terms::default(),
-            clock: 0,
-            settings: ClusterSettings::default(),
-            membership: Membership::initial(initial_nodes),
-            membership_changed_at: Position::default(),
-            addresses: BTreeMap::new(),
-            runs: BTreeMap::new(),
-            confirmations: Confirmations::default(),
-            open: Epoch(0),
-            votes: None,
-            epochs: BTreeMap::from([(Epoch(0), EpochRecord::default())]),
-            batch_bytes: 0,
-            batch_ids: BatchIds::default(),
-            builds: Builds::default(),
-            generations: BTreeMap::new(),
-            sealed: None,
-            pending: None,
-            unsaved_bulk_load: None,
-            peak_epoch_bytes: 0,
-            catalog: Catalog::default(),
-        }
-    }
-
     /// The cluster's nodes.
     pub fn membership(&self) -> &Membership {
-        &self.membership
+        self.members.membership()
     }
 
     /// Where clients reach a node that was added after the cluster formed.
     pub fn address(&self, node: NodeId) -> Option<&str> {
-        self.addresses.get(&node).map(String::as_str)
+        self.members.address(node)
     }
 
     /// How many blobs must still be copied before a change of membership can go on.
@@ -168,7 +95,7 @@ impl State {
 
     /// The first epoch that has not closed.
     pub fn open_epoch(&self) -> Epoch {
-        self.open
+        self.epochs.open()
     }
 
     /// The first epoch that has not been trimmed.
@@ -178,12 +105,12 @@ impl State {
 
     /// The record of any epoch from the first to the open one, or of a later one with batches.
     pub fn epoch(&self, epoch: Epoch) -> Option<&EpochRecord> {
-        self.epochs.get(&epoch)
+        self.epochs.records().get(&epoch)
     }
 
     /// Every epoch that has a record, in order.
     pub fn epochs(&self) -> impl Iterator<Item = (Epoch, &EpochRecord)> {
-        self.epochs.iter().map(|(&epoch, record)| (epoch, record))
+        self.epochs.records().iter().map(|(&epoch, record)| (epoch, record))
     }
 
     /// Which build may run, and what is stopping it or replacing it.
@@ -193,7 +120,7 @@ impl State {
 
     /// A replica's current generation.
     pub fn generation(&self, replica: u32) -> Option<&GenerationRecord> {
-        self.generations.get(&replica)
+        self.generations.of(replica)
     }
 
     /// A node's latest recorded start.
@@ -203,27 +130,48 @@ impl State {
 
     /// The latest sealed checkpoint.
     pub fn checkpoint(&self) -> Option<&Checkpoint> {
-        self.sealed.as_ref()
+        self.checkpoints.sealed()
     }
 
     /// The checkpoint that is planned but not yet sealed.
     pub fn pending_checkpoint(&self) -> Option<&Checkpoint> {
-        self.pending.as_ref()
+        self.checkpoints.pending()
     }
 
     /// How much input has not been trimmed, before coding.
     pub fn retained_batch_bytes(&self) -> u64 {
-        self.batch_bytes
+        self.epochs.bytes()
     }
 
     /// How much of that is in `epoch` and those after it.
     pub fn batch_bytes_from(&self, epoch: Epoch) -> u64 {
-        self.epochs.range(epoch..).map(|(_, record)| record.bytes).sum()
+        self.epochs.records().range(epoch..).map(|(_, record)| record.bytes).sum()
+    }
+
+    /// The bulk load that waits for its checkpoint. Neither it nor a later epoch may be announced.
+    pub fn unsaved_bulk_load(&self) -> Option<Epoch> {
+        self.epochs.unsaved_bulk_load()
+    }
+
+    /// The room that each disk keeps for the next checkpoint, and so does not give to batches.
+    ///
+    /// Only a checkpoint frees any room, and its size is not known until it has been saved. So a
+    /// disk keeps as much free as the last checkpoint and the input since take up. Any checkpoint
+    /// of up to half the disk then fits, and a larger one would leave no room for its successor.
+    ///
+    /// The room is reckoned for a cluster that has all its nodes. With fewer, each must store more,
+    /// but to keep room for that would refuse input as soon as they failed.
+    pub fn checkpoint_reserve(&self) -> u64 {
+        let bytes = |checkpoint: Option<&Checkpoint>| checkpoint.map_or(0, Checkpoint::bytes);
+        let retained = bytes(self.checkpoint()) + self.epochs.bytes();
+        let unsaved = retained.saturating_sub(bytes(self.pending_checkpoint()));
+        let voters = self.membership().voter_count();
+        unsaved / u64::from(fragments_needed(voters, voters, Urgency::Bulk).unwrap_or(1))
     }
 
     /// How many producers' names are kept for good. Those of sessions are not.
     pub fn producer_names(&self) -> u64 {
-        self.batch_ids.names()
+        self.epochs.ids().names()
     }
 
     /// A random number that only the cluster knows, fixed once any node has an incarnation.
@@ -246,19 +194,19 @@ impl State {
     }
 
     pub(crate) fn start_of(&self, node: NodeId) -> Option<Start> {
-        self.runs.get(&node).map(|run| run.start)
+        self.runs.start_of(node)
     }
 
-    pub(crate) fn confirmed_by(&self, node: NodeId) -> Position {
-        self.confirmations.of(node)
+    pub(crate) fn synced_by(&self, node: NodeId) -> Position {
+        self.runs.synced_by(node)
     }
 
     pub(crate) fn disavowed_through(&self, node: NodeId) -> u64 {
-        self.runs.get(&node).map_or(0, |run| run.disavowed_through)
+        self.runs.disavowed_through(node)
     }
 
     pub(crate) fn has_spoken(&self, node: NodeId) -> bool {
-        self.runs.get(&node).is_some_and(Run::has_spoken)
+        self.runs.has_spoken(node)
     }
 
     pub(crate) fn catalog(&self) -> &Catalog {
@@ -269,35 +217,113 @@ impl State {
         self.catalog.coding(copy)
     }
 
-    /// Applies the log entry at `index`.
-    pub(crate) fn apply(&mut self, index: u64, commands: Vec<Command>, changes: &mut Changes) {
-        assert_eq!(index, self.applied + 1, "entries are applied in order");
-        self.applied = index;
+    pub(crate) fn members(&self) -> &Members {
+        &self.members
+    }
+
+    /// Whether this state's history is known to lack an entry that `earlier` had applied.
+    pub(crate) fn has_forked_from(&self, earlier: &State) -> bool {
+        self.terms.has_forked_from(&earlier.terms)
+    }
+
+    /// Whether every node that is being added has caught up, and is there.
+    pub(crate) fn joiners_are_ready(&self, reachable: &NodeSet) -> bool {
+        self.membership().joiners().all(|node| reachable.contains(node) && self.has_spoken(node))
+    }
+
+    /// Whether a leader that reaches these nodes should propose the next stage of the membership.
+    pub(crate) fn should_advance(&self, reachable: &NodeSet) -> bool {
+        let membership = self.membership();
+        self.may_advance()
+            && reachable.is_majority_of(membership.target())
+            && (membership.stage() != Stage::Preparing || self.joiners_are_ready(reachable))
+    }
+
+    fn may_advance(&self) -> bool {
+        match self.membership().stage() {
+            Stage::Stable => false,
+            Stage::Preparing => self.catalog.stale().is_empty(),
+            Stage::Joint => true,
+            Stage::Leaving => {
+                self.generations.members().all(|it| self.membership().is_voter(it.node))
+            }
+        }
+    }
+
+    /// Whether any majority of `set` can read a blob.
+    ///
+    /// Fragments land before their descriptor, and can be gone by the time it commits: swept as
+    /// orphans, or lost with the disk of a holder that has restarted or found damage since.
+    fn is_stored_for(&self, set: &NodeSet, descriptor: &Descriptor) -> bool {
+        self.clock <= descriptor.blob.expires
+            && is_readable_by(
+                set,
+                &self.runs.unbroken_holders(descriptor),
+                descriptor.coding.needed,
+            )
+    }
+
+    fn check_descriptor(&self, descriptor: &Descriptor) -> Result<(), Failure> {
+        match self.membership().electorates().all(|set| self.is_stored_for(set, descriptor)) {
+            true => Ok(()),
+            false => Err(Failure::NotStored { disks_full: false }),
+        }
+    }
+}
+
+/// Applying the log.
+impl State {
+    pub(crate) fn new(initial_nodes: u32) -> Self {
+        Self {
+            applied: 0,
+            terms: Terms::default(),
+            clock: 0,
+            settings: ClusterSettings::default(),
+            members: Members::initial(initial_nodes),
+            runs: Runs::default(),
+            epochs: Epochs::starting_with(EpochRecord::default()),
+            builds: Builds::default(),
+            generations: Generations::default(),
+            checkpoints: Checkpoints::default(),
+            catalog: Catalog::default(),
+        }
+    }
+
+    /// Applies the next log entry, whose `data` holds these `commands`.
+    pub(crate) fn apply(&mut self, at: Position, data: &[u8], commands: Vec<Command>) -> Changes {
+        assert_eq!(at.index, self.applied + 1, "entries are applied in order");
+        self.applied = at.index;
+        self.terms.note_applied(at, data);
+        let mut changes = Changes::default();
         for command in commands {
-            match command {
-                Command::Tick => self.clock += 1,
-                Command::Confirmed { through, nodes } => self.confirmations.note(through, &nodes),
-                Command::CloseOpenEpoch => self.close_open_epoch(changes),
-                Command::AdvanceMembership { version } => {
-                    self.advance_membership(version, changes);
-                    self.builds.forgotten_before = self.open;
-                }
-                Command::Start { node, nonce, replaces, settings } => {
-                    if self.incarnation(node) == replaces && self.membership.contains(node) {
-                        self.start(node, nonce, settings, changes);
-                    }
-                }
-                Command::Request { origin, serial, floor, action } => {
-                    let run = self.runs.get_mut(&origin.node);
-                    let run = run.filter(|run| run.start.incarnation == origin.incarnation);
-                    if run.is_some_and(|run| run.admit(serial, floor)) {
-                        let outcome = self.act(action, changes);
-                        self.follow_checkpoints(changes);
-                        changes.outcomes.push((origin, serial, outcome));
-                    }
+            self.apply_command(command, at, &mut changes);
+            self.plan_for_bulk_load(&mut changes);
+        }
+        changes
+    }
+
+    fn apply_command(&mut self, command: Command, at: Position, changes: &mut Changes) {
+        match command {
+            Command::Tick => self.clock += 1,
+            Command::Synced { through, nodes } => self.runs.note_synced(through, &nodes),
+            Command::CloseOpenEpoch => self.close_open_epoch(changes),
+            Command::AdvanceMembership { version } => self.advance_membership(version, at, changes),
+            Command::Start { node, nonce, replaces, settings } => {
+                if self.incarnation(node) == replaces && self.membership().contains(node) {
+                    self.start(node, nonce, settings, changes);
                 }
             }
-            self.plan_for_bulk_load(changes);
+            Command::Request { origin, serial, floor, action } => {
+                if self.runs.admit(origin, serial, floor) {
+                    let outcome = self.act(action, at, changes);
+                    self.drop_orphaned_checkpoint(changes);
+                    let has_pending = self.pending_checkpoint().is_some();
+                    let (builds, mut context) = self.builds_mut();
+                    builds.follow_checkpoints(has_pending, &mut context);
+                    self.drop_orphaned_checkpoint(changes);
+                    changes.outcomes.push((origin, serial, outcome));
+                }
+            }
         }
     }
 
@@ -313,21 +339,20 @@ impl State {
             self.settings = settings;
             self.builds.current = settings.first_build;
         }
-        if self.runs.contains_key(&node) {
-            self.builds.forgotten_before = self.open;
-        }
         let incarnation = Incarnation(self.applied);
-        self.runs.insert(node, Run::new(Start { incarnation, nonce }));
+        if self.runs.start(node, Start { incarnation, nonce }) {
+            self.builds.forgotten_before = self.open_epoch();
+        }
         changes.events.push(StateEvent::Started(Member { node, incarnation }));
     }
 
-    fn act(&mut self, action: Action, changes: &mut Changes) -> Outcome {
+    fn act(&mut self, action: Action, at: Position, changes: &mut Changes) -> Outcome {
         let result = match action {
             Action::Nothing => Ok(()),
             Action::Batches { descriptor, batches } => {
-                let outcome = self.add_batches(&descriptor, batches, changes);
+                let results = self.add_batches(&descriptor, batches, changes);
                 self.catalog.release_if_unused(descriptor.blob, changes);
-                return outcome;
+                return Outcome::Each(results);
             }
             Action::Close { epoch, part } => self.close(epoch, part, changes),
             Action::StartGeneration(new) => self.start_generation(new, changes),
@@ -338,10 +363,22 @@ impl State {
                 result
             }
             Action::Summarize { cut, workers, summary } => {
-                self.summarize(cut, (workers, summary), changes)
+                let result = self.checkpoints.summarize(cut, (workers, summary), self.open_epoch());
+                self.checkpoints.seal_if_whole(&mut self.epochs, &mut self.catalog, changes);
+                result
             }
-            Action::Resize(resize) => self.resize(resize, changes).map_err(Failure::Resize),
-            Action::Build(step) => self.take_build_step(step, changes).map_err(Failure::Build),
+            Action::Abandon(cut) => {
+                if self.pending_checkpoint().is_some_and(|pending| pending.cut() == cut) {
+                    self.checkpoints.drop_pending(&mut self.epochs, &mut self.catalog, changes);
+                    self.epochs.release_bulk_load(cut.epoch);
+                }
+                Ok(())
+            }
+            Action::Resize(resize) => self.resize(resize, at, changes),
+            Action::Build(step) => {
+                let (builds, mut context) = self.builds_mut();
+                builds.take_step(step, &mut context).map_err(Failure::Build)
+            }
             Action::Replace { name, descriptor } => {
                 let result = self.add_replacement(name, &descriptor, changes);
                 self.catalog.release_if_unused(descriptor.blob, changes);
@@ -352,44 +389,227 @@ impl State {
                 Ok(())
             }
             Action::Disavow { node, through } => {
-                let raise =
-                    |run: &mut Run| run.disavowed_through = through.max(run.disavowed_through);
-                self.runs.entry(node).and_modify(raise);
-                Ok(())
-            }
-            Action::Abandon(cut) => {
-                self.abandon(cut, changes);
+                self.runs.disavow(node, through);
                 Ok(())
             }
         };
         Outcome::All(result.map(|()| Reply::Done))
     }
 
-    /// Fragments land before their descriptor, and can be gone by the time it commits: swept as
-    /// orphans, or lost with the disk of a holder that has restarted or found damage since.
-    fn holders_of(&self, descriptor: &Descriptor) -> NodeSet {
-        if self.clock > descriptor.blob.expires {
-            return NodeSet::default();
+    fn add_batches(
+        &mut self,
+        descriptor: &Descriptor,
+        headers: Vec<BatchHeader>,
+        changes: &mut Changes,
+    ) -> Vec<Result<Reply, Failure>> {
+        let (stored, mut offset) = (self.check_descriptor(descriptor), 0);
+        let mut add = |header: BatchHeader| {
+            let place = (descriptor.blob, offset);
+            offset += header.len;
+            if let Some(joined) = self.epochs.ids().find(header.id, header.content_hash)? {
+                return Ok(joined);
+            }
+            let epoch = self.epochs.add(
+                header,
+                place,
+                stored.clone(),
+                &self.settings,
+                self.clock,
+                changes,
+            )?;
+            self.refer_to(descriptor, changes);
+            Ok(epoch)
+        };
+        let results = headers.into_iter().map(|it| add(it).map(Reply::Acknowledged)).collect();
+        if self.epochs.is_voted_closed() {
+            self.close_open_epoch(changes);
         }
-        // Every node does this for every blob, so it is one pass and not a search for each holder.
-        let unbroken = self.runs.iter().filter(|(_, it)| {
-            it.start.incarnation.0 <= descriptor.as_of
-                && it.disavowed_through < descriptor.blob.expires
-        });
-        unbroken.map(|(&node, _)| node).filter(|&node| descriptor.holders.contains(node)).collect()
-    }
-
-    fn check_descriptor(&self, descriptor: &Descriptor) -> Result<(), Failure> {
-        let (holders, needed) = (self.holders_of(descriptor), descriptor.coding.needed);
-        match self.membership.electorates().all(|set| is_readable_by(set, &holders, needed)) {
-            true => Ok(()),
-            false => Err(Failure::NotStored { disks_full: false }),
-        }
+        results
     }
 
     fn refer_to(&mut self, descriptor: &Descriptor, changes: &mut Changes) {
-        let (holders, needed) = (self.holders_of(descriptor), descriptor.coding.needed);
-        let is_stale = !is_readable_by(self.membership.target(), &holders, needed);
+        let is_stale = !self.is_stored_for(self.membership().target(), descriptor);
         self.catalog.refer_to(descriptor, is_stale, changes);
+    }
+
+    fn close(
+        &mut self,
+        epoch: Epoch,
+        part: Option<Part>,
+        changes: &mut Changes,
+    ) -> Result<(), Failure> {
+        if self.epochs.ask_to_close(epoch, part)? {
+            self.close_open_epoch(changes);
+        }
+        Ok(())
+    }
+
+    fn close_open_epoch(&mut self, changes: &mut Changes) {
+        let saved_bytes = self.checkpoint().map_or(0, Checkpoint::bytes);
+        self.epochs.close(&self.settings, self.membership().voter_count(), saved_bytes, changes);
+    }
+
+    fn start_generation(
+        &mut self,
+        new: NewGeneration,
+        changes: &mut Changes,
+    ) -> Result<(), Failure> {
+        let is_live_voter = |member: &Member| {
+            self.incarnation(member.node) == Some(member.incarnation)
+                && self.membership().is_voter(member.node)
+        };
+        if !new.members.iter().all(is_live_voter) {
+            return Err(Failure::Superseded);
+        }
+        let record = self.generations.start(new, self.checkpoint().map(Checkpoint::cut))?;
+        let generation = record.generation;
+        self.drop_orphaned_checkpoint(changes);
+        changes.events.push(StateEvent::Generation(record));
+        // During a job change, it is started to save the old build's last checkpoint.
+        if let Some(fence) = self.builds.sealing_before()
+            && self.can_plan_checkpoint(generation)
+        {
+            let cut = Cut { generation, epoch: Epoch(fence.0 - 1) };
+            self.checkpoints.plan(cut, &mut self.epochs, changes);
+        }
+        Ok(())
+    }
+
+    fn can_plan_checkpoint(&self, generation: Generation) -> bool {
+        self.generations.is_running(generation) && self.pending_checkpoint().is_none()
+    }
+
+    fn plan_checkpoint(
+        &mut self,
+        generation: Generation,
+        changes: &mut Changes,
+    ) -> Result<(), Failure> {
+        if !self.can_plan_checkpoint(generation) || self.builds.fence.is_some() {
+            return Err(Failure::Superseded);
+        }
+        let cut = Cut { generation, epoch: self.open_epoch() };
+        self.checkpoints.plan(cut, &mut self.epochs, changes);
+        Ok(())
+    }
+
+    fn add_chunk(
+        &mut self,
+        descriptor: &Descriptor,
+        header: ChunkHeader,
+        changes: &mut Changes,
+    ) -> Result<(), Failure> {
+        self.check_descriptor(descriptor)?;
+        if self.checkpoints.add_chunk(descriptor, header, self.open_epoch())? {
+            self.refer_to(descriptor, changes);
+            self.checkpoints.seal_if_whole(&mut self.epochs, &mut self.catalog, changes);
+        }
+        Ok(())
+    }
+
+    fn drop_orphaned_checkpoint(&mut self, changes: &mut Changes) {
+        let saver = self.pending_checkpoint().map(|pending| pending.cut().generation);
+        if saver.is_some_and(|it| !self.generations.is_running(it)) {
+            self.checkpoints.drop_pending(&mut self.epochs, &mut self.catalog, changes);
+        }
+    }
+
+    /// The oldest generation is likely to be furthest on, so it is the one to save a bulk load.
+    fn plan_for_bulk_load(&mut self, changes: &mut Changes) {
+        let is_computable = |&epoch: &Epoch| !self.builds.is_fenced(epoch);
+        let Some(epoch) = self.unsaved_bulk_load().filter(is_computable) else { return };
+        let is_planned = self.pending_checkpoint().is_some_and(|it| it.cut().epoch >= epoch);
+        if !is_planned && let Some(generation) = self.generations.running().min() {
+            self.checkpoints.drop_pending(&mut self.epochs, &mut self.catalog, changes);
+            self.checkpoints.plan(Cut { generation, epoch }, &mut self.epochs, changes);
+        }
+    }
+
+    fn builds_mut(&mut self) -> (&mut Builds, builds::Context<'_>) {
+        let context = builds::Context {
+            applied: self.applied,
+            first: self.first_epoch(),
+            open: self.open_epoch(),
+            unsaved_bulk_load: self.unsaved_bulk_load(),
+            generations: &mut self.generations,
+        };
+        (&mut self.builds, context)
+    }
+
+    fn resize(
+        &mut self,
+        resize: Resize,
+        at: Position,
+        changes: &mut Changes,
+    ) -> Result<(), Failure> {
+        if self.members.resize(resize, at)? {
+            self.catalog.start_over(self.membership().stage() == Stage::Preparing, changes);
+            self.note_new_membership(changes);
+        }
+        Ok(())
+    }
+
+    fn add_replacement(
+        &mut self,
+        name: BlobId,
+        copy: &Descriptor,
+        changes: &mut Changes,
+    ) -> Result<(), Failure> {
+        if !self.is_stored_for(self.membership().target(), copy) {
+            return Err(Failure::NotStored { disks_full: false });
+        }
+        self.catalog.add_replacement(name, copy, changes);
+        Ok(())
+    }
+
+    /// Ends the stage that the membership was in at `version`.
+    ///
+    /// A leader proposes this only after applying that version. So a node that has the command in
+    /// its log knows that the stage before has committed, and is never more than one stage behind.
+    /// Any two neighbouring stages' quorums overlap, which is all that Raft needs.
+    fn advance_membership(&mut self, version: u64, at: Position, changes: &mut Changes) {
+        if version == self.membership().version && self.may_advance() {
+            self.members.advance(at);
+            if self.membership().stage() == Stage::Leaving {
+                self.catalog.switch_to_replacements(changes);
+            }
+            self.note_new_membership(changes);
+        }
+        self.builds.forgotten_before = self.open_epoch();
+    }
+
+    fn note_new_membership(&mut self, changes: &mut Changes) {
+        self.runs.keep_only(self.members.membership());
+        changes.events.push(StateEvent::Membership(self.membership().stage()));
+    }
+}
+
+/// The edits that turn a lost cluster's state into a new cluster's first. No command makes them:
+/// they happen once, offline, in a [`Salvage`](crate::Salvage).
+impl State {
+    /// Takes out the batches whose blobs are lost, and frees their ids to be sent again.
+    pub(crate) fn drop_batches(&mut self, is_lost: impl Fn(BlobId) -> bool) -> Vec<MissingBatch> {
+        self.epochs.salvage(is_lost)
+    }
+
+    /// A state with nothing but this one's batches, all in the open epoch 0. Without the checkpoint
+    /// their epochs would mean nothing, and the ids of the batches behind it must not count as applied.
+    pub(crate) fn into_one_epoch(self) -> State {
+        let epochs = self.epochs.into_one_epoch();
+        State { applied: self.applied, clock: self.clock, epochs, ..State::new(1) }
+    }
+
+    /// Forgets the old nodes and all that they were in the middle of. Every blob that is still
+    /// referred to must be among `codings`, which say how the new nodes hold it.
+    pub(crate) fn move_to_new_nodes(&mut self, nodes: u32, codings: &BTreeMap<BlobId, Coding>) {
+        self.generations.stop_all();
+        self.drop_orphaned_checkpoint(&mut Changes::default());
+        // The new nodes know nothing of what the old ones announced.
+        self.builds.forgotten_before = self.open_epoch();
+        (self.members, self.runs) = (Members::initial(nodes), Runs::default());
+
+        let chunks = self.checkpoint().into_iter().flat_map(Checkpoint::blobs);
+        let batches = self.epochs().flat_map(|(_, record)| &record.batches);
+        let references = chunks.chain(batches.map(|batch| batch.blob));
+        self.catalog = Catalog::of(references.map(|blob| (blob, codings[&blob])));
     }
 }

@@ -1,13 +1,20 @@
-//! Each node's latest run, and which of its requests have been applied.
+//! What the log records of each node: its latest start, which of that run's requests have been
+//! applied, and how far the node has synced the log.
 //!
 //! A request may reach the log more than once, or long after its sender gave up or died. Only the
 //! first copy from a live run takes effect: otherwise a batch could be refused and then applied.
+//!
+//! Starts and synced positions are the evidence against a disk that has gone back in time. Only
+//! committed entries count as synced, and no node ever gives up one of those.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::Incarnation;
+use super::command::Descriptor;
+use crate::ids::Position;
+use crate::node_set::NodeSet;
+use crate::{Incarnation, Member, Membership, NodeId};
 
 /// A start that the ledger has recorded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -18,30 +25,83 @@ pub(crate) struct Start {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(super) struct Run {
-    pub start: Start,
+struct Run {
+    start: Start,
     /// No descriptor may count on it for a blob that expires by this tick.
-    pub disavowed_through: u64,
+    disavowed_through: u64,
+    /// It no longer waits for requests with a lower serial.
     floor: u64,
     applied: BTreeSet<u64>,
 }
 
-impl Run {
-    pub fn new(start: Start) -> Self {
-        Self { start, disavowed_through: 0, floor: 0, applied: BTreeSet::new() }
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct Runs {
+    latest: BTreeMap<NodeId, Run>,
+    /// By node, over all its runs.
+    synced: Vec<Position>,
+}
+
+impl Runs {
+    pub fn start_of(&self, node: NodeId) -> Option<Start> {
+        self.latest.get(&node).map(|run| run.start)
     }
 
-    /// Whether any request has come from it, which shows that it has caught up.
-    pub fn has_spoken(&self) -> bool {
-        self.floor > 0 || !self.applied.is_empty()
+    pub fn synced_by(&self, node: NodeId) -> Position {
+        self.synced.get(node.index()).copied().unwrap_or_default()
     }
 
-    /// Says whether to apply a request, which it does at most once for each serial.
-    pub fn admit(&mut self, serial: u64, floor: u64) -> bool {
-        if floor > self.floor {
-            self.floor = floor;
-            self.applied = self.applied.split_off(&floor);
+    pub fn disavowed_through(&self, node: NodeId) -> u64 {
+        self.latest.get(&node).map_or(0, |run| run.disavowed_through)
+    }
+
+    /// Whether any request has come from its latest run, which shows that it has caught up.
+    pub fn has_spoken(&self, node: NodeId) -> bool {
+        self.latest.get(&node).is_some_and(|run| run.floor > 0 || !run.applied.is_empty())
+    }
+
+    /// The holders that have neither restarted nor taken their word back since they confirmed.
+    pub fn unbroken_holders(&self, descriptor: &Descriptor) -> NodeSet {
+        // Every node does this for every blob, so it is one pass and not a search for each holder.
+        let unbroken = self.latest.iter().filter(|(_, it)| {
+            it.start.incarnation.0 <= descriptor.as_of
+                && it.disavowed_through < descriptor.blob.expires
+        });
+        unbroken.map(|(&node, _)| node).filter(|&node| descriptor.holders.contains(node)).collect()
+    }
+
+    /// Returns whether the node has run before.
+    pub fn start(&mut self, node: NodeId, start: Start) -> bool {
+        let run = Run { start, disavowed_through: 0, floor: 0, applied: BTreeSet::new() };
+        self.latest.insert(node, run).is_some()
+    }
+
+    /// Says whether to apply a request, which it does at most once for each serial of a live run.
+    pub fn admit(&mut self, origin: Member, serial: u64, floor: u64) -> bool {
+        let is_live = |run: &&mut Run| run.start.incarnation == origin.incarnation;
+        let Some(run) = self.latest.get_mut(&origin.node).filter(is_live) else { return false };
+        if floor > run.floor {
+            run.floor = floor;
+            run.applied = run.applied.split_off(&floor);
         }
-        serial >= self.floor && self.applied.insert(serial)
+        serial >= run.floor && run.applied.insert(serial)
+    }
+
+    pub fn disavow(&mut self, node: NodeId, through: u64) {
+        if let Some(run) = self.latest.get_mut(&node) {
+            run.disavowed_through = through.max(run.disavowed_through);
+        }
+    }
+
+    pub fn note_synced(&mut self, through: Position, nodes: &NodeSet) {
+        for node in nodes.iter().map(NodeId::index) {
+            if self.synced.len() <= node {
+                self.synced.resize(node + 1, Position::default());
+            }
+            self.synced[node] = self.synced[node].max(through);
+        }
+    }
+
+    pub fn keep_only(&mut self, membership: &Membership) {
+        self.latest.retain(|&node, _| membership.contains(node));
     }
 }

@@ -11,8 +11,14 @@
 //!
 //! An id is never used again once its node has left, so a removed node that wakes up is harmless.
 
+mod applied;
+mod formation;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
+pub(crate) use self::applied::{Applied, MISSED_A_CHANGE};
+pub(crate) use self::formation::Formation;
+pub use self::formation::{Folder, FolderId, FormError};
 use crate::NodeId;
 use crate::node_set::NodeSet;
 

@@ -7,7 +7,6 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::State;
 use crate::ids::Position;
 
 pub(crate) const MISSED_A_CHANGE: &str = "this node's disk is from before a change of nodes, and \
@@ -24,11 +23,6 @@ pub(crate) struct Applied {
 }
 
 impl Applied {
-    /// The point at which `state` applied its latest change of nodes.
-    pub fn latest_change(state: &State) -> Applied {
-        Applied { through: state.membership_changed_at, membership: state.membership().version }
-    }
-
     /// Whether this is no point in a history that has that `change`. A node that merely lags has applied only
     /// entries from before the change, and those have a lower index and no later term.
     pub fn has_missed(&self, change: Applied) -> bool {

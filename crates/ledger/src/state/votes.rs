@@ -1,0 +1,73 @@
+//! The votes by which several producers close an epoch together.
+//!
+//! A vote may name batches that are still on their way, and then counts only when they are in.
+//! That lets a producer vote along with its last batch, and saves the close a commit of its own.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::batch_ids::BatchId;
+
+/// One of the producers that must all ask for an epoch to close.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Part {
+    /// Which producer, from 0.
+    pub index: u32,
+    /// How many there are.
+    pub of: u32,
+    /// What must be in the epoch before this vote counts.
+    pub after: Option<After>,
+}
+
+/// A number of one producer's batches.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct After {
+    producer: u128,
+    batches: u32,
+}
+
+impl After {
+    /// So many `batches` that `producer` sent to `input`.
+    pub fn new(input: &str, producer: &str, batches: u32) -> Self {
+        Self { producer: BatchId::new(input, producer, 0).producer, batches }
+    }
+}
+
+/// The votes for the open epoch to close.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct Votes {
+    of: u32,
+    /// By part. A later vote replaces an earlier one, so that a wrong count can be put right.
+    cast: BTreeMap<u32, Option<After>>,
+    /// How many batches the epoch has from each producer that a vote names.
+    arrived: BTreeMap<u128, u32>,
+}
+
+impl Votes {
+    /// For an epoch that closes in so many parts.
+    pub fn new(of: u32) -> Self {
+        Self { of, cast: BTreeMap::new(), arrived: BTreeMap::new() }
+    }
+
+    pub fn parts(&self) -> u32 {
+        self.of
+    }
+
+    /// `batches_of` says how many batches the epoch has from a producer so far.
+    pub fn cast(&mut self, part: Part, batches_of: impl Fn(u128) -> u32) {
+        self.cast.insert(part.index, part.after);
+        if let Some(After { producer, .. }) = part.after {
+            self.arrived.insert(producer, batches_of(producer));
+        }
+    }
+
+    pub fn count_batch(&mut self, id: BatchId) {
+        self.arrived.entry(id.producer).and_modify(|count| *count += 1);
+    }
+
+    pub fn are_in(&self) -> bool {
+        let is_met = |after: &After| self.arrived[&after.producer] >= after.batches;
+        self.cast.len() == self.of as usize && self.cast.values().flatten().all(is_met)
+    }
+}
