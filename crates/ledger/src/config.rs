@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::{Build, KnownCommit, NodeId};
+use crate::{Build, KnownCommit, NodeId, timing};
 
 /// How one node's ledger is set up.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -108,9 +108,9 @@ impl Config {
             retained_epochs: 300,
             max_remembered_batches: 1_000_000,
             bulk_bytes_per_node: u64::MAX,
-            heartbeat: Duration::from_millis(100),
-            election_timeout: Duration::from_secs(1),
-            request_timeout: Duration::from_secs(5),
+            heartbeat: timing::HEARTBEAT,
+            election_timeout: timing::ELECTION_TIMEOUT,
+            request_timeout: timing::REQUEST_TIMEOUT,
             max_pending_bytes: 256 << 20,
             snapshot_every: 4096,
             relay_from: 48,

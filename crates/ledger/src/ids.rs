@@ -1,4 +1,4 @@
-//! The names of nodes, clusters, requests, blobs and places in the log.
+//! The names of nodes, clusters, requests and blobs.
 
 use std::fmt;
 use std::str::FromStr;
@@ -32,15 +32,6 @@ impl fmt::Display for NodeId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.0.fmt(formatter)
     }
-}
-
-/// A place in the log. Of two logs, the one that ends at the greater position is more up to date.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
-)]
-pub(crate) struct Position {
-    pub term: u64,
-    pub index: u64,
 }
 
 /// Drawn at random when a cluster forms, so that one history is never mistaken for another.

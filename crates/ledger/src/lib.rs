@@ -2,7 +2,7 @@
 //!
 //! ```text
 //!  submit ─▶ code ─▶ a fragment on each node's disk ─▶ descriptor through Raft ─▶ acknowledgement
-//!            blobs                                     consensus                  state
+//!            blobs                                     raft                       state
 //! ```
 //!
 //! Payloads never pass through Raft. They are erasure-coded over all nodes, and only once enough
@@ -13,38 +13,47 @@
 //! A [`Ledger`] is one node's part. It has no sockets, disks, clocks or threads: events go in and
 //! [`Effect`]s come out, so a simulator can run the very code that ships.
 //!
-//! Read `state` first for what is agreed, then `consensus` for how, `blobs` for the payloads, and
-//! `admission` for how a starting node finds out whether its disk can be trusted. `formation` says
-//! how a cluster begins, and `salvage` how one is made from a lost one's remains. `membership`,
-//! `grid` and `relay` matter only to clusters that change or are large.
+//! | Module | Its job |
+//! |---|---|
+//! | `state` | What is agreed: the commands, and the state that applying them gives. Read it first. |
+//! | `raft` | How it is agreed: elections, replication and the log. |
+//! | `blobs` | The payloads: writing, reading and repairing their fragments. |
+//! | `rejoin` | Whether a node that starts or reconnects has forgotten something, and when it may vote. |
+//! | `membership` | Which nodes make up the cluster, how it is formed, and how that changes. |
+//! | `ledger` | The public face, which hands each event to one of those. |
+//! | `message`, `disk`, `outbox` | What goes out to peers and to the disk. |
+//! | `relay`, `grid` | How a large cluster gets by with fewer packets. |
+//! | `salvage` | How a new cluster is made from a lost one's remains. |
+//! | `timing` | Every duration, with its reason. |
+//!
 //! `docs/durability.md` is the overview.
 
-mod admission;
 mod blobs;
 mod builds;
 mod code;
 mod config;
-mod consensus;
 mod disk;
 mod effect;
 mod grid;
 mod ids;
 mod ledger;
-mod log_store;
 mod membership;
 mod message;
 mod node_set;
 mod outbox;
 mod placement;
+mod position;
 mod proposals;
+mod raft;
+mod rejoin;
 mod relay;
 mod request;
 mod salvage;
 mod state;
 mod statistics;
+mod timing;
 mod urgency;
 
-pub use admission::StartError;
 pub use blobs::{Task, TaskDone};
 pub use builds::{Build, BuildObjection, BuildStep, Fence, Handover, JobFailure, NewBuild, Poll};
 pub use config::Config;
@@ -58,6 +67,7 @@ pub use ledger::{Ledger, Testimony};
 pub use membership::{Folder, FolderId, FormError, MAX_NODES, Membership, Role, Stage};
 pub use message::Message;
 pub use placement::{fragments_needed, holders_required};
+pub use rejoin::StartError;
 pub use request::{
     Availability, Cut, Failure, MAX_EPOCHS_AHEAD, NewBatch, NewChunk, NewGeneration, Objection,
     Reply,

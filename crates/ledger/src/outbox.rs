@@ -3,34 +3,33 @@
 use std::collections::VecDeque;
 
 use crate::membership::Applied;
-use crate::message::Body;
+use crate::message::{Body, Envelope};
+use crate::node_set::NodeSet;
 use crate::relay::Relays;
 use crate::{
-    ClusterId, Config, DiskId, DiskRequest, Effect, Failure, Grid, Membership, Message, NodeId,
-    Reply, Task, Ticket, Urgency,
+    ClusterId, Config, DiskId, DiskRequest, Effect, Failure, Membership, Message, NodeId, Reply,
+    Task, Ticket, Urgency,
 };
 
 /// Gathers effects until the next poll.
 pub(crate) struct Outbox {
-    pub node: NodeId,
-    /// Stamped on every message.
+    node: NodeId,
+    /// Goes with every message.
     pub cluster: Option<ClusterId>,
-    /// So is this.
+    /// So does this.
     pub applied: Applied,
     pub effects: Vec<Effect>,
     /// Messages to this node, so that its own disk is a holder like any other.
     pub loopback: VecDeque<Body>,
     pub relays: Relays,
-    pub grid: Grid,
     disk_requests: u64,
 }
 
 impl Outbox {
     pub fn new(config: &Config, membership: &Membership) -> Self {
-        let grid = Grid::new(membership.nodes(), config.mesh_up_to);
-        let (node, relays) = (config.node, Relays::new(config.relay_from));
+        let (node, relays) = (config.node, Relays::new(config, membership));
         let (applied, effects, loopback) = Default::default();
-        Self { node, cluster: None, applied, effects, loopback, relays, grid, disk_requests: 0 }
+        Self { node, cluster: None, applied, effects, loopback, relays, disk_requests: 0 }
     }
 
     pub fn send(&mut self, to: NodeId, body: impl Into<Body>) {
@@ -45,6 +44,22 @@ impl Outbox {
                 Message { cluster: self.cluster, applied: self.applied, body: body.into() };
             self.effects.push(Effect::Send { to, message, urgency });
         }
+    }
+
+    /// Sends many envelopes at once. Those for `responsive` nodes may go through relays.
+    pub fn spread(&mut self, envelopes: Vec<(NodeId, Envelope)>, responsive: &NodeSet) {
+        let sent = self.relays.spread(envelopes, responsive);
+        self.send_all(sent);
+    }
+
+    /// Answers `origin` by the way that its envelope came.
+    pub fn reply(&mut self, origin: NodeId, envelope: Envelope) {
+        let (to, body) = self.relays.reply(origin, envelope);
+        self.send(to, body);
+    }
+
+    pub fn send_all(&mut self, messages: Vec<(NodeId, Body)>) {
+        messages.into_iter().for_each(|(to, body)| self.send(to, body));
     }
 
     pub fn disk(&mut self, request: DiskRequest) -> DiskId {

@@ -9,6 +9,7 @@ use std::time::Duration;
 use crate::message::Body;
 use crate::outbox::Outbox;
 use crate::state::{Action, Command, Outcome};
+use crate::timing::REPROPOSE_HEARTBEATS;
 use crate::{Config, Failure, Member, NodeId, Ticket};
 
 /// The most requests that may wait for the log at once.
@@ -68,9 +69,16 @@ impl Proposals {
         }
     }
 
-    /// Whether a request in this run's name can be one that it remembers making.
-    pub fn recognises(&self, serial: u64, action: &Action) -> bool {
-        serial < self.next_serial && self.pending.get(&serial).is_none_or(|it| it.action == *action)
+    /// Whether any of `commands` is a request in the name of this `run` that it does not remember
+    /// making. It would then take the outcome of that request for the outcome of a new one.
+    pub fn has_forgotten_any(&self, run: Member, commands: &[Command]) -> bool {
+        commands.iter().any(|command| match command {
+            Command::Request { origin, serial, action, .. } if *origin == run => {
+                let differs = self.pending.get(serial).is_some_and(|it| it.action != *action);
+                *serial >= self.next_serial || differs
+            }
+            _ => false,
+        })
     }
 
     /// Answers a request that this node has just applied.
@@ -88,14 +96,14 @@ impl Proposals {
     }
 
     /// Gives up on overdue requests, and has the rest resent if the oldest is stuck.
-    pub fn tend(&mut self, config: &Config, now: Duration, out: &mut Outbox) {
+    pub fn on_heartbeat(&mut self, config: &Config, now: Duration, out: &mut Outbox) {
         for (_, overdue) in self.pending.extract_if(.., |_, pending| pending.deadline <= now) {
             out.fail(overdue.tickets, &Failure::TimedOut);
         }
         let Some(&oldest) = self.pending.keys().next() else { return };
         if oldest != self.oldest.0 {
             self.oldest = (oldest, now);
-        } else if now >= self.oldest.1 + 2 * config.heartbeat {
+        } else if now >= self.oldest.1 + REPROPOSE_HEARTBEATS * config.heartbeat {
             (self.oldest.1, self.unsent) = (now, 0);
         }
     }

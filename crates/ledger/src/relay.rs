@@ -17,59 +17,13 @@ use std::collections::BTreeMap;
 use std::mem;
 use std::time::Duration;
 
-use borsh::{BorshDeserialize, BorshSerialize};
-
-use crate::NodeId;
-use crate::blobs::FragmentMessage;
-use crate::consensus::RaftMessage;
-use crate::message::Body;
+use crate::message::{Body, Envelope, RelayMessage, Topic};
 use crate::node_set::NodeSet;
-use crate::outbox::Outbox;
+use crate::timing::RELAY_GATHER;
+use crate::{Config, Grid, Membership, NodeId};
 
-/// How long the first reply waits at a relay for the rest of its group.
-const GATHER_FOR: Duration = Duration::from_millis(2);
-
-/// A message that may be relayed.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) enum Envelope {
-    Raft(RaftMessage),
-    Fragment(FragmentMessage),
-}
-
-/// Keeps apart the replies that one origin gets as leader and as writer, which sync separately.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Topic {
-    Raft,
-    Fragment,
-}
-
-impl Envelope {
-    pub fn topic(&self) -> Topic {
-        match self {
-            Self::Raft(_) => Topic::Raft,
-            Self::Fragment(_) => Topic::Fragment,
-        }
-    }
-
-    fn expects_reply(&self) -> bool {
-        !matches!(self, Self::Raft(message) if message.is_commit())
-    }
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) enum RelayMessage {
-    /// Envelopes, each with the nodes that are to get it.
-    Spread(Vec<(Vec<NodeId>, Envelope)>),
-    Passed {
-        origin: NodeId,
-        envelope: Envelope,
-    },
-    Reply {
-        origin: NodeId,
-        envelope: Envelope,
-    },
-    Gathered(Vec<(NodeId, Envelope)>),
-}
+/// Messages to send, each with its receiver.
+type Outgoing = Vec<(NodeId, Body)>;
 
 /// The replies that a relay holds for one origin.
 #[derive(Default)]
@@ -79,8 +33,9 @@ struct Gathering {
     due: Option<Duration>,
 }
 
-#[derive(Default)]
 pub(crate) struct Relays {
+    node: NodeId,
+    pub grid: Grid,
     /// The fewest nodes that are worth relaying to.
     threshold: usize,
     /// The relay that brought an origin's last envelope, if one did. Replies go back the same way.
@@ -89,8 +44,14 @@ pub(crate) struct Relays {
 }
 
 impl Relays {
-    pub fn new(threshold: u32) -> Self {
-        Self { threshold: threshold as usize, ..Self::default() }
+    pub fn new(config: &Config, membership: &Membership) -> Self {
+        Self {
+            node: config.node,
+            grid: Grid::new(membership.nodes(), config.mesh_up_to),
+            threshold: config.relay_from as usize,
+            routes: BTreeMap::new(),
+            gatherings: BTreeMap::new(),
+        }
     }
 
     pub fn heard_directly(&mut self, from: NodeId, topic: Topic) {
@@ -100,22 +61,20 @@ impl Relays {
     pub fn wake_at(&self) -> Duration {
         self.gatherings.values().filter_map(|it| it.due).min().unwrap_or(Duration::MAX)
     }
-}
 
-impl Outbox {
-    /// Sends many envelopes at once. Those for nodes that are not `lively` go directly.
-    pub fn spread(&mut self, envelopes: Vec<(NodeId, Envelope)>, lively: &NodeSet) {
-        let is_worthwhile = envelopes.len() >= self.relays.threshold;
+    /// Addresses many envelopes at once. Those for nodes that are not `responsive` go directly.
+    pub fn spread(&self, envelopes: Vec<(NodeId, Envelope)>, responsive: &NodeSet) -> Outgoing {
+        let is_worthwhile = envelopes.len() >= self.threshold;
         let count = match self.grid.is_sparse() {
             true => self.grid.columns(),
-            false => (lively.len() as usize).isqrt().next_power_of_two(),
+            false => (responsive.len() as usize).isqrt().next_power_of_two(),
         };
-        let mut groups = vec![Vec::new(); count];
+        let (mut groups, mut outgoing) = (vec![Vec::new(); count], Vec::new());
         for (to, envelope) in envelopes {
-            if is_worthwhile && to != self.node && lively.contains(to) {
+            if is_worthwhile && to != self.node && responsive.contains(to) {
                 groups[self.group_of(to, count)].push((to, envelope));
             } else {
-                self.send(to, envelope);
+                outgoing.push((to, envelope.into()));
             }
         }
         for mut group in groups.into_iter().filter(|group| !group.is_empty()) {
@@ -125,8 +84,9 @@ impl Outbox {
             let once = |run: &[(NodeId, Envelope)]| {
                 (run.iter().map(|it| it.0).collect(), run[0].1.clone())
             };
-            self.send(relay, RelayMessage::Spread(alike.map(once).collect()));
+            outgoing.push((relay, RelayMessage::Spread(alike.map(once).collect()).into()));
         }
+        outgoing
     }
 
     fn group_of(&self, node: NodeId, groups: usize) -> usize {
@@ -144,74 +104,63 @@ impl Outbox {
         group[index % group.len()].0
     }
 
-    /// Answers `origin` by the way that its envelope came.
-    pub fn reply(&mut self, origin: NodeId, envelope: Envelope) {
-        match self.relays.routes.get(&(origin, envelope.topic())) {
-            Some(&relay) => self.send(relay, RelayMessage::Reply { origin, envelope }),
-            None => self.send(origin, envelope),
+    /// Addresses an answer to `origin` so that it goes by the way that its envelope came.
+    pub fn reply(&self, origin: NodeId, envelope: Envelope) -> (NodeId, Body) {
+        match self.routes.get(&(origin, envelope.topic())) {
+            Some(&relay) => (relay, RelayMessage::Reply { origin, envelope }.into()),
+            None => (origin, envelope.into()),
         }
     }
 
-    /// Does a relay's part, and returns the envelopes that are for this node, with their senders.
-    pub fn relay(
+    /// Does a relay's part. Also returns the envelopes that are for this node, with their senders.
+    pub fn receive(
         &mut self,
         from: NodeId,
         message: RelayMessage,
         now: Duration,
-    ) -> Vec<(NodeId, Envelope)> {
+    ) -> (Outgoing, Vec<(NodeId, Envelope)>) {
         match message {
-            RelayMessage::Spread(envelopes) => self.pass_on(from, envelopes),
+            RelayMessage::Spread(envelopes) => (self.pass_on(from, envelopes), Vec::new()),
             RelayMessage::Passed { origin, envelope } => {
-                self.relays.routes.insert((origin, envelope.topic()), from);
-                return vec![(origin, envelope)];
+                self.routes.insert((origin, envelope.topic()), from);
+                (Vec::new(), vec![(origin, envelope)])
             }
             RelayMessage::Reply { origin, envelope } => {
-                let gathering =
-                    self.relays.gatherings.entry((origin, envelope.topic())).or_default();
+                let gathering = self.gatherings.entry((origin, envelope.topic())).or_default();
                 gathering.awaited.retain(|&node| node != from);
                 gathering.replies.push((from, envelope));
-                let due = gathering.due.get_or_insert(now + GATHER_FOR);
+                let due = gathering.due.get_or_insert(now + RELAY_GATHER);
                 *due = if gathering.awaited.is_empty() { now } else { *due };
+                Default::default()
             }
-            RelayMessage::Gathered(replies) => return replies,
+            RelayMessage::Gathered(replies) => (Vec::new(), replies),
         }
-        Vec::new()
     }
 
-    fn pass_on(&mut self, origin: NodeId, envelopes: Vec<(Vec<NodeId>, Envelope)>) {
+    fn pass_on(&mut self, origin: NodeId, envelopes: Vec<(Vec<NodeId>, Envelope)>) -> Outgoing {
         if let Some((_, first)) = envelopes.first().filter(|(_, envelope)| envelope.expects_reply())
         {
-            let gathering = self.relays.gatherings.entry((origin, first.topic())).or_default();
+            let gathering = self.gatherings.entry((origin, first.topic())).or_default();
             gathering.awaited = envelopes.iter().flat_map(|(nodes, _)| nodes).copied().collect();
         }
+        let mut outgoing = Vec::new();
         for (nodes, envelope) in envelopes {
-            for node in nodes {
-                self.send(node, RelayMessage::Passed { origin, envelope: envelope.clone() });
-            }
+            let passed = Body::from(RelayMessage::Passed { origin, envelope });
+            outgoing.extend(nodes.into_iter().map(|node| (node, passed.clone())));
         }
+        outgoing
     }
 
-    /// Sends on the replies that are complete, or have waited long enough.
-    pub fn flush_replies(&mut self, now: Duration) {
-        let mut gatherings = mem::take(&mut self.relays.gatherings);
-        gatherings.retain(|&(origin, _), gathering| {
+    /// The replies that are complete, or have waited long enough.
+    pub fn due_replies(&mut self, now: Duration) -> Outgoing {
+        let mut outgoing = Vec::new();
+        self.gatherings.retain(|&(origin, _), gathering| {
             if gathering.due.take_if(|due| *due <= now).is_some() {
-                self.send(origin, RelayMessage::Gathered(mem::take(&mut gathering.replies)));
+                let replies = RelayMessage::Gathered(mem::take(&mut gathering.replies));
+                outgoing.push((origin, replies.into()));
             }
             gathering.due.is_some() || !gathering.awaited.is_empty()
         });
-        self.relays.gatherings = gatherings;
-    }
-}
-
-impl From<Envelope> for Body {
-    fn from(envelope: Envelope) -> Self {
-        Self::Envelope(envelope)
-    }
-}
-
-impl From<RelayMessage> for Body {
-    fn from(message: RelayMessage) -> Self {
-        Self::Relay(message)
+        outgoing
     }
 }

@@ -16,12 +16,12 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tidewater_progress::Epoch;
 
-use crate::admission::Identity;
 use crate::code::Coding;
-use crate::consensus::Log;
-use crate::ids::Position;
-use crate::log_store::{LogWriter, encode, load};
+use crate::disk::{LogWriter, encode, key, load};
 use crate::membership::{FolderId, Formation};
+use crate::position::Position;
+use crate::raft::Log;
+use crate::rejoin::Identity;
 use crate::state::{Command, MissingBatch};
 use crate::{BlobId, ClusterId, Config, LogKey, NodeId, State, Urgency, fragments_needed};
 
@@ -244,7 +244,7 @@ impl Salvage {
         Log::store_starting_at(self.end, &encode(&self.state), &mut writer);
         let log_of = |node| {
             let config = Config { node: NodeId(node), ..self.config.clone() };
-            writer.put(LogKey::IDENTITY, &Identity::of_initial_node(&config, formation.clone()));
+            writer.put(key::IDENTITY, &Identity::of_initial_node(&config, formation.clone()));
             writer.queued_values()
         };
         (0..self.config.nodes).map(log_of).collect()
@@ -261,7 +261,7 @@ struct Survivor {
 
 impl Survivor {
     fn read(stored: &StoredLog) -> Option<Survivor> {
-        let identity: Identity = load(stored, LogKey::IDENTITY).ok()??;
+        let identity: Identity = load(stored, key::IDENTITY).ok()??;
         let (cluster, initial_nodes) = identity.origin()?;
         let log = Log::load(NodeId(0), stored).ok().filter(|log| log.end().index > 0)?;
         let snapshot = match log.snapshot_state() {

@@ -12,9 +12,9 @@ use std::time::Duration;
 use super::task::Encoded;
 use super::{Coding, Context, FragmentMessage};
 use crate::config::planted;
+use crate::message::Envelope;
 use crate::node_set::NodeSet;
 use crate::placement::Placement;
-use crate::relay::Envelope;
 use crate::state::Descriptor;
 use crate::{BlobId, Incarnation, NodeId, Urgency};
 

@@ -13,7 +13,7 @@ use super::task::Work;
 use super::writer::LIFETIME_TICKS;
 use super::{Context, FragmentMessage, Task};
 use crate::config::planted;
-use crate::relay::Envelope;
+use crate::message::Envelope;
 use crate::{BlobId, DiskError, DiskId, DiskRequest, DiskResult, NodeId, State, Urgency};
 
 /// A fragment that is still unclaimed at this age is probably an orphan.

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::code::Coding;
-use crate::log_store::encode;
+use crate::disk::encode;
 use crate::{BlobId, NodeId, Urgency};
 
 /// Coding or checking to be run on any thread.

@@ -7,7 +7,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::ids::Position;
+use crate::position::Position;
 
 pub(crate) const MISSED_A_CHANGE: &str = "this node's disk is from before a change of nodes, and \
                                           has gone on with another history than the cluster's; it \

@@ -8,8 +8,8 @@ use super::batch_ids::BatchId;
 use super::members::Resize;
 use super::votes::Part;
 use crate::code::Coding;
-use crate::ids::Position;
 use crate::node_set::NodeSet;
+use crate::position::Position;
 use crate::{BlobId, Build, BuildStep, Cut, Incarnation, Member, NewGeneration, NodeId};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::ids::Position;
 use crate::membership::{Applied, MAX_NODES, Membership, Stage};
 use crate::node_set::NodeSet;
+use crate::position::Position;
 use crate::{NodeId, Objection};
 
 /// Nodes to add and to remove. Asking again is harmless, and asking for the opposite undoes a

@@ -48,10 +48,10 @@ pub(crate) use self::runs::Start;
 use self::terms::Terms;
 pub use self::votes::{After, Part};
 use crate::code::Coding;
-use crate::ids::Position;
 use crate::membership::{Membership, Stage};
 use crate::node_set::NodeSet;
 use crate::placement::{fragments_needed, is_readable_by};
+use crate::position::Position;
 use crate::{BlobId, Cut, Failure, Incarnation, Member, NewGeneration, NodeId, Reply, Urgency};
 
 /// All that the cluster has agreed on, as far as one node has applied it.

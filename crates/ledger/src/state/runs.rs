@@ -12,8 +12,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::command::Descriptor;
-use crate::ids::Position;
 use crate::node_set::NodeSet;
+use crate::position::Position;
 use crate::{Incarnation, Member, Membership, NodeId};
 
 /// A start that the ledger has recorded.

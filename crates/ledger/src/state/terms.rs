@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use borsh::{BorshDeserialize, BorshSerialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::ids::Position;
+use crate::position::Position;
 
 /// How many terms are remembered. Only those in which something committed count.
 const MAX_TERMS: usize = 4096;

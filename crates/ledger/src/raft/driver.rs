@@ -7,15 +7,14 @@ use bytes::Bytes;
 use raft::eraftpb::{Message, MessageType};
 use raft::{GetEntriesContext, RawNode, Ready, SnapshotStatus, StateRole};
 
-use super::lineage::{Landmark, Lineage};
-use super::log::{Log, StoredSnapshot};
+use super::log::Log;
 use super::voters;
-use super::wire::{Kind, Loan, RaftMessage, node_id, raft_id};
-use crate::ids::Position;
-use crate::log_store::{LogWriter, Mark};
+use super::wire::{from_raft, node_id, raft_id, snapshot_from_raft, to_raft};
+use crate::disk::{LogWriter, Mark};
+use crate::message::{Envelope, Kind, LogTail, RaftMessage};
 use crate::node_set::NodeSet;
 use crate::outbox::Outbox;
-use crate::relay::Envelope;
+use crate::position::{HashedPosition, LogHash, Position};
 use crate::{Config, Membership, NodeId};
 
 const MAX_MESSAGE_BYTES: u64 = 1 << 20;
@@ -34,15 +33,18 @@ struct Unsynced {
 }
 
 pub(super) struct RaftDriver {
+    node: NodeId,
     raft: RawNode<Log>,
+    /// Set from a proposal until Raft hands over the appends that carry it.
+    spread_to: Option<NodeSet>,
     unsynced: VecDeque<Unsynced>,
     /// The highest commit that this node has been told of, which may be beyond its log.
     told: Position,
-    /// The highest that it has been told of with its lineage.
-    shown: Landmark,
+    /// The highest that it has been told of with its hash.
+    shown: HashedPosition,
     handed_out: u64,
     /// The furthest that this run has found its log, synced it, or told a leader that it has.
-    vouched_for: u64,
+    acknowledged_through: u64,
 }
 
 impl RaftDriver {
@@ -61,7 +63,16 @@ impl RaftDriver {
         let logger = slog::Logger::root(slog::Discard, slog::o!());
         let raft = RawNode::new(&settings, log, &logger).expect("the settings are valid");
         let (unsynced, told, shown) = Default::default();
-        Self { raft, unsynced, told, shown, handed_out: applied, vouched_for: 0 }
+        Self {
+            node: config.node,
+            raft,
+            spread_to: None,
+            unsynced,
+            told,
+            shown,
+            handed_out: applied,
+            acknowledged_through: 0,
+        }
     }
 
     pub fn term(&self) -> u64 {
@@ -82,24 +93,29 @@ impl RaftDriver {
         Position { term, index }
     }
 
-    pub fn commit_landmark(&self) -> Landmark {
+    pub fn hashed_commit(&self) -> HashedPosition {
         let at = self.commit();
-        Landmark { at, lineage: self.lineage(at).expect("the last commit is never trimmed") }
+        HashedPosition { at, hash: self.hash(at).expect("the last commit is never trimmed") }
     }
 
-    /// The lineage of this node's entry at that position, if it has one.
-    pub fn lineage(&self, at: Position) -> Option<Lineage> {
+    /// The hash of this node's entry at that position, if it has one.
+    pub fn hash(&self, at: Position) -> Option<LogHash> {
         let log = &self.raft.raft.raft_log;
         if at.index > log.last_index() || !log.match_term(at.index, at.term) {
             return None;
         }
         // Raft has yet to hand over the newest part of the log.
         let stored = match &log.unstable.snapshot {
-            Some(snapshot) => StoredSnapshot::from_raft(snapshot).landmark().lineage,
-            None => self.log().lineage(at.index.min(log.unstable.offset - 1))?,
+            Some(snapshot) => snapshot_from_raft(snapshot).end().hash,
+            None => self.log().hash(at.index.min(log.unstable.offset - 1))?,
         };
         let newest = log.unstable.entries.iter().take_while(|entry| entry.index <= at.index);
-        Some(newest.fold(stored, |lineage, entry| lineage.then(&entry.data)))
+        Some(newest.fold(stored, |hash, entry| hash.then(&entry.data)))
+    }
+
+    /// Whether this node has another entry of that term in that place.
+    pub fn differs_from(&self, theirs: &HashedPosition) -> bool {
+        self.hash(theirs.at).is_some_and(|ours| ours != theirs.hash)
     }
 
     /// The latest entry that this node knows to have committed, whether or not it has it.
@@ -111,8 +127,8 @@ impl RaftDriver {
         self.told = self.told.max(commit);
     }
 
-    pub fn vouched_for(&self) -> u64 {
-        self.vouched_for
+    pub fn acknowledged_through(&self) -> u64 {
+        self.acknowledged_through
     }
 
     /// How many entries are not known to have committed.
@@ -136,11 +152,11 @@ impl RaftDriver {
     }
 
     pub fn reconfigure(&mut self, membership: &Membership) {
-        let node = node_id(self.raft.raft.id);
+        let node = self.node;
         // A leader that is leaving stays until it has spread the news.
         let may_stay = membership.may_lead(node) || (self.leads() && membership.contains(node));
         if !may_stay && self.raft.raft.state != StateRole::Follower {
-            self.stand_down(0);
+            self.become_follower(0);
         }
         voters::reconfigure(&mut self.raft, membership);
     }
@@ -158,7 +174,7 @@ impl RaftDriver {
     }
 
     /// Asks who would vote for this node in the next term, without leaving its present role.
-    pub fn ask_for_pre_votes(&self, peers: impl Iterator<Item = NodeId>, out: &mut Outbox) {
+    pub fn ask_for_pre_votes(&mut self, peers: impl Iterator<Item = NodeId>, out: &mut Outbox) {
         let Position { term: log_term, index } = self.last();
         let (msg_type, term) = (MessageType::MsgRequestPreVote, self.term() + 1);
         let request = Message { msg_type, term, log_term, index, ..Message::default() };
@@ -166,88 +182,95 @@ impl RaftDriver {
     }
 
     /// Becomes a follower of no one, in `term` if that is later than this node's own.
-    pub fn stand_down(&mut self, term: u64) {
+    pub fn become_follower(&mut self, term: u64) {
         self.raft.raft.become_follower(term.max(self.term()), raft::INVALID_ID);
     }
 
-    /// Uses up this term's vote, in case an earlier run cast it and the disk has forgotten.
-    pub fn forgo_vote(&mut self) {
-        let raft = &mut self.raft.raft;
-        if raft.vote == raft::INVALID_ID && raft.term > 0 {
-            raft.vote = raft.id;
-        }
+    /// Enters a later `term` with its vote used up, in case an earlier run cast it and the disk has
+    /// forgotten. Raft is asked for that vote in this node's own name.
+    pub fn enter_term_without_vote(&mut self, term: u64) {
+        let last = self.last();
+        let kind = Kind::AskVote { is_pre_vote: false, last, tail: Vec::new(), is_author: false };
+        self.step(self.node, RaftMessage { term, kind });
     }
 
-    /// Appends an entry, and returns the envelopes that carry it to the followers.
-    pub fn propose(&mut self, entry: Vec<u8>) -> Vec<(NodeId, Envelope)> {
+    /// Appends an entry, which may go to the `responsive` followers through relays.
+    pub fn propose(&mut self, entry: Vec<u8>, responsive: &NodeSet) {
         self.raft.propose(Vec::new(), entry).expect("a leader takes every proposal");
-        let is_append = |message: &mut Message| message.msg_type == MessageType::MsgAppend;
-        let appends: Vec<_> = self.raft.raft.msgs.extract_if(.., is_append).collect();
-        let appends = appends.into_iter().filter_map(|message| self.mirror(message));
-        appends.map(|(to, message)| (to, Envelope::Raft(message))).collect()
+        self.spread_to = Some(responsive.clone());
     }
 
-    fn mirror(&self, message: Message) -> Option<(NodeId, RaftMessage)> {
-        let (to, led_in) = (node_id(message.to), self.log().led_in());
-        Some((to, RaftMessage::from_raft(message, |at| self.lineage(at), led_in)?))
-    }
-
-    fn send(&self, messages: Vec<Message>, out: &mut Outbox) {
-        for (to, message) in messages.into_iter().filter_map(|message| self.mirror(message)) {
+    fn send(&mut self, messages: Vec<Message>, out: &mut Outbox) {
+        let mut appends = Vec::new();
+        for message in messages {
+            let to = node_id(message.to);
+            let Some(message) = from_raft(message, |at| self.hash(at), self.log().led_in()) else {
+                continue;
+            };
             match message.kind {
+                Kind::Append { .. } if self.spread_to.is_some() => {
+                    appends.push((to, Envelope::Raft(message)));
+                }
                 Kind::Appended { .. } => out.reply(to, Envelope::Raft(message)),
                 _ => out.send_as(message.urgency(), to, message),
             }
         }
+        if let Some(responsive) = self.spread_to.take_if(|_| !appends.is_empty()) {
+            out.spread(appends, &responsive);
+        }
     }
 
-    pub fn step(&mut self, from: NodeId, message: RaftMessage, config: &Config) {
-        let mut just_told = Landmark::default();
+    pub fn step(&mut self, from: NodeId, message: RaftMessage) {
+        let mut just_told = HashedPosition::default();
         match message.kind {
             Kind::Commit(commit) | Kind::Heartbeat { commit, .. } => {
                 just_told = commit;
                 self.shown = std::cmp::max_by_key(self.shown, commit, |it| it.at);
             }
             Kind::Rejected { index, hint } if message.term == self.term() => {
-                self.doubt_follower(from, index, hint);
+                self.reset_progress(from, index, hint);
             }
             _ => {}
         }
-        if let Some(message) = message.into_raft(from, config) {
+        if let Some(message) = to_raft(message, from, self.node) {
             // An error means only that Raft had no use for the message.
             let _ = self.raft.step(message);
         }
         // Having the committed entry proves that the log before it is the leader's too.
-        for Landmark { at, lineage } in [just_told, self.shown] {
-            if !self.leads() && self.lineage(at) == Some(lineage) {
+        for HashedPosition { at, hash } in [just_told, self.shown] {
+            if !self.leads() && self.hash(at) == Some(hash) {
                 self.raft.raft.raft_log.maybe_commit(at.index, at.term);
             }
         }
     }
 
     /// What would bring a log that has committed up to `at` nearer to this one.
-    pub fn log_after(&self, at: Position) -> Option<Loan> {
+    pub fn log_after(&self, at: Position) -> Option<LogTail> {
         let log = &self.raft.raft.raft_log;
-        let Some(lineage) = self.lineage(at) else {
+        let Some(hash) = self.hash(at) else {
             let snapshot = self.log().stored_snapshot();
-            return (snapshot.at.index > at.index).then(|| Loan::Snapshot(snapshot.clone()));
+            return (snapshot.at.index > at.index).then(|| LogTail::Snapshot(snapshot.clone()));
         };
         let entries = log.entries(at.index + 1, None, GetEntriesContext::empty(false)).ok()?;
         let entries = entries.into_iter().map(|entry| (entry.term, entry.data)).collect();
-        Some(Loan::Entries { after: Landmark { at, lineage }, entries, commit: log.committed })
+        Some(LogTail::Entries {
+            after: HashedPosition { at, hash },
+            entries,
+            commit: log.committed,
+        })
     }
 
-    /// Takes an append or a snapshot as if from this term's leader, and then forgets that.
-    pub fn take_unconfirmed(&mut self, from: NodeId, kind: Kind, config: &Config) {
-        let unsent = self.raft.raft.msgs.len();
-        self.step(from, RaftMessage { term: self.term(), kind }, config);
-        self.raft.raft.msgs.truncate(unsent);
-        self.stand_down(0);
+    /// Takes another node's log. Raft is told that it comes from this node, so the acknowledgement
+    /// goes nowhere, and counts towards no commit.
+    pub fn adopt(&mut self, tail: LogTail) {
+        self.step(self.node, RaftMessage { term: self.term(), kind: tail.into() });
+        self.become_follower(0);
     }
 
     /// Raft assumes that a follower keeps what it has confirmed, and would ignore one that says
-    /// otherwise for ever. Starting over with it is always safe.
-    fn doubt_follower(&mut self, follower: NodeId, rejected: u64, hint: Position) {
+    /// otherwise for ever. Starting over with it is always safe. The crate has no call for that, so
+    /// this is the one place where we set its fields.
+    fn reset_progress(&mut self, follower: NodeId, rejected: u64, hint: Position) {
         if let Some(progress) = self.raft.raft.mut_prs().get_mut(raft_id(follower))
             && (rejected <= progress.matched || hint.index < progress.matched)
             && progress.matched > 0
@@ -299,8 +322,9 @@ impl RaftDriver {
         loop {
             while let Some(synced) = self.unsynced.pop_front_if(|it| writer.is_durable(it.mark)) {
                 self.raft.on_persist_ready(synced.number);
-                let confirmed = synced.messages.iter().filter(|it| is_confirmation(it));
-                self.vouched_for = confirmed.map(|it| it.index).fold(self.vouched_for, u64::max);
+                let confirmed = synced.messages.iter().filter(|it| is_acknowledgement(it));
+                self.acknowledged_through =
+                    confirmed.map(|it| it.index).fold(self.acknowledged_through, u64::max);
                 self.send(synced.messages, out);
             }
             if !self.raft.has_ready() {
@@ -317,7 +341,7 @@ impl RaftDriver {
             committed.push(Committed::Entry { at, data });
         }
         let log = &self.raft.raft.raft_log;
-        self.vouched_for = self.vouched_for.max(log.persisted);
+        self.acknowledged_through = self.acknowledged_through.max(log.persisted);
         let applied = self.handed_out.min(log.persisted);
         if applied > log.applied {
             self.raft.advance_apply_to(applied);
@@ -333,7 +357,7 @@ impl RaftDriver {
         out: &mut Outbox,
     ) {
         if !ready.snapshot().is_empty() {
-            let snapshot = StoredSnapshot::from_raft(ready.snapshot());
+            let snapshot = snapshot_from_raft(ready.snapshot());
             self.handed_out = snapshot.at.index;
             committed.push(Committed::Snapshot(snapshot.state()));
             self.log_mut().install(snapshot, writer);
@@ -347,7 +371,9 @@ impl RaftDriver {
             self.log_mut().set_hard_state(hard_state.clone(), writer);
         }
         self.send(ready.take_messages(), out);
+        self.spread_to = None;
         let mut messages = ready.take_persisted_messages();
+        messages.retain(|it| it.to != raft_id(self.node));
         // A pre-vote is answered at once or never. What is being synced may be a vote that elects a
         // leader, whom a late answer would then help to depose.
         messages
@@ -357,6 +383,6 @@ impl RaftDriver {
     }
 }
 
-fn is_confirmation(message: &Message) -> bool {
+fn is_acknowledgement(message: &Message) -> bool {
     message.msg_type == MessageType::MsgAppendResponse && !message.reject
 }

@@ -8,44 +8,41 @@
 //! [backs off](backoff).
 
 mod backoff;
+mod driver;
 mod election_timer;
 mod forks;
 mod group_commit;
 mod leader;
-mod lineage;
-mod loan;
 mod log;
-mod raft_driver;
+mod log_fetch;
 mod voters;
 mod wire;
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::rngs::StdRng;
 
 use self::backoff::Backoff;
+pub(crate) use self::driver::Committed;
+use self::driver::RaftDriver;
 use self::election_timer::ElectionTimer;
 pub(crate) use self::forks::{FORKED, GONE_BACK};
+use self::forks::{Fork, Forks};
 use self::leader::Leader;
-pub(crate) use self::lineage::Landmark;
 pub(crate) use self::log::Log;
-pub(crate) use self::raft_driver::Committed;
-use self::raft_driver::RaftDriver;
-use self::wire::Kind;
-pub(crate) use self::wire::RaftMessage;
+use self::log_fetch::LogFetches;
 use crate::config::planted;
-use crate::ids::Position;
-use crate::log_store::{LogWriter, encode};
+use crate::disk::{LogWriter, encode};
+use crate::message::{Envelope, Kind, LogTail, RaftMessage};
 use crate::node_set::NodeSet;
 use crate::outbox::Outbox;
-use crate::relay::Envelope;
+use crate::position::{HashedPosition, Position};
 use crate::state::{Changes, Command};
 use crate::{Config, Membership, NodeId, State};
 
 /// How far this node may take part, given what is known about its disk.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Rights {
+pub(crate) struct Participation {
     /// Whether it may take entries, and so count towards their commit.
     pub follows: bool,
     /// If it may vote: the least that a candidate's log must reach. That goes for itself too.
@@ -77,13 +74,8 @@ pub(crate) struct Consensus {
     would_start_again: NodeSet,
     leading: Option<Leader>,
     heard: Heard,
-    /// The latest term of any node that has told this one of a commit.
-    latest_teller: u64,
-    disputed: Option<Position>,
-    /// Where each peer last said that its log ended.
-    ends: BTreeMap<NodeId, Landmark>,
-    /// What each peer last asked to borrow, and until when that may still be on its way.
-    loans: BTreeMap<NodeId, (Position, Duration)>,
+    forks: Forks,
+    fetches: LogFetches,
 }
 
 impl Consensus {
@@ -103,10 +95,8 @@ impl Consensus {
             would_start_again: NodeSet::default(),
             leading: None,
             heard: Heard::default(),
-            latest_teller: 0,
-            disputed: None,
-            ends: BTreeMap::new(),
-            loans: BTreeMap::new(),
+            forks: Forks::default(),
+            fetches: LogFetches::default(),
         };
         consensus.reconfigure(membership);
         consensus
@@ -133,9 +123,9 @@ impl Consensus {
         self.driver.last()
     }
 
-    pub fn last_landmark(&self) -> Landmark {
+    pub fn hashed_last(&self) -> HashedPosition {
         let at = self.last();
-        Landmark { at, lineage: self.driver.lineage(at).expect("the last entry is never trimmed") }
+        HashedPosition { at, hash: self.driver.hash(at).expect("the last entry is never trimmed") }
     }
 
     /// The latest committed entry that this node has.
@@ -152,18 +142,39 @@ impl Consensus {
     }
 
     /// No leader can have heard this run confirm the log beyond this index.
-    pub fn vouched_for(&self) -> u64 {
-        self.driver.vouched_for()
+    pub fn acknowledged_through(&self) -> u64 {
+        self.driver.acknowledged_through()
     }
 
-    /// Such a log could win only with the vote of a node that has forgotten that entry.
-    fn lacks_a_commit(&self, last: Position) -> bool {
-        last < self.known_commit() && !planted!(self.config, WipedNodeVotes)
+    /// Whether to vote for a log that ends at `last`, or to stand with it. One that lacks a commit
+    /// could win only with the vote of a node that has forgotten that entry.
+    fn may_elect(&self, last: Position, participation: Participation) -> bool {
+        let has_every_commit = last >= self.known_commit() || planted!(self.config, WipedNodeVotes);
+        has_every_commit && participation.votes_from.is_some_and(|least| last >= least)
     }
 
-    /// Whether to vote for a log that ends at `last`, or to stand with it.
-    fn may_elect(&self, last: Position, rights: Rights) -> bool {
-        rights.votes_from.is_some_and(|least| last >= least) && !self.lacks_a_commit(last)
+    /// Notes where a peer's log ends, to compare with candidates' logs.
+    pub fn note_end(&mut self, peer: NodeId, end: HashedPosition) {
+        self.forks.ends.insert(peer, end);
+    }
+
+    /// Whether a voter has refused this log for its hash, so that it may never win.
+    pub fn is_disputed(&self) -> bool {
+        self.forks.disputed == Some(self.last())
+    }
+
+    /// Whether a peer's entry is one that only this node can have written, though it has no memory of
+    /// that. Once out of office, it can tell only if it has filled the place again. That holds after a
+    /// restart too, when its false entries could otherwise win it an election.
+    pub fn has_forgotten_writing(&self, theirs: HashedPosition) -> bool {
+        let is_yet_to_come = self.leading.is_some() && theirs.at > self.last();
+        let is_its_term = self.driver.log().led_in() == Some(theirs.at.term);
+        is_its_term && (is_yet_to_come || self.driver.differs_from(&theirs))
+    }
+
+    /// Asks for all that a peer has beyond this node's last commit.
+    pub fn fetch_log_from(&self, peer: NodeId, out: &mut Outbox) {
+        out.send(peer, RaftMessage { term: self.term(), kind: Kind::FetchLog(self.commit()) });
     }
 
     pub fn entries_since_snapshot(&self) -> u64 {
@@ -193,8 +204,7 @@ impl Consensus {
     /// Moves on to a term that some node has reached, as an earlier run of this one may have.
     pub fn learn_term(&mut self, term: u64) {
         if term > self.term() {
-            self.driver.stand_down(term);
-            self.driver.forgo_vote();
+            self.driver.enter_term_without_vote(term);
             self.leading = None;
         }
     }
@@ -210,104 +220,167 @@ impl Consensus {
         &mut self,
         from: NodeId,
         message: RaftMessage,
-        rights: Rights,
+        participation: Participation,
         now: Duration,
         out: &mut Outbox,
     ) {
-        let (term, is_current) = (message.term, message.term >= self.term());
-        match message.kind {
-            Kind::Borrow(after) => return self.lend(from, after, now, out),
-            Kind::Lent { loan, is_author } => {
-                let loan = RaftMessage { term, kind: loan.into() };
-                return self.take_loan(from, (loan, is_author), rights, now, out);
+        let term = message.term;
+        match self.forks.examine(&message, &self.driver) {
+            Some(Fork::Ours(reason)) => out.quarantine(reason),
+            Some(Fork::Senders) => out.send(from, RaftMessage { term, kind: Kind::Contradicted }),
+            Some(Fork::Undecided) => {}
+            None => {
+                if self.handle(from, &message, participation, now, out) && participation.follows {
+                    self.driver.step(from, message);
+                    self.notice_role(now, out);
+                }
             }
-            _ => {}
         }
-        if self.exposes_a_fork(from, &message, out) {
-            return;
-        }
-        if let Kind::Commit(commit) | Kind::Heartbeat { commit, .. } = message.kind {
-            self.learn_commit(commit.at);
-            self.latest_teller = self.latest_teller.max(term);
-        }
+    }
+
+    /// Does our part for a message, and returns whether the `raft` crate is to have it too. Each
+    /// kind has one arm, so their order means nothing.
+    fn handle(
+        &mut self,
+        from: NodeId,
+        message: &RaftMessage,
+        participation: Participation,
+        now: Duration,
+        out: &mut Outbox,
+    ) -> bool {
+        let (term, is_current) = (message.term, message.term >= self.term());
+        let is_leaderless = self.leader(now).is_none();
         match &message.kind {
-            Kind::Heartbeat { serial, reachable, .. } if is_current => {
+            Kind::Append { after, entries, .. } => {
+                let index = after.at.index.saturating_add(entries.len() as u64);
+                self.hear_leader(from, term, (0, index), now);
+                true
+            }
+            Kind::Snapshot(snapshot) => {
+                self.hear_leader(from, term, (0, snapshot.at.index), now);
+                true
+            }
+            Kind::Heartbeat { serial, commit, reachable } => {
+                self.hear_of_commit(commit.at, term);
                 if self.hear_leader(from, term, (*serial, 0), now) {
                     self.heard.reachable = reachable.clone();
                 }
-                if rights.follows && !rights.is_stalled {
+                if is_current && participation.follows && !participation.is_stalled {
                     out.reply(
                         from,
                         Envelope::Raft(RaftMessage { term, kind: Kind::HeartbeatReply }),
                     );
                 }
+                true
             }
-            Kind::Append { after, entries, .. } if is_current => {
-                let index = after.at.index.saturating_add(entries.len() as u64);
-                self.hear_leader(from, term, (0, index), now);
+            Kind::Commit(commit) => {
+                self.hear_of_commit(commit.at, term);
+                true
             }
-            Kind::Snapshot(snapshot) if is_current => {
-                self.hear_leader(from, term, (0, snapshot.landmark().at.index), now);
-            }
-            Kind::Farewell if self.leader(now) == Some(from) && term == self.heard.term => {
-                self.heard.until = now;
-                self.timer.arm_soon(now);
-            }
-            Kind::HeartbeatReply | Kind::Appended { .. } => {
-                if let Some(leader) = self.leading.as_mut().filter(|leader| leader.term == term)
-                    && self.membership.contains(from)
-                {
-                    leader.hear(from, &self.config, now);
-                    if message.kind == Kind::HeartbeatReply
-                        && !leader.may_chase(from, &self.driver, &self.config, now)
-                    {
-                        return;
-                    }
+            Kind::HeartbeatReply | Kind::Appended { .. } => self.hear_follower(from, message, now),
+            Kind::Rejected { .. } => true,
+            Kind::AskVote { is_pre_vote, last, tail, is_author } => {
+                if self.forks.disputes(tail, *is_author, &self.driver) {
+                    out.send(from, RaftMessage { term, kind: Kind::Disputed(*last) });
+                    return false;
                 }
-            }
-            Kind::AskVote { last, tail, is_author, .. } if self.disputes(tail, *is_author) => {
-                return out.send(from, RaftMessage { term, kind: Kind::Disputed(*last) });
-            }
-            Kind::Campaigning
-                if term > self.term() && rights.follows && self.leader(now).is_none() =>
-            {
-                self.driver.stand_down(term);
-                self.timer.arm(now);
-            }
-            Kind::Disputed(last) => self.disputed = Some(*last),
-            Kind::AskVote { last, trial, tail, .. } => {
                 tail.last().into_iter().for_each(|&end| self.note_end(from, end));
                 // The candidate may be asking only because it has not heard that the voters changed.
                 // Or it may lack a commit, and be about to win the vote of a disk that has gone back.
-                if (self.membership.version > 0 && rights.follows) || *last < self.driver.commit() {
-                    let kind = Kind::Commit(self.driver.commit_landmark());
+                if (self.membership.version > 0 && participation.follows) || *last < self.commit() {
+                    let kind = Kind::Commit(self.driver.hashed_commit());
                     out.send(from, RaftMessage { term: self.term(), kind });
                 }
                 // A node that alone has lost touch with the leader must not be able to depose it.
-                if self.leader(now).is_some() || !self.may_elect(*last, rights) {
-                    return;
+                let may_vote = is_leaderless && self.may_elect(*last, participation);
+                // Yield only to a candidate that could win this node's vote.
+                if may_vote && term > self.term() && *last >= self.last() {
+                    if *is_pre_vote { self.timer.yield_turn(now) } else { self.timer.arm(now) }
                 }
-                // Make way only for a candidate that could win this node's vote.
-                if term > self.term() && *last >= self.last() {
-                    if *trial { self.timer.make_way(now) } else { self.timer.arm(now) }
-                }
+                may_vote
             }
-            Kind::Vote { granted: true, .. } if !self.may_elect(self.last(), rights) => return,
-            Kind::Vote { granted: true, trial: true }
-                if self.driver.is_candidate() && term > self.term() =>
-            {
-                self.would_start_again.insert(from);
-                if self.membership.is_quorum(&self.would_start_again) {
-                    self.driver.campaign();
-                }
-                return;
+            &Kind::Vote { granted, is_pre_vote } => {
+                !granted || self.hear_grant(from, term, is_pre_vote, participation)
             }
-            _ => {}
+            Kind::StepDown => {
+                if self.leader(now) == Some(from) && term == self.heard.term {
+                    self.heard.until = now;
+                    self.timer.arm_soon(now);
+                }
+                false
+            }
+            Kind::Campaigning => {
+                if term > self.term() && participation.follows && is_leaderless {
+                    self.driver.become_follower(term);
+                    self.timer.arm(now);
+                }
+                false
+            }
+            Kind::Contradicted => {
+                if self.leading.as_ref().is_some_and(|leader| leader.term == term) {
+                    out.quarantine(GONE_BACK);
+                }
+                false
+            }
+            Kind::Disputed(last) => {
+                self.forks.disputed = Some(*last);
+                false
+            }
+            Kind::FetchLog(after) => {
+                if !self.is_disputed() {
+                    self.fetches.answer(from, *after, &self.driver, now, out);
+                }
+                false
+            }
+            Kind::FetchedLog { tail, is_author } => {
+                let places = RaftMessage { term, kind: tail.clone().into() }.positions();
+                let Some(end) = places.last().map(|place| place.at) else { return false };
+                // All of a snapshot has committed, so whatever it replaces never can.
+                let is_better = end > self.last() || matches!(tail, LogTail::Snapshot(_));
+                if self.forks.disputes(&places, *is_author, &self.driver) {
+                    out.send(from, RaftMessage { term, kind: Kind::Disputed(end) });
+                } else if is_better && participation.follows && is_leaderless {
+                    self.learn_term(term);
+                    self.driver.adopt(tail.clone());
+                }
+                false
+            }
         }
-        if rights.follows {
-            self.driver.step(from, message, &self.config);
-            self.notice_role(now, out);
+    }
+
+    fn hear_of_commit(&mut self, commit: Position, term: u64) {
+        self.learn_commit(commit);
+        self.forks.latest_commit_term = self.forks.latest_commit_term.max(term);
+    }
+
+    /// Renews a follower's lease. Returns whether the `raft` crate is to have its message.
+    fn hear_follower(&mut self, from: NodeId, message: &RaftMessage, now: Duration) -> bool {
+        let is_ours =
+            |leader: &&mut Leader| leader.term == message.term && self.membership.contains(from);
+        let Some(leader) = self.leading.as_mut().filter(is_ours) else { return true };
+        leader.hear(from, &self.config, now);
+        message.kind != Kind::HeartbeatReply
+            || leader.may_chase(from, &self.driver, &self.config, now)
+    }
+
+    /// Returns whether the `raft` crate is to count a vote for this node. It cannot count the
+    /// pre-votes that a candidate has [asked for](Self::stand) by itself.
+    fn hear_grant(
+        &mut self,
+        from: NodeId,
+        term: u64,
+        is_pre_vote: bool,
+        participation: Participation,
+    ) -> bool {
+        let may_win = self.may_elect(self.last(), participation);
+        let is_own_count = is_pre_vote && self.driver.is_candidate() && term > self.term();
+        if may_win && is_own_count {
+            self.would_start_again.insert(from);
+            if self.membership.is_quorum(&self.would_start_again) {
+                self.driver.campaign();
+            }
         }
+        may_win && !is_own_count
     }
 
     /// Takes a leader's message as a sign of life only if it is news: a later heartbeat or a later
@@ -321,7 +394,9 @@ impl Consensus {
         now: Duration,
     ) -> bool {
         let heard = &mut self.heard;
-        if (heard.leader, heard.term) == (Some(leader), term) {
+        if term < self.driver.term() {
+            return false;
+        } else if (heard.leader, heard.term) == (Some(leader), term) {
             if serial <= heard.serial && index <= heard.index {
                 return false;
             }
@@ -359,17 +434,17 @@ impl Consensus {
         let could_succeed = |node| node != self.config.node && self.membership.may_lead(node);
         if self.leading.is_some() && self.membership.nodes().any(could_succeed) {
             for node in self.reachable().iter().filter(|&node| node != self.config.node) {
-                out.send(node, RaftMessage { term: self.term(), kind: Kind::Farewell });
+                out.send(node, RaftMessage { term: self.term(), kind: Kind::StepDown });
             }
-            self.driver.stand_down(0);
+            self.driver.become_follower(0);
             self.notice_role(now, out);
-            self.timer.stand_aside(now);
+            self.timer.retire(now);
         }
     }
 
     /// The work of each heartbeat.
-    pub fn tend(&mut self, rights: Rights, now: Duration, out: &mut Outbox) {
-        if self.driver.is_candidate() && self.driver.is_syncing() && !rights.is_stalled {
+    pub fn on_heartbeat(&mut self, participation: Participation, now: Duration, out: &mut Outbox) {
+        if self.driver.is_candidate() && self.driver.is_syncing() && !participation.is_stalled {
             for node in self.membership.nodes().filter(|&node| node != self.config.node) {
                 out.send(node, RaftMessage { term: self.term(), kind: Kind::Campaigning });
             }
@@ -377,12 +452,12 @@ impl Consensus {
         let backoff = self.backoff();
         let Some(leader) = &mut self.leading else { return };
         leader.heartbeat(&mut self.driver, &self.membership, &self.config, now, out);
-        let cannot_serve = rights.is_stalled || !rights.follows;
+        let cannot_serve = participation.is_stalled || !participation.follows;
         if leader.has_lost_majority(&self.membership, self.config.election_timeout + backoff, now)
             || !self.membership.may_lead(self.config.node)
             || (cannot_serve && self.config.nodes > 1)
         {
-            self.driver.stand_down(0);
+            self.driver.become_follower(0);
             self.notice_role(now, out);
         }
     }
@@ -400,14 +475,20 @@ impl Consensus {
     }
 
     /// Stands for election, or leads, as is due. All that has committed must have been applied.
-    pub fn act(&mut self, rights: Rights, writer: &LogWriter, now: Duration, out: &mut Outbox) {
+    pub fn act(
+        &mut self,
+        participation: Participation,
+        writer: &LogWriter,
+        now: Duration,
+        out: &mut Outbox,
+    ) {
         self.backoff.observe(self.term(), self.last(), self.known_commit(), now);
         // The wait begins once a slow write is done, or all voters would finish and stand at once.
         if writer.stalled_for(now) > self.config.heartbeat {
             self.timer.arm(now);
         }
         if self.leading.is_none() && now >= self.timer.due {
-            if self.may_elect(self.last(), rights)
+            if self.may_elect(self.last(), participation)
                 && writer.is_idle()
                 && self.membership.may_lead(self.config.node)
             {

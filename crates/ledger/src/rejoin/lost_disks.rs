@@ -8,16 +8,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use crate::timing::{LOST_DISK_BELIEVED_TIMEOUTS, LOST_DISK_NOTICE_TIMEOUTS};
 use crate::{Availability, Config, Membership, NodeId};
 
-/// How many election timeouts pass between two notices, and before the first.
-const NOTICE_EVERY: u32 = 2;
-
-/// For how many of those intervals a notice is believed, so that a lost one changes nothing.
-const BELIEVED_FOR: u32 = 4;
-
 pub(super) struct LostDisks {
-    interval: Duration,
+    election_timeout: Duration,
     /// Until when each node counts as having lost its disk.
     lost_until: BTreeMap<NodeId, Duration>,
     next_notice: Duration,
@@ -25,21 +20,24 @@ pub(super) struct LostDisks {
 
 impl LostDisks {
     pub fn new(config: &Config) -> Self {
-        let interval = NOTICE_EVERY * config.election_timeout;
-        Self { interval, lost_until: BTreeMap::new(), next_notice: Duration::ZERO }
+        Self {
+            election_timeout: config.election_timeout,
+            lost_until: BTreeMap::new(),
+            next_notice: Duration::ZERO,
+        }
     }
 
     pub fn hear_notice(&mut self, from: NodeId, now: Duration) {
-        self.lost_until.insert(from, now + BELIEVED_FOR * self.interval);
+        self.lost_until.insert(from, now + LOST_DISK_BELIEVED_TIMEOUTS * self.election_timeout);
     }
 
     /// The work of each heartbeat. Returns whether this node is to send its notice now.
-    pub fn tick(&mut self, has_leader: bool, has_lost_disk: bool, now: Duration) -> bool {
+    pub fn on_heartbeat(&mut self, has_leader: bool, has_lost_disk: bool, now: Duration) -> bool {
         self.lost_until.retain(|_, until| now < *until && !has_leader);
         let is_stuck = has_lost_disk && !has_leader;
         let is_due = now >= self.next_notice;
         if is_due || !is_stuck {
-            self.next_notice = now + self.interval;
+            self.next_notice = now + LOST_DISK_NOTICE_TIMEOUTS * self.election_timeout;
         }
         is_due && is_stuck
     }

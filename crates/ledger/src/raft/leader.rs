@@ -8,19 +8,16 @@ use std::collections::BTreeMap;
 use std::mem;
 use std::time::Duration;
 
+use super::driver::RaftDriver;
 use super::group_commit::GroupCommit;
-use super::raft_driver::RaftDriver;
-use super::wire::{Kind, RaftMessage};
-use crate::ids::Position;
-use crate::log_store::encode;
+use crate::disk::encode;
+use crate::message::{Envelope, Kind, RaftMessage};
 use crate::node_set::NodeSet;
 use crate::outbox::Outbox;
-use crate::relay::Envelope;
+use crate::position::Position;
 use crate::state::{Changes, Command};
+use crate::timing::TICK;
 use crate::{Config, Membership, NodeId, StateEvent};
-
-/// How often the ledger's clock advances.
-const TICK: Duration = Duration::from_secs(1);
 
 /// The rate at which a busy leader is still assumed to reach all its followers together.
 const SLOW_BYTES_PER_SECOND: f64 = 20e6;
@@ -34,7 +31,7 @@ pub(super) struct Leader {
     pub reachable: NodeSet,
     pub waiting: GroupCommit,
     /// Those of them that answered the last heartbeats, and so can be reached through relays.
-    lively: NodeSet,
+    responsive: NodeSet,
     /// The nodes that wait to hear of what has been applied.
     audience: NodeSet,
     next_tick: Duration,
@@ -60,7 +57,7 @@ impl Leader {
             leases: presumed.iter().map(|node| (node, grace)).collect(),
             reachable: NodeSet::default(),
             waiting: GroupCommit::default(),
-            lively: NodeSet::default(),
+            responsive: NodeSet::default(),
             audience: NodeSet::default(),
             next_tick: now + TICK,
             ends: [0; 2],
@@ -102,7 +99,8 @@ impl Leader {
     /// Whether all that a follower lacks may still be on its way through a relay. Raft would chase
     /// it with a direct message, which overtakes it and has everything sent a second time.
     fn awaits_relay(&self, follower: NodeId, driver: &RaftDriver, config: &Config) -> bool {
-        self.lively.len() >= config.relay_from && driver.matched(follower) >= self.recent_ends[0]
+        self.responsive.len() >= config.relay_from
+            && driver.matched(follower) >= self.recent_ends[0]
     }
 
     pub fn wake_at(&self, driver: &RaftDriver) -> Duration {
@@ -137,12 +135,12 @@ impl Leader {
         // that way, or relayed heartbeats would keep in office a leader that can commit nothing.
         let keeps_up = |&node: &NodeId| driver.matched(node) >= self.ends[0];
         let answers = peers().filter(|&node| lease(node) >= recent);
-        self.lively = answers.filter(keeps_up).collect();
+        self.responsive = answers.filter(keeps_up).collect();
         self.recent_ends = [self.recent_ends[1], driver.last().index];
         self.heartbeats_sent += 1;
         let kind = Kind::Heartbeat {
             serial: self.heartbeats_sent,
-            commit: driver.commit_landmark(),
+            commit: driver.hashed_commit(),
             reachable: self.reachable.clone(),
         };
         self.tell(peers(), kind, out);
@@ -155,7 +153,7 @@ impl Leader {
             self.waiting.add(Command::Tick, config, now);
             // The record in each entry names only the quickest nodes. This one names the rest.
             let earlier = mem::replace(&mut self.commit_at_tick, driver.commit());
-            self.waiting.add(confirmations(earlier, driver), config, now);
+            self.waiting.add(synced_record(earlier, driver), config, now);
         }
         self.resend_lost_snapshots(driver, config, now);
     }
@@ -187,11 +185,11 @@ impl Leader {
         }
         let audience = mem::take(&mut self.audience);
         if let Some(mut commands) = self.waiting.take_if_due(driver.in_flight(), now) {
-            commands.push(confirmations(driver.commit(), driver));
-            out.spread(driver.propose(encode(&commands)), &self.lively);
+            commands.push(synced_record(driver.commit(), driver));
+            driver.propose(encode(&commands), &self.responsive);
         } else if audience.len() > 0 {
             let followers = audience.iter().filter(|&node| node != config.node);
-            self.tell(followers, Kind::Commit(driver.commit_landmark()), out);
+            self.tell(followers, Kind::Commit(driver.hashed_commit()), out);
         }
     }
 
@@ -205,11 +203,11 @@ impl Leader {
 
     fn tell(&self, nodes: impl Iterator<Item = NodeId>, kind: Kind, out: &mut Outbox) {
         let envelope = Envelope::Raft(RaftMessage { term: self.term, kind });
-        out.spread(nodes.map(|node| (node, envelope.clone())).collect(), &self.lively);
+        out.spread(nodes.map(|node| (node, envelope.clone())).collect(), &self.responsive);
     }
 }
 
-/// Makes every node a witness against any of these whose disk comes back without that entry.
-fn confirmations(through: Position, driver: &RaftDriver) -> Command {
+/// Lets every node expose any of these whose disk comes back without that entry.
+fn synced_record(through: Position, driver: &RaftDriver) -> Command {
     Command::Synced { through, nodes: driver.nodes_that_have(through.index) }
 }

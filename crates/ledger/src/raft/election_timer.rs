@@ -10,18 +10,16 @@ use rand::Rng;
 use rand::rngs::StdRng;
 
 use crate::Config;
+use crate::timing::RETIREMENT_TIMEOUTS;
 
-/// How many times running a node puts off its own turn for another's trial.
-const MAX_COURTESIES: u32 = 2;
-
-/// For how many timeouts a leader that resigned keeps out: long enough for two more to be tried.
-const RETIREMENT: u32 = 10;
+/// How many times running a node puts off its own turn for another's pre-vote.
+const MAX_YIELDS: u32 = 2;
 
 pub(super) struct ElectionTimer {
     rng: StdRng,
     timeout: Duration,
     steepness: f64,
-    courtesies: u32,
+    yields: u32,
     retired_until: Duration,
     pub due: Duration,
 }
@@ -33,7 +31,7 @@ impl ElectionTimer {
             rng,
             timeout: config.election_timeout,
             steepness,
-            courtesies: 0,
+            yields: 0,
             retired_until: now,
             due: now,
         };
@@ -44,22 +42,22 @@ impl ElectionTimer {
     /// Waits until the voters have given up on the leader, and then for this node's turn.
     pub fn arm(&mut self, now: Duration) {
         self.due = now.max(self.retired_until) + self.timeout.mul_f64(1.02 + self.turn());
-        self.courtesies = 0;
+        self.yields = 0;
     }
 
     /// Keeps out of the next few elections.
-    pub fn stand_aside(&mut self, now: Duration) {
-        self.retired_until = now + RETIREMENT * self.timeout;
+    pub fn retire(&mut self, now: Duration) {
+        self.retired_until = now + RETIREMENT_TIMEOUTS * self.timeout;
         self.arm(now);
     }
 
     /// Lets another node try first, but not for ever: two that are cut off from the rest could take
     /// it in turns, and the one node that could win would never stand.
-    pub fn make_way(&mut self, now: Duration) {
-        let courtesies = self.courtesies + 1;
-        if courtesies <= MAX_COURTESIES {
+    pub fn yield_turn(&mut self, now: Duration) {
+        let yields = self.yields + 1;
+        if yields <= MAX_YIELDS {
             self.arm(now);
-            self.courtesies = courtesies;
+            self.yields = yields;
         }
     }
 

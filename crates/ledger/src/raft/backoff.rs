@@ -14,7 +14,7 @@
 
 use std::time::Duration;
 
-use crate::ids::Position;
+use crate::position::Position;
 
 pub(super) struct Backoff {
     least: Duration,

@@ -5,60 +5,15 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use raft::eraftpb::{ConfState, Entry, HardState, Snapshot};
+use raft::eraftpb::{Entry, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 
-use super::lineage::{Landmark, Lineage};
-use super::wire::raft_id;
-use crate::ids::Position;
-use crate::log_store::{Corrupt, LogWriter, load};
+use super::wire::{placeholder_voters, snapshot_to_raft};
+use crate::disk::{Corrupt, LogWriter, key, load};
+use crate::message::StoredSnapshot;
+use crate::position::{HashedPosition, LogHash, Position};
 use crate::{LogKey, NodeId};
-
-const LINEAGE_BYTES: usize = size_of::<u64>();
-
-/// The encoded state after applying the log through `at`.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(super) struct StoredSnapshot {
-    pub at: Position,
-    /// The lineage, then the state. Raft carries just one piece of data.
-    data: Bytes,
-}
-
-impl StoredSnapshot {
-    fn new(Landmark { at, lineage }: Landmark, state: &[u8]) -> Self {
-        Self { at, data: [&lineage.0.to_le_bytes(), state].concat().into() }
-    }
-
-    pub fn landmark(&self) -> Landmark {
-        let lineage = self.data.first_chunk().copied().map_or(0, u64::from_le_bytes);
-        Landmark { at: self.at, lineage: Lineage(lineage) }
-    }
-
-    pub fn state(&self) -> Bytes {
-        self.data.slice(LINEAGE_BYTES.min(self.data.len())..)
-    }
-
-    pub fn from_raft(snapshot: &Snapshot) -> Self {
-        let metadata = snapshot.get_metadata();
-        let at = Position { term: metadata.term, index: metadata.index };
-        Self { at, data: snapshot.data.clone() }
-    }
-
-    pub fn to_raft(&self, node: NodeId) -> Snapshot {
-        let mut snapshot = Snapshot { data: self.data.clone(), ..Snapshot::default() };
-        let metadata = snapshot.mut_metadata();
-        (metadata.term, metadata.index) = (self.at.term, self.at.index);
-        metadata.set_conf_state(placeholder_voters(node));
-        snapshot
-    }
-}
-
-/// The real voters are in the state, and Raft is told of them as soon as that has been read.
-fn placeholder_voters(node: NodeId) -> ConfState {
-    ConfState { voters: vec![raft_id(node)], ..ConfState::default() }
-}
 
 pub(crate) struct Log {
     node: NodeId,
@@ -71,38 +26,29 @@ pub(crate) struct Log {
     base: Position,
     entries: VecDeque<Entry>,
     /// That of `base`, then that of each entry.
-    lineages: VecDeque<Lineage>,
+    hashes: VecDeque<LogHash>,
     bytes_since_snapshot: usize,
 }
 
 impl Log {
     pub fn empty(node: NodeId) -> Self {
         let (hard_state, led_in, snapshot, base, entries) = Default::default();
-        let lineages = [Lineage::default()].into();
-        Self {
-            node,
-            hard_state,
-            led_in,
-            snapshot,
-            base,
-            entries,
-            lineages,
-            bytes_since_snapshot: 0,
-        }
+        let hashes = [LogHash::default()].into();
+        Self { node, hard_state, led_in, snapshot, base, entries, hashes, bytes_since_snapshot: 0 }
     }
 
     pub fn load(node: NodeId, stored: &BTreeMap<LogKey, Bytes>) -> Result<Self, Corrupt> {
         let mut log = Self::empty(node);
-        log.snapshot = load(stored, LogKey::SNAPSHOT)?.unwrap_or_default();
-        log.led_in = load(stored, LogKey::LED_IN)?;
+        log.snapshot = load(stored, key::SNAPSHOT)?.unwrap_or_default();
+        log.led_in = load(stored, key::LED_IN)?;
         log.base = log.snapshot.at;
-        log.lineages = [log.snapshot.landmark().lineage].into();
-        let count = stored.range(LogKey::entry(0)..).count();
+        log.hashes = [log.snapshot.end().hash].into();
+        let count = stored.range(key::entry(0)..).count();
         for index in (log.base.index + 1..).take(count) {
-            let (term, data): (u64, Bytes) = load(stored, LogKey::entry(index))?.ok_or(Corrupt)?;
+            let (term, data): (u64, Bytes) = load(stored, key::entry(index))?.ok_or(Corrupt)?;
             log.push(Entry { term, index, data, ..Entry::default() });
         }
-        let (term, vote, commit): (u64, u64, u64) = load(stored, LogKey::VOTE)?.unwrap_or_default();
+        let (term, vote, commit): (u64, u64, u64) = load(stored, key::VOTE)?.unwrap_or_default();
         if commit > log.last() || term < log.term(log.last()).map_err(|_| Corrupt)? {
             return Err(Corrupt);
         }
@@ -118,9 +64,9 @@ impl Log {
 
     /// Stores a log that has no entries, and begins with this `state` as committed at `at`.
     pub fn store_starting_at(at: Position, state: &[u8], writer: &mut LogWriter) {
-        let landmark = Landmark { at, lineage: Lineage::default().then(state) };
-        writer.put(LogKey::SNAPSHOT, &StoredSnapshot::new(landmark, state));
-        writer.put(LogKey::VOTE, &(at.term, raft::INVALID_ID, at.index));
+        let end = HashedPosition { at, hash: LogHash::default().then(state) };
+        writer.put(key::SNAPSHOT, &StoredSnapshot::new(end, state));
+        writer.put(key::VOTE, &(at.term, raft::INVALID_ID, at.index));
     }
 
     /// Each with its position, whether or not it has committed.
@@ -162,13 +108,13 @@ impl Log {
         (Position { term: entry.term, index }, entry.data.clone())
     }
 
-    /// The lineage at `index`, unless that has been trimmed or is yet to come.
-    pub(super) fn lineage(&self, index: u64) -> Option<Lineage> {
-        self.lineages.get(index.checked_sub(self.base.index)? as usize).copied()
+    /// The hash at `index`, unless that has been trimmed or is yet to come.
+    pub(super) fn hash(&self, index: u64) -> Option<LogHash> {
+        self.hashes.get(index.checked_sub(self.base.index)? as usize).copied()
     }
 
     fn push(&mut self, entry: Entry) {
-        self.lineages.push_back(self.lineages[self.entries.len()].then(&entry.data));
+        self.hashes.push_back(self.hashes[self.entries.len()].then(&entry.data));
         self.bytes_since_snapshot += entry.data.len();
         self.entries.push_back(entry);
     }
@@ -177,9 +123,9 @@ impl Log {
         let value = (new.term, new.vote, new.commit);
         // A commit index can be learned again, so it is not worth a sync of its own.
         if (new.term, new.vote) == (self.hard_state.term, self.hard_state.vote) {
-            writer.put_lazily(LogKey::VOTE, &value);
+            writer.put_lazily(key::VOTE, &value);
         } else {
-            writer.put(LogKey::VOTE, &value);
+            writer.put(key::VOTE, &value);
         }
         self.hard_state = new;
     }
@@ -191,7 +137,7 @@ impl Log {
     /// Must come before the entries of `term`, with which it then reaches the disk.
     pub(super) fn note_leading(&mut self, term: u64, writer: &mut LogWriter) {
         if self.led_in.replace(term) != Some(term) {
-            writer.put_lazily(LogKey::LED_IN, &term);
+            writer.put_lazily(key::LED_IN, &term);
         }
     }
 
@@ -199,11 +145,11 @@ impl Log {
     pub(super) fn append(&mut self, entries: Vec<Entry>, writer: &mut LogWriter) {
         let Some(first) = entries.first() else { return };
         for replaced in self.entries.drain(self.offset(first.index)..) {
-            writer.delete(LogKey::entry(replaced.index));
+            writer.delete(key::entry(replaced.index));
         }
-        self.lineages.truncate(self.entries.len() + 1);
+        self.hashes.truncate(self.entries.len() + 1);
         for entry in entries {
-            writer.put(LogKey::entry(entry.index), &(entry.term, &entry.data));
+            writer.put(key::entry(entry.index), &(entry.term, &entry.data));
             self.push(entry);
         }
     }
@@ -213,7 +159,7 @@ impl Log {
         let through = self.last();
         self.base = snapshot.at;
         self.entries.clear();
-        self.lineages = [snapshot.landmark().lineage].into();
+        self.hashes = [snapshot.end().hash].into();
         self.store_snapshot(snapshot, through, writer);
     }
 
@@ -233,20 +179,20 @@ impl Log {
         writer: &mut LogWriter,
     ) {
         let term = self.term(index).expect("an entry that was just applied is in the log");
-        let lineage = self.lineage(index).expect("and so is its lineage");
-        let landmark = Landmark { at: Position { term, index }, lineage };
-        self.store_snapshot(StoredSnapshot::new(landmark, state), index, writer);
+        let hash = self.hash(index).expect("and so is its hash");
+        let end = HashedPosition { at: Position { term, index }, hash };
+        self.store_snapshot(StoredSnapshot::new(end, state), index, writer);
         while let Some(entry) = self.entries.pop_front_if(|entry| entry.index <= forget_through) {
             self.base = Position { term: entry.term, index: entry.index };
-            self.lineages.pop_front();
+            self.hashes.pop_front();
         }
     }
 
     fn store_snapshot(&mut self, snapshot: StoredSnapshot, through: u64, writer: &mut LogWriter) {
         for index in self.snapshot.at.index + 1..=through {
-            writer.delete(LogKey::entry(index));
+            writer.delete(key::entry(index));
         }
-        writer.put(LogKey::SNAPSHOT, &snapshot);
+        writer.put(key::SNAPSHOT, &snapshot);
         self.snapshot = snapshot;
         self.bytes_since_snapshot = 0;
     }
@@ -292,6 +238,6 @@ impl Storage for Log {
     }
 
     fn snapshot(&self, _: u64, _: u64) -> raft::Result<Snapshot> {
-        Ok(self.snapshot.to_raft(self.node))
+        Ok(snapshot_to_raft(&self.snapshot, self.node))
     }
 }

@@ -1,4 +1,4 @@
-//! Tells apart two logs that Raft takes to be the same.
+//! Places in the log, and the hash chain that tells apart two logs which Raft takes to be the same.
 //!
 //! Raft matches entries by term and index, which is sound because a leader fills each place once.
 //! A leader that is resumed from a snapshot of its memory fills some a second time. So each place
@@ -7,14 +7,21 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::ids::Position;
+/// A place in the log. Of two logs, the one that ends at the greater position is more up to date.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+)]
+pub(crate) struct Position {
+    pub term: u64,
+    pub index: u64,
+}
 
 /// A hash of the contents of every entry up to some index.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Lineage(pub u64);
+pub(crate) struct LogHash(pub u64);
 
-impl Lineage {
-    /// The lineage of the next entry.
+impl LogHash {
+    /// The hash of the next entry.
     pub fn then(self, data: &[u8]) -> Self {
         Self(xxh3_64_with_seed(data, self.0))
     }
@@ -22,7 +29,7 @@ impl Lineage {
 
 /// A place in one particular log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Landmark {
+pub(crate) struct HashedPosition {
     pub at: Position,
-    pub lineage: Lineage,
+    pub hash: LogHash,
 }

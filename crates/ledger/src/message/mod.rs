@@ -1,13 +1,17 @@
-//! What one node's ledger says to another's.
+//! What one node's ledger says to another's. Any message may be lost, repeated or overtaken.
+
+mod raft;
+mod rejoin;
+mod relay;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+pub(crate) use self::raft::{Kind, LogTail, RaftMessage, StoredSnapshot};
+pub(crate) use self::rejoin::{LogSummary, ProbeReply, RejoinMessage};
+pub(crate) use self::relay::{Envelope, RelayMessage, Topic};
 use crate::ClusterId;
-use crate::admission::RollCall;
 use crate::blobs::FragmentMessage;
-use crate::consensus::RaftMessage;
 use crate::membership::Applied;
-use crate::relay::{Envelope, RelayMessage};
 use crate::state::Command;
 
 /// A message between ledgers. Cloning one copies no payload.
@@ -27,16 +31,16 @@ impl Message {
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Body {
-    RollCall(RollCall),
+    Rejoin(RejoinMessage),
     Envelope(Envelope),
     Relay(RelayMessage),
     /// Commands for the leader to put in the log.
     Propose(Vec<Command>),
 }
 
-impl From<RollCall> for Body {
-    fn from(message: RollCall) -> Self {
-        Self::RollCall(message)
+impl From<RejoinMessage> for Body {
+    fn from(message: RejoinMessage) -> Self {
+        Self::Rejoin(message)
     }
 }
 
@@ -49,5 +53,17 @@ impl From<RaftMessage> for Body {
 impl From<FragmentMessage> for Body {
     fn from(message: FragmentMessage) -> Self {
         Self::Envelope(Envelope::Fragment(message))
+    }
+}
+
+impl From<Envelope> for Body {
+    fn from(envelope: Envelope) -> Self {
+        Self::Envelope(envelope)
+    }
+}
+
+impl From<RelayMessage> for Body {
+    fn from(message: RelayMessage) -> Self {
+        Self::Relay(message)
     }
 }

@@ -11,20 +11,20 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::outbox::Outbox;
-use crate::{DiskError, DiskId, DiskRequest, DiskResult, LogKey};
+use crate::timing::FULL_DISK_PAUSE;
+use crate::{DiskError, DiskRequest, DiskResult, LogKey};
 
-/// How long to wait before offering a write to a full disk again.
-const FULL_DISK_PAUSE: Duration = Duration::from_millis(200);
+/// What the log store holds under which key.
+pub(crate) mod key {
+    use crate::LogKey;
 
-impl LogKey {
-    pub(crate) const IDENTITY: Self = Self(0);
-    pub(crate) const VOTE: Self = Self(1);
-    pub(crate) const SNAPSHOT: Self = Self(2);
-    pub(crate) const LED_IN: Self = Self(3);
+    pub const IDENTITY: LogKey = LogKey(0);
+    pub const VOTE: LogKey = LogKey(1);
+    pub const SNAPSHOT: LogKey = LogKey(2);
+    pub const LED_IN: LogKey = LogKey(3);
 
-    pub(crate) fn entry(index: u64) -> Self {
-        Self(16 + index)
+    pub fn entry(index: u64) -> LogKey {
+        LogKey(16 + index)
     }
 }
 
@@ -59,7 +59,7 @@ type Changes = BTreeMap<LogKey, Option<Bytes>>;
 #[derive(Default)]
 pub(crate) struct LogWriter {
     queued: Changes,
-    in_flight: Option<(DiskId, Changes, Mark)>,
+    in_flight: Option<(Changes, Mark)>,
     wanted: Mark,
     durable: Mark,
     /// When the disk was first asked for the write that it has yet to finish.
@@ -107,22 +107,20 @@ impl LogWriter {
         self.busy_since.map_or(Duration::ZERO, |since| now.saturating_sub(since))
     }
 
-    pub fn flush(&mut self, now: Duration, out: &mut Outbox) {
+    /// The write to give the disk now, if there is one.
+    pub fn next_write(&mut self, now: Duration) -> Option<DiskRequest> {
         if self.in_flight.is_some() || self.is_idle() || now < self.not_before {
-            return;
+            return None;
         }
         let changes = mem::take(&mut self.queued);
-        let id = out.disk(DiskRequest::WriteLog(changes.clone().into_iter().collect()));
-        self.in_flight = Some((id, changes, self.wanted));
+        self.in_flight = Some((changes.clone(), self.wanted));
         self.busy_since.get_or_insert(now);
+        Some(DiskRequest::WriteLog(changes.into_iter().collect()))
     }
 
-    pub fn awaits(&self, id: DiskId) -> bool {
-        self.in_flight.as_ref().is_some_and(|(awaited, ..)| *awaited == id)
-    }
-
-    pub fn finish(&mut self, result: DiskResult, now: Duration, out: &mut Outbox) {
-        let Some((_, mut changes, mark)) = self.in_flight.take() else { return };
+    /// Takes the result of that write. After an error, the node must stop.
+    pub fn finish(&mut self, result: DiskResult, now: Duration) -> Result<(), String> {
+        let Some((mut changes, mark)) = self.in_flight.take() else { return Ok(()) };
         match result {
             Ok(_) => (self.durable, self.busy_since) = (mark, None),
             Err(DiskError::Full) => {
@@ -134,11 +132,12 @@ impl LogWriter {
             // sync succeed. Only reading the disk afresh tells what it holds.
             Err(DiskError::Failed(error)) => {
                 self.not_before = Duration::MAX;
-                out.stop(format!(
+                return Err(format!(
                     "the ledger's log cannot be written ({error}); check the disk, then start this \
                      node again"
                 ));
             }
         }
+        Ok(())
     }
 }

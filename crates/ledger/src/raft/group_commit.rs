@@ -10,16 +10,8 @@ use std::time::Duration;
 use tidewater_progress::Epoch;
 
 use crate::state::{Action, Command};
+use crate::timing::{BACKGROUND_LINGER_PER_NODE, LINGER_PER_NODE, LINGER_PER_SIDE};
 use crate::{Config, Incarnation, NodeId, Part};
-
-/// How long a command waits if a client is waiting for it. That is about the time over which
-/// batches that were sent together arrive, which grows with the packets that their nodes send: for
-/// each node, or where there are relays, for each node on a side of the grid.
-const LINGER_PER_NODE: Duration = Duration::from_micros(40);
-const LINGER_PER_SIDE: Duration = Duration::from_micros(360);
-
-/// For each node in the cluster: how long a command waits if no epoch is waiting for it.
-const LEISURE_PER_NODE: Duration = Duration::from_millis(2);
 
 /// Commands beyond this are dropped, and their senders try again.
 const MAX_COMMANDS: usize = 16_384;
@@ -50,13 +42,13 @@ impl GroupCommit {
             true => LINGER_PER_SIDE * config.nodes.isqrt(),
             false => LINGER_PER_NODE * config.nodes,
         };
-        let leisure = (LEISURE_PER_NODE * config.nodes).min(config.heartbeat);
+        let background = (BACKGROUND_LINGER_PER_NODE * config.nodes).min(config.heartbeat);
         let wait = match &command {
-            Command::Tick | Command::Synced { .. } => leisure,
+            Command::Tick | Command::Synced { .. } => background,
             Command::CloseOpenEpoch => Duration::ZERO,
-            Command::Request { action: Action::Chunk { .. }, .. } => leisure,
+            Command::Request { action: Action::Chunk { .. }, .. } => background,
             &Command::Request { action: Action::Close { epoch, part }, .. } => {
-                if self.is_last(epoch, part) { Duration::ZERO } else { leisure }
+                if self.is_last(epoch, part) { Duration::ZERO } else { background }
             }
             _ => linger,
         };

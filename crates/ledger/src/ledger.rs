@@ -1,0 +1,730 @@
+//! One node's ledger: routes each event to the part that it concerns, and applies what commits.
+//!
+//! This is the crate's public face, and holds no protocol of its own.
+
+use std::collections::BTreeMap;
+use std::mem;
+use std::ops::Range;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use tidewater_progress::{Epoch, Generation};
+
+use crate::blobs::{self, Blobs};
+use crate::config::planted;
+use crate::disk::{Corrupt, LogWriter, key, load};
+use crate::membership::Applied;
+use crate::message::{Body, Envelope, RejoinMessage};
+use crate::outbox::Outbox;
+use crate::position::{HashedPosition, Position};
+use crate::proposals::Proposals;
+use crate::raft::{Committed, Consensus, FORKED, GONE_BACK, Log, Participation};
+use crate::rejoin::{self, Identity, Rejoin};
+use crate::state::{Action, Changes, Command};
+use crate::{
+    Availability, Batch, BlobId, BuildStep, ClusterId, Config, Cut, DiskId, DiskResult, Effect,
+    Failure, Folder, FolderId, FormError, Grid, Incarnation, KnownCommit, LogKey, MAX_NODES,
+    Member, Message, NewBatch, NewChunk, NewGeneration, NodeId, Part, Resize, Role, StartError,
+    State, StateEvent, Statistics, Stored, TaskDone, Ticket,
+};
+
+/// One node's share of the ledger.
+///
+/// Events and requests only record what happened. Call [`Ledger::poll`] after each, or after a
+/// burst of them, and no later than [`Ledger::wake_at`]. Times come from any monotonic clock.
+pub struct Ledger {
+    config: Config,
+    now: Duration,
+    next_heartbeat: Duration,
+    tickets: u64,
+    state: State,
+    rejoin: Rejoin,
+    consensus: Consensus,
+    proposals: Proposals,
+    blobs: Blobs,
+    writer: LogWriter,
+    /// The disk request that `writer` waits for.
+    log_write: Option<DiskId>,
+    out: Outbox,
+}
+
+/// Starting it, and what happens to it.
+impl Ledger {
+    /// Starts from what the disk holds. `seed` must be fresh randomness at every start.
+    pub fn new(
+        config: Config,
+        stored: Stored,
+        seed: u64,
+        now: Duration,
+    ) -> Result<Self, StartError> {
+        if config.node.0 >= config.nodes {
+            return Err(StartError::NoSuchNode { node: config.node, nodes: config.nodes });
+        }
+        let mut rng = StdRng::seed_from_u64(seed);
+        let mut writer = LogWriter::default();
+        let identity: Option<Identity> = load(&stored.log, key::IDENTITY).unwrap_or(None);
+        identity.iter().try_for_each(|identity| identity.check(&config))?;
+        let has_fragments = !stored.fragments.is_empty();
+        let (identity, (log, state)) = match (identity, restore(&config, &stored.log)) {
+            (Some(identity), Ok(restored)) => (identity, restored),
+            _ if config.nodes == 1 && (has_fragments || !stored.log.is_empty()) => {
+                return Err(StartError::Corrupt);
+            }
+            // No part of a damaged log can be trusted, so it is treated as a lost disk.
+            _ => {
+                stored.log.keys().for_each(|&key| writer.delete(key));
+                let nothing = (Log::empty(config.node), State::new(config.initial_nodes));
+                (Identity::blank(&config, FolderId(rng.r#gen()), has_fragments), nothing)
+            }
+        };
+        Ok(Self {
+            now,
+            next_heartbeat: now,
+            tickets: 0,
+            rejoin: Rejoin::new(&config, identity, &mut rng, &mut writer),
+            blobs: Blobs::new(&config, stored.fragments, &state, rng.r#gen()),
+            consensus: Consensus::new(&config, log, state.membership(), rng, now),
+            proposals: Proposals::default(),
+            out: Outbox::new(&config, state.membership()),
+            state,
+            writer,
+            log_write: None,
+            config,
+        })
+    }
+
+    /// Whether [`Ledger::new`] would find this log damaged, and so overwrite it. A host that has
+    /// somewhere to keep it should do that first.
+    pub fn is_damaged(stored: &Stored) -> bool {
+        let has_identity = matches!(load::<Identity>(&stored.log, key::IDENTITY), Ok(Some(_)));
+        // No setting decides whether a log can be read.
+        let is_sound = has_identity && restore(&Config::new(NodeId(0), 1), &stored.log).is_ok();
+        !stored.log.is_empty() && !is_sound
+    }
+
+    /// Takes a message from another node.
+    pub fn receive(&mut self, from: NodeId, message: Message, now: Duration) {
+        self.set_time(now);
+        if !self.is_peer(from) {
+            return;
+        }
+        let Message { cluster, applied, body } = message;
+        let membership = self.state.membership();
+        let is_ours = cluster.is_some() && cluster == self.cluster();
+        if is_ours
+            && membership.has_left(from)
+            && !matches!(body, Body::Rejoin(RejoinMessage::Removed))
+        {
+            return self.out.send(from, RejoinMessage::Removed);
+        }
+        let change = self.state.members().latest_change();
+        if is_ours && applied.has_missed(change) {
+            return self.out.send(from, RejoinMessage::MissedChange(change));
+        }
+        let is_unknown =
+            self.cluster().is_none() || from.0 >= self.config.nodes.max(membership.ids());
+        if is_unknown && !matches!(body, Body::Rejoin(_)) {
+            self.rejoin.probe_soon(from, self.now);
+        }
+        if let Body::Rejoin(message) = body {
+            let (rejoin, mut context) = self.rejoin();
+            rejoin.receive(from, cluster, message, &mut context);
+        } else if is_ours {
+            self.deliver(from, body);
+        }
+    }
+
+    /// Forms a cluster of the nodes whose [folders](Ledger::folder) these are, in order. It is a
+    /// request for node 0, and changes nothing if that node has joined a cluster.
+    pub fn form(&mut self, folders: Vec<FolderId>) -> Result<(), FormError> {
+        let (rejoin, mut context) = self.rejoin();
+        rejoin.form(folders, &mut context)
+    }
+
+    fn deliver(&mut self, from: NodeId, body: Body) {
+        match body {
+            Body::Rejoin(_) => {}
+            Body::Propose(commands) => self.consensus.enqueue(commands, self.now),
+            Body::Envelope(envelope) => {
+                self.out.relays.heard_directly(from, envelope.topic());
+                self.read_envelope(from, envelope);
+            }
+            Body::Relay(message) => {
+                let (passed_on, own) = self.out.relays.receive(from, message, self.now);
+                self.out.send_all(passed_on);
+                for (sender, envelope) in own {
+                    if self.is_peer(sender) {
+                        self.read_envelope(sender, envelope);
+                    }
+                }
+            }
+        }
+    }
+
+    fn is_peer(&self, node: NodeId) -> bool {
+        node.0 < MAX_NODES && node != self.config.node
+    }
+
+    fn read_envelope(&mut self, from: NodeId, envelope: Envelope) {
+        match envelope {
+            Envelope::Raft(message) => {
+                self.consensus.receive(
+                    from,
+                    message,
+                    self.participation(),
+                    self.now,
+                    &mut self.out,
+                );
+            }
+            Envelope::Fragment(message) => {
+                let (blobs, mut context) = self.blobs();
+                blobs.receive(from, message, &mut context);
+            }
+        }
+    }
+
+    /// Takes the result of an [`Effect::Disk`].
+    pub fn disk_done(&mut self, id: DiskId, result: DiskResult, now: Duration) {
+        self.set_time(now);
+        if self.log_write == Some(id) {
+            self.writer.finish(result, self.now).unwrap_or_else(|why| self.out.stop(why));
+        } else {
+            let (blobs, mut context) = self.blobs();
+            blobs.disk_done(id, &result, &mut context);
+        }
+    }
+
+    /// Takes word that something else has changed this node's fragments. Every one counts as
+    /// missing until it has been read back.
+    pub fn suspect_disk(&mut self) {
+        self.blobs.suspect_disk(&self.state);
+    }
+
+    /// Takes the result of an [`Effect::Run`].
+    pub fn task_done(&mut self, done: TaskDone, now: Duration) {
+        self.set_time(now);
+        let (blobs, mut context) = self.blobs();
+        blobs.task_done(done, &mut context);
+    }
+
+    /// Does all that can be done now, and returns the effects in order.
+    pub fn poll(&mut self, now: Duration) -> Vec<Effect> {
+        self.set_time(now);
+        if self.now >= self.next_heartbeat {
+            self.next_heartbeat = self.now + self.config.heartbeat;
+            self.on_heartbeat();
+        }
+        loop {
+            while let Some(body) = self.out.loopback.pop_front() {
+                self.deliver(self.config.node, body);
+            }
+            self.replicate();
+            let (rejoin, mut context) = self.rejoin();
+            rejoin.advance(&mut context);
+            self.propose();
+            if self.out.loopback.is_empty() {
+                break;
+            }
+        }
+        let replies = self.out.relays.due_replies(self.now);
+        self.out.send_all(replies);
+        if let Some(write) = self.writer.next_write(self.now) {
+            self.log_write = Some(self.out.disk(write));
+        }
+        mem::take(&mut self.out.effects)
+    }
+
+    /// While this is set, no fragment is rebuilt and no blob is copied for new nodes. That leaves
+    /// the network to a recovery, but must not go on for long.
+    pub fn give_way(&mut self, gives_way: bool) {
+        self.blobs.gives_way = gives_way;
+    }
+
+    /// Has reads ask these nodes for fragments only when the others do not suffice, and the first of
+    /// them last of all. It replaces any earlier list.
+    pub fn read_last_from(&mut self, slow: Vec<NodeId>) {
+        self.blobs.read_last_from(slow);
+    }
+
+    /// Makes way for another leader, if this node leads.
+    pub fn resign(&mut self) {
+        self.consensus.resign(self.now, &mut self.out);
+    }
+
+    /// When to poll again if nothing else happens.
+    pub fn wake_at(&self) -> Duration {
+        let timers = [
+            self.consensus.wake_at(),
+            self.rejoin.wake_at(&self.writer),
+            self.out.relays.wake_at(),
+        ];
+        timers.into_iter().fold(self.next_heartbeat, Duration::min)
+    }
+
+    fn set_time(&mut self, now: Duration) {
+        self.now = self.now.max(now);
+    }
+
+    /// Heartbeats, retries and deadlines. Nothing on a request's normal path waits for this.
+    fn on_heartbeat(&mut self) {
+        self.consensus.on_heartbeat(self.participation(), self.now, &mut self.out);
+        self.proposals.on_heartbeat(&self.config, self.now, &mut self.out);
+        let (blobs, mut context) = self.blobs();
+        blobs.tend(&mut context);
+        self.disavow_orphans();
+        self.report_unreadable();
+        self.advance_membership();
+        let (rejoin, mut context) = self.rejoin();
+        rejoin.on_heartbeat(&mut context);
+    }
+
+    fn disavow_orphans(&mut self) {
+        if self.availability() == Availability::Ready
+            && let Some(through) = self.blobs.due_to_disavow(&self.state)
+        {
+            let action = Action::Disavow { node: self.config.node, through };
+            self.proposals.push(action, Vec::new(), self.now + self.config.election_timeout);
+        }
+    }
+
+    fn report_unreadable(&mut self) {
+        if self.availability() == Availability::Ready {
+            let leads = self.leader() == Some(self.config.node);
+            let (blobs, mut context) = self.blobs();
+            if let Some(action) = blobs.review_unreadable(leads, &mut context) {
+                self.proposals.push(action, Vec::new(), self.deadline());
+            }
+        }
+    }
+
+    fn advance_membership(&mut self) {
+        let (node, membership) = (self.config.node, self.state.membership());
+        // A leader that is leaving must not see the change out: it would dismiss itself while the
+        // others might still need its vote.
+        if membership.may_lead(node) && self.state.should_advance(self.consensus.reachable()) {
+            let advance = Command::AdvanceMembership { version: membership.version };
+            self.consensus.enqueue(vec![advance], self.now);
+        }
+        // Any request at all tells the leader that a new node has caught up.
+        let is_awaited =
+            membership.role(node) == Some(Role::Joining) && !self.state.has_spoken(node);
+        if is_awaited && self.availability() == Availability::Ready {
+            self.proposals.push(Action::Nothing, Vec::new(), self.deadline());
+        }
+    }
+
+    fn replicate(&mut self) {
+        self.apply_committed();
+        self.consensus.act(self.participation(), &self.writer, self.now, &mut self.out);
+        self.apply_committed();
+        self.consensus.compact(&self.state, &mut self.writer);
+    }
+
+    fn apply_committed(&mut self) {
+        for committed in self.consensus.drive(&mut self.writer, &mut self.out) {
+            if let Err(error) = self.apply(committed) {
+                panic!("a committed entry cannot be read; do all nodes run one version? {error}");
+            }
+        }
+        let (through, membership) = (self.consensus.commit(), self.state.membership().version);
+        self.out.applied = Applied { through, membership };
+    }
+
+    fn apply(&mut self, committed: Committed) -> std::io::Result<()> {
+        let mut changes = Changes::default();
+        let mut has_forgotten = false;
+        match committed {
+            Committed::Snapshot(state) => {
+                let replaced = mem::replace(&mut self.state, borsh::from_slice(&state)?);
+                if self.state.has_forked_from(&replaced) {
+                    self.out.quarantine(FORKED);
+                }
+                self.blobs.reconcile(&self.state);
+                changes.events.push(StateEvent::Reset);
+            }
+            Committed::Entry { at, data } => {
+                let commands = Command::all_in(&data)?;
+                has_forgotten = self
+                    .member()
+                    .is_some_and(|run| self.proposals.has_forgotten_any(run, &commands));
+                changes = self.state.apply(at, &data, commands);
+            }
+        }
+        // Either is the work of this very run, so its machine has gone back in time.
+        let synced = self.state.synced_by(self.config.node);
+        if has_forgotten || self.rejoin.has_forgotten_syncing(synced, &self.consensus) {
+            self.out.quarantine(GONE_BACK);
+            changes.outcomes.clear();
+        }
+        self.blobs.follow(&changes, &self.state, self.incarnation().is_some());
+        if changes
+            .events
+            .iter()
+            .any(|event| matches!(event, StateEvent::Reset | StateEvent::Membership(_)))
+        {
+            self.consensus.reconfigure(self.state.membership());
+            self.out.relays.grid =
+                Grid::new(self.state.membership().nodes(), self.config.mesh_up_to);
+        }
+        self.consensus.note_applied(&changes);
+        for event in changes.events {
+            if let StateEvent::Started(member) = event {
+                self.welcome(member.node);
+            }
+            self.out.effects.push(Effect::Event(event));
+        }
+        for (origin, serial, outcome) in changes.outcomes {
+            if Some(origin) == self.member() {
+                self.proposals.settle(serial, outcome, &mut self.out);
+            }
+        }
+        Ok(())
+    }
+
+    /// A node that keeps out of Raft cannot see its start commit, so the leader tells it.
+    fn welcome(&mut self, node: NodeId) {
+        if self.leader() == Some(self.config.node)
+            && let Some(start) = self.state.start_of(node)
+        {
+            let (rejoin, mut context) = self.rejoin();
+            rejoin.reply(node, start.nonce, false, &mut context);
+        }
+    }
+
+    /// Sends the leader the descriptors of newly stored blobs, and any other new requests.
+    fn propose(&mut self) {
+        let (blobs, mut context) = self.blobs();
+        for written in blobs.advance(&mut context) {
+            let deadline = self.deadline();
+            self.proposals.push(written.action, written.tickets, deadline);
+        }
+        if let Some(origin) = self.member() {
+            self.proposals.send(origin, self.leader(), &mut self.out);
+        }
+    }
+
+    fn member(&self) -> Option<Member> {
+        self.incarnation().map(|incarnation| Member { node: self.config.node, incarnation })
+    }
+
+    /// When to give up on a request that is proposed now.
+    fn deadline(&self) -> Duration {
+        self.now + self.config.request_timeout + self.backoff()
+    }
+
+    fn participation(&self) -> Participation {
+        self.rejoin.participation(&self.writer, self.backoff(), self.now)
+    }
+
+    fn rejoin(&mut self) -> (&mut Rejoin, rejoin::Context<'_>) {
+        let Self { rejoin, now, state, consensus, writer, out, .. } = self;
+        (rejoin, rejoin::Context { now: *now, state, consensus, writer, out })
+    }
+
+    fn blobs(&mut self) -> (&mut Blobs, blobs::Context<'_>) {
+        let Self { blobs, config, now, state, rejoin, consensus, out, .. } = self;
+        let (incarnation, reachable) = (rejoin.incarnation(), consensus.reachable());
+        let backoff = consensus.backoff();
+        (blobs, blobs::Context { config, now: *now, backoff, state, incarnation, reachable, out })
+    }
+}
+
+/// What a node can ask of it. Any node may ask, and each ticket is answered exactly once.
+impl Ledger {
+    /// Stores a batch and adds it to an epoch. The same id again gets the same answer.
+    pub fn submit(&mut self, batch: NewBatch, now: Duration) -> Ticket {
+        self.admit(now, |ledger, ticket| {
+            if ledger.state.unreadable_blobs() > 0 {
+                return ledger.out.answer(ticket, Err(Failure::Unreadable));
+            }
+            let (blobs, mut context) = ledger.blobs();
+            blobs.submit(ticket, batch, &mut context);
+        })
+    }
+
+    /// Closes `epoch`, or with a `part`, casts one of the votes that close it. Safe to repeat.
+    pub fn close(&mut self, epoch: Epoch, part: Option<Part>, now: Duration) -> Ticket {
+        self.commit(Action::Close { epoch, part }, now)
+    }
+
+    /// Is done once [`Ledger::state`] holds all that was committed anywhere before this call.
+    pub fn catch_up(&mut self, now: Duration) -> Ticket {
+        self.commit(Action::Nothing, now)
+    }
+
+    /// Replaces a replica's generation, unless another got there first or a member has restarted.
+    ///
+    /// The new one starts from the latest sealed checkpoint. An unsealed checkpoint of the old one
+    /// is dropped.
+    pub fn start_generation(&mut self, new: NewGeneration, now: Duration) -> Ticket {
+        self.commit(Action::StartGeneration(new), now)
+    }
+
+    /// Has `generation` save a checkpoint at whichever epoch is open when this commits. There is
+    /// at most one unsealed checkpoint at a time.
+    pub fn plan_checkpoint(&mut self, generation: Generation, now: Duration) -> Ticket {
+        self.commit(Action::PlanCheckpoint(generation), now)
+    }
+
+    /// Stores a chunk of the planned checkpoint. Safe to repeat with the same bytes. The caller
+    /// bounds memory, by keeping only a few in flight.
+    pub fn save_chunk(&mut self, chunk: NewChunk, now: Duration) -> Ticket {
+        self.admit(now, |ledger, ticket| {
+            let (blobs, context) = ledger.blobs();
+            blobs.save(ticket, chunk, &context);
+        })
+    }
+
+    /// Says how many workers a checkpoint has, and adds anything small that belongs with it. The
+    /// checkpoint is sealed once this and all their chunks are in, in any order.
+    pub fn summarize_checkpoint(
+        &mut self,
+        cut: Cut,
+        workers: u32,
+        summary: Bytes,
+        now: Duration,
+    ) -> Ticket {
+        self.commit(Action::Summarize { cut, workers, summary }, now)
+    }
+
+    /// Drops a checkpoint that is not sealed yet.
+    pub fn abandon_checkpoint(&mut self, cut: Cut, now: Duration) -> Ticket {
+        self.commit(Action::Abandon(cut), now)
+    }
+
+    /// Begins to add and remove nodes. The change then runs by itself, through any faults, until
+    /// [`Membership::stage`](crate::Membership::stage) is stable again.
+    pub fn resize(&mut self, resize: Resize, now: Duration) -> Ticket {
+        self.admit(now, |ledger, ticket| {
+            match ledger.state.members().vet(&resize, ledger.consensus.reachable()) {
+                Ok(()) => ledger.enqueue(Action::Resize(resize), ticket),
+                Err(objection) => ledger.out.answer(ticket, Err(objection.into())),
+            }
+        })
+    }
+
+    /// Takes a step towards another build, or records the job's failure.
+    pub fn take_build_step(&mut self, step: BuildStep, now: Duration) -> Ticket {
+        self.commit(Action::Build(step), now)
+    }
+
+    /// Reads a batch's payload: from memory if this node took it lately, and otherwise from the
+    /// holders. It keeps trying until it succeeds or the batch is trimmed.
+    pub fn read_batch(&mut self, batch: &Batch, now: Duration) -> Ticket {
+        let start = batch.offset as usize;
+        self.read(batch.blob, Some(start..start + batch.len as usize), now)
+    }
+
+    /// Reads a checkpoint's chunk. It keeps trying until it succeeds or the chunk is trimmed.
+    pub fn read_chunk(&mut self, blob: BlobId, now: Duration) -> Ticket {
+        self.read(blob, None, now)
+    }
+
+    fn read(&mut self, blob: BlobId, batch: Option<Range<usize>>, now: Duration) -> Ticket {
+        let ticket = self.new_ticket(now);
+        let (blobs, mut context) = self.blobs();
+        blobs.read(ticket, blob, batch, &mut context);
+        ticket
+    }
+
+    fn commit(&mut self, action: Action, now: Duration) -> Ticket {
+        self.admit(now, |ledger, ticket| ledger.enqueue(action, ticket))
+    }
+
+    fn enqueue(&mut self, action: Action, ticket: Ticket) {
+        self.proposals.push(action, vec![ticket], self.deadline());
+    }
+
+    /// Begins a request that needs a majority, or refuses it with the reason.
+    fn admit(&mut self, now: Duration, begin: impl FnOnce(&mut Self, Ticket)) -> Ticket {
+        let ticket = self.new_ticket(now);
+        match self.availability() {
+            Availability::Ready if self.proposals.is_full() => {
+                self.out.answer(ticket, Err(Failure::Overloaded));
+            }
+            Availability::Ready => begin(self, ticket),
+            availability => self.out.answer(ticket, Err(Failure::Unavailable(availability))),
+        }
+        ticket
+    }
+
+    fn new_ticket(&mut self, now: Duration) -> Ticket {
+        self.set_time(now);
+        self.tickets += 1;
+        Ticket(self.tickets)
+    }
+}
+
+/// What it knows, as of the last event or poll.
+impl Ledger {
+    /// What this node has applied. It may lag the cluster: see [`Ledger::catch_up`].
+    pub fn state(&self) -> &State {
+        &self.state
+    }
+
+    /// Whether this node can take requests, and if not, why.
+    pub fn availability(&self) -> Availability {
+        if self.cluster().is_none() {
+            Availability::Forming
+        } else if self.leader().is_none() {
+            self.rejoin.availability_without_leader()
+        } else if self.incarnation().is_none() || self.participation().is_stalled {
+            Availability::CatchingUp
+        } else if !self.consensus.reachable().contains(self.config.node) {
+            // It hears the leader but is not heard, so whatever it proposed would only time out.
+            Availability::NoMajority
+        } else {
+            Availability::Ready
+        }
+    }
+
+    /// Whether this node has caught up with the log, and has a sound fragment of every blob but
+    /// those written in the last few seconds without it. Until then it counts as failed.
+    pub fn is_whole(&self) -> bool {
+        self.incarnation().is_some()
+            && (self.blobs.is_whole(&self.state) || planted!(self.config, ReadyBeforeRebuilt))
+    }
+
+    /// The cluster's id, once it is on this node's disk.
+    pub fn cluster(&self) -> Option<ClusterId> {
+        self.out.cluster
+    }
+
+    /// What this node's folder holds, unless that is just being written.
+    pub fn folder(&self) -> Option<Folder> {
+        self.rejoin.folder(&self.writer)
+    }
+
+    /// The latest entry that this node knows to have committed, for [`Config::committed`].
+    ///
+    /// [`Config::committed`]: crate::Config::committed
+    pub fn known_commit(&self) -> Option<KnownCommit> {
+        let at = self.consensus.known_commit();
+        self.cluster().map(|cluster| KnownCommit { cluster, term: at.term, index: at.index })
+    }
+
+    /// This run's incarnation, once [`Ledger::state`] holds all that was committed before it began.
+    pub fn incarnation(&self) -> Option<Incarnation> {
+        self.rejoin.incarnation()
+    }
+
+    /// The leader, if it has been heard from lately.
+    pub fn leader(&self) -> Option<NodeId> {
+        self.consensus.leader(self.now)
+    }
+
+    /// What to add to the timeout of anything that waits for a majority of the disks. It grows while
+    /// elections and commits are slow, and is zero while they are quick.
+    pub fn backoff(&self) -> Duration {
+        self.consensus.backoff()
+    }
+
+    /// Whether this node leads, and will soon leave office unless it hears from others.
+    pub fn leads_others(&self) -> bool {
+        let alone = [self.config.node].into_iter().collect();
+        self.leader() == Some(self.config.node) && !self.state.membership().is_quorum(&alone)
+    }
+
+    /// The nodes that the leader has heard from lately, itself included. Empty without a leader.
+    pub fn reachable(&self) -> Vec<NodeId> {
+        self.leader().map_or(Vec::new(), |_| self.consensus.reachable().iter().collect())
+    }
+
+    /// Whether `node` is among [`Ledger::reachable`].
+    pub fn reaches(&self, node: NodeId) -> bool {
+        self.leader().is_some() && self.consensus.reachable().contains(node)
+    }
+
+    /// The cluster's nodes, as they are laid out for relaying.
+    pub fn grid(&self) -> &Grid {
+        &self.out.relays.grid
+    }
+
+    /// How much input this node has taken, and neither acknowledged nor refused.
+    pub fn pending_bytes(&self) -> usize {
+        self.blobs.pending_bytes()
+    }
+
+    /// How much of this node's chunks is still on its way to the disks. Those that only wait for
+    /// their commit cost the network nothing, and do not count.
+    pub fn pending_chunk_bytes(&self) -> usize {
+        self.blobs.pending_chunk_bytes()
+    }
+
+    /// Figures for monitoring.
+    pub fn statistics(&self) -> Statistics {
+        Statistics {
+            term: self.consensus.term(),
+            applied: self.state.applied(),
+            log_entries: self.consensus.entries_since_snapshot(),
+            blobs: self.state.catalog().copies().len() as u64,
+            producer_names: self.state.producer_names(),
+            ..self.blobs.statistics(&self.state, self.now)
+        }
+    }
+}
+
+/// The latest commit that a node knows of, and the end of its log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Testimony {
+    /// 0 for none, so that the length never varies.
+    cluster: u128,
+    node: u32,
+    applied: Applied,
+    commit: Position,
+    last: HashedPosition,
+}
+
+impl Testimony {
+    /// The length of its encoding.
+    pub const BYTES: usize = 84;
+
+    /// Whose it is.
+    pub fn node(&self) -> NodeId {
+        NodeId(self.node)
+    }
+}
+
+impl Ledger {
+    /// What to tell a peer that connects now.
+    pub fn testimony(&self) -> Testimony {
+        Testimony {
+            cluster: self.rejoin.cluster().map_or(0, |id| id.0),
+            node: self.config.node.0,
+            applied: self.out.applied,
+            commit: self.consensus.known_commit(),
+            last: self.consensus.hashed_last(),
+        }
+    }
+
+    /// Whether the peer has an entry that this node wrote as leader, and has forgotten. If so,
+    /// it may have filled that place again, and its log must never be used, even after a restart.
+    pub fn is_exposed_by(&self, theirs: Testimony) -> bool {
+        self.is_of_this_history(theirs) && self.consensus.has_forgotten_writing(theirs.last)
+    }
+
+    /// Takes a peer's testimony. A resumed process must hear its peers' before any message.
+    pub fn hear_testimony(&mut self, theirs: Testimony) {
+        if self.is_of_this_history(theirs) {
+            self.consensus.learn_commit(theirs.commit);
+            self.consensus.note_end(theirs.node(), theirs.last);
+            self.rejoin.note_peer_ahead(theirs.node(), theirs.last.at);
+        }
+    }
+
+    fn is_of_this_history(&self, theirs: Testimony) -> bool {
+        self.rejoin.cluster().is_some_and(|ours| ours.0 == theirs.cluster)
+            && self.is_peer(theirs.node())
+            && !theirs.applied.has_missed(self.state.members().latest_change())
+    }
+}
+
+/// The stored log, and the state that its entries follow.
+fn restore(config: &Config, stored: &BTreeMap<LogKey, Bytes>) -> Result<(Log, State), Corrupt> {
+    let log = Log::load(config.node, stored)?;
+    let state = log.snapshot_state().map(|state| borsh::from_slice(&state)).transpose();
+    Ok((log, state.map_err(|_| Corrupt)?.unwrap_or_else(|| State::new(config.initial_nodes))))
+}

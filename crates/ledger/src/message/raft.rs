@@ -1,0 +1,143 @@
+//! Raft's messages in our own encoding, and the few that we add to them.
+//!
+//! The `raft` crate's types are protobuf, whose parser we do not trust with bytes from a socket.
+//! Mirroring them also means that a peer cannot send the kinds that are meant to be local.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+
+use crate::Urgency;
+use crate::node_set::NodeSet;
+use crate::position::{HashedPosition, LogHash, Position};
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct RaftMessage {
+    pub term: u64,
+    pub kind: Kind,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Kind {
+    /// Entries, each with its term, that follow `after` in the leader's log.
+    Append {
+        after: HashedPosition,
+        entries: Vec<(u64, Bytes)>,
+        commit: u64,
+    },
+    Appended {
+        index: u64,
+    },
+    Rejected {
+        index: u64,
+        hint: Position,
+    },
+    Snapshot(StoredSnapshot),
+    AskVote {
+        is_pre_vote: bool,
+        last: Position,
+        /// Its last two entries. A leader gets no further than that without a majority.
+        tail: Vec<HashedPosition>,
+        /// Whether the candidate wrote those itself, as leader.
+        is_author: bool,
+    },
+    Vote {
+        is_pre_vote: bool,
+        granted: bool,
+    },
+    Heartbeat {
+        /// Counts up within a term, so that a late copy is not taken for a sign of life.
+        serial: u64,
+        commit: HashedPosition,
+        reachable: NodeSet,
+    },
+    HeartbeatReply,
+    /// Ours, not Raft's, which would send an empty append and have every follower answer it.
+    Commit(HashedPosition),
+    /// Ours too: the leader has resigned, so nobody need wait for it to fall silent.
+    StepDown,
+    /// Ours: the sender has another entry than the leader of this term, in a place that it filled.
+    Contradicted,
+    /// Ours: the same, of a candidate's log that ends here. Neither can tell which entry is false.
+    Disputed(Position),
+    /// Ours: a request for the receiver's log after this commit, and the answer.
+    FetchLog(Position),
+    FetchedLog {
+        tail: LogTail,
+        /// Whether the sender wrote its last entries itself, as leader.
+        is_author: bool,
+    },
+    /// Ours: the sender will ask for votes in this term once its own is synced. The receiver enters
+    /// the term, so that it cannot stand in it too and split the vote. Entering a term is always safe.
+    Campaigning,
+}
+
+/// All the rest of a log, or else the snapshot that has replaced the start of it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum LogTail {
+    Entries { after: HashedPosition, entries: Vec<(u64, Bytes)>, commit: u64 },
+    Snapshot(StoredSnapshot),
+}
+
+impl From<LogTail> for Kind {
+    fn from(tail: LogTail) -> Kind {
+        match tail {
+            LogTail::Entries { after, entries, commit } => Kind::Append { after, entries, commit },
+            LogTail::Snapshot(snapshot) => Kind::Snapshot(snapshot),
+        }
+    }
+}
+
+impl RaftMessage {
+    pub fn is_commit(&self) -> bool {
+        matches!(self.kind, Kind::Commit(_))
+    }
+
+    /// The places that a message shows its sender's log to have.
+    pub fn positions(&self) -> Vec<HashedPosition> {
+        match &self.kind {
+            Kind::Heartbeat { commit, .. } | Kind::Commit(commit) => vec![*commit],
+            Kind::Snapshot(snapshot) => vec![snapshot.end()],
+            Kind::Append { after, entries, .. } => {
+                let next = |last: &mut HashedPosition, (term, data): &(u64, Bytes)| {
+                    let at = Position { term: *term, index: last.at.index.checked_add(1)? };
+                    *last = HashedPosition { at, hash: last.hash.then(data) };
+                    Some(*last)
+                };
+                [*after].into_iter().chain(entries.iter().scan(*after, next)).collect()
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    pub fn urgency(&self) -> Urgency {
+        match self.kind {
+            Kind::Snapshot(_) | Kind::FetchedLog { .. } => Urgency::Bulk,
+            _ => Urgency::Urgent,
+        }
+    }
+}
+
+const HASH_BYTES: usize = size_of::<u64>();
+
+/// The encoded state after applying the log through `at`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct StoredSnapshot {
+    pub at: Position,
+    /// The hash, then the state. Raft carries just one piece of data.
+    pub data: Bytes,
+}
+
+impl StoredSnapshot {
+    pub fn new(HashedPosition { at, hash }: HashedPosition, state: &[u8]) -> Self {
+        Self { at, data: [&hash.0.to_le_bytes(), state].concat().into() }
+    }
+
+    pub fn end(&self) -> HashedPosition {
+        let hash = self.data.first_chunk().copied().map_or(0, u64::from_le_bytes);
+        HashedPosition { at: self.at, hash: LogHash(hash) }
+    }
+
+    pub fn state(&self) -> Bytes {
+        self.data.slice(HASH_BYTES.min(self.data.len())..)
+    }
+}

@@ -1,0 +1,52 @@
+//! The messages by which nodes find out whether one of them has forgotten something.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::membership::{Applied, Formation, Membership};
+use crate::position::{HashedPosition, Position};
+use crate::state::Start;
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum RejoinMessage {
+    /// The reply repeats the sender's nonce, so one meant for an earlier run is never believed.
+    Probe {
+        nonce: u64,
+    },
+    Reply {
+        nonce: u64,
+        reply: Box<ProbeReply>,
+    },
+    /// The receiver has been removed from the cluster.
+    Removed,
+    /// The sender has lost its disk, and hears no leader that could let it back in.
+    DiskLost,
+    /// The receiver has gone on without this change of nodes.
+    MissedChange(Applied),
+}
+
+/// What a node's log proves to a peer that may have forgotten something.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct LogSummary {
+    /// How far the peer is recorded to have synced the log.
+    pub peer_synced: Position,
+    /// The latest entry that the node knows to have committed.
+    pub commit: Position,
+    pub last: HashedPosition,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct ProbeReply {
+    /// The number of initial nodes and the fingerprint, as configured on the replying node.
+    pub configuration: (u32, u64),
+    /// Sent only to a peer that belongs to no cluster yet.
+    pub formation: Option<Formation>,
+    pub membership: Membership,
+    /// Whether the replying node has lost its own disk, and so may not vote.
+    pub abstains: bool,
+    /// Whether it would stand if there were no better log, and so is worth waiting for.
+    pub could_lead: bool,
+    pub term: u64,
+    pub log: LogSummary,
+    /// The peer's latest start that the replying node has applied.
+    pub peer_start: Option<Start>,
+}

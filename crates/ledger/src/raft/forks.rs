@@ -1,0 +1,83 @@
+//! Notices two histories that Raft would take for one, by their [hashes](crate::position).
+//!
+//! An entry that a leader wrote after its machine went back in time is a *false entry*. No false
+//! entry is applied by a node that has the true one, and no node votes for a log that it can tell
+//! to have one.
+
+use std::collections::BTreeMap;
+
+use super::driver::RaftDriver;
+use crate::NodeId;
+use crate::message::RaftMessage;
+use crate::position::{HashedPosition, Position};
+
+pub(crate) const GONE_BACK: &str = "the others know of things done in this node's name that it \
+                                    does not remember; either its machine has gone back in time, or \
+                                    a majority failed at once and went on with another history, and \
+                                    this node may have the last copy of acknowledged data";
+
+pub(crate) const FORKED: &str = "the cluster has gone on with another history than this node's, \
+                                 because a majority of its nodes failed at once; this node may \
+                                 have the last copy of acknowledged data";
+
+const MISLED: &str = "the cluster has replaced an entry of this node's log; either a leader's \
+                      machine has gone back in time, or a majority failed at once and went on with \
+                      another history, and this node may have the last copy of acknowledged data";
+
+/// Which side of a fork must give way.
+pub(super) enum Fork {
+    /// This node's log is to be quarantined, for that reason.
+    Ours(&'static str),
+    /// The sender has filled one place twice in its term.
+    Senders,
+    /// Only a later leader can say.
+    Undecided,
+}
+
+#[derive(Default)]
+pub(super) struct Forks {
+    /// The latest term of any node that has told this one of a commit.
+    pub latest_commit_term: u64,
+    /// The end of this node's log when a voter last refused it for its hash.
+    pub disputed: Option<Position>,
+    /// Where each peer last said that its log ended.
+    pub ends: BTreeMap<NodeId, HashedPosition>,
+}
+
+impl Forks {
+    /// Whether a leader's message shows that history has forked, and so must go no further.
+    pub fn examine(&self, message: &RaftMessage, driver: &RaftDriver) -> Option<Fork> {
+        let (term, theirs, commit) = (message.term, message.positions(), driver.commit());
+        let is_current = term >= driver.term().max(self.latest_commit_term);
+        let replaces_a_commit =
+            |it: &HashedPosition| it.at.index <= commit.index && it.at.term > commit.term;
+        if is_current && !message.is_commit() && theirs.iter().any(replaces_a_commit) {
+            return Some(Fork::Ours(FORKED));
+        }
+        let place = theirs.iter().find(|it| driver.differs_from(it))?;
+        // A second leader of a term that this node led is a later one, elected by disks that forgot
+        // their votes.
+        let is_same_leader = place.at.term == term && driver.log().led_in() != Some(term);
+        Some(match (is_same_leader, is_current) {
+            (true, _) => Fork::Senders,
+            (false, true) => Fork::Ours(MISLED),
+            (false, false) => Fork::Undecided,
+        })
+    }
+
+    /// Whether to refuse a log with these places. When two peers differ, a third cannot tell which has
+    /// the false entry, unless one is the author of both. That one has gone back in time.
+    pub fn disputes(
+        &self,
+        places: &[HashedPosition],
+        is_author: bool,
+        driver: &RaftDriver,
+    ) -> bool {
+        let last_term = places.last().map(|place| place.at.term);
+        let has_rival = |place: &HashedPosition| {
+            Some(place.at.term) == last_term
+                && self.ends.values().any(|end| end.at == place.at && end != place)
+        };
+        places.iter().any(|place| driver.differs_from(place) || (is_author && has_rival(place)))
+    }
+}

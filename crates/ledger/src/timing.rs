@@ -1,0 +1,82 @@
+//! Every duration of the ledger, each with its reason.
+//!
+//! Three are settings of [`Config`](crate::Config), whose defaults are here. A `u32` counts
+//! heartbeats, election timeouts or rounds, as its name says, and so follows those settings.
+
+use std::time::Duration;
+
+// The settings.
+
+/// Ten fit in an election timeout, so that a few lost ones depose no leader.
+pub const HEARTBEAT: Duration = Duration::from_millis(100);
+
+/// Longer than a busy machine keeps a thread waiting, and short beside the 30 s of a recovery.
+pub const ELECTION_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Long enough for a request to outlast one election.
+pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+
+// Raft.
+
+/// How often the ledger's clock advances. Blobs expire by it, which needs no finer grain.
+pub const TICK: Duration = Duration::from_secs(1);
+
+/// How long a command that a client waits for lingers for others to share its entry. That is about
+/// the time over which batches that were sent together arrive, which grows with the packets that
+/// their nodes send: for each node, or where there are relays, for each node on a side of the grid.
+pub const LINGER_PER_NODE: Duration = Duration::from_micros(40);
+pub const LINGER_PER_SIDE: Duration = Duration::from_micros(360);
+
+/// The same for a command that no epoch waits for. An entry costs every node a sync.
+pub const BACKGROUND_LINGER_PER_NODE: Duration = Duration::from_millis(2);
+
+/// How long the first reply waits at a relay for the rest of its group: about one sync.
+pub const RELAY_GATHER: Duration = Duration::from_millis(2);
+
+/// How long a leader that resigned keeps out of elections: long enough for two more to be tried.
+pub const RETIREMENT_TIMEOUTS: u32 = 10;
+
+/// How long the oldest request may go unapplied before all are sent to the leader again. News of a
+/// commit can take one heartbeat.
+pub const REPROPOSE_HEARTBEATS: u32 = 2;
+
+// The disk.
+
+/// How long to wait before offering a write to a full disk again, so as not to spin.
+pub const FULL_DISK_PAUSE: Duration = Duration::from_millis(200);
+
+/// A log write that takes longer than this, and the back-off, means that the disk has stalled.
+pub const STALLED_DISK_TIMEOUTS: u32 = 3;
+
+// Rejoining.
+
+/// How long a node that has heard a majority waits for the rest, one of which may know that its disk
+/// is old. Longer would find more, and delay by as much every restart that has a node down.
+pub const WAIT_FOR_ALL_TIMEOUTS: u32 = 2;
+
+/// The least time between two rounds of probes: a round trip and a heartbeat's slack.
+pub const PROBE_HEARTBEATS: u32 = 2;
+
+/// Spaces out a large cluster's rounds, so that a starting node's probes a second stay the same.
+pub const PROBE_PAUSE_PER_NODE: Duration = Duration::from_millis(1);
+
+/// A node that gets in touch is probed within a heartbeat divided by this. Those that do so
+/// together then share a round.
+pub const PROBES_BACK_PER_HEARTBEAT: u32 = 10;
+
+/// While there is no leader, peers with better logs are probed so often in an election timeout.
+pub const ROUNDS_PER_TIMEOUT: u32 = 2;
+
+/// After so many rounds such a peer has had time to win an election, and its log is fetched.
+pub const FETCH_LOG_ROUNDS: u32 = 4 * ROUNDS_PER_TIMEOUT;
+
+/// After so many unanswered rounds it counts as gone, which leaves time to elect another within
+/// the 30 s. This is counted in rounds so that a pause of the asking node gives nobody up.
+pub const GIVE_UP_ROUNDS: u32 = 8 * ROUNDS_PER_TIMEOUT;
+
+/// How long a node with a lost disk goes without a leader before it says so, and again each time:
+/// longer than an election.
+pub const LOST_DISK_NOTICE_TIMEOUTS: u32 = 2;
+
+/// For how long such a notice is believed, so that a few lost ones change nothing.
+pub const LOST_DISK_BELIEVED_TIMEOUTS: u32 = 4 * LOST_DISK_NOTICE_TIMEOUTS;
