@@ -3,8 +3,8 @@
 //! A simulator is a function from [`Options`] and a seed to an [`Outcome`]. It uses one thread and
 //! no clock, so a seed that fails once fails every time. [`run_seeds`] runs many side by side.
 
-mod agenda;
 pub mod cluster;
+mod event_queue;
 mod options;
 pub mod progress;
 mod seeds;

@@ -50,8 +50,8 @@ fn every_promise_holds_through_storms_that_exercise_every_kind_of_recovery() {
         "refusals",
         "resizes finished",
         "restarts on slow disks",
-        "seats after a restart",
-        "seats restored",
+        "engines after a restart",
+        "engines restored",
         "slow elections",
         "stops on a failed sync",
         "torn writes",
@@ -101,15 +101,15 @@ fn the_seeds_that_draw_releases_recover_in_time_without_them() {
 
 #[test]
 fn initial_nodes_that_are_wiped_and_cut_off_never_form_a_second_cluster() {
-    let mut plots = 0;
+    let mut wipes = 0;
     for machines in 1..=3 {
         let mut arguments = Arguments { resize: true, ..first_seeds(40) };
         arguments.options.machines = Some(machines);
         let (failures, coverage) = explore(&arguments, None);
         assert_eq!(failures, [], "with {machines} initial nodes");
-        plots += coverage.runs_with("plots against the initial nodes");
+        wipes += coverage.runs_with("wipes of all the initial nodes");
     }
-    assert!(plots > 0);
+    assert!(wipes > 0);
 }
 
 #[test]
@@ -224,7 +224,7 @@ fn clusters_of_one_and_two_keep_the_promises_too() {
 
 #[test]
 fn without_faults_forty_iterations_take_at_least_forty_rounds_of_progress() {
-    let traffic = measure_traffic(Scenario::calm(4, 16)).unwrap();
+    let traffic = measure_traffic(Scenario::without_faults(4, 16)).unwrap();
     assert!(traffic.progress_messages >= 80.0 && traffic.data_messages >= 40.0, "{traffic:?}");
 }
 

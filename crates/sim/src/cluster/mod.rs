@@ -1,177 +1,45 @@
 //! The cluster simulator: the shipping node, ledger and engine, on machines that misbehave.
 //!
-//! ```text
-//!  scenario ─▶ faults ─▶ world: machines (clock, disk, node, engine) on a network
-//!                          ▲ requests        │ answers, announcements     │ disks, ledgers
-//!                       clients ◀────────────┤                            ▼
-//!                                            └─▶ history ─▶ promises ◀── audit
-//! ```
+//! The cluster forms. Faults are injected while clients keep at work. Then only a bare majority of
+//! the machines is healed, and must finish everything within 30 seconds. All that the clients were
+//! told is checked against a plain model of the job. With `--overload`, bandwidth, disk speed and
+//! processor time are finite too, and the cluster is offered more than it can take.
 //!
-//! A run has three acts. The cluster forms; a storm of faults strikes it while clients keep at
-//! work; and then only a bare majority of the machines is healed, which must finish everything
-//! within 30 seconds. All that the clients were told is checked against a plain model of the job.
+//! Each module uses only those below it.
+//!
+//! | Module | Its job |
+//! |---|---|
+//! | `command`, `run` | Run many seeds, and one |
+//! | `phases` | Say what happens in what order, and what must hold after it |
+//! | `simulation` | The event loop, which does for each node what the server does |
+//! | `clients`, `operator`, `nemesis` | Send requests, change the cluster, and inject faults |
+//! | `audit` | Checks the ledgers and the disks |
+//! | `world` | Machines, disks, clocks, the network and their speeds |
+//! | `history` | Records and checks what clients were told |
+//! | `scenario` | Everything that a seed fixes before its run begins |
+//! | `job` | The dataflow under test, and its model |
 
-mod aftermath;
+mod audit;
 mod bugs;
-mod call;
 mod clients;
-mod cold_copy;
+mod command;
 mod coverage;
-mod dice;
-mod disk_replacement;
-mod faults;
-mod forming;
 mod history;
 mod job;
-mod model;
+mod nemesis;
 mod operator;
-mod overload;
-mod promises;
-mod releases;
-mod resources;
+mod phases;
+mod promise;
+mod random;
 mod run;
 mod scenario;
+mod simulation;
 mod world;
 
-use std::sync::Mutex;
-
-use serde_json::Map;
-use tidewater_cluster::NodeId;
-
 pub use self::bugs::Bug;
+pub use self::command::{Arguments, explore, simulate};
 pub use self::coverage::Coverage;
-pub use self::overload::Overrides;
-pub use self::promises::{Promise, Violation};
-pub use self::run::{Report, measure_traffic, run};
-pub use self::scenario::{Ending, Scenario};
-pub use self::world::{Trace, Traffic};
-use crate::{Failure, Options, Summary, run_seeds};
-
-/// How many machines the traffic is measured on, unless a number is given.
-const MEASURED_MACHINES: u32 = 16;
-
-/// The flags of `cargo xtask sim cluster`.
-#[derive(Clone, Debug, Default, clap::Args)]
-pub struct Arguments {
-    /// Those that every simulator has.
-    #[command(flatten)]
-    pub options: Options,
-    /// End every run in this way [default: each seed chooses]
-    #[arg(long, value_name = "HOW")]
-    pub ending: Option<Ending>,
-    /// Leave out the faults that were added after this edition of the simulator
-    #[arg(long, value_name = "N")]
-    pub edition: Option<u32>,
-    /// Make one machine of each run slow from start to finish
-    #[arg(long)]
-    pub straggler: bool,
-    /// Have the first machine report that other tenants take most of its processor time
-    #[arg(long)]
-    pub starved: bool,
-    /// Add and remove machines during every run [default: during one in six]
-    #[arg(long)]
-    pub resize: bool,
-    /// Change the job, upgrade it and make it fail during every run [default: during one in six]
-    #[arg(long)]
-    pub releases: bool,
-    /// Keep to the grid at any size, as clusters of over 128 do
-    #[arg(long)]
-    pub sparse: bool,
-    /// Before the ending, let the storm blow over until there is a leader that can be lost
-    #[arg(long)]
-    pub await_leader: bool,
-    /// Slow disks down during every storm, and restart the leader on slow disks after it
-    #[arg(long)]
-    pub slow_disks: bool,
-    /// Give the machines finite bandwidth, disk speed and processor time, and offer them too much
-    #[arg(long)]
-    pub overload: bool,
-    /// What each seed would otherwise choose about that.
-    #[command(flatten)]
-    pub overrides: Overrides,
-    /// Skip the run without faults in which traffic is measured
-    #[arg(long)]
-    pub unmeasured: bool,
-    /// Tell the story of a run on standard error
-    #[arg(long, value_name = "DETAIL", num_args = 0..=1, default_missing_value = "story")]
-    pub trace: Option<Trace>,
-}
-
-impl Arguments {
-    /// What `seed` stands for, under these flags.
-    pub fn scenario(&self, seed: u64, bug: Option<Bug>) -> Scenario {
-        let edition = self.edition.unwrap_or(Scenario::LATEST_EDITION);
-        let Options { machines, workers, .. } = self.options;
-        let mut drawn = match self.overload || self.overrides != Overrides::default() {
-            true => Scenario::overloaded(seed, edition, machines, workers, &self.overrides),
-            false => Scenario::stormy(seed, edition, machines, workers),
-        };
-        drawn.spares = if self.resize { Scenario::SPARES } else { drawn.spares };
-        drawn.hardware.straggler = self.straggler.then_some(NodeId(drawn.machines() - 1));
-        drawn.hardware.starved = self.starved.then_some(NodeId(0));
-        drawn.has_releases |= self.releases;
-        drawn.storm.awaits_leader = self.await_leader;
-        drawn.storm.slows_disks |= self.slow_disks;
-        drawn.storm.ends_on_slow_disks |= self.slow_disks;
-        if self.sparse {
-            drawn.config.ledger.mesh_up_to = 0;
-        }
-        Scenario { bug, trace: self.trace, ending: self.ending.unwrap_or(drawn.ending), ..drawn }
-    }
-}
-
-/// Runs the seeds, and returns those that failed with what all of them exercised.
-pub fn explore(arguments: &Arguments, bug: Option<Bug>) -> (Vec<Failure>, Coverage) {
-    let total = Mutex::new(Coverage::default());
-    let failures = run_seeds(arguments.options.seed_range(), |seed| {
-        let report = run(arguments.scenario(seed, bug));
-        total.lock().expect("adding counts cannot panic").add_run(&report.coverage);
-        report.violation.map_or(Ok(()), |violation| Err(violation.to_string()))
-    });
-    (failures, total.into_inner().expect("adding counts cannot panic"))
-}
-
-fn measure(options: &Options) -> Result<Traffic, String> {
-    let machines = options.machines.unwrap_or(MEASURED_MACHINES);
-    let calm = Scenario::calm(machines, options.workers.unwrap_or(4 * machines));
-    measure_traffic(calm).map_err(|violation| format!("with no faults at all: {violation}"))
-}
-
-/// Does what the command line asks, and says whether every promise was kept.
-pub fn simulate(arguments: &Arguments) -> Result<bool, String> {
-    let options = &arguments.options;
-    if options.plant.as_deref() == Some("list") {
-        Bug::ALL.iter().for_each(|bug| println!("{bug}"));
-        return Ok(true);
-    }
-    let bug = options.plant.as_deref().map(Bug::named).transpose()?;
-    let (failures, coverage) = explore(arguments, bug);
-
-    let mut more = Map::new();
-    coverage.describe(&mut more);
-    let traffic = (!arguments.unmeasured).then(|| measure(options)).transpose()?;
-    traffic.iter().for_each(|traffic| traffic.describe(&mut more));
-    let summary = Summary {
-        seeds: options.seed_range().count() as u64,
-        violations: failures.len(),
-        progress_messages_per_epoch: traffic.as_ref().map(|it| it.progress_messages),
-        progress_bytes_per_epoch: traffic.as_ref().map(|it| it.progress_bytes),
-        more,
-    };
-    let flags = [
-        arguments.ending.map(|ending| format!(" --ending {ending}")),
-        arguments.edition.map(|edition| format!(" --edition {edition}")),
-        arguments.sparse.then(|| " --sparse".to_owned()),
-        arguments.await_leader.then(|| " --await-leader".to_owned()),
-        arguments.resize.then(|| " --resize".to_owned()),
-        arguments.releases.then(|| " --releases".to_owned()),
-        arguments.straggler.then(|| " --straggler".to_owned()),
-        arguments.slow_disks.then(|| " --slow-disks".to_owned()),
-        arguments.starved.then(|| " --starved".to_owned()),
-        arguments.overload.then(|| " --overload".to_owned()),
-        Some(arguments.overrides.flags()),
-    ];
-    let flags: String = flags.into_iter().flatten().collect();
-    summary.print(&format!("cluster{flags}"), options, &failures);
-    Ok(failures.is_empty())
-}
+pub use self::promise::{Promise, Violation};
+pub use self::run::{RunResult, measure_traffic, run};
+pub use self::scenario::{Ending, Overrides, Scenario, Trace};
+pub use self::world::Traffic;

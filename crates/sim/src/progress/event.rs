@@ -1,4 +1,4 @@
-//! The things that can be on the agenda of a run.
+//! Everything that can be scheduled to happen.
 
 use bytes::Bytes;
 use tidewater_dataflow::Totals;
@@ -35,9 +35,9 @@ pub enum Act {
     Receive(Rank, Bytes),
 }
 
-pub(crate) type Agenda = crate::agenda::Agenda<Event>;
+pub(crate) type EventQueue = crate::event_queue::EventQueue<Event>;
 
-impl Agenda {
+impl EventQueue {
     /// Gives a packet to its receiver's engine, with no network in between.
     pub fn hand_over(&mut self, Letter { from, to, packet }: Letter) {
         self.at(self.now(), Event::On(to, Act::Receive(from, packet)));

@@ -120,7 +120,7 @@ pub fn run_seed(seed: u64, size: Option<Size>, bug: Option<Bug>) -> Result<Reach
     let mut world = shared.lock();
     for stray in strays {
         let at = up_to(scenario.weather.latency * (1 << random.u8(..8)), &mut random);
-        world.agenda.at(at, Event::Arrive(stray));
+        world.events.at(at, Event::Arrive(stray));
     }
     world.saboteur = bug.map(|bug| Saboteur::new(bug, &scenario, random));
     drop(world);

@@ -17,7 +17,7 @@ use tidewater_progress::reliable::{Endpoint, Packet};
 use tidewater_progress::{Body, Deltas, Generation, Message, Rank, Report, Tree};
 
 use super::bugs::{Bug, Piece};
-use super::event::{Agenda, Event, Letter};
+use super::event::{Event, EventQueue, Letter};
 
 use super::{GENERATION, Scenario};
 
@@ -64,52 +64,52 @@ impl Saboteur {
     }
 
     /// Takes a packet that an engine has sent. Returns what goes over the network.
-    pub fn leaving(&mut self, letter: Letter, agenda: &mut Agenda) -> Vec<Letter> {
+    pub fn leaving(&mut self, letter: Letter, events: &mut EventQueue) -> Vec<Letter> {
         let Some(packet) = self.tapped(letter.from, letter.to, &letter) else {
             return vec![letter];
         };
         let (rank, tap) = (letter.from, self.tap(letter.from));
         let received = tap.near.receive(packet);
-        agenda.hand_over(wrap(tap.parent, rank, tap.near.acknowledge()));
-        received.delivered.into_iter().for_each(|body| self.tamper(rank, body, agenda));
+        events.hand_over(wrap(tap.parent, rank, tap.near.acknowledge()));
+        received.delivered.into_iter().for_each(|body| self.tamper(rank, body, events));
         Vec::new()
     }
 
     /// Takes an event on the wire. Returns what goes over the network.
-    pub fn handle(&mut self, event: Event, agenda: &mut Agenda) -> Vec<Letter> {
+    pub fn handle(&mut self, event: Event, events: &mut EventQueue) -> Vec<Letter> {
         match event {
-            Event::Arrive(letter) => self.arriving(letter, agenda),
+            Event::Arrive(letter) => self.arriving(letter, events),
             Event::Release(rank, body @ Body::Advance(_)) => {
                 let tap = self.tap(rank);
-                agenda.hand_over(wrap(tap.parent, rank, tap.near.send(body)));
+                events.hand_over(wrap(tap.parent, rank, tap.near.send(body)));
             }
             Event::Release(rank, body) => {
                 let packet = self.tap(rank).far.send(body);
-                self.post(rank, [packet], agenda);
+                self.post(rank, [packet], events);
             }
             Event::Repair(rank) => {
                 self.tap(rank).repair_is_due = false;
                 let packet = self.tap(rank).far.tick();
-                self.post(rank, packet, agenda);
+                self.post(rank, packet, events);
             }
             Event::On(..) => unreachable!("machines act for themselves"),
         }
         std::mem::take(&mut self.posted)
     }
 
-    fn arriving(&mut self, mut letter: Letter, agenda: &mut Agenda) {
+    fn arriving(&mut self, mut letter: Letter, events: &mut EventQueue) {
         if self.bug == Bug::NoFence {
             relabel(&mut letter, GENERATION);
         }
         let Some(packet) = self.tapped(letter.to, letter.from, &letter) else {
-            return agenda.hand_over(letter);
+            return events.hand_over(letter);
         };
         let received = self.tap(letter.to).far.receive(packet);
-        self.post(letter.to, received.replies, agenda);
-        received.delivered.into_iter().for_each(|body| self.tamper(letter.to, body, agenda));
+        self.post(letter.to, received.replies, events);
+        received.delivered.into_iter().for_each(|body| self.tamper(letter.to, body, events));
     }
 
-    fn tamper(&mut self, rank: Rank, body: Body<Totals>, agenda: &mut Agenda) {
+    fn tamper(&mut self, rank: Rank, body: Body<Totals>, events: &mut EventQueue) {
         let (via, pieces) = match body {
             Body::Advance(advance) => (rank, self.bug.cut_advance(advance, &mut self.random)),
             Body::Report(report) if matches!(self.bug, Bug::ReorderReports | Bug::Reparent) => {
@@ -120,20 +120,20 @@ impl Saboteur {
             Body::Report(Report { deltas, totals }) => {
                 // Totals go ahead, which is safe, so that a bug is caught by its effect on counts.
                 let totals = Report { totals, ..Report::default() };
-                agenda.after(Duration::ZERO, Event::Release(rank, Body::Report(totals)));
+                events.after(Duration::ZERO, Event::Release(rank, Body::Report(totals)));
 
                 let deltas = self.clamp(rank, deltas);
                 (rank, self.bug.cut_deltas(deltas, &mut self.random))
             }
         };
         for Piece { body, lane, late } in pieces {
-            let mut due = agenda.now() + self.delay * (u32::from(late) << self.random.u8(..8));
+            let mut due = events.now() + self.delay * (u32::from(late) << self.random.u8(..8));
             if let Some(lane) = lane {
                 let last = self.tap(rank).lanes.entry((via, lane)).or_default();
                 due = due.max(*last);
                 *last = due;
             }
-            agenda.at(due, Event::Release(via, body));
+            events.at(due, Event::Release(via, body));
         }
     }
 
@@ -162,12 +162,12 @@ impl Saboteur {
         &mut self,
         rank: Rank,
         packets: impl IntoIterator<Item = Packet<Body<Totals>>>,
-        agenda: &mut Agenda,
+        events: &mut EventQueue,
     ) {
         let tap = self.taps.get_mut(&rank).expect("the rank is tapped");
         self.posted.extend(packets.into_iter().map(|packet| wrap(rank, tap.parent, packet)));
         if !tap.far.is_quiet() && !std::mem::replace(&mut tap.repair_is_due, true) {
-            agenda.after(self.tick, Event::Repair(rank));
+            events.after(self.tick, Event::Repair(rank));
         }
     }
 

@@ -12,7 +12,7 @@ use tidewater_dataflow::{
     Dataflow, Engine, Epoch, Generation, Rank, Scratch, Setup, Wake, encode_batch,
 };
 
-use super::event::{Act, Agenda, Event, Letter};
+use super::event::{Act, Event, EventQueue, Letter};
 use super::job;
 use super::plan::Plan;
 use super::referee::Referee;
@@ -34,7 +34,7 @@ pub type Listener = Box<dyn FnMut(&Letter) + Send>;
 pub struct World {
     pub random: Rng,
     pub referee: Referee,
-    pub agenda: Agenda,
+    pub events: EventQueue,
     pub saboteur: Option<Saboteur>,
     pub listener: Option<Listener>,
     /// The most epochs that were closed and still had work, at any one time.
@@ -84,9 +84,9 @@ impl World {
     /// The world is behind a lock only so that operators can reach it from inside a step.
     pub fn new(scenario: &Arc<Scenario>, generation: Generation, random: Rng) -> Arc<Mutex<Self>> {
         Arc::new_cyclic(|this| {
-            let mut agenda = Agenda::new();
+            let mut events = EventQueue::new();
             for (rank, machine) in (0..).map(Rank).zip(&scenario.machines) {
-                machine.script.iter().for_each(|cue| agenda.at(cue.0, Event::On(rank, Act::Cue)));
+                machine.script.iter().for_each(|cue| events.at(cue.0, Event::On(rank, Act::Cue)));
             }
             Mutex::new(Self {
                 nodes: nodes(scenario, generation, this),
@@ -98,7 +98,7 @@ impl World {
                 last_work: Duration::ZERO,
                 changes_seen: 0,
                 paused_workers: 0,
-                agenda,
+                events,
                 random,
             })
         })
@@ -124,7 +124,7 @@ impl World {
         match world.next_event() {
             None => return false,
             Some(Event::On(rank, act)) => match world.paused_until(rank) {
-                Some(end) => world.agenda.at(end, Event::On(rank, act)),
+                Some(end) => world.events.at(end, Event::On(rank, act)),
                 None => Self::act(&mut world, rank, act),
             },
             Some(event) => world.on_the_wire(event),
@@ -147,13 +147,13 @@ impl World {
     }
 
     fn next_event(&mut self) -> Option<Event> {
-        let (now, changes) = (self.agenda.now(), self.referee.truth.changes());
+        let (now, changes) = (self.events.now(), self.referee.truth.changes());
         if std::mem::replace(&mut self.changes_seen, changes) != changes {
             self.last_work = now;
         } else if now > self.last_work.max(self.scenario.weather.calm) + PATIENCE {
             self.give_up("the engines are still busy, but nothing gets done");
         }
-        if self.referee.violation().is_some() { None } else { self.agenda.pop() }
+        if self.referee.violation().is_some() { None } else { self.events.pop() }
     }
 
     fn give_up(&mut self, why: &str) {
@@ -163,11 +163,11 @@ impl World {
 
     fn paused_until(&self, rank: Rank) -> Option<Duration> {
         let pauses = &self.scenario.machines[rank.index()].pauses;
-        pauses.iter().find(|pause| pause.contains(&self.agenda.now())).map(|pause| pause.end)
+        pauses.iter().find(|pause| pause.contains(&self.events.now())).map(|pause| pause.end)
     }
 
     fn act(world: &mut MutexGuard<Self>, rank: Rank, act: Act) {
-        let now = world.agenda.now();
+        let now = world.events.now();
         let node = &mut world.nodes[rank.index()];
         match act {
             Act::Cue => world.follow_cue(rank),
@@ -215,18 +215,18 @@ impl World {
 
     fn flush(&mut self, rank: Rank) {
         let node = &mut self.nodes[rank.index()];
-        let flush = node.engine.flush(self.agenda.now());
+        let flush = node.engine.flush(self.events.now());
         if std::mem::replace(&mut node.alarm, flush.again) != flush.again
             && let Some(again) = flush.again
         {
-            self.agenda.at(again, Event::On(rank, Act::Alarm));
+            self.events.at(again, Event::On(rank, Act::Alarm));
         }
         for (to, packet) in flush.packets {
             let letter = Letter { from: rank, to, packet };
             self.listener.iter_mut().for_each(|listen| listen(&letter));
             match &mut self.saboteur {
                 Some(saboteur) => {
-                    let letters = saboteur.leaving(letter, &mut self.agenda);
+                    let letters = saboteur.leaving(letter, &mut self.events);
                     letters.into_iter().for_each(|letter| self.post(letter));
                 }
                 None => self.post(letter),
@@ -236,19 +236,19 @@ impl World {
 
     fn post(&mut self, letter: Letter) {
         for delay in
-            self.scenario.weather.delays(&letter.packet, self.agenda.now(), &mut self.random)
+            self.scenario.weather.delays(&letter.packet, self.events.now(), &mut self.random)
         {
-            self.agenda.after(delay, Event::Arrive(letter.clone()));
+            self.events.after(delay, Event::Arrive(letter.clone()));
         }
     }
 
     fn on_the_wire(&mut self, event: Event) {
         match (&mut self.saboteur, event) {
             (Some(saboteur), event) => {
-                let letters = saboteur.handle(event, &mut self.agenda);
+                let letters = saboteur.handle(event, &mut self.events);
                 letters.into_iter().for_each(|letter| self.post(letter));
             }
-            (None, Event::Arrive(letter)) => self.agenda.hand_over(letter),
+            (None, Event::Arrive(letter)) => self.events.hand_over(letter),
             (None, _) => unreachable!("only the saboteur adds such events"),
         }
     }
@@ -272,7 +272,7 @@ impl World {
 
     fn soon(&mut self, rank: Rank, act: Act) {
         let delay = up_to(self.scenario.machines[rank.index()].step, &mut self.random);
-        self.agenda.after(delay, Event::On(rank, act));
+        self.events.after(delay, Event::On(rank, act));
     }
 }
 

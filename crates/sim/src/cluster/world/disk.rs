@@ -8,7 +8,8 @@ use bytes::Bytes;
 use tidewater_cluster::ledger::BlobId;
 use tidewater_cluster::{DiskError, DiskId, DiskRequest, DiskResult, MemoryDisk, Stored};
 
-use crate::cluster::dice::Dice;
+use crate::cluster::random::Random;
+use crate::cluster::scenario::Damage;
 
 /// How many deletions, which are never synced, a crash may undo.
 const UNSYNCED_DELETIONS: usize = 8;
@@ -18,18 +19,9 @@ const UNSYNCED_DELETIONS: usize = 8;
 struct Image {
     stores: MemoryDisk,
     /// The fragments that are not as they were written.
-    spoiled: BTreeSet<BlobId>,
+    corrupt: BTreeSet<BlobId>,
     /// Those that were deleted behind the node's back, and have not been written again.
-    stolen: BTreeSet<BlobId>,
-}
-
-/// A kind of harm that makes a node count as failed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Damage {
-    /// The node can tell that something is missing or wrong, by looking or by asking any other.
-    Evident,
-    /// The disk is as it once really was, and perhaps only some of the other nodes can tell.
-    Hidden,
+    deleted_by_fault: BTreeSet<BlobId>,
 }
 
 #[derive(Default)]
@@ -64,13 +56,13 @@ impl Disk {
     }
 
     pub fn holds(&self, blob: BlobId) -> bool {
-        self.image.stores.fragments.contains_key(&blob) && !self.image.spoiled.contains(&blob)
+        self.image.stores.fragments.contains_key(&blob) && !self.image.corrupt.contains(&blob)
     }
 
-    /// Whether no fragment is spoiled, and no change to the log is on its way.
+    /// Whether no fragment is corrupt, and no change to the log is on its way.
     pub fn is_settled(&self) -> bool {
         let writes_log = |request| matches!(request, &DiskRequest::WriteLog(_));
-        self.image.spoiled.is_empty() && !self.in_flight.values().any(writes_log)
+        self.image.corrupt.is_empty() && !self.in_flight.values().any(writes_log)
     }
 
     /// How many bytes `request` reads or writes.
@@ -100,7 +92,7 @@ impl Disk {
         self.in_flight.insert(id, request);
     }
 
-    pub fn finish(&mut self, id: DiskId, now: Duration, dice: &mut Dice) -> DiskResult {
+    pub fn finish(&mut self, id: DiskId, now: Duration, random: &mut Random) -> DiskResult {
         let request = self.in_flight.remove(&id).expect("each request finishes once");
         let full_until = match request {
             DiskRequest::WriteLog(_) => self.log_full_until,
@@ -109,8 +101,8 @@ impl Disk {
         };
         if now < full_until {
             Err(DiskError::Full)
-        } else if now < self.failing_until && dice.bool() {
-            self.interrupt(request, dice);
+        } else if now < self.failing_until && random.bool() {
+            self.interrupt(request, random);
             Err(DiskError::Failed("the sync failed".to_owned()))
         } else {
             self.apply(request)
@@ -118,15 +110,15 @@ impl Disk {
     }
 
     fn apply(&mut self, request: DiskRequest) -> DiskResult {
-        let Image { stores, spoiled, stolen } = &mut self.image;
+        let Image { stores, corrupt, deleted_by_fault } = &mut self.image;
         match &request {
             DiskRequest::PutFragment { blob, .. } => {
-                spoiled.remove(blob);
-                stolen.remove(blob);
+                corrupt.remove(blob);
+                deleted_by_fault.remove(blob);
                 self.deleted.retain(|(deleted, _)| deleted != blob);
             }
             DiskRequest::DeleteFragments(blobs) => {
-                let sound = blobs.iter().filter(|blob| !spoiled.remove(blob));
+                let sound = blobs.iter().filter(|blob| !corrupt.remove(blob));
                 self.deleted.extend(sound.filter_map(|blob| stores.fragments.remove_entry(blob)));
                 self.deleted.drain(..self.deleted.len().saturating_sub(UNSYNCED_DELETIONS));
             }
@@ -136,11 +128,14 @@ impl Disk {
     }
 
     /// Leaves a request in any state that the disk's contract allows. Returns whether it tore.
-    fn interrupt(&mut self, request: DiskRequest, dice: &mut Dice) -> bool {
-        match (request, dice.u32(..3)) {
+    fn interrupt(&mut self, request: DiskRequest, random: &mut Random) -> bool {
+        match (request, random.u32(..3)) {
             (DiskRequest::PutFragment { blob, bytes, .. }, 0) => {
-                self.image.stores.fragments.insert(blob, bytes.slice(..dice.usize(..bytes.len())));
-                self.image.spoiled.insert(blob);
+                self.image
+                    .stores
+                    .fragments
+                    .insert(blob, bytes.slice(..random.usize(..bytes.len())));
+                self.image.corrupt.insert(blob);
                 return true;
             }
             (request, 1) => drop(self.apply(request)),
@@ -150,10 +145,10 @@ impl Disk {
     }
 
     /// Cuts the power. Returns how many writes tore.
-    pub fn crash(&mut self, dice: &mut Dice) -> u64 {
+    pub fn crash(&mut self, random: &mut Random) -> u64 {
         let requests = std::mem::take(&mut self.in_flight).into_values();
-        let torn = requests.map(|request| u64::from(self.interrupt(request, dice))).sum();
-        self.image.stores.fragments.extend(self.deleted.drain(..).filter(|_| dice.one_in(4)));
+        let torn = requests.map(|request| u64::from(self.interrupt(request, random))).sum();
+        self.image.stores.fragments.extend(self.deleted.drain(..).filter(|_| random.one_in(4)));
         torn
     }
 
@@ -176,46 +171,48 @@ impl Disk {
     }
 
     /// Empties the log, the fragments or, most often, both.
-    pub fn wipe(&mut self, dice: &mut Dice) {
-        let extent = dice.u32(..6);
+    pub fn wipe(&mut self, random: &mut Random) {
+        let extent = random.u32(..6);
         if extent != 0 {
             self.image.stores.log.clear();
         }
         if extent != 1 {
             self.image.stores.fragments.clear();
-            self.image.spoiled.clear();
+            self.image.corrupt.clear();
         }
         self.note_damage();
     }
 
-    pub fn flip_bit_in_log(&mut self, dice: &mut Dice) {
-        if let Some(value) = dice.choice(self.image.stores.log.values_mut()) {
-            flip_bit(value, dice);
+    pub fn flip_bit_in_log(&mut self, random: &mut Random) {
+        if let Some(value) = random.choice(self.image.stores.log.values_mut()) {
+            flip_bit(value, random);
             self.note_damage();
         }
     }
 
-    pub fn flip_bits_in_fragments(&mut self, dice: &mut Dice) {
-        let share = dice.pick(&[0.1, 1.0]);
+    pub fn flip_bits_in_fragments(&mut self, random: &mut Random) {
+        let share = random.pick(&[0.1, 1.0]);
         for (&blob, fragment) in &mut self.image.stores.fragments {
-            if dice.chance(share) && self.image.spoiled.insert(blob) {
-                flip_bit(fragment, dice);
+            if random.chance(share) && self.image.corrupt.insert(blob) {
+                flip_bit(fragment, random);
             }
         }
         self.note_damage();
     }
 
-    pub fn delete_fragments(&mut self, dice: &mut Dice) {
-        let (Image { stores, spoiled, stolen }, share) = (&mut self.image, dice.pick(&[0.1, 1.0]));
-        for (blob, _) in stores.fragments.extract_if(.., |_, _| dice.chance(share)) {
-            spoiled.remove(&blob);
-            stolen.insert(blob);
+    pub fn delete_fragments(&mut self, random: &mut Random) {
+        let (Image { stores, corrupt, deleted_by_fault }, share) =
+            (&mut self.image, random.pick(&[0.1, 1.0]));
+        for (blob, _) in stores.fragments.extract_if(.., |_, _| random.chance(share)) {
+            corrupt.remove(&blob);
+            deleted_by_fault.insert(blob);
         }
         self.note_damage();
     }
 
-    pub fn was_robbed_of(&self, blob: BlobId) -> bool {
-        self.image.stolen.contains(&blob) && !self.image.stores.fragments.contains_key(&blob)
+    pub fn lacks_deleted(&self, blob: BlobId) -> bool {
+        self.image.deleted_by_fault.contains(&blob)
+            && !self.image.stores.fragments.contains_key(&blob)
     }
 
     fn note_damage(&mut self) {
@@ -223,8 +220,8 @@ impl Disk {
     }
 }
 
-fn flip_bit(value: &mut Bytes, dice: &mut Dice) {
+fn flip_bit(value: &mut Bytes, random: &mut Random) {
     let mut bytes = value.to_vec();
-    bytes[dice.usize(..value.len())] ^= 1 << dice.u32(..8);
+    bytes[random.usize(..value.len())] ^= 1 << random.u32(..8);
     *value = bytes.into();
 }

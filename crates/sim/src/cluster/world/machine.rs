@@ -13,10 +13,11 @@ use tidewater_dataflow::{Dataflow, Engine, Epoch, Generation, Rank, Scratch, Wak
 
 use super::clock::Clock;
 use super::disk::Disk;
-use crate::cluster::call::Call;
-use crate::cluster::dice::{Dice, seconds};
-use crate::cluster::releases::Release;
-use crate::cluster::{Bug, Scenario, job};
+use crate::cluster::bugs::Bug;
+use crate::cluster::history::Call;
+use crate::cluster::job::{self, Release};
+use crate::cluster::random::{Random, seconds};
+use crate::cluster::scenario::Scenario;
 
 /// What one machine sends to another.
 #[derive(Clone, Debug)]
@@ -55,18 +56,18 @@ pub struct Machine {
     pub paused_until: Duration,
     pub slow_until: Duration,
     /// Until when a fault of any kind has this machine as its victim.
-    pub troubled_until: Duration,
+    pub faulty_until: Duration,
 }
 
 pub struct Process {
     pub node: Node,
     pub clock: Clock,
-    pub seated: Option<EngineHandle>,
+    pub engine: Option<EngineHandle>,
     /// The clients' requests that await an answer.
     pub calls: BTreeMap<Ticket, Call>,
     /// What came while the process was paused, or its disk hung.
     pub deferred: Vec<Input>,
-    /// The true time of the step that is on the agenda, for news and for timers.
+    /// The true time of the step that is scheduled, for news and for timers.
     pub next_step: Option<Duration>,
     pub next_alarm: Option<Duration>,
     /// Whether the node has been given something since its last poll.
@@ -75,25 +76,25 @@ pub struct Process {
     pub spins: u32,
     /// The epoch after the last that this process announced.
     pub unannounced: Option<Epoch>,
-    /// Until it first vouches: how many epochs clients had been told of when it started.
-    pub owed: Option<Epoch>,
+    /// Until it first serves: how many epochs clients had been told of when it started.
+    pub must_know: Option<Epoch>,
     /// Whether the workers are waiting for the processor to do the work of their last steps.
     pub are_workers_busy: bool,
     handled_bytes: Arc<AtomicU64>,
-    bells: Arc<Bells>,
+    wakeups: Arc<Wakeups>,
     flush_at: Option<Duration>,
     scratch: Scratch,
 }
 
 /// What the engine has asked for. It gets nothing that it did not ask for, so a lost wake-up stalls.
 #[derive(Default)]
-struct Bells {
+struct Wakeups {
     work: AtomicBool,
     flush: AtomicBool,
     completed: AtomicBool,
 }
 
-impl Wake for Bells {
+impl Wake for Wakeups {
     fn work(&self) {
         self.work.store(true, Ordering::Relaxed);
     }
@@ -107,8 +108,8 @@ impl Wake for Bells {
     }
 }
 
-fn answer(bell: &AtomicBool) -> bool {
-    bell.swap(false, Ordering::Relaxed)
+fn take(flag: &AtomicBool) -> bool {
+    flag.swap(false, Ordering::Relaxed)
 }
 
 impl Process {
@@ -116,17 +117,17 @@ impl Process {
         (scenario, config, release): (&Scenario, Config, Option<Release>),
         disk: &Disk,
         now: Duration,
-        dice: &mut Dice,
+        random: &mut Random,
     ) -> Result<Process, StartError> {
-        let bells = Arc::<Bells>::default();
-        let origin = if dice.bool() { Duration::ZERO } else { dice.up_to(seconds(1_000_000)) };
+        let wakeups = Arc::<Wakeups>::default();
+        let origin = if random.bool() { Duration::ZERO } else { random.up_to(seconds(1_000_000)) };
         let variant = scenario.job();
         let handled_bytes = variant.handled_bytes.clone();
-        let build = engine_builder(job::dataflow(variant, release), scenario.bug, bells.clone());
+        let build = engine_builder(job::dataflow(variant, release), scenario.bug, wakeups.clone());
         Ok(Process {
-            node: Node::new(config, disk.stored(), build, dice.u64(..), origin)?,
+            node: Node::new(config, disk.stored(), build, random.u64(..), origin)?,
             clock: Clock::new(now, origin),
-            seated: None,
+            engine: None,
             calls: BTreeMap::new(),
             deferred: Vec::new(),
             next_step: None,
@@ -134,19 +135,19 @@ impl Process {
             has_news: true,
             spins: 0,
             unannounced: None,
-            owed: None,
+            must_know: None,
             are_workers_busy: false,
             handled_bytes,
-            bells,
+            wakeups,
             flush_at: None,
             scratch: Scratch::default(),
         })
     }
 
-    pub fn take_seat(&mut self, seated: Option<EngineHandle>) {
-        self.seated = seated;
-        self.bells.work();
-        self.bells.flush();
+    pub fn set_engine(&mut self, engine: Option<EngineHandle>) {
+        self.engine = engine;
+        self.wakeups.work();
+        self.wakeups.flush();
     }
 
     pub fn receive(&mut self, from: NodeId, packet: Packet, now: Duration) {
@@ -156,10 +157,10 @@ impl Process {
                 self.has_news = true;
             }
             Packet::Dataflow(bytes) => {
-                if let Some(seated) = &self.seated
-                    && let Some(seat) = seated.seat_of(from)
+                if let Some(handle) = &self.engine
+                    && let Some(rank) = handle.seat_of(from)
                 {
-                    seated.engine.receive(seat, bytes);
+                    handle.engine.receive(rank, bytes);
                 }
             }
         }
@@ -167,21 +168,21 @@ impl Process {
 
     /// Runs up to `steps` of the workers' steps, and returns the packets that are then due.
     pub fn run_engine(&mut self, steps: u32, now: Duration) -> Vec<(NodeId, Packet)> {
-        let must_work = !self.are_workers_busy && answer(&self.bells.work);
-        let Some(seated) = &self.seated else {
-            (self.flush_at, _) = (None, answer(&self.bells.flush));
+        let must_work = !self.are_workers_busy && take(&self.wakeups.work);
+        let Some(handle) = &self.engine else {
+            (self.flush_at, _) = (None, take(&self.wakeups.flush));
             return Vec::new();
         };
-        if must_work && (0..steps).all(|_| seated.engine.work(&mut self.scratch)) {
-            self.bells.work();
+        if must_work && (0..steps).all(|_| handle.engine.work(&mut self.scratch)) {
+            self.wakeups.work();
         }
-        if !answer(&self.bells.flush) && self.flush_at.is_none_or(|due| now < due) {
+        if !take(&self.wakeups.flush) && self.flush_at.is_none_or(|due| now < due) {
             return Vec::new();
         }
-        let flush = seated.engine.flush(now);
+        let flush = handle.engine.flush(now);
         self.flush_at = flush.again;
         let address =
-            |(seat, bytes): (Rank, Bytes)| (seated.node_of(seat), Packet::Dataflow(bytes));
+            |(rank, bytes): (Rank, Bytes)| (handle.node_of(rank), Packet::Dataflow(bytes));
         flush.packets.into_iter().map(address).collect()
     }
 
@@ -192,17 +193,17 @@ impl Process {
 
     /// Whether the node is to be polled now. Asking clears the reasons.
     pub fn wants_poll(&mut self, now: Duration) -> bool {
-        answer(&self.bells.completed) | std::mem::take(&mut self.has_news)
+        take(&self.wakeups.completed) | std::mem::take(&mut self.has_news)
             || now >= self.node.wake_at()
     }
 
     pub fn is_busy(&self) -> bool {
-        let Bells { work, flush, completed } = &*self.bells;
-        let is_rung = |bell: &AtomicBool| bell.load(Ordering::Relaxed);
+        let Wakeups { work, flush, completed } = &*self.wakeups;
+        let is_set = |flag: &AtomicBool| flag.load(Ordering::Relaxed);
         self.has_news
-            || is_rung(flush)
-            || is_rung(completed)
-            || (is_rung(work) && !self.are_workers_busy)
+            || is_set(flush)
+            || is_set(completed)
+            || (is_set(work) && !self.are_workers_busy)
     }
 
     /// The true time of its next timer.
@@ -211,11 +212,11 @@ impl Process {
     }
 }
 
-fn engine_builder(dataflow: Dataflow, bug: Option<Bug>, bells: Arc<Bells>) -> BuildEngine {
+fn engine_builder(dataflow: Dataflow, bug: Option<Bug>, wakeups: Arc<Wakeups>) -> BuildEngine {
     Box::new(move |mut setup| {
         if bug == Some(Bug::StaleGeneration) {
             setup.generation = Generation(0);
         }
-        Engine::new(&dataflow, setup, bells.clone()).map_err(|error| error.to_string())
+        Engine::new(&dataflow, setup, wakeups.clone()).map_err(|error| error.to_string())
     })
 }

@@ -48,7 +48,7 @@ impl Meter {
         Meter(vec![Tally::default(); machines as usize])
     }
 
-    pub(super) fn count(&mut self, from: NodeId, to: NodeId, packet: &Packet) {
+    pub fn count(&mut self, from: NodeId, to: NodeId, packet: &Packet) {
         for (machine, peer) in [(from, to), (to, from)] {
             let tally = &mut self.0[machine.index()];
             tally.peers.insert(peer);

@@ -1,146 +1,120 @@
-//! The simulated world, and the loop that runs it: one event at a time, on one thread.
+//! The simulated hardware: machines with clocks and disks, the network between them, and time.
+//!
+//! The world carries out what nodes ask of it, by scheduling [`Event`]s. It decides nothing about
+//! faults, clients or promises, which belong to the modules that use it.
 
 mod clock;
 mod disk;
-mod driver;
+mod event;
 mod machine;
+mod members;
 mod meter;
 mod network;
+mod resources;
 
 use std::fmt;
 use std::time::Duration;
 
-use tidewater_cluster::ledger::FolderId;
-use tidewater_cluster::{EngineHandle, Node, NodeId};
+use tidewater_cluster::ledger::{Build, KnownCommit};
+use tidewater_cluster::{DiskId, DiskRequest, Node, NodeId, StartError, Task, Unready, Urgency};
 
-pub(super) use self::clock::TRUE_RATE;
-pub(super) use self::disk::Damage;
-use self::machine::Packet;
-pub(super) use self::machine::{Input, Machine};
-pub(super) use self::meter::Meter;
-pub use self::meter::Traffic;
-pub(super) use self::network::Link;
+pub use self::clock::TRUE_RATE;
+pub use self::event::{Event, Fault};
+pub use self::machine::{Input, Packet};
+use self::machine::{Machine, Process};
+use self::members::Members;
+pub use self::members::majority_of;
+pub use self::meter::{Meter, Traffic};
 use self::network::Network;
-use super::clients::Clients;
-use super::dice::Dice;
-use super::faults::{Fault, Nemesis};
-use super::forming::Forming;
-use super::history::History;
-use super::operator::Operator;
-use super::promises::{Audit, Verdict};
-use super::releases::Releases;
-use super::resources::{Resources, SliceEnd};
-use super::{Coverage, Scenario};
-use crate::agenda::Agenda;
+pub use self::network::Path;
+pub use self::resources::Usage;
+use self::resources::{Lane, Resources, Served, SliceEnd, Thread};
+use super::bugs::Bug;
+use super::coverage::Coverage;
+use super::job::Release;
+use super::random::{Random, millis, seconds};
+use super::scenario::{Damage, Scenario, Trace};
+use crate::event_queue::EventQueue;
 
-/// How much of a run to tell.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
-pub enum Trace {
-    /// Faults, leaders, generations, checkpoints and announcements.
-    Story,
-    /// Also each request of a client, and its answer.
-    Clients,
-    /// Also everything that each node is given.
-    Everything,
+/// Later than any run ends.
+pub const FOR_GOOD: Duration = seconds(1_000_000);
+
+/// How many times as long a slow machine takes over everything.
+const SLOWDOWN: u32 = 100;
+
+/// The program and the configuration that a machine starts with.
+pub struct Installation {
+    /// How many ids its configuration lists, and how many the current one does.
+    pub listed_ids: u32,
+    pub current_ids: u32,
+    /// What the current configuration says has committed.
+    pub committed: Option<KnownCommit>,
+    pub build: Build,
+    /// The build's code, if the run has several.
+    pub release: Option<Release>,
 }
 
-pub(super) enum Event {
-    /// A machine starts a process, unless it has one or is to stay down.
-    Boot(NodeId),
-    /// Input for a machine: for whichever process it has, or only for the one of this number.
-    Input(NodeId, Option<u32>, Input),
-    Step(NodeId),
-    /// A pause or a hang may be over.
-    Resume(NodeId),
-    /// A client's turn has come, if it is still waiting for the turn of this number.
-    Client(usize, u64),
-    /// The operator runs `form`.
-    ReadFolders,
-    /// The request that it made reaches node 0.
-    Form(Vec<FolderId>),
-    /// It is time to choose a fault.
-    Plot,
-    Strike(Box<Fault>),
-    Slice(SliceEnd),
-}
-
-impl From<SliceEnd> for Event {
-    fn from(end: SliceEnd) -> Event {
-        Event::Slice(end)
-    }
-}
-
-pub(super) struct World {
+pub struct World {
     pub scenario: Scenario,
-    pub agenda: Agenda<Event>,
+    pub events: EventQueue<Event>,
     pub machines: Vec<Machine>,
+    pub members: Members,
     pub network: Network,
-    /// `None` in a run where bytes and steps cost nothing.
-    pub resources: Option<Resources<Packet, Input>>,
-    pub nemesis: Nemesis,
-    pub clients: Clients,
-    pub operator: Operator,
-    pub forming: Forming,
-    pub releases: Releases,
-    pub history: History,
-    pub audit: Audit,
+    /// Whether this is the part of the run in which faults of any length are injected.
+    pub is_in_fault_phase: bool,
     pub coverage: Coverage,
     pub meter: Option<Meter>,
-    pub dice: Dice,
+    pub random: Random,
+    /// `None` in a run where bytes and steps cost nothing.
+    resources: Option<Resources<Packet, Input>>,
 }
 
 impl World {
+    /// Machines that are about to boot, with empty disks.
     pub fn new(scenario: Scenario) -> World {
-        let mut agenda = Agenda::new();
-        let mut dice = Dice::new(scenario.seed, "machines");
-        let operator = Operator::new(&scenario);
-        for node in operator.members() {
-            agenda.after(dice.up_to(Duration::from_millis(300)), Event::Boot(node));
+        let mut events = EventQueue::new();
+        let mut random = Random::new(scenario.seed, "machines");
+        let members = Members::new(scenario.machines());
+        for node in members.all() {
+            events.after(random.up_to(millis(300)), Event::Boot(node));
         }
-        agenda.after(Duration::ZERO, Event::ReadFolders);
+        events.after(Duration::ZERO, Event::ReadFolders);
         World {
-            agenda,
+            events,
             machines: scenario.nodes().map(|_| Machine::default()).collect(),
+            members,
             network: Network::new(&scenario),
-            resources: scenario.overload.as_ref().map(|_| Resources::new(scenario.nodes().len())),
-            nemesis: Nemesis::new(&scenario),
-            clients: Clients::new(&scenario),
-            operator,
-            forming: Forming::new(&scenario),
-            releases: Releases::new(&scenario),
-            history: History::new(&scenario),
-            audit: Audit::default(),
+            is_in_fault_phase: false,
             coverage: Coverage::default(),
             meter: None,
-            dice,
+            random,
+            resources: scenario.overload.as_ref().map(|_| Resources::new(scenario.nodes().len())),
             scenario,
         }
     }
 
     pub fn now(&self) -> Duration {
-        self.agenda.now()
+        self.events.now()
     }
 
-    pub fn run_for(&mut self, time: Duration) -> Verdict {
-        let end = self.now() + time;
-        while let Some(event) = self.agenda.next_until(end) {
-            match event {
-                Event::Boot(node) => self.boot(node)?,
-                Event::Input(node, process, input) => self.deliver(node, process, input)?,
-                Event::Step(node) => self.step(node)?,
-                Event::Resume(node) => self.resume(node)?,
-                Event::Client(client, turn) => self.take_turn(client, turn)?,
-                Event::ReadFolders => self.read_folders(),
-                Event::Form(folders) => self.ask_to_form(folders),
-                Event::Plot => self.plot(),
-                Event::Strike(fault) => self.strike(*fault)?,
-                Event::Slice(end) => self.end_slice(end)?,
-            }
-            if let Some(resources) = &mut self.resources {
-                resources.start_slices(&mut self.agenda);
-            }
+    /// Moves time on to the next event, unless that comes after `limit`.
+    pub fn next_event(&mut self, limit: Duration) -> Option<Event> {
+        if let Some(resources) = &mut self.resources {
+            resources.start_slices(&mut self.events);
         }
-        Ok(())
+        self.events.next_until(limit)
+    }
+
+    pub fn process(&mut self, id: NodeId) -> &mut Process {
+        self.machines[id.index()].process.as_mut().expect("the node is running")
+    }
+
+    pub fn node(&self, id: NodeId) -> &Node {
+        &self.machines[id.index()].process.as_ref().expect("the node is running").node
+    }
+
+    pub fn is_running(&self, id: NodeId) -> bool {
+        self.machines[id.index()].process.is_some()
     }
 
     pub fn resources(&mut self) -> &mut Resources<Packet, Input> {
@@ -153,11 +127,11 @@ impl World {
         machine.process.as_ref().filter(|_| self.now() >= machine.paused_until).map(|it| &it.node)
     }
 
-    pub fn seated(&self, id: NodeId) -> Option<&EngineHandle> {
-        self.machines[id.index()].process.as_ref()?.seated.as_ref()
+    pub fn has_engine(&self, id: NodeId) -> bool {
+        self.machines[id.index()].process.as_ref().is_some_and(|it| it.engine.is_some())
     }
 
-    pub fn vouches(&self, id: NodeId) -> bool {
+    pub fn is_serving(&self, id: NodeId) -> bool {
         self.awake(id).is_some_and(|node| node.serving().is_ok())
     }
 
@@ -168,13 +142,204 @@ impl World {
         leaders.max_by_key(|(_, ledger)| ledger.statistics().term).map(|(id, _)| id)
     }
 
+    /// What a readiness probe would be told now, if it got an answer.
+    pub fn readiness(&self, id: NodeId) -> Option<Result<(), Unready>> {
+        let clock = &self.machines[id.index()].process.as_ref()?.clock;
+        Some(self.awake(id)?.ready(clock.read(self.now())))
+    }
+
+    /// Whether something holds for every member of the cluster.
+    pub fn all(&self, holds: impl Fn(&World, NodeId) -> bool) -> bool {
+        self.members.all().into_iter().all(|node| holds(self, node))
+    }
+
+    /// Whether the failed nodes are few enough for the promises to hold, and would be after `fault`.
+    ///
+    /// Any number of nodes may be down, paused or cut off, but those with damaged disks must be a
+    /// minority. A disk that was rolled back looks sound to its own node, so only the others can
+    /// expose it: until they have, *all* faulty nodes together must be a minority.
+    pub fn is_within_promises(&self, fault: Option<&Fault>) -> bool {
+        let damage = |node: NodeId| self.machines[node.index()].disk.damage;
+        let added = fault.and_then(|fault| fault.kind.damage());
+        let worst = self.members.all().into_iter().filter_map(damage).chain(added).max();
+        let is_victim = |node| fault.is_some_and(|fault| fault.victims.contains(&node));
+        let is_faulty = |node: NodeId| {
+            self.now() < self.machines[node.index()].faulty_until
+                || self.awake(node).is_none_or(|node| node.ledger().incarnation().is_none())
+        };
+        self.members.can_spare(|node| match worst {
+            Some(Damage::Hidden) => damage(node).is_some() || is_victim(node) || is_faulty(node),
+            _ => damage(node).is_some() || (added.is_some() && is_victim(node)),
+        })
+    }
+
+    /// Starts a process, unless the machine has one or is to stay down. Returns whether it did.
+    pub fn boot(&mut self, id: NodeId, installed: Installation) -> Result<bool, StartError> {
+        let (now, machine) = (self.now(), &mut self.machines[id.index()]);
+        if machine.process.is_some() || now < machine.down_until {
+            return Ok(false);
+        }
+        let mut start = |ids| {
+            let mut config = self.scenario.config_of(id, ids);
+            // A machine whose log has gone was rebuilt, with the configuration that it first had.
+            let is_handed_out =
+                self.scenario.edition >= 8 && self.scenario.bug != Some(Bug::OldConfiguration);
+            config.ledger.committed =
+                installed.committed.filter(|_| is_handed_out && machine.disk.has_log());
+            config.ledger.build = installed.build;
+            Process::start(
+                (&self.scenario, config, installed.release.clone()),
+                &machine.disk,
+                now,
+                &mut self.random,
+            )
+        };
+        machine.process = Some(match start(installed.listed_ids) {
+            // A damaged node that knows of no other asks for the current configuration.
+            Err(StartError::Corrupt) => start(installed.current_ids)?,
+            started => started?,
+        });
+        machine.starts += 1;
+        self.log(format_args!("node {id} starts"));
+        Ok(true)
+    }
+
+    /// Ends a machine's process as a loss of power would, and starts another at `until`.
+    pub fn crash(&mut self, id: NodeId, until: Duration) {
+        let machine = &mut self.machines[id.index()];
+        if let Some(process) = machine.process.take() {
+            self.coverage.add("fragments repaired", process.node.ledger().statistics().repaired);
+            self.coverage.add("torn writes", machine.disk.crash(&mut self.random));
+            self.resources.iter_mut().for_each(|resources| resources.crash(id));
+            // What it had just sent may never have left the machine.
+            let (now, hardware) = (self.events.now(), &self.scenario.hardware);
+            for peer in
+                self.scenario.nodes().filter(|_| self.scenario.edition >= 3 && self.random.bool())
+            {
+                let cut_until = &mut self.network.path(id, peer).cut_until;
+                *cut_until = (now + hardware.latency + hardware.jitter).max(*cut_until);
+            }
+        }
+        (machine.down_until, machine.paused_until) =
+            (until.max(machine.down_until), Duration::ZERO);
+        self.events.at(until, Event::Boot(id));
+    }
+
+    /// How long something that normally takes up to `most` takes on this machine now.
+    fn time_for(&mut self, id: NodeId, most: Duration) -> Duration {
+        let is_slow = self.now() < self.machines[id.index()].slow_until;
+        self.random.up_to(if is_slow { (most * SLOWDOWN).min(seconds(2)) } else { most })
+    }
+
+    /// Puts the process's next step scheduled. Whatever arrives before then shares that step.
+    pub fn schedule_step(&mut self, id: NodeId) {
+        let soon = self.now() + self.time_for(id, self.scenario.hardware.step_time);
+        let Some(process) = &mut self.machines[id.index()].process else { return };
+        if process.next_step.is_some() {
+            return;
+        }
+        if process.is_busy() {
+            process.next_step = Some(soon);
+            return self.events.at(soon, Event::Step(id));
+        }
+        let alarm = process.wake_at().max(soon);
+        if process.next_alarm.is_none_or(|set| alarm < set) {
+            process.next_alarm = Some(alarm);
+            self.events.at(alarm, Event::Step(id));
+        }
+    }
+
+    /// Lets a running node's engine take some steps, and sends what it then has to send.
+    pub fn run_engine(&mut self, id: NodeId, local: Duration) {
+        let process = self.machines[id.index()].process.as_mut().expect("the node is running");
+        let packets = process.run_engine(self.random.u32(1..=8), local);
+        if let Some((resources, bytes)) = self.resources.as_mut().zip(process.take_handled_bytes())
+        {
+            process.are_workers_busy = true;
+            resources.handle_records(id, bytes, Input::WorkersFree);
+        }
+        packets.into_iter().for_each(|(to, packet)| self.send(id, to, packet, None));
+    }
+
+    pub fn use_disk(&mut self, id: NodeId, request_id: DiskId, request: DiskRequest) {
+        let disk = &mut self.machines[id.index()].disk;
+        if let Some(resources) = &mut self.resources {
+            resources.use_disk(id, (request_id, &request), disk.size_of(&request));
+        }
+        disk.begin(request_id, request);
+        if self.resources.is_none() {
+            self.sync(id, request_id);
+        }
+    }
+
+    fn sync(&mut self, id: NodeId, request: DiskId) {
+        let least = self.machines[id.index()].disk.delay(request, self.now());
+        self.later(id, least, self.scenario.hardware.disk_time, Input::Disk(request));
+    }
+
+    pub fn run_task(&mut self, id: NodeId, task: Task) {
+        let Some(resources) = &mut self.resources else {
+            let most = 4 * self.scenario.hardware.step_time;
+            return self.later(id, Duration::ZERO, most, Input::Task(task.into()));
+        };
+        let thread = match task.urgency() {
+            Urgency::Urgent => Thread::UrgentTasks,
+            Urgency::Bulk => Thread::BackgroundTasks,
+        };
+        resources.run_task(id, thread, task.size(), Input::Task(task.into()));
+    }
+
+    /// Returns input for a machine, if some has now had all the service that it needed.
+    pub fn end_slice(&mut self, end: SliceEnd) -> Option<(NodeId, Input)> {
+        match self.resources().end_slice(end) {
+            Some(Served::Packet(from, to, packet)) => self.propagate(from, to, packet),
+            Some(Served::Input(id, input)) => return Some((id, input)),
+            Some(Served::Disk(id, requests)) => {
+                requests.into_iter().for_each(|it| self.sync(id, it))
+            }
+            None => {}
+        }
+        None
+    }
+
+    fn later(&mut self, id: NodeId, least: Duration, most: Duration, input: Input) {
+        // Now and then a thread is descheduled, or a sync waits behind another.
+        let most = if self.random.one_in(500) { millis(200) } else { most };
+        let delay = least + self.time_for(id, most);
+        self.events.after(delay, Event::Input(id, Some(self.machines[id.index()].starts), input));
+    }
+
+    /// Only a node's own messages have an urgency. Its engine's packets have a lane to themselves.
+    pub fn send(&mut self, from: NodeId, to: NodeId, packet: Packet, urgency: Option<Urgency>) {
+        assert_ne!(from, to, "a node never sends to itself");
+        if let Some(meter) = &mut self.meter {
+            meter.count(from, to, &packet);
+        }
+        let Some(resources) = &mut self.resources else { return self.propagate(from, to, packet) };
+        let is_cut = self.events.now() < self.network.path(from, to).cut_until;
+        if !is_cut && self.machines[to.index()].process.is_some() {
+            let bytes = packet.size();
+            let lane = urgency.map_or(Lane::Dataflow, |urgency| Lane::of_message(bytes, urgency));
+            resources.send(from, to, lane, bytes, packet);
+        }
+    }
+
+    fn propagate(&mut self, from: NodeId, to: NodeId, packet: Packet) {
+        let Some(arrival) = self.network.arrival(from, to, self.events.now()) else { return };
+        if let Some(delay) = self.network.duplicate_delay() {
+            self.events
+                .at(arrival + delay, Event::Input(to, None, Input::Packet(from, packet.clone())));
+        }
+        self.events.at(arrival, Event::Input(to, None, Input::Packet(from, packet)));
+    }
+
     pub fn trace(&self, detail: Trace, line: fmt::Arguments) {
         if self.scenario.trace >= Some(detail) {
             eprintln!("{:10.6} {line}", self.now().as_secs_f64());
         }
     }
 
-    pub fn tell(&self, line: fmt::Arguments) {
+    pub fn log(&self, line: fmt::Arguments) {
         self.trace(Trace::Story, line);
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tidewater_cluster::NodeId;
 
-use crate::cluster::dice::{Dice, millis, seconds};
+use crate::cluster::random::{Random, millis, seconds};
 use crate::cluster::scenario::{Hardware, Scenario};
 
 /// Enough to make every epoch slow, and too little to look like a failure.
@@ -14,7 +14,7 @@ const STRAGGLER_LAG: Duration = Duration::from_millis(150);
 
 /// One direction between two machines.
 #[derive(Clone, Default)]
-pub struct Link {
+pub struct Path {
     /// Until then packets vanish, those in flight included.
     pub cut_until: Duration,
     /// Until then packets wait, as in a connection that stalls and then carries on.
@@ -27,8 +27,8 @@ pub struct Link {
 pub struct Network {
     hardware: Hardware,
     machines: usize,
-    links: Vec<Link>,
-    dice: Dice,
+    paths: Vec<Path>,
+    random: Random,
 }
 
 impl Network {
@@ -37,40 +37,42 @@ impl Network {
         Network {
             hardware: scenario.hardware.clone(),
             machines,
-            links: vec![Link::default(); machines * machines],
-            dice: Dice::new(scenario.seed, "network"),
+            paths: vec![Path::default(); machines * machines],
+            random: Random::new(scenario.seed, "network"),
         }
     }
 
-    pub fn link(&mut self, from: NodeId, to: NodeId) -> &mut Link {
-        &mut self.links[from.index() * self.machines + to.index()]
+    pub fn path(&mut self, from: NodeId, to: NodeId) -> &mut Path {
+        &mut self.paths[from.index() * self.machines + to.index()]
     }
 
     /// When a packet sent now arrives, if it does.
     pub fn arrival(&mut self, from: NodeId, to: NodeId, now: Duration) -> Option<Duration> {
-        let link = &mut self.links[from.index() * self.machines + to.index()];
-        let loss = if now < link.lossy_until { 0.33 } else { self.hardware.loss };
-        if now < link.cut_until || self.dice.chance(loss) {
+        let path = &mut self.paths[from.index() * self.machines + to.index()];
+        let loss = if now < path.lossy_until { 0.33 } else { self.hardware.loss };
+        if now < path.cut_until || self.random.chance(loss) {
             return None;
         }
-        let delay = self.hardware.latency + self.dice.up_to(self.hardware.jitter);
+        let delay = self.hardware.latency + self.random.up_to(self.hardware.jitter);
         let lag = STRAGGLER_LAG * u32::from(self.hardware.straggler == Some(from));
-        let mut arrival = now.max(link.stalled_until) + delay + lag;
+        let mut arrival = now.max(path.stalled_until) + delay + lag;
         if self.hardware.is_ordered {
-            arrival = arrival.max(link.last_arrival);
-            link.last_arrival = arrival;
+            arrival = arrival.max(path.last_arrival);
+            path.last_arrival = arrival;
         }
         Some(arrival)
     }
 
     /// How long after a packet a copy of it arrives, if one does.
-    pub fn echo(&mut self) -> Option<Duration> {
-        self.dice.chance(self.hardware.echo).then(|| self.dice.spread(millis(1), seconds(10)))
+    pub fn duplicate_delay(&mut self) -> Option<Duration> {
+        self.random
+            .chance(self.hardware.duplication)
+            .then(|| self.random.spread(millis(1), seconds(10)))
     }
 
-    /// Makes every link as good as new, a straggler's too.
-    pub fn mend(&mut self) {
-        self.links.fill(Link::default());
+    /// Makes every path as good as new, a straggler's too.
+    pub fn repair(&mut self) {
+        self.paths.fill(Path::default());
         self.hardware.straggler = None;
     }
 

@@ -1,0 +1,86 @@
+//! Replays what the clients know to have been sent through the model, and compares every
+//! announcement and look-up with it.
+//!
+//! A batch whose outcome stayed unknown may be in any one epoch, or in none. The checker tries each
+//! possibility, and an announcement passes only if one of them explains it exactly.
+
+use tidewater_cluster::Announcement;
+
+use super::{History, Lookup, Sent};
+use crate::cluster::job::Model;
+use crate::cluster::promise::Promise::{Atomicity, Correctness, Finality};
+use crate::cluster::promise::{Verdict, Violation};
+
+pub fn check_outputs(history: &History, cells: u32) -> Verdict {
+    let mut model = Model::new(cells);
+    let mut in_doubt: Vec<&Sent> =
+        history.batches.iter().filter(|it| it.due_in().is_none()).collect();
+    let mut salts = 0u64;
+    for &announced in &history.announcements {
+        salts = salts.wrapping_add(history.release_of(announced.epoch).salt);
+        let announcement =
+            &Announcement { digest: announced.digest.wrapping_sub(salts), ..announced };
+        let is_here = |sent: &&Sent| sent.due_in() == Some(announcement.epoch);
+        let acknowledged: Vec<&Sent> = history.batches.iter().filter(is_here).collect();
+        let applied = explain(announcement, &acknowledged, &in_doubt, &mut model)?;
+        in_doubt.retain(|&sent| !applied.iter().any(|&it| std::ptr::eq(it, sent)));
+    }
+    for (epoch, lookup) in history.lookups.iter().filter(|(epoch, _)| *epoch < model.next_epoch()) {
+        let expected = match *lookup {
+            Lookup::Feed(_) => Lookup::Feed(Some(model.feed(*epoch).to_vec())),
+            Lookup::Total(slot, _) => {
+                let factor = history.release_of(*epoch).factor();
+                Lookup::Total(slot, model.total(slot, *epoch).wrapping_mul(factor))
+            }
+        };
+        Correctness.require(*lookup == expected, || {
+            format!("a look-up in epoch {epoch} showed {lookup:?}, not {expected:?}")
+        })?;
+    }
+    Ok(())
+}
+
+/// Runs the model through the announced epoch, and returns the batches in doubt that it held.
+fn explain<'a>(
+    announced: &Announcement,
+    acknowledged: &[&'a Sent],
+    in_doubt: &[&'a Sent],
+    model: &mut Model,
+) -> Result<Vec<&'a Sent>, Violation> {
+    let count = acknowledged.len();
+    let Some(extra) = (announced.batches as usize).checked_sub(count) else {
+        return Err(Finality.broken(format!("{announced:?} lacks some of {count} acknowledged")));
+    };
+    let possible: Vec<&Sent> =
+        in_doubt.iter().copied().filter(|sent| sent.may_be_in(announced.epoch)).collect();
+    Atomicity.require(extra <= possible.len(), || {
+        format!("{announced:?} holds a batch twice, or a refused one: {count} were acknowledged")
+    })?;
+    let mut promise = Atomicity;
+    for applied in choices(&possible, extra) {
+        let batches = acknowledged.iter().chain(&applied);
+        let tokens: Vec<_> = batches.flat_map(|sent| sent.tokens.iter().copied()).collect();
+        if tokens.len() as u64 != announced.changes {
+            continue;
+        }
+        promise = Correctness;
+        let before = (extra > 0).then(|| model.clone());
+        model.run_epoch(tokens);
+        if model.digest == announced.digest {
+            return Ok(applied);
+        }
+        before.into_iter().for_each(|before| *model = before);
+    }
+    Err(promise.broken(format!("no run over whole batches that were sent gives {announced:?}")))
+}
+
+/// Every way to choose `count` of `items`.
+fn choices<T: Copy>(items: &[T], count: usize) -> Vec<Vec<T>> {
+    let Some(fewer) = count.checked_sub(1) else { return vec![Vec::new()] };
+    let ending_at = |last: usize| {
+        choices(&items[..last], fewer)
+            .into_iter()
+            .map(move |rest| [rest, vec![items[last]]].concat())
+    };
+    (0..items.len()).flat_map(ending_at).collect()
+}

@@ -1,0 +1,92 @@
+//! The job as the engine runs it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use tidewater_dataflow::{Dataflow, Limit, Notificator, Packing, Placement, Scope, Stream, Watch};
+
+use super::records::{Filler, Slot, Token, Totals};
+use super::release::Release;
+use crate::cluster::random::mix;
+
+pub const INPUT: &str = "tokens";
+
+/// The look-up that gives a [`Slot`]'s total as of an epoch.
+pub const TOTAL: &str = "total";
+
+/// What differs in the job from one run, or one process, to the next.
+#[derive(Clone)]
+pub struct Variant {
+    pub cells: u32,
+    pub has_early_input: bool,
+    pub saves_loop_state: bool,
+    /// How much a cell's state grows when a padded token first visits it.
+    pub filler_bytes: u64,
+    /// Counts the padding of the tokens that workers take in, which is what costs them time.
+    pub handled_bytes: Arc<AtomicU64>,
+}
+
+pub fn dataflow(variant: Variant, release: Option<Release>) -> Dataflow {
+    let Variant { cells, has_early_input, .. } = variant;
+    let factor = release.as_ref().map_or(1, Release::factor);
+    Arc::new(move |scope: &Scope| {
+        let tokens = if has_early_input {
+            let (early, late) = scope.input_in_two_parts::<Token>(INPUT);
+            early.concat(&late)
+        } else {
+            scope.input(INPUT)
+        };
+        release.iter().for_each(|release| release.attach_to(&tokens));
+        let hopped = tokens.iterate("hop", Limit::Unlimited, |tokens| {
+            let travelling = tokens.filter(|token| token.hops_left > 0);
+            visit(&travelling.exchange(move |token| token.cell(cells)), variant.clone(), factor)
+        });
+        let finished = hopped.filter(|token| token.hops_left == 0);
+        finished.map(|token| ((token.id, token.value), 1)).output();
+    })
+}
+
+fn visit(tokens: &Stream<Token>, variant: Variant, factor: u64) -> Stream<Token> {
+    let Variant { cells, saves_loop_state, filler_bytes, handled_bytes, .. } = variant;
+    let by_cell = Placement::By(|router, (cell, _)| router.worker_for(cell));
+    let saved = tokens.scope().keyed_with::<Slot, Totals>("totals", by_cell, Packing::plain());
+    let fillers = (filler_bytes > 0).then(|| {
+        let by_cell = Placement::By(|router, cell| router.worker_for(cell));
+        tokens.scope().keyed_with::<u32, Filler>("fillers", by_cell, Packing::plain())
+    });
+    let mut unsaved = BTreeMap::<Slot, Totals>::new();
+    let answers = saved.clone();
+    tokens.scope().answer(TOTAL, move |epoch, slot: Slot| {
+        answers.lock().get(&slot).map_or(0, |totals| totals.as_of(epoch).wrapping_mul(factor))
+    });
+
+    let mut waiting = Notificator::<BTreeMap<u32, Vec<Token>>>::default();
+    tokens.unary("visit", Watch::Exact, move |input, output, _| {
+        for (capability, tokens) in input.by_ref() {
+            for token in tokens.iter().filter(|token| token.padding > 0) {
+                handled_bytes.fetch_add(token.padding.into(), Ordering::Relaxed);
+            }
+            let by_cell = waiting.at(capability);
+            tokens.into_iter().for_each(|it| by_cell.entry(it.cell(cells)).or_default().push(it));
+        }
+        while let Some((capability, by_cell)) = waiting.next_passed(&[&input.frontier()]) {
+            let (epoch, iteration) = (capability.epoch(), capability.time().iteration());
+            for (cell, tokens) in by_cell {
+                if let Some(fillers) =
+                    fillers.as_ref().filter(|_| tokens.iter().any(|it| it.padding > 0))
+                {
+                    let filler =
+                        Filler { seed: mix(cell.into()), words: (filler_bytes / 8) as u32 };
+                    fillers.lock().get_or_insert_with(cell, || filler);
+                }
+                let (slot, mut saved) = ((cell, iteration), saved.lock());
+                let mut total = saved.get_or_insert_with(slot, Totals::default).add(epoch, &tokens);
+                if !saves_loop_state {
+                    total = unsaved.entry(slot).or_default().add(epoch, &tokens);
+                }
+                output.send(&capability, tokens.iter().map(|token| token.after(total)).collect());
+            }
+        }
+    })
+}

@@ -1,0 +1,40 @@
+//! The operator, who forms the cluster, adds and removes machines, and rolls out new builds.
+//!
+//! Each of the three goes on regardless of the others, and of the faults.
+
+mod forming;
+mod releases;
+mod resizing;
+
+use tidewater_cluster::NodeId;
+
+pub use self::forming::Forming;
+use self::releases::Releases;
+use self::resizing::Resizing;
+use super::scenario::Scenario;
+use super::world::{Installation, World};
+
+pub struct Operator {
+    pub forming: Forming,
+    pub resizing: Resizing,
+    pub releases: Releases,
+}
+
+impl Operator {
+    pub fn new(scenario: &Scenario) -> Operator {
+        Operator {
+            forming: Forming::new(scenario),
+            resizing: Resizing::new(scenario),
+            releases: Releases::new(scenario),
+        }
+    }
+
+    /// What a machine is given to start with. An initial node still lists only the initial nodes.
+    pub fn install(&mut self, world: &World, node: NodeId) -> Installation {
+        let ((current_ids, committed), initial) =
+            (self.resizing.configuration(), world.scenario.machines());
+        let listed_ids = if node.0 < initial { initial } else { current_ids };
+        let (build, release) = self.releases.choose(world);
+        Installation { listed_ids, current_ids, committed, build, release }
+    }
+}

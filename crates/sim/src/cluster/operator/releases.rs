@@ -1,0 +1,197 @@
+//! An operator who rolls out versions of the job during the fault phase.
+//!
+//! The operator is careless in every way that the cluster must catch: machines are started with
+//! the wrong build, builds with other answers are passed off as upgrades, and epochs are given up
+//! that were only slow, or were announced long ago. But `force` is used only where it is true.
+
+use std::sync::atomic::Ordering;
+
+use tidewater_cluster::ledger::{Build, Builds, JobFailure, NewBuild};
+use tidewater_cluster::{NodeId, NotServing};
+use tidewater_dataflow::Epoch;
+
+use crate::cluster::bugs::Bug;
+use crate::cluster::history::{History, Request};
+use crate::cluster::job::{FLAWED_OPERATOR, Flaw, Release};
+use crate::cluster::promise::{Promise, Verdict};
+use crate::cluster::random::{Random, seconds};
+use crate::cluster::scenario::Scenario;
+use crate::cluster::world::World;
+
+pub struct Releases {
+    all: Vec<Release>,
+    /// By the furthest ledger, as is the first epoch that is not trimmed.
+    builds: Builds,
+    first_epoch: Epoch,
+    /// What the operator is asking for, until it has happened or been rejected.
+    request: Option<NewBuild>,
+    random: Random,
+}
+
+impl Releases {
+    pub fn new(scenario: &Scenario) -> Releases {
+        let mut random = Random::new(scenario.seed, "releases");
+        // Epochs that close on a timer would meet the flaw before the operator is at work.
+        let flaw = draw_flaw(&mut random, Epoch(0)).filter(|_| scenario.load.closers > 0);
+        let first = Release { flaw, ..Release::default() };
+        let (builds, first_epoch) = (Builds::default(), Epoch(0));
+        Releases { all: vec![first], builds, first_epoch, request: None, random }
+    }
+
+    fn get(&self, build: Build) -> &Release {
+        &self.all[build.0 as usize]
+    }
+
+    /// The current build's flaw, unless the job is past it.
+    fn flaw(&self) -> Option<(Epoch, Flaw)> {
+        self.get(self.builds.current).flaw.filter(|&(epoch, _)| epoch >= self.first_epoch)
+    }
+
+    /// A job change or an upgrade, true or false. After the fault phase it is a sound job change.
+    fn draw(&mut self, open: Epoch, is_in_fault_phase: bool) -> NewBuild {
+        let mut release = self.get(self.builds.current).clone();
+        release.is_upgrade = is_in_fault_phase && self.random.bool();
+        release.flaw = draw_flaw(&mut self.random, open).filter(|_| is_in_fault_phase);
+        if !release.is_upgrade || self.random.bool() {
+            release.salt = self.random.u64(..);
+        }
+        if !release.is_upgrade {
+            release.look_up_salt = self.random.u64(..);
+        }
+        let (build, gives_equal_answers) = (Build(self.all.len() as u64), release.is_upgrade);
+        self.all.push(release);
+        NewBuild { build, gives_equal_answers, give_up: None, force: false }
+    }
+
+    /// The build that a machine starts with, and its code if the run has several.
+    pub fn choose(&mut self, world: &World) -> (Build, Option<Release>) {
+        let build = match world.is_in_fault_phase && self.random.one_in(6) {
+            true => Build(self.random.u64(..self.all.len() as u64)),
+            false => self.builds.current,
+        };
+        let name = if world.scenario.bug == Some(Bug::UnnamedBuild) { Build(0) } else { build };
+        (name, world.scenario.has_releases.then(|| self.get(build).clone()))
+    }
+
+    /// The operator's next request, if any.
+    pub fn next_request(&mut self, is_in_fault_phase: bool, open: Epoch) -> Option<Request> {
+        self.all[0]
+            .panic_once
+            .store(is_in_fault_phase && self.random.one_in(12), Ordering::Relaxed);
+        let (flaw, fence) = (self.flaw(), self.builds.fence);
+        if let Some(trial) = self.builds.trial() {
+            // A trial that never ends is for the operator to call off.
+            let is_endless = flaw
+                .is_some_and(|(epoch, flaw)| flaw != Flaw::Panics && trial.contains_key(&epoch));
+            return is_endless.then_some(Request::Resume);
+        }
+        // An endless loop shows itself. A panic is for the cluster to report.
+        let hopeless = flaw
+            .filter(|&(epoch, flaw)| {
+                flaw != Flaw::Panics || fence.is_some_and(|it| it.epoch == epoch)
+            })
+            .map(|(epoch, _)| epoch);
+        let is_stuck = self.builds.needs_force() || !is_in_fault_phase || self.random.one_in(20);
+        let is_hopeless = |epoch| flaw.is_some_and(|(flawed, _)| flawed == epoch);
+        let is_wanted = self.builds.handover.is_some() && self.request.is_some();
+        if fence.is_some_and(|it| !is_hopeless(it.epoch) && (it.poll.is_some() || !is_wanted))
+            && is_stuck
+        {
+            return Some(Request::Resume);
+        }
+        self.request.take_if(|new| !is_in_fault_phase && new.gives_equal_answers && !is_wanted);
+        let is_due = match is_in_fault_phase {
+            true => {
+                self.random.one_in(if flaw.is_some_and(|(epoch, _)| epoch < open) { 4 } else { 30 })
+            }
+            false => flaw.is_some(),
+        };
+        if self.request.is_none() && is_due {
+            self.request = Some(self.draw(open, is_in_fault_phase));
+        }
+        let request = self.request.as_mut()?;
+        let rash = (is_in_fault_phase && self.random.one_in(4))
+            .then(|| open.0.saturating_sub(self.random.u64(..4)));
+        request.give_up = rash.map(Epoch).or(hopeless);
+        request.force =
+            request.give_up == hopeless && (!is_in_fault_phase || self.random.one_in(3));
+        Some(Request::NewBuild(*request))
+    }
+
+    /// Takes in the furthest ledger. Returns whether another build may now run.
+    fn note_builds(
+        &mut self,
+        world: &mut World,
+        history: &mut History,
+        builds: Builds,
+        first_epoch: Epoch,
+    ) -> bool {
+        let before = std::mem::replace(&mut self.builds, builds.clone());
+        self.first_epoch = first_epoch;
+        if builds == before {
+            return false;
+        }
+        world.log(format_args!("{builds:?}"));
+        let has_halted = builds.halting_failure().is_some() && before.halting_failure().is_none();
+        world.coverage.add("jobs halted by a failure", has_halted.into());
+        let was_polled = before.fence.filter(|fence| fence.poll.is_some()).map(|fence| fence.epoch);
+        let is_proven = was_polled.is_some() && was_polled == builds.proven_fence();
+        world.coverage.add("fences proven by a poll", is_proven.into());
+        if builds.rejection.is_some() && before.rejection.is_none() {
+            world.coverage.count("upgrades undone");
+            self.request = None;
+        }
+        let timeline = &mut history.releases;
+        let settled = timeline.last_key_value().map_or(Build(0), |(_, (build, _))| *build);
+        if builds.trial().is_none() && builds.current != settled {
+            let release = self.get(builds.current).clone();
+            world.coverage.count(if release.is_upgrade { "upgrades" } else { "job changes" });
+            self.request.take_if(|request| request.build == builds.current);
+            timeline.insert(first_epoch, (builds.current, release));
+        }
+        builds.current != before.current
+    }
+
+    /// Follows the node whose ledger is now the furthest.
+    pub fn follow(&mut self, world: &mut World, history: &mut History, id: NodeId) -> Verdict {
+        let state = world.node(id).ledger().state();
+        let (builds, first_epoch) = (state.builds().clone(), state.first_epoch());
+        // Each panic's message is its epoch.
+        if let Some(failure @ JobFailure { operator, epoch, message, .. }) =
+            builds.halting_failure()
+        {
+            let is_named =
+                operator.as_deref() == Some(FLAWED_OPERATOR) && *message == epoch.to_string();
+            Promise::Consistency.require(is_named, || format!("wrongly reported: {failure}"))?;
+        }
+        if self.note_builds(world, history, builds, first_epoch) && self.random.bool() {
+            // Otherwise the operator leaves the old build's nodes to stop by themselves.
+            for node in world.scenario.nodes().filter(|&node| node != id) {
+                let until = world.now() + self.random.up_to(seconds(2));
+                if world.awake(node).is_some() {
+                    world.crash(node, until);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether a sound build runs on the `healed` machines.
+    pub fn is_sound(&self, world: &World, healed: &[NodeId]) -> bool {
+        let Releases { builds, request, .. } = self;
+        let is_refused = |&node: &NodeId| {
+            world
+                .awake(node)
+                .is_some_and(|it| matches!(it.serving(), Err(NotServing::WrongBuild(_))))
+        };
+        builds.fence.is_none()
+            && request.is_none()
+            && self.flaw().is_none()
+            && !healed.iter().any(is_refused)
+    }
+}
+
+fn draw_flaw(random: &mut Random, from: Epoch) -> Option<(Epoch, Flaw)> {
+    let flaw = random.pick(&[Some(Flaw::Panics), Some(Flaw::KeepsItsCapability), None])?;
+    Some((Epoch(from.0 + random.u64(..12)), flaw))
+}

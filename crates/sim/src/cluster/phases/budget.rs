@@ -1,0 +1,122 @@
+//! What a cluster may spend on a backfill while every machine is short of the same things.
+//!
+//! Two checks together show that useful work goes on. The busiest device must be busy for half of
+//! the time, which a deadlock or a needless wait breaks. And what the devices are busy with must be
+//! needed, which resending and recoding break. Neither depends on any speed.
+
+use std::time::Duration;
+
+use tidewater_cluster::Urgency;
+use tidewater_cluster::ledger::fragments_needed;
+
+use crate::cluster::promise::{Promise, Verdict};
+use crate::cluster::random::seconds;
+use crate::cluster::scenario::Overload;
+use crate::cluster::world::Usage;
+
+/// Bytes sent, written and queued may be this many percent of those that are needed.
+const BYTES_PERCENT: u64 = 150;
+
+/// Heartbeats, progress and the live producers' small batches, for each machine and second.
+const BACKGROUND_BYTES_PER_SECOND: u64 = 16 << 10;
+
+/// What may be queued on each machine whatever the load.
+const SPARE_QUEUED_BYTES: u64 = 1 << 20;
+
+/// Time in which no device need be busy: for the last epoch to close, and for back-offs to end.
+const IDLE_ALLOWANCE: Duration = seconds(15);
+
+/// How things stand, counting from the start of the backfill.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Reading {
+    pub elapsed: Duration,
+    /// For how much of that time the busiest device worked. It is chosen afresh each second.
+    pub busy: Duration,
+    /// The bytes of all the batches that have been offered, each counted once.
+    pub offered: u64,
+    pub checkpoints: u64,
+    pub usage: Usage,
+    /// The bytes that now wait in all machines' lanes and for their disks.
+    pub queued: u64,
+}
+
+/// One kind of spending.
+#[derive(Clone, Copy, Debug)]
+pub struct Item {
+    pub name: &'static str,
+    spent: u64,
+    needed: u64,
+    allowance: u64,
+}
+
+impl Item {
+    /// What was spent, in percent of what was needed.
+    pub fn percent(&self) -> u64 {
+        100 * self.spent / self.needed.max(1)
+    }
+}
+
+pub struct Budget {
+    plan: Overload,
+    machines: u64,
+    replicas: u64,
+    /// How many fragments decode a batch, and a chunk of a checkpoint, in a healthy cluster.
+    batch_fragments: u64,
+    chunk_fragments: u64,
+}
+
+impl Budget {
+    pub fn new(plan: &Overload, machines: u32, replicas: u32) -> Budget {
+        let needed = |urgency| fragments_needed(machines, machines, urgency).map_or(1, u64::from);
+        Budget {
+            plan: plan.clone(),
+            machines: machines.into(),
+            replicas: replicas.into(),
+            batch_fragments: needed(Urgency::Urgent),
+            chunk_fragments: needed(Urgency::Bulk),
+        }
+    }
+
+    pub fn items(&self, reading: &Reading) -> [Item; 4] {
+        let (Reading { offered, usage, .. }, machines) = (*reading, self.machines);
+        let background = BACKGROUND_BYTES_PER_SECOND * machines * (reading.elapsed.as_secs() + 1);
+        // One checkpoint may be under way beyond those that are sealed.
+        let saved = (reading.checkpoints + 1) * self.plan.state_bytes;
+        let in_flight = offered.min(self.plan.batch_bytes * u64::from(self.plan.streams));
+        let item = |name, spent, needed, allowance| Item { name, spent, needed, allowance };
+        let records = offered * u64::from(self.plan.hops) * self.replicas;
+        [
+            item("bytes of messages", usage.messages, self.to_send(offered, saved), background),
+            item("bytes of records", usage.records, records, background),
+            item("bytes written", usage.written, machines * self.share(offered, saved), background),
+            item(
+                "bytes queued",
+                reading.queued,
+                self.to_send(in_flight, self.plan.state_bytes),
+                SPARE_QUEUED_BYTES * machines,
+            ),
+        ]
+    }
+
+    pub fn check(&self, reading: &Reading) -> Verdict {
+        for Item { name, spent, needed, allowance } in self.items(reading) {
+            Promise::Overload.require(spent <= needed * BYTES_PERCENT / 100 + allowance, || {
+                format!("waste: {spent} {name} where {needed} are needed")
+            })?;
+        }
+        let Reading { elapsed, busy, .. } = *reading;
+        Promise::Overload.require(elapsed <= 2 * busy + IDLE_ALLOWANCE, || {
+            format!("stall: the busiest device worked for {busy:.1?} of {elapsed:.1?}")
+        })
+    }
+
+    /// What each node stores of these batches and checkpoints.
+    fn share(&self, batches: u64, saved: u64) -> u64 {
+        batches / self.batch_fragments + saved / self.chunk_fragments
+    }
+
+    /// Every other node gets its fragments, and every other replica reads each batch once.
+    fn to_send(&self, batches: u64, saved: u64) -> u64 {
+        (self.machines - 1) * self.share(batches, saved) + (self.replicas - 1) * batches
+    }
+}

@@ -1,0 +1,20 @@
+//! The phases of a run. Each sets up some conditions, lets time pass, and says what must then hold.
+//!
+//! ```text
+//!  form ─▶ (backfill under caps) ─▶ faults ─▶ recovery by a bare majority ─▶ (restart on slow disks)
+//!       ─▶ (repair ─▶ disk replacement) ─▶ (cold copy)
+//! ```
+//!
+//! Every run has the phases that are not in brackets.
+
+mod budget;
+mod cold_copy;
+mod completion;
+mod disk_replacement;
+mod overload;
+mod repair;
+mod script;
+mod slow_disks;
+
+pub use self::cold_copy::restore_a_cold_copy;
+pub use self::script::{form, play};

@@ -1,0 +1,58 @@
+//! A later phase, for some runs: every machine comes back, and the cluster must become whole again.
+//!
+//! None of the five promises covers this. But a cluster that never repairs, never takes a machine
+//! back or never frees its disks would keep them only until the next fault.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tidewater_cluster::NodeId;
+use tidewater_cluster::ledger::BlobId;
+
+use crate::cluster::promise::{Promise, Verdict};
+use crate::cluster::random::seconds;
+use crate::cluster::simulation::Simulation;
+use crate::cluster::world::World;
+
+/// Fragments are checked at about ten a second, and a corrupt one is repaired only once found.
+pub const REBUILT_WITHIN: Duration = seconds(300);
+
+/// The longest back-off of a node that kept failing, and then the wait for a checkpoint.
+const AT_WORK_WITHIN: Duration = seconds(450);
+
+/// An orphan expires after 60 seconds.
+const SWEPT_WITHIN: Duration = seconds(90);
+
+pub fn repair_everything(sim: &mut Simulation) -> Verdict {
+    sim.nemesis.heal_everything(&mut sim.world);
+    (sim.clients.healed, sim.clients.is_winding_down) = (None, false);
+    let old_garbage = garbage(sim);
+    let (began, epoch) = (sim.now(), sim.history.open);
+    sim.wait_until(began + REBUILT_WITHIN, "the resizing to end", |sim| {
+        !sim.world.members.is_changing()
+    })?;
+    sim.wait("every node to catch up", |sim| sim.world.all(World::is_serving))?;
+    sim.wait_until(began + REBUILT_WITHIN, "every disk to be rebuilt", |sim| {
+        sim.world.all(|world, node| world.machines[node.index()].disk.damage.is_none())
+    })?;
+    sim.wait_until(began + AT_WORK_WITHIN, "every node to have workers", |sim| {
+        sim.world.all(|world, node| world.has_engine(node))
+    })?;
+    sim.wait_until(sim.now() + SWEPT_WITHIN, "old fragments to be deleted", |sim| {
+        garbage(sim).is_disjoint(&old_garbage)
+    })?;
+    let due = epoch.0 + 2 * sim.world.scenario.config.checkpoints.every_epochs + 10;
+    let is_trimmed = sim.history.open.0 < due || sim.audit.first_epoch() > epoch;
+    sim.world.coverage.count("clusters made whole again");
+    Promise::Completion.require(is_trimmed, || format!("epoch {epoch} was never trimmed"))?;
+    sim.check_disks()
+}
+
+/// The fragments on any disk that the ledger has no use for.
+fn garbage(sim: &Simulation) -> BTreeSet<(NodeId, BlobId)> {
+    let on_disk = |node: NodeId| {
+        let fragments = sim.world.machines[node.index()].disk.fragments();
+        fragments.filter(|&blob| !sim.audit.refers_to(blob)).map(move |blob| (node, blob))
+    };
+    sim.world.members.all().into_iter().flat_map(on_disk).collect()
+}

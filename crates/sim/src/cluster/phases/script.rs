@@ -1,0 +1,115 @@
+//! The order of the phases, and the three that every run has: forming, faults and recovery.
+
+use std::time::Duration;
+
+use tidewater_cluster::NodeId;
+
+use super::completion::finish_everything;
+use super::disk_replacement::replace_every_disk;
+use super::overload::{backfill_under_shared_caps, lift_caps, run_under_uneven_caps};
+use super::repair::repair_everything;
+use super::slow_disks::{lose_the_leader_on_slow_disks, restart_on_slow_disks, slow_some_disks};
+use crate::cluster::promise::Verdict;
+use crate::cluster::random::seconds;
+use crate::cluster::scenario::FaultKind;
+use crate::cluster::simulation::{DEADLINE, POLL_INTERVAL, Simulation};
+use crate::cluster::world::World;
+
+/// For how long all nodes work together after the backup that a rewound disk goes back to.
+const IN_TOUCH_AFTER_BACKUP: Duration = seconds(6);
+
+/// Time for a handover that the faults have left unfinished, and for another that cures its flaw.
+const RELEASED_WITHIN: Duration = seconds(120);
+
+/// Takes a new simulation through every phase that its scenario has, except the cold copy.
+pub fn play(sim: &mut Simulation) -> Verdict {
+    form(sim)?;
+    if let Some(plan) = sim.world.scenario.overload.clone() {
+        backfill_under_shared_caps(sim, &plan)?;
+    }
+    inject_faults(sim)?;
+    recover(sim)?;
+    if sim.world.scenario.faults.ends_on_slow_disks {
+        restart_on_slow_disks(sim)?;
+    }
+    if sim.world.scenario.faults.repairs_everything {
+        repair_everything(sim)?;
+        replace_every_disk(sim)?;
+        if sim.world.scenario.faults.ends_on_slow_disks {
+            lose_the_leader_on_slow_disks(sim)?;
+        }
+    }
+    Ok(())
+}
+
+/// Forming needs every node, so the faults that are injected meanwhile all pass.
+pub fn form(sim: &mut Simulation) -> Verdict {
+    if sim.world.scenario.faults.starts_while_forming {
+        let kinds = [
+            FaultKind::Crash,
+            FaultKind::Blackout,
+            FaultKind::Partition,
+            FaultKind::Clog,
+            FaultKind::FailedSync,
+        ];
+        sim.nemesis.enable(&mut sim.world, &kinds, seconds(4));
+        sim.run_for(seconds(4))?;
+    }
+    sim.wait("the cluster to form", |sim| sim.world.all(World::is_serving))
+}
+
+fn inject_faults(sim: &mut Simulation) -> Verdict {
+    sim.clients.wake_all(&mut sim.world);
+    if sim.world.scenario.faults.kinds.contains(&FaultKind::Rewound) {
+        sim.world.machines.iter_mut().for_each(|machine| machine.disk.back_up_early());
+        sim.run_for(IN_TOUCH_AFTER_BACKUP)?;
+    }
+    let kinds = sim.world.scenario.faults.kinds.clone();
+    sim.nemesis.enable(&mut sim.world, &kinds, Duration::MAX);
+    if sim.world.scenario.faults.slows_disks {
+        slow_some_disks(sim);
+    }
+    match sim.world.scenario.overload.clone() {
+        Some(plan) => run_under_uneven_caps(sim, &plan, sim.world.scenario.faults.lasts)?,
+        None => sim.run_for(sim.world.scenario.faults.lasts)?,
+    }
+    if sim.world.scenario.faults.awaits_leader {
+        await_leader(sim)?;
+    }
+    sim.check_disks()
+}
+
+/// No new fault is injected, but those that have been run their course, until there is a leader
+/// without which the sound disks are still a majority. It is no fault if one never comes.
+fn await_leader(sim: &mut Simulation) -> Verdict {
+    sim.nemesis.enable(&mut sim.world, &[], Duration::ZERO);
+    let deadline = sim.now() + 2 * DEADLINE;
+    let can_be_lost = |sim: &Simulation, leader: NodeId| {
+        let is_damaged = |node: NodeId| sim.world.machines[node.index()].disk.damage.is_some();
+        sim.world.members.can_spare(|node| node == leader || is_damaged(node))
+    };
+    while sim.now() < deadline && !sim.world.leader().is_some_and(|it| can_be_lost(sim, it)) {
+        sim.run_for(POLL_INTERVAL)?;
+    }
+    Ok(())
+}
+
+fn recover(sim: &mut Simulation) -> Verdict {
+    let healed = sim.nemesis.heal_a_bare_majority(&mut sim.world);
+    sim.clients.healed = Some(healed.clone());
+    sim.clients.wake_all(&mut sim.world);
+    if sim.world.scenario.has_releases {
+        // A flawed job is a fault too, which stops only once the operator has replaced it.
+        let deadline = sim.now() + RELEASED_WITHIN;
+        sim.wait_until(deadline, "a sound build", |sim| {
+            sim.operator.releases.is_sound(&sim.world, &healed)
+        })?;
+    }
+    let healed_at = sim.now();
+    if let Some(plan) = sim.world.scenario.overload.clone() {
+        lift_caps(sim, &plan, healed_at + DEADLINE)?;
+    }
+    finish_everything(sim, healed_at + DEADLINE)?;
+    sim.world.coverage.recovered_in(sim.now() - healed_at, sim.world.scenario.seed);
+    Ok(())
+}

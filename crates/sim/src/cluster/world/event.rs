@@ -1,0 +1,44 @@
+//! Everything that can be scheduled to happen.
+
+use std::time::Duration;
+
+use tidewater_cluster::NodeId;
+use tidewater_cluster::ledger::FolderId;
+
+use super::machine::Input;
+use super::resources::SliceEnd;
+use crate::cluster::scenario::FaultKind;
+
+#[derive(Clone, Debug)]
+pub struct Fault {
+    pub kind: FaultKind,
+    pub victims: Vec<NodeId>,
+    pub lasts: Duration,
+}
+
+pub enum Event {
+    /// A machine starts a process, unless it has one or is to stay down.
+    Boot(NodeId),
+    /// Input for a machine: for whichever process it has, or only for the one of this number.
+    Input(NodeId, Option<u32>, Input),
+    Step(NodeId),
+    /// A pause or a hang may be over.
+    Resume(NodeId),
+    /// A client's turn has come, if it is still waiting for the turn of this number.
+    Client(usize, u64),
+    /// The operator runs `form`.
+    ReadFolders,
+    /// The request that it made reaches node 0.
+    Form(Vec<FolderId>),
+    /// It is time to choose a fault.
+    ChooseFault,
+    Inject(Box<Fault>),
+    /// A device of finite speed has done a slice of work.
+    Slice(SliceEnd),
+}
+
+impl From<SliceEnd> for Event {
+    fn from(end: SliceEnd) -> Event {
+        Event::Slice(end)
+    }
+}

@@ -1,0 +1,266 @@
+//! Finite bandwidth, disk speed and processor time, and the queues that form in front of them.
+//!
+//! ```text
+//!  a packet:    lanes ─▶ sender's uplink ─▶ receiver's downlink ─▶ receiver's processor
+//!  a batch:                                            downlink ─▶ processor
+//!  a disk request:   its thread's queue ─▶ disk
+//!  a task, or the workers' steps:                                  processor
+//! ```
+//!
+//! This module only delays things, and counts them. It never loses or reorders what one lane, or
+//! one thread, was given, unless a machine crashes. Latency and faults are added afterwards, as
+//! they are in a run without finite resources.
+
+mod connection;
+mod disk_thread;
+mod fair_queue;
+
+use std::time::Duration;
+
+use tidewater_cluster::{DiskId, DiskRequest, NodeId};
+
+pub use self::connection::Lane;
+use self::connection::{Connection, Frame};
+use self::disk_thread::{DiskThread, Role};
+use self::fair_queue::{FairQueue, Flow};
+use crate::cluster::scenario::{NANOS_PER_RECORD_BYTE, Speeds};
+use crate::event_queue::EventQueue;
+
+/// What TCP, TLS and the frame's header add to each message.
+const MESSAGE_OVERHEAD_BYTES: u64 = 100;
+
+/// What a sync writes beyond its data.
+const SYNC_OVERHEAD_BYTES: u64 = 4 << 10;
+
+/// What things cost a processor at full speed, in nanoseconds. A frame's cost is that of both ends.
+const NANOS_PER_FRAME: u64 = 5000;
+const NANOS_PER_FRAME_BYTE: u64 = 1;
+const NANOS_PER_TASK_BYTE: u64 = 2;
+const NANOS_PER_PARSED_BYTE: u64 = 5;
+
+/// The threads that compete for a processor.
+#[derive(Clone, Copy)]
+pub enum Thread {
+    Transport,
+    Http,
+    Workers,
+    UrgentTasks,
+    BackgroundTasks,
+}
+
+impl From<Thread> for Flow {
+    fn from(thread: Thread) -> Flow {
+        let weight = if matches!(thread, Thread::BackgroundTasks) { 1 } else { 3 };
+        Flow { id: thread as u32, weight }
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Device {
+    Uplink,
+    Downlink,
+    Disk,
+    Processor,
+}
+
+/// The event that ends a slice of one device's time. Pass it to [`Resources::end_slice`].
+#[derive(Clone, Copy, Debug)]
+pub struct SliceEnd(NodeId, Device);
+
+/// Something that has had all the service that it needed.
+pub enum Served<Packet, Input> {
+    /// With its sender and its receiver.
+    Packet(NodeId, NodeId, Packet),
+    Input(NodeId, Input),
+    Disk(NodeId, Vec<DiskId>),
+}
+
+enum Job<Packet, Input> {
+    /// With its sender and its receiver.
+    Frame(NodeId, NodeId, Frame<Packet>),
+    /// With the bytes that are still to be parsed.
+    Input(Input, u64),
+    Group(Role, Vec<DiskId>),
+}
+
+struct Machine<Packet, Input> {
+    /// By [`Device`].
+    devices: [FairQueue<Job<Packet, Input>>; 4],
+    /// By receiver.
+    connections: Vec<Connection<Packet>>,
+    /// By [`Role`].
+    disk_threads: [DiskThread; 4],
+}
+
+/// What all machines together have asked of their links and disks, in bytes.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Usage {
+    /// The nodes' own messages: fragments, the log and heartbeats.
+    pub messages: u64,
+    /// The engines' packets: records and progress.
+    pub records: u64,
+    /// Fragments given to disks.
+    pub written: u64,
+}
+
+/// Every machine's devices. A `Packet` goes between machines, and an `Input` is for one of them.
+pub struct Resources<Packet, Input> {
+    machines: Vec<Machine<Packet, Input>>,
+    usage: Usage,
+    /// The devices that may have a slice to begin.
+    touched: Vec<SliceEnd>,
+}
+
+impl<Packet, Input> Resources<Packet, Input> {
+    pub fn new(count: usize) -> Self {
+        let Speeds { link, disk, processor } = Speeds::UNCAPPED;
+        let machine = |_| Machine {
+            devices: [link, link, disk, processor].map(FairQueue::new),
+            connections: (0..count).map(|_| Connection::new()).collect(),
+            disk_threads: Default::default(),
+        };
+        let (usage, touched) = Default::default();
+        Resources { machines: (0..count).map(machine).collect(), usage, touched }
+    }
+
+    pub fn set_speeds(&mut self, id: NodeId, Speeds { link, disk, processor }: Speeds) {
+        let devices = self.machines[id.index()].devices.iter_mut();
+        devices.zip([link, link, disk, processor]).for_each(|(device, speed)| device.speed = speed);
+    }
+
+    pub fn send(&mut self, from: NodeId, to: NodeId, lane: Lane, bytes: usize, packet: Packet) {
+        let Usage { messages, records, .. } = &mut self.usage;
+        *if lane == Lane::Dataflow { records } else { messages } += bytes as u64;
+        self.connection(from, to).push(lane, bytes as u64 + MESSAGE_OVERHEAD_BYTES, packet);
+        self.send_frames(from, to);
+    }
+
+    /// A client sends a body of this size on a connection of its own, and the server parses it.
+    pub fn upload(&mut self, client: usize, to: NodeId, bytes: u64, input: Input) {
+        let flow = Flow { id: (self.machines.len() + client) as u32, weight: 1 };
+        self.push(to, Device::Downlink, flow, bytes, Job::Input(input, bytes));
+    }
+
+    /// Runs a task that touches this many bytes.
+    pub fn run_task(&mut self, id: NodeId, thread: Thread, bytes: usize, input: Input) {
+        self.compute(id, thread, bytes as u64 * NANOS_PER_TASK_BYTE, input);
+    }
+
+    /// Keeps the workers busy with records of this many bytes.
+    pub fn handle_records(&mut self, id: NodeId, bytes: u64, input: Input) {
+        self.compute(id, Thread::Workers, bytes * NANOS_PER_RECORD_BYTE, input);
+    }
+
+    /// Queues a request that reads or writes this many bytes.
+    pub fn use_disk(&mut self, id: NodeId, (disk_id, request): (DiskId, &DiskRequest), bytes: u64) {
+        let role = Role::of(request);
+        if matches!(role, Role::UrgentFragments | Role::BulkFragments) {
+            self.usage.written += bytes;
+        }
+        self.machines[id.index()].disk_threads[role as usize].push(disk_id, bytes);
+        self.start_group(id, role);
+    }
+
+    /// Drops what a machine's process had queued, and what its peers had queued for it.
+    pub fn crash(&mut self, id: NodeId) {
+        let machine = &mut self.machines[id.index()];
+        machine.devices.iter_mut().for_each(|it| it.retain(|job| matches!(job, Job::Frame(..))));
+        machine.disk_threads = Default::default();
+        machine.connections.iter_mut().for_each(Connection::reset);
+        self.machines.iter_mut().for_each(|peer| peer.connections[id.index()].reset());
+    }
+
+    /// Sets idle devices to work on what they have been given. Call it after every event.
+    pub fn start_slices(&mut self, events: &mut EventQueue<impl From<SliceEnd>>) {
+        for end @ SliceEnd(id, device) in self.touched.drain(..) {
+            if let Some(takes) = self.machines[id.index()].devices[device as usize].start_slice() {
+                events.after(takes, end.into());
+            }
+        }
+    }
+
+    /// Moves a job that has finished on to its next device, or returns it if that was its last.
+    pub fn end_slice(&mut self, end: SliceEnd) -> Option<Served<Packet, Input>> {
+        let SliceEnd(id, device) = end;
+        self.touched.push(end);
+        match (device, self.machines[id.index()].devices[device as usize].end_slice()?) {
+            (Device::Uplink, Job::Frame(from, to, frame)) => {
+                let flow = Flow { id: from.0, weight: 1 };
+                self.push(to, Device::Downlink, flow, frame.bytes, Job::Frame(from, to, frame));
+                None
+            }
+            (Device::Downlink, Job::Frame(from, to, frame)) => {
+                let nanos = NANOS_PER_FRAME + frame.bytes * NANOS_PER_FRAME_BYTE;
+                let job = Job::Frame(from, to, frame);
+                self.push(to, Device::Processor, Thread::Transport.into(), nanos, job);
+                None
+            }
+            (_, Job::Frame(from, to, frame)) => {
+                self.connection(from, to).acknowledge(frame.bytes);
+                self.send_frames(from, to);
+                frame.message.map(|packet| Served::Packet(from, to, packet))
+            }
+            (Device::Downlink, Job::Input(input, bytes)) => {
+                self.compute(id, Thread::Http, bytes * NANOS_PER_PARSED_BYTE, input);
+                None
+            }
+            (_, Job::Input(input, _)) => Some(Served::Input(id, input)),
+            (_, Job::Group(role, requests)) => {
+                self.machines[id.index()].disk_threads[role as usize].finish_group();
+                self.start_group(id, role);
+                Some(Served::Disk(id, requests))
+            }
+        }
+    }
+
+    /// Begins to count usage and busy time afresh.
+    pub fn reset_counts(&mut self) {
+        self.usage = Usage::default();
+        self.take_busiest_time();
+    }
+
+    pub fn usage(&self) -> Usage {
+        self.usage
+    }
+
+    /// The bytes that wait in a machine's lanes and for its disk, apart from records.
+    pub fn queued_bytes(&self, id: NodeId) -> u64 {
+        let Machine { connections, disk_threads, .. } = &self.machines[id.index()];
+        let in_lanes = connections.iter().map(Connection::queued_message_bytes);
+        in_lanes.chain(disk_threads.iter().map(DiskThread::queued_bytes)).sum()
+    }
+
+    /// For how long the busiest device of any machine has worked since this was last called.
+    pub fn take_busiest_time(&mut self) -> Duration {
+        let devices = self.machines.iter_mut().flat_map(|machine| &mut machine.devices);
+        devices.map(FairQueue::take_busy_time).max().unwrap_or_default()
+    }
+
+    fn connection(&mut self, from: NodeId, to: NodeId) -> &mut Connection<Packet> {
+        &mut self.machines[from.index()].connections[to.index()]
+    }
+
+    fn send_frames(&mut self, from: NodeId, to: NodeId) {
+        while let Some(frame) = self.connection(from, to).next_frame() {
+            let flow = Flow { id: to.0, weight: 1 };
+            self.push(from, Device::Uplink, flow, frame.bytes, Job::Frame(from, to, frame));
+        }
+    }
+
+    fn start_group(&mut self, id: NodeId, role: Role) {
+        let thread = &mut self.machines[id.index()].disk_threads[role as usize];
+        if let Some((requests, bytes)) = thread.next_group() {
+            let (flow, job) = (Flow { id: 0, weight: 1 }, Job::Group(role, requests));
+            self.push(id, Device::Disk, flow, bytes + SYNC_OVERHEAD_BYTES, job);
+        }
+    }
+
+    fn compute(&mut self, id: NodeId, thread: Thread, nanos: u64, input: Input) {
+        self.push(id, Device::Processor, thread.into(), nanos, Job::Input(input, 0));
+    }
+
+    fn push(&mut self, id: NodeId, device: Device, flow: Flow, work: u64, job: Job<Packet, Input>) {
+        self.machines[id.index()].devices[device as usize].push(flow, work, job);
+        self.touched.push(SliceEnd(id, device));
+    }
+}
