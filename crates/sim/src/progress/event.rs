@@ -6,7 +6,7 @@ use tidewater_progress::{Body, Rank};
 
 /// A packet, with its sender and its receiver.
 #[derive(Clone)]
-pub struct Letter {
+pub struct Envelope {
     pub from: Rank,
     pub to: Rank,
     pub packet: Bytes,
@@ -14,18 +14,18 @@ pub struct Letter {
 
 pub enum Event {
     /// Something that a machine does, and so cannot do while it is paused.
-    On(Rank, Act),
+    On(Rank, Action),
     /// A packet comes off the network.
-    Arrive(Letter),
-    /// The saboteur lets go of something that it had held back at a rank.
+    Arrive(Envelope),
+    /// The injector lets go of something that it had held back at a rank.
     Release(Rank, Body<Totals>),
-    /// The saboteur looks for lost packets at a rank.
+    /// The injector looks for lost packets at a rank.
     Repair(Rank),
 }
 
-pub enum Act {
-    /// Follows the next cue of the script.
-    Cue,
+pub enum Action {
+    /// Follows the next command of the script.
+    Command,
     /// A thread looks for a worker to run.
     Work,
     /// Flushes, having been woken.
@@ -39,7 +39,7 @@ pub(crate) type EventQueue = crate::event_queue::EventQueue<Event>;
 
 impl EventQueue {
     /// Gives a packet to its receiver's engine, with no network in between.
-    pub fn hand_over(&mut self, Letter { from, to, packet }: Letter) {
-        self.at(self.now(), Event::On(to, Act::Receive(from, packet)));
+    pub fn hand_over(&mut self, Envelope { from, to, packet }: Envelope) {
+        self.at(self.now(), Event::On(to, Action::Receive(from, packet)));
     }
 }

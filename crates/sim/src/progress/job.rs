@@ -1,48 +1,41 @@
-//! A plan as a real dataflow, built with the public API, whose operators tell the truth about
+//! A plan as a real dataflow, built with the public API, whose operators tell the oracle
 //! everything that they take, hold and send.
 
 use std::sync::{Arc, Weak};
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use fastrand::Rng;
 use parking_lot::Mutex;
 use tidewater_dataflow::{
     Antichain, Capability, Input, Limit, Output, Scope, Step, Stream, Time, Watch, WorkerId,
 };
 
-use super::Scenario;
-use super::plan::{Edge, Habit, Operator, Passage, Plan, Route, Source};
-use super::truth::{Place, carried};
-use super::world::World;
+use super::checker::Checker;
+use super::oracle::{Place, carried};
+use super::plan::{Behaviour, Crossing, Edge, Operator, Route, Source};
+use super::scenario::Scenario;
+use super::token::{Token, Walk};
 
 /// The name of the dataflow's input.
 pub const INPUT: &str = "tokens";
 
-/// A record. It walks the plan until it falls off the end, and each feedback edge costs it a lap.
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
-pub struct Token {
-    pub gait: Gait,
-    pub laps: u8,
-    /// Where an exchange takes it.
-    pub key: u32,
+/// What an operator uses, during a step, of the simulation that runs it.
+pub struct Observer<'a> {
+    pub random: &'a mut Rng,
+    pub checker: &'a mut Checker,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum Gait {
-    /// Keeps to the spine, and runs all its laps in the first loop that it can.
-    Runner,
-    /// Takes any edge, and sometimes has a child.
-    Wanderer,
-    /// Takes any edge.
-    Child,
-    /// Takes none.
-    Still,
+/// The simulation that runs the operators.
+pub trait Host: Send + 'static {
+    fn observer(&mut self) -> Observer<'_>;
+
+    /// Called from inside a step, with the lock free.
+    fn perhaps_pause_worker(shared: &Mutex<Self>);
 }
 
 /// One worker's instance of one operator of the plan.
-struct Actor {
+struct Actor<H> {
     scenario: Arc<Scenario>,
-    world: Weak<Mutex<World>>,
+    host: Weak<Mutex<H>>,
     operator: usize,
     worker: WorkerId,
     /// Each with its edge, and the frontier last seen there.
@@ -65,16 +58,16 @@ enum Until {
 }
 
 /// Builds one worker's copy of the scenario's dataflow.
-pub fn build(top: &Scope, scenario: &Arc<Scenario>, world: &Weak<Mutex<World>>) {
+pub fn build(top: &Scope, scenario: &Arc<Scenario>, host: &Weak<Mutex<impl Host>>) {
     let plan = &scenario.plan;
     let mut scopes = vec![top.clone()];
     for (scope, parent) in plan.parents.iter().enumerate().skip(1) {
         scopes.push(scopes[*parent].new_loop(&format!("loop {scope}"), Limit::Unlimited));
     }
     let begin = |(index, operator): (usize, &Operator)| {
-        let (scenario, world, worker) = (scenario.clone(), world.clone(), top.worker());
+        let (scenario, host, worker) = (scenario.clone(), host.clone(), top.worker());
         let (inputs, outputs, kept) = Default::default();
-        let actor = Actor { scenario, world, operator: index, worker, inputs, outputs, kept };
+        let actor = Actor { scenario, host, operator: index, worker, inputs, outputs, kept };
         (scopes[operator.scope].operator(&format!("operator {index}")), actor)
     };
     let mut operators: Vec<_> = plan.operators.iter().enumerate().map(begin).collect();
@@ -112,11 +105,11 @@ fn silence(scope: &Scope) -> Stream<Token> {
 
 /// `stream` as it comes out of the far end of `edge`, in `scope`.
 fn along(edge: &Edge, stream: Stream<Token>, scope: &Scope) -> Stream<Token> {
-    let stream = match edge.passage {
-        Passage::Stay => stream,
-        Passage::Enter => stream.enter(scope),
-        Passage::Leave => stream.leave(),
-        Passage::Feedback(step) => {
+    let stream = match edge.crossing {
+        Crossing::Stay => stream,
+        Crossing::Enter => stream.enter(scope),
+        Crossing::Leave => stream.leave(),
+        Crossing::Feedback(step) => {
             let (feedback, again) = scope.feedback_by(step);
             feedback.connect(&stream);
             again
@@ -129,45 +122,54 @@ fn along(edge: &Edge, stream: Stream<Token>, scope: &Scope) -> Stream<Token> {
     }
 }
 
-impl Actor {
+impl<H: Host> Actor<H> {
     fn run(&mut self, step: &mut Step) {
-        let shared = self.world.upgrade().expect("only the world runs workers");
-        let mut world = shared.lock();
-        self.check_frontiers(&mut world);
+        let shared = self.host.upgrade().expect("only the host runs workers");
+        let mut host = shared.lock();
+        let mut observer = host.observer();
+        self.check_frontiers(&mut observer);
         for input in 0..self.inputs.len() {
             while let Some((capability, tokens)) = self.inputs[input].1.next() {
-                self.take(self.inputs[input].0, capability, tokens, &mut world);
+                self.take(self.inputs[input].0, capability, tokens, &mut observer);
             }
         }
         let mut kept = std::mem::take(&mut self.kept);
-        kept.retain_mut(|batch| self.work_on(batch, step, &mut world));
+        kept.retain_mut(|batch| self.work_on(batch, step, &mut observer));
         self.kept = kept;
-        drop(world);
-        World::perhaps_pause_worker(&shared);
+        drop(host);
+        H::perhaps_pause_worker(&shared);
     }
 
     fn role(&self) -> &Operator {
         &self.scenario.plan.operators[self.operator]
     }
 
-    fn check_frontiers(&mut self, world: &mut World) {
+    fn check_frontiers(&mut self, observer: &mut Observer) {
         for (edge, input, last) in &mut self.inputs {
             if self.scenario.plan.watch(*edge) != Watch::Nothing {
                 let who = format_args!("worker {}", self.worker);
-                world.referee.check_frontier(who, *edge, last, &input.frontier());
+                observer.checker.check_frontier(who, *edge, last, &input.frontier());
             }
         }
     }
 
-    fn take(&mut self, edge: usize, capability: Capability, tokens: Vec<Token>, world: &mut World) {
-        let (time, random) = (capability.time().clone(), &mut world.random);
-        let Operator { habit, watch, depth, .. } = *self.role();
-        let (capability, until) = match (habit, watch) {
-            (Habit::Hasty, _) => (capability, Until::Steps(0)),
-            (Habit::Dawdling, _) if random.u8(..8) == 0 => {
+    fn take(
+        &mut self,
+        edge: usize,
+        capability: Capability,
+        tokens: Vec<Token>,
+        observer: &mut Observer,
+    ) {
+        let (time, random) = (capability.time().clone(), &mut *observer.random);
+        let Operator { behaviour, watch, depth, .. } = *self.role();
+        let (capability, until) = match (behaviour, watch) {
+            (Behaviour::Immediate, _) => (capability, Until::Steps(0)),
+            (Behaviour::Delaying, _) if random.u8(..8) == 0 => {
                 (capability.next_iteration(), Until::Steps(1))
             }
-            (Habit::Dawdling, _) => (capability, Until::Steps(random.u32(..self.scenario.dawdle))),
+            (Behaviour::Delaying, _) => {
+                (capability, Until::Steps(random.u32(..self.scenario.longest_delay)))
+            }
             // To wait for a whole outer iteration, it must not itself hold that iteration up.
             (_, Watch::Depth(outer)) if outer < depth => {
                 let mut later = time.iterations().to_vec();
@@ -176,16 +178,16 @@ impl Actor {
             }
             _ => (capability, Until::Passed(time.clone())),
         };
-        world.referee.check_admitted(time.epoch());
-        let truth = &mut world.referee.truth;
-        truth.create(Place::Operator(self.operator), capability.time(), 1);
-        truth.retire(Place::Edge(edge), &time, tokens.len());
-        truth.add_to_totals(&time, 0);
+        observer.checker.check_admitted(time.epoch());
+        let oracle = &mut observer.checker.oracle;
+        oracle.create(Place::Operator(self.operator), capability.time(), 1);
+        oracle.retire(Place::Edge(edge), &time, tokens.len());
+        oracle.add_to_totals(&time, 0);
         self.kept.push(Kept { capability, tokens, until });
     }
 
     /// Sends what is due of one batch, and returns whether to keep the rest.
-    fn work_on(&mut self, batch: &mut Kept, step: &mut Step, world: &mut World) -> bool {
+    fn work_on(&mut self, batch: &mut Kept, step: &mut Step, observer: &mut Observer) -> bool {
         let done = match &mut batch.until {
             Until::Steps(0) => true,
             Until::Steps(left) => {
@@ -199,54 +201,43 @@ impl Actor {
                 .flat_map(|input| &input.2)
                 .all(|frontier| frontier.has_passed(time)),
         };
-        // A dawdler spreads its records over its steps, so that some go long before the capability.
+        // An operator that delays spreads its records over its steps, so that some go long before
+        // the capability.
         let one_in = if let Until::Steps(left) = batch.until { 1 + left / 3 } else { 2 };
-        let leaks = !done && self.role().habit != Habit::Patient && world.random.u32(..one_in) == 0;
+        let leaks = !done
+            && self.role().behaviour != Behaviour::Waiting
+            && observer.random.u32(..one_in) == 0;
         let keep = if done { 0 } else { batch.tokens.len().saturating_sub(leaks.into()) };
         for token in batch.tokens.drain(keep..) {
-            if token.gait == Gait::Wanderer && world.random.u8(..8) == 0 {
-                let child = Token { gait: Gait::Child, laps: token.laps.min(2), ..token };
-                self.send(child, &batch.capability, world);
+            if token.walk == Walk::Wanderer && observer.random.u8(..8) == 0 {
+                let child = Token { walk: Walk::Child, laps: token.laps.min(2), ..token };
+                self.send(child, &batch.capability, observer);
             }
-            self.send(token, &batch.capability, world);
+            self.send(token, &batch.capability, observer);
         }
         if done {
-            let (change, truth) = (world.random.u64(..), &mut world.referee.truth);
+            let (change, oracle) = (observer.random.u64(..), &mut observer.checker.oracle);
             step.add_to_digest(&batch.capability, change);
-            truth.add_to_totals(&batch.capability.epoch().into(), change);
-            truth.retire(Place::Operator(self.operator), batch.capability.time(), 1);
+            oracle.add_to_totals(&batch.capability.epoch().into(), change);
+            oracle.retire(Place::Operator(self.operator), batch.capability.time(), 1);
         }
         !done
     }
 
-    fn send(&mut self, mut token: Token, capability: &Capability, world: &mut World) {
+    fn send(&mut self, mut token: Token, capability: &Capability, observer: &mut Observer) {
         let plan = &self.scenario.plan;
-        let Some(output) = token.choose(plan, self.role(), &mut world.random) else { return };
+        let Some(output) = token.choose(plan, self.role(), &mut *observer.random) else { return };
         let edge = self.role().outputs[output];
-        let Edge { passage, route, .. } = plan.edges[edge];
-        token.key = world.random.u32(..);
-        token.laps -= u8::from(matches!(passage, Passage::Feedback(_)));
+        let Edge { crossing, route, .. } = plan.edges[edge];
+        token.key = observer.random.u32(..);
+        token.laps -= u8::from(matches!(crossing, Crossing::Feedback(_)));
         let mut copies = 1;
         if route == Route::Broadcast {
-            (token.gait, token.laps, copies) = (Gait::Child, 0, self.scenario.placement.len());
+            (token.walk, token.laps, copies) = (Walk::Child, 0, self.scenario.placement.len());
         }
-        let truth = &mut world.referee.truth;
-        truth.create(Place::Edge(edge), &carried(capability.time(), passage), copies);
-        truth.add_to_totals(capability.time(), 0);
+        let oracle = &mut observer.checker.oracle;
+        oracle.create(Place::Edge(edge), &carried(capability.time(), crossing), copies);
+        oracle.add_to_totals(capability.time(), 0);
         self.outputs[output].send(capability, vec![token]);
-    }
-}
-
-impl Token {
-    /// Which of an operator's outputs to leave by, if any will do.
-    fn choose(&self, plan: &Plan, operator: &Operator, random: &mut Rng) -> Option<usize> {
-        let edge = |output: &usize| &plan.edges[operator.outputs[*output]];
-        let loops = |output: &usize| matches!(edge(output).passage, Passage::Feedback(_));
-        let open = (0..operator.outputs.len()).filter(|output| self.laps > 0 || !loops(output));
-        match self.gait {
-            Gait::Runner => open.filter(|output| edge(output).on_spine).max_by_key(loops),
-            Gait::Wanderer | Gait::Child => random.choice(open.collect::<Vec<_>>()),
-            Gait::Still => None,
-        }
     }
 }

@@ -5,24 +5,25 @@
 //! of other generations. After every event, what the engine says is held against what is true.
 //!
 //! ```text
-//!  seed ─▶ Scenario ─▶ World: engines ◀─▶ network ◀─ Saboteur (only with --plant)
+//!  seed ─▶ Scenario ─▶ World: engines ◀─▶ network ◀─ Injector (only with --plant)
 //!             │           │      │
-//!            Plan ─▶ operators   └─ frontiers, completions ─▶ Referee
-//!                         └─ what they take, hold and send ─▶ Truth ──┘
+//!            Plan ─▶ operators   └─ frontiers, completions ─▶ Checker
+//!                         └─ what they take, hold and send ─▶ Oracle ─┘
 //! ```
 //!
 //! [`Engine`]: tidewater_dataflow::Engine
 
 mod bugs;
+mod checker;
+mod conditions;
 mod event;
+mod injector;
 mod job;
+mod oracle;
 mod plan;
-mod referee;
-mod saboteur;
 mod scenario;
+mod token;
 mod traffic;
-mod truth;
-mod weather;
 mod world;
 
 use std::sync::Arc;
@@ -35,22 +36,19 @@ use serde_json::{Map, Value, json};
 use tidewater_dataflow::{Epoch, Generation, Pacing};
 pub use traffic::{Load, OVERLAPPING, Traffic, Volume};
 
-use self::event::{Event, Letter};
-use self::saboteur::Saboteur;
-use self::scenario::{EPOCHS, ITERATIONS, LARGE, Scenario};
-use self::weather::up_to;
+use self::conditions::up_to;
+use self::event::{Envelope, Event};
+use self::injector::Injector;
+use self::scenario::{EPOCHS, GENERATION, ITERATIONS, LARGE, Scenario};
 use self::world::World;
 use crate::{Failure, Options, Summary, run_seeds};
-
-/// The generation that is checked. Stray packets come from those on either side.
-const GENERATION: Generation = Generation(5);
 
 /// The size of the fault-free phase, unless one is given.
 const MEASURED: Size = Size { machines: 16, workers: 64 };
 
-/// How far a seed that kept every promise reached.
+/// What a seed that kept every promise exercised.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Reach {
+pub struct Coverage {
     /// The cluster that it ran on.
     pub size: Size,
     /// How deeply its loops were nested.
@@ -63,7 +61,7 @@ pub struct Reach {
     pub changes: u64,
 }
 
-impl Reach {
+impl Coverage {
     /// Whether it had 1,000 workers, and 20 epochs of 40 iterations in flight.
     pub fn is_large(&self) -> bool {
         self.size.workers >= LARGE
@@ -85,8 +83,8 @@ pub fn simulate(options: &Options) -> Result<bool, String> {
     }
     let bug = options.plant.as_deref().map(bug_named).transpose()?;
     let (size, seeds) = (Size::given(options.machines, options.workers), options.seed_range());
-    let reached = Mutex::new(Vec::new());
-    let run = |seed| run_seed(seed, size, bug).map(|reach| reached.lock().push(reach));
+    let covered = Mutex::new(Vec::new());
+    let run = |seed| run_seed(seed, size, bug).map(|coverage| covered.lock().push(coverage));
     let measured = size.unwrap_or(MEASURED);
     let (mut failures, traffic) = rayon::join(
         || run_seeds(seeds.clone(), run),
@@ -103,14 +101,14 @@ pub fn simulate(options: &Options) -> Result<bool, String> {
         violations: failures.len(),
         progress_messages_per_epoch: Some(busiest.messages.round()),
         progress_bytes_per_epoch: Some(busiest.bytes.round()),
-        more: coverage(&reached.into_inner()),
+        more: describe(&covered.into_inner()),
     };
     summary.print("progress", options, &failures);
     Ok(failures.is_empty())
 }
 
 /// Runs one seed, on a cluster of its own choosing unless `size` is given.
-pub fn run_seed(seed: u64, size: Option<Size>, bug: Option<Bug>) -> Result<Reach, String> {
+pub fn run_seed(seed: u64, size: Option<Size>, bug: Option<Bug>) -> Result<Coverage, String> {
     let mut random = Rng::with_seed(seed);
     let size = size.unwrap_or_else(|| Size::of_seed(seed, &mut random));
     let scenario = Arc::new(Scenario::random(size, &mut random));
@@ -119,31 +117,31 @@ pub fn run_seed(seed: u64, size: Option<Size>, bug: Option<Bug>) -> Result<Reach
     let shared = World::new(&scenario, GENERATION, random.fork());
     let mut world = shared.lock();
     for stray in strays {
-        let at = up_to(scenario.weather.latency * (1 << random.u8(..8)), &mut random);
+        let at = up_to(scenario.conditions.latency * (1 << random.u8(..8)), &mut random);
         world.events.at(at, Event::Arrive(stray));
     }
-    world.saboteur = bug.map(|bug| Saboteur::new(bug, &scenario, random));
+    world.injector = bug.map(|bug| Injector::new(bug, &scenario, random));
     drop(world);
     World::run(&shared)?;
 
     let world = shared.lock();
-    let truth = &world.referee.truth;
-    let iterations = scenario.epochs.clone().map(|epoch| truth.totals(Epoch(epoch)).iterations);
-    Ok(Reach {
+    let oracle = &world.checker.oracle;
+    let iterations = scenario.epochs.clone().map(|epoch| oracle.totals(Epoch(epoch)).iterations);
+    Ok(Coverage {
         size,
         depth: scenario.plan.operators.iter().map(|operator| operator.depth).max().unwrap_or(0),
         in_flight: world.most_in_flight,
         iterations: iterations.min().unwrap_or(0),
-        changes: truth.changes(),
+        changes: oracle.changes(),
     })
 }
 
 /// The packets of a short life of the same cluster in the generation before, or the one after.
-fn strays(scenario: &Arc<Scenario>, random: &mut Rng) -> Vec<Letter> {
+fn strays(scenario: &Arc<Scenario>, random: &mut Rng) -> Vec<Envelope> {
     let generation = if random.bool() { GENERATION.next() } else { Generation(GENERATION.0 - 1) };
     let world = World::new(scenario, generation, random.fork());
     let (sender, heard) = std::sync::mpsc::channel();
-    world.lock().listener = Some(Box::new(move |letter| _ = sender.send(letter.clone())));
+    world.lock().listener = Some(Box::new(move |envelope| _ = sender.send(envelope.clone())));
     (0..1000).all(|_| World::turn(&world));
     heard.try_iter().collect()
 }
@@ -153,13 +151,14 @@ fn bug_named(name: &str) -> Result<Bug, String> {
     bug.ok_or_else(|| format!("there is no bug called `{name}`: `--plant list` names them"))
 }
 
-fn coverage(reached: &[Reach]) -> Map<String, Value> {
-    let count =
-        |test: fn(&Reach) -> bool| reached.iter().filter(|reach| test(reach)).count() as u64;
+fn describe(covered: &[Coverage]) -> Map<String, Value> {
+    let count = |test: fn(&Coverage) -> bool| {
+        covered.iter().filter(|coverage| test(coverage)).count() as u64
+    };
     let figures = [
-        ("large_seeds", count(Reach::is_large)),
-        ("seeds_three_loops_deep", count(|reach| reach.depth >= 3)),
-        ("changes_to_outstanding_work", reached.iter().map(|reach| reach.changes).sum()),
+        ("large_seeds", count(Coverage::is_large)),
+        ("seeds_three_loops_deep", count(|coverage| coverage.depth >= 3)),
+        ("changes_to_outstanding_work", covered.iter().map(|coverage| coverage.changes).sum()),
     ];
     figures.into_iter().map(|(name, figure)| (name.to_owned(), figure.into())).collect()
 }

@@ -32,7 +32,7 @@ pub struct Plan {
 pub struct Operator {
     pub scope: usize,
     pub depth: usize,
-    pub habit: Habit,
+    pub behaviour: Behaviour,
     pub watch: Watch,
     /// The edges that leave it.
     pub outputs: Vec<usize>,
@@ -40,13 +40,13 @@ pub struct Operator {
 
 /// What an operator does with a batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Habit {
+pub enum Behaviour {
     /// Sends it on at once.
-    Hasty,
+    Immediate,
     /// Keeps the capability for some steps, and sends a little at each.
-    Dawdling,
+    Delaying,
     /// Sends nothing until its frontiers have passed the batch's time.
-    Patient,
+    Waiting,
     /// Keeps the capability as long as a patient operator does, but sends a little at each run.
     Leaky,
 }
@@ -55,7 +55,7 @@ pub enum Habit {
 pub struct Edge {
     pub from: Source,
     pub to: usize,
-    pub passage: Passage,
+    pub crossing: Crossing,
     pub route: Route,
     /// Whether it is part of the chain, or closes one of the chain's loops.
     pub on_spine: bool,
@@ -76,7 +76,7 @@ pub enum Source {
 
 /// What an edge does to a record's time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Passage {
+pub enum Crossing {
     Stay,
     Feedback(u32),
     Enter,
@@ -105,7 +105,7 @@ impl Plan {
         }
         if random.u8(..8) == 0 {
             let to = random.usize(..plan.operators.len());
-            plan.connect(Source::Silence, to, Passage::Stay, false);
+            plan.connect(Source::Silence, to, Crossing::Stay, false);
         }
         for edge in &mut plan.edges {
             edge.route = if random.u8(..3) == 0 { Route::Local } else { Route::Exchange };
@@ -124,9 +124,10 @@ impl Plan {
         let mut plan = Self::beginning();
         plan.parents.push(0);
         let body = plan.add_to_spine(1);
-        plan.connect(Source::Operator(body), body, Passage::Feedback(1), true).route =
+        plan.connect(Source::Operator(body), body, Crossing::Feedback(1), true).route =
             Route::Exchange;
-        (plan.operators[body].habit, plan.operators[body].watch) = (Habit::Patient, Watch::Exact);
+        (plan.operators[body].behaviour, plan.operators[body].watch) =
+            (Behaviour::Waiting, Watch::Exact);
         plan.add_to_spine(0);
         plan
     }
@@ -145,8 +146,8 @@ impl Plan {
     fn beginning() -> Self {
         let mut plan = Self { parents: vec![0], operators: Vec::new(), edges: Vec::new() };
         let first = plan.add_operator(0);
-        plan.connect(Source::Input, first, Passage::Stay, true);
-        plan.connect(Source::Clock, first, Passage::Stay, true);
+        plan.connect(Source::Input, first, Crossing::Stay, true);
+        plan.connect(Source::Clock, first, Crossing::Stay, true);
         plan
     }
 
@@ -159,7 +160,7 @@ impl Plan {
                 let first = self.add_to_spine(inner);
                 self.extend_spine(inner, false, random);
                 let last = Source::Operator(self.operators.len() - 1);
-                self.connect(last, first, Passage::Feedback(1), true);
+                self.connect(last, first, Crossing::Feedback(1), true);
             }
             self.add_to_spine(scope);
         }
@@ -167,8 +168,8 @@ impl Plan {
 
     fn add_to_spine(&mut self, scope: usize) -> usize {
         let new = self.add_operator(scope);
-        let passage = self.passage(new - 1, new).expect("the spine crosses one loop at a time");
-        self.connect(Source::Operator(new - 1), new, passage, true);
+        let crossing = self.crossing(new - 1, new).expect("the spine crosses one loop at a time");
+        self.connect(Source::Operator(new - 1), new, crossing, true);
         new
     }
 
@@ -176,39 +177,45 @@ impl Plan {
     fn add_random_edge(&mut self, random: &mut Rng) {
         let [from, to] = [(); 2].map(|()| random.usize(..self.operators.len()));
         let in_loop = self.operators[from].depth > 0;
-        let passage = match self.passage(from, to) {
-            Some(Passage::Stay) if in_loop && (to <= from || random.u8(..4) == 0) => {
-                Passage::Feedback(random.u32(1..=3))
+        let crossing = match self.crossing(from, to) {
+            Some(Crossing::Stay) if in_loop && (to <= from || random.u8(..4) == 0) => {
+                Crossing::Feedback(random.u32(1..=3))
             }
-            Some(passage) if from < to => passage,
+            Some(crossing) if from < to => crossing,
             _ => return,
         };
-        self.connect(Source::Operator(from), to, passage, false);
+        self.connect(Source::Operator(from), to, crossing, false);
     }
 
-    fn passage(&self, from: usize, to: usize) -> Option<Passage> {
+    fn crossing(&self, from: usize, to: usize) -> Option<Crossing> {
         match (self.operators[from].scope, self.operators[to].scope) {
-            (from, to) if from == to => Some(Passage::Stay),
-            (from, to) if self.parents[to] == from => Some(Passage::Enter),
-            (from, to) if self.parents[from] == to => Some(Passage::Leave),
+            (from, to) if from == to => Some(Crossing::Stay),
+            (from, to) if self.parents[to] == from => Some(Crossing::Enter),
+            (from, to) if self.parents[from] == to => Some(Crossing::Leave),
             _ => None,
         }
     }
 
     fn add_operator(&mut self, scope: usize) -> usize {
-        let (depth, habit, watch) = (self.depth(scope), Habit::Hasty, Watch::Nothing);
-        self.operators.push(Operator { scope, depth, habit, watch, outputs: Vec::new() });
+        let (depth, behaviour, watch) = (self.depth(scope), Behaviour::Immediate, Watch::Nothing);
+        self.operators.push(Operator { scope, depth, behaviour, watch, outputs: Vec::new() });
         self.operators.len() - 1
     }
 
-    fn connect(&mut self, from: Source, to: usize, passage: Passage, on_spine: bool) -> &mut Edge {
+    fn connect(
+        &mut self,
+        from: Source,
+        to: usize,
+        crossing: Crossing,
+        on_spine: bool,
+    ) -> &mut Edge {
         if let Source::Operator(from) = from {
             self.operators[from].outputs.push(self.edges.len());
         }
         self.edges.push_mut(Edge {
             from,
             to,
-            passage,
+            crossing,
             route: Route::Local,
             on_spine,
             ignored: false,
@@ -222,10 +229,11 @@ impl Plan {
 
 impl Operator {
     fn choose_habit(&mut self, random: &mut Rng) {
-        use Habit::{Dawdling, Hasty, Leaky, Patient};
-        self.habit = [Hasty, Hasty, Dawdling, Dawdling, Patient, Leaky][random.usize(..6)];
+        use Behaviour::{Delaying, Immediate, Leaky, Waiting};
+        self.behaviour =
+            [Immediate, Immediate, Delaying, Delaying, Waiting, Leaky][random.usize(..6)];
         // Inside a loop, an operator that waited for its own epoch would wait for itself.
-        let waits = matches!(self.habit, Patient | Leaky);
+        let waits = matches!(self.behaviour, Waiting | Leaky);
         let coarsest = if waits { self.depth.min(1) } else { 0 };
         self.watch = match random.u8(..3) {
             0 if !waits => Watch::Nothing,

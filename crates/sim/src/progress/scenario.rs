@@ -5,15 +5,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fastrand::Rng;
-use tidewater_dataflow::{Epoch, Pacing, Rank};
+use tidewater_dataflow::{Epoch, Generation, Pacing, Rank};
 
-use super::job::{Gait, Token};
+use super::conditions::{Conditions, up_to};
 use super::plan::Plan;
-use super::weather::{Weather, up_to};
+use super::token::{Token, Walk};
 
 /// How many epochs a large run has in flight, and how many iterations each takes.
 pub const EPOCHS: u64 = 20;
 pub const ITERATIONS: u8 = 40;
+
+/// The generation that is checked. Stray packets come from those on either side.
+pub const GENERATION: Generation = Generation(5);
 
 /// A run with this many workers is large. One seed in [`LARGE_EVERY`] chooses to be.
 pub const LARGE: u32 = 1000;
@@ -33,13 +36,13 @@ pub struct Scenario {
     pub machines: Vec<Machine>,
     pub placement: Vec<Rank>,
     pub pacing: Pacing,
-    pub weather: Weather,
+    pub conditions: Conditions,
     pub epochs: Range<u64>,
     pub checkpoints: Vec<Epoch>,
     /// What each worker makes of the close of each epoch.
     pub clock_token: Token,
     /// The most steps for which an operator dawdles over a batch.
-    pub dawdle: u32,
+    pub longest_delay: u32,
 }
 
 #[derive(Clone)]
@@ -50,11 +53,11 @@ pub struct Machine {
     /// When it does nothing at all.
     pub pauses: Vec<Range<Duration>>,
     /// What the outside world has it do, in order of time.
-    pub script: Vec<(Duration, Cue)>,
+    pub script: Vec<(Duration, Command)>,
 }
 
 #[derive(Clone)]
-pub enum Cue {
+pub enum Command {
     Start,
     Feed(Epoch, Vec<Token>),
     Close(Epoch),
@@ -78,27 +81,27 @@ impl Size {
 }
 
 impl Scenario {
-    /// A random dataflow, on a cluster with random settings, in foul weather.
+    /// A random dataflow, on a cluster with random settings, in faulty conditions.
     pub fn random(size: Size, random: &mut Rng) -> Self {
-        let (large, weather) = (size.workers >= LARGE, Weather::foul(random));
+        let (large, conditions) = (size.workers >= LARGE, Conditions::faulty(random));
         let first = [0, 0, 7, 1 << 40][random.usize(..4)];
         let epochs = first..first + if large { EPOCHS } else { random.u64(1..=6) };
         // A checkpoint lets no later epoch in, and a large run is to have them all in flight.
         let checkpoints = epochs.clone().filter(|_| !large && random.u8(..6) == 0).map(Epoch);
         let checkpoints = checkpoints.collect();
-        let gait = if large || random.bool() { Gait::Child } else { Gait::Still };
+        let walk = if large || random.bool() { Walk::Child } else { Walk::Still };
         let mut scenario = Self {
             checkpoints,
             plan: Arc::new(Plan::random(random, size.workers <= 32)),
-            machines: (0..size.machines).map(|_| Machine::random(&weather, random)).collect(),
+            machines: (0..size.machines).map(|_| Machine::random(&conditions, random)).collect(),
             placement: (0..size.workers).map(|_| Rank(random.u32(..size.machines))).collect(),
             pacing: random_pacing(size, random),
-            clock_token: Token { gait, laps: u8::from(!large), key: 0 },
-            dawdle: if large { 12 } else { [4, 30, 200][random.usize(..3)] },
-            weather,
+            clock_token: Token { walk, laps: u8::from(!large), key: 0 },
+            longest_delay: if large { 12 } else { [4, 30, 200][random.usize(..3)] },
+            conditions,
             epochs,
         };
-        let gap = up_to(scenario.weather.latency * if large { 1 } else { 40 }, random);
+        let gap = up_to(scenario.conditions.latency * if large { 1 } else { 40 }, random);
         scenario.write_scripts(gap, gap, random);
         if !large && random.u8(..3) == 0 {
             scenario.expose_lone_records(random);
@@ -111,15 +114,15 @@ impl Scenario {
     /// In a crowd, one record's count hides the lack of another's, and a sum that is held hides the
     /// order of its steps. So here each epoch has one slow record, and each step is reported at once.
     fn expose_lone_records(&mut self, random: &mut Rng) {
-        self.clock_token.gait = Gait::Still;
-        (self.dawdle, self.weather.congestion) = (30, 25);
+        self.clock_token.walk = Walk::Still;
+        (self.longest_delay, self.conditions.congestion) = (30, 25);
         (self.pacing.longest_hold, self.pacing.report_gap) = (Duration::ZERO, Duration::ZERO);
         for epoch in self.epochs.clone().map(Epoch) {
             self.add_batch(epoch, vec![random_token(random)], random);
         }
     }
 
-    /// [`Plan::lock_step`] with one record for each worker, in fair weather, with an epoch closing
+    /// [`Plan::lock_step`] with one record for each worker, without faults, with an epoch closing
     /// every `gap`.
     pub fn lock_step(size: Size, pacing: Pacing, gap: Duration) -> Self {
         let (threads, step) = (4, Duration::from_micros(40));
@@ -128,11 +131,11 @@ impl Scenario {
             plan: Arc::new(Plan::lock_step()),
             machines: vec![machine; size.machines as usize],
             placement: (0..size.workers).map(|worker| Rank(worker % size.machines)).collect(),
-            weather: Weather::FAIR,
+            conditions: Conditions::FAULTLESS,
             epochs: 0..EPOCHS,
             checkpoints: Vec::new(),
-            clock_token: Token { gait: Gait::Runner, laps: ITERATIONS, key: 0 },
-            dawdle: 1,
+            clock_token: Token { walk: Walk::Runner, laps: ITERATIONS, key: 0 },
+            longest_delay: 1,
             pacing,
         };
         scenario.write_scripts(gap, Duration::ZERO, &mut Rng::with_seed(0));
@@ -142,9 +145,9 @@ impl Scenario {
     /// Each machine starts, and closes an epoch every `gap`, up to `skew` late.
     fn write_scripts(&mut self, gap: Duration, skew: Duration, random: &mut Rng) {
         for Machine { script, .. } in &mut self.machines {
-            script.push((up_to(2 * skew, random), Cue::Start));
+            script.push((up_to(2 * skew, random), Command::Start));
             for (number, epoch) in (1..).zip(self.epochs.clone()) {
-                script.push((gap * number + up_to(skew, random), Cue::Close(Epoch(epoch))));
+                script.push((gap * number + up_to(skew, random), Command::Close(Epoch(epoch))));
             }
             script.sort_by_key(|(at, _)| *at);
         }
@@ -156,7 +159,7 @@ impl Scenario {
                 let mut tokens: Vec<_> =
                     (0..random.u8(1..6)).map(|_| random_token(random)).collect();
                 tokens.extend(large.then_some(Token {
-                    gait: Gait::Runner,
+                    walk: Walk::Runner,
                     laps: ITERATIONS,
                     key: 0,
                 }));
@@ -169,18 +172,19 @@ impl Scenario {
     fn add_batch(&mut self, epoch: Epoch, tokens: Vec<Token>, random: &mut Rng) {
         let rank = random.usize(..self.machines.len());
         let script = &mut self.machines[rank].script;
-        let close = script.iter().position(|cue| matches!(cue.1, Cue::Close(e) if e == epoch));
+        let close =
+            script.iter().position(|command| matches!(command.1, Command::Close(e) if e == epoch));
         let place = random.usize(..=close.expect("every machine closes every epoch"));
-        script.insert(place, (script[place].0, Cue::Feed(epoch, tokens)));
+        script.insert(place, (script[place].0, Command::Feed(epoch, tokens)));
     }
 }
 
 impl Machine {
-    fn random(weather: &Weather, random: &mut Rng) -> Self {
+    fn random(conditions: &Conditions, random: &mut Rng) -> Self {
         let slowness = [1, 1, 1, 10, 100][random.usize(..5)];
         let pause = |random: &mut Rng| {
             let [start, length] =
-                [(); 2].map(|()| up_to(weather.calm / (1 << random.u8(1..10)), random));
+                [(); 2].map(|()| up_to(conditions.faults_end / (1 << random.u8(1..10)), random));
             start..start + length
         };
         Self {
@@ -193,8 +197,8 @@ impl Machine {
 }
 
 fn random_token(random: &mut Rng) -> Token {
-    let gait = if random.u8(..4) == 0 { Gait::Runner } else { Gait::Wanderer };
-    Token { gait, laps: random.u8(..8), key: random.u32(..) }
+    let walk = if random.u8(..4) == 0 { Walk::Runner } else { Walk::Wanderer };
+    Token { walk, laps: random.u8(..8), key: random.u32(..) }
 }
 
 /// Pacing must never affect safety, so anything goes: from a chain to a star, eager or idle.

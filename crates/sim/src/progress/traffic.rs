@@ -12,8 +12,8 @@ use tidewater_dataflow::{Pacing, Rank, Wire};
 use tidewater_progress::Body;
 use tidewater_progress::reliable::Content;
 
-use super::GENERATION;
-use super::event::Letter;
+use super::event::Envelope;
+use super::scenario::GENERATION;
 use super::scenario::{EPOCHS, Scenario, Size};
 use super::world::World;
 
@@ -60,7 +60,8 @@ impl Traffic {
         let loads = Arc::new(Mutex::new(vec![Load::default(); size.machines as usize]));
         let (world, counted) =
             (World::new(&scenario, GENERATION, Rng::with_seed(0)), loads.clone());
-        world.lock().listener = Some(Box::new(move |letter| count(letter, &mut counted.lock())));
+        world.lock().listener =
+            Some(Box::new(move |envelope| count(envelope, &mut counted.lock())));
         World::run(&world)?;
         let (world, loads) = (world.lock(), std::mem::take(&mut *loads.lock()));
         Ok(Self { loads, in_flight: world.most_in_flight, duration: world.last_work })
@@ -97,11 +98,11 @@ impl AddAssign for Volume {
     }
 }
 
-fn count(letter: &Letter, loads: &mut [Load]) {
+fn count(envelope: &Envelope, loads: &mut [Load]) {
     let volume =
-        Volume { messages: 1.0, bytes: letter.packet.len() as f64 }.times(1.0 / EPOCHS as f64);
-    let wire = Wire::try_from_slice(&letter.packet).expect("an engine wrote this");
-    for (rank, peer) in [(letter.from, letter.to), (letter.to, letter.from)] {
+        Volume { messages: 1.0, bytes: envelope.packet.len() as f64 }.times(1.0 / EPOCHS as f64);
+    let wire = Wire::try_from_slice(&envelope.packet).expect("an engine wrote this");
+    for (rank, peer) in [(envelope.from, envelope.to), (envelope.to, envelope.from)] {
         let load = &mut loads[rank.index()];
         load.peers.insert(peer);
         match wire {
@@ -112,6 +113,6 @@ fn count(letter: &Letter, loads: &mut [Load]) {
     if let Wire::Progress(message) = wire
         && matches!(message.packet.content, Content::Payload(_, Body::Report(_)))
     {
-        loads[letter.from.index()].reports += volume;
+        loads[envelope.from.index()].reports += volume;
     }
 }

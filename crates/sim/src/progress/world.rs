@@ -12,34 +12,34 @@ use tidewater_dataflow::{
     Dataflow, Engine, Epoch, Generation, Rank, Scratch, Setup, Wake, encode_batch,
 };
 
-use super::event::{Act, Event, EventQueue, Letter};
-use super::job;
+use super::checker::Checker;
+use super::conditions::up_to;
+use super::event::{Action, Envelope, Event, EventQueue};
+use super::injector::Injector;
+use super::job::{self, Host, Observer};
+use super::oracle::Place;
 use super::plan::Plan;
-use super::referee::Referee;
-use super::saboteur::Saboteur;
-use super::scenario::{Cue, Scenario};
-use super::truth::Place;
-use super::weather::up_to;
+use super::scenario::{Command, Scenario};
 use crate::Outcome;
 
-/// Once the weather is calm, a run that gets nothing done for this long is stuck.
-const PATIENCE: Duration = Duration::from_secs(30);
+/// Once the faults have stopped, a run that gets nothing done for this long is stuck.
+const STALL_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// How many workers can be paused in mid-step at once. Each keeps its frames on our stack.
 const MOST_PAUSED: usize = 4;
 
 /// Shown every packet that an engine sends.
-pub type Listener = Box<dyn FnMut(&Letter) + Send>;
+pub type Listener = Box<dyn FnMut(&Envelope) + Send>;
 
 pub struct World {
     pub random: Rng,
-    pub referee: Referee,
+    pub checker: Checker,
     pub events: EventQueue,
-    pub saboteur: Option<Saboteur>,
+    pub injector: Option<Injector>,
     pub listener: Option<Listener>,
     /// The most epochs that were closed and still had work, at any one time.
     pub most_in_flight: u64,
-    /// When the truth last changed.
+    /// When the oracle last changed.
     pub last_work: Duration,
     changes_seen: u64,
     scenario: Arc<Scenario>,
@@ -55,7 +55,7 @@ struct Node {
     awake: usize,
     scratches: Vec<Scratch>,
     alarm: Option<Duration>,
-    cues_followed: usize,
+    commands_followed: usize,
 }
 
 /// What an engine has asked for since the world last looked.
@@ -86,13 +86,16 @@ impl World {
         Arc::new_cyclic(|this| {
             let mut events = EventQueue::new();
             for (rank, machine) in (0..).map(Rank).zip(&scenario.machines) {
-                machine.script.iter().for_each(|cue| events.at(cue.0, Event::On(rank, Act::Cue)));
+                machine
+                    .script
+                    .iter()
+                    .for_each(|command| events.at(command.0, Event::On(rank, Action::Command)));
             }
             Mutex::new(Self {
                 nodes: nodes(scenario, generation, this),
-                referee: Referee::new(scenario),
+                checker: Checker::new(scenario),
                 scenario: scenario.clone(),
-                saboteur: None,
+                injector: None,
                 listener: None,
                 most_in_flight: 0,
                 last_work: Duration::ZERO,
@@ -110,12 +113,12 @@ impl World {
         let mut world = shared.lock();
         let open = Epoch(world.scenario.epochs.end);
         let backlog = world.nodes.iter().position(|node| node.engine.backlog_bytes() > 0);
-        if let Err(why) = world.referee.check_end(open) {
+        if let Err(why) = world.checker.check_end(open) {
             world.give_up(&why);
         } else if let Some(rank) = backlog {
             world.give_up(&format!("rank {rank} has a backlog that it will never clear"));
         }
-        world.referee.violation().cloned().map_or(Ok(()), Err)
+        world.checker.violation().cloned().map_or(Ok(()), Err)
     }
 
     /// Makes the next thing happen. Returns false if the run is over.
@@ -123,42 +126,28 @@ impl World {
         let mut world = shared.lock();
         match world.next_event() {
             None => return false,
-            Some(Event::On(rank, act)) => match world.paused_until(rank) {
-                Some(end) => world.events.at(end, Event::On(rank, act)),
-                None => Self::act(&mut world, rank, act),
+            Some(Event::On(rank, action)) => match world.paused_until(rank) {
+                Some(end) => world.events.at(end, Event::On(rank, action)),
+                None => Self::perform(&mut world, rank, action),
             },
             Some(event) => world.on_the_wire(event),
         }
         true
     }
 
-    /// Called from inside a step: sometimes lets other things happen before the step ends, on
-    /// this machine's other threads too. That is how one thread finds the races of many.
-    pub fn perhaps_pause_worker(shared: &Mutex<Self>) {
-        let mut world = shared.lock();
-        if world.paused_workers < MOST_PAUSED
-            && world.random.u8(..100) < world.scenario.weather.pausing
-        {
-            let turns = 1 << world.random.u8(..8);
-            world.paused_workers += 1;
-            MutexGuard::unlocked(&mut world, || (0..turns).all(|_| Self::turn(shared)));
-            world.paused_workers -= 1;
-        }
-    }
-
     fn next_event(&mut self) -> Option<Event> {
-        let (now, changes) = (self.events.now(), self.referee.truth.changes());
+        let (now, changes) = (self.events.now(), self.checker.oracle.changes());
         if std::mem::replace(&mut self.changes_seen, changes) != changes {
             self.last_work = now;
-        } else if now > self.last_work.max(self.scenario.weather.calm) + PATIENCE {
+        } else if now > self.last_work.max(self.scenario.conditions.faults_end) + STALL_TIMEOUT {
             self.give_up("the engines are still busy, but nothing gets done");
         }
-        if self.referee.violation().is_some() { None } else { self.events.pop() }
+        if self.checker.violation().is_some() { None } else { self.events.pop() }
     }
 
     fn give_up(&mut self, why: &str) {
         let blocker = self.nodes[0].engine.blockers().first().map(|blocker| format!("; {blocker}"));
-        self.referee.object(format!("stuck: {why}{}", blocker.unwrap_or_default()));
+        self.checker.object(format!("stuck: {why}{}", blocker.unwrap_or_default()));
     }
 
     fn paused_until(&self, rank: Rank) -> Option<Duration> {
@@ -166,36 +155,36 @@ impl World {
         pauses.iter().find(|pause| pause.contains(&self.events.now())).map(|pause| pause.end)
     }
 
-    fn act(world: &mut MutexGuard<Self>, rank: Rank, act: Act) {
+    fn perform(world: &mut MutexGuard<Self>, rank: Rank, action: Action) {
         let now = world.events.now();
         let node = &mut world.nodes[rank.index()];
-        match act {
-            Act::Cue => world.follow_cue(rank),
-            Act::Work => Self::work(world, rank),
-            Act::Alarm if node.alarm.take_if(|alarm| *alarm <= now).is_none() => return,
-            Act::Flush | Act::Alarm => world.flush(rank),
-            Act::Receive(from, packet) => node.engine.receive(from, packet),
+        match action {
+            Action::Command => world.follow_command(rank),
+            Action::Work => Self::work(world, rank),
+            Action::Alarm if node.alarm.take_if(|alarm| *alarm <= now).is_none() => return,
+            Action::Flush | Action::Alarm => world.flush(rank),
+            Action::Receive(from, packet) => node.engine.receive(from, packet),
         }
         world.answer_calls(rank);
     }
 
-    fn follow_cue(&mut self, rank: Rank) {
-        let (node, truth) = (&mut self.nodes[rank.index()], &mut self.referee.truth);
-        node.cues_followed += 1;
-        match &self.scenario.machines[rank.index()].script[node.cues_followed - 1].1 {
-            Cue::Start => node.engine.start(),
-            Cue::Feed(epoch, tokens) => {
-                truth.create(Place::Edge(Plan::INPUT), &(*epoch).into(), tokens.len());
+    fn follow_command(&mut self, rank: Rank) {
+        let (node, oracle) = (&mut self.nodes[rank.index()], &mut self.checker.oracle);
+        node.commands_followed += 1;
+        match &self.scenario.machines[rank.index()].script[node.commands_followed - 1].1 {
+            Command::Start => node.engine.start(),
+            Command::Feed(epoch, tokens) => {
+                oracle.create(Place::Edge(Plan::INPUT), &(*epoch).into(), tokens.len());
                 node.engine.feed(job::INPUT, *epoch, encode_batch(tokens));
             }
-            &Cue::Close(epoch) => {
+            &Command::Close(epoch) => {
                 let workers = self.scenario.placement.iter().filter(|at| **at == rank).count();
-                truth.create(Place::Edge(Plan::CLOCK), &epoch.into(), workers);
+                oracle.create(Place::Edge(Plan::CLOCK), &epoch.into(), workers);
                 for source in [Plan::INPUT, Plan::CLOCK].map(Place::Edge) {
-                    truth.create(source, &epoch.next().into(), 1);
-                    truth.retire(source, &epoch.into(), 1);
+                    oracle.create(source, &epoch.next().into(), 1);
+                    oracle.retire(source, &epoch.into(), 1);
                 }
-                let in_flight = epoch.next().0 - truth.oldest().0.epoch().0;
+                let in_flight = epoch.next().0 - oracle.oldest().0.epoch().0;
                 self.most_in_flight = self.most_in_flight.max(in_flight);
                 node.engine.close(epoch, self.scenario.checkpoints.contains(&epoch));
             }
@@ -208,7 +197,7 @@ impl World {
         let worked = MutexGuard::unlocked(world, || engine.work(&mut scratch));
         world.nodes[rank.index()].scratches.push(scratch);
         match worked {
-            true => world.soon(rank, Act::Work),
+            true => world.soon(rank, Action::Work),
             false => world.nodes[rank.index()].awake -= 1,
         }
     }
@@ -219,60 +208,80 @@ impl World {
         if std::mem::replace(&mut node.alarm, flush.again) != flush.again
             && let Some(again) = flush.again
         {
-            self.events.at(again, Event::On(rank, Act::Alarm));
+            self.events.at(again, Event::On(rank, Action::Alarm));
         }
         for (to, packet) in flush.packets {
-            let letter = Letter { from: rank, to, packet };
-            self.listener.iter_mut().for_each(|listen| listen(&letter));
-            match &mut self.saboteur {
-                Some(saboteur) => {
-                    let letters = saboteur.leaving(letter, &mut self.events);
-                    letters.into_iter().for_each(|letter| self.post(letter));
+            let envelope = Envelope { from: rank, to, packet };
+            self.listener.iter_mut().for_each(|listen| listen(&envelope));
+            match &mut self.injector {
+                Some(injector) => {
+                    let envelopes = injector.leaving(envelope, &mut self.events);
+                    envelopes.into_iter().for_each(|envelope| self.post(envelope));
                 }
-                None => self.post(letter),
+                None => self.post(envelope),
             }
         }
     }
 
-    fn post(&mut self, letter: Letter) {
+    fn post(&mut self, envelope: Envelope) {
         for delay in
-            self.scenario.weather.delays(&letter.packet, self.events.now(), &mut self.random)
+            self.scenario.conditions.delays(&envelope.packet, self.events.now(), &mut self.random)
         {
-            self.events.after(delay, Event::Arrive(letter.clone()));
+            self.events.after(delay, Event::Arrive(envelope.clone()));
         }
     }
 
     fn on_the_wire(&mut self, event: Event) {
-        match (&mut self.saboteur, event) {
-            (Some(saboteur), event) => {
-                let letters = saboteur.handle(event, &mut self.events);
-                letters.into_iter().for_each(|letter| self.post(letter));
+        match (&mut self.injector, event) {
+            (Some(injector), event) => {
+                let envelopes = injector.handle(event, &mut self.events);
+                envelopes.into_iter().for_each(|envelope| self.post(envelope));
             }
-            (None, Event::Arrive(letter)) => self.events.hand_over(letter),
-            (None, _) => unreachable!("only the saboteur adds such events"),
+            (None, Event::Arrive(envelope)) => self.events.hand_over(envelope),
+            (None, _) => unreachable!("only the injector adds such events"),
         }
     }
 
     /// Does what the engine asked for while it was being called, and checks what it now says.
     fn answer_calls(&mut self, rank: Rank) {
         let Node { engine, calls, awake, .. } = &mut self.nodes[rank.index()];
-        self.referee.check_rank(rank, engine);
+        self.checker.check_rank(rank, engine);
         if calls.completed.swap(false, Relaxed) {
             let completed = engine.take_completed().into_iter();
-            completed.for_each(|completion| self.referee.check_completion(rank, completion));
+            completed.for_each(|completion| self.checker.check_completion(rank, completion));
         }
         let asleep = self.scenario.machines[rank.index()].threads - *awake;
         let woken = calls.work.swap(0, Relaxed).min(asleep);
         *awake += woken;
         if calls.flush.swap(false, Relaxed) {
-            self.soon(rank, Act::Flush);
+            self.soon(rank, Action::Flush);
         }
-        (0..woken).for_each(|_| self.soon(rank, Act::Work));
+        (0..woken).for_each(|_| self.soon(rank, Action::Work));
     }
 
-    fn soon(&mut self, rank: Rank, act: Act) {
+    fn soon(&mut self, rank: Rank, action: Action) {
         let delay = up_to(self.scenario.machines[rank.index()].step, &mut self.random);
-        self.events.after(delay, Event::On(rank, act));
+        self.events.after(delay, Event::On(rank, action));
+    }
+}
+
+impl Host for World {
+    fn observer(&mut self) -> Observer<'_> {
+        Observer { random: &mut self.random, checker: &mut self.checker }
+    }
+
+    /// Sometimes lets other things happen before the step ends, on this machine's other threads too.
+    /// That is how one thread finds the races of many.
+    fn perhaps_pause_worker(shared: &Mutex<Self>) {
+        let mut world = shared.lock();
+        if world.paused_workers < MOST_PAUSED
+            && world.random.u8(..100) < world.scenario.conditions.pausing
+        {
+            let turns = 1 << world.random.u8(..8);
+            world.paused_workers += 1;
+            MutexGuard::unlocked(&mut world, || (0..turns).all(|_| Self::turn(shared)));
+            world.paused_workers -= 1;
+        }
     }
 }
 
@@ -291,7 +300,7 @@ fn nodes(
         let setup = Setup { generation, ranks, rank, placement, secret: 1, first_epoch };
         let engine = Engine::with_pacing(&dataflow, setup, scenario.pacing, calls.clone());
         let engine = Arc::new(engine.expect("every cycle of a plan advances time"));
-        Node { engine, calls, awake: 0, scratches: Vec::new(), alarm: None, cues_followed: 0 }
+        Node { engine, calls, awake: 0, scratches: Vec::new(), alarm: None, commands_followed: 0 }
     };
     (0..ranks).map(Rank).map(node).collect()
 }

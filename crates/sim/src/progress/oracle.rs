@@ -10,7 +10,7 @@ use std::sync::Arc;
 use tidewater_dataflow::Totals;
 use tidewater_progress::{Epoch, Time};
 
-use super::plan::{Passage, Plan};
+use super::plan::{Crossing, Plan};
 
 /// Where work can be.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -21,7 +21,7 @@ pub enum Place {
     Operator(usize),
 }
 
-pub struct Truth {
+pub struct Oracle {
     plan: Arc<Plan>,
     counts: BTreeMap<(Time, Place), u64>,
     totals: BTreeMap<Epoch, Totals>,
@@ -34,18 +34,18 @@ pub fn precedes(a: &Time, b: &Time) -> bool {
 }
 
 /// The time with which a record sent at `time` arrives.
-pub fn carried(time: &Time, passage: Passage) -> Time {
+pub fn carried(time: &Time, crossing: Crossing) -> Time {
     let (epoch, all) = (time.epoch(), time.iterations().iter().copied());
     let outer = all.clone().take(time.depth().saturating_sub(1));
-    match passage {
-        Passage::Stay => time.clone(),
-        Passage::Feedback(step) => Time::at(epoch, outer.chain([time.iteration() + step])),
-        Passage::Enter => Time::at(epoch, all.chain([0])),
-        Passage::Leave => Time::at(epoch, outer),
+    match crossing {
+        Crossing::Stay => time.clone(),
+        Crossing::Feedback(step) => Time::at(epoch, outer.chain([time.iteration() + step])),
+        Crossing::Enter => Time::at(epoch, all.chain([0])),
+        Crossing::Leave => Time::at(epoch, outer),
     }
 }
 
-impl Truth {
+impl Oracle {
     pub fn new(plan: Arc<Plan>) -> Self {
         Self { plan, counts: BTreeMap::new(), totals: BTreeMap::new(), changes: 0 }
     }
@@ -104,7 +104,7 @@ impl Truth {
                 }
                 Place::Operator(at) if add_if_earliest(&mut at_operators[at], &time) => {
                     let sent =
-                        |&edge: &usize| (carried(&time, edges[edge].passage), Place::Edge(edge));
+                        |&edge: &usize| (carried(&time, edges[edge].crossing), Place::Edge(edge));
                     unvisited.extend(operators[at].outputs.iter().map(sent));
                 }
                 _ => {}

@@ -12,7 +12,7 @@ pub fn up_to(most: Duration, random: &mut Rng) -> Duration {
 }
 
 /// Chances are in percent.
-pub struct Weather {
+pub struct Conditions {
     /// The mean time that a packet takes.
     pub latency: Duration,
     /// How much sooner or later than that it may come, overtaking others.
@@ -27,12 +27,12 @@ pub struct Weather {
     /// The chance that a worker stops in the middle of a step while the world goes on.
     pub pausing: u8,
     /// When packets stop being lost, repeated and held up, and machines stop being paused.
-    pub calm: Duration,
+    pub faults_end: Duration,
 }
 
-impl Weather {
+impl Conditions {
     /// No faults, and the hop that we measured between cloud machines.
-    pub const FAIR: Self = Self {
+    pub const FAULTLESS: Self = Self {
         latency: Duration::from_micros(1200),
         jitter: Duration::from_micros(200),
         congestion: 1,
@@ -40,18 +40,18 @@ impl Weather {
         repetition: 0,
         straggling: 0,
         pausing: 0,
-        calm: Duration::ZERO,
+        faults_end: Duration::ZERO,
     };
 
     /// Each kind of fault is absent from some seeds, so that no kind can hide another.
-    pub fn foul(random: &mut Rng) -> Self {
+    pub fn faulty(random: &mut Rng) -> Self {
         let latency = Duration::from_micros([30, 300, 1200][random.usize(..3)]);
         let [loss, repetition, straggling, pausing] =
             [(); 4].map(|()| [0, 0, 2, 10, 30][random.usize(..5)]);
-        let calm = Duration::from_millis(random.u64(100..10_000));
+        let faults_end = Duration::from_millis(random.u64(100..10_000));
         let jitter = up_to(latency, random);
         let congestion = [1, 5, 25][random.usize(..3)];
-        Self { latency, jitter, congestion, loss, repetition, straggling, pausing, calm }
+        Self { latency, jitter, congestion, loss, repetition, straggling, pausing, faults_end }
     }
 
     /// How long each copy of a packet sent `now` takes to arrive. There may be none, one or two.
@@ -61,7 +61,7 @@ impl Weather {
         now: Duration,
         random: &mut Rng,
     ) -> impl Iterator<Item = Duration> + use<> {
-        let happens = |chance, random: &mut Rng| now < self.calm && random.u8(..100) < chance;
+        let happens = |chance, random: &mut Rng| now < self.faults_end && random.u8(..100) < chance;
         let copies = [!happens(self.loss, random), happens(self.repetition, random)];
         let congested =
             self.congestion > 1 && matches!(Wire::try_from_slice(packet), Ok(Wire::Frames(..)));

@@ -1,16 +1,16 @@
-//! Holds what the engines say against the truth, and remembers the first lie.
+//! Holds what the engines say against the oracle, and remembers the first disagreement.
 
 use std::fmt::Display;
 
 use tidewater_dataflow::Engine;
 use tidewater_dataflow::{Antichain, Completion, Epoch, Rank, Time, Totals};
 
-use super::Scenario;
+use super::oracle::{Oracle, Place, precedes};
 use super::plan::Plan;
-use super::truth::{Place, Truth, precedes};
+use super::scenario::Scenario;
 
-pub struct Referee {
-    pub truth: Truth,
+pub struct Checker {
+    pub oracle: Oracle,
     /// The edge behind each watch.
     watched: Vec<usize>,
     /// The true frontiers as they once were. They only advance, so what is safe against these is
@@ -33,21 +33,21 @@ fn passed<'a>(frontier: &[Time], times: &'a [Time]) -> Option<&'a Time> {
     times.iter().find(|time| !frontier.iter().any(|bound| precedes(bound, time)))
 }
 
-impl Referee {
+impl Checker {
     pub fn new(scenario: &Scenario) -> Self {
-        let (mut truth, first) = (Truth::new(scenario.plan.clone()), scenario.epochs.start);
+        let (mut oracle, first) = (Oracle::new(scenario.plan.clone()), scenario.epochs.start);
         for source in [Plan::INPUT, Plan::CLOCK] {
-            truth.create(Place::Edge(source), &Epoch(first).into(), scenario.machines.len());
+            oracle.create(Place::Edge(source), &Epoch(first).into(), scenario.machines.len());
         }
         let watched = scenario.plan.watched_edges();
         let said = Said { frontiers: vec![None; watched.len()], unfinished: Epoch(first) };
         Self {
-            once_true: truth.frontiers(),
+            once_true: oracle.frontiers(),
             ranks: vec![said; scenario.machines.len()],
             checkpoints: scenario.checkpoints.clone(),
             violation: None,
             watched,
-            truth,
+            oracle,
         }
     }
 
@@ -93,7 +93,7 @@ impl Referee {
             self.object(format!("backwards: on edge {edge}, {who} went from {old:?} to {new:?}"));
         }
         if passed(new, &self.once_true[edge]).is_some() {
-            self.once_true = self.truth.frontiers();
+            self.once_true = self.oracle.frontiers();
         }
         if let Some(time) = passed(new, &self.once_true[edge]) {
             self.object(format!("early: on edge {edge}, {who} is at {new:?}, but {time} can come"));
@@ -103,8 +103,8 @@ impl Referee {
     pub fn check_completion(&mut self, rank: Rank, completion: Completion) {
         let Completion { epoch, digest_change, iterations } = completion;
         let due = std::mem::replace(&mut self.ranks[rank.index()].unfinished, epoch.next());
-        let (told, real) = (Totals { digest_change, iterations }, self.truth.totals(epoch));
-        let (time, place) = self.truth.oldest();
+        let (told, real) = (Totals { digest_change, iterations }, self.oracle.totals(epoch));
+        let (time, place) = self.oracle.oldest();
         if epoch != due {
             self.object(format!("disorder: rank {rank} completed epoch {epoch}, not {due}"));
         } else if time.epoch() <= epoch {
@@ -116,7 +116,7 @@ impl Referee {
 
     /// A checkpoint is a cut only if no later epoch is touched until its own is over.
     pub fn check_admitted(&mut self, epoch: Epoch) {
-        let unfinished = self.truth.oldest().0.epoch()..epoch;
+        let unfinished = self.oracle.oldest().0.epoch()..epoch;
         if let Some(cut) = self.checkpoints.iter().find(|cut| unfinished.contains(cut)) {
             self.object(format!("uncut: epoch {epoch} was let in before checkpoint {cut} ended"));
         }
@@ -124,14 +124,14 @@ impl Referee {
 
     /// Once nothing more will happen, every rank must know all there is to know.
     pub fn check_end(&mut self, open: Epoch) -> Result<(), String> {
-        let truth = self.truth.frontiers();
+        let oracle = self.oracle.frontiers();
         for (rank, said) in self.ranks.iter().enumerate() {
             if said.unfinished != open {
                 return Err(format!("rank {rank} never completed epoch {}", said.unfinished));
             }
             for (edge, frontier) in self.watched.iter().zip(&said.frontiers) {
                 let times = frontier.as_ref().map_or(&[][..], Antichain::times);
-                if let Some(time) = passed(&truth[*edge], times) {
+                if let Some(time) = passed(&oracle[*edge], times) {
                     return Err(format!("on edge {edge}, rank {rank} still expects {time}"));
                 }
             }

@@ -17,11 +17,11 @@ use tidewater_progress::reliable::{Endpoint, Packet};
 use tidewater_progress::{Body, Deltas, Generation, Message, Rank, Report, Tree};
 
 use super::bugs::{Bug, Piece};
-use super::event::{Event, EventQueue, Letter};
+use super::event::{Envelope, Event, EventQueue};
 
-use super::{GENERATION, Scenario};
+use super::scenario::{GENERATION, Scenario};
 
-pub struct Saboteur {
+pub struct Injector {
     bug: Bug,
     random: Rng,
     /// A late piece is held for between one of these and a hundred or so.
@@ -30,7 +30,7 @@ pub struct Saboteur {
     /// At every rank but the root.
     taps: BTreeMap<Rank, Tap>,
     /// What is to go over the network.
-    posted: Vec<Letter>,
+    posted: Vec<Envelope>,
 }
 
 #[derive(Default)]
@@ -47,7 +47,7 @@ struct Tap {
     running: Deltas,
 }
 
-impl Saboteur {
+impl Injector {
     pub fn new(bug: Bug, scenario: &Scenario, random: Rng) -> Self {
         let ranks = scenario.machines.len() as u32;
         let tree = Tree::with_max_fan_in(ranks, scenario.pacing.fan_in);
@@ -55,7 +55,7 @@ impl Saboteur {
             |rank| Some((rank, Tap { parent: tree.parent(rank)?, via: rank, ..Tap::default() }));
         Self {
             taps: (0..ranks).map(Rank).filter_map(tap).collect(),
-            delay: scenario.weather.latency + scenario.pacing.report_gap,
+            delay: scenario.conditions.latency + scenario.pacing.report_gap,
             tick: scenario.pacing.tick,
             posted: Vec::new(),
             bug,
@@ -64,11 +64,11 @@ impl Saboteur {
     }
 
     /// Takes a packet that an engine has sent. Returns what goes over the network.
-    pub fn leaving(&mut self, letter: Letter, events: &mut EventQueue) -> Vec<Letter> {
-        let Some(packet) = self.tapped(letter.from, letter.to, &letter) else {
-            return vec![letter];
+    pub fn leaving(&mut self, envelope: Envelope, events: &mut EventQueue) -> Vec<Envelope> {
+        let Some(packet) = self.tapped(envelope.from, envelope.to, &envelope) else {
+            return vec![envelope];
         };
-        let (rank, tap) = (letter.from, self.tap(letter.from));
+        let (rank, tap) = (envelope.from, self.tap(envelope.from));
         let received = tap.near.receive(packet);
         events.hand_over(wrap(tap.parent, rank, tap.near.acknowledge()));
         received.delivered.into_iter().for_each(|body| self.tamper(rank, body, events));
@@ -76,9 +76,9 @@ impl Saboteur {
     }
 
     /// Takes an event on the wire. Returns what goes over the network.
-    pub fn handle(&mut self, event: Event, events: &mut EventQueue) -> Vec<Letter> {
+    pub fn handle(&mut self, event: Event, events: &mut EventQueue) -> Vec<Envelope> {
         match event {
-            Event::Arrive(letter) => self.arriving(letter, events),
+            Event::Arrive(envelope) => self.arriving(envelope, events),
             Event::Release(rank, body @ Body::Advance(_)) => {
                 let tap = self.tap(rank);
                 events.hand_over(wrap(tap.parent, rank, tap.near.send(body)));
@@ -92,21 +92,21 @@ impl Saboteur {
                 let packet = self.tap(rank).far.tick();
                 self.post(rank, packet, events);
             }
-            Event::On(..) => unreachable!("machines act for themselves"),
+            Event::On(..) => unreachable!("machines action for themselves"),
         }
         std::mem::take(&mut self.posted)
     }
 
-    fn arriving(&mut self, mut letter: Letter, events: &mut EventQueue) {
+    fn arriving(&mut self, mut envelope: Envelope, events: &mut EventQueue) {
         if self.bug == Bug::NoFence {
-            relabel(&mut letter, GENERATION);
+            relabel(&mut envelope, GENERATION);
         }
-        let Some(packet) = self.tapped(letter.to, letter.from, &letter) else {
-            return events.hand_over(letter);
+        let Some(packet) = self.tapped(envelope.to, envelope.from, &envelope) else {
+            return events.hand_over(envelope);
         };
-        let received = self.tap(letter.to).far.receive(packet);
-        self.post(letter.to, received.replies, events);
-        received.delivered.into_iter().for_each(|body| self.tamper(letter.to, body, events));
+        let received = self.tap(envelope.to).far.receive(packet);
+        self.post(envelope.to, received.replies, events);
+        received.delivered.into_iter().for_each(|body| self.tamper(envelope.to, body, events));
     }
 
     fn tamper(&mut self, rank: Rank, body: Body<Totals>, events: &mut EventQueue) {
@@ -171,10 +171,15 @@ impl Saboteur {
         }
     }
 
-    /// The link's packet in `letter`, if that is progress between `child` and its `parent`.
-    fn tapped(&self, child: Rank, parent: Rank, letter: &Letter) -> Option<Packet<Body<Totals>>> {
+    /// The link's packet in `envelope`, if that is progress between `child` and its `parent`.
+    fn tapped(
+        &self,
+        child: Rank,
+        parent: Rank,
+        envelope: &Envelope,
+    ) -> Option<Packet<Body<Totals>>> {
         self.taps.get(&child).filter(|tap| tap.parent == parent)?;
-        match Wire::try_from_slice(&letter.packet) {
+        match Wire::try_from_slice(&envelope.packet) {
             Ok(Wire::Progress(Message { generation: GENERATION, packet })) => Some(packet),
             _ => None,
         }
@@ -185,14 +190,14 @@ impl Saboteur {
     }
 }
 
-fn wrap(from: Rank, to: Rank, packet: Packet<Body<Totals>>) -> Letter {
+fn wrap(from: Rank, to: Rank, packet: Packet<Body<Totals>>) -> Envelope {
     let wire = Wire::Progress(Message { generation: GENERATION, packet });
-    Letter { from, to, packet: borsh::to_vec(&wire).expect("memory takes any bytes").into() }
+    Envelope { from, to, packet: borsh::to_vec(&wire).expect("memory takes any bytes").into() }
 }
 
-fn relabel(letter: &mut Letter, as_from: Generation) {
-    let mut wire = Wire::try_from_slice(&letter.packet).expect("an engine wrote this");
+fn relabel(envelope: &mut Envelope, as_from: Generation) {
+    let mut wire = Wire::try_from_slice(&envelope.packet).expect("an engine wrote this");
     let (Wire::Progress(Message { generation, .. }) | Wire::Frames(generation, _)) = &mut wire;
     *generation = as_from;
-    letter.packet = borsh::to_vec(&wire).expect("memory takes any bytes").into();
+    envelope.packet = borsh::to_vec(&wire).expect("memory takes any bytes").into();
 }
