@@ -4,11 +4,13 @@
 //! the time, which a deadlock or a needless wait breaks. And what the devices are busy with must be
 //! needed, which resending and recoding break. Neither depends on any speed.
 
+use std::fmt;
 use std::time::Duration;
 
 use tidewater_cluster::Urgency;
 use tidewater_cluster::ledger::fragments_needed;
 
+use crate::cluster::coverage::Coverage;
 use crate::cluster::promise::{Promise, Verdict};
 use crate::cluster::random::seconds;
 use crate::cluster::scenario::Overload;
@@ -26,6 +28,9 @@ const SPARE_QUEUED_BYTES: u64 = 1 << 20;
 /// Time in which no device need be busy: for the last epoch to close, and for back-offs to end.
 const IDLE_ALLOWANCE: Duration = seconds(15);
 
+/// A backfill is sized for 20 s. This ends a run that stays busy, within its budget, for ever.
+const LONGEST_BACKFILL: Duration = seconds(600);
+
 /// How things stand, counting from the start of the backfill.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Reading {
@@ -34,26 +39,46 @@ pub struct Reading {
     pub busy: Duration,
     /// The bytes of all the batches that have been offered, each counted once.
     pub offered: u64,
+    pub acknowledged: u64,
     pub checkpoints: u64,
+    pub elections: u64,
+    pub generations: u64,
     pub usage: Usage,
     /// The bytes that now wait in all machines' lanes and for their disks.
     pub queued: u64,
+    pub most_queued: u64,
+}
+
+impl fmt::Display for Reading {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Reading { elapsed, busy, checkpoints, elections, generations, usage, .. } = *self;
+        let [offered, acknowledged, messages, records, written, queued, most] = [
+            self.offered,
+            self.acknowledged,
+            usage.messages,
+            usage.records,
+            usage.written,
+            self.queued,
+            self.most_queued,
+        ]
+        .map(|bytes| bytes as f64 / 1e6);
+        write!(
+            f,
+            "BACKFILL after {elapsed:?}, busy {busy:.1?}; MB: {acknowledged:.1} of {offered:.1} \
+             acknowledged, {messages:.1} messages, {records:.1} records, {written:.1} written, \
+             {queued:.1} queued (at most {most:.1}); {checkpoints} checkpoints, {elections} \
+             elections, {generations} generations"
+        )
+    }
 }
 
 /// One kind of spending.
 #[derive(Clone, Copy, Debug)]
-pub struct Item {
-    pub name: &'static str,
+struct Item {
+    name: &'static str,
     spent: u64,
     needed: u64,
     allowance: u64,
-}
-
-impl Item {
-    /// What was spent, in percent of what was needed.
-    pub fn percent(&self) -> u64 {
-        100 * self.spent / self.needed.max(1)
-    }
 }
 
 pub struct Budget {
@@ -77,7 +102,7 @@ impl Budget {
         }
     }
 
-    pub fn items(&self, reading: &Reading) -> [Item; 4] {
+    fn items(&self, reading: &Reading) -> [Item; 4] {
         let (Reading { offered, usage, .. }, machines) = (*reading, self.machines);
         let background = BACKGROUND_BYTES_PER_SECOND * machines * (reading.elapsed.as_secs() + 1);
         // One checkpoint may be under way beyond those that are sealed.
@@ -91,7 +116,7 @@ impl Budget {
             item("bytes written", usage.written, machines * self.share(offered, saved), background),
             item(
                 "bytes queued",
-                reading.queued,
+                reading.most_queued,
                 self.to_send(in_flight, self.plan.state_bytes),
                 SPARE_QUEUED_BYTES * machines,
             ),
@@ -105,9 +130,30 @@ impl Budget {
             })?;
         }
         let Reading { elapsed, busy, .. } = *reading;
+        Promise::Overload.require(elapsed < LONGEST_BACKFILL, || {
+            format!("stall: the backfill has not ended after {LONGEST_BACKFILL:?}")
+        })?;
         Promise::Overload.require(elapsed <= 2 * busy + IDLE_ALLOWANCE, || {
             format!("stall: the busiest device worked for {busy:.1?} of {elapsed:.1?}")
         })
+    }
+
+    /// Checks a backfill that has ended.
+    pub fn check_stability(reading: &Reading) -> Verdict {
+        let Reading { elections, generations, .. } = *reading;
+        Promise::Overload.require(elections == 0 && generations == 0, || {
+            format!("churn: shared load caused {elections} elections and {generations} generations")
+        })
+    }
+
+    /// Records how much of the budget a backfill used.
+    pub fn measure(&self, reading: &Reading, coverage: &mut Coverage, seed: u64) {
+        for Item { name, spent, needed, .. } in self.items(reading) {
+            coverage.measure(name, "percent of needed", 100 * spent / needed.max(1), seed);
+        }
+        let idle = reading.elapsed.saturating_sub(reading.busy).div_duration_f64(reading.elapsed);
+        coverage.measure("backfill", "percent idle", (100.0 * idle) as u64, seed);
+        coverage.measure("backfill", "seconds", reading.elapsed.as_secs(), seed);
     }
 
     /// What each node stores of these batches and checkpoints.

@@ -1,21 +1,20 @@
 //! Runs with finite resources: the cluster is offered more than it can take, and must be slower and
 //! nothing worse.
 //!
-//! First every machine is held to the same caps, and no fault is injected. A backfill must get through
-//! within its [`Budget`], with no election and no new generation. Then comes the fault phase, with
-//! a second backfill, and caps that differ from one machine to the next. The caps end with the
-//! faults, and the closed epochs must be announced in time although a third backfill is offered.
+//! First every machine is held to the same caps, and no fault is injected. A backfill must get
+//! through within its [`Budget`], with no election and no new generation. Then comes the fault
+//! phase, with a second backfill, and caps that differ from one machine to the next. The caps end
+//! with the faults, and the closed epochs must be announced in time, though the backfill goes on.
 
 use std::time::Duration;
 
 use super::budget::{Budget, Reading};
-use crate::cluster::promise::{Promise, Verdict};
+use crate::cluster::coverage::Coverage;
+use crate::cluster::history::Sent;
+use crate::cluster::promise::Verdict;
 use crate::cluster::random::{Random, seconds};
 use crate::cluster::scenario::{Overload, Speeds};
 use crate::cluster::simulation::Simulation;
-
-/// A backfill is sized for 20 s. This ends a run that stays busy, within its budget, for ever.
-const LONGEST_BACKFILL: Duration = seconds(600);
 
 /// Sends a backfill to a healthy cluster whose machines all have the same caps.
 pub fn backfill_under_shared_caps(sim: &mut Simulation, plan: &Overload) -> Verdict {
@@ -23,18 +22,15 @@ pub fn backfill_under_shared_caps(sim: &mut Simulation, plan: &Overload) -> Verd
     sim.wait("every node to be at work", |sim| {
         sim.history.unannounced().0 >= 3 && sim.world.all(|world, node| world.has_engine(node))
     })?;
-    let budget =
-        Budget::new(plan, sim.world.scenario.machines(), sim.world.scenario.config.replicas);
-    let mut random = Random::new(sim.world.scenario.seed, "shared caps");
-    let counts =
-        |sim: &Simulation| ["leaders", "generations"].map(|what| sim.world.coverage.times(what));
-    let (began, before) = (sim.now(), counts(sim));
-    let (mut reading, mut period_ends, mut most_queued) = (Reading::default(), began, 0);
-    let checkpoints = sim.world.coverage.times("checkpoints sealed");
+    let scenario = sim.world.scenario.clone();
+    let budget = Budget::new(plan, scenario.machines(), scenario.config.replicas);
+    let mut random = Random::new(scenario.seed, "shared caps");
+    let start = (sim.now(), sim.world.coverage.clone());
+    let (mut reading, mut period_ends) = (Reading::default(), sim.now());
     sim.world.resources().reset_counts();
     sim.clients.backfill.backlog_bytes += plan.backfill_bytes;
     sim.clients.backfill.is_patient = true;
-    while !is_backfill_announced(sim) {
+    while !is_backfill_announced(sim) && plan.observe.is_none_or(|time| reading.elapsed < time) {
         if sim.now() >= period_ends {
             let speeds = plan.shared_speeds(&mut random);
             sim.world.log(format_args!("CAPS on every machine: {speeds:?}"));
@@ -42,41 +38,39 @@ pub fn backfill_under_shared_caps(sim: &mut Simulation, plan: &Overload) -> Verd
             period_ends = sim.now() + plan.period(&mut random);
         }
         sim.run_for(seconds(1))?;
-        let nodes = sim.world.scenario.nodes();
-        reading = Reading {
-            elapsed: sim.now() - began,
-            busy: reading.busy + sim.world.resources().take_busiest_time(),
-            offered: sim.history.backfill().map(|sent| sent.bytes()).sum(),
-            checkpoints: sim.world.coverage.times("checkpoints sealed") - checkpoints,
-            usage: sim.world.resources().usage(),
-            queued: nodes.map(|node| sim.world.resources().queued_bytes(node)).sum(),
-        };
-        let acknowledged = sim.history.backfill().filter(|sent| sent.epoch().is_some());
-        let acknowledged: u64 = acknowledged.map(|sent| sent.bytes()).sum();
-        sim.world.log(format_args!("{acknowledged} bytes acknowledged; {reading:.1?}"));
-        most_queued = most_queued.max(reading.queued);
-        budget.check(&reading)?;
-        Promise::Overload.require(reading.elapsed < LONGEST_BACKFILL, || {
-            format!("stall: the backfill has not ended after {LONGEST_BACKFILL:?}")
-        })?;
+        reading = take_reading(sim, &start, &reading);
+        sim.world.log(format_args!("{reading}"));
+        if plan.observe.is_none() {
+            budget.check(&reading)?;
+        }
     }
     sim.clients.backfill.is_patient = false;
-    let seed = sim.world.scenario.seed;
-    for item in budget.items(&Reading { queued: most_queued, ..reading }) {
-        sim.world.coverage.measure(item.name, "percent of needed", item.percent(), seed);
+    budget.measure(&reading, &mut sim.world.coverage, scenario.seed);
+    if plan.observe.is_none() { Budget::check_stability(&reading) } else { Ok(()) }
+}
+
+/// `began` and `before` are the time and the counts at the start of the backfill.
+fn take_reading(
+    sim: &mut Simulation,
+    (began, before): &(Duration, Coverage),
+    last: &Reading,
+) -> Reading {
+    let Simulation { world, history, .. } = sim;
+    let busy = last.busy + world.resources().take_busiest_time();
+    let (usage, queued) = (world.resources().usage(), world.resources().queued_bytes());
+    let count = |what| world.coverage.times(what) - before.times(what);
+    Reading {
+        elapsed: world.now() - *began,
+        busy,
+        offered: history.backfill().map(Sent::bytes).sum(),
+        acknowledged: history.backfill().filter(|it| it.epoch().is_some()).map(Sent::bytes).sum(),
+        checkpoints: count("checkpoints sealed"),
+        elections: count("leaders"),
+        generations: count("generations"),
+        usage,
+        queued,
+        most_queued: last.most_queued.max(queued),
     }
-    let busy = 100 * reading.busy.as_millis() / reading.elapsed.as_millis();
-    sim.world.coverage.measure(
-        "backfill",
-        "percent idle",
-        100u64.saturating_sub(busy as u64),
-        seed,
-    );
-    sim.world.coverage.measure("backfill", "seconds", reading.elapsed.as_secs(), seed);
-    let [leaders, generations] = [0, 1].map(|index| counts(sim)[index] - before[index]);
-    Promise::Overload.require(leaders == 0 && generations == 0, || {
-        format!("churn: shared load caused {leaders} elections and {generations} generations")
-    })
 }
 
 fn is_backfill_announced(sim: &Simulation) -> bool {

@@ -26,6 +26,9 @@ pub fn play(sim: &mut Simulation) -> Verdict {
     form(sim)?;
     if let Some(plan) = sim.world.scenario.overload.clone() {
         backfill_under_shared_caps(sim, &plan)?;
+        if plan.observe.is_some() {
+            return Ok(());
+        }
     }
     inject_faults(sim)?;
     recover(sim)?;

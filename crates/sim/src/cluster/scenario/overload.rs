@@ -58,6 +58,15 @@ pub struct Overrides {
     /// How many of its batches are offered at once
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
     pub streams: Option<u32>,
+    /// To how many nodes they are sent
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
+    pub gateways: Option<u32>,
+    /// How many times each record goes from one worker to another
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=100))]
+    pub hops: Option<u32>,
+    /// Do not judge the backfill: watch it for at most this long, and end the run there
+    #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u32).range(1..))]
+    pub observe: Option<u32>,
 }
 
 /// The shortage and the load of one run.
@@ -78,6 +87,8 @@ pub struct Overload {
     pub hops: u32,
     /// The size of the job's state, once every cell has been visited.
     pub state_bytes: u64,
+    /// Present if the backfill is only to be watched, and for how long.
+    pub observe: Option<Duration>,
 }
 
 impl Overload {
@@ -87,6 +98,8 @@ impl Overload {
         let longest_period = random.pick(&[None, Some(seconds(3)), Some(seconds(15))]);
         let (gateways, hops) =
             (random.pick(&[1, machines.div_ceil(4), machines]), random.u32(1..=2));
+        let gateways = overrides.gateways.unwrap_or(gateways).min(machines);
+        let hops = overrides.hops.unwrap_or(hops);
         let fixed = overrides.caps();
         let caps = fixed.unwrap_or(drawn);
 
@@ -107,6 +120,7 @@ impl Overload {
             gateways,
             hops,
             state_bytes: backfill_bytes / random.pick(&[u64::MAX, 16, 4]),
+            observe: overrides.observe.map(|count| seconds(count.into())),
         }
     }
 
@@ -162,6 +176,9 @@ impl Overrides {
             ("backfill-mib", self.backfill_mib),
             ("batch-kib", self.batch_kib),
             ("streams", self.streams.map(u64::from)),
+            ("gateways", self.gateways.map(u64::from)),
+            ("hops", self.hops.map(u64::from)),
+            ("observe", self.observe.map(u64::from)),
         ];
         flags.iter().filter_map(|(name, value)| Some(format!(" --{name} {}", (*value)?))).collect()
     }

@@ -223,11 +223,12 @@ impl<Packet, Input> Resources<Packet, Input> {
         self.usage
     }
 
-    /// The bytes that wait in a machine's lanes and for its disk, apart from records.
-    pub fn queued_bytes(&self, id: NodeId) -> u64 {
-        let Machine { connections, disk_threads, .. } = &self.machines[id.index()];
-        let in_lanes = connections.iter().map(Connection::queued_message_bytes);
-        in_lanes.chain(disk_threads.iter().map(DiskThread::queued_bytes)).sum()
+    /// The bytes that wait in all machines' lanes and for their disks, apart from records.
+    pub fn queued_bytes(&self) -> u64 {
+        let connections = self.machines.iter().flat_map(|machine| &machine.connections);
+        let disk_threads = self.machines.iter().flat_map(|machine| &machine.disk_threads);
+        let in_lanes = connections.map(Connection::queued_message_bytes);
+        in_lanes.chain(disk_threads.map(DiskThread::queued_bytes)).sum()
     }
 
     /// For how long the busiest device of any machine has worked since this was last called.
