@@ -16,8 +16,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use tidewater_cluster::{
-    Availability, Effect, EngineHandle, Message, Node, NodeId, NotServing, Task, Ticket, Unready,
-    Urgency,
+    Availability, Backpressure, Effect, EngineHandle, Message, Node, NodeId, NotServing, Task,
+    Ticket, Unready, Urgency,
 };
 use tokio::sync::{oneshot, watch};
 use tracing::{debug, error, info, warn};
@@ -245,13 +245,16 @@ impl Control {
     /// not yet the announcements that made it so, would take an old epoch for the latest.
     fn publish(&self, effects: &[Effect]) {
         let ledger = self.node.ledger();
+        let backpressure = self.node.admission().err();
         let health = Health {
             cluster: ledger.cluster(),
             folder: ledger.folder(),
             secret: ledger.incarnation().map(|_| ledger.state().secret()),
             doubt: self.node.serving().err(),
             unready: self.node.ready(self.now()).err(),
-            backpressure: self.node.admission().err(),
+            backpressure,
+            is_behind: backpressure.is_some_and(Backpressure::is_transient)
+                && ledger.state().builds().fence.is_none(),
         };
         let before = self.view.borrow().health;
         self.view.send_if_modified(|view| {

@@ -2,6 +2,8 @@
 //!
 //! Whatever a request holds on its way is bounded, and no client can keep it from the others.
 
+mod admission;
+mod fair_queue;
 mod limits;
 mod view;
 
@@ -11,6 +13,8 @@ use tidewater_cluster::{Node, Reply, Ticket};
 use tidewater_progress::Epoch;
 use tokio::sync::watch;
 
+use self::admission::Admission;
+pub(crate) use self::admission::Turn;
 use self::limits::Limits;
 pub(crate) use self::limits::{MAX_BODY_BYTES, overloaded};
 pub(crate) use self::view::{Health, View};
@@ -22,13 +26,14 @@ pub(crate) struct Gateway {
     pub(crate) events: Events,
     pub(crate) view: watch::Receiver<View>,
     pub(crate) limits: Limits,
+    pub(crate) admission: Admission,
     /// How many workers the job has.
     pub(crate) workers: u32,
 }
 
 impl Gateway {
     pub(crate) fn new(events: Events, view: watch::Receiver<View>, workers: u32) -> Gateway {
-        Gateway { events, view, limits: Limits::new(), workers }
+        Gateway { events, view, limits: Limits::new(), admission: Admission::new(), workers }
     }
 
     /// Makes a request of the node, and waits for its answer.

@@ -14,6 +14,7 @@ mod nodes;
 mod panics;
 mod parameters;
 mod status;
+mod upload;
 
 use std::sync::Arc;
 
@@ -43,6 +44,7 @@ fn router(api: &Arc<Api>) -> Router {
     let job_routes = api.job.routes.clone().layer(middleware::from_fn(panics::catch_in_route));
     let (router, description) = OpenApiRouter::new()
         .routes(routes!(batches::put))
+        .routes(routes!(batches::ask))
         .routes(routes!(epochs::close))
         .routes(routes!(epochs::changes))
         .routes(routes!(announcements::subscribe))

@@ -154,8 +154,11 @@ impl Metrics {
     }
 
     /// Prometheus's text format.
-    pub(crate) fn render(&self, readings: Readings) -> String {
+    pub(crate) fn render(&self, readings: Readings, (window, queued): (usize, usize)) -> String {
         let mut now = Registry::with_prefix("tidewater");
+        let gauge = |bytes| ConstGauge::new(bytes as i64);
+        now.register("admission_window_bytes", "Input that may be stored at once", gauge(window));
+        now.register("admission_queue_bytes", "Input that waits to be stored", gauge(queued));
         now.register_collector(Box::new(readings));
         let mut page = String::new();
         text::encode_registry(&mut page, &self.registry)

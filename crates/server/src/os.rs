@@ -7,6 +7,7 @@ mod memory;
 mod priority;
 
 pub(crate) use self::descriptors::ConnectionLimits;
+pub use self::descriptors::allow_many_connections;
 pub(crate) use self::listen::{accept, bind};
 pub(crate) use self::memory::MemoryGauge;
 pub(crate) use self::priority::Priority;

@@ -11,6 +11,7 @@ use tidewater_progress::Epoch;
 use utoipa::ToSchema;
 
 use crate::rows::Malformed;
+use crate::timings::RETRY_AFTER;
 
 /// What went wrong, and what to do next.
 #[derive(Clone, Debug, Serialize, ToSchema)]
@@ -195,12 +196,13 @@ impl std::error::Error for Problem {}
 impl IntoResponse for Problem {
     fn into_response(self) -> Response {
         let mut response = (self.code.status(), Json(&self)).into_response();
-        let mut set =
-            |name, value| response.headers_mut().insert(name, HeaderValue::from_static(value));
-        set(header::CONTENT_TYPE, "application/problem+json");
+        let mut set = |name, value| response.headers_mut().insert(name, value);
+        set(header::CONTENT_TYPE, HeaderValue::from_static("application/problem+json"));
         match self.code {
-            Code::Overloaded | Code::Unavailable => set(header::RETRY_AFTER, "1"),
-            Code::Unauthorized => set(header::WWW_AUTHENTICATE, "Bearer"),
+            Code::Overloaded | Code::Unavailable => {
+                set(header::RETRY_AFTER, RETRY_AFTER.as_secs().into())
+            }
+            Code::Unauthorized => set(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer")),
             _ => None,
         };
         response.extensions_mut().insert(self);

@@ -199,9 +199,17 @@ impl Parts {
         let clients = runtime("clients", threads.div_ceil(4).clamp(2, 4))?;
         let gateway = Arc::new(Gateway::new(events.clone(), view.subscribe(), config.workers));
         let stopping = stopping.subscribe();
-        let readiness_turn = Default::default();
-        let api =
-            Arc::new(Api { job, config, node: id, gateway, stopping, metrics, readiness_turn });
+        let (readiness_turn, batches_in_hand) = Default::default();
+        let api = Arc::new(Api {
+            job,
+            config,
+            node: id,
+            gateway,
+            stopping,
+            metrics,
+            readiness_turn,
+            batches_in_hand,
+        });
         let listener = register(for_clients, &clients)?;
         clients.spawn(async move {
             http::serve(listener, tls, api).await;

@@ -7,12 +7,14 @@ use std::time::Duration;
 /// A client that sends nothing, or reads nothing, for this long is cut off. One that makes any
 /// progress is not.
 pub(crate) const CLIENT_IDLE: Duration = Duration::from_secs(30);
-/// The time allowed for a whole body, however steadily it trickles in.
-pub(crate) const UPLOAD: Duration = Duration::from_secs(60);
-/// The time allowed for a client's TLS handshake.
-pub(crate) const HANDSHAKE: Duration = Duration::from_secs(5);
-/// How long the body of a refused request is still read.
-pub(crate) const LINGER: Duration = Duration::from_secs(5);
+/// How long a batch should take to be stored when batches are queueing. It is far above a healthy
+/// round trip and sync, so that the slowest resource is kept busy, and it is the usual epoch.
+pub(crate) const STORE_TARGET: Duration = Duration::from_secs(1);
+/// How long a batch waits, unread, to be admitted. Waiting for less than the `Retry-After` of a
+/// refusal is cheaper for both sides than the refusal.
+pub(crate) const ADMISSION_TIMEOUT: Duration = RETRY_AFTER;
+/// The `Retry-After` of a `429` or a `503`, which cannot be less.
+pub(crate) const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// How long a request may queue for its turn before it is told to come back.
 pub(crate) const QUEUE_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a body may keep the node waiting before others can evict it. It is well under

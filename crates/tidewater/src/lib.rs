@@ -45,6 +45,7 @@ pub use row::Column;
 pub use target::Target;
 pub use tidewater_dataflow::*;
 pub use tidewater_server::{
-    Build, Fields, Invalid, Job, Path, Problem, Query, Row, Snapshot, Workers, compute,
+    Build, Fields, Invalid, Job, Path, Problem, Query, Row, Snapshot, Workers,
+    allow_many_connections, compute,
 };
 pub use {axum, tidewater_client as client, utoipa, utoipa_axum};

@@ -101,3 +101,10 @@ pub enum Backpressure {
     #[error("{0}")]
     Memory(Shortage),
 }
+
+impl Backpressure {
+    /// Whether it ends by itself as the job works, with no need of an operator or a close.
+    pub fn is_transient(self) -> bool {
+        matches!(self, Backpressure::Backlog(_) | Backpressure::Unannounced(_))
+    }
+}

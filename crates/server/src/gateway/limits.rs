@@ -58,8 +58,9 @@ impl Limits {
         queue_for(&self.streams, holder, 1, "long replies").await
     }
 
-    pub(crate) async fn parser(&self) -> Result<OwnedSemaphorePermit, Problem> {
-        turn(&self.parsers, "batches").await
+    /// A turn at parsing. Admission control keeps this queue short, so it needs no timeout.
+    pub(crate) async fn parser(&self) -> OwnedSemaphorePermit {
+        self.parsers.clone().acquire_owned().await.expect("the semaphore is never closed")
     }
 
     /// A turn at gathering a feed, up to the start of its reply.

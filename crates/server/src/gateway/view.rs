@@ -31,13 +31,23 @@ pub(crate) struct Health {
     pub(crate) doubt: Option<NotServing>,
     pub(crate) unready: Option<Unready>,
     pub(crate) backpressure: Option<Backpressure>,
+    /// Whether that backpressure will end by itself, once the job has worked through its input.
+    pub(crate) is_behind: bool,
 }
 
 impl Default for Health {
     fn default() -> Health {
         let doubt = Some(NotServing::Ledger(Availability::Forming));
         let unready = doubt.map(Unready::NotServing);
-        Health { cluster: None, folder: None, secret: None, doubt, unready, backpressure: None }
+        Health {
+            cluster: None,
+            folder: None,
+            secret: None,
+            doubt,
+            unready,
+            backpressure: None,
+            is_behind: false,
+        }
     }
 }
 

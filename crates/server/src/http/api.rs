@@ -21,9 +21,16 @@ pub(crate) struct Api {
     pub(crate) metrics: Arc<Metrics>,
     /// Held while `/readyz` is being answered.
     pub(crate) readiness_turn: Arc<tokio::sync::Mutex<()>>,
+    /// Every batch in hand holds a clone of this.
+    pub(crate) batches_in_hand: Arc<()>,
 }
 
 impl Api {
+    /// Whether this node has input to work through, so that a producer should keep waiting.
+    pub(super) fn is_busy(&self) -> bool {
+        Arc::strong_count(&self.batches_in_hand) > 1 || self.gateway.view.borrow().health.is_behind
+    }
+
     /// The cluster's id. It is known on any node that has something to say.
     pub(super) fn cluster(&self) -> String {
         self.gateway.view.borrow().health.cluster.map(|id| id.to_string()).unwrap_or_default()

@@ -1,17 +1,15 @@
-//! Taking a batch: read it, check every row, and only then hand it to the ledger.
+//! Taking a batch: admit it, read it, wait for its turn, check every row, and only then hand it to
+//! the ledger. Until that last step, any failure is a refusal.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
 use axum::body::Body;
 use axum::extract::State;
-use axum::http::{HeaderMap, header};
+use axum::http::{HeaderMap, StatusCode, header};
 use axum::{Extension, Json};
-use futures_util::StreamExt;
 use serde::{Deserialize, Serialize};
-use tidewater_cluster::{Failure, NewBatch, Reply};
-use tidewater_dataflow::catch_job_panic;
+use tidewater_cluster::{Failure, NewBatch, NotServing, Reply};
 use tidewater_progress::Epoch;
 use tokio::time::timeout;
 use utoipa::{IntoParams, ToSchema};
@@ -19,16 +17,14 @@ use utoipa::{IntoParams, ToSchema};
 use super::api::Api;
 use super::connections::Connection;
 use super::extract::{Path, Query};
-use crate::capacity::{Holder, Lease};
-use crate::gateway::{MAX_BODY_BYTES, overloaded};
-use crate::job::{Parse, compute};
+use super::upload::{Upload, check_size};
+use crate::gateway::{MAX_BODY_BYTES, Turn, overloaded};
+use crate::job::Parse;
 use crate::problem::{Code, Outcome, Problem};
 use crate::rows::{Format, Records};
-use crate::timings::{CLIENT_IDLE, UPLOAD};
+use crate::timings::ADMISSION_TIMEOUT;
 
 const MAX_PRODUCER_BYTES: usize = 128;
-/// Parsing this much takes about as long as handing it to another thread would.
-const PARSE_IN_PLACE_BYTES: usize = 16 << 10;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Path)]
@@ -81,15 +77,68 @@ pub(super) async fn put(
     }
     let declared =
         headers.get(header::CONTENT_LENGTH).and_then(|it| it.to_str().ok()?.parse().ok());
-    check_size(declared.unwrap_or(0))?;
-    if let Some(why) = api.gateway.view.borrow().health.backpressure {
-        return Err(Failure::Backpressure(why).into());
-    }
+    admit(&api, &producer, declared).await?;
+    let _in_hand = api.batches_in_hand.clone();
     let upload = Upload::read(&api, &connection, body).await?;
+    let turn = api.gateway.admission.turn(&producer, upload.len()).await;
     let Records { rows, bytes } = upload.parse(&api, parser, format).await?;
     let (epoch, payload) = (epoch.map(Epoch), bytes.into());
-    let epoch = submit(&api, NewBatch { input, producer, sequence, epoch, rows, payload }).await?;
-    Ok(Json(Acknowledgement { epoch: epoch.0 }))
+    let batch = NewBatch { input, producer, sequence, epoch, rows, payload };
+    Ok(Json(Acknowledgement { epoch: submit(&api, batch, turn).await?.0 }))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Offer {
+    /// The producer's name.
+    producer: String,
+    /// The size of the batch's body.
+    bytes: usize,
+}
+
+/// Ask whether a batch would be taken
+///
+/// Answers as a `PUT` would before reading its body, so that a refusal costs no upload. It reserves
+/// nothing. A client that can send `Expect: 100-continue` has no need of it.
+#[utoipa::path(
+    get, path = "/v1/admission", operation_id = "ask_admission",
+    params(Offer),
+    responses(
+        (status = 204, description = "Send the batch now"),
+        (status = "default", body = Problem, content_type = "application/problem+json"),
+    ),
+)]
+pub(super) async fn ask(
+    State(api): State<Arc<Api>>,
+    Query(Offer { producer, bytes }): Query<Offer>,
+) -> Result<StatusCode, Problem> {
+    admit(&api, &producer, Some(bytes)).await?;
+    match api.gateway.view.borrow().health.doubt {
+        Some(NotServing::Ledger(why)) => Err(Problem::unavailable(why.to_string())),
+        _ => Ok(StatusCode::NO_CONTENT),
+    }
+}
+
+/// Succeeds once a batch is worth reading. One of unknown size is taken to be large.
+async fn admit(api: &Api, producer: &str, bytes: Option<usize>) -> Result<(), Problem> {
+    let bytes = bytes.unwrap_or(MAX_BODY_BYTES);
+    check_size(bytes)?;
+    let room = async {
+        api.gateway.admission.room(producer, bytes).await;
+        caught_up(api).await;
+    };
+    let has_room = timeout(ADMISSION_TIMEOUT, room).await.is_ok();
+    let health = api.gateway.view.borrow().health;
+    match health.backpressure {
+        Some(why) if !has_room || !health.is_behind => Err(Failure::Backpressure(why).into()),
+        _ if has_room => Ok(()),
+        _ => Err(overloaded("batches")),
+    }
+}
+
+/// Waits while the job is too far behind to be given more input.
+async fn caught_up(api: &Api) {
+    api.gateway.view.clone().wait_for(|view| !view.health.is_behind).await.ok();
 }
 
 fn parser(api: &Api, input: &str) -> Result<Parse, Problem> {
@@ -111,100 +160,32 @@ fn format(headers: &HeaderMap) -> Result<Format, Problem> {
     }
 }
 
-fn check_size(bytes: usize) -> Result<(), Problem> {
-    if bytes <= MAX_BODY_BYTES {
-        return Ok(());
-    }
-    let detail = format!("a batch may have at most {} MiB; split it", MAX_BODY_BYTES >> 20);
-    Err(Problem::new(Code::TooLarge, detail))
-}
-
-fn too_slow() -> Problem {
-    Problem::new(Code::TooSlow, "the body took too long to arrive; send it again")
-}
-
-/// A body in memory, and its share of the node's room for them.
-struct Upload {
-    bytes: Vec<u8>,
-    room: Lease,
-}
-
-impl Upload {
-    async fn read(api: &Api, connection: &Connection, body: Body) -> Result<Upload, Problem> {
-        // A holder of its own, so that an eviction gets a reply and does not close the connection.
-        let sender = Holder::at(connection.holder.address);
-        let mut upload = Upload { bytes: Vec::new(), room: api.gateway.limits.upload(&sender) };
-        let read = sender.unless_evicted(timeout(UPLOAD, upload.fill(body))).await;
-        read.ok_or_else(|| overloaded("batches"))?.map_err(|_| too_slow())??;
-        upload.room.set_waiting(false);
-        Ok(upload)
-    }
-
-    async fn fill(&mut self, body: Body) -> Result<(), Problem> {
-        let mut chunks = body.into_data_stream();
-        while let Some(chunk) = timeout(CLIENT_IDLE, chunks.next()).await.map_err(|_| too_slow())? {
-            let chunk =
-                chunk.map_err(|it| Problem::bad_request(format!("the body broke off: {it}")))?;
-            check_size(self.bytes.len() + chunk.len())?;
-            if !self.room.grow(chunk.len()) {
-                return Err(overloaded("batches"));
-            }
-            self.bytes.extend_from_slice(&chunk);
-        }
-        Ok(())
-    }
-
-    async fn parse(self, api: &Api, parser: Parse, format: Format) -> Result<Records, Problem> {
-        let (small, timer) = (self.bytes.len() <= PARSE_IN_PLACE_BYTES, api.metrics.parse.clone());
-        let cancel_on_drop = CancelOnDrop::default();
-        let cancelled = cancel_on_drop.0.clone();
-        let parse = move || {
-            let (Upload { bytes, room: _room }, start) = (self, Instant::now());
-            let records =
-                catch_job_panic(|| parser(format, &bytes, &cancelled)).map_err(|message| {
-                    Problem::bad_request(format!("the job panicked on reading a row: {message}"))
-                })?;
-            timer.observe(start.elapsed().as_secs_f64());
-            Ok(records?)
-        };
-        if small {
-            return parse();
-        }
-        // The turn goes with the work, which outlives this request by up to a row.
-        let turn = api.gateway.limits.parser().await?;
-        compute(move || {
-            let _turn = turn;
-            parse()
-        })
-        .await
-    }
-}
-
-/// Tells a parser on another thread that its request has been dropped, which happens when the
-/// client goes and when the node stops.
-#[derive(Default)]
-struct CancelOnDrop(Arc<AtomicBool>);
-
-impl Drop for CancelOnDrop {
-    fn drop(&mut self) {
-        self.0.store(true, Ordering::Relaxed);
-    }
-}
-
 /// From here on the batch may be applied, so only the ledger's word makes a failure a refusal.
-async fn submit(api: &Api, batch: NewBatch) -> Result<Epoch, Problem> {
-    let (rows, start) = (batch.rows, Instant::now());
-    match api.gateway.events.request(move |node, now| node.submit(batch, now)).await {
-        Some(Ok(Reply::Acknowledged(epoch))) => {
-            api.metrics.acknowledge.observe(start.elapsed().as_secs_f64());
-            api.metrics.rows.inc_by(rows);
-            Ok(epoch)
+async fn submit(api: &Api, batch: NewBatch, turn: Turn) -> Result<Epoch, Problem> {
+    let stopping = || Problem::stopping().with_outcome(Outcome::Unknown);
+    let turn = Arc::new(turn);
+    loop {
+        caught_up(api).await;
+        let (start, events) = (Instant::now(), api.gateway.events.clone());
+        let (attempt, turn) = (batch.clone(), turn.clone());
+        // The ledger carries on if the client hangs up, so the turn must outlive this request.
+        let answer = tokio::spawn(async move {
+            let answer = events.request(move |node, now| node.submit(attempt, now)).await?;
+            Some(answer.inspect(|_| turn.acknowledged(start.elapsed())))
+        });
+        match answer.await.ok().flatten().ok_or_else(stopping)? {
+            Ok(Reply::Acknowledged(epoch)) => {
+                api.metrics.acknowledge.observe(start.elapsed().as_secs_f64());
+                api.metrics.rows.inc_by(batch.rows);
+                return Ok(epoch);
+            }
+            Ok(other) => unreachable!("a batch was answered with {other:?}"),
+            Err(Failure::Backpressure(_)) if api.gateway.view.borrow().health.is_behind => {}
+            Err(failure) => {
+                let outcome =
+                    if failure.is_refusal() { Outcome::Refused } else { Outcome::Unknown };
+                return Err(Problem::from(failure).with_outcome(outcome));
+            }
         }
-        Some(Ok(other)) => unreachable!("a batch was answered with {other:?}"),
-        Some(Err(failure)) => {
-            let outcome = if failure.is_refusal() { Outcome::Refused } else { Outcome::Unknown };
-            Err(Problem::from(failure).with_outcome(outcome))
-        }
-        None => Err(Problem::stopping().with_outcome(Outcome::Unknown)),
     }
 }

@@ -23,7 +23,7 @@ use super::api::Api;
 use crate::capacity::{Capacity, Holder, Lease};
 use crate::os::{self, ConnectionLimits};
 use crate::security::{Stream, Tls};
-use crate::timings::{CLIENT_IDLE, DRAIN, HANDSHAKE};
+use crate::timings::{CLIENT_IDLE, DRAIN};
 
 /// Bounds a request's head, and what is buffered for each connection.
 const BUFFER_BYTES: usize = 128 << 10;
@@ -109,7 +109,7 @@ async fn serve_socket(
     socket2::SockRef::from(&socket).set_tcp_user_timeout(Some(CLIENT_IDLE))?;
     match tls {
         Some(tls) => {
-            let stream = timeout(HANDSHAKE, tls.accept_client(socket)).await??;
+            let stream = timeout(CLIENT_IDLE, tls.accept_client(socket)).await??;
             speak(stream, connection, router, api).await
         }
         None => speak(socket, connection, router, api).await,

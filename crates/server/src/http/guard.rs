@@ -2,24 +2,28 @@
 
 use std::sync::Arc;
 
-use axum::body::Body;
+use axum::body::{Body, BodyDataStream, HttpBody};
 use axum::extract::{MatchedPath, Request, State};
-use axum::http::{HeaderMap, HeaderValue, Method, header};
+use axum::http::{HeaderMap, HeaderValue, Method, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use futures_util::StreamExt;
+use tokio::time::timeout;
 
 use super::api::Api;
 use super::connections::Connection;
 use crate::config::Role;
+use crate::gateway::MAX_BODY_BYTES;
 use crate::problem::{Code, Outcome, Problem};
-use crate::timings::LINGER;
+use crate::timings::CLIENT_IDLE;
 
 /// Routes that reveal nothing of the data, and that probes and browsers reach with no token.
 const PUBLIC: [&str; 5] = ["/", "/healthz", "/servingz", "/readyz", "/openapi.json"];
 const WRITES: [&str; 2] =
     ["/v1/inputs/{input}/batches/{producer}/{sequence}", "/v1/epochs/{epoch}/close"];
 const CLUSTER_HEADER: &str = "tidewater-cluster";
+/// Tells a producer that the node is working through input, so that it should not give up.
+const BUSY_HEADER: &str = "tidewater-busy";
 
 pub(super) async fn guard(State(api): State<Arc<Api>>, request: Request, next: Next) -> Response {
     let route = request.extensions().get::<MatchedPath>().cloned();
@@ -34,12 +38,10 @@ pub(super) async fn guard(State(api): State<Arc<Api>>, request: Request, next: N
         connection.note_authorized_request();
     }
     let admitted = authorized.and_then(|()| check_cluster(&api, &method, &head.headers));
+    let body = lingering(body, &head.headers);
     let mut response = match admitted {
-        Ok(()) => next.run(Request::from_parts(head, lingering(body))).await,
-        Err(problem) => {
-            drop(lingering(body));
-            problem.into_response()
-        }
+        Ok(()) => next.run(Request::from_parts(head, body)).await,
+        Err(problem) => problem.into_response(),
     };
     // Once a batch reaches the ledger its handler states the outcome. Before that, none is applied.
     if method == Method::PUT
@@ -50,6 +52,10 @@ pub(super) async fn guard(State(api): State<Arc<Api>>, request: Request, next: N
     }
     if let Some(cluster) = HeaderValue::try_from(api.cluster()).ok().filter(|it| !it.is_empty()) {
         response.headers_mut().insert(CLUSTER_HEADER, cluster);
+    }
+    if (route == "/servingz" || response.status() == StatusCode::TOO_MANY_REQUESTS) && api.is_busy()
+    {
+        response.headers_mut().insert(BUSY_HEADER, HeaderValue::from_static("true"));
     }
     api.metrics.replied(route, response.status().as_u16());
     response
@@ -92,29 +98,41 @@ fn authorize(api: &Api, method: &Method, route: &str, headers: &HeaderMap) -> Re
     }
 }
 
-/// A body that, if dropped unread, is read and discarded for a few seconds more. Closing a socket
-/// on a client that is still sending would reset it, and the client would never see why.
-fn lingering(body: Body) -> Body {
-    struct Unread(Option<axum::body::BodyDataStream>);
+/// A body that, if dropped unread, is read and discarded for as long as it keeps arriving. Closing a
+/// socket on a client that is still sending would reset it, and the client would never see why.
+fn lingering(body: Body, headers: &HeaderMap) -> Body {
+    struct Unread {
+        rest: Option<BodyDataStream>,
+        /// With `Expect: 100-continue`, nothing comes unless it is asked for.
+        is_coming: bool,
+    }
     impl Drop for Unread {
         fn drop(&mut self) {
-            if let Some((rest, runtime)) =
-                self.0.take().zip(tokio::runtime::Handle::try_current().ok())
-            {
-                let rest = rest.take_while(|chunk| std::future::ready(chunk.is_ok()));
-                runtime.spawn(async move { tokio::time::timeout(LINGER, rest.count()).await });
+            let rest = self.rest.take().filter(|_| self.is_coming);
+            if let Some((rest, runtime)) = rest.zip(tokio::runtime::Handle::try_current().ok()) {
+                runtime.spawn(discard(rest));
             }
         }
     }
-    if axum::body::HttpBody::is_end_stream(&body) {
+    if body.is_end_stream() {
         return body;
     }
-    let unread = Unread(Some(body.into_data_stream()));
+    let is_coming = !headers.contains_key(header::EXPECT);
+    let unread = Unread { rest: Some(body.into_data_stream()), is_coming };
     Body::from_stream(futures_util::stream::unfold(unread, async |mut unread| {
-        let chunk = unread.0.as_mut()?.next().await;
-        if chunk.is_none() {
-            unread.0 = None;
-        }
+        unread.is_coming = true;
+        let chunk = unread.rest.as_mut()?.next().await;
+        unread.is_coming = chunk.is_some();
         Some((chunk?, unread))
     }))
+}
+
+/// Reads enough that even a body that is too large gets its reply.
+async fn discard(mut body: BodyDataStream) {
+    let mut discarded = 0;
+    while discarded < 4 * MAX_BODY_BYTES
+        && let Ok(Some(Ok(chunk))) = timeout(CLIENT_IDLE, body.next()).await
+    {
+        discarded += chunk.len();
+    }
 }

@@ -224,7 +224,7 @@ pub(super) async fn metrics(State(api): State<Arc<Api>>) -> Result<impl IntoResp
     api.gateway.events.patrol().await;
     let readings = api.gateway.events.readings().await.ok_or_else(Problem::stopping)?;
     let content_type = [(header::CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")];
-    Ok((content_type, api.metrics.render(readings)))
+    Ok((content_type, api.metrics.render(readings, api.gateway.admission.window_and_queue())))
 }
 
 /// Check that the process is alive

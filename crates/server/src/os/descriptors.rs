@@ -1,6 +1,6 @@
 //! How the process's file descriptors are shared out.
 
-use rustix::process::{Resource, getrlimit};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 /// How many connections of each kind a node accepts. Together they take under half of its file
 /// descriptors, so that its disk and its peers always have some.
@@ -25,5 +25,15 @@ impl ConnectionLimits {
             anonymous: descriptors / 8,
             peer_handshakes: descriptors / 16,
         }
+    }
+}
+
+/// Raises this process's limit on file descriptors. The usual 1,024 would
+/// let clients crowd out peers and files.
+pub fn allow_many_connections() {
+    let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
+    let wanted = Some(maximum.unwrap_or(u64::MAX).min(16_384));
+    if current.is_some() && current < wanted {
+        setrlimit(Resource::Nofile, Rlimit { current: wanted, maximum }).ok();
     }
 }

@@ -5,8 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use bytesize::ByteSize;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tidewater_server::{Config, Options, Server};
+use tidewater_server::{Config, Options, Server, allow_many_connections};
 use tracing_subscriber::EnvFilter;
 
 use super::handover::BuildName;
@@ -90,13 +89,4 @@ fn parse_budget(text: &str) -> Result<u64, String> {
     let size = text.parse::<ByteSize>().ok().filter(|&size| size >= ByteSize::mib(64));
     size.map(|size| size.as_u64())
         .ok_or_else(|| "give a size of 64MiB or more, such as 16GiB".into())
-}
-
-/// The usual soft limit of 1,024 descriptors would let clients crowd out peers and files.
-pub(super) fn allow_many_connections() {
-    let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
-    let wanted = Some(maximum.unwrap_or(u64::MAX).min(16_384));
-    if current.is_some() && current < wanted {
-        setrlimit(Resource::Nofile, Rlimit { current: wanted, maximum }).ok();
-    }
 }

@@ -39,7 +39,7 @@ impl Salvage {
             "{} has had a cluster already; run `init` in a new folder, and name that",
             self.dir.display()
         );
-        super::node::allow_many_connections();
+        tidewater_server::allow_many_connections();
         let report =
             tidewater_server::salvage(job, &config, &self.survivors, self.without_checkpoint)?;
         note.leave()?;

@@ -1,0 +1,115 @@
+//! The body of a batch: reading it for as long as it keeps arriving, and turning it into records.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Instant;
+
+use axum::body::Body;
+use futures_util::StreamExt;
+use tidewater_dataflow::catch_job_panic;
+use tokio::time::timeout;
+
+use super::api::Api;
+use super::connections::Connection;
+use crate::capacity::{Holder, Lease};
+use crate::gateway::{MAX_BODY_BYTES, overloaded};
+use crate::job::{Parse, compute};
+use crate::problem::{Code, Problem};
+use crate::rows::{Format, Records};
+use crate::timings::CLIENT_IDLE;
+
+/// Parsing this much takes about as long as handing it to another thread would.
+const PARSE_IN_PLACE_BYTES: usize = 16 << 10;
+
+pub(super) fn check_size(bytes: usize) -> Result<(), Problem> {
+    if bytes <= MAX_BODY_BYTES {
+        return Ok(());
+    }
+    let detail = format!("a batch may have at most {} MiB; split it", MAX_BODY_BYTES >> 20);
+    Err(Problem::new(Code::TooLarge, detail))
+}
+
+fn too_slow() -> Problem {
+    Problem::new(Code::TooSlow, "the body stopped arriving; send it again")
+}
+
+/// A body in memory, and its share of the node's room for them.
+pub(super) struct Upload {
+    bytes: Vec<u8>,
+    room: Lease,
+}
+
+impl Upload {
+    pub(super) async fn read(
+        api: &Api,
+        connection: &Connection,
+        body: Body,
+    ) -> Result<Upload, Problem> {
+        // A holder of its own, so that an eviction gets a reply and does not close the connection.
+        let sender = Holder::at(connection.holder.address);
+        let mut upload = Upload { bytes: Vec::new(), room: api.gateway.limits.upload(&sender) };
+        let read = sender.unless_evicted(upload.fill(body)).await;
+        read.ok_or_else(|| overloaded("batches"))??;
+        upload.room.set_waiting(false);
+        Ok(upload)
+    }
+
+    pub(super) fn len(&self) -> usize {
+        self.bytes.len()
+    }
+
+    async fn fill(&mut self, body: Body) -> Result<(), Problem> {
+        let mut chunks = body.into_data_stream();
+        while let Some(chunk) = timeout(CLIENT_IDLE, chunks.next()).await.map_err(|_| too_slow())? {
+            let chunk =
+                chunk.map_err(|it| Problem::bad_request(format!("the body broke off: {it}")))?;
+            check_size(self.bytes.len() + chunk.len())?;
+            if !self.room.grow(chunk.len()) {
+                return Err(overloaded("batches"));
+            }
+            self.bytes.extend_from_slice(&chunk);
+        }
+        Ok(())
+    }
+
+    pub(super) async fn parse(
+        self,
+        api: &Api,
+        parser: Parse,
+        format: Format,
+    ) -> Result<Records, Problem> {
+        let (small, timer) = (self.bytes.len() <= PARSE_IN_PLACE_BYTES, api.metrics.parse.clone());
+        let cancel_on_drop = CancelOnDrop::default();
+        let cancelled = cancel_on_drop.0.clone();
+        let parse = move || {
+            let (Upload { bytes, room: _room }, start) = (self, Instant::now());
+            let records =
+                catch_job_panic(|| parser(format, &bytes, &cancelled)).map_err(|message| {
+                    Problem::bad_request(format!("the job panicked on reading a row: {message}"))
+                })?;
+            timer.observe(start.elapsed().as_secs_f64());
+            Ok(records?)
+        };
+        if small {
+            return parse();
+        }
+        // The turn goes with the work, which outlives this request by up to a row.
+        let turn = api.gateway.limits.parser().await;
+        compute(move || {
+            let _turn = turn;
+            parse()
+        })
+        .await
+    }
+}
+
+/// Tells a parser on another thread that its request has been dropped, which happens when the
+/// client goes and when the node stops.
+#[derive(Default)]
+struct CancelOnDrop(Arc<AtomicBool>);
+
+impl Drop for CancelOnDrop {
+    fn drop(&mut self) {
+        self.0.store(true, Ordering::Relaxed);
+    }
+}
