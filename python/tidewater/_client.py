@@ -35,7 +35,8 @@ class Client:
     """A connection to a cluster through any of its nodes. Threads may share it; processes not.
 
     A request moves to another node when one fails or is silent for `quiet` seconds, and gives up
-    after `patience` seconds. With `ca`, the path of the cluster's ``ca.pem``, it uses TLS.
+    after `patience` seconds without progress. Batches go at the rate that the cluster can take.
+    With `ca`, the path of the cluster's ``ca.pem``, it uses TLS.
     """
 
     def __init__(
@@ -98,7 +99,7 @@ class Client:
         producer, sequence = batch_id
         path = f"/v1/inputs/{quote(input, safe='')}/batches/{quote(producer, safe='')}/{sequence}"
         try:
-            return int(self._nodes.request("PUT", path + _at(epoch), content).json()["epoch"])
+            return int(self._nodes.put(path + _at(epoch), producer, content).json()["epoch"])
         except Error as error:
             # Only the ledger's word that the epoch closed without it speaks for every attempt.
             if not error.in_doubt or (isinstance(error, Rejected) and error.code == "epoch-closed"):

@@ -1,20 +1,53 @@
-"""One request, tried on node after node until one gives a final answer."""
+"""One request, tried on node after node until one gives a final answer.
+
+A batch is left with a node for as long as that node says that it is working on input, since a copy
+elsewhere would only add to the load. Patience runs out only while nothing makes progress.
+"""
 
 import json
 import math
 import os
+import random
+import socket
+import threading
 import time
 from collections.abc import Sequence
+from concurrent.futures import Future, wait
+from dataclasses import dataclass, field
 from typing import Any
+from urllib.parse import urlencode
 
 import urllib3
+from urllib3 import BaseHTTPResponse as Response
+from urllib3.connection import HTTPConnection
 from urllib3.exceptions import ConnectTimeoutError, HTTPError
 
 from ._errors import ClusterChanged, Error, Rejected, Unavailable
+from ._window import Window
 
 CLUSTER_HEADER = "tidewater-cluster"
+#: On a probe's reply or a 429: the node is working through input.
+BUSY_HEADER = "tidewater-busy"
+#: A smaller body costs little more to send than to ask about.
+LARGE_BYTES = 64 << 10
+#: The pauses between attempts double from the first to the longest.
 FIRST_BACKOFF = 0.01
 LONGEST_BACKOFF = 1.0
+#: How long a batch is left with a node that shows no sign of working on it.
+LONGEST_WAIT = 10.0
+
+
+@dataclass
+class Upload:
+    """A batch on its way."""
+
+    producer: str
+    content_type: str
+    body: bytes
+    #: Its place in the window.
+    slot: object
+    #: Attempts on nodes that fell silent. Such a node is waited for again, and not sent a copy.
+    unanswered: dict[int, Future[Response]] = field(default_factory=dict)
 
 
 class Nodes:
@@ -31,53 +64,94 @@ class Nodes:
         if not addresses:
             raise ValueError("give the address of at least one node")
         self._urls = [f"{'https' if ca else 'http'}://{address.strip()}" for address in addresses]
-        self._pool = urllib3.PoolManager(ca_certs=ca and os.fspath(ca), maxsize=8)
+        # An upload has no timeout, so only the kernel can end one whose machine has vanished.
+        keep_alive = (socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+        self._pool = urllib3.PoolManager(
+            ca_certs=ca and os.fspath(ca),
+            maxsize=8,
+            socket_options=[*HTTPConnection.default_socket_options, keep_alive],
+        )
         self._headers = {"authorization": f"Bearer {token.strip()}"} if token else {}
         self._patience = patience
         self._quiet = quiet
         self._preferred = 0
         self._stride = _stride(len(addresses))
+        self._window = Window()
+        #: When the cluster last showed that it is taking input.
+        self._progress_at = -math.inf
 
     def move_on(self) -> None:
         """Prefer another node from now on."""
         self._preferred = (self._preferred + self._stride) % len(self._urls)
 
+    def put(self, path: str, producer: str, content: tuple[str, bytes]) -> Response:
+        """Send a batch, at the rate that the cluster can take."""
+        with self._window.join() as slot:
+            response = self.request("PUT", path, Upload(producer, *content, slot))
+            self._window.acknowledged()
+            self._progress_at = time.monotonic()
+            return response
+
     def request(
         self,
         method: str,
         path: str,
-        content: tuple[str, bytes] | None = None,
+        upload: Upload | None = None,
         *,
         stream: bool = False,
-        until: float = float("inf"),
-    ) -> urllib3.BaseHTTPResponse:
+        until: float = math.inf,
+    ) -> Response:
         """The first successful response, or an `Error` that knows whether it is in doubt."""
-        deadline = min(until, time.monotonic() + self._patience)
-        in_doubt, failure, attempts = False, "no reply", 0
+        began, in_doubt, failure, attempts = time.monotonic(), False, "no reply", 0
+        # The time that went on attempts that then failed, and so was no progress after all.
+        wasted = 0.0
+
+        def time_left() -> float:
+            since = began if method == "GET" else max(began, self._progress_at)
+            return min(until, since + self._patience) - time.monotonic()
+
         try:
-            while (left := deadline - time.monotonic()) > 0:
+            while (left := time_left()) > 0 and wasted <= self._patience:
+                if upload and not self._window.wait(upload.slot, min(left, self._quiet)):
+                    continue
                 # Each time round the nodes allows longer, in case the request is simply slow.
-                wait = min(left, self._quiet * (1 + attempts // len(self._urls)))
+                timeout = min(left, self._quiet * (1 + attempts // len(self._urls)))
+                node, sent_at, response = self._preferred, time.monotonic(), None
+                is_sent = False
                 try:
-                    response = self._attempt(method, path, content, stream, wait)
+                    if upload and (attempts or self._window.is_congested()):
+                        response = self._objection(node, upload, timeout)
+                    if response is None:
+                        is_sent = True
+                        response = (
+                            self._upload(node, path, upload, timeout)
+                            if upload
+                            else self._send(node, method, path, timeout, preload_content=not stream)
+                        )
                     if response.status < 300:
                         return response
                     problem = _problem(response)
                 except HTTPError as error:
                     # Without a connection, nothing was sent.
-                    in_doubt |= not isinstance(error, ConnectTimeoutError)
+                    in_doubt |= is_sent and not isinstance(error, ConnectTimeoutError)
                     failure = str(error)
                 else:
                     earlier_in_doubt = in_doubt
-                    in_doubt |= problem.get("outcome") != "refused"
+                    in_doubt |= is_sent and problem.get("outcome") != "refused"
                     failure = str(problem.get("detail", response.reason))
-                    if response.status < 500 and response.status not in (408, 429):
+                    if not _is_worth_retrying(response):
                         rejection = Rejected(response.status, problem.get("code", ""), failure)
                         rejection.earlier_in_doubt = earlier_in_doubt
                         raise rejection
-                self.move_on()
+                # If another thread has already moved on, its choice stands.
+                if self._preferred == node:
+                    self.move_on()
                 attempts += 1
-                time.sleep(min(FIRST_BACKOFF * 2 ** min(attempts, 10), LONGEST_BACKOFF))
+                if response is not None and response.status == 429:
+                    self._slow_down(response, upload, sent_at)
+                else:
+                    wasted += min(time.monotonic() - sent_at, LONGEST_WAIT)
+                    time.sleep(min(FIRST_BACKOFF * 2 ** min(attempts, 10), LONGEST_BACKOFF))
             raise Unavailable(
                 "no node answered in time; check the addresses, and that a majority of nodes "
                 f"is up (last: {failure})"
@@ -86,17 +160,73 @@ class Nodes:
             error.in_doubt = in_doubt or isinstance(error, ClusterChanged)
             raise
 
-    def _attempt(
-        self, method: str, path: str, content: tuple[str, bytes] | None, stream: bool, wait: float
-    ) -> urllib3.BaseHTTPResponse:
+    def _slow_down(self, refusal: Response, upload: Upload | None, sent_at: float) -> None:
+        if upload:
+            self._window.refused(sent_at)
+        if BUSY_HEADER in refusal.headers:
+            self._progress_at = time.monotonic()
+        seconds = refusal.headers.get("retry-after", "")
+        # Clients that were refused together should not all come back together.
+        time.sleep(max(int(seconds) if seconds.isdecimal() else 0, 1) * random.uniform(1, 1.25))
+
+    def _objection(self, node: int, upload: Upload, timeout: float) -> Response | None:
+        """Why `node` would not take a large batch now, if it would not."""
+        if len(upload.body) < LARGE_BYTES or node in upload.unanswered:
+            return None
+        query = urlencode({"producer": upload.producer, "bytes": len(upload.body)})
+        # The node may wait a second for room before it answers.
+        response = self._send(node, "GET", f"/v1/admission?{query}", timeout + 1)
+        return response if _is_worth_retrying(response) else None
+
+    def _upload(self, node: int, path: str, upload: Upload, timeout: float) -> Response:
+        """Send a batch on another thread, and wait for as long as `node` is working on input."""
+
+        def send() -> None:
+            try:
+                # Even a timeout for connecting would also apply to sending the whole body.
+                reply.set_result(self._send(node, "PUT", path, None, upload))
+            except Exception as error:
+                reply.set_exception(error)
+
+        reply = upload.unanswered.setdefault(node, Future())
+        if not (reply.running() or reply.done()) and reply.set_running_or_notify_cancel():
+            threading.Thread(target=send, daemon=True).start()
+        began = busy_at = time.monotonic()
+        while not wait([reply], min(timeout / 2, LONGEST_BACKOFF)).done:
+            try:
+                # Probes share the network with the batch, so they get as long as it has had.
+                allowed = max(timeout / 2, time.monotonic() - began)
+                probe = self._send(node, "GET", "/servingz", allowed)
+                if probe.status != 200:
+                    raise HTTPError("the node is no longer serving")
+            except HTTPError as error:
+                if not reply.done():
+                    raise HTTPError(f"{self._urls[node]} fell silent: {error}") from error
+                break
+            if BUSY_HEADER in probe.headers:
+                self._progress_at = busy_at = time.monotonic()
+            elif time.monotonic() - busy_at > LONGEST_WAIT:
+                del upload.unanswered[node]
+                raise HTTPError(f"{self._urls[node]} has lost the batch")
+        return upload.unanswered.pop(node).result()
+
+    def _send(
+        self,
+        node: int,
+        method: str,
+        path: str,
+        timeout: float | None,
+        upload: Upload | None = None,
+        preload_content: bool = True,
+    ) -> Response:
         response = self._pool.urlopen(
             method,
-            self._urls[self._preferred] + path,
-            body=content[1] if content else None,
-            headers=self._headers | ({"content-type": content[0]} if content else {}),
-            timeout=wait,
+            self._urls[node] + path,
+            body=upload.body if upload else None,
+            headers=self._headers | ({"content-type": upload.content_type} if upload else {}),
+            timeout=timeout,
             retries=False,
-            preload_content=not stream,
+            preload_content=preload_content,
         )
         if found := response.headers.get(CLUSTER_HEADER):
             expected = self._headers.setdefault(CLUSTER_HEADER, found)
@@ -111,7 +241,11 @@ def _stride(nodes: int) -> int:
     return next((stride for stride in strides if math.gcd(stride, nodes) == 1), 1)
 
 
-def _problem(response: urllib3.BaseHTTPResponse) -> dict[str, Any]:
+def _is_worth_retrying(response: Response) -> bool:
+    return response.status >= 500 or response.status in (408, 429)
+
+
+def _problem(response: Response) -> dict[str, Any]:
     try:
         return dict(json.loads(response.data))
     except (TypeError, ValueError):

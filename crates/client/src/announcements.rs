@@ -4,8 +4,6 @@
 //! enough. Instead the client listens to two nodes at once, and takes whichever speaks first.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
 use reqwest::Response;
 use serde::{Deserialize, Serialize};
@@ -13,13 +11,11 @@ use tokio::sync::{Mutex, mpsc};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
-use crate::error::parse;
+use crate::error::{Error, parse};
+use crate::history::{History, Position, subscribe_after, subscribe_from};
 use crate::nodes::Nodes;
-use crate::{Error, Position};
+use crate::timings::{LONGEST_SILENCE, SHORTEST_VISIT};
 
-/// A node that announces nothing for this long may be cut off from the rest, so try another.
-const LONGEST_SILENCE: Duration = Duration::from_secs(3);
-const SHORTEST_VISIT: Duration = Duration::from_millis(20);
 const LONGEST_LINE: usize = 1 << 20;
 
 /// The cluster's word that an epoch's output is final.
@@ -58,6 +54,7 @@ pub struct Announcements {
 /// Follows one node at a time.
 struct Listener {
     nodes: Nodes,
+    history: History,
     /// The first epoch that the caller asked for.
     from: Option<u64>,
     /// The last announcement that the caller got. Whoever holds the lock may deliver the next.
@@ -66,14 +63,16 @@ struct Listener {
 }
 
 impl Announcements {
-    pub(crate) fn follow(nodes: &Nodes, from: Option<u64>) -> Self {
+    pub(crate) fn follow(nodes: &Nodes, history: &History, from: Option<u64>) -> Self {
         let (deliveries, received) = mpsc::channel(64);
         let delivered = Arc::new(Mutex::new(None));
         let mut listeners = JoinSet::new();
-        for steps in [0, nodes.urls.len() / 2].into_iter().take(nodes.urls.len()) {
+        for steps in [0, nodes.count() / 2].into_iter().take(nodes.count()) {
             let (nodes, delivered, deliveries) =
                 (nodes.shifted(steps), delivered.clone(), deliveries.clone());
-            listeners.spawn(Listener { nodes, from, delivered, deliveries }.run());
+            listeners.spawn(
+                Listener { nodes, history: history.clone(), from, delivered, deliveries }.run(),
+            );
         }
         Self { received, failed: None, _listeners: listeners }
     }
@@ -97,7 +96,7 @@ impl Listener {
             if let Err(error) = self.listen_to_one_node().await {
                 break error;
             }
-            self.nodes.pass_over(self.nodes.preferred.load(Relaxed));
+            self.nodes.pass_over(self.nodes.preferred());
             sleep_until(earliest_retry).await;
         };
         // If the caller has gone, there is nobody to tell.
@@ -130,14 +129,14 @@ impl Listener {
     /// Opens a stream, and says which position the node has agreed that it follows, if any.
     async fn open(&self) -> Result<(Response, Option<Position>), Error> {
         let delivered = self.delivered.lock().await.clone();
-        let adjoining = || self.nodes.newest.get().filter(|it| Some(it.epoch + 1) == self.from);
+        let adjoining = || self.history.newest().filter(|it| Some(it.epoch + 1) == self.from);
         if let Some(last) = delivered.or_else(adjoining) {
-            return Ok((self.nodes.subscribe_after(&last).await?, Some(last)));
+            return Ok((subscribe_after(&self.nodes, &last).await?, Some(last)));
         }
-        match self.nodes.check_history().await {
+        match self.history.check(&self.nodes).await {
             // The caller asked for a new start, so an old chain that nobody can check is no obstacle.
             Err(error) if error.code() != Some("gone") => Err(error),
-            _ => Ok((self.nodes.subscribe_from(self.from).await?, None)),
+            _ => Ok((subscribe_from(&self.nodes, self.from).await?, None)),
         }
     }
 
@@ -158,7 +157,7 @@ impl Listener {
         let is_next = wanted.is_none_or(|wanted| wanted == heard.epoch)
             && (delivered.is_none() || *delivered == previous);
         if is_next {
-            self.nodes.newest.advance(&heard)?;
+            self.history.advance(&heard)?;
             if self.deliveries.send(Ok(announcement)).await.is_ok() {
                 *delivered = Some(heard);
             }

@@ -3,19 +3,23 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use reqwest::Method;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
-use crate::error::parse;
-use crate::failover::Call;
+use crate::announcements::Announcements;
+use crate::batch::Batch;
+use crate::call::{Call, Kind};
+use crate::error::{Error, parse};
+use crate::failover::fetch;
+use crate::history::{History, Position};
 use crate::nodes::{Nodes, Options};
-use crate::{Announcements, Error, Position, Producer};
+use crate::producer::Producer;
 
 /// A connection to a cluster through any of its nodes. Clones share their connections.
 #[derive(Clone)]
 pub struct Client {
     nodes: Nodes,
+    history: History,
 }
 
 /// The part of `GET /v1/status` that programs act on. For the rest, use [`Client::get_json`].
@@ -40,16 +44,16 @@ impl Client {
         addresses: impl IntoIterator<Item: AsRef<str>>,
         options: Options,
     ) -> Result<Self, Error> {
-        Ok(Self { nodes: Nodes::new(addresses, options)? })
+        Ok(Self { nodes: Nodes::new(addresses, options)?, history: History::default() })
     }
 
     /// A client that prefers a node `steps` further down the list. Use several to spread a load.
     #[must_use]
     pub fn shifted(&self, steps: usize) -> Self {
-        Self { nodes: self.nodes.shifted(steps) }
+        Self { nodes: self.nodes.shifted(steps), history: self.history.clone() }
     }
 
-    /// The same client, but giving up on a request after `patience`.
+    /// The same client, but giving up on a request after `patience` without progress.
     #[must_use]
     pub fn with_patience(mut self, patience: Duration) -> Self {
         self.nodes.patience = patience;
@@ -58,7 +62,7 @@ impl Client {
 
     /// How many nodes this client knows of.
     pub fn node_count(&self) -> usize {
-        self.nodes.urls.len()
+        self.nodes.count()
     }
 
     /// The cluster's id, once any node has told it.
@@ -86,16 +90,14 @@ impl Client {
 
     /// Fixes the contents of `epoch` for good.
     pub async fn close(&self, epoch: u64) -> Result<(), Error> {
-        self.nodes
-            .fetch(Call::new(Method::POST, format!("/v1/epochs/{epoch}/close")))
-            .await
-            .map(drop)
+        let path = format!("/v1/epochs/{epoch}/close");
+        fetch(&self.nodes, Call { path, kind: Kind::Close }).await.map(drop)
     }
 
     /// Says that producer `part` of `parts` has finished with `epoch`. It closes once all have.
     pub async fn close_part(&self, epoch: u64, part: u64, parts: u64) -> Result<(), Error> {
         let path = format!("/v1/epochs/{epoch}/close?part={part}/{parts}");
-        self.nodes.fetch(Call::new(Method::POST, path)).await.map(drop)
+        fetch(&self.nodes, Call { path, kind: Kind::Close }).await.map(drop)
     }
 
     /// Every announcement from epoch `from`, or else from the latest. Needs a Tokio runtime.
@@ -103,18 +105,18 @@ impl Client {
     /// They continue the history that this client has heard so far, or else they end in
     /// [`Error::HistoryChanged`].
     pub fn announcements(&self, from: Option<u64>) -> Announcements {
-        Announcements::follow(&self.nodes, from)
+        Announcements::follow(&self.nodes, &self.history, from)
     }
 
     /// Holds the cluster to an announcement that was heard before this client was made.
     pub fn remember(&self, position: &Position) -> Result<(), Error> {
-        self.nodes.newest.advance(position)
+        self.history.advance(position)
     }
 
     /// Succeeds once a node has confirmed the newest announcement that this client has heard or
     /// remembers. If that one is too old to compare, the error's code is `gone`.
     pub async fn check_history(&self) -> Result<(), Error> {
-        self.nodes.check_history().await
+        self.history.check(&self.nodes).await
     }
 
     /// The cluster's state.
@@ -129,7 +131,7 @@ impl Client {
 
     /// The body at any path, such as `/metrics`.
     pub async fn get(&self, path: &str) -> Result<Bytes, Error> {
-        self.nodes.fetch(Call::new(Method::GET, path.to_owned())).await
+        fetch(&self.nodes, Call::read(path)).await
     }
 
     /// The JSON at any path, such as a job's own look-up: `/v1/accounts/7?epoch=3`.
@@ -139,9 +141,7 @@ impl Client {
 
     /// Posts JSON to any path, such as `/v1/nodes`. It may arrive more than once.
     pub async fn post(&self, path: &str, json: &serde_json::Value) -> Result<Bytes, Error> {
-        let mut call = Call::new(Method::POST, path.to_owned());
-        call.batch =
-            Some(crate::Batch { content_type: "application/json", body: json.to_string().into() });
-        self.nodes.fetch(call).await
+        let body = Batch { content_type: "application/json", body: json.to_string().into() };
+        fetch(&self.nodes, Call { path: path.to_owned(), kind: Kind::Post(body) }).await
     }
 }

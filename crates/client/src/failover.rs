@@ -1,40 +1,34 @@
 //! One request, tried on node after node until one gives a final answer.
 //!
-//! A node that fails is left at once. A node that is merely slow is probed: while it answers the
-//! probes, it is busy, and sending the request elsewhere would only add to the load. If it does
-//! not, the request goes to the next node as well, and the first answer wins. A close does in any
-//! case: a copy costs next to nothing, and the whole epoch waits for it. So, now and then, does a
-//! batch that is [far later than usual](crate::hedge).
+//! A node that fails is left at once. A node that is merely slow is probed. While it answers the
+//! probes and is working on input, sending a batch elsewhere would only add to the load, so the
+//! client waits, for however long that takes. If it falls silent, the request goes to the next node
+//! as well, and the first answer wins. On a cluster that is usually quick, a late batch or close may
+//! also be hedged, out of the [budget](crate::budget).
 //!
-//! Once two nodes are quiet, nearly half may be. Waiting for each in turn would take seconds, so
+//! Once two nodes are silent, nearly half may be. Waiting for each in turn would take seconds, so
 //! the next is whichever of several first answers a probe.
 
-use std::error::Error as _;
-use std::sync::atomic::Ordering::Relaxed;
+use std::future::pending;
+use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::stream::{FuturesUnordered, StreamExt};
-use reqwest::header::{CONTENT_TYPE, RETRY_AFTER};
-use reqwest::{Method, Response, StatusCode};
-use tokio::time::{Instant, sleep, timeout};
+use reqwest::Response;
+use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::nodes::Nodes;
-use crate::{Batch, Error, Problem};
+use crate::call::{Call, Kind, Miss, Next};
+use crate::error::Error;
+use crate::nodes::{Nodes, Probed};
+use crate::timings::{
+    FIRST_BACKOFF, LONGEST_BACKOFF, LONGEST_PROBE_PAUSE, LONGEST_WAIT, UNTIMED_WAIT,
+};
 
-const CLUSTER_HEADER: &str = "tidewater-cluster";
-const FIRST_BACKOFF: Duration = Duration::from_millis(5);
-const LONGEST_BACKOFF: Duration = Duration::from_millis(500);
-/// How long even a node that answers probes may keep a request to itself.
-const LONGEST_WAIT: Duration = Duration::from_secs(10);
-/// How many nodes are probed together. With half of them gone, all these seldom are.
-const SCOUTED: usize = 8;
-
-/// A request that is safe to repeat.
-pub(crate) struct Call {
-    method: Method,
-    path: String,
-    pub batch: Option<Batch>,
+/// A good answer. Its body has been read, unless the call was a subscription.
+pub(crate) struct Answer {
+    pub response: Response,
+    pub body: Bytes,
 }
 
 /// The end of a call that got no good answer.
@@ -44,242 +38,223 @@ pub(crate) struct Failure {
     pub harmless: bool,
 }
 
-/// An attempt that got no good answer.
-struct Miss {
-    next: Next,
-    harmless: bool,
-}
-
-enum Next {
-    GiveUp(Error),
-    TryAnotherNode(String),
-    /// The cluster is overloaded, and asks for a pause of this long.
-    SlowDown(String, Duration),
+struct Failover<'a> {
+    nodes: &'a Nodes,
+    call: &'a Call<'a>,
+    attempts: Mutex<Attempts>,
 }
 
 /// What a call knows about its attempts so far.
-struct History {
-    /// Attempts that have been started, and are not known to be harmless.
+#[derive(Default)]
+struct Attempts {
+    /// The nodes that have been sent the request, and have not replied.
+    waiting_on: Vec<usize>,
+    /// How many attempts have been started, and are not known to be harmless.
     in_doubt: usize,
-    last_failure: String,
+    last_failure: Option<String>,
+    /// The last sign that an attempt is advancing.
+    advanced_at: Option<Instant>,
+    /// The time that went on attempts that then failed, and so was no progress after all.
+    wasted: Duration,
 }
 
-impl Call {
-    pub fn new(method: Method, path: String) -> Self {
-        Self { method, path, batch: None }
-    }
-
-    fn is_batch(&self) -> bool {
-        self.method == Method::PUT
-    }
-
-    fn is_close(&self) -> bool {
-        self.method == Method::POST && self.batch.is_none()
-    }
+/// Makes a call, and returns the body of its answer.
+pub(crate) async fn fetch(nodes: &Nodes, call: Call<'_>) -> Result<Bytes, Error> {
+    persist(nodes, &call).await.map(|answer| answer.body).map_err(|failure| failure.error)
 }
 
-impl Nodes {
-    pub(crate) async fn fetch(&self, call: Call) -> Result<Bytes, Error> {
-        self.call(&call, reqwest::Response::bytes).await.map_err(|failure| failure.error)
-    }
+/// Makes a call, until it is answered or has made no progress for all the client's patience.
+pub(crate) async fn persist(nodes: &Nodes, call: &Call<'_>) -> Result<Answer, Failure> {
+    let failover = Failover { nodes, call, attempts: Mutex::default() };
+    let is_input = matches!(call.kind, Kind::Put { .. } | Kind::Close);
+    let progress_at = || {
+        let advanced_at = failover.attempts().advanced_at;
+        advanced_at.max(nodes.budget.progress_at().filter(|_| is_input))
+    };
+    let result = tokio::select! {
+        result = failover.try_nodes() => result,
+        () = stall(nodes.patience, progress_at) => Err(failover.out_of_patience()),
+    };
+    result.map_err(|error| Failure { error, harmless: failover.attempts().in_doubt == 0 })
+}
 
-    /// Makes a call. `read` takes a successful response; if it fails, so does that attempt.
-    pub(crate) async fn call<T, F: Future<Output = reqwest::Result<T>>>(
-        &self,
-        call: &Call,
-        read: impl Fn(Response) -> F,
-    ) -> Result<T, Failure> {
-        let mut history = History { in_doubt: 0, last_failure: "no reply".into() };
-        let began = Instant::now();
-        let error = match timeout(self.patience, self.persist(call, &read, &mut history)).await {
-            Ok(Ok(answer)) => {
-                if call.is_batch() {
-                    self.hedge.acknowledged(began.elapsed());
-                }
-                return Ok(answer);
-            }
-            Ok(Err(error)) => error,
-            Err(_) => Error::Unavailable { patience: self.patience, last: history.last_failure },
-        };
-        Err(Failure { error, harmless: history.in_doubt == 0 })
-    }
-
-    async fn persist<T, F: Future<Output = reqwest::Result<T>>>(
-        &self,
-        call: &Call,
-        read: &impl Fn(Response) -> F,
-        history: &mut History,
-    ) -> Result<T, Error> {
-        let mut attempts = FuturesUnordered::new();
-        let mut waiting_on = Vec::new();
-        let mut node = self.preferred.load(Relaxed);
-        let mut backoff = FIRST_BACKOFF;
-        loop {
-            if !waiting_on.contains(&node) {
-                waiting_on.push(node);
-                history.in_doubt += 1;
-                attempts.push(async move { (node, self.attempt(node, call, read).await) });
-            }
-            let (replied, result) = tokio::select! {
-                Some(reply) = attempts.next() => reply,
-                next = self.successor(node, call, &waiting_on) => {
-                    node = next;
-                    continue;
-                }
-            };
-            waiting_on.retain(|&other| other != replied);
-            let miss = match result {
-                Ok(answer) => {
-                    // Those that were turned to meanwhile may all be dead.
-                    self.preferred.store(replied, Relaxed);
-                    return Ok(answer);
-                }
-                Err(miss) => miss,
-            };
-            history.in_doubt -= usize::from(miss.harmless);
-            let (failure, longest) = match miss.next {
-                Next::GiveUp(error) => return Err(error),
-                Next::SlowDown(failure, pause) => (failure, pause),
-                Next::TryAnotherNode(failure) => {
-                    node = if replied == node { self.pass_over(node) } else { node };
-                    (failure, LONGEST_BACKOFF)
-                }
-            };
-            history.last_failure = failure;
-            sleep(backoff.min(longest)).await;
-            backoff = (backoff * 3 / 2).min(longest);
+/// Returns once `span` has passed, both since it was called and since `progress_at`.
+async fn stall(span: Duration, progress_at: impl Fn() -> Option<Instant>) {
+    let mut since = Instant::now();
+    // A span too long to add has no end.
+    while let Some(end) = since.checked_add(span) {
+        sleep_until(end).await;
+        match progress_at() {
+            Some(at) if at > since => since = at,
+            _ => return,
         }
     }
+    pending().await
+}
 
-    /// The node to try after `node`, which other calls will now prefer too.
-    pub(crate) fn pass_over(&self, node: usize) -> usize {
-        self.move_on(node, (node + stride(self.urls.len())) % self.urls.len())
+impl Failover<'_> {
+    fn attempts(&self) -> MutexGuard<'_, Attempts> {
+        self.attempts.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    fn move_on(&self, node: usize, next: usize) -> usize {
-        // If another call has already moved on, its choice stands.
-        let _ = self.preferred.compare_exchange(node, next, Relaxed, Relaxed);
-        next
+    fn out_of_patience(&self) -> Error {
+        let last = self.attempts().last_failure.take().unwrap_or("no reply".into());
+        Error::Unavailable { patience: self.nodes.patience, last }
     }
 
-    /// The node to turn to, once `node` has been waited for long enough.
-    async fn successor(&self, node: usize, call: &Call, waiting_on: &[usize]) -> usize {
-        self.gone_quiet(node, call, waiting_on.len()).await;
-        let found = if waiting_on.len() > 1 { self.scout(node, waiting_on).await } else { None };
-        found.map_or_else(|| self.pass_over(node), |next| self.move_on(node, next))
-    }
-
-    /// The first to show that it is serving, of the next few nodes that have not been tried.
-    async fn scout(&self, node: usize, tried: &[usize]) -> Option<usize> {
-        let (nodes, stride) = (self.urls.len(), stride(self.urls.len()));
-        let ahead = (1..nodes).map(|steps| (node + steps * stride) % nodes);
-        let probe = async |other| self.is_serving(other).await.then_some(other);
-        let mut probes: FuturesUnordered<_> =
-            ahead.filter(|other| !tried.contains(other)).take(SCOUTED).map(probe).collect();
+    async fn try_nodes(&self) -> Result<Answer, Error> {
+        self.wait_for_turn(Duration::ZERO).await;
+        let (mut node, mut backoff) = (self.nodes.preferred(), FIRST_BACKOFF);
+        let mut replies = FuturesUnordered::from_iter([self.attempt(node)]);
+        // After a miss, the pause before `node` is tried. Otherwise `node` is being waited for.
+        let mut pause = None;
         loop {
-            if let serving @ Some(_) = probes.next().await? {
-                return serving;
+            let next = async {
+                let Some(pause) = pause else { return self.successor(node).await };
+                self.wait_for_turn(pause).await;
+                node
+            };
+            tokio::select! {
+                Some((replied, sent_at, result)) = replies.next() => match result {
+                    Ok(answer) => return Ok(self.answered(replied, sent_at, answer)),
+                    Err(miss) => {
+                        pause = Some(self.missed(replied, sent_at, miss)?.max(backoff));
+                        if self.attempts().wasted > self.nodes.patience {
+                            return Err(self.out_of_patience());
+                        }
+                        backoff = (backoff * 3 / 2).min(LONGEST_BACKOFF);
+                        node = if replied == node { self.nodes.pass_over(node) } else { node };
+                    }
+                },
+                next = next => {
+                    (node, pause) = (next, None);
+                    if !self.attempts().waiting_on.contains(&node) {
+                        replies.push(self.attempt(node));
+                    }
+                }
             }
         }
     }
 
-    async fn is_serving(&self, node: usize) -> bool {
-        let probe = self.http.get(format!("{}servingz", self.urls[node])).timeout(self.quiet);
-        probe.send().await.is_ok_and(|reply| reply.status().is_success())
+    async fn wait_for_turn(&self, pause: Duration) {
+        if !pause.is_zero() {
+            sleep(pause).await;
+        }
+        if let Some(slot) = self.call.slot() {
+            slot.wait().await;
+        }
     }
 
-    /// Returns once it is no longer worth waiting for `node` alone.
-    async fn gone_quiet(&self, node: usize, call: &Call, unanswered: usize) {
-        // When many nodes are quiet, the whole cluster may be. Do not flood it with copies.
-        let restraint = unanswered.min(6) as u32;
-        let probing = async {
-            let mut pause = self.quiet / 2 * restraint.pow(2);
-            loop {
-                sleep(pause).await;
-                if !self.is_serving(node).await {
-                    return;
+    /// Starts an attempt. It yields its node, when it began, and how it ended.
+    fn attempt(&self, node: usize) -> impl Future<Output = (usize, Instant, Result<Answer, Miss>)> {
+        let mut attempts = self.attempts();
+        let is_retry = attempts.last_failure.is_some();
+        attempts.waiting_on.push(node);
+        attempts.in_doubt += 1;
+        let exchange = async move {
+            let mut response = self.call.send(self.nodes, node, is_retry).await?;
+            let mut body = Vec::new();
+            while !matches!(self.call.kind, Kind::Subscribe)
+                && let Some(chunk) = response.chunk().await?
+            {
+                body.extend_from_slice(&chunk);
+                self.attempts().advanced_at = Some(Instant::now());
+            }
+            Ok(Answer { response, body: body.into() })
+        };
+        async move { (node, Instant::now(), exchange.await) }
+    }
+
+    fn answered(&self, node: usize, sent_at: Instant, answer: Answer) -> Answer {
+        // Those that were turned to meanwhile may all be dead.
+        self.nodes.prefer(node);
+        if let Some(slot) = self.call.slot() {
+            slot.acknowledged();
+            self.nodes.budget.acknowledged(sent_at.elapsed());
+        }
+        answer
+    }
+
+    /// Takes note of a miss, and returns the least pause before the next attempt.
+    fn missed(&self, node: usize, sent_at: Instant, miss: Miss) -> Result<Duration, Error> {
+        let (why, pause) = match miss.next {
+            Next::GiveUp(error) => (Err(error), Duration::ZERO),
+            Next::SlowDown { why, pause, is_busy } => {
+                if let Some(slot) = self.call.slot() {
+                    slot.refused(sent_at);
+                    is_busy.then(|| self.nodes.budget.note_progress());
                 }
-                pause = (pause * 2).min(Duration::from_secs(1));
+                // Producers that were refused together should not all come back together.
+                (Ok(why), pause.mul_f64(1.0 + fastrand::f64() / 4.0))
+            }
+            // Once the budget is spent, a batch rests for as long as its attempt kept a node busy.
+            Next::TryAnotherNode(why) => {
+                self.attempts().wasted += sent_at.elapsed().min(LONGEST_WAIT);
+                let took = sent_at.elapsed().min(LONGEST_BACKOFF);
+                let is_costly = self.call.is_large_batch() && took > self.nodes.quiet;
+                (
+                    Ok(why),
+                    if is_costly && !self.nodes.budget.spend() { took } else { Duration::ZERO },
+                )
             }
         };
-        let longest = if call.is_close() { self.quiet * restraint } else { LONGEST_WAIT };
+        let mut attempts = self.attempts();
+        attempts.waiting_on.retain(|&other| other != node);
+        attempts.in_doubt -= usize::from(miss.harmless);
+        attempts.last_failure = Some(why?);
+        Ok(pause)
+    }
+
+    /// The node to turn to, once it is no longer worth waiting for `node` alone.
+    async fn successor(&self, node: usize) -> usize {
+        let tried = self.attempts().waiting_on.clone();
         tokio::select! {
-            _ = timeout(longest, probing) => {}
-            true = self.deserves_copy(call), if unanswered == 1 && self.urls.len() > 1 => {}
+            () = self.silence(node, tried.len()) => {}
+            () = stall(LONGEST_WAIT, || self.attempts().advanced_at) => {}
+            true = self.deserves_hedge(), if tried.len() == 1 && self.nodes.count() > 1 => {}
+        }
+        let found = if tried.len() > 1 { self.nodes.scout(node, &tried).await } else { None };
+        found.unwrap_or_else(|| self.nodes.pass_over(node))
+    }
+
+    /// Returns when `node` ignores a probe. Probes share the network with the batches, so they are
+    /// given as long as a batch usually takes, or as this one has taken.
+    async fn silence(&self, node: usize, unanswered: usize) {
+        let untimed = self.call.is_large_batch().then_some(UNTIMED_WAIT);
+        let usual = self.nodes.budget.usual_wait().or(untimed).unwrap_or_default();
+        // When many nodes are silent, the whole cluster may be. Do not flood it with copies.
+        let restraint = unanswered.min(6).pow(2) as u32;
+        let mut pause = (self.nodes.quiet / 2 * restraint).max(usual.min(LONGEST_PROBE_PAUSE));
+        let mut answered_for = Duration::ZERO;
+        let began = Instant::now();
+        loop {
+            sleep(pause).await;
+            let (probed_at, timeout) = (Instant::now(), usual.max(answered_for));
+            let probed = self.nodes.probe(node, timeout.max(self.nodes.quiet)).await;
+            let advanced_at = &mut self.attempts().advanced_at;
+            match probed {
+                Probed::Busy if self.call.slot().is_some() => {
+                    *advanced_at = Some(Instant::now());
+                    self.nodes.budget.note_progress();
+                }
+                Probed::Silent if *advanced_at < Some(probed_at) => return,
+                _ => {}
+            }
+            (pause, answered_for) = ((pause * 2).min(LONGEST_PROBE_PAUSE), began.elapsed());
         }
     }
 
-    /// Waits until `call` is late, and says whether another node should then be sent it too.
-    async fn deserves_copy(&self, call: &Call) -> bool {
-        let Some(late_after) = self.hedge.late_after() else { return false };
-        sleep(late_after).await;
-        call.is_close() || call.is_batch() && self.hedge.take_copy()
-    }
-
-    async fn attempt<T, F: Future<Output = reqwest::Result<T>>>(
-        &self,
-        node: usize,
-        call: &Call,
-        read: &impl Fn(Response) -> F,
-    ) -> Result<T, Miss> {
-        let url = format!("{}{}", self.urls[node], call.path.trim_start_matches('/'));
-        let mut request = self.http.request(call.method.clone(), url);
-        if let Some(cluster) = self.cluster() {
-            request = request.header(CLUSTER_HEADER, cluster);
-        }
-        if let Some(batch) = &call.batch {
-            request = request.header(CONTENT_TYPE, batch.content_type).body(batch.body.clone());
-        }
-        let response = request.send().await?;
-        if let Some(found) = header(&response, CLUSTER_HEADER) {
-            let changed = |error| Miss { next: Next::GiveUp(error), harmless: false };
-            self.check_cluster(found).map_err(changed)?;
-        }
-        if response.status().is_success() {
-            return Ok(read(response).await?);
-        }
-        Err(Miss::explained_by(response).await)
-    }
-}
-
-impl Miss {
-    async fn explained_by(response: Response) -> Self {
-        let status = response.status();
-        let seconds = header(&response, RETRY_AFTER.as_str()).and_then(|text| text.parse().ok());
-        let body = response.bytes().await.unwrap_or_default();
-        let unexplained = |_| Problem { detail: status.to_string(), ..Problem::default() };
-        let problem = serde_json::from_slice(&body).unwrap_or_else(unexplained);
-        let problem = Problem { status: status.as_u16(), ..problem };
-        let harmless = problem.outcome.as_deref() == Some("refused");
-        let next = if status == StatusCode::TOO_MANY_REQUESTS {
-            Next::SlowDown(problem.to_string(), Duration::from_secs(seconds.unwrap_or(1).max(1)))
-        } else if status.is_server_error() || status == StatusCode::REQUEST_TIMEOUT {
-            Next::TryAnotherNode(problem.to_string())
-        } else {
-            Next::GiveUp(problem.into())
+    /// Waits until the call is late, and says whether another node should then be sent it too. Where
+    /// batches are usually slow, lateness comes from load, and a copy would only add to that.
+    async fn deserves_hedge(&self) -> bool {
+        let (budget, quiet) = (&self.nodes.budget, self.nodes.quiet);
+        let late_after = match self.call.kind {
+            Kind::Put { .. } => budget.late_after(),
+            Kind::Close => budget.late_after().or(Some(quiet)),
+            _ => None,
         };
-        Self { next, harmless }
+        let Some(late_after) = late_after.filter(|&it| it <= 2 * quiet) else { return false };
+        sleep(late_after).await;
+        budget.spend()
     }
-}
-
-impl From<reqwest::Error> for Miss {
-    fn from(error: reqwest::Error) -> Self {
-        let node = error.url().map_or("a node", |url| url.authority());
-        let cause = std::iter::successors(error.source(), |&cause| cause.source()).last();
-        let failure = format!("{node}: {}", cause.unwrap_or(&error));
-        // Without a connection, nothing was sent.
-        Self { next: Next::TryAnotherNode(failure), harmless: error.is_connect() }
-    }
-}
-
-/// How far down the list to move on. Neighbours often fail together, and stepping through them one
-/// by one would be slow, and bring every client to the first node beyond. This reaches all in turn.
-fn stride(nodes: usize) -> usize {
-    let reaches_all =
-        |stride: &usize| (1..nodes).all(|step| !(step * stride).is_multiple_of(nodes));
-    ((nodes * 3 / 8).max(1)..nodes).find(reaches_all).unwrap_or(1)
-}
-
-fn header<'a>(response: &'a Response, name: &str) -> Option<&'a str> {
-    response.headers().get(name)?.to_str().ok()
 }

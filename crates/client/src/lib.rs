@@ -1,7 +1,8 @@
 //! Sends batches to a Tidewater cluster and follows its announcements, safely through faults.
 //!
 //! Every request is safe to repeat, so the client repeats it, on one node after another, until it
-//! has an answer or runs out of patience.
+//! has an answer or runs out of patience. An overloaded cluster uses up no patience: a [`Producer`]
+//! slows to the rate that it can take.
 //!
 //! ```no_run
 //! use tidewater_client::{Batch, Client};
@@ -17,13 +18,16 @@
 
 mod announcements;
 mod batch;
+mod budget;
+mod call;
 mod client;
 mod error;
 mod failover;
-mod hedge;
 mod history;
 mod nodes;
 mod producer;
+mod timings;
+mod window;
 
 pub use announcements::{Announcement, Announcements};
 pub use batch::Batch;

@@ -4,12 +4,19 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use futures_util::stream::{FuturesUnordered, StreamExt};
 use reqwest::header::{AUTHORIZATION, HeaderMap, HeaderValue};
-use reqwest::{Certificate, Url};
+use reqwest::{Certificate, Method, RequestBuilder, Url};
 
-use crate::Error;
-use crate::hedge::Hedge;
-use crate::history::Newest;
+use crate::budget::Budget;
+use crate::error::Error;
+use crate::timings::{PATIENCE, QUIET};
+
+pub(crate) const CLUSTER_HEADER: &str = "tidewater-cluster";
+/// On a probe's reply or a `429`: the node is working through input.
+pub(crate) const BUSY_HEADER: &str = "tidewater-busy";
+/// How many nodes are probed together. With half of them gone, all these seldom are.
+const SCOUTED: usize = 8;
 
 /// How to reach a cluster, and how long to keep trying.
 #[derive(Clone)]
@@ -18,33 +25,39 @@ pub struct Options {
     pub ca: Option<Vec<u8>>,
     /// A read, write or admin token.
     pub token: Option<String>,
-    /// How long one request may take, over all its attempts.
+    /// How long one request may go without progress, over all its attempts. A batch is making
+    /// progress while a node is working on it, or on the input ahead of it.
     pub patience: Duration,
     /// A node that is slow to reply, and then ignores a probe for this long, is passed over.
-    /// Keep it above twice the round trip to the cluster.
+    /// Keep it above twice the round trip to the cluster. It stretches while batches are slow.
     pub quiet: Duration,
 }
 
 impl Default for Options {
     fn default() -> Self {
-        // A cluster may take 30 seconds to recover, after a fault that itself lasts a while.
-        let patience = Duration::from_secs(120);
-        Self { ca: None, token: None, patience, quiet: Duration::from_millis(100) }
+        Self { ca: None, token: None, patience: PATIENCE, quiet: QUIET }
     }
 }
 
 /// Clones share their connections, and what they have learned.
 #[derive(Clone)]
 pub(crate) struct Nodes {
-    pub http: reqwest::Client,
-    pub urls: Arc<[Url]>,
+    http: reqwest::Client,
+    urls: Arc<[Url]>,
     pub patience: Duration,
     pub quiet: Duration,
     /// The node that the next request tries first.
-    pub preferred: Arc<AtomicUsize>,
-    pub hedge: Arc<Hedge>,
-    pub newest: Arc<Newest>,
+    preferred: Arc<AtomicUsize>,
+    pub budget: Arc<Budget>,
     cluster: Arc<OnceLock<String>>,
+}
+
+/// What a node says to a probe.
+pub(crate) enum Probed {
+    /// Nothing in time, or that it is not serving.
+    Silent,
+    Idle,
+    Busy,
 }
 
 impl Nodes {
@@ -60,14 +73,75 @@ impl Nodes {
         }
         let Options { patience, quiet, .. } = options;
         let http = http_client(options)?;
-        let (preferred, hedge, newest, cluster) = Default::default();
-        Ok(Self { http, urls, patience, quiet, preferred, hedge, newest, cluster })
+        let (preferred, budget, cluster) = Default::default();
+        Ok(Self { http, urls, patience, quiet, preferred, budget, cluster })
     }
 
     /// The same nodes, but preferring one that is `steps` further down the list.
     pub fn shifted(&self, steps: usize) -> Self {
         let node = (self.preferred.load(Relaxed) + steps) % self.urls.len();
         Self { preferred: Arc::new(node.into()), ..self.clone() }
+    }
+
+    pub fn count(&self) -> usize {
+        self.urls.len()
+    }
+
+    pub fn preferred(&self) -> usize {
+        self.preferred.load(Relaxed)
+    }
+
+    pub fn prefer(&self, node: usize) {
+        self.preferred.store(node, Relaxed);
+    }
+
+    /// The node to try after `node`, which other calls will now prefer too.
+    pub fn pass_over(&self, node: usize) -> usize {
+        self.move_on(node, (node + stride(self.count())) % self.count())
+    }
+
+    fn move_on(&self, node: usize, next: usize) -> usize {
+        // If another call has already moved on, its choice stands.
+        let _ = self.preferred.compare_exchange(node, next, Relaxed, Relaxed);
+        next
+    }
+
+    /// Moves on to the first to show that it is serving, of the next few that have not been `tried`.
+    pub async fn scout(&self, node: usize, tried: &[usize]) -> Option<usize> {
+        let (nodes, stride) = (self.count(), stride(self.count()));
+        let ahead = (1..nodes).map(|steps| (node + steps * stride) % nodes);
+        let probe = async |other| (other, self.probe(other, self.quiet).await);
+        let mut probes: FuturesUnordered<_> =
+            ahead.filter(|other| !tried.contains(other)).take(SCOUTED).map(probe).collect();
+        loop {
+            if let (next, Probed::Idle | Probed::Busy) = probes.next().await? {
+                return Some(self.move_on(node, next));
+            }
+        }
+    }
+
+    pub async fn probe(&self, node: usize, timeout: Duration) -> Probed {
+        let reply = self.request(node, Method::GET, "/servingz").timeout(timeout).send().await;
+        match reply.ok().filter(|reply| reply.status().is_success()) {
+            None => Probed::Silent,
+            Some(reply) if reply.headers().contains_key(BUSY_HEADER) => Probed::Busy,
+            Some(_) => Probed::Idle,
+        }
+    }
+
+    /// A request to `node`, which only this cluster will act on.
+    pub fn request(&self, node: usize, method: Method, path: &str) -> RequestBuilder {
+        let url = format!("{}{}", self.urls[node], path.trim_start_matches('/'));
+        let request = self.http.request(method, url);
+        match self.cluster() {
+            Some(cluster) => request.header(CLUSTER_HEADER, cluster),
+            None => request,
+        }
+    }
+
+    /// A node's address, to build escaped paths on.
+    pub fn any_url(&self) -> Url {
+        self.urls[0].clone()
     }
 
     pub fn cluster(&self) -> Option<&str> {
@@ -83,6 +157,14 @@ impl Nodes {
             }
         }
     }
+}
+
+/// How far down the list to move on. Neighbours often fail together, and stepping through them one
+/// by one would be slow, and bring every client to the first node beyond. This reaches all in turn.
+fn stride(nodes: usize) -> usize {
+    let reaches_all =
+        |stride: &usize| (1..nodes).all(|step| !(step * stride).is_multiple_of(nodes));
+    ((nodes * 3 / 8).max(1)..nodes).find(reaches_all).unwrap_or(1)
 }
 
 fn node_url(scheme: &str, address: &str) -> Result<Url, Error> {

@@ -1,20 +1,27 @@
 //! Sending batches, each applied at most once however often it is sent.
 
-use reqwest::Method;
+use std::sync::Arc;
+
 use serde::Deserialize;
 
-use crate::error::parse;
-use crate::failover::{Call, Failure};
+use crate::batch::Batch;
+use crate::call::{Call, Kind};
+use crate::error::{Error, SendError, parse};
+use crate::failover::{Failure, fetch, persist};
 use crate::nodes::Nodes;
-use crate::{Batch, Error, SendError};
+use crate::window::Window;
 
 /// A named source of batches for one input.
+///
+/// It may be given many batches at once. It sends them, oldest first, at the rate that the cluster
+/// can take. Clones share that rate.
 #[derive(Clone)]
 pub struct Producer {
     nodes: Nodes,
+    window: Arc<Window>,
     path: String,
-    /// `INPUT/NAME`.
-    id: String,
+    input: String,
+    name: String,
 }
 
 #[derive(Deserialize)]
@@ -24,11 +31,19 @@ struct Acknowledgement {
 
 impl Producer {
     pub(crate) fn new(nodes: Nodes, input: &str, name: &str) -> Self {
-        let mut url = nodes.urls[0].clone();
+        let mut url = nodes.any_url();
         let mut segments = url.path_segments_mut().expect("an HTTP address has a path");
         segments.clear().extend(["v1", "inputs", input, "batches", name]);
         drop(segments);
-        Self { path: url.path().to_owned(), id: format!("{input}/{name}"), nodes }
+        let (window, path) = (Arc::new(Window::new()), url.path().to_owned());
+        Self { nodes, window, path, input: input.to_owned(), name: name.to_owned() }
+    }
+
+    /// The same producer, but preferring a node `steps` further down the list. Use several to
+    /// spread a load.
+    #[must_use]
+    pub fn shifted(&self, steps: usize) -> Self {
+        Self { nodes: self.nodes.shifted(steps), ..self.clone() }
     }
 
     /// Like [`Client::close_part`](crate::Client::close_part), but counts only once `epoch` holds
@@ -41,11 +56,12 @@ impl Producer {
         part: u64,
         parts: u64,
     ) -> Result<(), Error> {
-        let mut url = self.nodes.urls[0].clone();
-        url.query_pairs_mut().append_pair("after", &format!("{}/{batches}", self.id));
+        let mut url = self.nodes.any_url();
+        url.query_pairs_mut()
+            .append_pair("after", &format!("{}/{}/{batches}", self.input, self.name));
         let path =
             format!("/v1/epochs/{epoch}/close?part={part}/{parts}&{}", url.query().unwrap_or(""));
-        self.nodes.fetch(Call::new(Method::POST, path)).await.map(drop)
+        fetch(&self.nodes, Call { path, kind: Kind::Close }).await.map(drop)
     }
 
     /// Sends a batch until it is acknowledged, and returns the epoch that holds it.
@@ -59,10 +75,12 @@ impl Producer {
         batch: &Batch,
     ) -> Result<u64, SendError> {
         let query = epoch.map_or(String::new(), |epoch| format!("?epoch={epoch}"));
-        let mut call = Call::new(Method::PUT, format!("{}/{sequence}{query}", self.path));
-        call.batch = Some(batch.clone());
-        match self.nodes.call(&call, reqwest::Response::bytes).await {
-            Ok(reply) => Ok(parse::<Acknowledgement>(&reply).map_err(SendError::Unknown)?.epoch),
+        let kind = Kind::Put { batch, producer: &self.name, slot: &self.window.join() };
+        let call = Call { path: format!("{}/{sequence}{query}", self.path), kind };
+        match persist(&self.nodes, &call).await {
+            Ok(reply) => {
+                Ok(parse::<Acknowledgement>(&reply.body).map_err(SendError::Unknown)?.epoch)
+            }
             // Only the ledger's word that the epoch closed without it speaks for every attempt.
             Err(Failure { error, harmless })
                 if harmless || error.code() == Some("epoch-closed") =>

@@ -1,0 +1,56 @@
+"""The Python client against scripted nodes that are overloaded, but well."""
+
+import threading
+import time
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import pytest
+import tidewater
+
+LARGE = [(account, account + 1, 1) for account in range(20_000)]
+PATIENCE = 2
+
+
+@pytest.fixture
+def send_to_nodes():
+    """Sends a batch to two nodes that answer by `status_of(path)`, and counts its uploads."""
+    servers, uploads = [], []
+
+    def send(status_of, is_busy=True):
+        class Node(BaseHTTPRequestHandler):
+            def do_PUT(self):
+                uploads.append(self.rfile.read(int(self.headers["content-length"])))
+                self.do_GET()
+
+            def do_GET(self):
+                status = 200 if self.path == "/servingz" else status_of(self.path)
+                self.send_response(status)
+                if is_busy:
+                    self.send_header("tidewater-busy", "true")
+                self.end_headers()
+                self.wfile.write(b'{"epoch": 4}' if status == 200 else b'{"outcome": "refused"}')
+
+        servers.extend(ThreadingHTTPServer(("127.0.0.1", 0), Node) for _ in range(2))
+        for server in servers:
+            threading.Thread(target=server.serve_forever).start()
+        addresses = [f"127.0.0.1:{server.server_port}" for server in servers]
+        assert tidewater.Client(addresses, patience=PATIENCE).send(LARGE, batch_id=("p", 0)) == 4
+        return len(uploads)
+
+    yield send
+    for server in servers:
+        server.shutdown()
+
+
+def test_a_batch_that_a_node_is_working_on_is_waited_for_and_sent_once(send_to_nodes):
+    assert send_to_nodes(lambda _: time.sleep(2 * PATIENCE) or 200) == 1
+
+
+def test_refusals_by_a_busy_cluster_use_up_no_patience_and_cost_one_upload(send_to_nodes):
+    opens_at = time.monotonic() + 2 * PATIENCE
+    assert send_to_nodes(lambda _: 429 if time.monotonic() < opens_at else 200) == 2
+
+
+def test_a_cluster_that_is_full_is_given_up_on(send_to_nodes):
+    with pytest.raises(tidewater.Refused):
+        send_to_nodes(lambda _: 429, is_busy=False)

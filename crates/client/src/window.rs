@@ -1,0 +1,102 @@
+//! How a producer finds the rate that its cluster can take.
+//!
+//! Of a producer's unfinished batches, only the oldest few may be sent: those in its *window*. A `429`
+//! halves the window, and each window's worth of acknowledgements widens it by one. So a caller may
+//! start as many batches as it likes. They go at the cluster's pace, and the oldest go first.
+
+use std::collections::BTreeSet;
+
+use tokio::sync::watch;
+use tokio::time::Instant;
+
+use crate::timings::ASK_FIRST_FOR;
+
+/// The window of a producer that has never been refused, in batches.
+const WIDEST: f64 = 128.0;
+
+pub(crate) struct Window(watch::Sender<State>);
+
+struct State {
+    size: f64,
+    /// The batches that are not finished, numbered in the order in which they were started.
+    unfinished: BTreeSet<u64>,
+    narrowed_at: Option<Instant>,
+}
+
+/// One batch's place in the order. Dropping it makes way for the next.
+pub(crate) struct Slot<'a> {
+    window: &'a Window,
+    number: u64,
+}
+
+impl Window {
+    pub fn new() -> Self {
+        let state = State { size: WIDEST, unfinished: BTreeSet::new(), narrowed_at: None };
+        Self(watch::Sender::new(state))
+    }
+
+    pub fn join(&self) -> Slot<'_> {
+        let mut number = 0;
+        self.0.send_if_modified(|state| {
+            number = state.unfinished.last().map_or(0, |last| last + 1);
+            state.unfinished.insert(number);
+            false
+        });
+        Slot { window: self, number }
+    }
+}
+
+impl Slot<'_> {
+    /// Waits until this batch is in the window.
+    pub async fn wait(&self) {
+        let is_inside = |state: &State| {
+            state.unfinished.range(..self.number).nth(state.size as usize - 1).is_none()
+        };
+        self.window.0.subscribe().wait_for(is_inside).await.ok();
+    }
+
+    /// Whether the producer has lately been refused.
+    pub fn is_congested(&self) -> bool {
+        self.window.0.borrow().narrowed_at.is_some_and(|at| at.elapsed() < ASK_FIRST_FOR)
+    }
+
+    pub fn acknowledged(&self) {
+        self.window.0.send_modify(|state| state.size = (state.size + 1.0 / state.size).min(WIDEST));
+    }
+
+    /// An attempt that began at `sent_at` got `429`. Those that were sent together count as one.
+    pub fn refused(&self, sent_at: Instant) {
+        self.window.0.send_modify(|state| {
+            if state.narrowed_at < Some(sent_at) {
+                state.size = (state.size.min(state.unfinished.len() as f64) / 2.0).max(1.0);
+                state.narrowed_at = Some(Instant::now());
+            }
+        });
+    }
+}
+
+impl Drop for Slot<'_> {
+    fn drop(&mut self) {
+        self.window.0.send_modify(|state| _ = state.unfinished.remove(&self.number));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn refusals_that_come_together_halve_the_window_once_and_the_oldest_batches_keep_it() {
+        let (window, sent_at) = (Window::new(), Instant::now());
+        let mut slots = Vec::from_iter((0..8).map(|_| window.join()));
+        let inside = |slots: &[Slot]| slots.iter().map_while(|it| it.wait().now_or_never()).count();
+        assert_eq!(inside(&slots), 8);
+        slots.iter().for_each(|slot| slot.refused(sent_at));
+        assert_eq!(inside(&slots), 4);
+        slots.remove(0);
+        (0..5).for_each(|_| slots[0].acknowledged());
+        assert_eq!(inside(&slots), 5);
+    }
+}
