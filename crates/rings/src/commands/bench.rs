@@ -7,7 +7,7 @@ use tidewater::local::{LocalCluster, Plan};
 use tidewater_workload::{Part, Workload};
 
 use super::check;
-use super::load::{Feeder, Pace, Source};
+use super::load::{Feeder, Pace, ProducerFlags, Source};
 use super::recipe::RecipeFlags;
 use super::record::{self, EpochLine, Heading, Summary};
 use super::runtime::block_on;
@@ -31,11 +31,13 @@ pub struct Bench {
     /// Be producer I of K, counted from 0. Give all K the same flags otherwise.
     #[arg(long, value_name = "I/K", default_value_t = Part::WHOLE, requires = "to")]
     part: Part,
+    #[command(flatten)]
+    producers: ProducerFlags,
     /// The time between the instants at which epochs are due.
     #[arg(long, value_name = "PERIOD", default_value = "1s")]
     epoch_every: humantime::Duration,
-    /// Batches that each producer spreads over an epoch, besides a small one at its end.
-    #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u32).range(1..=1000))]
+    /// Batches that this process spreads over an epoch, besides a small one at its end.
+    #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u32).range(1..=10_000))]
     batches: u32,
     /// Hold back all of an epoch's rows until it is due to close.
     #[arg(long, conflicts_with = "batches")]
@@ -57,12 +59,13 @@ impl Bench {
     pub fn run(self) -> Result<()> {
         let workload = self.recipe.workload()?;
         let lines = if !self.target.to.is_empty() {
-            block_on(self.measure(self.target.client()?, &workload))?
+            block_on(self.measure(self.producers.clients(|| self.target.client())?, &workload))?
         } else {
             let Self { port, workers, replicas, .. } = self;
             let plan = Plan { port, workers, replicas, ..Plan::nodes(self.nodes) };
             let cluster = LocalCluster::processes(&std::env::current_exe()?, &plan)?;
-            block_on(self.measure(Client::new(cluster.addresses())?, &workload))?
+            let clients = self.producers.clients(|| Ok(Client::new(cluster.addresses())?))?;
+            block_on(self.measure(clients, &workload))?
         };
         if self.no_check {
             return record::print(&Summary::of(&lines), self.json);
@@ -70,9 +73,9 @@ impl Bench {
         check::conclude(&workload, &lines, self.json)
     }
 
-    async fn measure(&self, client: Client, workload: &Workload) -> Result<Vec<EpochLine>> {
+    async fn measure(&self, clients: Vec<Client>, workload: &Workload) -> Result<Vec<EpochLine>> {
         ensure!(
-            client.status().await?.open_epoch == 0,
+            clients[0].status().await?.open_epoch == 0,
             "this cluster has been used; a benchmark needs a new one, with empty data folders"
         );
         let batches = if self.burst { 0 } else { self.batches };
@@ -99,7 +102,7 @@ impl Bench {
             lines.push(line);
             Ok(())
         };
-        Feeder { client, part: self.part, pace: Some(pace) }.run(source, report).await?;
+        Feeder { clients, part: self.part, pace: Some(pace) }.run(source, report).await?;
         Ok(lines)
     }
 }

@@ -94,7 +94,9 @@ impl Demo {
             record::print(&Scene { line, fraud_ring: found.members, grew }, self.json)
         };
         let pace = Some(Pace::every(Duration::from_secs(1)));
-        Feeder { client: client.clone(), part: Part::WHOLE, pace }.run(source, narrate).await?;
+        Feeder { clients: vec![client.clone()], part: Part::WHOLE, pace }
+            .run(source, narrate)
+            .await?;
         Ok(digests)
     }
 

@@ -7,10 +7,12 @@
 
 mod feeder;
 pub mod file;
+mod flags;
 mod lanes;
 mod pace;
 mod source;
 
 pub use feeder::{Feeder, Timing};
+pub use flags::ProducerFlags;
 pub use pace::Pace;
 pub use source::Source;

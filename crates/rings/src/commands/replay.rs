@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use tidewater::Target;
 use tidewater_workload::Part;
 
-use super::load::{Feeder, Pace, file};
+use super::load::{Feeder, Pace, ProducerFlags, file};
 use super::record::{self, EpochLine};
 
 #[derive(clap::Args)]
@@ -22,6 +22,8 @@ pub struct Replay {
     /// Be producer I of K, counted from 0. An epoch closes when all K have sent it.
     #[arg(long, value_name = "I/K", default_value_t = Part::WHOLE)]
     part: Part,
+    #[command(flatten)]
+    producers: ProducerFlags,
     /// Print JSON lines.
     #[arg(long)]
     json: bool,
@@ -36,7 +38,8 @@ impl Replay {
             file::read(opened.with_context(|| format!("cannot open {}", self.file.display()))?)
         };
         let pace = self.epoch_every.map(|period| Pace::every(period.into()));
-        let feeder = Feeder { client: self.target.client()?, part: self.part, pace };
+        let clients = self.producers.clients(|| self.target.client())?;
+        let feeder = Feeder { clients, part: self.part, pace };
         feeder.run(source, async |timing| record::print(&EpochLine::from(timing), self.json)).await
     }
 }

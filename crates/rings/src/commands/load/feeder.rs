@@ -29,7 +29,8 @@ const BATCH_ROWS: usize = 64_000;
 const EPOCHS_AHEAD: usize = 16;
 
 pub struct Feeder {
-    pub client: Client,
+    /// One for each producer that this process plays. The first also closes epochs, and listens.
+    pub clients: Vec<Client>,
     pub part: Part,
     /// Without a pace, each epoch is due as soon as the last is announced.
     pub pace: Option<Pace>,
@@ -71,14 +72,17 @@ impl Feeder {
         mut report: impl AsyncFnMut(Timing) -> Result<()>,
     ) -> Result<()> {
         // Producers that are given the same list of nodes share it out evenly.
-        let home = self.part.index() * self.client.node_count() as u64 / self.part.count();
-        self.client = self.client.shifted(home as usize);
+        let parts = self.part.split(self.clients.len() as u64);
+        for (client, part) in self.clients.iter_mut().zip(parts) {
+            let home = part.index() * client.node_count() as u64 / part.count();
+            *client = client.shifted(home as usize);
+        }
         ensure!(
-            self.client.status().await?.epoch_every_ms.is_none(),
+            self.clients[0].status().await?.epoch_every_ms.is_none(),
             "this cluster closes epochs on a timer; make one with `--epoch-every manual`"
         );
-        let mut arrivals = Arrivals::listen(&self.client);
-        let mut lanes = Lanes::new(&self.client, self.part);
+        let mut arrivals = Arrivals::listen(&self.clients[0]);
+        let mut lanes = Lanes::new(&self.clients, self.part);
 
         let (loaded, timing) = self.load(&mut source, &mut lanes, &mut arrivals).await?;
         report(timing).await?;
@@ -140,16 +144,21 @@ impl Feeder {
         for epoch in 1.. {
             let Some(changes) = source.next().await? else { break };
             let mut sent = Sent { epoch, due: Instant::now(), in_flight: InFlight::default() };
-            sent.add(&changes, &mut lanes);
+            sent.add(&changes, lanes.producers(), &mut lanes);
             report(arrivals.time(self.close(sent).await?).await?).await?;
         }
         Ok(())
     }
 
     async fn close(&self, mut sent: Sent) -> Result<Closed> {
-        let vote = lanes::close(&self.client, sent.epoch, self.part, sent.in_flight.started);
+        let (epoch, batches) = (sent.epoch, sent.in_flight.started);
+        let vote = |after| lanes::close(&self.clients[0], epoch, self.part, after);
         let drain = async { sent.in_flight.drain_to(0).await.map(|()| sent.due.elapsed()) };
-        let (acknowledged, ()) = tokio::try_join!(drain, vote)?;
+        // A vote can wait for one producer's batches, so with more it leaves once all are in.
+        let (acknowledged, ()) = match self.clients.len() {
+            1 => tokio::try_join!(drain, vote(batches))?,
+            _ => (drain.await?, vote(0).await?),
+        };
         Ok(Closed { due: sent.due, acknowledged, closed: sent.due.elapsed() })
     }
 }
@@ -171,9 +180,10 @@ async fn send_on_schedule(
         };
         let mut sent = Sent { epoch, due: start + pace.period, in_flight: InFlight::default() };
         let send = async {
+            let (pace, at_once) = pace.shared_by(lanes.producers());
             for (after, rows) in pace.schedule(changes.len()) {
                 sleep_until(start + after).await;
-                sent.add(&changes[rows], &mut lanes);
+                sent.add(&changes[rows], at_once, &mut lanes);
             }
             sending.send(Ok(sent)).await
         };
@@ -189,8 +199,11 @@ async fn send_on_schedule(
 }
 
 impl Sent {
-    fn add(&mut self, changes: &[Change], lanes: &mut Lanes) {
-        for (lane, batch) in changes.chunks(BATCH_ROWS).enumerate() {
+    /// Sends `changes` in so many equal `shares`.
+    fn add(&mut self, changes: &[Change], shares: usize, lanes: &mut Lanes) {
+        let edge = |share| changes.len() * share / shares;
+        let shares = (0..shares).map(|share| &changes[edge(share)..edge(share + 1)]);
+        for (lane, batch) in shares.flat_map(|share| share.chunks(BATCH_ROWS)).enumerate() {
             lanes.send(lane, self.epoch, batch.to_vec(), &mut self.in_flight);
         }
     }

@@ -1,4 +1,5 @@
-//! One producer's connections to the cluster, spread over several nodes.
+//! The ways in which one process sends batches: as one producer that spreads them over several
+//! nodes, or as many producers that take turns.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,8 +17,9 @@ use crate::commands::batch::encode;
 pub(super) const LANES: usize = 8;
 /// How many batches may be unacknowledged in a lane without its being avoided.
 const USUAL_IN_LANE: usize = 1;
-/// The pause before asking again about an epoch that slower producers have yet to let open.
-const AHEAD_PAUSE: Duration = Duration::from_millis(5);
+/// The pauses before asking again about an epoch that slower producers have yet to let open. They
+/// double from the first to the second, since each request costs the cluster a commit.
+const AHEAD_PAUSES: [Duration; 2] = [Duration::from_millis(5), Duration::from_millis(100)];
 
 /// Batches that are on their way.
 #[derive(Default)]
@@ -30,21 +32,42 @@ pub(super) struct InFlight {
 pub(super) struct Lanes {
     /// Each batch holds a clone of its lane's until it is acknowledged.
     producers: Vec<Arc<Producer>>,
+    /// Whether each lane is a producer of its own, and not the same one on another node.
+    are_distinct: bool,
     next_sequence: u64,
 }
 
 impl Lanes {
-    /// The producer's name and sequences depend only on its part and its rows. So a second run of
-    /// the same command applies nothing twice, and a different one is told of the conflict.
-    pub fn new(client: &Client, part: Part) -> Self {
-        let producers =
-            (0..LANES).map(|lane| Arc::new(producer(&client.shifted(lane), part))).collect();
-        Self { producers, next_sequence: 0 }
+    /// One producer for each of the `clients`.
+    ///
+    /// Names and sequences depend only on the part and its rows. So a second run of the same command
+    /// applies nothing twice, and a different one is told of the conflict.
+    pub fn new(clients: &[Client], part: Part) -> Self {
+        let producers: Vec<Producer> = match clients {
+            [client] => {
+                let producer = client.producer(LINKS, &name(part));
+                (0..LANES).map(|lane| producer.shifted(lane)).collect()
+            }
+            _ => {
+                let parts = clients.iter().zip(part.split(clients.len() as u64));
+                parts.map(|(client, part)| client.producer(LINKS, &name(part))).collect()
+            }
+        };
+        let producers = producers.into_iter().map(Arc::new).collect();
+        Self { producers, are_distinct: clients.len() > 1, next_sequence: 0 }
     }
 
-    /// That lane, unless batches are piling up in it. A node sends every other node a fragment of
-    /// what it takes, which is much when it is slow, or when few are left.
+    /// How many producers there are.
+    pub fn producers(&self) -> usize {
+        if self.are_distinct { self.producers.len() } else { 1 }
+    }
+
+    /// Of many producers, the next. Of one, that lane, unless batches are piling up in it. A node sends
+    /// every other a fragment of what it takes, which is much when it is slow, or when few are left.
     fn free_lane(&self, lane: usize) -> &Arc<Producer> {
+        if self.are_distinct {
+            return &self.producers[self.next_sequence as usize % self.producers.len()];
+        }
         let from_that_on = self.producers.iter().cycle().skip(lane % LANES).take(LANES);
         let pile = |producer: &&Arc<Producer>| Arc::strong_count(producer).max(1 + USUAL_IN_LANE);
         from_that_on.min_by_key(pile).expect("there are lanes")
@@ -66,12 +89,13 @@ impl Lanes {
         in_flight.started += 1;
         in_flight.unacknowledged.spawn(async move {
             let batch = encode(&changes)?;
+            let mut pause = AHEAD_PAUSES[0];
             loop {
                 match producer.send(sequence, Some(epoch), &batch).await {
                     Err(SendError::Refused(error) | SendError::Unknown(error))
                         if error.code() == Some("epoch-ahead") =>
                     {
-                        sleep(AHEAD_PAUSE).await
+                        back_off(&mut pause).await
                     }
                     outcome => return outcome.map(drop).with_context(|| format!("epoch {epoch}")),
                 }
@@ -90,16 +114,21 @@ impl InFlight {
     }
 }
 
-fn producer(client: &Client, part: Part) -> Producer {
-    client.producer(LINKS, &format!("load-{}-of-{}", part.index(), part.count()))
+fn name(part: Part) -> String {
+    format!("load-{}-of-{}", part.index(), part.count())
 }
 
-/// Says that this producer is done with `epoch` once so many of its `batches` are in.
+async fn back_off(pause: &mut Duration) {
+    sleep(*pause).await;
+    *pause = (*pause * 2).min(AHEAD_PAUSES[1]);
+}
+
+/// Says that this part is done with `epoch` once so many `batches` of its producer are in.
 pub(super) async fn close(client: &Client, epoch: u64, part: Part, batches: u32) -> Result<()> {
-    let producer = producer(client, part);
+    let (producer, mut pause) = (client.producer(LINKS, &name(part)), AHEAD_PAUSES[0]);
     loop {
         match producer.close_after(batches, epoch, part.index(), part.count()).await {
-            Err(error) if error.code() == Some("epoch-ahead") => sleep(AHEAD_PAUSE).await,
+            Err(error) if error.code() == Some("epoch-ahead") => back_off(&mut pause).await,
             outcome => return outcome.with_context(|| format!("cannot close epoch {epoch}")),
         }
     }

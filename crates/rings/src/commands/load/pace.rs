@@ -23,6 +23,15 @@ impl Pace {
         Self { period, batches: 10, settle: Duration::ZERO }
     }
 
+    /// The pace that gives each of so many `producers` a batch in every period, and how many of them
+    /// send at each of its instants. They take turns, unless all rows wait for the due instant.
+    pub(super) fn shared_by(self, producers: usize) -> (Self, usize) {
+        match self.batches {
+            0 => (self, producers),
+            batches => (Self { batches: batches.max(producers as u32), ..self }, 1),
+        }
+    }
+
     /// Which rows to send how long after the epoch starts.
     ///
     /// Rows arise evenly across the period, and none is sent before it arises. So one batch always
