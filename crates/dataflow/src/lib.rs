@@ -32,61 +32,48 @@
 //!
 //! Nothing here has a socket, a disk, a clock or a thread. An [`Engine`] is driven from outside.
 //!
-//! A good order to read in: `scope`, `builder`, `port` and `capability` for how a dataflow is
-//! described; `worker` for one step; `frame` and `scratch` for how records travel; then `engine`.
+//! Each module uses only those above it:
+//!
+//! | Module | What it holds |
+//! |---|---|
+//! | `record`, `hash`, `setup`, `totals`, `failure` | Small types that all the rest share |
+//! | `state` | Keyed state, and its checkpoints |
+//! | `exchange` | How records travel between workers, and how much may be queued |
+//! | `worker` | One step of one worker: ports, capabilities, and the log of what happened |
+//! | `build` | Scopes, streams and the operator builder: how a dataflow is described |
+//! | `operators` | The operators that come with the engine |
+//! | `runtime` | The [`Engine`], which runs one node's workers |
+//! | `test_cluster` | Several engines in one thread, under a shuffled schedule |
+//!
+//! To write a job, read `build` and `operators`. To see how one runs, start at `runtime`.
 
-mod blueprint;
-mod builder;
-mod capability;
-mod channel;
-mod engine;
+mod build;
+mod exchange;
 mod failure;
-mod frame;
 mod hash;
-mod limit;
 mod operators;
-mod port;
 mod record;
-mod retention;
-mod routes;
-mod scope;
-mod scratch;
+mod runtime;
 mod setup;
 mod state;
-mod step;
-mod step_log;
 mod test_cluster;
 mod totals;
-mod view;
 mod worker;
-mod zset;
 
-use std::sync::Arc;
-
-pub use blueprint::BuildError;
 pub use borsh::{self, BorshDeserialize, BorshSerialize};
-pub use builder::{OperatorBuilder, Watch};
-pub use capability::Capability;
-pub use engine::{
-    AskError, Blocker, Engine, Flush, Milestone, Pacing, Polled, Saved, Traffic, Wake, Wire,
-};
+pub use build::{BuildError, Dataflow, Limit, OperatorBuilder, Scope, Stream, Watch};
+pub use exchange::{Scratch, Wire};
 pub use failure::{Failure, catch_job_panic, is_in_job_code};
 pub use hash::{Router, SecretHasher};
-pub use limit::Limit;
-pub use operators::{FEED, Feedback, Notificator, digest_of_change};
-pub use port::{Input, Output};
+pub use operators::{FEED, Feedback, Notificator, ZSet, digest_of_change};
 pub(crate) use record::encode;
 pub use record::{Record, encode_batch};
-pub use retention::{Horizons, Reads, Retention};
-pub use scope::{Scope, Stream};
-pub use scratch::Scratch;
+pub use runtime::{AskError, Blocker, Engine, Flush, Milestone, Pacing, Polled, Traffic, Wake};
 pub use setup::Setup;
-pub use state::{Keyed, Locked, Packing, Placement, RestoreError, State};
-pub use step::Step;
+pub use state::{
+    Horizons, Keyed, Locked, Packing, Placement, Reads, RestoreError, Retention, Saved, State,
+};
 pub use test_cluster::TestCluster;
 pub use tidewater_progress::{Antichain, Epoch, Generation, Holds, Rank, Time, WorkerId, varint};
 pub use totals::{Completion, Totals};
-pub use zset::ZSet;
-
-/// A description of a dataflow. It is called once for each worker, and must build the same graph.
-pub type Dataflow = Arc<dyn Fn(&Scope) + Send + Sync>;
+pub use worker::{Capability, Input, Output, Step};

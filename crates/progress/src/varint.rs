@@ -20,15 +20,32 @@ pub fn write<N: Copy + Into<u64>, W: io::Write>(number: &N, writer: &mut W) -> i
 /// For `#[borsh(deserialize_with)]`.
 #[inline]
 pub fn read<N: TryFrom<u64>, R: io::Read>(reader: &mut R) -> io::Result<N> {
+    decode(|| u8::deserialize_reader(reader))?.ok_or_else(|| io::ErrorKind::InvalidData.into())
+}
+
+/// Appends `number` to `bytes`.
+#[inline]
+pub fn put(number: u64, bytes: &mut Vec<u8>) {
+    write(&number, bytes).expect("memory takes any bytes");
+}
+
+/// Takes a number off the front of `bytes`, unless they hold none that fits an `N`.
+#[inline]
+pub fn take<N: TryFrom<u64>>(bytes: &mut &[u8]) -> Option<N> {
+    decode(|| bytes.split_off_first().copied().ok_or(())).ok()?
+}
+
+#[inline]
+fn decode<N: TryFrom<u64>, E>(mut next: impl FnMut() -> Result<u8, E>) -> Result<Option<N>, E> {
     let mut number = 0;
     for shift in (0..u64::BITS).step_by(7) {
-        let byte = u8::deserialize_reader(reader)?;
+        let byte = next()?;
         number |= u64::from(byte & 0x7f) << shift;
         if byte < 0x80 {
-            return N::try_from(number).map_err(|_| io::ErrorKind::InvalidData.into());
+            return Ok(N::try_from(number).ok());
         }
     }
-    Err(io::ErrorKind::InvalidData.into())
+    Ok(None)
 }
 
 /// The sign goes in the lowest bit, so that -1 is as short as 1.
@@ -53,6 +70,7 @@ mod tests {
             let (number, mut bytes) = (number >> shift, Vec::new());
             write(&number, &mut bytes).unwrap();
             prop_assert_eq!(read::<u64, _>(&mut &bytes[..]).unwrap(), number);
+            prop_assert_eq!(take::<u64>(&mut &bytes[..]), Some(number));
             prop_assert_eq!(read::<u32, _>(&mut &bytes[..]).ok(), u32::try_from(number).ok());
         }
     }

@@ -1,7 +1,9 @@
 //! The share of the progress simulation that every test run includes.
 
 use tidewater_dataflow::Pacing;
-use tidewater_sim::progress::{Bug, OVERLAPPING, Size, Traffic, run_seed};
+use tidewater_sim::progress::{
+    Bug, OVERLAPPING, Size, Traffic, run_seed, run_seed_with_small_queues,
+};
 use tidewater_sim::{Failure, run_seeds};
 
 const SEEDS: u64 = 500;
@@ -13,6 +15,15 @@ fn failures(seeds: u64, bug: Option<Bug>) -> Vec<Failure> {
 #[test]
 fn frontiers_are_never_early_backwards_or_stuck() {
     assert_eq!(failures(SEEDS, None), []);
+}
+
+#[test]
+fn full_queues_never_deadlock_a_loop() {
+    let size = |seed| Size::given(Some(2 + seed as u32 % 10), Some(12));
+    assert_eq!(
+        run_seeds(0..200, |seed| run_seed_with_small_queues(seed, size(seed)).map(drop)),
+        []
+    );
 }
 
 #[test]
@@ -34,7 +45,7 @@ fn a_seed_repeats_exactly() {
 fn every_planted_bug_is_caught_for_the_harm_that_it_does() {
     for (name, bug) in Bug::NAMED {
         let harm = match bug {
-            Bug::ClampNegatives => "stuck",
+            Bug::ClampNegatives | Bug::RefuseWhenFull => "stuck",
             Bug::UnnumberedFrontiers => "backwards",
             _ => "early",
         };

@@ -40,7 +40,7 @@ impl<K: Record + Hash + Ord, V: Record + Ord> Stream<(K, V)> {
         I: IntoIterator<Item: Clone + Send + 'static>,
     {
         if size_of::<S>() > 0 && self.scope.is_loop() {
-            self.scope.blueprint().mistake.get_or_insert(BuildError::StateInLoop(name.into()));
+            self.scope.blueprint().error.get_or_insert(BuildError::StateInLoop(name.into()));
         }
         self.in_order(name, move |time, key, state, values, effects| {
             effects.send(time.clone(), logic(key, state, values));

@@ -1,10 +1,11 @@
 //! The streams that come from outside: inputs, and the passing of epochs.
 
 use std::collections::VecDeque;
+use std::sync::atomic::Ordering;
 
 use tidewater_progress::{Graph, Holds, Summary};
 
-use crate::blueprint::InputPort;
+use crate::build::InputPort;
 use crate::{Capability, Record, Scope, Stream, Watch};
 
 /// How many records of a large batch are let in at each step: few enough to stay in cache.
@@ -17,7 +18,7 @@ impl Scope {
     /// Records of one epoch may arrive while earlier epochs are still at work. An operator that
     /// changes keyed state should hold them until its frontier has passed those epochs.
     pub fn input<T: Record>(&self, name: &str) -> Stream<T> {
-        let (port, batches) = self.port::<Vec<u8>>(name);
+        let (port, batches) = self.input_port::<Vec<u8>>(name);
         let taken = self.blueprint().shape.inputs.insert(name.into(), port);
         self.blueprint().refuse_if(taken.is_some(), name);
         batches.unpack(name)
@@ -31,14 +32,14 @@ impl Scope {
     /// is a guess, so the output must not depend on which part a record is in. While the closes
     /// cannot be predicted, as before the first one, every record is early.
     pub fn input_in_two_parts<T: Record>(&self, name: &str) -> (Stream<T>, Stream<T>) {
-        let (port, batches) = self.port::<Vec<u8>>(name);
+        let (port, batches) = self.input_port::<Vec<u8>>(name);
         self.blueprint().shape.early_inputs.insert(name.into(), port);
         (batches.unpack(name), self.input(name))
     }
 
     /// One record on every worker as each epoch closes, even an epoch with no input.
     pub fn epochs(&self) -> Stream<()> {
-        let (port, closes) = self.port("epochs");
+        let (port, closes) = self.input_port("epochs");
         self.blueprint().shape.closes.push(port);
         closes
     }
@@ -46,12 +47,12 @@ impl Scope {
     /// One record on every worker as each epoch opens. Unlike an input's, this stream's frontier
     /// passes the epoch at once, so work that needs frontiers can be done while nobody is waiting.
     pub fn epoch_starts(&self) -> Stream<()> {
-        let (port, starts) = self.port("epoch starts");
+        let (port, starts) = self.input_port("epoch starts");
         self.blueprint().shape.starts.push(port);
         starts
     }
 
-    pub(crate) fn port<T: Record>(&self, name: &str) -> (InputPort, Stream<T>) {
+    pub(crate) fn input_port<T: Record>(&self, name: &str) -> (InputPort, Stream<T>) {
         let (channel, arrivals) = self.with_id(Graph::TOP).channel(name);
         let graph = &mut self.blueprint().shape.graph;
         let input = graph.add_location(Graph::TOP, name, Holds::Input);
@@ -64,7 +65,14 @@ impl Stream<Vec<u8>> {
     /// The records in these batches.
     fn unpack<T: Record>(&self, name: &str) -> Stream<T> {
         let mut unread: VecDeque<(Capability, Vec<u8>, usize)> = VecDeque::new();
-        self.unary(name, Watch::Nothing, move |input, output, step| {
+        let unread_bytes = self.scope.blueprint().environment.unread_input.clone();
+        // Batches are counted by an operator of their own, because the one below may be paused.
+        let count = unread_bytes.clone();
+        let counted = self.map_batches(name, move |batches| {
+            count.fetch_add(batches.iter().map(Vec::len).sum(), Ordering::Relaxed);
+            batches
+        });
+        counted.unary(name, Watch::Nothing, move |input, output, step| {
             for (capability, batches) in input {
                 unread.extend(batches.into_iter().map(|batch| (capability.clone(), batch, 0)));
             }
@@ -82,6 +90,7 @@ impl Stream<Vec<u8>> {
             output.send(capability, records);
             *offset = batch.len() - rest.len();
             if rest.is_empty() {
+                unread_bytes.fetch_sub(batch.len(), Ordering::Relaxed);
                 unread.pop_front();
             }
             step.run_again();

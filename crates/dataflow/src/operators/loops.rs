@@ -8,15 +8,15 @@
 //!            └────────────────────────────────────┘
 //! ```
 //!
-//! Queues are unbounded, so a feedback edge never blocks and a loop cannot deadlock. Each feedback
-//! edge enforces its loop's [`Limit`].
+//! Sending never blocks, so a loop cannot deadlock; [`crate::exchange`] says how queues stay small
+//! all the same. Each feedback edge enforces its loop's [`Limit`].
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use tidewater_progress::{ScopeId, Summary};
 
-use crate::port::{Queue, ScopeEdge};
+use crate::worker::{Queue, ScopeEdge};
 use crate::{Limit, Scope, Stream};
 
 /// The open end of a feedback edge.
@@ -55,7 +55,7 @@ impl Scope {
         edge: ScopeEdge,
     ) -> (Arc<Queue<T>>, Stream<T>) {
         let mut operator = self.operator(name);
-        let mut input = operator.loose_input(from, edge);
+        let mut input = operator.unconnected_input(from, edge);
         let (mut output, stream) = operator.output();
         let queue = input.queue.clone();
         let is_feedback = matches!(edge, ScopeEdge::Within(_));

@@ -1,4 +1,6 @@
 //! The operators that come with the engine, as methods of `Stream` and `Scope`.
+//!
+//! The invariant: what each gives for an epoch does not depend on the order in which records arrive.
 
 mod by_key;
 mod custom;
@@ -12,7 +14,9 @@ mod notificator;
 mod output;
 mod side;
 mod transform;
+mod zset;
 
 pub use loops::Feedback;
 pub use notificator::Notificator;
 pub use output::{FEED, digest_of_change};
+pub use zset::ZSet;

@@ -1,7 +1,7 @@
 //! A hash map that never pauses for long, and can be saved while it changes.
 //!
 //! It is split into segments, which grow one at a time and are saved one at a time. While a cut is
-//! being saved, an entry that it still needs is set aside before its first change.
+//! being saved, an entry that it still needs is copied before its first change, as a pre-image.
 //! The invariant: every key that existed at the cut is written exactly once, with its value then.
 
 use std::hash::{BuildHasher, Hash};
@@ -40,7 +40,7 @@ pub struct Keyed<K, V> {
 struct Saving<K, V> {
     packing: Packing<K, V>,
     cut: Epoch,
-    /// By segment, the entries that have been neither saved nor set aside. The last segment is
+    /// By segment, the entries that have been neither saved nor copied. The last segment is
     /// saved first, and then dropped from this list.
     unsaved: Vec<Unsaved>,
     /// Entries as they were at the cut, in blocks, so that no change ever has to copy them all.
@@ -48,7 +48,7 @@ struct Saving<K, V> {
 }
 
 impl<K, V> Saving<K, V> {
-    /// Sets an entry aside, if the checkpoint still needs it.
+    /// Keeps an entry's pre-image, if the checkpoint still needs it.
     #[inline]
     fn before_change(&mut self, segment: usize, position: usize, entry: &(K, V)) {
         if self.unsaved.get_mut(segment).is_some_and(|unsaved| unsaved.take(position)) {

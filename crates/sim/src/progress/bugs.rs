@@ -32,6 +32,8 @@ pub enum Bug {
     UnnumberedFrontiers,
     /// Packets of another generation are taken for this one's.
     NoFence,
+    /// A rank whose queues are full takes no more records, so two such wait for each other.
+    RefuseWhenFull,
     /// Harmless: reports are late, but whole and in order.
     Delay,
     /// Harmless: a report is split in two, and its creations go first.
@@ -49,7 +51,7 @@ pub(super) struct Piece {
 
 impl Bug {
     /// Every real bug, by its name on the command line.
-    pub const NAMED: [(&str, Self); 10] = [
+    pub const NAMED: [(&str, Self); 11] = [
         ("reorder", Self::Reorder),
         ("reorder-reports", Self::ReorderReports),
         ("negatives-first", Self::NegativesFirst),
@@ -60,6 +62,7 @@ impl Bug {
         ("clamp-negatives", Self::ClampNegatives),
         ("unnumbered-frontiers", Self::UnnumberedFrontiers),
         ("no-fence", Self::NoFence),
+        ("refuse-when-full", Self::RefuseWhenFull),
     ];
 
     /// What becomes of one report's deltas.

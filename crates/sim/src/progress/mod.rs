@@ -3,6 +3,7 @@
 //! Each seed makes a random dataflow and runs it on real [`Engine`]s, over a network that delays,
 //! reorders, repeats and drops, with slow and paused machines and workers, and with stray packets
 //! of other generations. After every event, what the engine says is held against what is true.
+//! Unless it is large, a seed is then run again with queues of a few bytes, to look for deadlock.
 //!
 //! ```text
 //!  seed ─▶ Scenario ─▶ World: engines ◀─▶ network ◀─ Injector (only with --plant)
@@ -84,7 +85,15 @@ pub fn simulate(options: &Options) -> Result<bool, String> {
     let bug = options.plant.as_deref().map(bug_named).transpose()?;
     let (size, seeds) = (Size::given(options.machines, options.workers), options.seed_range());
     let covered = Mutex::new(Vec::new());
-    let run = |seed| run_seed(seed, size, bug).map(|coverage| covered.lock().push(coverage));
+    let run = |seed| {
+        let coverage = run_seed(seed, size, bug)?;
+        if bug.is_none() && coverage.size.workers < LARGE {
+            let again = run_seed_with_small_queues(seed, size);
+            again.map_err(|violation| format!("with small queues, {violation}"))?;
+        }
+        covered.lock().push(coverage);
+        Ok(())
+    };
     let measured = size.unwrap_or(MEASURED);
     let (mut failures, traffic) = rayon::join(
         || run_seeds(seeds.clone(), run),
@@ -109,9 +118,28 @@ pub fn simulate(options: &Options) -> Result<bool, String> {
 
 /// Runs one seed, on a cluster of its own choosing unless `size` is given.
 pub fn run_seed(seed: u64, size: Option<Size>, bug: Option<Bug>) -> Result<Coverage, String> {
+    run(seed, size, bug, bug == Some(Bug::RefuseWhenFull))
+}
+
+/// Runs one seed with queues and windows of a few bytes, so that they are always filling up.
+pub fn run_seed_with_small_queues(seed: u64, size: Option<Size>) -> Result<Coverage, String> {
+    run(seed, size, None, true)
+}
+
+fn run(
+    seed: u64,
+    size: Option<Size>,
+    bug: Option<Bug>,
+    small_queues: bool,
+) -> Result<Coverage, String> {
     let mut random = Rng::with_seed(seed);
     let size = size.unwrap_or_else(|| Size::of_seed(seed, &mut random));
-    let scenario = Arc::new(Scenario::random(size, &mut random));
+    let mut scenario = Scenario::random(size, &mut random);
+    if small_queues {
+        scenario.pacing.queue_bytes = 1 << random.u8(..10);
+        scenario.pacing.window_bytes = 1 << random.u8(..10);
+    }
+    let scenario = Arc::new(scenario);
     let strays = if random.bool() { strays(&scenario, &mut random) } else { Vec::new() };
 
     let shared = World::new(&scenario, GENERATION, random.fork());
@@ -120,7 +148,10 @@ pub fn run_seed(seed: u64, size: Option<Size>, bug: Option<Bug>) -> Result<Cover
         let at = up_to(scenario.conditions.latency * (1 << random.u8(..8)), &mut random);
         world.events.at(at, Event::Arrive(stray));
     }
-    world.injector = bug.map(|bug| Injector::new(bug, &scenario, random));
+    match bug {
+        Some(Bug::RefuseWhenFull) => world.refuses_when_full = true,
+        _ => world.injector = bug.map(|bug| Injector::new(bug, &scenario, random)),
+    }
     drop(world);
     World::run(&shared)?;
 

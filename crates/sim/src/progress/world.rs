@@ -6,10 +6,11 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use borsh::BorshDeserialize;
 use fastrand::Rng;
 use parking_lot::{Mutex, MutexGuard};
 use tidewater_dataflow::{
-    Dataflow, Engine, Epoch, Generation, Rank, Scratch, Setup, Wake, encode_batch,
+    Dataflow, Engine, Epoch, Generation, Rank, Scratch, Setup, Wake, Wire, encode_batch,
 };
 
 use super::checker::Checker;
@@ -36,6 +37,8 @@ pub struct World {
     pub checker: Checker,
     pub events: EventQueue,
     pub injector: Option<Injector>,
+    /// Plants [`Bug::RefuseWhenFull`](super::Bug::RefuseWhenFull).
+    pub refuses_when_full: bool,
     pub listener: Option<Listener>,
     /// The most epochs that were closed and still had work, at any one time.
     pub most_in_flight: u64,
@@ -96,6 +99,7 @@ impl World {
                 checker: Checker::new(scenario),
                 scenario: scenario.clone(),
                 injector: None,
+                refuses_when_full: false,
                 listener: None,
                 most_in_flight: 0,
                 last_work: Duration::ZERO,
@@ -157,12 +161,16 @@ impl World {
 
     fn perform(world: &mut MutexGuard<Self>, rank: Rank, action: Action) {
         let now = world.events.now();
+        let limit = world.refuses_when_full.then_some(world.scenario.pacing.queue_bytes);
         let node = &mut world.nodes[rank.index()];
         match action {
             Action::Command => world.follow_command(rank),
             Action::Work => Self::work(world, rank),
             Action::Alarm if node.alarm.take_if(|alarm| *alarm <= now).is_none() => return,
             Action::Flush | Action::Alarm => world.flush(rank),
+            Action::Receive(_, packet)
+                if limit.is_some_and(|limit| node.engine.queued_bytes() >= limit)
+                    && matches!(Wire::try_from_slice(&packet), Ok(Wire::Frames(..))) => {}
             Action::Receive(from, packet) => node.engine.receive(from, packet),
         }
         world.answer_calls(rank);

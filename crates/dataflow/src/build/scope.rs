@@ -1,0 +1,177 @@
+//! Scopes and streams: the handles that a dataflow is described with.
+
+use std::cell::{RefCell, RefMut};
+use std::collections::BTreeMap;
+use std::hash::Hash;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tidewater_progress::{Epoch, Graph, Holds, Location, ScopeId, WorkerId};
+
+use super::{Blueprint, Environment, LoopLimit};
+use crate::state::Ownership;
+use crate::worker::{Channel, Consumers};
+use crate::{
+    BuildError, Limit, Packing, Placement, Reads, Record, Retention, Router, SecretHasher, State,
+};
+
+/// A description of a dataflow. It is called once for each worker, and must build the same graph.
+pub type Dataflow = Arc<dyn Fn(&Scope) + Send + Sync>;
+
+/// The top level of a dataflow, or a loop within it, as one worker builds it.
+#[derive(Clone)]
+pub struct Scope {
+    blueprint: Rc<RefCell<Blueprint>>,
+    pub(crate) id: ScopeId,
+}
+
+/// Records of type `T`, each at a logical time. Any number of operators may consume one stream.
+pub struct Stream<T> {
+    pub(crate) scope: Scope,
+    /// Where its records come from.
+    pub(crate) source: Location,
+    pub(crate) consumers: Arc<Consumers<T>>,
+}
+
+impl Scope {
+    /// Calls `dataflow` for one worker, and returns what it built.
+    pub(crate) fn build(
+        dataflow: &dyn Fn(&Scope),
+        worker: WorkerId,
+        environment: &Environment,
+    ) -> Result<Blueprint, BuildError> {
+        let blueprint = Rc::new(RefCell::new(Blueprint::blank(worker, environment)));
+        dataflow(&Self { blueprint: blueprint.clone(), id: Graph::TOP });
+        blueprint.replace(Blueprint::blank(worker, environment)).checked()
+    }
+
+    /// The worker that this copy of the dataflow is being built for.
+    pub fn worker(&self) -> WorkerId {
+        self.blueprint().worker
+    }
+
+    /// How many workers there are. It never changes in a cluster's life.
+    pub fn workers(&self) -> u32 {
+        self.router().workers()
+    }
+
+    /// Says which worker each key belongs to.
+    pub fn router(&self) -> Router {
+        self.blueprint().environment.router
+    }
+
+    /// A hasher for an operator's own maps: fast, safe against chosen keys, the same on every
+    /// worker, and unrelated to the router's.
+    pub fn hasher(&self) -> SecretHasher {
+        SecretHasher::new(self.blueprint().environment.secret, 1)
+    }
+
+    /// Opens a loop inside this scope. Times in it have one more coordinate.
+    /// [`Stream::iterate`] does this for the common case.
+    pub fn new_loop(&self, name: &str, limit: Limit) -> Scope {
+        let id = self.blueprint().shape.graph.add_loop(self.id, name);
+        self.blueprint().limits.insert(id, LoopLimit { name: name.into(), limit });
+        self.with_id(id)
+    }
+
+    /// This worker's part of a map that lasts from epoch to epoch. The engine saves and restores it.
+    ///
+    /// It is the only memory that survives a failure. An operator may keep anything else only
+    /// while it holds a capability, or as a cache that it can do without.
+    ///
+    /// A worker may hold only the keys that [`Stream::exchange`] sends to it. That is checked when a
+    /// key is added, and when it is restored.
+    pub fn keyed<K: Record + Hash + Eq, V: Record>(&self, name: &str) -> State<K, V> {
+        self.keyed_with(name, Placement::ByKey, Packing::plain())
+    }
+
+    /// Like [`Scope::keyed`], but the map is this worker's alone, and may hold any key.
+    pub fn local<K: Record + Hash + Eq, V: Record>(&self, name: &str) -> State<K, V> {
+        self.keyed_with(name, Placement::Local, Packing::plain())
+    }
+
+    /// Like [`Scope::keyed`], with a placement of your own, or your own encoding for checkpoints.
+    pub fn keyed_with<K: Record + Hash + Eq, V: Record>(
+        &self,
+        name: &str,
+        placement: Placement<K>,
+        packing: Packing<K, V>,
+    ) -> State<K, V> {
+        let (router, worker) = (self.router(), self.worker());
+        let ownership = Ownership { name: name.into(), placement, router, worker };
+        let mut blueprint = self.blueprint();
+        let hasher = SecretHasher::new(blueprint.environment.secret, 2);
+        let state = State::new(hasher, ownership, packing, blueprint.environment.cut.clone());
+        let taken = blueprint.exports.states.insert(name, state.clone());
+        blueprint.refuse_if(taken, name);
+        state
+    }
+
+    /// Lets the outside world put questions to this worker, as of a complete epoch.
+    ///
+    /// Later epochs may be at work when a question comes, so `answer` must read only keyed state
+    /// from which it can tell how things stood at the epoch it is given. [`Scope::retention`] says
+    /// when the past may be forgotten.
+    pub fn answer<Q: Record, A: Record>(
+        &self,
+        name: &str,
+        answer: impl Fn(Epoch, Q) -> A + Send + Sync + 'static,
+    ) {
+        let answerer =
+            move |epoch, asked: &[u8]| borsh::to_vec(&answer(epoch, Q::try_from_slice(asked)?));
+        let mut blueprint = self.blueprint();
+        let taken = blueprint.exports.answers.insert(name.into(), Box::new(answerer));
+        blueprint.refuse_if(taken.is_some(), name);
+    }
+
+    /// Says when this worker may forget what it keeps for [answers](Scope::answer) about past
+    /// epochs. `name` is that of a keyed state, and must be used for no other.
+    pub fn retention(&self, name: &str, reads: Reads) -> Retention {
+        let horizons = self.blueprint().environment.horizons.clone();
+        Retention::new(reads, horizons, self.local(name))
+    }
+
+    pub(crate) fn blueprint(&self) -> RefMut<'_, Blueprint> {
+        self.blueprint.borrow_mut()
+    }
+
+    pub(crate) fn is_loop(&self) -> bool {
+        self.id != Graph::TOP
+    }
+
+    pub(crate) fn with_id(&self, id: ScopeId) -> Scope {
+        Scope { blueprint: self.blueprint.clone(), id }
+    }
+
+    /// A new stream of what is produced at `source`.
+    pub(crate) fn stream<T>(&self, source: Location) -> Stream<T> {
+        let consumers = Consumers { queues: Mutex::default(), log: self.blueprint().log.clone() };
+        Stream { scope: self.clone(), source, consumers: Arc::new(consumers) }
+    }
+
+    /// A new channel that any worker can send frames to: its number, and the stream of arrivals.
+    pub(crate) fn channel<T: Record>(&self, name: &str) -> (usize, Stream<T>) {
+        let location = self.blueprint().shape.graph.add_location(self.id, name, Holds::Records);
+        let arrivals = self.stream(location);
+        let mut blueprint = self.blueprint();
+        let depth = blueprint.shape.graph.depth(location);
+        let consumers = arrivals.consumers.clone();
+        let channel = Channel { location, depth, consumers, batches: BTreeMap::new() };
+        blueprint.channels.push(Box::new(channel));
+        (blueprint.channels.len() - 1, arrivals)
+    }
+}
+
+impl<T> Stream<T> {
+    /// The scope that this stream is in.
+    pub fn scope(&self) -> &Scope {
+        &self.scope
+    }
+}
+
+impl<T> Clone for Stream<T> {
+    fn clone(&self) -> Self {
+        Self { scope: self.scope.clone(), source: self.source, consumers: self.consumers.clone() }
+    }
+}

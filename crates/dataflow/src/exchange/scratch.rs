@@ -1,0 +1,96 @@
+//! Where a thread sorts outgoing records by destination, without a lock.
+//!
+//! It belongs to the thread and not to the worker: a buffer for each pair of workers would grow
+//! with the square of the cluster.
+
+use borsh::BorshSerialize;
+use tidewater_progress::WorkerId;
+
+use super::frame::Header;
+use super::routes::{Destination, Routes};
+use crate::encode;
+
+/// A buffer that grew beyond this is given back, so one burst does not hold memory for ever.
+const KEPT_BYTES: usize = 256 << 10;
+
+/// A thread's working space. Make one for each thread, and pass it to every call of
+/// [`Engine::work`](crate::Engine::work), on any engine.
+#[derive(Default)]
+pub struct Scratch {
+    routes: Routes,
+    /// By worker: how many records of the present batch are for it, and their bytes.
+    records: Vec<(u32, Vec<u8>)>,
+    addressed: Vec<WorkerId>,
+    /// By destination: whole frames.
+    frames: Vec<Vec<u8>>,
+    filled: Vec<usize>,
+}
+
+impl Scratch {
+    pub(super) fn follow(&mut self, routes: &Routes) {
+        if !self.routes.is(routes) {
+            self.routes = routes.clone();
+            self.frames.resize_with(routes.destinations.len(), Vec::new);
+            self.records.clear();
+        }
+    }
+
+    /// Adds a record to the present batch.
+    #[inline]
+    pub(crate) fn address(&mut self, worker: WorkerId, record: &impl BorshSerialize) {
+        if worker.index() >= self.records.len() {
+            self.make_room_for(worker);
+        }
+        let (count, bytes) = &mut self.records[worker.index()];
+        if *count == 0 {
+            self.addressed.push(worker);
+        }
+        *count += 1;
+        encode(record, bytes);
+    }
+
+    /// Ends the present batch, making a frame for each worker. Returns how many records it had.
+    pub(crate) fn wrap(&mut self, header: &Header) -> i64 {
+        let mut total = 0;
+        while let Some(worker) = self.addressed.pop() {
+            let (count, mut bytes) = std::mem::take(&mut self.records[worker.index()]);
+            header.wrap(worker, count, &bytes, self.frames_for(worker));
+            total += i64::from(count);
+            recycle(&mut bytes);
+            self.records[worker.index()].1 = bytes;
+        }
+        total
+    }
+
+    /// The buffer that a frame for `worker` must now be appended to.
+    #[inline]
+    pub(super) fn frames_for(&mut self, worker: WorkerId) -> &mut Vec<u8> {
+        let destination = self.routes.by_worker[worker.index()] as usize;
+        if self.frames[destination].is_empty() {
+            self.filled.push(destination);
+        }
+        &mut self.frames[destination]
+    }
+
+    /// Shows each destination's frames to `deliver`, which may take them, and then forgets them.
+    pub(super) fn drain(&mut self, mut deliver: impl FnMut(Destination, &mut Vec<u8>)) {
+        for destination in self.filled.drain(..) {
+            deliver(self.routes.destinations[destination], &mut self.frames[destination]);
+            recycle(&mut self.frames[destination]);
+        }
+    }
+
+    #[cold]
+    fn make_room_for(&mut self, worker: WorkerId) {
+        let workers = self.routes.by_worker.len();
+        assert!(worker.index() < workers, "a record was sent to worker {worker} of {workers}");
+        self.records.resize_with(workers, Default::default);
+    }
+}
+
+fn recycle(buffer: &mut Vec<u8>) {
+    buffer.clear();
+    if buffer.capacity() > KEPT_BYTES {
+        *buffer = Vec::new();
+    }
+}

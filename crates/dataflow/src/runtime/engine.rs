@@ -1,0 +1,388 @@
+//! The engine's public face. Each method hands over to the part that owns the state concerned.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::time::Duration;
+
+use borsh::BorshDeserialize;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tidewater_progress::{Antichain, Epoch, Graph, Location, Rank, Time, Tree, WorkerId};
+
+use super::flush::{Core, Flusher};
+use super::progress::Progress;
+use super::schedule::Schedule;
+use super::signals::{Reason, Signals};
+use super::slot::{Slot, build_workers};
+use super::{AskError, Blocker, Flush, Milestone, Pacing, Traffic, Wake};
+use crate::build::{Environment, InputPort, Shape};
+use crate::exchange::{Delivered, Exchange, Header};
+use crate::state::NO_CUT;
+use crate::{
+    BuildError, Completion, Dataflow, Failure, Horizons, RestoreError, Router, Saved, Scratch,
+    Setup, Wire, catch_job_panic, encode,
+};
+
+/// One node's share of one generation of a dataflow. It has no threads, sockets or clock, and any
+/// thread may call any of its methods.
+pub struct Engine {
+    setup: Setup,
+    shape: Arc<Shape>,
+    environment: Environment,
+    slots: Vec<Slot>,
+    core: Core,
+    flusher: Mutex<Flusher>,
+    batches_fed: AtomicUsize,
+    failure: Mutex<Option<Failure>>,
+    catches_panics: bool,
+}
+
+/// Setting up.
+impl Engine {
+    /// Builds this rank's workers. Nothing runs until [`Engine::start`].
+    pub fn new(dataflow: &Dataflow, setup: Setup, wake: Arc<dyn Wake>) -> Result<Self, BuildError> {
+        let pacing = Pacing::for_ranks(setup.ranks);
+        Self::with_pacing(dataflow, setup, pacing, wake)
+    }
+
+    /// Like [`Engine::new`], for trying other ways of sending. Every rank must use the same.
+    pub fn with_pacing(
+        dataflow: &Dataflow,
+        setup: Setup,
+        pacing: Pacing,
+        wake: Arc<dyn Wake>,
+    ) -> Result<Self, BuildError> {
+        let environment = Environment {
+            router: Router::new(setup.secret, setup.placement.len() as u32),
+            secret: setup.secret,
+            cut: Arc::new(AtomicU64::new(NO_CUT)),
+            horizons: Arc::default(),
+            unread_input: Arc::default(),
+        };
+        let exchange = Exchange::new(&setup, pacing.queue_bytes, pacing.window_bytes);
+        let (shape, slots) = build_workers(dataflow, exchange.local_workers(), &environment)?;
+        let schedule = Schedule::new(slots.len(), &shape.graph, setup.first_epoch);
+        let (shape, schedule) = (Arc::new(shape), Arc::new(Mutex::new(schedule)));
+        let signals = Arc::new(Signals::new(wake));
+        let (tree, cut) =
+            (Tree::with_max_fan_in(setup.ranks, pacing.fan_in), environment.cut.clone());
+        let progress =
+            Progress::new(shape.clone(), &setup, tree, schedule.clone(), signals.clone(), cut)?;
+        let engine = Self {
+            core: Core { progress: Mutex::new(progress), schedule, exchange, signals },
+            flusher: Mutex::new(Flusher::new(&setup, pacing)),
+            batches_fed: AtomicUsize::new(0),
+            failure: Mutex::new(None),
+            catches_panics: false,
+            setup,
+            shape,
+            environment,
+            slots,
+        };
+        engine.start_epoch(engine.setup.first_epoch);
+        Ok(engine)
+    }
+
+    /// Makes a panic in an operator this engine's [failure](Engine::failure). Otherwise it passes
+    /// through [`Engine::work`], as a test would want.
+    pub fn catch_panics(&mut self) {
+        self.catches_panics = true;
+    }
+
+    /// Lets in no epoch up to `last` until the one before it is complete. That is slower, but
+    /// makes the epoch of a [`Failure`] exact.
+    pub fn run_singly_through(&mut self, last: Epoch) {
+        self.core.progress.get_mut().run_singly_through(last);
+    }
+
+    /// Lets the workers run. Until now, whatever was fed or received has only been queued.
+    pub fn start(&self) {
+        let waiting = self.core.schedule.lock().start();
+        self.core.signals.work(waiting);
+        self.core.signals.flush(Reason::Urgent);
+    }
+}
+
+/// Input.
+impl Engine {
+    /// Gives the input called `input` a batch of records, encoded end to end. Exactly one rank
+    /// must feed each batch. It never blocks, so the caller must watch [`Engine::queued_bytes`].
+    ///
+    /// # Panics
+    /// If this rank has closed `epoch`.
+    pub fn feed(&self, input: &str, epoch: Epoch, batch: Bytes) {
+        let port = self.core.progress.lock().count_batch(input, epoch);
+        let Some(port) = port else {
+            let message = format!("this job has no input called `{input}`");
+            return self.record(Failure { operator: None, epoch, message });
+        };
+        let turn = self.batches_fed.fetch_add(1, Ordering::Relaxed);
+        let worker = match self.core.exchange.local_workers() {
+            [] => WorkerId((turn % self.setup.placement.len()) as u32),
+            local => local[turn % local.len()],
+        };
+        let mut record = Vec::with_capacity(batch.len() + 4);
+        encode(&&batch[..], &mut record);
+        self.inject(&port, epoch, &[worker], &record);
+    }
+
+    /// Whether the job has an [input in two parts](crate::Scope::input_in_two_parts).
+    pub fn has_early_inputs(&self) -> bool {
+        !self.shape.early_inputs.is_empty()
+    }
+
+    /// Ends the early part of this rank's inputs for its open epoch. Ranks need not agree on when,
+    /// and closing the epoch does it too.
+    pub fn cut_off(&self) {
+        if self.has_early_inputs() {
+            self.core.progress.lock().cut_off();
+            self.input_ended();
+        }
+    }
+
+    /// Says that this rank will feed no more for `epoch`. Every rank must close every epoch, in
+    /// order, and all must agree on whether it is a `checkpoint`, to be saved once it is complete.
+    pub fn close(&self, epoch: Epoch, checkpoint: bool) {
+        self.core.progress.lock().close(epoch, checkpoint);
+        for port in self.shape.heard_closes() {
+            self.inject(port, epoch, self.core.exchange.local_workers(), &[]);
+        }
+        self.start_epoch(epoch.next());
+        self.input_ended();
+    }
+
+    fn start_epoch(&self, epoch: Epoch) {
+        self.core.progress.lock().count_start(epoch);
+        for port in &self.shape.starts {
+            self.inject(port, epoch, self.core.exchange.local_workers(), &[]);
+        }
+    }
+
+    /// Sends each of `workers` one record through `port`. They must have been counted.
+    fn inject(&self, port: &InputPort, epoch: Epoch, workers: &[WorkerId], record: &[u8]) {
+        let header = Header::new(port.channel, &Time::new(epoch));
+        self.act_on(self.core.exchange.inject(&header, workers, record), |_| 0);
+    }
+
+    fn input_ended(&self) {
+        let is_idle = self.core.schedule.lock().is_idle();
+        self.sum_grew(is_idle);
+        self.core.signals.flush(Reason::Urgent);
+    }
+}
+
+/// Running.
+impl Engine {
+    /// Runs one step of one waiting worker. Returns false if none was waiting.
+    pub fn work(&self, scratch: &mut Scratch) -> bool {
+        let Some((index, view)) = self.core.schedule.lock().begin() else { return false };
+        let (slot, exchange) = (&self.slots[index], &self.core.exchange);
+        let mut mail = exchange.begin_step(index, scratch);
+        let (bundles, mut worker) = (std::mem::take(&mut mail.bundles), slot.worker.lock());
+        let step = || worker.step(bundles, &view, exchange.has_room(), scratch);
+        let stepped = if self.catches_panics { catch_job_panic(step) } else { Ok(step()) };
+        let mut outcome = match stepped {
+            Ok(outcome) => outcome,
+            Err(message) => {
+                // The step never ends, so the worker never runs again and nothing that it had is
+                // ever counted as done. Capabilities dropped in unwinding would pass for finished.
+                self.record(worker.failure(&view, message));
+                *scratch = Scratch::default();
+                return true;
+            }
+        };
+        slot.held_back_bytes.store(worker.held_back_bytes(), Ordering::Relaxed);
+        drop(worker);
+        outcome.again |= mail.has_more;
+        outcome.failure.take().into_iter().for_each(|failure| self.record(failure));
+        let delivered = exchange.end_step(mail, scratch);
+        let is_idle = self.act_on(delivered, |schedule| schedule.finish(index, &view, outcome));
+        self.sum_grew(is_idle);
+        true
+    }
+
+    /// Takes in a packet that another rank's [`Engine::flush`] made. Packets may be lost, repeated
+    /// or reordered on the way, and those of another generation are ignored.
+    pub fn receive(&self, from: Rank, packet: Bytes) {
+        let fits = match Wire::try_from_slice(&packet) {
+            Ok(Wire::Progress(message)) => self.core.progress.lock().receive(from, message).is_ok(),
+            Ok(Wire::Frames(generation, _)) if generation != self.setup.generation => true,
+            Ok(Wire::Frames(_, packet)) => {
+                let delivered = self.core.exchange.receive(from, packet);
+                delivered.map(|delivered| self.act_on(delivered, |_| 0)).is_ok()
+            }
+            Err(_) => false,
+        };
+        if !fits {
+            self.fail(format!("rank {from} sent a packet that does not fit this dataflow"));
+        }
+        self.core.signals.flush(Reason::Tick);
+    }
+
+    /// Sends what is due. Call it when woken, and at the time that the last call asked for.
+    pub fn flush(&self, now: Duration) -> Flush {
+        self.flusher.lock().flush(&self.core, now)
+    }
+
+    /// The epochs that have become complete, in order. Every rank learns of every one.
+    pub fn take_completed(&self) -> Vec<Completion> {
+        self.core.progress.lock().take_completed()
+    }
+
+    /// Records a failure that is no operator's, such as that of a restore.
+    pub fn fail(&self, message: String) {
+        let epoch = self.core.schedule.lock().view().admitted;
+        self.record(Failure { operator: None, epoch, message });
+    }
+
+    fn record(&self, failure: Failure) {
+        self.failure.lock().get_or_insert(failure);
+    }
+
+    /// Wakes whoever has something to do now that frames have moved. `also` changes the schedule
+    /// under the same lock, and says how many more threads that needs. Returns whether the workers
+    /// are then all idle.
+    fn act_on(&self, delivered: Delivered, also: impl FnOnce(&mut Schedule) -> usize) -> bool {
+        let Core { schedule, exchange, signals, .. } = &self.core;
+        if delivered.has_frames {
+            signals.flush(Reason::Frames);
+        }
+        if delivered.has_packets {
+            signals.flush(Reason::Ready);
+        }
+        let mut schedule = schedule.lock();
+        let woken = schedule.wake(delivered.slots) + also(&mut schedule);
+        let resumed = schedule.resume_if(|| exchange.has_room());
+        let is_idle = schedule.is_idle();
+        drop(schedule);
+        signals.work(woken + resumed);
+        is_idle
+    }
+
+    /// While local workers are busy the sum is held, since their next steps will mostly cancel it.
+    fn sum_grew(&self, is_idle: bool) {
+        match (is_idle, self.setup.rank) {
+            (true, Rank(0)) => self.core.progress.lock().settle(),
+            (true, _) => self.core.signals.flush(Reason::Idle),
+            (false, _) => self.core.signals.flush(Reason::Sum),
+        }
+    }
+}
+
+/// Checkpoints, and questions about the output.
+impl Engine {
+    /// The next chunk, of about `max_bytes`, of a local worker's state as it was at the end of
+    /// `epoch`, which must have been closed as a checkpoint. The job carries on meanwhile.
+    ///
+    /// Calls for one worker must not overlap.
+    pub fn save(&self, worker: WorkerId, epoch: Epoch, max_bytes: usize) -> Saved {
+        if self.core.progress.lock().unfinished() <= epoch {
+            return Saved::NotYet;
+        }
+        self.slot(worker).map_or(Saved::Abandoned, |it| it.exports.states.save(epoch, max_bytes))
+    }
+
+    /// Stops keeping old values for the checkpoint that is being saved.
+    pub fn abandon_checkpoint(&self) {
+        self.environment.cut.store(NO_CUT, Ordering::Release);
+    }
+
+    /// Loads one chunk into a local worker. All chunks must be loaded before [`Engine::start`].
+    pub fn restore(&self, worker: WorkerId, chunk: &[u8]) -> Result<(), RestoreError> {
+        self.slot(worker).ok_or(RestoreError::Elsewhere(worker))?.exports.states.restore(chunk)
+    }
+
+    /// Says which epochs will still be asked about. Until it is called, the job forgets nothing.
+    pub fn set_horizons(&self, horizons: Horizons) {
+        let unfinished = self.core.progress.lock().unfinished();
+        *self.environment.horizons.lock() = horizons.for_workers(unfinished);
+    }
+
+    /// Puts an encoded question to the answer called `name` on a local worker, as of a complete
+    /// epoch. It may wait for the worker to finish a step.
+    pub fn ask(
+        &self,
+        worker: WorkerId,
+        name: &str,
+        epoch: Epoch,
+        question: &[u8],
+    ) -> Result<Vec<u8>, AskError> {
+        if !self.core.schedule.lock().has_started() {
+            return Err(AskError::NotStarted);
+        }
+        self.slot(worker).ok_or(AskError::Elsewhere(worker))?.ask(name, epoch, question)
+    }
+
+    fn slot(&self, worker: WorkerId) -> Option<&Slot> {
+        self.core.exchange.slot_of(worker).map(|slot| &self.slots[slot])
+    }
+}
+
+/// Looking inside.
+impl Engine {
+    /// Where and how this engine runs.
+    pub fn setup(&self) -> &Setup {
+        &self.setup
+    }
+
+    /// The operators and edges of the dataflow.
+    pub fn graph(&self) -> &Graph {
+        &self.shape.graph
+    }
+
+    /// What went wrong, if the job panicked or this engine was given bytes that it cannot read.
+    /// The epoch concerned will never complete.
+    pub fn failure(&self) -> Option<Failure> {
+        self.failure.lock().clone()
+    }
+
+    /// The bytes of input and of records that wait only for a thread or for a peer. This falls to
+    /// zero with no more input and no close, so a batch of any epoch may be made to wait for it.
+    pub fn queued_bytes(&self) -> usize {
+        self.core.exchange.queued_bytes() + self.environment.unread_input.load(Ordering::Relaxed)
+    }
+
+    /// All the bytes that this rank's queues hold: the [queued](Engine::queued_bytes), those held
+    /// back for a later epoch, and those sent but not acknowledged.
+    pub fn backlog_bytes(&self) -> usize {
+        let held_back = self.slots.iter().map(|slot| slot.held_back_bytes.load(Ordering::Relaxed));
+        self.queued_bytes() + held_back.sum::<usize>() + self.core.exchange.unacknowledged_bytes()
+    }
+
+    /// How many local workers are running, or waiting for a thread.
+    pub fn busy_workers(&self) -> usize {
+        self.core.schedule.lock().busy()
+    }
+
+    /// Each watched frontier, as this rank knows it.
+    pub fn frontiers(&self) -> Vec<(Location, Antichain)> {
+        let schedule = self.core.schedule.lock();
+        let watches = self.shape.graph.watches().zip(&schedule.view().frontiers);
+        watches.map(|((_, location, _), frontier)| (location, Antichain::clone(frontier))).collect()
+    }
+
+    /// What the oldest unfinished epoch is waiting for, likeliest cause first. Only rank 0 has the
+    /// complete sum, so on any other rank this is empty.
+    pub fn blockers(&self) -> Vec<Blocker> {
+        let outstanding = self.core.progress.lock().protocol().outstanding();
+        Blocker::explain(outstanding, &self.shape, &self.overdue_ranks())
+    }
+
+    /// The ranks that are late in acknowledging what this one sent them.
+    pub fn overdue_ranks(&self) -> Vec<Rank> {
+        let mut ranks = BTreeSet::from_iter(self.core.exchange.overdue());
+        ranks.extend(self.core.progress.lock().protocol().overdue());
+        ranks.into_iter().collect()
+    }
+
+    /// The milestones of a recent epoch, each with how long after this rank's close it came.
+    pub fn timeline(&self, epoch: Epoch) -> Vec<(Milestone, Duration)> {
+        self.core.progress.lock().timeline().of(epoch)
+    }
+
+    /// What this rank has sent so far.
+    pub fn traffic(&self) -> Traffic {
+        self.flusher.lock().traffic()
+    }
+}

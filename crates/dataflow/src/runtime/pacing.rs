@@ -1,0 +1,80 @@
+//! How eagerly a rank sends, and how much it queues. Every duration of the engine is here, and
+//! none of them affects safety.
+
+use std::time::Duration;
+
+use tidewater_progress::{Rank, Tree};
+
+use crate::exchange::grid_neighbours;
+
+/// The windows of all of a rank's peers share this, so its mailboxes do not grow with the cluster.
+const ALL_WINDOWS_BYTES: usize = 32 << 20;
+
+/// A window holds at least two full packets, so that one can travel while the other is handled.
+const LEAST_WINDOW_BYTES: usize = 512 << 10;
+const MOST_WINDOW_BYTES: usize = 8 << 20;
+
+/// The engine's trade-offs between waiting and sending many packets.
+#[derive(Clone, Copy, Debug)]
+pub struct Pacing {
+    /// Small frames for more ranks than this are relayed over a grid, not sent straight to each.
+    /// At 0 everything is, which also bounds the number of connections.
+    pub most_direct: u32,
+    /// The most children that a rank has in the progress tree.
+    pub fan_in: u32,
+    /// After sending frames, a rank rests this long for each packet. A lone record then travels
+    /// at once, while a flood is gathered into fewer, fuller packets.
+    pub rest_per_packet: Duration,
+    /// The longest such rest.
+    pub longest_rest: Duration,
+    /// How many times longer those rests are while no closed epoch is unfinished. Early work then
+    /// takes fewer packets, and leaves the network to the ledger.
+    pub background_factor: u32,
+    /// The least time between two reports, so that a parent can keep up with all its children.
+    pub report_gap: Duration,
+    /// The least time between two advances, so that a rank's work in passing them down does not
+    /// grow with the number of its children. One that follows a pause goes at once.
+    pub advance_gap: Duration,
+    /// The longest that a sum is held because local workers are still busy.
+    pub longest_hold: Duration,
+    /// How often a rank acknowledges packets, and looks for lost ones.
+    pub tick: Duration,
+    /// Long work pauses while a rank of up to 16 workers has this many bytes of frames queued.
+    /// It is several times what an epoch of the main job queues, so that never pauses.
+    pub queue_bytes: usize,
+    /// The most bytes that a peer may have been sent, and not have finished with.
+    pub window_bytes: usize,
+}
+
+impl Pacing {
+    /// What suits a generation of this size.
+    pub fn for_ranks(ranks: u32) -> Self {
+        let children = Tree::new(ranks).children(Rank(0)).len() as u32;
+        // Measured with the main job on 16, 30 and 64 machines. We have no figures for more.
+        let (rest_micros, longest_millis) = match ranks {
+            21..=32 => (250, 6),
+            16..=20 | 33..=64 => (150, 4),
+            _ => (60, 2),
+        };
+        let (most_direct, peers) = match ranks {
+            ..=32 => (ranks, ranks),
+            33..=128 => (grid_neighbours(ranks), ranks),
+            _ => (0, grid_neighbours(ranks)),
+        };
+        Self {
+            most_direct,
+            fan_in: Tree::max_fan_in(ranks),
+            rest_per_packet: Duration::from_micros(rest_micros),
+            longest_rest: Duration::from_millis(longest_millis),
+            background_factor: 4,
+            report_gap: Duration::from_micros(40) * children,
+            advance_gap: Duration::from_micros(if children + 1 < ranks { 40 } else { 0 })
+                * children,
+            longest_hold: Duration::from_millis(5),
+            tick: Duration::from_millis(200),
+            queue_bytes: 16 << 20,
+            window_bytes: (ALL_WINDOWS_BYTES / peers as usize)
+                .clamp(LEAST_WINDOW_BYTES, MOST_WINDOW_BYTES),
+        }
+    }
+}
