@@ -44,15 +44,15 @@ impl Backfill {
     }
 
     /// Where a stream sends its next attempt, and how long it waits before it makes another.
+    /// `gateway` is the stream's own node, if that is running.
     pub fn route(
         &self,
-        stream: usize,
-        plan: &Overload,
+        gateway: Option<NodeId>,
         any_node: NodeId,
         random: &mut Random,
     ) -> (NodeId, Duration) {
         match self.is_patient {
-            true => (NodeId(stream as u32 % plan.gateways), FOR_GOOD),
+            true => (gateway.unwrap_or(any_node), FOR_GOOD),
             false => (any_node, random.spread(seconds(2), seconds(10))),
         }
     }

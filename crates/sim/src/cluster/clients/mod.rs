@@ -17,7 +17,7 @@ use super::job::{self, Token};
 use super::operator::Operator;
 use super::promise::Verdict;
 use super::random::{Random, millis, seconds};
-use super::scenario::{Load, Scenario, Trace};
+use super::scenario::{Load, Overload, Scenario, Trace};
 use super::world::{Event, Input, World};
 
 /// How many batches in a run may be given up while in doubt. Each doubles the checker's search.
@@ -96,6 +96,17 @@ impl Clients {
         (0..self.each.len()).for_each(|client| self.next_turn(world, client, millis(1)));
     }
 
+    /// The streams of the backfill whose gateways are down see their connections break.
+    pub fn reconnect(&mut self, world: &mut World, plan: &Overload) {
+        for client in 0..self.each.len() {
+            if matches!(self.each[client].0, Role::Backfill(_))
+                && !world.is_running(plan.gateway_of(client))
+            {
+                self.next_turn(world, client, millis(100));
+            }
+        }
+    }
+
     fn next_turn(&mut self, world: &mut World, client: usize, delay: Duration) {
         let (_, turn) = &mut self.each[client];
         *turn += 1;
@@ -162,7 +173,8 @@ impl Clients {
             self.next_turn(world, client, millis(200));
             return Ok(());
         };
-        let (node, timeout) = self.backfill.route(client, plan, any_node, &mut self.random);
+        let gateway = Some(plan.gateway_of(client)).filter(|&node| world.is_running(node));
+        let (node, timeout) = self.backfill.route(gateway, any_node, &mut self.random);
         self.next_turn(world, client, timeout);
         let (request, turn) = (Request::Submit(sequence), self.each[client].1);
         world.trace(Trace::Clients, format_args!("node {node} is sent {request:?}"));

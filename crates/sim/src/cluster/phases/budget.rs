@@ -83,33 +83,30 @@ struct Item {
 
 pub struct Budget {
     plan: Overload,
-    machines: u64,
+    machines: u32,
     replicas: u64,
-    /// How many fragments decode a batch, and a chunk of a checkpoint, in a healthy cluster.
-    batch_fragments: u64,
-    chunk_fragments: u64,
+    /// How many machines have been lost.
+    lost: u32,
 }
 
 impl Budget {
     pub fn new(plan: &Overload, machines: u32, replicas: u32) -> Budget {
-        let needed = |urgency| fragments_needed(machines, machines, urgency).map_or(1, u64::from);
-        Budget {
-            plan: plan.clone(),
-            machines: machines.into(),
-            replicas: replicas.into(),
-            batch_fragments: needed(Urgency::Urgent),
-            chunk_fragments: needed(Urgency::Bulk),
-        }
+        Budget { plan: plan.clone(), machines, replicas: replicas.into(), lost: 0 }
+    }
+
+    /// Allows for one recovery, and for the larger fragments that fewer machines must hold.
+    pub fn allow_for_losing(&mut self, machines: u32) {
+        self.lost = machines;
     }
 
     fn items(&self, reading: &Reading) -> [Item; 4] {
-        let (Reading { offered, usage, .. }, machines) = (*reading, self.machines);
+        let (Reading { offered, usage, .. }, machines) = (*reading, u64::from(self.machines));
         let background = BACKGROUND_BYTES_PER_SECOND * machines * (reading.elapsed.as_secs() + 1);
         // One checkpoint may be under way beyond those that are sealed.
         let saved = (reading.checkpoints + 1) * self.plan.state_bytes;
         let in_flight = offered.min(self.plan.batch_bytes * u64::from(self.plan.streams));
         let item = |name, spent, needed, allowance| Item { name, spent, needed, allowance };
-        let records = offered * u64::from(self.plan.hops) * self.replicas;
+        let records = offered * u64::from(self.plan.hops) * self.replicas * (1 + self.recoveries());
         [
             item("bytes of messages", usage.messages, self.to_send(offered, saved), background),
             item("bytes of records", usage.records, records, background),
@@ -125,23 +122,23 @@ impl Budget {
 
     pub fn check(&self, reading: &Reading) -> Verdict {
         for Item { name, spent, needed, allowance } in self.items(reading) {
-            Promise::Overload.require(spent <= needed * BYTES_PERCENT / 100 + allowance, || {
+            self.require(spent <= needed * BYTES_PERCENT / 100 + allowance, || {
                 format!("waste: {spent} {name} where {needed} are needed")
             })?;
         }
         let Reading { elapsed, busy, .. } = *reading;
-        Promise::Overload.require(elapsed < LONGEST_BACKFILL, || {
+        self.require(elapsed < LONGEST_BACKFILL, || {
             format!("stall: the backfill has not ended after {LONGEST_BACKFILL:?}")
         })?;
-        Promise::Overload.require(elapsed <= 2 * busy + IDLE_ALLOWANCE, || {
+        self.require(elapsed <= 2 * busy + IDLE_ALLOWANCE, || {
             format!("stall: the busiest device worked for {busy:.1?} of {elapsed:.1?}")
         })
     }
 
-    /// Checks a backfill that has ended.
-    pub fn check_stability(reading: &Reading) -> Verdict {
+    /// Unless machines have been lost, the leader and the generations must be those of the start.
+    pub fn check_stability(&self, reading: &Reading) -> Verdict {
         let Reading { elections, generations, .. } = *reading;
-        Promise::Overload.require(elections == 0 && generations == 0, || {
+        self.require(self.lost > 0 || elections + generations == 0, || {
             format!("churn: shared load caused {elections} elections and {generations} generations")
         })
     }
@@ -156,13 +153,28 @@ impl Budget {
         coverage.measure("backfill", "seconds", reading.elapsed.as_secs(), seed);
     }
 
-    /// What each node stores of these batches and checkpoints.
-    fn share(&self, batches: u64, saved: u64) -> u64 {
-        batches / self.batch_fragments + saved / self.chunk_fragments
+    fn require(&self, holds: bool, otherwise: impl FnOnce() -> String) -> Verdict {
+        Promise::Overload.require(holds || self.plan.observe.is_some(), otherwise)
     }
 
-    /// Every other node gets its fragments, and every other replica reads each batch once.
+    fn recoveries(&self) -> u64 {
+        (self.lost > 0).into()
+    }
+
+    /// What each node stores of these batches and checkpoints.
+    fn share(&self, batches: u64, saved: u64) -> u64 {
+        let usable = self.machines - self.lost;
+        let needed =
+            |urgency| fragments_needed(self.machines, usable, urgency).map_or(1, u64::from);
+        batches / needed(Urgency::Urgent) + saved / needed(Urgency::Bulk)
+    }
+
+    /// Every other node gets its fragments, and every other replica reads each batch. In a recovery
+    /// each replica reads the batches again, and a checkpoint.
     fn to_send(&self, batches: u64, saved: u64) -> u64 {
-        (self.machines - 1) * self.share(batches, saved) + (self.replicas - 1) * batches
+        let reread = self.recoveries() * self.replicas * (batches + self.plan.state_bytes);
+        u64::from(self.machines - 1) * self.share(batches, saved)
+            + (self.replicas - 1) * batches
+            + reread
     }
 }

@@ -1,12 +1,15 @@
 //! Runs with finite resources: the cluster is offered more than it can take, and must be slower and
 //! nothing worse.
 //!
-//! First every machine is held to the same caps, and no fault is injected. A backfill must get
-//! through within its [`Budget`], with no election and no new generation. Then comes the fault
-//! phase, with a second backfill, and caps that differ from one machine to the next. The caps end
-//! with the faults, and the closed epochs must be announced in time, though the backfill goes on.
+//! First every machine is held to the same caps, and a backfill must get through within its
+//! [`Budget`]. There must be no election and no new generation, except in the runs that lose a
+//! minority halfway. Then comes the fault phase, with a second backfill, and caps that differ from
+//! one machine to the next. The caps end with the faults, and the closed epochs must be announced
+//! in time, though the backfill goes on.
 
 use std::time::Duration;
+
+use tidewater_cluster::NodeId;
 
 use super::budget::{Budget, Reading};
 use crate::cluster::coverage::Coverage;
@@ -15,6 +18,7 @@ use crate::cluster::promise::Verdict;
 use crate::cluster::random::{Random, seconds};
 use crate::cluster::scenario::{Overload, Speeds};
 use crate::cluster::simulation::Simulation;
+use crate::cluster::world::FOR_GOOD;
 
 /// Sends a backfill to a healthy cluster whose machines all have the same caps.
 pub fn backfill_under_shared_caps(sim: &mut Simulation, plan: &Overload) -> Verdict {
@@ -23,10 +27,11 @@ pub fn backfill_under_shared_caps(sim: &mut Simulation, plan: &Overload) -> Verd
         sim.history.unannounced().0 >= 3 && sim.world.all(|world, node| world.has_engine(node))
     })?;
     let scenario = sim.world.scenario.clone();
-    let budget = Budget::new(plan, scenario.machines(), scenario.config.replicas);
+    let mut budget = Budget::new(plan, scenario.machines(), scenario.config.replicas);
     let mut random = Random::new(scenario.seed, "shared caps");
     let start = (sim.now(), sim.world.coverage.clone());
     let (mut reading, mut period_ends) = (Reading::default(), sim.now());
+    let mut lost = None;
     sim.world.resources().reset_counts();
     sim.clients.backfill.backlog_bytes += plan.backfill_bytes;
     sim.clients.backfill.is_patient = true;
@@ -37,16 +42,34 @@ pub fn backfill_under_shared_caps(sim: &mut Simulation, plan: &Overload) -> Verd
             set_speeds(sim, || speeds);
             period_ends = sim.now() + plan.period(&mut random);
         }
+        if plan.loses_a_minority
+            && lost.is_none()
+            && 2 * reading.acknowledged >= plan.backfill_bytes
+        {
+            budget.check_stability(&reading)?;
+            let victims = lost.insert(lose_a_minority(sim, plan, &mut random));
+            budget.allow_for_losing(victims.len() as u32);
+        }
         sim.run_for(seconds(1))?;
         reading = take_reading(sim, &start, &reading);
         sim.world.log(format_args!("{reading}"));
-        if plan.observe.is_none() {
-            budget.check(&reading)?;
-        }
+        budget.check(&reading)?;
     }
     sim.clients.backfill.is_patient = false;
+    lost.into_iter().flatten().for_each(|node| sim.world.restart(node));
     budget.measure(&reading, &mut sim.world.coverage, scenario.seed);
-    if plan.observe.is_none() { Budget::check_stability(&reading) } else { Ok(()) }
+    budget.check_stability(&reading)
+}
+
+fn lose_a_minority(sim: &mut Simulation, plan: &Overload, random: &mut Random) -> Vec<NodeId> {
+    let mut victims = sim.world.members.all();
+    random.shuffle(&mut victims);
+    victims.truncate(sim.world.members.minority());
+    sim.world.log(format_args!("LOSING {victims:?}"));
+    sim.world.coverage.count("minorities lost during a backfill");
+    victims.iter().for_each(|&node| sim.world.crash(node, FOR_GOOD));
+    sim.clients.reconnect(&mut sim.world, plan);
+    victims
 }
 
 /// `began` and `before` are the time and the counts at the start of the backfill.

@@ -12,7 +12,7 @@ use crate::cluster::promise::{Promise, Verdict};
 use crate::cluster::random::{Random, millis, seconds};
 use crate::cluster::scenario::FaultKind;
 use crate::cluster::simulation::{DEADLINE, Simulation};
-use crate::cluster::world::{Event, FOR_GOOD, Fault, World};
+use crate::cluster::world::{FOR_GOOD, Fault, World};
 
 /// How many syncs, one after another, a recovery may take on top of the usual deadline.
 const SYNCS_IN_A_RECOVERY: u32 = 60;
@@ -90,8 +90,7 @@ pub fn lose_the_leader_on_slow_disks(sim: &mut Simulation) -> Verdict {
             let what = format!("node {node} is not ready during a slow election: {why}");
             return Err(Promise::Completion.broken(what));
         }
-        sim.world.machines[leader.index()].down_until = sim.now();
-        sim.world.events.after(Duration::ZERO, Event::Boot(leader));
+        sim.world.restart(leader);
         sim.world.coverage.count("slow elections");
     }
     sim.world.machines.iter_mut().for_each(|machine| machine.disk.slow_syncs = None);

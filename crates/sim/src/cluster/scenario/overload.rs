@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use tidewater_cluster::NodeId;
+
 use crate::cluster::random::{Random, millis, seconds};
 
 /// The size of each record of the backfill. Large records keep a run cheap.
@@ -64,6 +66,9 @@ pub struct Overrides {
     /// How many times each record goes from one worker to another
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=100))]
     pub hops: Option<u32>,
+    /// Lose a minority of the machines halfway through the backfill [default: in one run in four]
+    #[arg(long)]
+    pub lose_minority: bool,
     /// Do not judge the backfill: watch it for at most this long, and end the run there
     #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u32).range(1..))]
     pub observe: Option<u32>,
@@ -87,6 +92,8 @@ pub struct Overload {
     pub hops: u32,
     /// The size of the job's state, once every cell has been visited.
     pub state_bytes: u64,
+    /// Whether as many machines as the cluster can spare are lost halfway through the backfill.
+    pub loses_a_minority: bool,
     /// Present if the backfill is only to be watched, and for how long.
     pub observe: Option<Duration>,
 }
@@ -120,8 +127,14 @@ impl Overload {
             gateways,
             hops,
             state_bytes: backfill_bytes / random.pick(&[u64::MAX, 16, 4]),
+            loses_a_minority: (random.one_in(4) && fixed.is_none()) || overrides.lose_minority,
             observe: overrides.observe.map(|count| seconds(count.into())),
         }
+    }
+
+    /// The node to which a stream sends its batches.
+    pub fn gateway_of(&self, stream: usize) -> NodeId {
+        NodeId(stream as u32 % self.gateways)
     }
 
     pub fn records_per_batch(&self) -> u32 {
@@ -180,7 +193,9 @@ impl Overrides {
             ("hops", self.hops.map(u64::from)),
             ("observe", self.observe.map(u64::from)),
         ];
-        flags.iter().filter_map(|(name, value)| Some(format!(" --{name} {}", (*value)?))).collect()
+        let flags =
+            flags.iter().filter_map(|(name, value)| Some(format!(" --{name} {}", (*value)?)));
+        flags.chain(self.lose_minority.then(|| " --lose-minority".to_owned())).collect()
     }
 }
 

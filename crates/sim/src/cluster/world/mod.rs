@@ -225,6 +225,12 @@ impl World {
         self.events.at(until, Event::Boot(id));
     }
 
+    /// Starts a machine now that was to stay down.
+    pub fn restart(&mut self, id: NodeId) {
+        self.machines[id.index()].down_until = self.now();
+        self.events.after(Duration::ZERO, Event::Boot(id));
+    }
+
     /// How long something that normally takes up to `most` takes on this machine now.
     fn time_for(&mut self, id: NodeId, most: Duration) -> Duration {
         let is_slow = self.now() < self.machines[id.index()].slow_until;
