@@ -52,6 +52,7 @@ pub use placement::plan::fewest_nodes;
 pub use protocol::announcements::{Announcement, Announcements, Timing};
 pub use protocol::chain::Chain;
 pub use protocol::heartbeat::Blocker;
+pub use protocol::lane::Lane;
 pub use protocol::message::Message;
 pub use protocol::request::{Ask, Backpressure, Failure, Reply};
 pub use status::{CheckpointStatus, GenerationStatus, NodeStatus, NotServing, Status};

@@ -34,11 +34,11 @@ pub struct Config {
     pub heartbeat: Duration,
     /// How long a silent node is still believed to be there.
     pub election_timeout: Duration,
-    /// How long each stage of a request may take: storing fragments, then committing. It is
+    /// How long storing fragments may go without progress, and how long committing may take. It is
     /// longer while commits are slow: see [`Ledger::backoff`](crate::Ledger::backoff).
     pub request_timeout: Duration,
     /// How much unacknowledged input this node holds before it refuses more, and likewise how much
-    /// may wait for its disk.
+    /// may wait for its disk. The windows of its writes and reads are fixed parts of this.
     pub max_pending_bytes: usize,
     /// The fewest log entries between two snapshots.
     pub snapshot_every: u64,
@@ -77,6 +77,8 @@ pub enum PlantedBug {
     NoBackoff,
     /// A candidate stops counting its votes when its election timeout runs out.
     ElectionDeadline,
+    /// A fragment that is late is sent again, and a write that is late is given up.
+    LateIsLost,
 }
 
 /// Whether the named bug is planted. In the product this is the constant `false`.

@@ -109,8 +109,9 @@ pub struct BlobId {
     pub incarnation: Incarnation,
     /// The upper half counts the attempts of that run, and the lower is a hash of the contents.
     pub serial: u64,
-    /// The last tick of the ledger's clock at which its descriptor may commit. It is part of the
-    /// name so that a holder can tell from a listing alone which fragments are orphans.
+    /// The last tick of the ledger's clock at which its descriptor may commit, unless the log has
+    /// extended that. It is part of the name so that a holder can tell from a listing which
+    /// fragments are orphans.
     pub expires: u64,
 }
 

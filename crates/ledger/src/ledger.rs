@@ -273,19 +273,23 @@ impl Ledger {
         self.consensus.on_heartbeat(self.participation(), self.now, &mut self.out);
         self.proposals.on_heartbeat(&self.config, self.now, &mut self.out);
         let (blobs, mut context) = self.blobs();
-        blobs.tend(&mut context);
-        self.disavow_orphans();
+        blobs.on_heartbeat(&mut context);
+        let expiring = blobs.take_expiring(&context);
+        if !expiring.is_empty() {
+            self.proposals.push(Action::Extend(expiring), Vec::new(), self.deadline());
+        }
+        self.revoke_orphans();
         self.report_unreadable();
         self.advance_membership();
         let (rejoin, mut context) = self.rejoin();
         rejoin.on_heartbeat(&mut context);
     }
 
-    fn disavow_orphans(&mut self) {
+    fn revoke_orphans(&mut self) {
         if self.availability() == Availability::Ready
-            && let Some(through) = self.blobs.due_to_disavow(&self.state)
+            && let Some(through) = self.blobs.due_to_revoke(&self.state)
         {
-            let action = Action::Disavow { node: self.config.node, through };
+            let action = Action::Revoke { node: self.config.node, through };
             self.proposals.push(action, Vec::new(), self.now + self.config.election_timeout);
         }
     }
@@ -293,8 +297,8 @@ impl Ledger {
     fn report_unreadable(&mut self) {
         if self.availability() == Availability::Ready {
             let leads = self.leader() == Some(self.config.node);
-            let (blobs, mut context) = self.blobs();
-            if let Some(action) = blobs.review_unreadable(leads, &mut context) {
+            let (blobs, context) = self.blobs();
+            if let Some(action) = blobs.review_unreadable(leads, &context) {
                 self.proposals.push(action, Vec::new(), self.deadline());
             }
         }
@@ -652,6 +656,12 @@ impl Ledger {
     /// their commit cost the network nothing, and do not count.
     pub fn pending_chunk_bytes(&self) -> usize {
         self.blobs.pending_chunk_bytes()
+    }
+
+    /// Whether chunks are being stored, however slowly: within the last second or so, enough holders
+    /// were working towards one.
+    pub fn is_storing_chunks(&self) -> bool {
+        self.now < self.blobs.chunks_progressed_at() + self.config.election_timeout
     }
 
     /// Figures for monitoring.

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use crate::blobs::{self, FragmentMessage};
 use crate::membership::Applied;
 use crate::message::{Body, Envelope};
 use crate::node_set::NodeSet;
@@ -69,10 +70,6 @@ impl Outbox {
         id
     }
 
-    pub fn run(&mut self, task: Task) {
-        self.effects.push(Effect::Run(task));
-    }
-
     pub fn answer(&mut self, ticket: Ticket, result: Result<Reply, Failure>) {
         self.effects.push(Effect::Answer { ticket, result });
     }
@@ -89,5 +86,32 @@ impl Outbox {
 
     pub fn stop(&mut self, reason: impl Into<String>) {
         self.effects.push(Effect::Stop(reason.into()));
+    }
+}
+
+impl blobs::Outputs for Outbox {
+    fn send(&mut self, to: NodeId, message: FragmentMessage) {
+        self.send_as(message.queue().unwrap_or(Urgency::Urgent), to, message);
+    }
+
+    fn spread(&mut self, messages: Vec<(NodeId, FragmentMessage)>, lively: &NodeSet) {
+        let envelopes = messages.into_iter().map(|(to, message)| (to, Envelope::Fragment(message)));
+        self.spread(envelopes.collect(), lively);
+    }
+
+    fn reply(&mut self, writer: NodeId, message: FragmentMessage) {
+        self.reply(writer, Envelope::Fragment(message));
+    }
+
+    fn disk(&mut self, request: DiskRequest) -> DiskId {
+        self.disk(request)
+    }
+
+    fn run(&mut self, task: Task) {
+        self.effects.push(Effect::Run(task));
+    }
+
+    fn answer(&mut self, ticket: Ticket, result: Result<Reply, Failure>) {
+        self.answer(ticket, result);
     }
 }

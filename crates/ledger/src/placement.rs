@@ -67,12 +67,16 @@ impl Placement {
 
     fn over(sets: Vec<NodeSet>, usable: &NodeSet, urgency: Urgency) -> Self {
         let needed = |set: &NodeSet| fragments_needed(set.len(), usable.count_in(set), urgency);
-        // With too few nodes to count on, try them all anyway: some may have recovered.
         Self { needed: sets.iter().map(needed).min().flatten().unwrap_or(1), sets }
     }
 
     pub fn is_met_by(&self, holders: &NodeSet) -> bool {
         self.sets.iter().all(|set| is_readable_by(set, holders, self.needed))
+    }
+
+    /// Whether some coding could be stored on just these nodes.
+    pub fn has_majorities_among(&self, nodes: &NodeSet) -> bool {
+        self.sets.iter().all(|set| nodes.is_majority_of(set))
     }
 
     /// Whether this could succeed where `other` cannot.

@@ -20,7 +20,7 @@ pub struct Statistics {
     /// Fragments that this node should have, and lacks or has reason to doubt.
     pub missing_fragments: u64,
     /// Every fragment has been written or read back since this long ago.
-    pub scan_age: Duration,
+    pub scrub_age: Duration,
     /// Fragments rebuilt since this node started.
     pub repaired: u64,
     /// Input that this node has taken and not yet stored.

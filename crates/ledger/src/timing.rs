@@ -80,3 +80,16 @@ pub const LOST_DISK_NOTICE_TIMEOUTS: u32 = 2;
 
 /// For how long such a notice is believed, so that a few lost ones change nothing.
 pub const LOST_DISK_BELIEVED_TIMEOUTS: u32 = 4 * LOST_DISK_NOTICE_TIMEOUTS;
+
+// Blobs.
+
+/// In a large cluster, each node stretches the longest gap between two probes of a holder by this
+/// much. All may be probing all others at once, and this holds each to 250 probes a second.
+pub const PROBE_INTERVAL_PER_NODE: Duration = Duration::from_millis(4);
+/// For how long a holder that a read passed over is asked last: a few epochs.
+pub const SLOW_HOLDER_MEMORY: Duration = Duration::from_secs(3);
+/// The longest that the scrub takes to read every fragment, if the disk can keep up.
+pub const SCRUB_PASS: Duration = Duration::from_secs(300);
+/// How often the scrub fits its rate to what the node holds, and how far behind it may fall and
+/// still make up for it.
+pub const SCRUB_ADJUST_EVERY: Duration = Duration::from_secs(1);

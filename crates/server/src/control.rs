@@ -15,6 +15,7 @@ use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
+use bytes::Bytes;
 use tidewater_cluster::{
     Availability, Backpressure, Effect, EngineHandle, Message, Node, NodeId, NotServing, Task,
     Ticket, Unready, Urgency,
@@ -27,14 +28,14 @@ use crate::disk::Disk;
 use crate::engine_runner::EngineRunner;
 use crate::events::{Answer, Event, Events, Inspection};
 use crate::gateway::{Health, View};
-use crate::lane::Lane;
 use crate::metrics::{Metrics, Readings};
 use crate::os::MemoryGauge;
 use crate::steal::Steal;
 use crate::threads::ThreadPool;
 use crate::transport::Transport;
+use tidewater_cluster::Lane;
 
-/// Longer messages are encoded off this thread, and yield to the dataflow's packets.
+/// More bytes than this are encoded and written off this thread.
 const SMALL_MESSAGE_BYTES: usize = 64 << 10;
 /// Events that arrive together share one step, and so one sync, but timers must get their turn.
 const MAX_BURST: usize = 1024;
@@ -192,27 +193,26 @@ impl Control {
 
     /// Returns the peer if it now has something queued, to be flushed at the end of the step.
     fn queue(&self, to: NodeId, message: Message, urgency: Urgency) -> Option<NodeId> {
-        let encode = |message: &Message| {
-            let mut bytes = Vec::with_capacity(message.size() + 64);
-            borsh::to_writer(&mut bytes, message).expect("a message fits in memory");
-            bytes.into()
-        };
-        let lane = match urgency {
-            Urgency::Bulk => Lane::Bulk,
-            Urgency::Urgent if message.size() > SMALL_MESSAGE_BYTES => Lane::Payload,
-            Urgency::Urgent => {
-                self.transport.queue(to, Lane::Control, encode(&message));
-                return Some(to);
-            }
-        };
-        let (transport, times_deposed) = (self.transport.clone(), self.transport.times_deposed());
-        self.pool(urgency).add(move || {
-            let bytes = encode(&message);
-            // A leader's entries are urgent, and must not outlast its time in office.
-            if lane == Lane::Bulk || transport.times_deposed() == times_deposed {
-                transport.send(to, lane, bytes);
-            }
-        });
+        let (lane, transport) = (message.lane(urgency), self.transport.clone());
+        let bytes = message.size();
+        if bytes - message.fragment().map_or(0, Bytes::len) > SMALL_MESSAGE_BYTES {
+            let times_deposed = transport.times_deposed();
+            self.pool(urgency).add(move || {
+                let parts = message.encode();
+                // A leader's entries are urgent, and must not outlast its time in office.
+                if lane == Lane::Bulk || transport.times_deposed() == times_deposed {
+                    transport.queue_parts(to, lane, parts);
+                    transport.flush(to);
+                }
+            });
+            return None;
+        }
+        // Fragments are queued from this thread, so that the probes behind them stay behind them.
+        transport.queue_parts(to, lane, message.encode());
+        if lane != Lane::Bulk && bytes <= SMALL_MESSAGE_BYTES {
+            return Some(to);
+        }
+        self.pool(urgency).add(move || transport.flush(to));
         None
     }
 

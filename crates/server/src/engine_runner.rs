@@ -15,10 +15,10 @@ use tidewater_dataflow::{Engine, Wake};
 use tidewater_pool::{Bell, Pool};
 
 use crate::events::{Event, Events};
-use crate::lane::Lane;
 use crate::os::Priority;
 use crate::threads;
 use crate::transport::{Inbox, Transport};
+use tidewater_cluster::Lane;
 
 /// Runs whichever engine the node has been given, if any.
 pub(crate) struct EngineRunner {

@@ -24,7 +24,6 @@ mod events;
 mod gateway;
 mod http;
 mod job;
-mod lane;
 mod metrics;
 mod os;
 mod problem;

@@ -11,7 +11,7 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use tidewater_cluster::{Announcement, Backpressure, Statistics, Status, Timing};
 
-use crate::lane::Lane;
+use tidewater_cluster::Lane;
 
 type Labelled<M, const N: usize> = Family<[(&'static str, String); N], M>;
 
@@ -249,7 +249,7 @@ impl Collector for Readings {
             ("fragment_bytes", "Fragments on this node's disk", self.fragment_bytes),
             ("quarantined_copies", "Logs given up and kept here", self.quarantined_copies),
             ("missing_fragments", "Fragments to rebuild, or to check", ledger.missing_fragments),
-            ("scan_age_seconds", "Since every fragment was checked", ledger.scan_age.as_secs()),
+            ("scrub_age_seconds", "Since every fragment was checked", ledger.scrub_age.as_secs()),
             ("pending_bytes", "Input taken but not acknowledged", ledger.pending_bytes),
             ("producer_names", "Producers' names that are kept for good", ledger.producer_names),
             ("ledger_term", "The Raft term", ledger.term),

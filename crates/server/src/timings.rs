@@ -39,6 +39,15 @@ pub(crate) const SHORTEST_REDIAL_PAUSE: Duration = Duration::from_millis(50);
 /// would wait minutes, backing off so far that a healed network would sit idle for as long as it
 /// had been broken.
 pub(crate) const PEER_SILENCE: Duration = Duration::from_secs(2);
+/// How long batches and records may keep other messages waiting in the network's queues. A tenth
+/// of the latency target would do for heartbeats, and shaped links begin to drop at about 50 ms.
+pub(crate) const URGENT_QUEUE_TARGET: Duration = Duration::from_millis(30);
+/// The same for checkpoints and repair. Each of an epoch's dozens of hops may wait this long.
+pub(crate) const BULK_QUEUE_TARGET: Duration = Duration::from_millis(8);
+/// After this long, or twice that, a connection's quickest round trip is measured afresh.
+pub(crate) const PATH_MEMORY: Duration = Duration::from_secs(10);
+/// How much longer that may have become. It is also the most queue that can pass for distance.
+pub(crate) const MOST_PATH_GROWTH: Duration = Duration::from_millis(100);
 /// How often the log repeats that a peer is misconfigured.
 pub(crate) const COMPLAIN_EVERY: Duration = Duration::from_secs(30);
 

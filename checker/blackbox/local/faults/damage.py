@@ -35,7 +35,7 @@ def rot(nemesis: Nemesis) -> None:
         os.utime(path, ns=(before.st_atime_ns, before.st_mtime_ns))
 
     def scanned(node: int) -> bool:
-        return nemesis.metrics(node).get("scan_age_seconds", inf) + 1 < now() - since
+        return nemesis.metrics(node).get("scrub_age_seconds", inf) + 1 < now() - since
 
     _harm_fragments(nemesis, quietly)
     since = now()

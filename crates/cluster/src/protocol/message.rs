@@ -4,14 +4,18 @@
 //! (reports, pings, questions) or repaired by one that is (announcements).
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 use tidewater_ledger::{self as ledger, NodeId, Urgency};
 use tidewater_progress::{Epoch, Generation};
 
+use super::lane::Lane;
 use crate::Announcement;
 use crate::overlay::Bundle;
 use crate::protocol::heartbeat::{Bulletin, Report};
 use crate::protocol::question::{Answer, Question};
 
+/// A longer message is a payload, however urgent it is.
+const CONTROL_BYTES: usize = 64 << 10;
 /// An answer of this size or more yields to the dataflow.
 const BULK_BYTES: usize = 256 << 10;
 
@@ -70,6 +74,39 @@ impl Message {
             Wire::Direct(body) => body.size(),
             Wire::Bundle(bundle) => bundle.size(),
         }
+    }
+
+    /// The lane that it belongs in.
+    pub fn lane(&self, urgency: Urgency) -> Lane {
+        let is_payload = self.for_ledger().is_some_and(ledger::Message::is_payload);
+        match urgency {
+            Urgency::Bulk => Lane::Bulk,
+            Urgency::Urgent if is_payload || self.size() > CONTROL_BYTES => Lane::Payload,
+            Urgency::Urgent => Lane::Control,
+        }
+    }
+
+    /// The fragment that it carries to its holder or reader, if any.
+    pub fn fragment(&self) -> Option<&Bytes> {
+        self.for_ledger()?.fragment()
+    }
+
+    /// Its encoding in two parts, of which the second is that fragment, uncopied.
+    pub fn encode(&self) -> [Bytes; 2] {
+        let Some(fragment) = self.fragment() else {
+            let mut bytes = Vec::with_capacity(self.size() + 64);
+            borsh::to_writer(&mut bytes, self).expect("a message fits in memory");
+            return [bytes.into(), Bytes::new()];
+        };
+        let len = borsh::object_length(self).expect("a message fits in memory");
+        let mut head = vec![0; len - fragment.len()];
+        // This runs out of room just where the fragment begins.
+        borsh::to_writer(head.as_mut_slice(), self).ok();
+        [head.into(), fragment.clone()]
+    }
+
+    fn for_ledger(&self) -> Option<&ledger::Message> {
+        if let Wire::Direct(Body::Ledger(message)) = &self.0 { Some(message) } else { None }
     }
 }
 

@@ -3,6 +3,7 @@
 pub(crate) mod announcements;
 pub(crate) mod chain;
 pub(crate) mod heartbeat;
+pub(crate) mod lane;
 pub(crate) mod message;
 pub(crate) mod question;
 pub(crate) mod request;

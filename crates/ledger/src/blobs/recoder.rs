@@ -4,8 +4,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::Context;
-use super::reader::Reader;
+use super::context::Context;
+use super::read::Reader;
+use super::write::Writer;
 use crate::{BlobId, NodeId, Urgency};
 
 /// How much is copied at once.
@@ -16,7 +17,7 @@ struct Job {
     /// The copy that is being read, until it has been.
     reading: Option<BlobId>,
     len: u64,
-    give_up_at: Duration,
+    progressed_at: Duration,
 }
 
 #[derive(Default)]
@@ -33,31 +34,37 @@ impl Recoder {
         Some(name)
     }
 
-    /// The work of each heartbeat.
-    pub fn tend(&mut self, reader: &mut Reader, context: &mut Context) {
+    /// The work of each heartbeat. A copy that has stalled, or never committed, is begun again.
+    pub fn on_heartbeat(&mut self, reader: &mut Reader, writer: &Writer, context: &Context) {
         let (state, now) = (context.state, context.now);
         let stale = state.catalog().stale();
-        self.jobs.retain(|name, job| stale.contains(name) && now < job.give_up_at);
+        self.jobs.retain(|&name, job| {
+            if job.reading.map_or_else(|| writer.is_replacing(name), |it| reader.is_progressing(it))
+            {
+                job.progressed_at = now;
+            }
+            stale.contains(&name) && now < job.progressed_at + context.stall_timeout()
+        });
         // With some of the new nodes missing, the copies would have to be far larger.
         if stale.is_empty() || !state.joiners_are_ready(context.reachable) {
             return;
         }
         let target = state.membership().target().iter();
-        let crew: Vec<NodeId> = target.filter(|&node| context.reachable.contains(node)).collect();
-        let Some(place) = crew.iter().position(|&node| node == context.config.node) else { return };
-        for &name in stale.iter().filter(|name| name.turn() as usize % crew.len() == place) {
+        let copiers: Vec<NodeId> =
+            target.filter(|&node| context.reachable.contains(node)).collect();
+        let Some(place) = copiers.iter().position(|&node| node == context.config.node) else {
+            return;
+        };
+        for &name in stale.iter().filter(|name| name.turn() as usize % copiers.len() == place) {
             if !self.has_room() {
                 break;
             }
             if let Some((copy, coding)) = state.catalog().locate(name)
                 && !self.jobs.contains_key(&name)
             {
-                let give_up_at = now
-                    + context.config.request_timeout
-                    + 4 * context.patience_for(coding.len)
-                    + 2 * reader.congestion();
-                self.jobs.insert(name, Job { reading: Some(copy), len: coding.len, give_up_at });
-                reader.read((copy, coding, Urgency::Bulk), None, context);
+                self.jobs
+                    .insert(name, Job { reading: Some(copy), len: coding.len, progressed_at: now });
+                reader.read((copy, coding, Urgency::Bulk), None, now);
             }
         }
     }

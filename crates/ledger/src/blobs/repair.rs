@@ -1,18 +1,17 @@
 //! Keeps this node's share whole: rebuilds the fragments that it lacks from the other nodes'.
+//!
+//! Rebuilding a fragment means fetching its whole blob. So one that its writer still has queued is
+//! waited for, and only so much is rebuilt at once.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use super::Context;
-use super::reader::Reader;
-use super::shelf::Shelf;
-use crate::{BlobId, Urgency};
+use super::context::Context;
+use super::read::Reader;
+use super::store::FragmentStore;
+use crate::{BlobId, NodeId, Urgency};
 
-/// A descriptor commits without the slowest holders, whose fragments may still be on their way.
-const GRACE: Duration = Duration::from_secs(2);
-
-/// Rebuilding a fragment means fetching its whole blob, so only so much is done at once. Each fetch
-/// costs packets, so a small cluster, whose blobs take few, rebuilds more of them at a time.
+/// Each fetch costs packets, so a small cluster, whose blobs take few, rebuilds more at a time.
 const MAX_FETCHES: u32 = 512;
 const MAX_BLOBS: usize = 128;
 const MAX_BYTES: u64 = 8 << 20;
@@ -20,14 +19,21 @@ const MAX_BYTES: u64 = 8 << 20;
 struct Rebuild {
     len: u64,
     fetches: u32,
-    /// When its place goes to another, and it joins the back of the queue.
-    give_up_at: Duration,
+    progressed_at: Duration,
 }
 
 #[derive(Default)]
 pub(super) struct Repair {
+    /// With the time at which each is due.
     queue: VecDeque<(Duration, BlobId)>,
     under_way: BTreeMap<BlobId, Rebuild>,
+    /// The oldest blob that each writer last said it still owes this node, and when it said so.
+    owed: BTreeMap<NodeId, (BlobId, Duration)>,
+}
+
+/// A writer that still owes a fragment pings its holder at least twice in this time.
+fn grace(context: &Context) -> Duration {
+    2 * context.longest_probe_interval()
 }
 
 impl Repair {
@@ -35,34 +41,48 @@ impl Repair {
         self.under_way.contains_key(&blob)
     }
 
-    /// Starts as many rebuilds as are due and fit.
-    pub fn advance(&mut self, shelf: &mut Shelf, reader: &mut Reader, context: &mut Context) {
-        let now = context.now;
-        self.queue.extend(shelf.newly_missing.drain(..).map(|blob| (now + GRACE, blob)));
-        // One that failed on a full disk keeps its place until it is given up, which paces retries.
-        let is_over = |blob: &BlobId, rebuild: &mut Rebuild| {
-            !shelf.missing().contains(blob) || now >= rebuild.give_up_at
+    pub fn note_owed(&mut self, writer: NodeId, oldest: Option<BlobId>, now: Duration) {
+        match oldest {
+            Some(oldest) => self.owed.insert(writer, (oldest, now)),
+            None => self.owed.remove(&writer),
         };
-        for (blob, _) in self.under_way.extract_if(.., is_over) {
+    }
+
+    fn is_on_its_way(&self, blob: BlobId, context: &Context) -> bool {
+        let owed = self.owed.get(&blob.node);
+        owed.is_some_and(|&(oldest, at)| oldest <= blob && context.now < at + grace(context))
+    }
+
+    /// Starts as many rebuilds as are due and fit. One that has stalled joins the back of the queue.
+    pub fn advance(&mut self, store: &mut FragmentStore, reader: &mut Reader, context: &Context) {
+        let (now, due) = (context.now, context.now + grace(context));
+        self.queue.extend(store.take_newly_missing().into_iter().map(|blob| (due, blob)));
+        // One that failed on a full disk keeps its place for a while, which paces its retries.
+        let is_over = |&blob: &BlobId, rebuild: &mut Rebuild| {
+            if reader.is_progressing(blob) || store.is_writing(blob) {
+                rebuild.progressed_at = now;
+            }
+            !store.lacks(blob) || now >= rebuild.progressed_at + 2 * grace(context)
+        };
+        for (blob, _) in self.under_way.extract_if(.., is_over).collect::<Vec<_>>() {
             reader.cancel_if_unwanted(blob);
-            if shelf.missing().contains(&blob) {
-                self.queue.push_back((now + GRACE, blob));
-            }
+            self.queue.extend(store.lacks(blob).then_some((due, blob)));
         }
-        while let Some(&(due, blob)) = self.queue.front() {
-            if let Some(coding) =
-                context.state.coding(blob).filter(|_| shelf.missing().contains(&blob))
-            {
-                if now < due || !self.has_room() || context.incarnation.is_none() {
-                    break;
-                }
-                let give_up_at =
-                    now + 2 * GRACE + 4 * context.patience_for(coding.len) + reader.congestion();
-                self.under_way
-                    .insert(blob, Rebuild { len: coding.len, fetches: coding.needed, give_up_at });
-                reader.read((blob, coding, Urgency::Bulk), None, context);
+        while context.incarnation.is_some()
+            && self.has_room()
+            && let Some((_, blob)) = self.queue.pop_front_if(|(due, _)| *due <= now)
+        {
+            let Some(coding) = context.state.coding(blob).filter(|_| store.lacks(blob)) else {
+                continue;
+            };
+            if self.is_on_its_way(blob, context) || store.is_writing(blob) {
+                self.queue.push_back((due, blob));
+            } else {
+                let rebuild =
+                    Rebuild { len: coding.len, fetches: coding.needed, progressed_at: now };
+                self.under_way.insert(blob, rebuild);
+                reader.read((blob, coding, Urgency::Bulk), None, now);
             }
-            self.queue.pop_front();
         }
     }
 

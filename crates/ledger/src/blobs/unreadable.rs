@@ -9,8 +9,8 @@
 //! The fragments may be on a node that is down, so the leader keeps trying to read what is listed, and
 //! has each blob struck off once any read of it succeeds.
 
-use super::Context;
-use super::reader::Reader;
+use super::context::Context;
+use super::read::Reader;
 use crate::state::Action;
 use crate::{BlobId, Urgency};
 
@@ -30,11 +30,11 @@ impl Unreadable {
     }
 
     /// The work of each heartbeat. Returns the correction to the list, if this node has one.
-    pub fn tend(
+    pub fn on_heartbeat(
         &mut self,
         reader: &mut Reader,
         leads: bool,
-        context: &mut Context,
+        context: &Context,
     ) -> Option<Action> {
         let state = context.state;
         let listed = state.catalog().unreadable();
@@ -42,7 +42,7 @@ impl Unreadable {
         for &blob in listed.iter().take(if leads { MAX_BLOBS } else { 0 }) {
             let coding = state.coding(blob).expect("only what is referred to is listed");
             if bytes < MAX_BYTES {
-                reader.read((blob, coding, Urgency::Bulk), None, context);
+                reader.read((blob, coding, Urgency::Bulk), None, context.now);
             }
             bytes += coding.len;
         }

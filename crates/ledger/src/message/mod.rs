@@ -5,6 +5,7 @@ mod rejoin;
 mod relay;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 
 pub(crate) use self::raft::{Kind, LogTail, RaftMessage, StoredSnapshot};
 pub(crate) use self::rejoin::{LogSummary, ProbeReply, RejoinMessage};
@@ -26,6 +27,28 @@ impl Message {
     /// The length of its encoding, found without copying payloads.
     pub fn size(&self) -> usize {
         borsh::object_length(self).unwrap_or(usize::MAX)
+    }
+
+    /// Whether it carries fragments, or must keep its place behind them.
+    pub fn is_payload(&self) -> bool {
+        let envelope = match &self.body {
+            Body::Envelope(envelope) | Body::Relay(RelayMessage::Passed { envelope, .. }) => {
+                Some(envelope)
+            }
+            Body::Relay(RelayMessage::Spread(envelopes)) => {
+                envelopes.first().map(|(_, envelope)| envelope)
+            }
+            _ => None,
+        };
+        matches!(envelope, Some(Envelope::Fragment(message)) if message.queue().is_some())
+    }
+
+    /// The fragment with which its encoding ends, if it does. A host need not copy that.
+    pub fn fragment(&self) -> Option<&Bytes> {
+        match &self.body {
+            Body::Envelope(Envelope::Fragment(message)) => message.fragment(),
+            _ => None,
+        }
     }
 }
 

@@ -83,8 +83,10 @@ pub(crate) enum Action {
         add: Vec<BlobId>,
         remove: Vec<BlobId>,
     },
+    /// Gives blobs that are still being written a new lifetime, unless they have expired.
+    Extend(Vec<BlobId>),
     /// Takes back this run's confirmations of the unclaimed blobs that expire by that tick.
-    Disavow {
+    Revoke {
         node: NodeId,
         through: u64,
     },

@@ -17,6 +17,7 @@ mod checkpoints;
 mod command;
 mod epochs;
 mod generations;
+mod lifetimes;
 mod members;
 mod name_allowance;
 mod runs;
@@ -41,6 +42,8 @@ pub(crate) use self::command::{
 use self::epochs::Epochs;
 pub use self::epochs::{EpochRecord, MissingBatch};
 use self::generations::Generations;
+pub(crate) use self::lifetimes::LIFETIME_TICKS;
+use self::lifetimes::Lifetimes;
 use self::members::Members;
 pub use self::members::Resize;
 use self::runs::Runs;
@@ -69,6 +72,7 @@ pub struct State {
     generations: Generations,
     checkpoints: Checkpoints,
     catalog: Catalog,
+    lifetimes: Lifetimes,
 }
 
 /// Reading it.
@@ -201,12 +205,17 @@ impl State {
         self.runs.synced_by(node)
     }
 
-    pub(crate) fn disavowed_through(&self, node: NodeId) -> u64 {
-        self.runs.disavowed_through(node)
+    pub(crate) fn revoked_through(&self, node: NodeId) -> u64 {
+        self.runs.revoked_through(node)
     }
 
     pub(crate) fn has_spoken(&self, node: NodeId) -> bool {
         self.runs.has_spoken(node)
+    }
+
+    /// The last tick of the clock at which a descriptor of `blob` may commit.
+    pub(crate) fn expiry(&self, blob: BlobId) -> u64 {
+        self.lifetimes.expiry(blob)
     }
 
     pub(crate) fn catalog(&self) -> &Catalog {
@@ -255,7 +264,7 @@ impl State {
     /// Fragments land before their descriptor, and can be gone by the time it commits: swept as
     /// orphans, or lost with the disk of a holder that has restarted or found damage since.
     fn is_stored_for(&self, set: &NodeSet, descriptor: &Descriptor) -> bool {
-        self.clock <= descriptor.blob.expires
+        self.clock <= self.expiry(descriptor.blob)
             && is_readable_by(
                 set,
                 &self.runs.unbroken_holders(descriptor),
@@ -286,6 +295,7 @@ impl State {
             generations: Generations::default(),
             checkpoints: Checkpoints::default(),
             catalog: Catalog::default(),
+            lifetimes: Lifetimes::default(),
         }
     }
 
@@ -304,7 +314,10 @@ impl State {
 
     fn apply_command(&mut self, command: Command, at: Position, changes: &mut Changes) {
         match command {
-            Command::Tick => self.clock += 1,
+            Command::Tick => {
+                self.clock += 1;
+                self.lifetimes.forget_expired(self.clock);
+            }
             Command::Synced { through, nodes } => self.runs.note_synced(through, &nodes),
             Command::CloseOpenEpoch => self.close_open_epoch(changes),
             Command::AdvanceMembership { version } => self.advance_membership(version, at, changes),
@@ -388,8 +401,12 @@ impl State {
                 self.catalog.list_unreadable(add, &remove);
                 Ok(())
             }
-            Action::Disavow { node, through } => {
-                self.runs.disavow(node, through);
+            Action::Extend(blobs) => {
+                blobs.into_iter().for_each(|blob| self.lifetimes.extend(blob, self.clock));
+                Ok(())
+            }
+            Action::Revoke { node, through } => {
+                self.runs.revoke(node, through);
                 Ok(())
             }
         };

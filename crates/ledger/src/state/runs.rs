@@ -28,7 +28,7 @@ pub(crate) struct Start {
 struct Run {
     start: Start,
     /// No descriptor may count on it for a blob that expires by this tick.
-    disavowed_through: u64,
+    revoked_through: u64,
     /// It no longer waits for requests with a lower serial.
     floor: u64,
     applied: BTreeSet<u64>,
@@ -50,8 +50,8 @@ impl Runs {
         self.synced.get(node.index()).copied().unwrap_or_default()
     }
 
-    pub fn disavowed_through(&self, node: NodeId) -> u64 {
-        self.latest.get(&node).map_or(0, |run| run.disavowed_through)
+    pub fn revoked_through(&self, node: NodeId) -> u64 {
+        self.latest.get(&node).map_or(0, |run| run.revoked_through)
     }
 
     /// Whether any request has come from its latest run, which shows that it has caught up.
@@ -64,14 +64,14 @@ impl Runs {
         // Every node does this for every blob, so it is one pass and not a search for each holder.
         let unbroken = self.latest.iter().filter(|(_, it)| {
             it.start.incarnation.0 <= descriptor.as_of
-                && it.disavowed_through < descriptor.blob.expires
+                && it.revoked_through < descriptor.blob.expires
         });
         unbroken.map(|(&node, _)| node).filter(|&node| descriptor.holders.contains(node)).collect()
     }
 
     /// Returns whether the node has run before.
     pub fn start(&mut self, node: NodeId, start: Start) -> bool {
-        let run = Run { start, disavowed_through: 0, floor: 0, applied: BTreeSet::new() };
+        let run = Run { start, revoked_through: 0, floor: 0, applied: BTreeSet::new() };
         self.latest.insert(node, run).is_some()
     }
 
@@ -86,9 +86,9 @@ impl Runs {
         serial >= run.floor && run.applied.insert(serial)
     }
 
-    pub fn disavow(&mut self, node: NodeId, through: u64) {
+    pub fn revoke(&mut self, node: NodeId, through: u64) {
         if let Some(run) = self.latest.get_mut(&node) {
-            run.disavowed_through = through.max(run.disavowed_through);
+            run.revoked_through = through.max(run.revoked_through);
         }
     }
 

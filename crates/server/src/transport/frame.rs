@@ -1,35 +1,36 @@
 //! Messages as frames, so that a small urgent message can pass a large one on the same connection.
 //!
 //! ```text
-//! | lane: u8 | remaining: u32 | body's checksum: u32 | header's checksum: u32 | body |
+//! | lane: u8 | length: u16 | remaining: u32 | body's checksum: u32 | header's checksum: u32 | body |
 //! ```
 //!
-//! `remaining` counts what is left of the lane's current message, and the body is as much of that as
-//! fits a frame. Within a lane, messages keep their order.
+//! `remaining` counts what is left of the lane's current message, and the body is the first `length`
+//! bytes of that. Within a lane, messages keep their order.
 //!
 //! TCP's own checksum misses one fault in 65,536, and a damaged record would become a wrong answer.
 //! The header is checked apart, or a damaged length would leave us waiting for a body for ever.
 
 use std::collections::VecDeque;
 use std::io;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
+use bytes::buf::Chain;
 use bytes::{Buf, Bytes};
 
 use super::recall::Stamp;
-use super::window::Throttle;
-use crate::lane::Lane;
+use super::window::{Senders, Window};
+use tidewater_cluster::Lane;
 
 /// The longest that one message can hold up a more urgent one: 0.16 ms at 200 MB/s.
 const FRAME_BYTES: usize = 32 << 10;
-/// No message is longer, and no lane queues more.
+/// No message is longer, and no lane queues more. Senders keep to far less, by windows of their own.
 pub(super) const MAX_LANE_BYTES: usize = 256 << 20;
-const HEADER_BYTES: usize = 13;
+const HEADER_BYTES: usize = 15;
 /// In place of a lane, marks a frame that only shows the connection to be alive.
 const PING: u8 = 0xFF;
 /// In place of a lane, marks a frame that holds a [`Stamp`].
 const STAMP: u8 = 0xFE;
-/// Added to a lane, these mark the end of its [`Throttle`]'s stretch, and the answer to that.
+/// Added to a lane, these mark the end of its [`Window`]'s stretch, and the answer to that.
 const MARK: u8 = 0x40;
 const ECHO: u8 = 0x80;
 
@@ -38,12 +39,14 @@ pub(super) struct Framer {
     lanes: [Queue; Lane::ALL.len()],
     ping: bool,
     echoes_owed: Vec<Lane>,
+    /// For how long some lane has had a message and a full window, and since when one has now.
+    held_back: (Duration, Option<Instant>),
 }
 
 struct Queue {
-    messages: VecDeque<Bytes>,
+    messages: VecDeque<Chain<Bytes, Bytes>>,
     bytes: usize,
-    throttle: Throttle,
+    window: Window,
 }
 
 /// A frame that is about a lane, and not in it.
@@ -54,19 +57,24 @@ pub(super) enum Signal {
 
 impl Default for Framer {
     fn default() -> Framer {
-        let queue =
-            |lane| Queue { messages: VecDeque::new(), bytes: 0, throttle: Throttle::of(lane) };
-        Framer { lanes: Lane::ALL.map(queue), ping: false, echoes_owed: Vec::new() }
+        let queue = |lane| Queue { messages: VecDeque::new(), bytes: 0, window: Window::of(lane) };
+        Framer {
+            lanes: Lane::ALL.map(queue),
+            ping: false,
+            echoes_owed: Vec::new(),
+            held_back: Default::default(),
+        }
     }
 }
 
 impl Framer {
     /// Returns false, dropping the message, if its lane is full.
-    pub(super) fn push(&mut self, lane: Lane, message: Bytes) -> bool {
-        let queue = &mut self.lanes[lane as usize];
-        let fits = queue.bytes + message.len() <= MAX_LANE_BYTES;
+    pub(super) fn push(&mut self, lane: Lane, [head, tail]: [Bytes; 2], senders: &Senders) -> bool {
+        let (queue, message) = (&mut self.lanes[lane as usize], head.chain(tail));
+        let fits = queue.bytes + message.remaining() <= MAX_LANE_BYTES;
         if fits {
-            queue.bytes += message.len();
+            queue.window.join(senders);
+            queue.bytes += message.remaining();
             queue.messages.push_back(message);
         }
         fits
@@ -80,13 +88,13 @@ impl Framer {
     pub(super) fn handle(&mut self, signal: Signal) {
         match signal {
             Signal::Mark(lane) => self.echoes_owed.push(lane),
-            Signal::Echo(lane) => self.lanes[lane as usize].throttle.echoed(Instant::now()),
+            Signal::Echo(lane) => self.lanes[lane as usize].window.echoed(Instant::now()),
         }
     }
 
     /// Whether there is nothing that may be sent now.
     pub(super) fn is_idle(&self) -> bool {
-        let is_idle = |queue: &Queue| queue.messages.is_empty() || !queue.throttle.is_open();
+        let is_idle = |queue: &Queue| queue.messages.is_empty() || !queue.window.is_open();
         !self.ping && self.echoes_owed.is_empty() && self.lanes.iter().all(is_idle)
     }
 
@@ -108,32 +116,51 @@ impl Framer {
         }
         for (lane, queue) in (0u8..).zip(&mut self.lanes) {
             while out.len() < enough
-                && queue.throttle.is_open()
+                && queue.window.is_open()
                 && let Some(message) = queue.messages.front_mut()
             {
-                let len = write_frame(out, lane, message);
-                if queue.throttle.count(len, Instant::now) {
+                let body = message.chunk();
+                let len = body.len().min(queue.window.frame_bytes()).min(FRAME_BYTES);
+                write_part(out, lane, &body[..len], message.remaining());
+                if queue.window.count(len, Instant::now) {
                     write_frame(out, MARK + lane, &[]);
                 }
                 message.advance(len);
                 queue.bytes -= len;
-                if message.is_empty() {
+                if !message.has_remaining() {
                     queue.messages.pop_front();
                 }
             }
+            if queue.messages.is_empty() {
+                queue.window.leave();
+            }
         }
+        if self.lanes.iter().any(|queue| !queue.messages.is_empty() && !queue.window.is_open()) {
+            self.held_back.1.get_or_insert_with(Instant::now);
+        } else {
+            self.held_back = (self.time_held_back(), None);
+        }
+    }
+
+    pub(super) fn time_held_back(&self) -> Duration {
+        self.held_back.0 + self.held_back.1.map_or(Duration::ZERO, |since| since.elapsed())
     }
 }
 
-/// Appends a frame with the start of `message`, and returns how much of that it holds.
-fn write_frame(out: &mut Vec<u8>, lane: u8, message: &[u8]) -> usize {
-    let (start, body) = (out.len(), &message[..message.len().min(FRAME_BYTES)]);
+/// Appends a frame that stands alone.
+fn write_frame(out: &mut Vec<u8>, lane: u8, body: &[u8]) {
+    write_part(out, lane, body, body.len());
+}
+
+/// Appends a frame with the first of the bytes `remaining` of a message.
+fn write_part(out: &mut Vec<u8>, lane: u8, body: &[u8], remaining: usize) {
+    let start = out.len();
     out.push(lane);
-    out.extend((message.len() as u32).to_le_bytes());
+    out.extend((body.len() as u16).to_le_bytes());
+    out.extend((remaining as u32).to_le_bytes());
     out.extend(crc32fast::hash(body).to_le_bytes());
     out.extend(crc32fast::hash(&out[start..]).to_le_bytes());
     out.extend_from_slice(body);
-    body.len()
 }
 
 /// Puts the frames of one connection back together.
@@ -161,11 +188,11 @@ impl Deframer {
     ) -> io::Result<usize> {
         let mut rest = input;
         while let Some((header, after)) = rest.split_first_chunk::<HEADER_BYTES>() {
-            let (lane, remaining, body_sum, header_sum): (u8, u32, u32, u32) =
+            let (lane, len, remaining, body_sum, header_sum): (u8, u16, u32, u32, u32) =
                 borsh::from_slice(header)?;
             verify(&header[..HEADER_BYTES - 4], header_sum)?;
             let remaining = remaining as usize;
-            let Some((body, after)) = after.split_at_checked(remaining.min(FRAME_BYTES)) else {
+            let Some((body, after)) = after.split_at_checked(len.into()) else {
                 break;
             };
             verify(body, body_sum)?;
@@ -194,7 +221,7 @@ impl Deframer {
 
 impl Partial {
     fn add(&mut self, remaining: usize, frame: &[u8]) -> io::Result<Option<Bytes>> {
-        if remaining > MAX_LANE_BYTES {
+        if remaining > MAX_LANE_BYTES || frame.len() > remaining {
             return Err(bad("a length over the limit"));
         } else if self.remaining == 0 {
             self.bytes.reserve_exact(remaining);
@@ -222,6 +249,11 @@ mod tests {
 
     use super::*;
 
+    fn push(framer: &mut Framer, lane: Lane, mut message: Bytes) -> bool {
+        let head = message.split_to(message.len() % 100);
+        framer.push(lane, [head, message], &Senders::default())
+    }
+
     /// Feeds `wire` to a deframer `step` bytes at a time.
     fn deframe(wire: &[u8], step: usize) -> io::Result<Vec<(Lane, Bytes)>> {
         let (mut deframer, mut buffer, mut messages) = (Deframer::default(), vec![], vec![]);
@@ -239,9 +271,9 @@ mod tests {
     #[test]
     fn an_urgent_message_passes_a_bulk_one_that_is_half_sent() {
         let (mut framer, mut wire) = (Framer::default(), Vec::new());
-        framer.push(Lane::Bulk, vec![7; 1 << 20].into());
+        push(&mut framer, Lane::Bulk, vec![7; 1 << 20].into());
         framer.fill(&mut wire, 1);
-        framer.push(Lane::Control, "vote".into());
+        push(&mut framer, Lane::Control, "vote".into());
         let one_frame_more = wire.len() + 1;
         framer.fill(&mut wire, one_frame_more);
         assert_eq!(deframe(&wire, 999).unwrap(), [(Lane::Control, "vote".into())]);
@@ -250,8 +282,8 @@ mod tests {
     #[test]
     fn bulk_waits_for_echoes_and_control_never_does() {
         let (mut framer, mut wire) = (Framer::default(), Vec::new());
-        framer.push(Lane::Bulk, vec![7; 1 << 20].into());
-        framer.push(Lane::Control, vec![7; 9 << 20].into());
+        push(&mut framer, Lane::Bulk, vec![7; 1 << 20].into());
+        push(&mut framer, Lane::Control, vec![7; 9 << 20].into());
         framer.fill(&mut wire, usize::MAX);
         assert!(framer.is_idle() && deframe(&wire, 999).unwrap().len() == 1);
         framer.handle(Signal::Echo(Lane::Bulk));
@@ -261,9 +293,9 @@ mod tests {
     #[test]
     fn a_full_lane_drops_messages_and_spares_the_others() {
         let (mut framer, message) = (Framer::default(), Bytes::from(vec![0; 1 << 20]));
-        let taken = (0..999).filter(|_| framer.push(Lane::Bulk, message.clone())).count();
+        let taken = (0..999).filter(|_| push(&mut framer, Lane::Bulk, message.clone())).count();
         assert_eq!(taken << 20, MAX_LANE_BYTES);
-        assert!(framer.push(Lane::Control, message));
+        assert!(push(&mut framer, Lane::Control, message));
     }
 
     proptest! {
@@ -275,7 +307,7 @@ mod tests {
             let (mut framer, mut wire, mut sent) = (Framer::default(), vec![], vec![]);
             for (lane, len, send_some) in plan {
                 let message: Bytes = (0..len).map(|at| (at % 251 + sent.len()) as u8).collect();
-                framer.push(Lane::ALL[lane], message.clone());
+                push(&mut framer, Lane::ALL[lane], message.clone());
                 sent.push((Lane::ALL[lane], message));
                 if send_some {
                     let enough = wire.len() + 1;
@@ -300,7 +332,7 @@ mod tests {
             flip in 1..=255u8,
         ) {
             let mut wire = Vec::new();
-            messages.iter().for_each(|message| _ = write_frame(&mut wire, 0, message));
+            messages.iter().for_each(|message| write_frame(&mut wire, 0, message));
             let at = at % wire.len();
             wire[at] ^= flip;
             let mut received = Vec::new();
@@ -315,7 +347,7 @@ mod tests {
         #[test]
         fn no_frames_make_the_deframer_panic(frames in vec((0..6u8, 0..3 * FRAME_BYTES), 0..9)) {
             let mut wire = Vec::new();
-            frames.iter().for_each(|&(lane, len)| _ = write_frame(&mut wire, lane, &vec![0; len]));
+            frames.iter().for_each(|&(lane, len)| write_part(&mut wire, lane, &vec![0; len % (FRAME_BYTES + 1)], len / 2));
             let _ = deframe(&wire, 9999);
         }
     }

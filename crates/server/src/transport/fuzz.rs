@@ -18,8 +18,8 @@ use tidewater_cluster::Message;
 use super::frame::Deframer;
 use super::handshake::HELLO_BYTES;
 use super::recall::RECALL_BYTES;
-use crate::lane::Lane;
 use crate::{Config, Fields, Invalid, Job, Options, Row, Server};
+use tidewater_cluster::Lane;
 
 const ROWS: &str = "n\n1\n2\n3\n4\n5\n6\n7\n8\n";
 

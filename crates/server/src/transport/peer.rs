@@ -19,8 +19,9 @@ use tokio::time::{Instant, sleep};
 use super::continuity::Continuity;
 use super::frame::{Deframer, Framer, Signal};
 use super::recall::Memory;
-use crate::lane::Lane;
+use super::window::Senders;
 use crate::timings::PEER_SILENCE;
+use tidewater_cluster::Lane;
 
 /// Frames are gathered into writes of about this size. Once gathered they cannot be overtaken.
 const WRITE_BYTES: usize = 96 << 10;
@@ -73,11 +74,11 @@ struct SendHalf {
 
 impl Peer {
     /// Returns false, dropping the message, if the peer is down or the lane is full.
-    pub(super) fn queue(&self, lane: Lane, message: Bytes) -> bool {
+    pub(super) fn queue(&self, lane: Lane, message: [Bytes; 2], senders: &Senders) -> bool {
         self.used.store(true, Relaxed);
         let queued = match &mut *self.state.lock() {
-            State::Up(half) => return half.framer.push(lane, message),
-            State::Connecting(framer) => framer.push(lane, message),
+            State::Up(half) => return half.framer.push(lane, message, senders),
+            State::Connecting(framer) => framer.push(lane, message, senders),
             State::Down => false,
         };
         self.wanted.notify_one();
@@ -99,6 +100,11 @@ impl Peer {
             Poll::Pending => {}
         }
         half.delegated = true;
+    }
+
+    /// For how long the present connection, if there is one, has waited for its windows.
+    pub(super) fn time_held_back(&self) -> Option<Duration> {
+        self.state.lock().half().map(|half| half.framer.time_held_back())
     }
 
     pub(super) fn is_up(&self) -> bool {

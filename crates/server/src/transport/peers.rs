@@ -12,10 +12,11 @@ use tokio::sync::Notify;
 use super::connect::Identity;
 use super::continuity::Continuity;
 use super::peer::Peer;
+use super::window::Senders;
 use crate::Address;
 use crate::config::MAX_NODES;
-use crate::lane::Lane;
 use crate::metrics::Traffic;
+use tidewater_cluster::Lane;
 
 /// Up to here, every pair stays connected, so that no message ever waits for a handshake. Beyond
 /// it a node talks to few of the others, and keeping the rest alive would be most of its work.
@@ -45,6 +46,7 @@ pub(crate) struct Transport {
     pub(super) initial_nodes: u32,
     /// One for every possible id, since a node that is not listed may call.
     pub(super) peers: Vec<Peer>,
+    pub(super) senders: [Senders; Lane::ALL.len()],
     pub(super) traffic: Traffic,
     pub(super) upkeep: Upkeep,
     /// Raised when a peer is reached after failures.
@@ -70,6 +72,7 @@ impl Transport {
             addresses,
             initial_nodes,
             peers,
+            senders: Default::default(),
             traffic,
             upkeep,
             peer_returned,
@@ -93,8 +96,13 @@ impl Transport {
 
     /// Queues a message, so that it can share a packet with others. Call [`Transport::flush`] next.
     pub(crate) fn queue(&self, to: NodeId, lane: Lane, message: Bytes) {
-        let len = message.len();
-        match self.peers.get(to.0 as usize).is_some_and(|peer| peer.queue(lane, message)) {
+        self.queue_parts(to, lane, [message, Bytes::new()]);
+    }
+
+    /// The same for a message that is in two parts.
+    pub(crate) fn queue_parts(&self, to: NodeId, lane: Lane, message: [Bytes; 2]) {
+        let (len, senders) = (message[0].len() + message[1].len(), &self.senders[lane as usize]);
+        match self.peers.get(to.0 as usize).is_some_and(|peer| peer.queue(lane, message, senders)) {
             true => self.traffic.sent(lane, len),
             false => self.traffic.dropped(lane),
         }
@@ -107,7 +115,8 @@ impl Transport {
         }
     }
 
-    pub(crate) fn send(&self, to: NodeId, lane: Lane, message: Bytes) {
+    #[cfg(test)]
+    pub(super) fn send(&self, to: NodeId, lane: Lane, message: Bytes) {
         self.queue(to, lane, message);
         self.flush(to);
     }
@@ -135,6 +144,16 @@ impl Transport {
     /// Lets another thread tell that a message in its hands has been overtaken by that.
     pub(crate) fn times_deposed(&self) -> u64 {
         self.times_deposed.load(SeqCst)
+    }
+
+    /// For how long, in all, the median connection has had bytes that its congestion window held
+    /// back. The network is this node's limit while that grows about as fast as time passes.
+    #[allow(dead_code, reason = "status does not name the limiting resource yet")]
+    pub(crate) fn time_limited_by_network(&self) -> Duration {
+        let connected = self.peers[..self.addresses.len()].iter().filter_map(Peer::time_held_back);
+        let mut times: Vec<_> = connected.collect();
+        times.sort();
+        times.get(times.len() / 2).copied().unwrap_or_default()
     }
 
     pub(crate) fn connected_peers(&self) -> u64 {

@@ -14,9 +14,9 @@ use super::frame::Deframer;
 use super::recall::{self, Stamp};
 use super::tests::{GONE_BACK, MOMENT, Received, address, get_through, listen, plain, run};
 use super::{Identity, Transport};
-use crate::lane::Lane;
 use crate::metrics::Traffic;
 use crate::{Config, Job, Options, Server};
+use tidewater_cluster::Lane;
 
 const LAGGARD: NodeId = NodeId(0);
 const WITNESS: NodeId = NodeId(1);

@@ -20,9 +20,9 @@ use super::peers::{FULL_MESH_NODES, Upkeep};
 use super::{Identity, Inbox, Transport};
 use crate::Address;
 use crate::Config;
-use crate::lane::Lane;
 use crate::metrics::Traffic;
 use crate::security::Tls;
+use tidewater_cluster::Lane;
 
 pub(super) const MOMENT: Duration = Duration::from_millis(100);
 pub(super) const GONE_BACK: &str = "gone back";

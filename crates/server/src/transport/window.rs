@@ -1,56 +1,111 @@
-//! Keeps one lane from filling the network's own queues.
+//! Keeps the lanes from filling the queues of the kernel and the network.
 //!
-//! Lanes let a heartbeat pass a checkpoint only until both have left this process. TCP then sends
-//! all that the path will hold, which behind a slow link can be seconds' worth. So a lane's bytes go in
-//! *stretches*, each ending in a mark that the peer echoes. Two may be unanswered, and they shrink
-//! while the echoes come late. Control messages are never held back.
+//! Lanes let a vote pass a fragment only until both have left this process. TCP then sends all that
+//! the path will hold, which behind a slow link can be seconds' worth. So each lane of a connection
+//! has a *congestion window*. Its bytes go in *stretches*, each ending in a mark that the peer
+//! echoes, and only two stretches may be unanswered. The time that an echo takes beyond the quickest
+//! shows how long the queues are. Stretches grow while that is nothing, and shrink while it is over
+//! a target, as in TCP Vegas and LEDBAT. Control messages are never held back.
+//!
+//! A node's connections share one link, so they also share the least that a lane may send.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use crate::lane::Lane;
+use tidewater_cluster::Lane;
+
+use crate::timings::{BULK_QUEUE_TARGET, MOST_PATH_GROWTH, PATH_MEMORY, URGENT_QUEUE_TARGET};
 
 const MAX_UNANSWERED: usize = 2;
+/// A shorter stretch would cost more in echoes than it saves in waiting.
+const SHORTEST_STRETCH: usize = 4 << 10;
 const LONGEST_STRETCH: usize = 4 << 20;
 
-pub(super) struct Throttle {
-    stretch: usize,
-    shortest_stretch: usize,
-    /// An echo is late if it takes this much longer than the quickest has, and half as long again.
-    tolerated_queue: Duration,
+/// Counts the connections that have something to send in one lane. Each holds a clone while it does.
+#[derive(Clone, Default)]
+pub(super) struct Senders(Arc<()>);
+
+/// The quickest recent echo, which is what one takes when nothing is queued.
+struct PathDelay {
+    ever: Duration,
+    /// In the last period, and in this one.
+    recent: [Duration; 2],
+    period_began: Option<Instant>,
+}
+
+impl PathDelay {
+    /// A path can grow longer. But a queue that never empties looks the same, so only so much of
+    /// that is believed.
+    fn update(&mut self, took: Duration, now: Instant) -> Duration {
+        if self.period_began.is_none_or(|began| now >= began + PATH_MEMORY) {
+            (self.recent, self.period_began) = ([self.recent[1], took], Some(now));
+        }
+        (self.ever, self.recent[1]) = (self.ever.min(took), self.recent[1].min(took));
+        self.recent[0].min(self.recent[1]).min(self.ever + MOST_PATH_GROWTH)
+    }
+}
+
+pub(super) struct Window {
+    target: Duration,
+    /// The stretch that the node's busy connections may always divide among themselves.
+    shared_stretch: usize,
+    /// The stretch that this connection's echoes have earned.
+    own_stretch: usize,
+    /// Present while the lane has something to send, or waits for an echo.
+    senders: Option<Senders>,
     /// The bytes sent since the last mark.
     sent: usize,
     /// When each unanswered mark was sent.
     marks: VecDeque<Instant>,
-    quickest: Duration,
+    path: PathDelay,
+    /// Since when every echo has been late.
+    late_since: Option<Instant>,
 }
 
-impl Throttle {
-    /// Bulk traffic gives way first. The rest does only when heartbeats are in danger.
-    pub(super) fn of(lane: Lane) -> Throttle {
-        let (stretch, tolerated_millis) = match lane {
-            Lane::Control => (usize::MAX, 0),
-            Lane::Dataflow | Lane::Payload => (256 << 10, 200),
-            Lane::Bulk => (32 << 10, 8),
+impl Window {
+    /// Bulk traffic gives way first, to keep an epoch's many hops short.
+    pub(super) fn of(lane: Lane) -> Window {
+        let (shared_stretch, target) = match lane {
+            Lane::Control => (usize::MAX, Duration::ZERO),
+            Lane::Dataflow | Lane::Payload => (128 << 10, URGENT_QUEUE_TARGET),
+            Lane::Bulk => (32 << 10, BULK_QUEUE_TARGET),
         };
-        Throttle {
-            stretch,
-            shortest_stretch: stretch,
-            tolerated_queue: Duration::from_millis(tolerated_millis),
-            sent: 0,
-            marks: VecDeque::new(),
-            quickest: Duration::MAX,
-        }
+        let path =
+            PathDelay { ever: Duration::MAX, recent: [Duration::MAX; 2], period_began: None };
+        let (senders, sent, marks, late_since) = Default::default();
+        let own_stretch = SHORTEST_STRETCH;
+        Window { target, shared_stretch, own_stretch, senders, sent, marks, path, late_since }
+    }
+
+    /// Says that the lane has something to send.
+    pub(super) fn join(&mut self, senders: &Senders) {
+        self.senders.get_or_insert_with(|| senders.clone());
+    }
+
+    /// Says that it has nothing.
+    pub(super) fn leave(&mut self) {
+        self.senders.take_if(|_| self.marks.is_empty());
+    }
+
+    fn stretch(&self) -> usize {
+        let senders = self.senders.as_ref().map_or(1, |it| Arc::strong_count(&it.0) - 1);
+        self.own_stretch.max(self.shared_stretch / senders.max(1))
     }
 
     pub(super) fn is_open(&self) -> bool {
         self.marks.len() < MAX_UNANSWERED
     }
 
+    /// The most bytes that the next frame should hold.
+    pub(super) fn frame_bytes(&self) -> usize {
+        self.stretch().saturating_sub(self.sent).max(SHORTEST_STRETCH)
+    }
+
     /// Counts bytes that are being sent, and returns whether a mark must follow them.
     pub(super) fn count(&mut self, bytes: usize, now: impl FnOnce() -> Instant) -> bool {
         self.sent += bytes;
-        let is_due = self.sent >= self.stretch;
+        let is_due = self.sent >= self.stretch();
         if is_due {
             self.sent = 0;
             self.marks.push_back(now());
@@ -59,13 +114,21 @@ impl Throttle {
     }
 
     pub(super) fn echoed(&mut self, now: Instant) {
-        let was_open = self.is_open();
-        let Some(took) = self.marks.pop_front().map(|sent_at| now - sent_at) else { return };
-        self.quickest = self.quickest.min(took);
-        if took > self.quickest * 3 / 2 + self.tolerated_queue {
-            self.stretch = (self.stretch * 3 / 4).max(self.shortest_stretch);
-        } else if !was_open {
-            self.stretch = (self.stretch + self.stretch / 4).min(LONGEST_STRETCH);
+        let was_full = !self.is_open();
+        let Some(sent_at) = self.marks.pop_front() else { return };
+        let took = now - sent_at;
+        let path = self.path.update(took, now);
+        let allowed = path + path / 2 + self.target;
+        if took <= allowed {
+            self.late_since = None;
+            if was_full && took <= allowed - self.target / 2 {
+                self.own_stretch = (self.stretch() * 5 / 4).min(LONGEST_STRETCH);
+            }
+        } else if sent_at >= *self.late_since.get_or_insert(now) {
+            // A busy processor makes an echo late now and then. Only a queue outlasts a round trip.
+            let factor = allowed.div_duration_f64(took).clamp(0.25, 0.8);
+            self.own_stretch = ((self.own_stretch as f64 * factor) as usize).max(SHORTEST_STRETCH);
+            self.late_since = Some(now);
         }
     }
 }
@@ -74,22 +137,33 @@ impl Throttle {
 mod tests {
     use super::*;
 
-    /// Sends flat out for 20 s over a link with an endless queue. Returns the share of the link
-    /// that was used, and the longest that anything waited in the queue.
-    fn saturate(bytes_per_second: f64, round_trip: Duration) -> (f64, Duration) {
-        let (began, frame) = (Instant::now(), 32 << 10);
-        let (mut throttle, mut echoes) = (Throttle::of(Lane::Bulk), VecDeque::new());
+    /// Has so many connections send flat out for 20 s, over one link with an endless queue. Returns
+    /// the share of the link that was used, and the longest that anything waited in the queue.
+    fn saturate(
+        (lane, connections): (Lane, usize),
+        bytes_per_second: f64,
+        round_trip: Duration,
+    ) -> (f64, Duration) {
+        let (began, senders, mut echoes) = (Instant::now(), Senders::default(), VecDeque::new());
+        let mut windows: Vec<_> = (0..connections).map(|_| Window::of(lane)).collect();
+        windows.iter_mut().for_each(|window| window.join(&senders));
         let (mut now, mut free_at, mut sent, mut longest) = (began, began, 0, Duration::ZERO);
         while now - began < Duration::from_secs(20) {
-            while throttle.is_open() {
-                longest = longest.max(free_at - now);
-                free_at =
-                    free_at.max(now) + Duration::from_secs_f64(frame as f64 / bytes_per_second);
-                sent += frame;
-                echoes.extend(throttle.count(frame, || now).then_some(free_at + round_trip));
+            for (index, window) in windows.iter_mut().enumerate() {
+                while window.is_open() {
+                    let frame = window.frame_bytes().min(32 << 10);
+                    longest = longest.max(free_at - now);
+                    free_at =
+                        free_at.max(now) + Duration::from_secs_f64(frame as f64 / bytes_per_second);
+                    sent += frame;
+                    echoes.extend(
+                        window.count(frame, || now).then_some((free_at + round_trip, index)),
+                    );
+                }
             }
-            now = echoes.pop_front().unwrap();
-            throttle.echoed(now);
+            let (at, index) = echoes.pop_front().unwrap();
+            now = at;
+            windows[index].echoed(now);
         }
         (sent as f64 / bytes_per_second / (now - began).as_secs_f64(), longest)
     }
@@ -97,8 +171,18 @@ mod tests {
     #[test]
     fn slow_and_distant_links_are_kept_half_busy_with_short_queues() {
         for (bytes_per_second, millis) in [(200e6, 2), (2e6, 2), (20e6, 100)] {
-            let (used, longest) = saturate(bytes_per_second, Duration::from_millis(millis));
+            let (used, longest) =
+                saturate((Lane::Bulk, 1), bytes_per_second, Duration::from_millis(millis));
             assert!(used > 0.5 && longest < Duration::from_millis(200), "{used}, {longest:?}");
+        }
+    }
+
+    #[test]
+    fn many_connections_fill_their_one_link_and_leave_room_for_a_heartbeat() {
+        for (connections, bytes_per_second) in [(15, 200e6), (15, 3e6), (63, 3e6), (127, 12e6)] {
+            let (used, longest) =
+                saturate((Lane::Payload, connections), bytes_per_second, Duration::from_millis(2));
+            assert!(used > 0.9 && longest < Duration::from_millis(400), "{used}, {longest:?}");
         }
     }
 }

@@ -325,7 +325,12 @@ impl World {
         let is_cut = self.events.now() < self.network.path(from, to).cut_until;
         if !is_cut && self.machines[to.index()].process.is_some() {
             let bytes = packet.size();
-            let lane = urgency.map_or(Lane::Dataflow, |urgency| Lane::of_message(bytes, urgency));
+            let lane = match (&packet, urgency) {
+                (Packet::Control(message), Some(urgency)) => {
+                    Lane::ALL[message.lane(urgency) as usize]
+                }
+                _ => Lane::Dataflow,
+            };
             resources.send(from, to, lane, bytes, packet);
         }
     }

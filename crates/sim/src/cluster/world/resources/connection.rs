@@ -5,12 +5,7 @@
 
 use std::collections::VecDeque;
 
-use tidewater_cluster::Urgency;
-
 const FRAME_BYTES: u64 = 32 << 10;
-
-/// A longer message is a payload, however urgent it is.
-const SMALL_MESSAGE_BYTES: usize = 64 << 10;
 
 /// The kinds of traffic, most urgent first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -22,16 +17,7 @@ pub enum Lane {
 }
 
 impl Lane {
-    const ALL: [Lane; 4] = [Lane::Control, Lane::Dataflow, Lane::Payload, Lane::Bulk];
-
-    /// The lane of a message from the node itself, as opposed to its engine.
-    pub fn of_message(bytes: usize, urgency: Urgency) -> Lane {
-        match urgency {
-            Urgency::Bulk => Lane::Bulk,
-            Urgency::Urgent if bytes > SMALL_MESSAGE_BYTES => Lane::Payload,
-            Urgency::Urgent => Lane::Control,
-        }
-    }
+    pub const ALL: [Lane; 4] = [Lane::Control, Lane::Dataflow, Lane::Payload, Lane::Bulk];
 
     /// The lane sends no frame while the connection has this many bytes in flight.
     fn window(self) -> u64 {

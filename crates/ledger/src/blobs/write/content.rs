@@ -7,7 +7,7 @@ use crate::placement::Placement;
 use crate::state::{Action, BatchHeader, BatchId, ChunkHeader, Descriptor};
 use crate::{BlobId, Membership, NewBatch, NewChunk, Ticket, Urgency};
 
-pub(super) enum Content {
+pub(in crate::blobs) enum Content {
     /// Batches that arrived together share a blob, since each blob costs a packet to every node.
     Batches(Vec<(Ticket, NewBatch)>),
     Chunk(Ticket, NewChunk),

@@ -10,7 +10,7 @@ const MAX_BYTES: usize = 64 << 20;
 const MAX_BLOBS: usize = 4096;
 
 #[derive(Default)]
-pub(super) struct Cache {
+pub(in crate::blobs) struct Cache {
     payloads: BTreeMap<BlobId, Bytes>,
     oldest_first: VecDeque<BlobId>,
     bytes: usize,

@@ -5,15 +5,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
+use std::time::Duration;
 
 use bytes::Bytes;
 
 use super::checks::Checks;
-use super::task::Work;
-use super::writer::LIFETIME_TICKS;
-use super::{Context, FragmentMessage, Task};
+use crate::blobs::context::Context;
+use crate::blobs::message::{DiskWaits, FetchId, FragmentMessage, Refusal};
+use crate::blobs::task::{Task, Work};
 use crate::config::planted;
-use crate::message::Envelope;
+use crate::state::LIFETIME_TICKS;
 use crate::{BlobId, DiskError, DiskId, DiskRequest, DiskResult, NodeId, State, Urgency};
 
 /// A fragment that is still unclaimed at this age is probably an orphan.
@@ -29,8 +30,31 @@ enum Job {
     Delete,
 }
 
+/// The disk's unfinished jobs of one kind.
 #[derive(Default)]
-pub(super) struct Shelf {
+struct Outstanding {
+    jobs: usize,
+    /// When one last finished, or the first of them began.
+    since: Duration,
+}
+
+impl Outstanding {
+    fn begin(&mut self, now: Duration) {
+        self.since = if self.jobs == 0 { now } else { self.since };
+        self.jobs += 1;
+    }
+
+    fn finish(&mut self, now: Duration) {
+        (self.jobs, self.since) = (self.jobs - 1, now);
+    }
+
+    fn wait_millis(&self, now: Duration) -> u64 {
+        if self.jobs == 0 { 0 } else { (now - self.since).as_millis() as u64 }
+    }
+}
+
+#[derive(Default)]
+pub(in crate::blobs) struct FragmentStore {
     node: NodeId,
     held: BTreeSet<BlobId>,
     /// Held fragments that the ledger does not refer to, and whether this run synced them. One
@@ -42,18 +66,20 @@ pub(super) struct Shelf {
     /// descriptors committed without this node's confirmation, so every majority can do without it.
     late: BTreeMap<BlobId, u64>,
     /// Those that repair has yet to hear of.
-    pub newly_missing: Vec<BlobId>,
+    newly_missing: Vec<BlobId>,
     checks: Checks,
-    doomed: BTreeSet<BlobId>,
+    to_delete: BTreeSet<BlobId>,
     jobs: BTreeMap<BlobId, Job>,
     requests: BTreeMap<DiskId, Vec<BlobId>>,
     /// The bytes of the fragments that are waiting to be written.
     unwritten_bytes: usize,
+    writes: Outstanding,
+    reads: Outstanding,
     swept_at: u64,
     pub repaired: u64,
 }
 
-impl Shelf {
+impl FragmentStore {
     pub fn new(node: NodeId, held: Vec<BlobId>) -> Self {
         let held: BTreeSet<_> = held.into_iter().collect();
         Self { node, checks: Checks::new(held.clone()), held, ..Self::default() }
@@ -63,8 +89,17 @@ impl Shelf {
         self.held.len()
     }
 
-    pub fn missing(&self) -> &BTreeSet<BlobId> {
-        &self.missing
+    /// Whether the ledger refers to `blob`, and this node has no sound fragment of it.
+    pub fn lacks(&self, blob: BlobId) -> bool {
+        self.missing.contains(&blob)
+    }
+
+    pub fn take_newly_missing(&mut self) -> Vec<BlobId> {
+        mem::take(&mut self.newly_missing)
+    }
+
+    pub fn disk_waits(&self, now: Duration) -> DiskWaits {
+        DiskWaits { writes: self.writes.wait_millis(now), reads: self.reads.wait_millis(now) }
     }
 
     /// How many fragments this node lacks or cannot yet vouch for. At 0, it counts as sound.
@@ -81,7 +116,7 @@ impl Shelf {
 
     /// Whether the ledger refers to `blob`, or may yet come to count on this node for it.
     fn matters(&self, blob: BlobId, state: &State) -> bool {
-        state.coding(blob).is_some() || blob.expires > state.disavowed_through(self.node)
+        state.coding(blob).is_some() || blob.expires > state.revoked_through(self.node)
     }
 
     /// Notes a blob whose descriptor has committed after this run's start. Only this run can have
@@ -93,15 +128,19 @@ impl Shelf {
     }
 
     /// A fragment cannot be checked until its descriptor commits, and an orphan's never does. This
-    /// is the tick through which to disavow such fragments, so that they need not count as missing.
-    pub fn due_to_disavow(&self, state: &State) -> Option<u64> {
+    /// is the tick through which to revoke such fragments, so that they need not count as missing.
+    pub fn due_to_revoke(&self, state: &State) -> Option<u64> {
         let old =
-            state.disavowed_through(self.node) + 1..=state.clock() + LIFETIME_TICKS - ORPHAN_TICKS;
+            state.revoked_through(self.node) + 1..=state.clock() + LIFETIME_TICKS - ORPHAN_TICKS;
         let unclaimed = self.unclaimed.keys().filter(|blob| self.checks.doubted().contains(blob));
         unclaimed.map(|blob| blob.expires).filter(|expires| old.contains(expires)).max()
     }
 
-    pub fn is_busy_with(&self, blob: BlobId) -> bool {
+    pub fn is_writing(&self, blob: BlobId) -> bool {
+        matches!(self.jobs.get(&blob), Some(Job::Put { .. }))
+    }
+
+    fn is_busy_with(&self, blob: BlobId) -> bool {
         self.jobs.contains_key(&blob)
     }
 
@@ -136,7 +175,7 @@ impl Shelf {
         held.chain(being_written.map(|(blob, _)| blob)).for_each(|&blob| self.checks.doubt(blob));
     }
 
-    /// Reads back what is in doubt, without the pauses of the scan.
+    /// Reads back what is in doubt, without the pauses of the scrub.
     pub fn check_doubted(&mut self, context: &mut Context) {
         while let Some(blob) = self.checks.next(|blob| self.can_check(blob, context.state)) {
             self.check_if_idle(blob, context);
@@ -187,7 +226,7 @@ impl Shelf {
         self.checks.forget(blob);
         self.unclaimed.remove(&blob);
         if self.held.contains(&blob) || self.is_busy_with(blob) {
-            self.doomed.insert(blob);
+            self.to_delete.insert(blob);
         }
     }
 
@@ -206,31 +245,44 @@ impl Shelf {
         }
     }
 
-    pub fn enquire(&mut self, blob: BlobId, context: &mut Context) {
-        if self.should_take(blob, context) {
-            context.out.send(blob.node, FragmentMessage::NotReceived { blob });
+    /// Answers a writer's probe with the fragments that this node lacks, and would take.
+    pub fn probe_stores(
+        &self,
+        from: NodeId,
+        mut blobs: Vec<BlobId>,
+        (serial, urgency): (u64, Urgency),
+        context: &mut Context,
+    ) {
+        blobs.retain(|&blob| self.should_take(blob, context));
+        if !blobs.is_empty() {
+            context.out.send(from, FragmentMessage::StoreLost { serial, urgency, blobs });
         }
     }
 
-    /// Whether to write a fragment that is offered. If it is synced already, this says so again.
+    /// Whether to write a fragment that is offered. If it never will, this tells the writer why, so
+    /// that the writer's window is freed. Otherwise the writer will offer it again.
     fn should_take(&self, blob: BlobId, context: &mut Context) -> bool {
-        if context.incarnation.is_none() || self.is_busy_with(blob) || self.doomed.contains(&blob) {
+        if context.incarnation.is_none()
+            || self.is_busy_with(blob)
+            || self.to_delete.contains(&blob)
+        {
             return false;
         }
         match self.unclaimed.get(&blob) {
-            Some(true) => {
-                confirm(blob, context);
-                false
-            }
-            _ if self.is_swamped(context) => false,
-            Some(false) => true,
+            Some(true) => confirm(blob, context),
             // Writing over a fragment that the ledger counts on could tear it.
-            None => !self.held.contains(&blob) || self.missing.contains(&blob),
+            None if self.held.contains(&blob) && !self.missing.contains(&blob) => {
+                context
+                    .out
+                    .send(blob.node, FragmentMessage::Refused { blob, why: Refusal::Unwanted });
+            }
+            _ => return !self.is_swamped(context),
         }
+        false
     }
 
-    /// Writers do not wait for a slow disk, so only this bounds its queue. What is turned away is
-    /// offered again if it is needed, and otherwise rebuilt later.
+    /// The writers' windows usually keep the disk's queue far shorter than this. But each may exceed
+    /// its window by one fragment, and there may be a thousand of them.
     fn is_swamped(&self, context: &Context) -> bool {
         self.unwritten_bytes >= context.config.max_pending_bytes
     }
@@ -257,6 +309,7 @@ impl Shelf {
         let request = DiskRequest::PutFragment { blob, bytes: fragment.clone(), urgency, reserve };
         self.requests.insert(context.out.disk(request), vec![blob]);
         self.unwritten_bytes += fragment.len();
+        self.writes.begin(context.now);
         self.jobs.insert(blob, Job::Put { fragment, is_repair });
     }
 
@@ -273,13 +326,31 @@ impl Shelf {
             Some(Job::Put { fragment, .. }) => Some(fragment.clone()),
             Some(Job::Delete) | None => None,
         };
-        serve(from, blob, fragment, urgency, context);
+        context.out.send(from, FragmentMessage::Fetched { blob, urgency, fragment });
+    }
+
+    /// Answers a reader's probe with the fetches that the disk is not still working on.
+    pub fn probe_fetches(
+        &self,
+        from: NodeId,
+        urgency: Urgency,
+        mut fetches: Vec<FetchId>,
+        context: &mut Context,
+    ) {
+        fetches.retain(|fetch| match self.jobs.get(&fetch.blob) {
+            Some(Job::Get { readers, .. }) => !readers.contains_key(&from),
+            _ => true,
+        });
+        if !fetches.is_empty() {
+            context.out.send(from, FragmentMessage::FetchLost { urgency, fetches });
+        }
     }
 
     fn get(&mut self, blob: BlobId, readers: BTreeMap<NodeId, Urgency>, context: &mut Context) {
         let is_check = readers.is_empty();
         let request = DiskRequest::GetFragment { blob, is_check };
         self.requests.insert(context.out.disk(request), vec![blob]);
+        self.reads.begin(context.now);
         self.jobs.insert(blob, Job::Get { readers, is_check });
     }
 
@@ -288,12 +359,17 @@ impl Shelf {
             match self.jobs.remove(&blob).expect("each request has its job") {
                 Job::Put { fragment, is_repair } => {
                     self.unwritten_bytes -= fragment.len();
+                    self.writes.finish(context.now);
                     self.was_put(blob, is_repair, result, context);
                 }
                 Job::Get { readers, is_check } => {
+                    self.reads.finish(context.now);
                     let fragment = result.clone().unwrap_or(None);
                     for (reader, urgency) in readers {
-                        serve(reader, blob, fragment.clone(), urgency, context);
+                        let fragment = fragment.clone();
+                        context
+                            .out
+                            .send(reader, FragmentMessage::Fetched { blob, urgency, fragment });
                     }
                     self.was_read(blob, fragment, is_check, context);
                 }
@@ -333,8 +409,9 @@ impl Shelf {
             }
             Err(_) if is_repair => {}
             Err(error) => {
-                let is_full = *error == DiskError::Full;
-                context.out.send(blob.node, FragmentMessage::Refused { blob, is_full });
+                let why =
+                    if *error == DiskError::Full { Refusal::DiskFull } else { Refusal::DiskFailed };
+                context.out.send(blob.node, FragmentMessage::Refused { blob, why });
             }
         }
     }
@@ -362,15 +439,15 @@ impl Shelf {
         let clock = context.state.clock();
         if mem::replace(&mut self.swept_at, clock) != clock {
             let is_planted = planted!(context.config, CommitAfterSweep);
-            let expired =
-                self.unclaimed.extract_if(.., |blob, _| clock > blob.expires || is_planted);
-            self.doomed.extend(expired.map(|(blob, _)| blob));
+            let has_expired = |blob| clock > context.state.expiry(blob) || is_planted;
+            let expired = self.unclaimed.extract_if(.., |&blob, _| has_expired(blob));
+            self.to_delete.extend(expired.map(|(blob, _)| blob));
             // All excuses end together, or a node that is catching up would be whole every other second.
             if self.late.values().any(|&until| clock >= until) {
                 self.late.clear();
             }
         }
-        let idle = self.doomed.extract_if(.., |blob| !self.jobs.contains_key(blob));
+        let idle = self.to_delete.extract_if(.., |blob| !self.jobs.contains_key(blob));
         let blobs: Vec<_> = idle.collect();
         if blobs.is_empty() {
             return;
@@ -387,19 +464,6 @@ impl Shelf {
 
 fn confirm(blob: BlobId, context: &mut Context) {
     if let Some(incarnation) = context.incarnation {
-        context
-            .out
-            .reply(blob.node, Envelope::Fragment(FragmentMessage::Stored { blob, incarnation }));
+        context.out.reply(blob.node, FragmentMessage::Stored { blob, incarnation });
     }
-}
-
-fn serve(
-    to: NodeId,
-    blob: BlobId,
-    fragment: Option<Bytes>,
-    urgency: Urgency,
-    context: &mut Context,
-) {
-    let urgency = if fragment.is_some() { urgency } else { Urgency::Urgent };
-    context.out.send_as(urgency, to, FragmentMessage::Fetched { blob, fragment });
 }

@@ -3,25 +3,20 @@
 
 use std::time::Duration;
 
-use super::shelf::Shelf;
-use super::{Coding, Context};
+use super::fragments::FragmentStore;
 use crate::BlobId;
+use crate::blobs::context::Context;
+use crate::code::Coding;
+use crate::timing::{SCRUB_ADJUST_EVERY, SCRUB_PASS};
 
-/// The longest that one pass takes, if the disk can keep up.
-const PASS: Duration = Duration::from_secs(300);
-
-/// A node that holds little is scanned at this rate, and so more often.
+/// A node that holds little is scrubbed at this rate, and so more often.
 const MIN_BYTES_PER_SECOND: f64 = 2e6;
 
 /// A read costs about as much as so many bytes, however few it wants.
 const MIN_BYTES: u64 = 200_000;
 
-/// How often the rate is fitted to what the node holds, and how far behind the scan may fall and
-/// still make up for it.
-const ADJUST_EVERY: Duration = Duration::from_secs(1);
-
 #[derive(Default)]
-pub(super) struct Scan {
+pub(in crate::blobs) struct Scrub {
     last_read: BlobId,
     next_read: Duration,
     bytes_per_second: f64,
@@ -34,35 +29,35 @@ fn cost(coding: Coding) -> f64 {
     (coding.len / u64::from(coding.needed)).max(MIN_BYTES) as f64
 }
 
-impl Scan {
+impl Scrub {
     /// Every fragment has been written or read back since this long ago.
     pub fn age(&self, now: Duration) -> Duration {
         self.passes.map_or(Duration::ZERO, |[last_whole, _]| now.saturating_sub(last_whole))
     }
 
     /// Checks one more fragment, if it is time.
-    pub fn advance(&mut self, shelf: &mut Shelf, context: &mut Context) {
-        while context.now >= self.next_read && !shelf.is_checking() {
-            self.step(shelf, context);
+    pub fn advance(&mut self, store: &mut FragmentStore, context: &mut Context) {
+        while context.now >= self.next_read && !store.is_checking() {
+            self.step(store, context);
         }
     }
 
-    fn step(&mut self, shelf: &mut Shelf, context: &mut Context) {
+    fn step(&mut self, store: &mut FragmentStore, context: &mut Context) {
         let now = context.now;
         let [_, present] = *self.passes.get_or_insert([now; 2]);
         if now >= self.next_adjustment {
             let total: f64 = context.state.catalog().copies().map(|(_, it)| cost(it)).sum();
-            self.bytes_per_second = (total / PASS.as_secs_f64()).max(MIN_BYTES_PER_SECOND);
-            self.next_adjustment = now + ADJUST_EVERY;
+            self.bytes_per_second = (total / SCRUB_PASS.as_secs_f64()).max(MIN_BYTES_PER_SECOND);
+            self.next_adjustment = now + SCRUB_ADJUST_EVERY;
         }
         let next = context.state.catalog().copy_after(self.last_read);
         let bytes = next.map_or(MIN_BYTES as f64, |(_, coding)| cost(coding));
         let pause = Duration::from_secs_f64(bytes / self.bytes_per_second);
-        self.next_read = self.next_read.max(now.saturating_sub(ADJUST_EVERY)) + pause;
+        self.next_read = self.next_read.max(now.saturating_sub(SCRUB_ADJUST_EVERY)) + pause;
         match next {
             Some((blob, _)) => {
                 self.last_read = blob;
-                shelf.check_if_idle(blob, context);
+                store.check_if_idle(blob, context);
             }
             None => (self.last_read, self.passes) = (BlobId::default(), Some([present, now])),
         }

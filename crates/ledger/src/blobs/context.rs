@@ -1,0 +1,57 @@
+//! What blobs are told of the rest of the ledger, and how they act on the world.
+
+use std::time::Duration;
+
+use super::message::FragmentMessage;
+use super::task::Task;
+use crate::node_set::NodeSet;
+use crate::timing::PROBE_INTERVAL_PER_NODE;
+use crate::{Config, DiskId, DiskRequest, Failure, Incarnation, NodeId, Reply, State, Ticket};
+
+/// The parts of the ledger that blobs work with.
+pub(crate) struct Context<'a> {
+    pub config: &'a Config,
+    pub now: Duration,
+    /// What to add to any wait for the holders' disks.
+    pub backoff: Duration,
+    pub state: &'a State,
+    pub incarnation: Option<Incarnation>,
+    /// The nodes that the leader hears.
+    pub reachable: &'a NodeSet,
+    pub out: &'a mut dyn Outputs,
+}
+
+impl Context<'_> {
+    /// The most bytes of one urgency that this node may have on their way to other disks, and
+    /// likewise on their way from them.
+    pub(super) fn window_bytes(&self) -> usize {
+        self.config.max_pending_bytes / 8
+    }
+
+    /// The longest gap between two probes of one peer. All nodes may be probing all others.
+    pub(super) fn longest_probe_interval(&self) -> Duration {
+        self.config.election_timeout.max(PROBE_INTERVAL_PER_NODE * self.config.nodes)
+    }
+
+    /// When to probe next about something that has `waited` so long: ever more seldom.
+    pub(super) fn next_probe_at(&self, waited: Duration) -> Duration {
+        self.now + (waited / 4).max(self.config.heartbeat).min(self.longest_probe_interval())
+    }
+
+    /// How long work may go without any progress before it is given up.
+    pub(super) fn stall_timeout(&self) -> Duration {
+        self.config.request_timeout + self.backoff
+    }
+}
+
+/// Where the effects of blobs go.
+pub(crate) trait Outputs {
+    fn send(&mut self, to: NodeId, message: FragmentMessage);
+    /// Sends many messages at once, through relays among the `lively` nodes if that saves packets.
+    fn spread(&mut self, messages: Vec<(NodeId, FragmentMessage)>, lively: &NodeSet);
+    /// Answers a writer by the way that its last message came.
+    fn reply(&mut self, writer: NodeId, message: FragmentMessage);
+    fn disk(&mut self, request: DiskRequest) -> DiskId;
+    fn run(&mut self, task: Task);
+    fn answer(&mut self, ticket: Ticket, result: Result<Reply, Failure>);
+}

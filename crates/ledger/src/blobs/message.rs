@@ -1,0 +1,125 @@
+//! What writers and readers say to holders, and what holders answer.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+
+use crate::{BlobId, Incarnation, Urgency};
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum FragmentMessage {
+    Store {
+        blob: BlobId,
+        urgency: Urgency,
+        fragment: Bytes,
+    },
+    /// The fragment is synced.
+    Stored {
+        blob: BlobId,
+        incarnation: Incarnation,
+    },
+    Refused {
+        blob: BlobId,
+        why: Refusal,
+    },
+    /// "Which of these do you lack?" It travels behind their fragments.
+    StoreProbe {
+        serial: u64,
+        urgency: Urgency,
+        blobs: Vec<BlobId>,
+    },
+    /// The answer to that, if it lacks any.
+    StoreLost {
+        serial: u64,
+        urgency: Urgency,
+        blobs: Vec<BlobId>,
+    },
+
+    Fetch {
+        blob: BlobId,
+        urgency: Urgency,
+    },
+    Fetched {
+        blob: BlobId,
+        urgency: Urgency,
+        fragment: Option<Bytes>,
+    },
+    /// The fragment that was fetched failed its checksum.
+    Corrupt {
+        blob: BlobId,
+    },
+    /// "Which of these have you finished with?"
+    FetchProbe {
+        urgency: Urgency,
+        fetches: Vec<FetchId>,
+    },
+    /// The answer to that. It travels behind their fragments, so any that has not come is lost.
+    FetchLost {
+        urgency: Urgency,
+        fetches: Vec<FetchId>,
+    },
+
+    /// "Are you there?" The sender is still to deliver its blobs from `oldest_owed` on.
+    Ping {
+        oldest_owed: Option<BlobId>,
+    },
+    Pong(DiskWaits),
+}
+
+/// Tells a fetch from an earlier one of the same fragment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct FetchId {
+    pub blob: BlobId,
+    pub serial: u64,
+}
+
+/// Why a holder will not confirm a fragment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Refusal {
+    DiskFull,
+    DiskFailed,
+    /// The blob's descriptor has been applied, and the holder has no more use for the fragment.
+    Unwanted,
+}
+
+/// For how many milliseconds a holder's disk has had work of each kind, and finished none of it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct DiskWaits {
+    pub writes: u64,
+    pub reads: u64,
+}
+
+impl FragmentMessage {
+    /// The queue of fragments in which it must keep its place. The other messages overtake those.
+    pub fn queue(&self) -> Option<Urgency> {
+        match *self {
+            Self::Store { urgency, .. }
+            | Self::StoreProbe { urgency, .. }
+            | Self::Fetched { urgency, fragment: Some(_), .. }
+            | Self::FetchLost { urgency, .. } => Some(urgency),
+            _ => None,
+        }
+    }
+
+    /// The fragment that it carries, which is the end of its encoding.
+    pub fn fragment(&self) -> Option<&Bytes> {
+        match self {
+            Self::Store { fragment, .. } => Some(fragment),
+            Self::Fetched { fragment, .. } => fragment.as_ref(),
+            _ => None,
+        }
+    }
+
+    /// Whether it shows that messages get to its sender, as well as from it.
+    pub(super) fn is_answer(&self) -> bool {
+        use FragmentMessage::*;
+        matches!(
+            self,
+            Stored { .. }
+                | Refused { .. }
+                | StoreLost { .. }
+                | Fetched { .. }
+                | FetchLost { .. }
+                | Pong(_)
+        )
+    }
+}

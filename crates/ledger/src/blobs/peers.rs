@@ -1,0 +1,97 @@
+//! Tells a holder that is busy from one that has stalled.
+//!
+//! How long a fragment takes says nothing of that, since it may be queued behind any number of
+//! others. So a holder that keeps this node waiting is pinged. Pings overtake fragments, and the
+//! answer says whether the holder's disk is finishing anything. While it answers, its connection
+//! is moving bytes, and what is queued on that will arrive or be found lost.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::average::Average;
+use super::context::Context;
+use super::message::{DiskWaits, FragmentMessage};
+use crate::{BlobId, NodeId};
+
+#[derive(Default)]
+struct Peer {
+    answered_at: Option<Duration>,
+    /// When the first ping since then was sent.
+    unanswered_since: Option<Duration>,
+    /// Whether the writer or the reader wants it pinged.
+    is_awaited: bool,
+    next_ping_at: Duration,
+    disk: DiskWaits,
+}
+
+/// What this node has seen of the others as holders.
+#[derive(Default)]
+pub(super) struct Peers {
+    peers: BTreeMap<NodeId, Peer>,
+    /// Of pings. It grows when all the nodes are short of processor time.
+    round_trip: Average,
+}
+
+impl Peers {
+    /// Has a holder pinged at the next heartbeat.
+    pub fn ping(&mut self, node: NodeId) {
+        self.peers.entry(node).or_default().is_awaited = true;
+    }
+
+    /// Takes note of any answer from a peer.
+    pub fn answered(&mut self, from: NodeId, message: &FragmentMessage, context: &Context) {
+        let peer = self.peers.entry(from).or_default();
+        peer.answered_at = Some(context.now);
+        let pinged_at = peer.unanswered_since.take();
+        match *message {
+            FragmentMessage::Pong(disk) => peer.disk = disk,
+            FragmentMessage::Stored { .. } => peer.disk.writes = 0,
+            FragmentMessage::Fetched { .. } => peer.disk.reads = 0,
+            _ => {}
+        }
+        if let Some(pinged_at) = pinged_at {
+            self.round_trip.add_warily(context.now - pinged_at, context.config.heartbeat);
+        }
+    }
+
+    /// Whether the leader hears it, or it has answered this node `within` so long.
+    pub fn is_present(&self, node: NodeId, within: Duration, context: &Context) -> bool {
+        let answered_at = || self.peers.get(&node)?.answered_at;
+        context.reachable.contains(node)
+            || answered_at().is_some_and(|at| context.now < at + within)
+    }
+
+    /// Whether it has left a ping unanswered for `timeout` longer than a ping may usually take.
+    pub fn is_silent(&self, node: NodeId, timeout: Duration, context: &Context) -> bool {
+        let since = self.peers.get(&node).and_then(|peer| peer.unanswered_since);
+        since.is_some_and(|since| context.now >= since + timeout + self.round_trip.outlier())
+    }
+
+    /// How long its disk had gone without finishing a write, when it last said.
+    pub fn write_wait(&self, node: NodeId) -> Duration {
+        Duration::from_millis(self.peers.get(&node).map_or(0, |peer| peer.disk.writes))
+    }
+
+    /// The same for reads.
+    pub fn read_wait(&self, node: NodeId) -> Duration {
+        Duration::from_millis(self.peers.get(&node).map_or(0, |peer| peer.disk.reads))
+    }
+
+    /// Pings the holders that are awaited, and those in doubt, so that they can clear themselves.
+    pub fn on_heartbeat(
+        &mut self,
+        oldest_owed: impl Fn(NodeId) -> Option<BlobId>,
+        context: &mut Context,
+    ) {
+        for (&node, peer) in &mut self.peers {
+            let is_in_doubt = peer.unanswered_since.is_some() || peer.disk != DiskWaits::default();
+            let is_wanted = peer.is_awaited || (is_in_doubt && context.reachable.contains(node));
+            if is_wanted && context.now >= peer.next_ping_at {
+                let since = *peer.unanswered_since.get_or_insert(context.now);
+                let waited = (context.now - since).max(self.round_trip.outlier());
+                (peer.is_awaited, peer.next_ping_at) = (false, context.next_probe_at(waited));
+                context.out.send(node, FragmentMessage::Ping { oldest_owed: oldest_owed(node) });
+            }
+        }
+    }
+}

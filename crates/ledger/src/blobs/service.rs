@@ -1,0 +1,255 @@
+//! One node's part in all the blobs: routes each event to the writer, the reader or the store.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::context::Context;
+use super::message::FragmentMessage;
+use super::peers::Peers;
+use super::read::{Cache, Reader, Waiter};
+use super::recoder::Recoder;
+use super::repair::Repair;
+use super::store::{FragmentStore, Scrub};
+use super::task::{Product, Task, TaskDone, Work};
+use super::unreadable::Unreadable;
+use super::write::{Content, Writer, Written};
+use crate::state::{Action, Changes};
+use crate::{
+    BlobId, Config, DiskId, DiskResult, Failure, NewBatch, NewChunk, NodeId, State, Statistics,
+    Ticket, Urgency,
+};
+
+pub(crate) struct Blobs {
+    node: NodeId,
+    writer: Writer,
+    reader: Reader,
+    peers: Peers,
+    store: FragmentStore,
+    repair: Repair,
+    /// Whether to put off rebuilding and copying, which each fetch whole blobs.
+    pub gives_way: bool,
+    scrub: Scrub,
+    recoder: Recoder,
+    cache: Cache,
+    unreadable: Unreadable,
+}
+
+impl Blobs {
+    /// Blobs are numbered from a random `serial`, so that a fragment left behind by an earlier
+    /// cluster cannot pass for one of ours.
+    pub fn new(config: &Config, held: Vec<BlobId>, state: &State, serial: u32) -> Self {
+        let (reader, repair, scrub, recoder, cache) = Default::default();
+        let mut store = FragmentStore::new(config.node, held);
+        store.reconcile(state);
+        Self {
+            node: config.node,
+            writer: Writer::new(serial.into()),
+            reader,
+            peers: Peers::default(),
+            store,
+            repair,
+            scrub,
+            recoder,
+            cache,
+            unreadable: Unreadable::default(),
+            gives_way: false,
+        }
+    }
+
+    pub fn submit(&mut self, ticket: Ticket, batch: NewBatch, context: &mut Context) {
+        self.writer.submit(ticket, batch, context);
+    }
+
+    pub fn save(&mut self, ticket: Ticket, chunk: NewChunk, context: &Context) {
+        self.writer.save(Content::Chunk(ticket, chunk), context);
+    }
+
+    /// Reads a batch from within a blob, or else the whole blob as a chunk.
+    pub fn read(
+        &mut self,
+        ticket: Ticket,
+        blob: BlobId,
+        batch: Option<Range<usize>>,
+        context: &mut Context,
+    ) {
+        self.serve(Waiter { ticket, name: blob, batch }, context);
+    }
+
+    pub fn read_last_from(&mut self, slow: Vec<NodeId>) {
+        self.reader.read_last_from(slow);
+    }
+
+    fn serve(&mut self, waiter: Waiter, context: &mut Context) {
+        let Some((copy, coding)) = context.state.catalog().locate(waiter.name) else {
+            return context.out.answer(waiter.ticket, Err(Failure::Trimmed));
+        };
+        let urgency = if waiter.batch.is_some() { Urgency::Urgent } else { Urgency::Bulk };
+        match self.cache.get(copy) {
+            Some(payload) => waiter.answer(payload, context),
+            None => self.reader.read((copy, coding, urgency), Some(waiter), context.now),
+        }
+    }
+
+    pub fn receive(&mut self, from: NodeId, message: FragmentMessage, context: &mut Context) {
+        use FragmentMessage::*;
+        let Self { writer, reader, store, peers, repair, .. } = self;
+        let is_answer = message.is_answer();
+        if is_answer {
+            peers.answered(from, &message, context);
+        }
+        match message {
+            Store { blob, urgency, fragment } => store.store(blob, fragment, urgency, context),
+            Stored { blob, incarnation } => writer.stored(from, blob, incarnation, context),
+            Refused { blob, why } => writer.refused((from, blob), why, peers, context),
+            StoreProbe { serial, urgency, blobs } => {
+                store.probe_stores(from, blobs, (serial, urgency), context)
+            }
+            StoreLost { serial, urgency, blobs } => writer.lost(from, urgency, serial, &blobs),
+            Fetch { blob, urgency } => store.fetch(from, blob, urgency, context),
+            Fetched { blob, fragment, .. } => reader.fetched(from, blob, fragment, context),
+            Corrupt { blob } => store.note_corrupt(blob, context.state),
+            FetchProbe { urgency, fetches } => store.probe_fetches(from, urgency, fetches, context),
+            FetchLost { fetches, .. } => {
+                fetches.into_iter().for_each(|it| reader.lost(from, it, context))
+            }
+            // A node that has yet to catch up stores nothing, and must not be waited for.
+            Ping { .. } if context.incarnation.is_none() => {}
+            Ping { oldest_owed } => {
+                repair.note_owed(from, oldest_owed, context.now);
+                context.out.send(from, Pong(store.disk_waits(context.now)));
+            }
+            Pong(_) => {}
+        }
+        if is_answer {
+            writer.send_more(from, peers, context);
+        }
+    }
+
+    pub fn disk_done(&mut self, id: DiskId, result: &DiskResult, context: &mut Context) {
+        self.store.disk_done(id, result, context);
+    }
+
+    pub fn task_done(&mut self, TaskDone { blob, product }: TaskDone, context: &mut Context) {
+        match product {
+            Product::Encoded(encoded) => self.writer.encoded(blob, encoded, &self.peers, context),
+            Product::Decoded(Ok(payload)) => self.decoded(blob, payload, context),
+            Product::Decoded(Err(corrupt)) => self.reader.reject(blob, corrupt, context),
+            Product::Rebuilt(fragment) => self.store.put_rebuilt(blob, fragment, context),
+            Product::Verified { is_sound } => self.store.was_checked(blob, is_sound, context.state),
+        }
+    }
+
+    fn decoded(&mut self, blob: BlobId, payload: Bytes, context: &mut Context) {
+        if self.reader.finish(blob, &payload, context) == Some(Urgency::Urgent) {
+            self.cache.insert(blob, payload.clone());
+        }
+        self.unreadable.was_read(blob, context);
+        if let Some(name) = self.recoder.was_read(blob) {
+            self.writer.save(Content::Replacement(name, payload.clone()), context);
+        }
+        if let Some(coding) = context.state.coding(blob).filter(|_| self.repair.wants(blob)) {
+            let work = Work::Rebuild { payload, node: context.config.node };
+            context.out.run(Task { blob, coding, urgency: Urgency::Bulk, work });
+        }
+    }
+
+    /// Keeps up with the state as entries are applied. `has_started` says that they come after the
+    /// record of this run's start.
+    pub fn follow(&mut self, changes: &Changes, state: &State, has_started: bool) {
+        for &blob in &changes.claimed {
+            self.store.claim(blob, state);
+            if has_started {
+                self.store.excuse_if_missing(blob, state);
+            }
+        }
+        for &blob in &changes.released {
+            self.store.release(blob);
+            self.cache.remove(blob);
+            if blob.node == self.node {
+                self.writer.release(blob);
+            }
+        }
+    }
+
+    /// Catches up with a state that came from a snapshot.
+    pub fn reconcile(&mut self, state: &State) {
+        self.store.reconcile(state);
+    }
+
+    pub fn suspect_disk(&mut self, state: &State) {
+        self.store.suspect(state);
+    }
+
+    pub fn is_whole(&self, state: &State) -> bool {
+        self.store.is_whole(state)
+    }
+
+    /// What this node has to add to the ledger's list of unreadable blobs, or to remove from it.
+    pub fn review_unreadable(&mut self, leads: bool, context: &Context) -> Option<Action> {
+        self.unreadable.on_heartbeat(&mut self.reader, leads, context)
+    }
+
+    pub fn due_to_revoke(&self, state: &State) -> Option<u64> {
+        self.store.due_to_revoke(state)
+    }
+
+    /// The blobs whose lifetimes the ledger must extend, because they are still being written.
+    pub fn take_expiring(&mut self, context: &Context) -> Vec<BlobId> {
+        self.writer.take_expiring(context)
+    }
+
+    /// The work of each heartbeat.
+    pub fn on_heartbeat(&mut self, context: &mut Context) {
+        self.writer.on_heartbeat(&mut self.peers, context);
+        for waiter in self.reader.take_orphans(context.state) {
+            self.serve(waiter, context);
+        }
+        self.reader.on_heartbeat(&mut self.peers, context);
+        if !self.gives_way {
+            self.recoder.on_heartbeat(&mut self.reader, &self.writer, context);
+        }
+        self.peers.on_heartbeat(|holder| self.writer.oldest_owed(holder), context);
+    }
+
+    /// Starts what can start, and returns the blobs that are now safely stored.
+    pub fn advance(&mut self, context: &mut Context) -> Vec<Written> {
+        let mut written = self.writer.advance(&self.peers, context);
+        for (blob, payload) in written.iter_mut().filter_map(|it| it.to_cache.take()) {
+            self.cache.insert(blob, payload);
+        }
+        self.store.sweep(context);
+        self.store.check_doubted(context);
+        self.scrub.advance(&mut self.store, context);
+        if !self.gives_way {
+            self.repair.advance(&mut self.store, &mut self.reader, context);
+        }
+        self.reader.advance(&self.peers, context);
+        written
+    }
+
+    /// When a chunk was last seen to be on its way to enough disks.
+    pub fn chunks_progressed_at(&self) -> Duration {
+        self.writer.bulk_progressed_at()
+    }
+
+    pub fn pending_bytes(&self) -> usize {
+        self.writer.pending_bytes()
+    }
+
+    pub fn pending_chunk_bytes(&self) -> usize {
+        self.writer.pending_chunk_bytes()
+    }
+
+    pub fn statistics(&self, state: &State, now: Duration) -> Statistics {
+        Statistics {
+            fragments: self.store.held() as u64,
+            missing_fragments: self.store.in_doubt(state) as u64,
+            scrub_age: self.scrub.age(now),
+            repaired: self.store.repaired,
+            pending_bytes: self.writer.pending_bytes() as u64,
+            ..Statistics::default()
+        }
+    }
+}

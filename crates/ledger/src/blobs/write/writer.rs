@@ -1,0 +1,411 @@
+//! Stores batches and chunks: groups them, and chooses a coding that the usable nodes can meet.
+//!
+//! A write is *progressing* while the holders that have confirmed it, together with those that are
+//! still working towards it, would be enough. It is left alone for as long as that lasts. Otherwise
+//! it is coded afresh for fewer holders, if enough remain, and fails if that goes on for too long.
+//!
+//! A write that fails here was never proposed, so its failure is a refusal.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::attempt::Attempt;
+use super::content::Content;
+use super::send_queues::SendQueues;
+use crate::blobs::context::Context;
+use crate::blobs::message::Refusal;
+use crate::blobs::peers::Peers;
+use crate::blobs::task::{Encoded, Task, Work};
+use crate::code::Coding;
+use crate::config::planted;
+use crate::node_set::NodeSet;
+use crate::placement::Placement;
+use crate::state::{Action, LIFETIME_TICKS};
+use crate::{BlobId, Failure, Incarnation, NewBatch, NodeId, Ticket, Urgency};
+
+/// A group takes batches until it is this large.
+const GROUP_BYTES: usize = 1 << 20;
+
+/// How many groups may be under way before small batches wait for company, and before all do.
+const MAX_SMALL_GROUPS: usize = 2;
+const MAX_GROUPS: usize = 6;
+
+/// What a batch costs beyond its payload, so that tiny ones are bounded too.
+const BATCH_OVERHEAD: usize = 1024;
+
+/// How many times as long as a batch a chunk may go without progress. No client waits for it.
+const BULK_TIMEOUTS: u32 = 6;
+
+/// A blob that any majority can read, ready for the log.
+pub(crate) struct Written {
+    pub action: Action,
+    pub tickets: Vec<Ticket>,
+    /// The payload, if it is likely to be read soon.
+    pub(in crate::blobs) to_cache: Option<(BlobId, Bytes)>,
+}
+
+struct Write {
+    content: Content,
+    coding: Coding,
+    placement: Placement,
+    /// When it was last seen to be progressing.
+    progressed_at: Duration,
+    /// `None` while the blob is being coded.
+    attempt: Option<Attempt>,
+}
+
+/// A holder's latest refusal, unless it has confirmed a fragment since.
+struct Refuser {
+    /// Until when it is not counted on. It is still sent fragments, which is how it recovers.
+    until: Duration,
+    is_full: bool,
+}
+
+#[derive(Default)]
+pub(in crate::blobs) struct Writer {
+    /// With the time at which each came.
+    batches: VecDeque<(Ticket, NewBatch, Duration)>,
+    batch_bytes: usize,
+    /// Contents that wait for enough usable nodes, with the time at which each last progressed.
+    unplaced: VecDeque<(Content, Duration)>,
+    writes: BTreeMap<BlobId, Write>,
+    written: Vec<Written>,
+    serial: u64,
+    queues: SendQueues,
+    refusers: BTreeMap<NodeId, Refuser>,
+    /// When any write of each urgency last progressed. What waits its turn shares in that.
+    progressed_at: [Duration; 2],
+    /// The tick of the ledger's clock at which lifetimes were last extended.
+    extended_at: u64,
+}
+
+fn weight(batch: &NewBatch) -> usize {
+    batch.payload.len() + BATCH_OVERHEAD
+}
+
+/// Whether work that last progressed `at` that time is to be given up.
+fn is_overdue(urgency: Urgency, at: Duration, context: &Context) -> bool {
+    let timeouts = if urgency == Urgency::Bulk { BULK_TIMEOUTS } else { 1 };
+    context.now >= at + timeouts * context.stall_timeout()
+}
+
+impl Writer {
+    pub fn new(serial: u64) -> Self {
+        Self { serial, ..Self::default() }
+    }
+
+    fn contents(&self) -> impl Iterator<Item = &Content> {
+        let unplaced = self.unplaced.iter().map(|(content, _)| content);
+        self.writes.values().map(|write| &write.content).chain(unplaced)
+    }
+
+    fn groups(&self) -> impl Iterator<Item = &[(Ticket, NewBatch)]> {
+        self.contents().filter_map(|content| match content {
+            Content::Batches(batches) => Some(batches.as_slice()),
+            Content::Chunk(..) | Content::Replacement(..) => None,
+        })
+    }
+
+    /// How much input this node holds that is not yet stored.
+    pub fn pending_bytes(&self) -> usize {
+        self.batch_bytes + self.groups().flatten().map(|(_, batch)| weight(batch)).sum::<usize>()
+    }
+
+    /// The same for the chunks of checkpoints.
+    pub fn pending_chunk_bytes(&self) -> usize {
+        let bytes = |content: &Content| match content {
+            Content::Chunk(_, chunk) => chunk.bytes.len(),
+            Content::Batches(_) | Content::Replacement(..) => 0,
+        };
+        self.contents().map(bytes).sum()
+    }
+
+    /// When a chunk or a copy was last seen to be progressing.
+    pub fn bulk_progressed_at(&self) -> Duration {
+        self.progressed_at[Urgency::Bulk as usize]
+    }
+
+    pub fn is_replacing(&self, name: BlobId) -> bool {
+        self.contents().any(|content| matches!(content, Content::Replacement(it, _) if *it == name))
+    }
+
+    pub fn oldest_owed(&self, holder: NodeId) -> Option<BlobId> {
+        self.queues.oldest_owed(holder)
+    }
+
+    pub fn submit(&mut self, ticket: Ticket, batch: NewBatch, context: &mut Context) {
+        let ahead = self.pending_bytes();
+        if ahead > 0 && ahead + weight(&batch) > context.config.max_pending_bytes {
+            return context.out.answer(ticket, Err(Failure::Overloaded));
+        }
+        self.batch_bytes += weight(&batch);
+        self.batches.push_back((ticket, batch, context.now));
+    }
+
+    pub fn save(&mut self, bulk: Content, context: &Context) {
+        self.unplaced.push_back((bulk, context.now));
+    }
+
+    /// Starts coding whatever can start, and returns the blobs that are now safely stored.
+    pub fn advance(&mut self, peers: &Peers, context: &mut Context) -> Vec<Written> {
+        while !self.batches.is_empty() {
+            let limit = if self.batch_bytes < GROUP_BYTES { MAX_SMALL_GROUPS } else { MAX_GROUPS };
+            if self.groups().count() >= limit {
+                break;
+            }
+            let group = self.take_group();
+            self.unplaced.push_back(group);
+        }
+        let membership = context.state.membership();
+        while let Some(incarnation) = context.incarnation
+            && let Some((content, since)) =
+                self.unplaced.pop_front_if(|_| membership.is_quorum(context.reachable))
+        {
+            // If too few are usable, the fault is likelier this node's, or passing, than theirs.
+            let placement = (self.place(&content, peers, context))
+                .unwrap_or_else(|| content.placement(membership, context.reachable));
+            self.encode(content, since, (incarnation, placement), context);
+        }
+        std::mem::take(&mut self.written)
+    }
+
+    fn take_group(&mut self) -> (Content, Duration) {
+        let (mut group, mut bytes) = (Vec::new(), 0);
+        let mut since = self.progressed_at[Urgency::Urgent as usize];
+        while bytes < GROUP_BYTES
+            && let Some((ticket, batch, came_at)) = self.batches.pop_front()
+        {
+            bytes += weight(&batch);
+            since = since.max(came_at);
+            group.push((ticket, batch));
+        }
+        self.batch_bytes -= bytes;
+        (Content::Batches(group), since)
+    }
+
+    /// The nodes that can be counted on. A chunk waits longer for one that has only just dropped
+    /// out, since coding it for fewer would send each of them many times as much.
+    fn usable(&self, urgency: Urgency, peers: &Peers, context: &Context) -> NodeSet {
+        let timeout = match urgency {
+            Urgency::Urgent => context.config.election_timeout,
+            Urgency::Bulk => context.config.request_timeout,
+        };
+        let is_usable = |&node: &NodeId| {
+            context.state.incarnation(node).is_some()
+                && peers.is_present(node, timeout, context)
+                && !self.queues.has_stalled((node, urgency), timeout, peers, context)
+                && self.refusers.get(&node).is_none_or(|refuser| context.now >= refuser.until)
+        };
+        context.state.membership().nodes().filter(is_usable).collect()
+    }
+
+    /// A placement that the usable nodes can meet, if there is one.
+    fn place(&self, content: &Content, peers: &Peers, context: &Context) -> Option<Placement> {
+        let usable = self.usable(content.urgency(), peers, context);
+        Some(content.placement(context.state.membership(), &usable))
+            .filter(|it| it.is_met_by(&usable))
+    }
+
+    fn encode(
+        &mut self,
+        content: Content,
+        progressed_at: Duration,
+        (incarnation, placement): (Incarnation, Placement),
+        context: &mut Context,
+    ) {
+        self.serial += 1;
+        let expires = context.state.clock() + LIFETIME_TICKS;
+        let serial = self.serial << 32;
+        let blob = BlobId { node: context.config.node, incarnation, serial, expires };
+        let parts = content.parts();
+        let len = parts.iter().map(|part| part.len() as u64).sum();
+        let (needed, nodes) = (placement.needed, context.state.membership().ids());
+        // The digest, and so the rest of the id, come back with the fragments.
+        let coding = Coding { len, needed, nodes, digest: 0 };
+        let work = Work::Encode { parts };
+        context.out.run(Task { blob, coding, urgency: content.urgency(), work });
+        self.writes
+            .insert(blob, Write { content, coding, placement, progressed_at, attempt: None });
+    }
+
+    pub fn encoded(
+        &mut self,
+        draft: BlobId,
+        encoded: Encoded,
+        peers: &Peers,
+        context: &mut Context,
+    ) {
+        let Some(mut write) = self.writes.remove(&draft) else { return };
+        write.coding.digest = encoded.digest;
+        let (blob, urgency) = (write.coding.complete_id(draft), write.content.urgency());
+        let (membership, usable) =
+            (context.state.membership(), self.usable(urgency, peers, context));
+        let holders = write.coding.holders_in_order(blob).filter(|&node| membership.contains(node));
+        let fragments = holders.map(|node| (node, encoded.fragments[node.index()].clone()));
+        self.queues.push((blob, urgency), fragments, (peers, &usable), context);
+        write.attempt = Some(Attempt::new(blob, write.coding, encoded));
+        self.writes.insert(blob, write);
+    }
+
+    fn attempt(&mut self, blob: BlobId) -> Option<&mut Attempt> {
+        self.writes.get_mut(&blob)?.attempt.as_mut()
+    }
+
+    pub fn stored(&mut self, from: NodeId, blob: BlobId, run: Incarnation, context: &Context) {
+        self.refusers.remove(&from);
+        self.queues.settle(from, blob, context.now);
+        if let Some(attempt) = self.attempt(blob) {
+            attempt.confirm(from, run);
+            self.finish_if_stored(blob, context);
+        }
+    }
+
+    pub fn refused(
+        &mut self,
+        (from, blob): (NodeId, BlobId),
+        why: Refusal,
+        peers: &Peers,
+        context: &mut Context,
+    ) {
+        if why != Refusal::Unwanted {
+            let until = context.now + 2 * context.config.request_timeout;
+            self.refusers.insert(from, Refuser { until, is_full: why == Refusal::DiskFull });
+        }
+        self.queues.settle(from, blob, context.now);
+        if let Some(attempt) = self.attempt(blob) {
+            attempt.refuse(from);
+            self.review(blob, peers, context);
+        }
+    }
+
+    pub fn lost(&mut self, holder: NodeId, urgency: Urgency, serial: u64, blobs: &[BlobId]) {
+        self.queues.lost(holder, urgency, serial, blobs);
+    }
+
+    /// Sends a holder whatever its latest answer has made room for.
+    pub fn send_more(&mut self, holder: NodeId, peers: &Peers, context: &mut Context) {
+        self.queues.send(holder, peers, context);
+    }
+
+    /// Stops delivering a blob that the ledger has let go of.
+    pub fn release(&mut self, blob: BlobId) {
+        self.queues.abandon(blob);
+    }
+
+    fn finish_if_stored(&mut self, blob: BlobId, context: &Context) {
+        let descriptor = self
+            .writes
+            .get(&blob)
+            .and_then(|it| it.attempt.as_ref()?.descriptor(&it.placement, context));
+        if let Some(descriptor) = descriptor
+            && let Some(Write { content, attempt: Some(attempt), .. }) = self.writes.remove(&blob)
+        {
+            self.queues.finish(blob);
+            self.progressed_at[content.urgency() as usize] = context.now;
+            let Encoded { payload, part_hashes, .. } = attempt.encoded;
+            let to_cache = (content.urgency() == Urgency::Urgent).then_some((blob, payload));
+            let tickets = content.tickets();
+            let action = content.into_action(descriptor, &part_hashes);
+            self.written.push(Written { action, tickets, to_cache });
+        }
+    }
+
+    /// Leaves a write that is progressing alone. Any other is coded afresh if that could help, and
+    /// fails once nothing can, or has for too long.
+    fn review(&mut self, blob: BlobId, peers: &Peers, context: &mut Context) {
+        let Some(write) = self.writes.get(&blob) else { return };
+        let (urgency, placement) = (write.content.urgency(), &write.placement);
+        let Some(attempt) = &write.attempt else { return self.note_progress(blob, context) };
+        let (membership, usable) =
+            (context.state.membership(), self.usable(urgency, peers, context));
+        let is_working = |node| usable.contains(node) && self.queues.owes(node, urgency, blob);
+        let likely =
+            membership.nodes().filter(|&it| attempt.is_held_by(it, context) || is_working(it));
+        let has_expired = context.state.clock() > context.state.expiry(blob);
+        let is_late = planted!(context.config, LateIsLost)
+            && is_overdue(urgency, write.progressed_at, context);
+        if placement.is_met_by(&likely.collect()) && !has_expired && !is_late {
+            return self.note_progress(blob, context);
+        }
+        let is_over = has_expired || is_overdue(urgency, write.progressed_at, context);
+        let better =
+            self.place(&write.content, peers, context).filter(|it| it.improves_on(placement));
+        let willing = membership.nodes().filter(|&node| !attempt.is_refused_by(node)).collect();
+        if !is_over && better.is_none() && placement.has_majorities_among(&willing) {
+            return;
+        }
+        let Some(write) = self.writes.remove(&blob) else { return };
+        self.queues.abandon(blob);
+        match better {
+            Some(_) if !is_over => self.unplaced.push_front((write.content, write.progressed_at)),
+            _ => self.fail(write.content.tickets(), context),
+        }
+    }
+
+    fn note_progress(&mut self, blob: BlobId, context: &Context) {
+        if let Some(write) =
+            self.writes.get_mut(&blob).filter(|_| !planted!(context.config, LateIsLost))
+        {
+            write.progressed_at = context.now;
+            self.progressed_at[write.content.urgency() as usize] = context.now;
+        }
+    }
+
+    fn fail(&self, tickets: Vec<Ticket>, context: &mut Context) {
+        let disks_full = self.refusers.values().any(|refuser| refuser.is_full);
+        for ticket in tickets {
+            context.out.answer(ticket, Err(Failure::NotStored { disks_full }));
+        }
+    }
+
+    /// The work of each heartbeat.
+    pub fn on_heartbeat(&mut self, peers: &mut Peers, context: &mut Context) {
+        for blob in self.writes.keys().copied().collect::<Vec<_>>() {
+            self.finish_if_stored(blob, context);
+            self.resend_to_restarted(blob, peers, context);
+            self.review(blob, peers, context);
+        }
+        self.queues.on_heartbeat(peers, context);
+        self.fail_overdue(context);
+    }
+
+    fn resend_to_restarted(&mut self, blob: BlobId, peers: &Peers, context: &mut Context) {
+        if let Some(Write { content, attempt: Some(attempt), .. }) = self.writes.get_mut(&blob) {
+            let holders = attempt.take_restarted(context).into_iter();
+            let fragments = holders.map(|it| (it, attempt.encoded.fragments[it.index()].clone()));
+            let direct = (peers, &NodeSet::default());
+            self.queues.push((blob, content.urgency()), fragments, direct, context);
+        }
+    }
+
+    /// Fails what has waited for its turn, or for a majority, while nothing progressed.
+    fn fail_overdue(&mut self, context: &mut Context) {
+        let (mut failed, shared) = (Vec::new(), self.progressed_at);
+        let is_due = |urgency: Urgency, since: Duration| {
+            is_overdue(urgency, since.max(shared[urgency as usize]), context)
+        };
+        while let Some((ticket, batch, _)) =
+            self.batches.pop_front_if(|&mut (.., since)| is_due(Urgency::Urgent, since))
+        {
+            self.batch_bytes -= weight(&batch);
+            failed.push(ticket);
+        }
+        self.unplaced.retain(|(content, since)| {
+            let is_due = is_due(content.urgency(), *since);
+            failed.extend(if is_due { content.tickets() } else { Vec::new() });
+            !is_due
+        });
+        self.fail(failed, context);
+    }
+
+    /// The blobs that are still being written with half of their lifetime gone, once in each tick.
+    pub fn take_expiring(&mut self, context: &Context) -> Vec<BlobId> {
+        let clock = context.state.clock();
+        let is_due = std::mem::replace(&mut self.extended_at, clock) != clock;
+        let sent = self.writes.iter().filter(|(_, write)| is_due && write.attempt.is_some());
+        let is_expiring = |&blob: &BlobId| context.state.expiry(blob) <= clock + LIFETIME_TICKS / 2;
+        sent.map(|(&blob, _)| blob).filter(is_expiring).collect()
+    }
+}
