@@ -4,6 +4,7 @@ mod form;
 mod handover;
 mod init;
 mod node;
+mod program;
 mod resize;
 mod salvage;
 mod signals;
@@ -112,9 +113,4 @@ pub fn exit(result: Result<()>) -> ExitCode {
         }
         _ => ExitCode::SUCCESS,
     }
-}
-
-/// How the user called this program, for commands that we suggest.
-fn program() -> String {
-    std::env::args().next().unwrap_or_else(|| "tidewater".into())
 }

@@ -16,12 +16,9 @@ use tidewater_server::Config;
 
 use crate::Target;
 use crate::client::{Client, Error};
+use crate::timing::{LONGEST_PROBE_TIMEOUT, PROBE_TIMEOUT};
 
 const PATH: &str = "/v1/formation";
-
-/// How long a node has to answer. It doubles each time that one does not, since it may only be busy.
-const FIRST_PATIENCE: Duration = Duration::from_millis(250);
-const LONGEST_PATIENCE: Duration = Duration::from_secs(4);
 
 /// One node's answer.
 #[derive(Deserialize)]
@@ -34,7 +31,7 @@ struct Holdings {
 }
 
 /// What an attempt found.
-pub(crate) enum Progress {
+pub(crate) enum Attempt {
     /// There is no cluster that answers yet, for this reason.
     Waiting(String),
     /// At least one node serves this cluster, so a majority has joined it.
@@ -50,7 +47,7 @@ pub(crate) struct Formation {
     config: Config,
     /// A client for each node that has not been removed, with the node's id.
     nodes: Vec<(usize, Client)>,
-    patience: Duration,
+    timeout: Duration,
     /// Whether node 0 has been told to form a cluster.
     pub(crate) has_asked: bool,
 }
@@ -62,31 +59,31 @@ impl Formation {
             Ok((id, Target::admin_of(config, vec![node.http.to_string()]).client()?))
         });
         let nodes = nodes.collect::<Result<_>>()?;
-        Ok(Formation { config: config.clone(), nodes, patience: FIRST_PATIENCE, has_asked: false })
+        Ok(Formation { config: config.clone(), nodes, timeout: PROBE_TIMEOUT, has_asked: false })
     }
 
     /// Looks at every node, and forms the cluster if it may. An error means that waiting is no use.
-    pub(crate) async fn attempt(&mut self) -> Result<Progress> {
+    pub(crate) async fn attempt(&mut self) -> Result<Attempt> {
         let (answers, silence) = self.survey().await?;
         if let Some(served) = answers.iter().find(|it| it.doubt.is_none()) {
             let cluster = served.cluster.clone().context("a node serves no cluster")?;
             let serves = |it: &Holdings| it.doubt.is_none() && it.cluster == served.cluster;
-            return Ok(Progress::Formed { cluster, is_everywhere: answers.iter().all(serves) });
+            return Ok(Attempt::Formed { cluster, is_everywhere: answers.iter().all(serves) });
         }
         if let Some(Holdings { node, cluster: Some(cluster), doubt: Some(doubt), .. }) =
             answers.iter().find(|it| it.cluster.is_some())
         {
             let why = format!("cluster {cluster} has been formed, but node {node} says: {doubt}");
-            return Ok(Progress::Waiting(why));
+            return Ok(Attempt::Waiting(why));
         }
         if let Some(why) = silence {
-            return Ok(Progress::Waiting(why));
+            return Ok(Attempt::Waiting(why));
         }
         let request = json!({ "folders": self.empty_folders(&answers)? });
         self.has_asked = true;
-        let first = self.nodes[0].1.clone().with_patience(self.patience);
+        let first = self.nodes[0].1.clone().with_patience(self.timeout);
         // Whether or not that arrives, the next attempt will see what came of it.
-        Ok(Progress::Waiting(match first.post(PATH, &request).await {
+        Ok(Attempt::Waiting(match first.post(PATH, &request).await {
             Ok(_) => "every node is up and empty, so they are forming a cluster".to_owned(),
             Err(Error::Rejected(problem)) if problem.status != 409 => bail!("node 0: {problem}"),
             Err(error) => format!("node 0: {error}"),
@@ -96,7 +93,7 @@ impl Formation {
     /// The answers of the nodes that gave one, and what is known of those that did not.
     async fn survey(&mut self) -> Result<(Vec<Holdings>, Option<String>)> {
         let ask = async |(id, client): &(usize, Client)| {
-            (*id, client.clone().with_patience(self.patience).get_json::<Holdings>(PATH).await)
+            (*id, client.clone().with_patience(self.timeout).get_json::<Holdings>(PATH).await)
         };
         let (mut answers, mut silent) = (Vec::new(), Vec::new());
         for (id, reply) in join_all(self.nodes.iter().map(ask)).await {
@@ -111,7 +108,7 @@ impl Formation {
             }
         }
         let Some((id, last)) = silent.first() else { return Ok((answers, None)) };
-        self.patience = LONGEST_PATIENCE.min(2 * self.patience);
+        self.timeout = LONGEST_PROBE_TIMEOUT.min(2 * self.timeout);
         let (up, all) = (answers.len(), self.nodes.len());
         Ok((answers, Some(format!("{up} of {all} nodes are up; waiting for node {id} ({last})"))))
     }

@@ -38,6 +38,7 @@ mod panics;
 mod row;
 mod target;
 pub mod testing;
+mod timing;
 
 pub use cli::{Command, exit, main};
 pub use panics::abort_on_panic;

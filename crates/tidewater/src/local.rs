@@ -14,11 +14,10 @@ use tidewater_server::{Config, EpochEvery, random_bytes};
 
 use self::node::{Launcher, LocalNode};
 use crate::blocking::block_on;
-use crate::formation::{Formation, FormedNote, Progress};
+use crate::formation::{Attempt, Formation, FormedNote};
 use crate::layout::Layout;
+use crate::timing::{LOCAL_POLL, PROBE_TIMEOUT, READY_WITHIN, STOP_WITHIN};
 use crate::{Job, Target};
-
-const READY_WITHIN: Duration = Duration::from_secs(90);
 
 /// The shape of a [`LocalCluster`].
 #[derive(Clone, Debug)]
@@ -139,10 +138,10 @@ impl LocalCluster {
     pub fn form(&mut self) -> Result<()> {
         let (mut formation, deadline) =
             (Formation::new(&self.config)?, Instant::now() + READY_WITHIN);
-        while let Progress::Waiting(why) = block_on(formation.attempt())? {
+        while let Attempt::Waiting(why) = block_on(formation.attempt())? {
             self.check_alive()?;
             ensure!(Instant::now() < deadline, "no cluster formed within {READY_WITHIN:?}: {why}");
-            std::thread::sleep(Duration::from_millis(20));
+            std::thread::sleep(LOCAL_POLL);
         }
         FormedNote::of(&self.config).leave()
     }
@@ -154,7 +153,7 @@ impl LocalCluster {
         while !(self.all_pass("/readyz") && self.is_serving()) {
             self.check_alive()?;
             ensure!(Instant::now() < deadline, "the cluster was not ready after {READY_WITHIN:?}");
-            std::thread::sleep(Duration::from_millis(20));
+            std::thread::sleep(LOCAL_POLL);
         }
         self.check_alive()
     }
@@ -182,7 +181,7 @@ impl LocalCluster {
             for address in running {
                 let client =
                     Target { to: vec![address], ca: ca.clone(), token_file: None }.client()?;
-                client.with_patience(Duration::from_millis(250)).get(probe_path).await?;
+                client.with_patience(PROBE_TIMEOUT).get(probe_path).await?;
             }
             Ok(())
         };
@@ -196,11 +195,11 @@ impl LocalCluster {
     /// Lets every node finish its requests and stop, and kills those that take too long.
     pub fn stop(mut self) {
         self.nodes.iter().flatten().for_each(LocalNode::ask_to_stop);
-        let deadline = Instant::now() + Duration::from_secs(8);
+        let deadline = Instant::now() + STOP_WITHIN;
         while !self.nodes.iter_mut().flatten().all(LocalNode::has_stopped)
             && Instant::now() < deadline
         {
-            std::thread::sleep(Duration::from_millis(10));
+            std::thread::sleep(LOCAL_POLL);
         }
     }
 }

@@ -1,5 +1,6 @@
 //! The kinds of traffic that make up the two ordinary shapes. Rates are given at scale 1.
 
+mod base;
 mod chains;
 mod hot;
 mod identity;
@@ -8,21 +9,11 @@ mod upheavals;
 
 pub use upheavals::Upheaval;
 
+use self::base::Base;
 use crate::accounts::Accounts;
 use crate::dice::Dice;
-use crate::window::{Traffic, Window};
+use crate::window::Traffic;
 use crate::{Recipe, Shape};
-
-/// What a shape supplies, and what the traffic common to both ordinary shapes must know about it.
-struct Base {
-    windows: Vec<Window>,
-    /// Residents `0..mainland` are those that may belong to the largest ring.
-    mainland: u64,
-    /// An account that is always in the largest ring.
-    capital: u64,
-    /// A bound on the number of newcomers that have appeared by the end of an epoch.
-    newcomers: fn(Recipe, u64) -> u64,
-}
 
 pub(crate) fn ordinary(recipe: Recipe, accounts: Accounts) -> Traffic {
     let dice = Dice::new(recipe.seed);

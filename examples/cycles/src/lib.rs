@@ -4,12 +4,12 @@
 //! A cycle is named for its smallest account. Each epoch is solved afresh, in rounds:
 //!
 //! ```text
-//!                    ┌─ rounds ──────────────────────────────────────────┐
-//!                    │   ┌─▶ loop: smallest account upstream ───┐        │
-//! payments ─ whole ──┼─▶─┼─▶ loop: smallest account downstream ─┼─▶ sort ┼─ changes ─ output
-//!                    │ ▲ └──────────────────────────────────────┘    │   │
-//!                    │ └──────────── payments still in doubt ────────┘   │
-//!                    └───────────────────────────────────────────────────┘
+//!                        ┌─ rounds ──────────────────────────────────────────┐
+//!                        │   ┌─▶ loop: smallest account upstream ───┐        │
+//! payments ─ integrate ──┼─▶─┼─▶ loop: smallest account downstream ─┼─▶ sort ┼─ differentiate
+//!                        │ ▲ └──────────────────────────────────────┘    │   │
+//!                        │ └──────────── payments still in doubt ────────┘   │
+//!                        └───────────────────────────────────────────────────┘
 //! ```
 //!
 //! All accounts of a cycle find the same two `Marks`, so a payment between different marks is on
@@ -22,12 +22,10 @@ use std::ops::ControlFlow::{self, Break, Continue};
 
 use tidewater::{Job, Limit, Scope, Stream};
 
-use crate::smallest::smallest_upstream;
+use crate::smallest::{Link, smallest_upstream};
 
 tidewater::row! { pub struct Payment { from: u64, to: u64, delta: i8 } }
 
-/// `(from, to)`.
-type Link = (u64, u64);
 /// The smallest account upstream of an account, and the smallest downstream. Both count itself.
 type Marks = (u64, u64);
 

@@ -8,7 +8,8 @@ use std::collections::{BTreeMap, HashMap};
 
 use tidewater::{Limit, Stream, Time, Watch};
 
-use crate::Link;
+/// `(from, to)`.
+pub type Link = (u64, u64);
 
 /// `(account, some account upstream of it)`.
 type Offer = (u64, u64);

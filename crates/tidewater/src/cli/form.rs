@@ -1,18 +1,14 @@
 //! `form`: makes a cluster of nodes that are all up and empty.
 
 use std::path::PathBuf;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::{Result, ensure};
 use serde_json::json;
 use tidewater_server::Config;
 
-use crate::formation::{Formation, FormedNote, Progress};
-
-const GIVE_UP_AFTER: Duration = Duration::from_secs(60);
-/// How long the last nodes get to catch up, so that a client can then use any of them at once.
-const WAIT_FOR_THE_REST: Duration = Duration::from_secs(5);
-const ATTEMPT_EVERY: Duration = Duration::from_millis(50);
+use crate::formation::{Attempt, Formation, FormedNote};
+use crate::timing::{FORMING_POLL, FORMING_TIMEOUT, WAIT_FOR_THE_REST};
 
 #[derive(clap::Args)]
 pub struct Form {
@@ -43,16 +39,16 @@ impl Form {
         let (began, mut served_since, mut told) = (Instant::now(), None, String::new());
         loop {
             match formation.attempt().await? {
-                Progress::Formed { cluster, is_everywhere } => {
+                Attempt::Formed { cluster, is_everywhere } => {
                     let since = served_since.get_or_insert_with(Instant::now);
                     if is_everywhere || since.elapsed() > WAIT_FOR_THE_REST {
                         return Ok(cluster);
                     }
                 }
-                Progress::Waiting(why) => {
+                Attempt::Waiting(why) => {
                     ensure!(
-                        began.elapsed() < GIVE_UP_AFTER,
-                        "gave up after {GIVE_UP_AFTER:?}, and it is safe to run this again: {why}"
+                        began.elapsed() < FORMING_TIMEOUT,
+                        "gave up after {FORMING_TIMEOUT:?}, and it is safe to run this again: {why}"
                     );
                     // Once node 0 has been asked, the nodes' complaints are only those of starting.
                     if why != told && !formation.has_asked {
@@ -61,7 +57,7 @@ impl Form {
                     }
                 }
             }
-            tokio::time::sleep(ATTEMPT_EVERY).await;
+            tokio::time::sleep(FORMING_POLL).await;
         }
     }
 

@@ -4,7 +4,6 @@
 //! themselves to the cluster. The handover belongs to the cluster, so they are safe to repeat.
 
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
@@ -12,6 +11,7 @@ use serde_json::json;
 use tidewater_server::{Build, Config, DISK_FORMAT};
 
 use crate::client::Client;
+use crate::timing::HANDOVER_POLL;
 use crate::{Job, Target, TestCluster};
 
 /// Lets a program pass for another build.
@@ -94,7 +94,7 @@ impl Handover {
             if last_step.replace(step.clone()).as_ref() != Some(&step) {
                 tell(self.json, &json!({ "waiting_for": step }), &format!("… {step}"));
             }
-            tokio::time::sleep(Duration::from_millis(100)).await;
+            tokio::time::sleep(HANDOVER_POLL).await;
             builds = client.get_json("/v1/build").await?;
         }
         let outcome = match equal_answers {

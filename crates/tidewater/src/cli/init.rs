@@ -28,7 +28,7 @@ impl Init {
             println!("{}", serde_json::json!({ "config": path, "http": http }));
             return Ok(());
         }
-        let program = super::program();
+        let program = super::program::program();
         println!("Wrote {}: {} nodes, {} workers.", path.display(), last + 1, config.workers);
         if config.is_loopback() {
             println!("Start them all with: {program} up {dir}");

@@ -4,17 +4,17 @@
 //! can be run again.
 
 use std::path::PathBuf;
-use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use serde::Deserialize;
 use serde_json::json;
 use tidewater_server::{Committed, Config};
 
-use super::program;
+use super::program::program;
 use crate::Target;
 use crate::client::Client;
 use crate::layout::Layout;
+use crate::timing::RESIZE_POLL;
 
 const ADVICE_ON_REMOVING: &str = "Leave the nodes that are going running. Each stops by itself when it \
                                   is no longer needed; then delete its service, and keep its \
@@ -186,7 +186,7 @@ impl Resizing {
                 }
                 _ => {}
             }
-            tokio::time::sleep(Duration::from_millis(500)).await;
+            tokio::time::sleep(RESIZE_POLL).await;
         }
     }
 }

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
 use tidewater_server::{Config, LostCheckpoint, MissingBatch, SalvageReport};
 
-use super::program;
+use super::program::program;
 use crate::Job;
 use crate::formation::FormedNote;
 

@@ -1,13 +1,13 @@
 //! `status`: the cluster's state in words.
 
 use std::io::{self, Write};
-use std::time::Duration;
 
 use anyhow::Result;
 use bytesize::ByteSize;
 use serde::Deserialize;
 
 use crate::Target;
+use crate::timing::FIRST_CONTACT_TIMEOUT;
 
 #[derive(clap::Args)]
 pub struct Status {
@@ -19,7 +19,7 @@ pub struct Status {
 }
 
 #[derive(Deserialize)]
-struct Report {
+struct Summary {
     cluster: String,
     job: String,
     build: String,
@@ -73,18 +73,18 @@ struct Checkpoint {
 
 impl Status {
     pub(super) async fn run(self) -> Result<()> {
-        let client = self.target.client()?.with_patience(Duration::from_secs(3));
+        let client = self.target.client()?.with_patience(FIRST_CONTACT_TIMEOUT);
         let reply: serde_json::Value = client.get_json("/v1/status").await?;
         if self.json {
             return Ok(writeln!(io::stdout(), "{reply}")?);
         }
-        Ok(Report::deserialize(reply)?.print(&mut io::stdout().lock())?)
+        Ok(Summary::deserialize(reply)?.print(&mut io::stdout().lock())?)
     }
 }
 
-impl Report {
+impl Summary {
     fn print(&self, out: &mut impl Write) -> io::Result<()> {
-        let Report { cluster, job, open_epoch, nodes, .. } = self;
+        let Summary { cluster, job, open_epoch, nodes, .. } = self;
         let up = nodes.iter().filter(|node| node.state == "up").count();
         writeln!(out, "Cluster {cluster} runs `{job}`, with {up} of {} nodes up.", nodes.len())?;
         match self.epoch_every_ms {

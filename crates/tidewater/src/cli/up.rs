@@ -2,19 +2,17 @@
 
 use std::path::PathBuf;
 use std::sync::mpsc::{self, RecvTimeoutError};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::{Result, bail, ensure};
 use tidewater_server::Config;
 
-use super::program;
+use super::program::program;
 use crate::blocking::block_on;
-use crate::formation::{Formation, FormedNote, Progress};
+use crate::formation::{Attempt, Formation, FormedNote};
 use crate::layout::Layout;
 use crate::local::LocalCluster;
-
-/// How long a cluster that has formed before may take to be ready, before that is worth a word.
-const USUAL_START: Duration = Duration::from_secs(10);
+use crate::timing::{FORMING_POLL, USUAL_START};
 
 #[derive(clap::Args)]
 pub struct Up {
@@ -36,13 +34,13 @@ impl Up {
         let (note, mut greeted) = (FormedNote::of(&config), false);
         let mut formation = (!note.exists()).then(|| Formation::new(&config)).transpose()?;
         let mut explain_at = note.exists().then(|| Instant::now() + USUAL_START);
-        while stopped.recv_timeout(Duration::from_millis(50)) == Err(RecvTimeoutError::Timeout) {
+        while stopped.recv_timeout(FORMING_POLL) == Err(RecvTimeoutError::Timeout) {
             if let Err(death) = cluster.check_alive() {
                 ensure!(greeted && cluster.running() > 0, death);
                 eprintln!("{death:#}; the other nodes carry on");
             }
             if let Some(unfinished) = &mut formation {
-                if let Progress::Formed { .. } = block_on(unfinished.attempt())? {
+                if let Attempt::Formed { .. } = block_on(unfinished.attempt())? {
                     note.leave()?;
                     formation = None;
                 }

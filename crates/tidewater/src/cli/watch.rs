@@ -1,12 +1,12 @@
 //! `watch`: announcements as they are made.
 
 use std::io::{self, Write};
-use std::time::Duration;
 
 use anyhow::{Context, Result};
 
 use crate::Target;
 use crate::client::{Announcement, Position};
+use crate::timing::FIRST_CONTACT_TIMEOUT;
 
 #[derive(clap::Args)]
 pub struct Watch {
@@ -30,7 +30,7 @@ impl Watch {
     pub(super) async fn run(self) -> Result<()> {
         let client = self.target.client()?;
         // Following is patient, which would hide a mistyped address for minutes.
-        client.clone().with_patience(Duration::from_secs(3)).get("/healthz").await?;
+        client.clone().with_patience(FIRST_CONTACT_TIMEOUT).get("/healthz").await?;
         if let Some(chain) = self.after {
             let epoch = self.from.and_then(|from| from.checked_sub(1));
             let epoch = epoch.context("epoch 0 comes after no chain; leave out --after")?;

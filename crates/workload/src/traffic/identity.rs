@@ -7,7 +7,8 @@
 
 use std::sync::Arc;
 
-use super::{Base, chains};
+use super::base::Base;
+use super::chains;
 use crate::Recipe;
 use crate::accounts::Accounts;
 use crate::clock::Clock;

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use super::Base;
+use super::base::Base;
 use crate::Recipe;
 use crate::accounts::Accounts;
 use crate::clock::Clock;

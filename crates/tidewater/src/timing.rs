@@ -1,0 +1,41 @@
+//! How long the commands wait, and how often they ask. None of this affects safety, or a running
+//! cluster's speed.
+
+use std::time::Duration;
+
+/// How often a local cluster's processes are looked at. That is cheap, and tests wait on it.
+pub(crate) const LOCAL_POLL: Duration = Duration::from_millis(20);
+
+/// How often `form` and `up` ask every node whether it is ready. Someone is waiting at a terminal.
+pub(crate) const FORMING_POLL: Duration = Duration::from_millis(50);
+
+/// How often a job change or an upgrade is asked about. No epoch is computed until it ends.
+pub(crate) const HANDOVER_POLL: Duration = Duration::from_millis(100);
+
+/// How often a change of size is asked about. It copies every blob, so it takes seconds at least.
+pub(crate) const RESIZE_POLL: Duration = Duration::from_millis(500);
+
+/// How long a node has to answer a question that costs it nothing. While a cluster forms, this
+/// doubles each time that one does not, since it may only be busy.
+pub(crate) const PROBE_TIMEOUT: Duration = Duration::from_millis(250);
+
+/// Where that doubling stops, so that a node which comes up late is still soon noticed.
+pub(crate) const LONGEST_PROBE_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// How long `status` and `watch` try to reach a cluster, so that a mistyped address is soon reported.
+pub(crate) const FIRST_CONTACT_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// How long `form` waits for every node to be up and empty.
+pub(crate) const FORMING_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// How long the last nodes then get to catch up, so that a client can use any of them at once.
+pub(crate) const WAIT_FOR_THE_REST: Duration = Duration::from_secs(5);
+
+/// How long a cluster that has formed before may take to be ready, before that is worth a word.
+pub(crate) const USUAL_START: Duration = Duration::from_secs(10);
+
+/// How long a local cluster has to become ready. It is generous, since tests share their machine.
+pub(crate) const READY_WITHIN: Duration = Duration::from_secs(90);
+
+/// How long a local cluster's nodes have to stop. A node gives its requests three seconds to finish.
+pub(crate) const STOP_WITHIN: Duration = Duration::from_secs(8);
