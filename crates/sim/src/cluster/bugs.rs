@@ -43,29 +43,11 @@ pub enum Bug {
     TrustedUpgrade,
     /// An engine's failure starts no recovery.
     IgnoredFailure,
+    /// A node whose engine's queues are full reads no more records, so two such wait for each other.
+    StopReadingWhenFull,
 }
 
 impl Bug {
-    /// Every one of them.
-    pub const ALL: [Bug; 16] = [
-        Bug::AckBeforeSync,
-        Bug::TooFewFragments,
-        Bug::WipedNodeVotes,
-        Bug::CommitAfterSweep,
-        Bug::ReadyBeforeRebuilt,
-        Bug::NoBackoff,
-        Bug::ElectionDeadline,
-        Bug::StaleGeneration,
-        Bug::UnsavedLoopState,
-        Bug::InitialNodesFormAgain,
-        Bug::OldConfiguration,
-        Bug::ChainForgetsThePast,
-        Bug::UnnamedBuild,
-        Bug::UnpolledFence,
-        Bug::TrustedUpgrade,
-        Bug::IgnoredFailure,
-    ];
-
     pub(super) fn named(name: &str) -> Result<Bug, String> {
         if !cfg!(feature = "planted-bugs") {
             return Err("this build has no planted bugs; run `cargo xtask sim`".to_owned());
@@ -93,6 +75,7 @@ impl Bug {
             | Bug::UnsavedLoopState
             | Bug::InitialNodesFormAgain
             | Bug::OldConfiguration
+            | Bug::StopReadingWhenFull
             | Bug::UnnamedBuild => None,
         };
     }

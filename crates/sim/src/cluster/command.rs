@@ -2,6 +2,7 @@
 
 use std::sync::Mutex;
 
+use clap::ValueEnum;
 use serde_json::Map;
 use tidewater_cluster::NodeId;
 
@@ -106,7 +107,7 @@ fn measure(options: &Options) -> Result<Traffic, String> {
 pub fn simulate(arguments: &Arguments) -> Result<bool, String> {
     let options = &arguments.options;
     if options.plant.as_deref() == Some("list") {
-        Bug::ALL.iter().for_each(|bug| println!("{bug}"));
+        Bug::value_variants().iter().for_each(|bug| println!("{bug}"));
         return Ok(true);
     }
     let bug = options.plant.as_deref().map(Bug::named).transpose()?;

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use clap::ValueEnum;
 use tidewater_cluster::{Config, NodeId};
+use tidewater_dataflow::Pacing;
 
 pub use self::faults::{Damage, Ending, FaultKind, FaultPlan};
 pub use self::overload::{NANOS_PER_RECORD_BYTE, Overload, Overrides, RECORD_BYTES, Speeds};
@@ -35,6 +36,8 @@ pub struct Scenario {
     pub ending: Ending,
     /// Node 0's. The others differ only in their id.
     pub(in crate::cluster) config: Config,
+    /// Whether the engines' queues and windows are much smaller than those that ship.
+    pub(in crate::cluster) has_small_queues: bool,
     /// Machines beyond the initial ones. If there are any, nodes are added and removed.
     pub(in crate::cluster) spares: u32,
     /// Whether the job is changed and upgraded, and fails.
@@ -133,6 +136,7 @@ impl Scenario {
             spares: if edition >= 5 && extras.one_in(6) { Scenario::SPARES } else { 0 },
             has_releases: edition >= 8 && is_small && Random::new(seed, "has releases").one_in(6),
             overload: None,
+            has_small_queues: false,
             load,
             hardware: Hardware::draw(&mut random),
             faults: FaultPlan { repairs_everything, ..FaultPlan::draw(&mut random, machines) },
@@ -170,7 +174,8 @@ impl Scenario {
         config.replicas = random.pick(&[1, 1, 2]).min(machines);
         config.ledger.epoch_every = scenario.config.ledger.epoch_every;
         // Backfills are small here, so in some runs the limits that they should meet are small too.
-        if random.bool() {
+        scenario.has_small_queues = random.bool();
+        if scenario.has_small_queues {
             config.max_backlog_bytes = 2 << 20;
             config.ledger.max_pending_bytes = 4 << 20;
             config.checkpoints.every_bytes_per_node = 1 << 20;
@@ -233,6 +238,7 @@ impl Scenario {
             hardware,
             faults,
             overload: None,
+            has_small_queues: false,
         }
     }
 
@@ -244,6 +250,18 @@ impl Scenario {
     /// Every machine, spares included.
     pub(in crate::cluster) fn nodes(&self) -> impl ExactSizeIterator<Item = NodeId> + use<> {
         (0..self.machines() + self.spares).map(NodeId)
+    }
+
+    /// How the engines of a generation of this size pace themselves.
+    pub(in crate::cluster) fn pacing(&self) -> fn(u32) -> Pacing {
+        match self.has_small_queues {
+            true => |ranks| Pacing {
+                queue_bytes: 1 << 20,
+                window_bytes: 256 << 10,
+                ..Pacing::for_ranks(ranks)
+            },
+            false => Pacing::for_ranks,
+        }
     }
 
     /// The job for a process that is starting.

@@ -1,6 +1,6 @@
 //! One machine, and the process on it: a node, its engine, and what a server would keep for them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
@@ -81,6 +81,10 @@ pub struct Process {
     /// Whether the workers are waiting for the processor to do the work of their last steps.
     pub are_workers_busy: bool,
     handled_bytes: Arc<AtomicU64>,
+    /// The engine's packets that have arrived, and the size of its queues at which they are left
+    /// unread. Only [`Bug::StopReadingWhenFull`] sets such a size.
+    unread: VecDeque<(Rank, Bytes)>,
+    stop_reading_at: usize,
     wakeups: Arc<Wakeups>,
     flush_at: Option<Duration>,
     scratch: Scratch,
@@ -123,7 +127,7 @@ impl Process {
         let origin = if random.bool() { Duration::ZERO } else { random.up_to(seconds(1_000_000)) };
         let variant = scenario.job();
         let handled_bytes = variant.handled_bytes.clone();
-        let build = engine_builder(job::dataflow(variant, release), scenario.bug, wakeups.clone());
+        let build = engine_builder(job::dataflow(variant, release), scenario, wakeups.clone());
         Ok(Process {
             node: Node::new(config, disk.stored(), build, random.u64(..), origin)?,
             clock: Clock::new(now, origin),
@@ -138,6 +142,13 @@ impl Process {
             must_know: None,
             are_workers_busy: false,
             handled_bytes,
+            unread: VecDeque::new(),
+            stop_reading_at: match scenario.bug {
+                Some(Bug::StopReadingWhenFull) => {
+                    scenario.pacing()(scenario.machines()).queue_bytes
+                }
+                _ => usize::MAX,
+            },
             wakeups,
             flush_at: None,
             scratch: Scratch::default(),
@@ -146,6 +157,7 @@ impl Process {
 
     pub fn set_engine(&mut self, engine: Option<EngineHandle>) {
         self.engine = engine;
+        self.unread.clear();
         self.wakeups.work();
         self.wakeups.flush();
     }
@@ -160,14 +172,25 @@ impl Process {
                 if let Some(handle) = &self.engine
                     && let Some(rank) = handle.seat_of(from)
                 {
-                    handle.engine.receive(rank, bytes);
+                    self.unread.push_back((rank, bytes));
+                    self.read_packets();
                 }
             }
         }
     }
 
+    fn read_packets(&mut self) {
+        while let Some(EngineHandle { engine, .. }) = &self.engine
+            && let Some((rank, bytes)) =
+                self.unread.pop_front_if(|_| engine.queued_bytes() < self.stop_reading_at)
+        {
+            engine.receive(rank, bytes);
+        }
+    }
+
     /// Runs up to `steps` of the workers' steps, and returns the packets that are then due.
     pub fn run_engine(&mut self, steps: u32, now: Duration) -> Vec<(NodeId, Packet)> {
+        self.read_packets();
         let must_work = !self.are_workers_busy && take(&self.wakeups.work);
         let Some(handle) = &self.engine else {
             (self.flush_at, _) = (None, take(&self.wakeups.flush));
@@ -212,11 +235,14 @@ impl Process {
     }
 }
 
-fn engine_builder(dataflow: Dataflow, bug: Option<Bug>, wakeups: Arc<Wakeups>) -> BuildEngine {
+fn engine_builder(dataflow: Dataflow, scenario: &Scenario, wakeups: Arc<Wakeups>) -> BuildEngine {
+    let (bug, pacing) = (scenario.bug, scenario.pacing());
     Box::new(move |mut setup| {
         if bug == Some(Bug::StaleGeneration) {
             setup.generation = Generation(0);
         }
-        Engine::new(&dataflow, setup, wakeups.clone()).map_err(|error| error.to_string())
+        let pacing = pacing(setup.ranks);
+        Engine::with_pacing(&dataflow, setup, pacing, wakeups.clone())
+            .map_err(|error| error.to_string())
     })
 }
