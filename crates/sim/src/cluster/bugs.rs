@@ -43,6 +43,8 @@ pub enum Bug {
     TrustedUpgrade,
     /// An engine's failure starts no recovery.
     IgnoredFailure,
+    /// A fragment that is late is sent again, and its write is given up at a deadline.
+    LateIsLost,
     /// A node whose engine's queues are full reads no more records, so two such wait for each other.
     StopReadingWhenFull,
 }
@@ -70,6 +72,7 @@ impl Bug {
             Bug::ReadyBeforeRebuilt => Some(PlantedBug::ReadyBeforeRebuilt),
             Bug::UnpolledFence => Some(PlantedBug::UnpolledFence),
             Bug::TrustedUpgrade => Some(PlantedBug::TrustedUpgrade),
+            Bug::LateIsLost => Some(PlantedBug::LateIsLost),
             Bug::IgnoredFailure => Some(PlantedBug::IgnoredFailure),
             Bug::StaleGeneration
             | Bug::UnsavedLoopState

@@ -134,7 +134,13 @@ impl Simulation {
 
     fn deliver(&mut self, id: NodeId, only_for: Option<u32>, input: Input) {
         let world = &mut self.world;
-        world.trace(Trace::Everything, format_args!("node {id} gets {input:?}"));
+        match &input {
+            Input::Task(task) => world.trace(
+                Trace::Everything,
+                format_args!("node {id} runs a task of {} bytes", task.size()),
+            ),
+            _ => world.trace(Trace::Everything, format_args!("node {id} gets {input:?}")),
+        }
         let now = world.now();
         if matches!(input, Input::Packet(from, _) if now < world.network.path(from, id).cut_until) {
             return;
@@ -219,7 +225,7 @@ impl Simulation {
     fn carry_out(&mut self, id: NodeId, effect: Effect) -> Verdict {
         match effect {
             Effect::Send { to, message, urgency } => {
-                self.world.send(id, to, Packet::Control(message), Some(urgency))
+                self.world.send(id, to, message.lane(urgency), Packet::Control(message))
             }
             Effect::Disk { id: request_id, request } => {
                 self.world.use_disk(id, request_id, request)

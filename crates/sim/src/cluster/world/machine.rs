@@ -1,6 +1,8 @@
 //! One machine, and the process on it: a node, its engine, and what a server would keep for them.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::fmt;
+use std::io::{Cursor, Write};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
@@ -20,7 +22,7 @@ use crate::cluster::random::{Random, seconds};
 use crate::cluster::scenario::Scenario;
 
 /// What one machine sends to another.
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub enum Packet {
     Control(Message),
     Dataflow(Bytes),
@@ -32,6 +34,20 @@ impl Packet {
             Packet::Control(message) => message.size(),
             Packet::Dataflow(bytes) => bytes.len(),
         }
+    }
+}
+
+/// A packet may hold megabytes, so a trace shows its size and how it begins.
+impl fmt::Debug for Packet {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut beginning = Cursor::new([0; 400]);
+        // Writing fails, and so stops, once the buffer is full.
+        _ = match self {
+            Packet::Control(message) => write!(beginning, "{message:?}"),
+            Packet::Dataflow(bytes) => write!(beginning, "Dataflow({bytes:?})"),
+        };
+        let beginning = &beginning.get_ref()[..beginning.position() as usize];
+        write!(f, "{} bytes: {}", self.size(), String::from_utf8_lossy(beginning))
     }
 }
 

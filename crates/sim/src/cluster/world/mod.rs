@@ -16,7 +16,9 @@ use std::fmt;
 use std::time::Duration;
 
 use tidewater_cluster::ledger::{Build, KnownCommit};
-use tidewater_cluster::{DiskId, DiskRequest, Node, NodeId, StartError, Task, Unready, Urgency};
+use tidewater_cluster::{
+    DiskId, DiskRequest, Lane, Node, NodeId, StartError, Task, Unready, Urgency,
+};
 
 pub use self::clock::TRUE_RATE;
 pub use self::event::{Event, Fault};
@@ -28,7 +30,7 @@ pub use self::meter::{Meter, Traffic};
 use self::network::Network;
 pub use self::network::Path;
 pub use self::resources::Usage;
-use self::resources::{Lane, Resources, Served, SliceEnd, Thread};
+use self::resources::{Resources, Served, SliceEnd, Thread};
 use super::bugs::Bug;
 use super::coverage::Coverage;
 use super::job::Release;
@@ -264,7 +266,7 @@ impl World {
             process.are_workers_busy = true;
             resources.handle_records(id, bytes, Input::WorkersFree);
         }
-        packets.into_iter().for_each(|(to, packet)| self.send(id, to, packet, None));
+        packets.into_iter().for_each(|(to, packet)| self.send(id, to, Lane::Dataflow, packet));
     }
 
     pub fn use_disk(&mut self, id: NodeId, request_id: DiskId, request: DiskRequest) {
@@ -315,8 +317,7 @@ impl World {
         self.events.after(delay, Event::Input(id, Some(self.machines[id.index()].starts), input));
     }
 
-    /// Only a node's own messages have an urgency. Its engine's packets have a lane to themselves.
-    pub fn send(&mut self, from: NodeId, to: NodeId, packet: Packet, urgency: Option<Urgency>) {
+    pub fn send(&mut self, from: NodeId, to: NodeId, lane: Lane, packet: Packet) {
         assert_ne!(from, to, "a node never sends to itself");
         if let Some(meter) = &mut self.meter {
             meter.count(from, to, &packet);
@@ -324,14 +325,7 @@ impl World {
         let Some(resources) = &mut self.resources else { return self.propagate(from, to, packet) };
         let is_cut = self.events.now() < self.network.path(from, to).cut_until;
         if !is_cut && self.machines[to.index()].process.is_some() {
-            let bytes = packet.size();
-            let lane = match (&packet, urgency) {
-                (Packet::Control(message), Some(urgency)) => {
-                    Lane::ALL[message.lane(urgency) as usize]
-                }
-                _ => Lane::Dataflow,
-            };
-            resources.send(from, to, lane, bytes, packet);
+            resources.send(from, to, lane, packet.size(), packet);
         }
     }
 

@@ -17,10 +17,9 @@ mod fair_queue;
 
 use std::time::Duration;
 
-use tidewater_cluster::{DiskId, DiskRequest, NodeId};
+use tidewater_cluster::{DiskId, DiskRequest, Lane, NodeId};
 
-pub use self::connection::Lane;
-use self::connection::{Connection, Frame};
+use self::connection::{Connections, Frame};
 use self::disk_thread::{DiskThread, Role};
 use self::fair_queue::{FairQueue, Flow};
 use crate::cluster::scenario::{NANOS_PER_RECORD_BYTE, Speeds};
@@ -86,8 +85,7 @@ enum Job<Packet, Input> {
 struct Machine<Packet, Input> {
     /// By [`Device`].
     devices: [FairQueue<Job<Packet, Input>>; 4],
-    /// By receiver.
-    connections: Vec<Connection<Packet>>,
+    connections: Connections<Packet>,
     /// By [`Role`].
     disk_threads: [DiskThread; 4],
 }
@@ -116,7 +114,7 @@ impl<Packet, Input> Resources<Packet, Input> {
         let Speeds { link, disk, processor } = Speeds::UNCAPPED;
         let machine = |_| Machine {
             devices: [link, link, disk, processor].map(FairQueue::new),
-            connections: (0..count).map(|_| Connection::new()).collect(),
+            connections: Connections::new(count),
             disk_threads: Default::default(),
         };
         let (usage, touched) = Default::default();
@@ -131,7 +129,12 @@ impl<Packet, Input> Resources<Packet, Input> {
     pub fn send(&mut self, from: NodeId, to: NodeId, lane: Lane, bytes: usize, packet: Packet) {
         let Usage { messages, records, .. } = &mut self.usage;
         *if lane == Lane::Dataflow { records } else { messages } += bytes as u64;
-        self.connection(from, to).push(lane, bytes as u64 + MESSAGE_OVERHEAD_BYTES, packet);
+        self.machines[from.index()].connections.push(
+            to,
+            lane,
+            bytes as u64 + MESSAGE_OVERHEAD_BYTES,
+            packet,
+        );
         self.send_frames(from, to);
     }
 
@@ -166,8 +169,10 @@ impl<Packet, Input> Resources<Packet, Input> {
         let machine = &mut self.machines[id.index()];
         machine.devices.iter_mut().for_each(|it| it.retain(|job| matches!(job, Job::Frame(..))));
         machine.disk_threads = Default::default();
-        machine.connections.iter_mut().for_each(Connection::reset);
-        self.machines.iter_mut().for_each(|peer| peer.connections[id.index()].reset());
+        for peer in (0..self.machines.len() as u32).map(NodeId) {
+            self.machines[id.index()].connections.reset(peer);
+            self.machines[peer.index()].connections.reset(id);
+        }
     }
 
     /// Sets idle devices to work on what they have been given. Call it after every event.
@@ -196,7 +201,7 @@ impl<Packet, Input> Resources<Packet, Input> {
                 None
             }
             (_, Job::Frame(from, to, frame)) => {
-                self.connection(from, to).acknowledge(frame.bytes);
+                self.machines[from.index()].connections.acknowledge(to, &frame);
                 self.send_frames(from, to);
                 frame.message.map(|packet| Served::Packet(from, to, packet))
             }
@@ -225,9 +230,9 @@ impl<Packet, Input> Resources<Packet, Input> {
 
     /// The bytes that wait in all machines' lanes and for their disks, apart from records.
     pub fn queued_bytes(&self) -> u64 {
-        let connections = self.machines.iter().flat_map(|machine| &machine.connections);
         let disk_threads = self.machines.iter().flat_map(|machine| &machine.disk_threads);
-        let in_lanes = connections.map(Connection::queued_message_bytes);
+        let in_lanes =
+            self.machines.iter().map(|machine| machine.connections.queued_message_bytes());
         in_lanes.chain(disk_threads.map(DiskThread::queued_bytes)).sum()
     }
 
@@ -237,12 +242,8 @@ impl<Packet, Input> Resources<Packet, Input> {
         devices.map(FairQueue::take_busy_time).max().unwrap_or_default()
     }
 
-    fn connection(&mut self, from: NodeId, to: NodeId) -> &mut Connection<Packet> {
-        &mut self.machines[from.index()].connections[to.index()]
-    }
-
     fn send_frames(&mut self, from: NodeId, to: NodeId) {
-        while let Some(frame) = self.connection(from, to).next_frame() {
+        while let Some(frame) = self.machines[from.index()].connections.next_frame(to) {
             let flow = Flow { id: to.0, weight: 1 };
             self.push(from, Device::Uplink, flow, frame.bytes, Job::Frame(from, to, frame));
         }
