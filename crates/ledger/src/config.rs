@@ -79,6 +79,10 @@ pub enum PlantedBug {
     ElectionDeadline,
     /// A fragment that is late is sent again, and a write that is late is given up.
     LateIsLost,
+    /// A new connection opens at once, with no proof that the process has run without a break.
+    OpenWithoutProof,
+    /// What a leader has queued for a held connection is still sent after it has left office.
+    QueueOutlivesOffice,
 }
 
 /// Whether the named bug is planted. In the product this is the constant `false`.

@@ -4,6 +4,17 @@ use crate::{
     DiskId, DiskRequest, Failure, Message, NodeId, Reply, StateEvent, Task, Ticket, Urgency,
 };
 
+/// A connection that has been made, and carries nothing until it gets an [`Effect::Open`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct NewConnection {
+    /// The node at its other end.
+    pub peer: NodeId,
+    /// The host's number for it, since a later one may take its place before it opens.
+    pub serial: u64,
+    /// Whether the last connection to that node, or attempt at one, ended other than by lying idle.
+    pub follows_a_failure: bool,
+}
+
 /// Something for the ledger's host to do.
 #[derive(Debug)]
 pub enum Effect {
@@ -16,6 +27,10 @@ pub enum Effect {
         /// Whether it should yield to other traffic.
         urgency: Urgency,
     },
+    /// Let this connection carry messages of every kind, in both directions.
+    Open(NewConnection),
+    /// This node has left office. Drop every message so far that still waits for a connection.
+    DropQueued,
     /// Use the disk, then call [`Ledger::disk_done`](crate::Ledger::disk_done).
     Disk {
         /// To pass back with the result.

@@ -7,7 +7,6 @@ use std::mem;
 use std::ops::Range;
 use std::time::Duration;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -19,16 +18,15 @@ use crate::disk::{Corrupt, LogWriter, key, load};
 use crate::membership::Applied;
 use crate::message::{Body, Envelope, RejoinMessage};
 use crate::outbox::Outbox;
-use crate::position::{HashedPosition, Position};
 use crate::proposals::Proposals;
 use crate::raft::{Committed, Consensus, FORKED, GONE_BACK, Log, Participation};
-use crate::rejoin::{self, Identity, Rejoin};
+use crate::rejoin::{self, Handshakes, Identity, Rejoin};
 use crate::state::{Action, Changes, Command};
 use crate::{
     Availability, Batch, BlobId, BuildStep, ClusterId, Config, Cut, DiskId, DiskResult, Effect,
-    Failure, Folder, FolderId, FormError, Grid, Incarnation, KnownCommit, LogKey, MAX_NODES,
-    Member, Message, NewBatch, NewChunk, NewGeneration, NodeId, Part, Resize, Role, StartError,
-    State, StateEvent, Statistics, Stored, TaskDone, Ticket,
+    Failure, Folder, FolderId, FormError, Grid, Hello, Incarnation, KnownCommit, LogKey, MAX_NODES,
+    Member, Message, NewBatch, NewChunk, NewConnection, NewGeneration, NodeId, Part, Resize, Role,
+    StartError, State, StateEvent, Statistics, Stored, TaskDone, Ticket,
 };
 
 /// One node's share of the ledger.
@@ -42,6 +40,7 @@ pub struct Ledger {
     tickets: u64,
     state: State,
     rejoin: Rejoin,
+    handshakes: Handshakes,
     consensus: Consensus,
     proposals: Proposals,
     blobs: Blobs,
@@ -80,11 +79,13 @@ impl Ledger {
                 (Identity::blank(&config, FolderId(rng.r#gen()), has_fragments), nothing)
             }
         };
+        let rejoin = Rejoin::new(&config, identity, &mut rng, &mut writer);
         Ok(Self {
             now,
             next_heartbeat: now,
             tickets: 0,
-            rejoin: Rejoin::new(&config, identity, &mut rng, &mut writer),
+            handshakes: Handshakes::new(rejoin.nonce()),
+            rejoin,
             blobs: Blobs::new(&config, stored.fragments, &state, rng.r#gen()),
             consensus: Consensus::new(&config, log, state.membership(), rng, now),
             proposals: Proposals::default(),
@@ -105,13 +106,44 @@ impl Ledger {
         !stored.log.is_empty() && !is_sound
     }
 
+    /// What to send first on a new connection to `peer`.
+    pub fn hello(&self, peer: NodeId) -> Hello {
+        let heard = self.handshakes.last_stamp_from(peer);
+        self.rejoin.hello(peer, heard, &self.state, &self.consensus, &self.out)
+    }
+
+    /// Takes a new connection, and the hello that came over it. Nothing else may be read from it or
+    /// written to it until an [`Effect::Open`].
+    pub fn connected(&mut self, connection: NewConnection, hello: &Hello, now: Duration) {
+        self.set_time(now);
+        let (peer, leads) = (connection.peer, self.leads_others());
+        if hello.heard.is_some_and(|stamp| self.handshakes.has_forgotten(peer, stamp)) {
+            return self.out.quarantine(GONE_BACK);
+        }
+        let (rejoin, mut context) = self.rejoin();
+        if rejoin.hear_hello(peer, hello, &mut context) {
+            self.handshakes.connected(connection, leads, self.now, &mut self.out);
+        }
+    }
+
+    /// Takes word that nothing is listening at a peer's address.
+    pub fn refused(&mut self, peer: NodeId) {
+        self.handshakes.refused(peer);
+    }
+
     /// Takes a message from another node.
     pub fn receive(&mut self, from: NodeId, message: Message, now: Duration) {
         self.set_time(now);
         if !self.is_peer(from) {
             return;
         }
-        let Message { cluster, applied, body } = message;
+        let Message { cluster, applied, stamp, body } = message;
+        self.handshakes.hear(from, stamp);
+        match body {
+            Body::Ping(ping) => return self.out.send(from, Body::Pong(ping)),
+            Body::Pong(ping) => return self.handshakes.hear_pong(from, ping, &mut self.out),
+            _ => {}
+        }
         let membership = self.state.membership();
         let is_ours = cluster.is_some() && cluster == self.cluster();
         if is_ours
@@ -146,7 +178,7 @@ impl Ledger {
 
     fn deliver(&mut self, from: NodeId, body: Body) {
         match body {
-            Body::Rejoin(_) => {}
+            Body::Rejoin(_) | Body::Ping(_) | Body::Pong(_) => {}
             Body::Propose(commands) => self.consensus.enqueue(commands, self.now),
             Body::Envelope(envelope) => {
                 self.out.relays.heard_directly(from, envelope.topic());
@@ -234,6 +266,13 @@ impl Ledger {
         if let Some(write) = self.writer.next_write(self.now) {
             self.log_write = Some(self.out.disk(write));
         }
+        let (leads, membership) = (self.leads_others(), self.state.membership());
+        self.handshakes.advance(leads, membership, &self.config, self.now, &mut self.out);
+        for effect in &mut self.out.effects {
+            if let Effect::Send { to, message, .. } = effect {
+                message.stamp = self.handshakes.stamp(*to, self.now);
+            }
+        }
         mem::take(&mut self.out.effects)
     }
 
@@ -259,6 +298,7 @@ impl Ledger {
         let timers = [
             self.consensus.wake_at(),
             self.rejoin.wake_at(&self.writer),
+            self.handshakes.waits_until(&self.config).unwrap_or(Duration::MAX),
             self.out.relays.wake_at(),
         ];
         timers.into_iter().fold(self.next_heartbeat, Duration::min)
@@ -283,6 +323,7 @@ impl Ledger {
         self.advance_membership();
         let (rejoin, mut context) = self.rejoin();
         rejoin.on_heartbeat(&mut context);
+        self.handshakes.on_heartbeat(self.now, &mut self.out);
     }
 
     fn revoke_orphans(&mut self) {
@@ -627,7 +668,7 @@ impl Ledger {
     }
 
     /// Whether this node leads, and will soon leave office unless it hears from others.
-    pub fn leads_others(&self) -> bool {
+    fn leads_others(&self) -> bool {
         let alone = [self.config.node].into_iter().collect();
         self.leader() == Some(self.config.node) && !self.state.membership().is_quorum(&alone)
     }
@@ -674,61 +715,6 @@ impl Ledger {
             producer_names: self.state.producer_names(),
             ..self.blobs.statistics(&self.state, self.now)
         }
-    }
-}
-
-/// The latest commit that a node knows of, and the end of its log.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Testimony {
-    /// 0 for none, so that the length never varies.
-    cluster: u128,
-    node: u32,
-    applied: Applied,
-    commit: Position,
-    last: HashedPosition,
-}
-
-impl Testimony {
-    /// The length of its encoding.
-    pub const BYTES: usize = 84;
-
-    /// Whose it is.
-    pub fn node(&self) -> NodeId {
-        NodeId(self.node)
-    }
-}
-
-impl Ledger {
-    /// What to tell a peer that connects now.
-    pub fn testimony(&self) -> Testimony {
-        Testimony {
-            cluster: self.rejoin.cluster().map_or(0, |id| id.0),
-            node: self.config.node.0,
-            applied: self.out.applied,
-            commit: self.consensus.known_commit(),
-            last: self.consensus.hashed_last(),
-        }
-    }
-
-    /// Whether the peer has an entry that this node wrote as leader, and has forgotten. If so,
-    /// it may have filled that place again, and its log must never be used, even after a restart.
-    pub fn is_exposed_by(&self, theirs: Testimony) -> bool {
-        self.is_of_this_history(theirs) && self.consensus.has_forgotten_writing(theirs.last)
-    }
-
-    /// Takes a peer's testimony. A resumed process must hear its peers' before any message.
-    pub fn hear_testimony(&mut self, theirs: Testimony) {
-        if self.is_of_this_history(theirs) {
-            self.consensus.learn_commit(theirs.commit);
-            self.consensus.note_end(theirs.node(), theirs.last);
-            self.rejoin.note_peer_ahead(theirs.node(), theirs.last.at);
-        }
-    }
-
-    fn is_of_this_history(&self, theirs: Testimony) -> bool {
-        self.rejoin.cluster().is_some_and(|ours| ours.0 == theirs.cluster)
-            && self.is_peer(theirs.node())
-            && !theirs.applied.has_missed(self.state.members().latest_change())
     }
 }
 

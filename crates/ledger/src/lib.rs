@@ -60,12 +60,12 @@ pub use config::Config;
 #[cfg(feature = "planted-bugs")]
 pub use config::PlantedBug;
 pub use disk::{DiskError, DiskId, DiskRequest, DiskResult, LogKey, MemoryDisk, Stored};
-pub use effect::Effect;
+pub use effect::{Effect, NewConnection};
 pub use grid::Grid;
 pub use ids::{BlobId, ClusterId, Incarnation, KnownCommit, Member, NodeId, Ticket};
-pub use ledger::{Ledger, Testimony};
+pub use ledger::Ledger;
 pub use membership::{Folder, FolderId, FormError, MAX_NODES, Membership, Role, Stage};
-pub use message::Message;
+pub use message::{Hello, Message};
 pub use placement::{fragments_needed, holders_required};
 pub use rejoin::StartError;
 pub use request::{

@@ -41,8 +41,12 @@ impl Outbox {
         if to == self.node {
             self.loopback.push_back(body.into());
         } else {
-            let message =
-                Message { cluster: self.cluster, applied: self.applied, body: body.into() };
+            let message = Message {
+                cluster: self.cluster,
+                applied: self.applied,
+                stamp: None,
+                body: body.into(),
+            };
             self.effects.push(Effect::Send { to, message, urgency });
         }
     }

@@ -50,8 +50,8 @@ pub const STALLED_DISK_TIMEOUTS: u32 = 3;
 
 // Rejoining.
 
-/// How long a node that has heard a majority waits for the rest, one of which may know that its disk
-/// is old. Longer would find more, and delay by as much every restart that has a node down.
+/// How long a node that has started, or lost every connection, waits for its last peers, one of which
+/// may know that it has forgotten something. Longer would delay every restart that has a node down.
 pub const WAIT_FOR_ALL_TIMEOUTS: u32 = 2;
 
 /// The least time between two rounds of probes: a round trip and a heartbeat's slack.

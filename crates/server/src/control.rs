@@ -32,7 +32,7 @@ use crate::metrics::{Metrics, Readings};
 use crate::os::MemoryGauge;
 use crate::steal::Steal;
 use crate::threads::ThreadPool;
-use crate::transport::Transport;
+use crate::transport::{HeldConnections, Transport};
 use tidewater_cluster::Lane;
 
 /// More bytes than this are encoded and written off this thread.
@@ -57,6 +57,7 @@ pub(crate) struct Control {
     pub(crate) view: watch::Sender<View>,
     pub(crate) metrics: Arc<Metrics>,
     pub(crate) waiting: HashMap<Ticket, oneshot::Sender<Answer>>,
+    pub(crate) held: HeldConnections,
     pub(crate) build_log: BuildLog,
 }
 
@@ -93,11 +94,11 @@ impl Control {
                     Event::Message(from, message) => self.node.receive(from, message, now),
                     Event::Refused(node) => self.node.refused(node),
                     Event::Form(folders, reply) => _ = reply.send(self.node.form(folders)),
-                    Event::Testimony(theirs) if self.node.ledger().is_exposed_by(theirs) => {
-                        return self.has_gone_back(theirs.node());
+                    Event::Hello(peer, reply) => _ = reply.send(self.node.ledger().hello(peer)),
+                    Event::Connected { peer, hello, follows_a_failure, open } => {
+                        let connection = self.held.add(peer, follows_a_failure, open);
+                        self.node.connected(connection, &hello, now);
                     }
-                    Event::Testimony(theirs) => self.node.hear_testimony(theirs),
-                    Event::GoneBack(witness) => return self.has_gone_back(witness),
                     Event::Disk(id, result) => self.node.disk_done(id, result, now),
                     Event::DiskAltered => self.node.suspect_disk(),
                     Event::Patrol(reply) => self.patrol(Some(reply)),
@@ -127,15 +128,6 @@ impl Control {
         });
     }
 
-    /// What this node has written since it went back may contradict the ledger.
-    fn has_gone_back(&self, NodeId(witness): NodeId) -> Result<()> {
-        self.quarantine(&format!(
-            "node {witness} recalls things that this node has forgotten; either its machine has \
-             gone back in time, or a majority failed at once and went on with another history, and \
-             this node may have the last copy of acknowledged data"
-        ))
-    }
-
     /// Stops the node in such a way that its next start keeps its log and rejoins without it.
     fn quarantine(&self, why: &str) -> Result<()> {
         match self.disk.disown(why) {
@@ -156,17 +148,14 @@ impl Control {
         if self.node.ledger().incarnation().is_some() {
             self.build_log.follow(self.node.ledger().state().builds());
         }
-        self.transport.testify(self.node.ledger().testimony());
-        let leads = self.node.ledger().leads_others();
-        if leads {
-            self.transport.take_office();
-        }
         let mut peers = BTreeSet::new();
         for effect in effects {
             match effect {
                 Effect::Send { to, message, urgency } => {
                     peers.extend(self.queue(to, message, urgency));
                 }
+                Effect::Open(connection) => self.held.open(connection),
+                Effect::DropQueued => self.transport.drop_queued(),
                 Effect::Disk { id, request } => self.disk.submit(id, request),
                 Effect::Run(task) => self.start(task),
                 Effect::Answer { ticket, result } => {
@@ -185,9 +174,6 @@ impl Control {
             }
         }
         peers.into_iter().for_each(|peer| self.transport.flush(peer));
-        if !leads {
-            self.transport.leave_office();
-        }
         Ok(())
     }
 

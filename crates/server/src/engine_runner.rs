@@ -12,7 +12,9 @@ use bytes::Bytes;
 use parking_lot::{Condvar, Mutex, RwLock};
 use tidewater_cluster::{EngineHandle, NodeId};
 use tidewater_dataflow::{Engine, Wake};
+use tidewater_ledger::Hello;
 use tidewater_pool::{Bell, Pool};
+use tokio::sync::oneshot;
 
 use crate::events::{Event, Events};
 use crate::os::Priority;
@@ -129,12 +131,21 @@ impl Inbox for Current {
         self.signals.events.send(Event::Refused(peer));
     }
 
-    fn testified(&self, testimony: tidewater_ledger::Testimony) {
-        self.signals.events.send(Event::Testimony(testimony));
+    fn hello(&self, peer: NodeId) -> oneshot::Receiver<Hello> {
+        let (reply, hello) = oneshot::channel();
+        self.signals.events.send(Event::Hello(peer, reply));
+        hello
     }
 
-    fn gone_back(&self, peer: NodeId) {
-        self.signals.events.send(Event::GoneBack(peer));
+    fn connected(
+        &self,
+        peer: NodeId,
+        hello: Hello,
+        follows_a_failure: bool,
+    ) -> oneshot::Receiver<()> {
+        let (open, opened) = oneshot::channel();
+        self.signals.events.send(Event::Connected { peer, hello, follows_a_failure, open });
+        opened
     }
 }
 

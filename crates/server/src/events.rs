@@ -8,7 +8,7 @@ use tidewater_cluster::{
     DiskId, DiskResult, Failure, Message, Node, NodeId, Reply, TaskDone, Ticket,
 };
 use tidewater_dataflow::Engine;
-use tidewater_ledger::{FolderId, FormError, Testimony};
+use tidewater_ledger::{FolderId, FormError, Hello};
 use tokio::sync::oneshot;
 
 use crate::metrics::Readings;
@@ -22,9 +22,15 @@ pub(crate) enum Event {
     Message(NodeId, Message),
     /// Nothing is listening at that node's address.
     Refused(NodeId),
-    Testimony(Testimony),
-    /// That node recalls something that this process did and has forgotten.
-    GoneBack(NodeId),
+    /// Asks for the first thing to send on a new connection to that node.
+    Hello(NodeId, oneshot::Sender<Hello>),
+    /// A new connection waits to be told through `open` that it may carry messages.
+    Connected {
+        peer: NodeId,
+        hello: Hello,
+        follows_a_failure: bool,
+        open: oneshot::Sender<()>,
+    },
     Disk(DiskId, DiskResult),
     /// Something else has changed the fragments' files.
     DiskAltered,

@@ -178,6 +178,7 @@ impl Parts {
             view: view.clone(),
             metrics: metrics.clone(),
             waiting: HashMap::new(),
+            held: Default::default(),
             build_log: Default::default(),
         };
 
@@ -189,7 +190,6 @@ impl Parts {
                 options.data.display()
             );
         }
-        transport.testify(control.node.ledger().testimony());
         let peers = runtime("peers", threads.div_ceil(8))?;
         peers.spawn(transport::run(
             transport,

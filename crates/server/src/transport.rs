@@ -3,18 +3,20 @@
 //! The transport promises little, because everything above it resends: a message arrives whole,
 //! from the peer that it claims to be from, or not at all. It is dropped if its connection cannot be
 //! made, breaks, or has too much queued. Sending never blocks.
+//!
+//! It makes no decision that safety rests on. A new connection carries nothing but the two ledgers'
+//! hellos until this node's ledger opens it.
 
 mod accept;
 mod connect;
 mod connector;
-mod continuity;
 mod frame;
 #[cfg(test)]
 mod fuzz;
 mod handshake;
+mod held;
 mod peer;
 mod peers;
-mod recall;
 #[cfg(test)]
 mod resumed;
 #[cfg(test)]
@@ -23,4 +25,5 @@ mod window;
 
 pub(crate) use self::accept::run;
 pub(crate) use self::connect::Identity;
+pub(crate) use self::held::HeldConnections;
 pub(crate) use self::peers::{Inbox, Transport};

@@ -49,6 +49,10 @@ pub enum Effect {
     Engine(Option<EngineHandle>),
     /// The node cannot go on: print this line and exit.
     Stop(String),
+    /// Let this connection carry messages and records, in both directions.
+    Open(tidewater_ledger::NewConnection),
+    /// This node has left office. Drop every message so far that still waits for a connection.
+    DropQueued,
     /// Stop, and [keep the disk's contents](tidewater_ledger::Effect::Quarantine) for the operator.
     Quarantine(String),
 }

@@ -30,15 +30,23 @@ impl Node {
     /// A connection to `node` was refused, so its process has probably ended. It is only a hint,
     /// which saves waiting out the silence.
     pub fn refused(&mut self, node: NodeId) {
+        self.cx.ledger.refused(node);
         self.refusals.insert(node, self.cx.now);
         if let Some(leader) = &mut self.leader {
             leader.refused(node);
         }
     }
 
-    /// A peer has connected, and said what it knows to have committed.
-    pub fn hear_testimony(&mut self, testimony: tidewater_ledger::Testimony) {
-        self.cx.ledger.hear_testimony(testimony);
+    /// A connection has been made, and `hello` came over it. It carries nothing else until an
+    /// [`Effect::Open`]. The hello for the other end is [`Ledger::hello`](ledger::Ledger::hello).
+    pub fn connected(
+        &mut self,
+        connection: ledger::NewConnection,
+        hello: &ledger::Hello,
+        now: Duration,
+    ) {
+        self.cx.now = now;
+        self.cx.ledger.connected(connection, hello, now);
     }
 
     /// The disk has answered an [`Effect::Disk`].
@@ -114,6 +122,8 @@ impl Node {
                 effects.push(Effect::Send { to, message: Body::Ledger(message).into(), urgency });
             }
             ledger::Effect::Disk { id, request } => effects.push(Effect::Disk { id, request }),
+            ledger::Effect::Open(connection) => effects.push(Effect::Open(connection)),
+            ledger::Effect::DropQueued => effects.push(Effect::DropQueued),
             ledger::Effect::Stop(why) => effects.push(Effect::Stop(why)),
             ledger::Effect::Quarantine(why) => effects.push(Effect::Quarantine(why)),
             ledger::Effect::Run(task) => self.cx.run(Work::Ledger(task)),

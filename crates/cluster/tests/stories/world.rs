@@ -281,6 +281,7 @@ impl Machine {
                     (self.node, self.seated) = (None, None);
                     return sent;
                 }
+                Effect::Open(_) | Effect::DropQueued => {}
                 Effect::Stop(why) | Effect::Quarantine(why) => panic!("{why}"),
             }
         }

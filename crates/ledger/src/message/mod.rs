@@ -8,7 +8,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 pub(crate) use self::raft::{Kind, LogTail, RaftMessage, StoredSnapshot};
-pub(crate) use self::rejoin::{LogSummary, ProbeReply, RejoinMessage};
+pub use self::rejoin::Hello;
+pub(crate) use self::rejoin::{LogSummary, ProbeReply, RejoinMessage, Stamp};
 pub(crate) use self::relay::{Envelope, RelayMessage, Topic};
 use crate::ClusterId;
 use crate::blobs::FragmentMessage;
@@ -20,6 +21,7 @@ use crate::state::Command;
 pub struct Message {
     pub(crate) cluster: Option<ClusterId>,
     pub(crate) applied: Applied,
+    pub(crate) stamp: Option<Stamp>,
     pub(crate) body: Body,
 }
 
@@ -59,6 +61,9 @@ pub(crate) enum Body {
     Relay(RelayMessage),
     /// Commands for the leader to put in the log.
     Propose(Vec<Command>),
+    /// A round trip, by which a node proves to itself that a connection still works.
+    Ping(Stamp),
+    Pong(Stamp),
 }
 
 impl From<RejoinMessage> for Body {

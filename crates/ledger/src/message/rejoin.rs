@@ -1,7 +1,10 @@
 //! The messages by which nodes find out whether one of them has forgotten something.
 
+use std::time::Duration;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::ClusterId;
 use crate::membership::{Applied, Formation, Membership};
 use crate::position::{HashedPosition, Position};
 use crate::state::Start;
@@ -22,6 +25,33 @@ pub(crate) enum RejoinMessage {
     DiskLost,
     /// The receiver has gone on without this change of nodes.
     MissedChange(Applied),
+}
+
+/// Tells the moment at which a process sent something from every other, in this history or a
+/// forgotten one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Stamp {
+    /// Drawn when the process starts.
+    pub run: u64,
+    /// By its clock. A counter would repeat itself after a restore, and so would random numbers.
+    pub nanos: u64,
+}
+
+impl Stamp {
+    pub fn new(run: u64, now: Duration) -> Self {
+        Self { run, nanos: now.as_nanos() as u64 }
+    }
+}
+
+/// What each end of a new connection says first: all that could show the other to have forgotten
+/// something.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Hello {
+    /// The latest that the sender has had from the receiver.
+    pub(crate) heard: Option<Stamp>,
+    pub(crate) cluster: Option<ClusterId>,
+    pub(crate) applied: Applied,
+    pub(crate) log: LogSummary,
 }
 
 /// What a node's log proves to a peer that may have forgotten something.

@@ -18,8 +18,12 @@
 //! ```
 //!
 //! The invariant is that a disk which is known to be empty, damaged or old has no vote until it has
-//! applied the record of its start. `docs/durability.md` tells the whole story.
+//! applied the record of its start.
+//!
+//! A machine that is put back with its memory makes no start. The [`handshake`] on each new
+//! connection deals with that. `docs/durability.md` tells the whole story.
 
+mod handshake;
 mod identity;
 mod lost_disks;
 mod peers_ahead;
@@ -30,6 +34,7 @@ use std::time::Duration;
 use rand::Rng;
 use rand::rngs::StdRng;
 
+pub(crate) use self::handshake::Handshakes;
 pub(crate) use self::identity::Identity;
 pub use self::identity::StartError;
 use self::lost_disks::LostDisks;
@@ -38,7 +43,7 @@ use self::probes::Probes;
 use crate::config::planted;
 use crate::disk::{LogWriter, Mark, key};
 use crate::membership::{Folder, FolderId, FormError, Formation, MISSED_A_CHANGE};
-use crate::message::{Body, LogSummary, ProbeReply, RejoinMessage};
+use crate::message::{Body, Hello, LogSummary, ProbeReply, RejoinMessage, Stamp};
 use crate::outbox::Outbox;
 use crate::position::Position;
 use crate::raft::{Consensus, GONE_BACK, Participation};
@@ -152,6 +157,10 @@ impl Rejoin {
     /// What the folder holds, once that is on disk.
     pub fn folder(&self, writer: &LogWriter) -> Option<Folder> {
         writer.is_durable(self.silent_until).then(|| self.identity.folder())
+    }
+
+    pub fn nonce(&self) -> u64 {
+        self.nonce
     }
 
     pub fn incarnation(&self) -> Option<Incarnation> {
@@ -406,28 +415,61 @@ impl Rejoin {
             self.peers_ahead.note(from, reply.log.last.at);
         }
         self.recorded = self.recorded.max(reply.peer_start);
-        let is_old = reply.peer_start.is_some_and(|start| self.identity.is_older_than(start))
-            || reply.log.peer_synced > context.consensus.last();
-        if is_old && !self.identity.is_lost {
-            self.identity.is_lost = true;
-            context.writer.put(key::IDENTITY, &self.identity);
+        if reply.peer_start.is_some_and(|start| self.identity.is_older_than(start)) {
+            self.note_lost(context);
         }
         self.phase = self.next_phase(context);
     }
 
-    /// Takes what a peer's log proves. Returns false if that is the end of this node's log.
+    /// What to say to a `peer` that connects now, from which this node last `heard` that stamp.
+    pub fn hello(
+        &self,
+        peer: NodeId,
+        heard: Option<Stamp>,
+        state: &State,
+        consensus: &Consensus,
+        out: &Outbox,
+    ) -> Hello {
+        Hello {
+            heard,
+            cluster: self.cluster(),
+            applied: out.applied,
+            log: summarize(peer, state, consensus),
+        }
+    }
+
+    /// Takes a peer's hello. Returns false if that is the end of this node's log.
+    pub fn hear_hello(&mut self, from: NodeId, hello: &Hello, context: &mut Context) -> bool {
+        let is_ours = hello.cluster.is_some() && hello.cluster == self.cluster();
+        if !is_ours || hello.applied.has_missed(context.state.members().latest_change()) {
+            return true;
+        }
+        self.peers_ahead.note(from, hello.log.last.at);
+        self.hear_summary(from, hello.log, context)
+    }
+
+    /// Takes what a peer's log proves, whether in a reply or in a hello. Returns false if that is
+    /// the end of this node's log.
     fn hear_summary(&mut self, from: NodeId, log: LogSummary, context: &mut Context) -> bool {
-        if context.consensus.has_forgotten_writing(log.last) {
+        let lacks_entries = log.peer_synced > context.consensus.last();
+        let has_caught_up = matches!(self.phase, Phase::Syncing { .. } | Phase::Joined(_));
+        // A disk that lacks entries can be given them. A run that lacks them has lived twice.
+        if (lacks_entries && has_caught_up) || context.consensus.has_forgotten_writing(log.last) {
             context.out.quarantine(GONE_BACK);
             return false;
+        } else if lacks_entries {
+            self.note_lost(context);
         }
         context.consensus.note_end(from, log.last);
         context.consensus.learn_commit(log.commit);
         true
     }
 
-    pub fn note_peer_ahead(&mut self, peer: NodeId, last: Position) {
-        self.peers_ahead.note(peer, last);
+    fn note_lost(&mut self, context: &mut Context) {
+        if !std::mem::replace(&mut self.identity.is_lost, true) {
+            context.writer.put(key::IDENTITY, &self.identity);
+            self.phase = self.next_phase(context);
+        }
     }
 
     /// Takes a reply from a cluster that this node does not belong to, or not yet.

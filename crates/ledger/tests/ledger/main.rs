@@ -6,6 +6,7 @@ mod churn;
 mod disks;
 mod forming;
 mod handovers;
+mod handshakes;
 mod majorities;
 mod producers;
 mod random_faults;

@@ -299,12 +299,12 @@ fn a_restored_follower_that_has_reached_a_witness_does_not_vote_its_commits_away
     commit_without_the_laggard(&mut world, nodes);
     world.run_for(seconds(2));
     world.start(keeper);
-    let testimony = world.ledger(keeper).testimony();
+    let hello = world.hello(keeper, victim);
     world.kill(keeper);
     world.run_for(millis(10));
 
     world.restore_machine(victim, snapshot.machines.swap_remove(victim));
-    world.machines[victim].ledger.as_mut().unwrap().hear_testimony(testimony);
+    world.connect(victim, keeper, hello, false);
     world.cuts.clear();
     world.run_for(seconds(60));
     assert!(world.running().into_iter().all(|node| world.ledger(node).leader().is_none()));

@@ -36,11 +36,10 @@ fn cut(world: &mut World, one: usize, others: &[usize]) {
 
 /// Does what a server does when `witness` connects to `node`.
 fn testify(world: &mut World, witness: usize, node: usize) {
-    let testimony = world.ledger(witness).testimony();
-    if world.ledger(node).is_exposed_by(testimony) {
-        return world.replace_disk(node, MemoryDisk::default());
+    world.connect(node, witness, world.hello(witness, node), false);
+    if world.machines[node].stopped.take().is_some() {
+        world.replace_disk(node, MemoryDisk::default());
     }
-    world.machines[node].ledger.as_mut().unwrap().hear_testimony(testimony);
 }
 
 /// Brings the victim back as it was, either running or with just its disk.

@@ -61,6 +61,8 @@ pub struct Machine {
     pub stopped: Option<String>,
     /// Whether it stopped with a request that its log be kept aside.
     pub is_quarantined: bool,
+    /// The peers whose connections it has opened, in order, and `None` for each dropping of its queues.
+    pub opened: Vec<Option<usize>>,
     pub paused_until: Duration,
     pub packets_sent: u64,
     busy_until: Duration,
@@ -186,6 +188,18 @@ impl World {
     pub fn restore_machine(&mut self, node: usize, snapshot: Machine) {
         let run = self.machines[node].run + 1;
         self.machines[node] = Machine { run, wake_at: None, ..snapshot };
+    }
+
+    /// Tells `node` of a new connection to `peer`, over which `hello` came. This world has no
+    /// connections of its own, so a story that holds one back does so with a cut.
+    pub fn connect(&mut self, node: usize, peer: usize, hello: Hello, follows_a_failure: bool) {
+        let connection = NewConnection { peer: NodeId(peer as u32), serial: 0, follows_a_failure };
+        self.machines[node].ledger.as_mut().unwrap().connected(connection, &hello, self.now);
+        self.poll(node);
+    }
+
+    pub fn hello(&self, from: usize, to: usize) -> Hello {
+        self.ledger(from).hello(NodeId(to as u32))
     }
 
     pub fn isolate(&mut self, side: &[usize]) {
@@ -358,6 +372,8 @@ impl World {
                     assert_eq!(earlier, None, "a ticket is answered once");
                 }
                 Effect::Event(_) => {}
+                Effect::Open(it) => self.machines[node].opened.push(Some(it.peer.index())),
+                Effect::DropQueued => self.machines[node].opened.push(None),
                 Effect::Stop(ref reason) | Effect::Quarantine(ref reason) => {
                     self.machines[node].is_quarantined = matches!(effect, Effect::Quarantine(_));
                     self.machines[node].stopped = Some(reason.clone());

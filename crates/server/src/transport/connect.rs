@@ -11,7 +11,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpStream, lookup_host};
 use tokio::time::{interval, timeout};
 
-use super::handshake::{Hello, refusal};
+use super::handshake::{Greeting, refusal};
 use crate::Address;
 use crate::security::{Stream, Tls};
 use crate::timings::CONNECT_TIMEOUT;
@@ -64,16 +64,16 @@ impl Identity {
     }
 
     async fn greet<S: Stream>(&self, peer: NodeId, mut stream: S) -> io::Result<S> {
-        let ours = Hello::new(self.fingerprint, self.node, peer);
+        let ours = Greeting::new(self.fingerprint, self.node, peer);
         ours.write(&mut stream).await?;
-        ours.check(&Hello::read(&mut stream).await?)?;
+        ours.check(&Greeting::read(&mut stream).await?)?;
         Ok(stream)
     }
 
     /// Replies even to a greeting that it refuses, so that both ends can log why.
     async fn answer(&self, stream: &mut impl Stream) -> io::Result<NodeId> {
-        let theirs = Hello::read(stream).await?;
-        let ours = Hello::new(self.fingerprint, self.node, theirs.from);
+        let theirs = Greeting::read(stream).await?;
+        let ours = Greeting::new(self.fingerprint, self.node, theirs.from);
         ours.write(stream).await?;
         ours.check(&theirs)?;
         Ok(theirs.from)

@@ -6,7 +6,6 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -17,10 +16,9 @@ use tokio::time::{Instant, sleep, timeout};
 use tracing::{debug, info, warn};
 
 use super::connect::Connection;
-use super::handshake::is_refusal;
+use super::handshake::{is_refusal, swap_hellos};
 use super::peer::Peer;
 use super::peers::{Inbox, Transport};
-use super::recall;
 use crate::security::random_bytes;
 use crate::timings::{COMPLAIN_EVERY, CONNECT_TIMEOUT, SHORTEST_REDIAL_PAUSE};
 
@@ -124,7 +122,6 @@ impl Connector {
             Some(Err(error)) => {
                 debug!(peer, %error, "cannot reach a peer");
                 if error.kind() == io::ErrorKind::ConnectionRefused {
-                    self.transport.continuity.note_answer(self.id);
                     self.inbox.refused(self.id);
                 }
             }
@@ -135,22 +132,12 @@ impl Connector {
         None
     }
 
-    /// Whether no peer recalls anything of this process that the process itself has forgotten.
-    async fn is_in_step(&self, connection: &mut Connection, follows_a_failure: bool) -> bool {
-        let heard = self.peer().memory.lock().heard;
-        let ours = (heard, *self.transport.testimony.lock());
-        let Ok(Ok((recalled, testimony))) =
-            timeout(CONNECT_TIMEOUT, recall::exchange(connection, ours)).await
-        else {
-            return false;
-        };
-        if self.peer().memory.lock().has_forgotten(recalled) {
-            self.transport.has_gone_back.store(true, SeqCst);
-            self.inbox.gone_back(self.id);
-        }
-        self.inbox.testified(testimony);
-        self.transport.continuity.clear(self.id, follows_a_failure).await;
-        !self.transport.has_gone_back.load(SeqCst)
+    /// Swaps hellos, and waits for the ledger to open the connection. `None` if either fails.
+    async fn clear(&self, connection: &mut Connection, follows_a_failure: bool) -> Option<()> {
+        let ours = self.inbox.hello(self.id).await.ok()?;
+        let swap = swap_hellos(&mut connection.reader, &mut connection.writer, &ours);
+        let theirs = timeout(CONNECT_TIMEOUT, swap).await.ok()?.ok()?;
+        self.inbox.connected(self.id, theirs, follows_a_failure).await.ok()
     }
 
     /// Returns when the connection has broken, or is no longer needed.
@@ -158,7 +145,7 @@ impl Connector {
         // The connection that this one replaces may still be open.
         self.peer().reopen();
         let follows_a_failure = std::mem::replace(&mut self.has_failed, true);
-        if !self.is_in_step(&mut connection, follows_a_failure).await {
+        if self.clear(&mut connection, follows_a_failure).await.is_none() {
             return self.peer().give_up();
         }
         if std::mem::replace(&mut self.pause, SHORTEST_REDIAL_PAUSE) > SHORTEST_REDIAL_PAUSE {
@@ -172,9 +159,8 @@ impl Connector {
             self.inbox.receive(self.id, lane, message)
         };
         let idle = OptionFuture::from(upkeep.close_idle_after.map(|period| peer.idle_for(period)));
-        let continuity = &self.transport.continuity;
         let has_failed = tokio::select! {
-            error = peer.serve(connection.reader, upkeep.ping_every, continuity, deliver) => {
+            error = peer.serve(connection.reader, upkeep.ping_every, deliver) => {
                 traffic.disconnected();
                 info!(peer = self.id.0, %error, "lost a connection");
                 // The peer may have been the one to find it idle.

@@ -17,7 +17,6 @@ use std::time::{Duration, Instant};
 use bytes::buf::Chain;
 use bytes::{Buf, Bytes};
 
-use super::recall::Stamp;
 use super::window::{Senders, Window};
 use tidewater_cluster::Lane;
 
@@ -28,8 +27,6 @@ pub(super) const MAX_LANE_BYTES: usize = 256 << 20;
 const HEADER_BYTES: usize = 15;
 /// In place of a lane, marks a frame that only shows the connection to be alive.
 const PING: u8 = 0xFF;
-/// In place of a lane, marks a frame that holds a [`Stamp`].
-const STAMP: u8 = 0xFE;
 /// Added to a lane, these mark the end of its [`Window`]'s stretch, and the answer to that.
 const MARK: u8 = 0x40;
 const ECHO: u8 = 0x80;
@@ -98,14 +95,6 @@ impl Framer {
         !self.ping && self.echoes_owed.is_empty() && self.lanes.iter().all(is_idle)
     }
 
-    /// Appends a stamp to `out`, if what is to follow may hold something of the ledger's log.
-    pub(super) fn stamp(&self, out: &mut Vec<u8>, stamp: impl FnOnce() -> Stamp) {
-        let is_waiting = |lane: Lane| !self.lanes[lane as usize].messages.is_empty();
-        if !self.is_idle() && (is_waiting(Lane::Control) || is_waiting(Lane::Payload)) {
-            write_frame(out, STAMP, &borsh::to_vec(&stamp()).expect("a stamp can be encoded"));
-        }
-    }
-
     /// Appends the most urgent frames to `out`, until it holds `enough` or no more may be sent.
     pub(super) fn fill(&mut self, out: &mut Vec<u8>, enough: usize) {
         if std::mem::take(&mut self.ping) {
@@ -169,8 +158,6 @@ pub(super) struct Deframer {
     lanes: [Partial; Lane::ALL.len()],
     /// For this end's [`Framer`].
     pub(super) signals: Vec<Signal>,
-    /// The latest that has come.
-    pub(super) stamp: Option<Stamp>,
 }
 
 #[derive(Default)]
@@ -198,9 +185,6 @@ impl Deframer {
             verify(body, body_sum)?;
             rest = after;
             if lane == PING {
-                continue;
-            } else if lane == STAMP {
-                self.stamp = Some(borsh::from_slice(body)?);
                 continue;
             }
             let (kind, index) = (lane & (MARK | ECHO), usize::from(lane & !(MARK | ECHO)));

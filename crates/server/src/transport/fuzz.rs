@@ -16,8 +16,7 @@ use tempfile::TempDir;
 use tidewater_cluster::Message;
 
 use super::frame::Deframer;
-use super::handshake::HELLO_BYTES;
-use super::recall::RECALL_BYTES;
+use super::handshake::{GREETING_BYTES, HELLO_BYTES};
 use crate::{Config, Fields, Invalid, Job, Options, Row, Server};
 use tidewater_cluster::Lane;
 
@@ -57,7 +56,7 @@ impl Relay {
 
     fn copy(&self, mut from: TcpStream, mut to: TcpStream) {
         let (mut deframer, mut seen, mut used) =
-            (Deframer::default(), Vec::new(), HELLO_BYTES + RECALL_BYTES);
+            (Deframer::default(), Vec::new(), GREETING_BYTES + HELLO_BYTES);
         let (mut buffer, mut random) = ([0; 4096], fastrand::Rng::new());
         to.set_nodelay(true).ok();
         while let Ok(len @ 1..) = from.read(&mut buffer) {

@@ -1,21 +1,24 @@
 //! The first bytes on a connection: each end says who it is, and whom it takes the other for.
+//! Then the two ledgers' hellos follow.
 
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_ledger::NodeId;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tidewater_ledger::{Hello, NodeId};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use crate::security::Stream;
 
 const MAGIC: [u8; 8] = *b"tidewatr";
 /// Covers the frames and every message inside them. Raise it when any of those changes.
-const WIRE_FORMAT: u32 = 14;
-pub(super) const HELLO_BYTES: usize = 28;
+const WIRE_FORMAT: u32 = 15;
+pub(super) const GREETING_BYTES: usize = 28;
+/// A [`Hello`], padded with zeros, and its checksum.
+pub(super) const HELLO_BYTES: usize = 128;
 
 /// Its layout never changes, so that any two builds can tell each other that they differ.
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(super) struct Hello {
+pub(super) struct Greeting {
     magic: [u8; 8],
     format: u32,
     fingerprint: u64,
@@ -23,9 +26,9 @@ pub(super) struct Hello {
     to: NodeId,
 }
 
-impl Hello {
-    pub(super) fn new(fingerprint: u64, from: NodeId, to: NodeId) -> Hello {
-        Hello { magic: MAGIC, format: WIRE_FORMAT, fingerprint, from, to }
+impl Greeting {
+    pub(super) fn new(fingerprint: u64, from: NodeId, to: NodeId) -> Greeting {
+        Greeting { magic: MAGIC, format: WIRE_FORMAT, fingerprint, from, to }
     }
 
     pub(super) async fn write(&self, stream: &mut impl Stream) -> io::Result<()> {
@@ -33,10 +36,10 @@ impl Hello {
         stream.flush().await
     }
 
-    pub(super) async fn read(stream: &mut impl Stream) -> io::Result<Hello> {
-        let mut bytes = [0; HELLO_BYTES];
+    pub(super) async fn read(stream: &mut impl Stream) -> io::Result<Greeting> {
+        let mut bytes = [0; GREETING_BYTES];
         stream.read_exact(&mut bytes).await?;
-        let hello: Hello = borsh::from_slice(&bytes)?;
+        let hello: Greeting = borsh::from_slice(&bytes)?;
         if hello.magic != MAGIC {
             return Err(refusal("it is not a Tidewater node, or only one of us uses TLS"));
         }
@@ -44,8 +47,8 @@ impl Hello {
     }
 
     /// Checks that `theirs` is the mirror image of this greeting.
-    pub(super) fn check(&self, theirs: &Hello) -> io::Result<()> {
-        let Hello { format, fingerprint, from, to, .. } = *theirs;
+    pub(super) fn check(&self, theirs: &Greeting) -> io::Result<()> {
+        let Greeting { format, fingerprint, from, to, .. } = *theirs;
         let why = if format != self.format {
             format!("it speaks wire format {format}, not {WIRE_FORMAT}; run one build everywhere")
         } else if fingerprint != self.fingerprint {
@@ -57,6 +60,26 @@ impl Hello {
         };
         Err(refusal(&why))
     }
+}
+
+/// Sends this end's hello, and returns the other's.
+pub(super) async fn swap_hellos(
+    reader: &mut (impl AsyncRead + Unpin),
+    writer: &mut (impl AsyncWrite + Unpin),
+    ours: &Hello,
+) -> io::Result<Hello> {
+    let mut bytes = [0; HELLO_BYTES];
+    let (checksum, body) = bytes.split_at_mut(size_of::<u32>());
+    ours.serialize(&mut &mut *body)?;
+    checksum.copy_from_slice(&crc32fast::hash(body).to_le_bytes());
+    writer.write_all(&bytes).await?;
+    writer.flush().await?;
+    reader.read_exact(&mut bytes).await?;
+    let (checksum, mut body) = bytes.split_at(size_of::<u32>());
+    if checksum != crc32fast::hash(body).to_le_bytes() {
+        return Err(io::Error::other("the start of the connection was damaged"));
+    }
+    Hello::deserialize(&mut body)
 }
 
 /// An error that an operator must fix, unlike a peer that is merely down.

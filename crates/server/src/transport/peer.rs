@@ -16,9 +16,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
-use super::continuity::Continuity;
 use super::frame::{Deframer, Framer, Signal};
-use super::recall::Memory;
 use super::window::Senders;
 use crate::timings::PEER_SILENCE;
 use tidewater_cluster::Lane;
@@ -31,8 +29,6 @@ const READ_BYTES: usize = 192 << 10;
 #[derive(Default)]
 pub(super) struct Peer {
     state: Mutex<State>,
-    /// Locked after `state`.
-    pub(super) memory: Mutex<Memory>,
     /// Raised when there is something to send and no connection.
     pub(super) wanted: Notify,
     /// Set by every message in either direction.
@@ -90,7 +86,7 @@ impl Peer {
         let mut state = self.state.lock();
         let Some(half) = state.half().filter(|half| !half.delegated) else { return };
         let waker = half.waker.clone();
-        match half.poll_write(&mut Context::from_waker(&waker), &self.memory) {
+        match half.poll_write(&mut Context::from_waker(&waker)) {
             Poll::Ready(Ok(true)) => return,
             Poll::Ready(Ok(false)) => waker.wake(),
             Poll::Ready(Err(error)) => {
@@ -168,7 +164,6 @@ impl Peer {
         &self,
         reader: impl AsyncRead + Unpin,
         ping_every: Duration,
-        continuity: &Continuity,
         mut deliver: impl FnMut(Lane, Bytes) -> io::Result<()>,
     ) -> io::Error {
         let deliver = |lane, message| {
@@ -178,7 +173,7 @@ impl Peer {
         tokio::select! {
             biased;
             error = poll_fn(|context| self.poll_backlog(context)) => error,
-            Err(error) = receive(reader, PEER_SILENCE + ping_every, deliver, self, continuity) => error,
+            Err(error) = receive(reader, PEER_SILENCE + ping_every, deliver, self) => error,
             never = self.ping(ping_every) => match never {},
         }
     }
@@ -198,7 +193,7 @@ impl Peer {
             return Poll::Ready(error);
         }
         if half.delegated {
-            match ready!(half.poll_write(context, &self.memory)) {
+            match ready!(half.poll_write(context)) {
                 Ok(true) => half.delegated = false,
                 Ok(false) => context.waker().wake_by_ref(),
                 Err(error) => return Poll::Ready(error),
@@ -225,15 +220,10 @@ impl Peer {
 
 impl SendHalf {
     /// Makes one write, and returns whether everything has now been sent.
-    fn poll_write(
-        &mut self,
-        context: &mut Context<'_>,
-        memory: &Mutex<Memory>,
-    ) -> Poll<io::Result<bool>> {
+    fn poll_write(&mut self, context: &mut Context<'_>) -> Poll<io::Result<bool>> {
         if self.written == self.gathered.len() {
             self.gathered.clear();
             self.written = 0;
-            self.framer.stamp(&mut self.gathered, || memory.lock().stamp());
             self.framer.fill(&mut self.gathered, WRITE_BYTES);
         }
         let unwritten = &self.gathered[self.written..];
@@ -252,7 +242,6 @@ async fn receive(
     timeout: Duration,
     mut deliver: impl FnMut(Lane, Bytes) -> io::Result<()>,
     peer: &Peer,
-    continuity: &Continuity,
 ) -> io::Result<()> {
     let (mut buffer, mut deframer) = (Vec::with_capacity(READ_BYTES), Deframer::default());
     // One timer, moved only when it fires, costs less than a timeout around every read.
@@ -266,12 +255,8 @@ async fn receive(
                     return Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the peer hung up"));
                 }
                 heard_at = Instant::now();
-                continuity.note_read();
-                let used = deframer.read(&buffer, &mut deliver);
-                if let Some(stamp) = deframer.stamp.take() {
-                    peer.memory.lock().heard = stamp;
-                }
-                buffer.drain(..used?);
+                let used = deframer.read(&buffer, &mut deliver)?;
+                buffer.drain(..used);
                 if !deframer.signals.is_empty() {
                     peer.handle(std::mem::take(&mut deframer.signals));
                 }

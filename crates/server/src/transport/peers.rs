@@ -1,16 +1,14 @@
 //! One node's ways to all the others, as senders see them, and where what arrives goes.
 
 use std::io;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use bytes::Bytes;
-use parking_lot::Mutex;
-use tidewater_ledger::{NodeId, Testimony};
-use tokio::sync::Notify;
+use tidewater_ledger::{Hello, NodeId};
+use tokio::sync::{Notify, oneshot};
 
 use super::connect::Identity;
-use super::continuity::Continuity;
 use super::peer::Peer;
 use super::window::Senders;
 use crate::Address;
@@ -30,12 +28,16 @@ pub(crate) trait Inbox: Send + Sync + 'static {
     /// The peer's machine has said that nothing is listening on its port.
     fn refused(&self, _peer: NodeId) {}
 
-    /// Comes before any message on a new connection.
-    fn testified(&self, _testimony: Testimony) {}
+    /// Asks for the first thing to send on a new connection.
+    fn hello(&self, peer: NodeId) -> oneshot::Receiver<Hello>;
 
-    /// The peer has shown that this process has [gone back in time](super::recall). No connection will
-    /// be opened again.
-    fn gone_back(&self, peer: NodeId);
+    /// Hands over the peer's hello. The answer comes if and when that connection may open.
+    fn connected(
+        &self,
+        peer: NodeId,
+        hello: Hello,
+        follows_a_failure: bool,
+    ) -> oneshot::Receiver<()>;
 }
 
 /// One node's connections to all the others.
@@ -51,10 +53,7 @@ pub(crate) struct Transport {
     pub(super) upkeep: Upkeep,
     /// Raised when a peer is reached after failures.
     pub(super) peer_returned: Notify,
-    pub(super) has_gone_back: AtomicBool,
-    pub(super) continuity: Continuity,
     pub(super) times_deposed: AtomicU64,
-    pub(super) testimony: Mutex<Testimony>,
 }
 
 impl Transport {
@@ -62,21 +61,16 @@ impl Transport {
     pub(crate) fn new(identity: Identity, addresses: Vec<Address>, traffic: Traffic) -> Transport {
         let peers = (0..MAX_NODES).map(|_| Peer::default()).collect();
         let (upkeep, peer_returned) = (Upkeep::for_nodes(addresses.len()), Notify::new());
-        let (initial_nodes, has_gone_back) = (addresses.len() as u32, AtomicBool::new(false));
-        let others = (0..initial_nodes).map(NodeId).filter(|&peer| peer != identity.node);
         Transport {
-            continuity: Continuity::new(others.collect()),
+            initial_nodes: addresses.len() as u32,
             times_deposed: AtomicU64::new(0),
-            testimony: Mutex::default(),
             identity,
             addresses,
-            initial_nodes,
             peers,
             senders: Default::default(),
             traffic,
             upkeep,
             peer_returned,
-            has_gone_back,
         }
     }
 
@@ -121,24 +115,10 @@ impl Transport {
         self.flush(to);
     }
 
-    /// Sets what each new connection begins by saying.
-    pub(crate) fn testify(&self, testimony: Testimony) {
-        *self.testimony.lock() = testimony;
-    }
-
-    /// Must be called before a leader's messages are queued. See [`continuity`].
-    pub(crate) fn take_office(&self) {
-        self.continuity.set_leads(true);
-    }
-
-    /// If this node was leading, drops all that waits for a connection. Must be called after the
-    /// leader's last message is queued.
-    pub(crate) fn leave_office(&self) {
-        if self.continuity.leads() {
-            self.times_deposed.fetch_add(1, SeqCst);
-            self.peers.iter().for_each(Peer::drop_waiting);
-            self.continuity.set_leads(false);
-        }
+    /// Drops all that waits for a connection, because this node has left office.
+    pub(crate) fn drop_queued(&self) {
+        self.times_deposed.fetch_add(1, SeqCst);
+        self.peers.iter().for_each(Peer::drop_waiting);
     }
 
     /// Lets another thread tell that a message in its hands has been overtaken by that.

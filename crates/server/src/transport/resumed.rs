@@ -1,76 +1,49 @@
-//! A process that is resumed from a snapshot, among peers of which only one can tell.
+//! The transport's part in stopping a process that is resumed from a snapshot, over real sockets.
+//! When a connection may open is the ledger's decision, and is tested there and in the simulator.
 
-use std::net::SocketAddr;
+use std::io;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use tempfile::TempDir;
-use tidewater_ledger::{NodeId, Testimony};
+use tidewater_cluster::Lane;
+use tidewater_ledger::{Hello, LogKey, NodeId};
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpListener;
+use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 
 use super::connect::Connection;
-use super::frame::Deframer;
-use super::recall::{self, Stamp};
-use super::tests::{GONE_BACK, MOMENT, Received, address, get_through, listen, plain, run};
-use super::{Identity, Transport};
-use crate::metrics::Traffic;
+use super::fuzz::{form, insist};
+use super::handshake::swap_hellos;
+use super::tests::{MOMENT, address, listen, plain, ready, run};
+use super::{HeldConnections, Identity, Inbox, Transport};
+use crate::disk::{Disk, Owner};
+use crate::metrics::{Metrics, Traffic};
 use crate::{Config, Job, Options, Server};
-use tidewater_cluster::Lane;
 
-const LAGGARD: NodeId = NodeId(0);
-const WITNESS: NodeId = NodeId(1);
-const SUBJECT: NodeId = NodeId(2);
+/// Where a hello that has a stamp keeps the low byte of its time.
+const STAMP_TIME: usize = 9;
 
-/// Plays a node that is called, and recalls `heard` of its caller.
-async fn take_call(identity: &Identity, listener: &TcpListener, heard: Stamp) -> Connection {
-    loop {
-        let (socket, _) = listener.accept().await.unwrap();
-        if let Ok((_, mut connection)) = identity.accept(socket).await
-            && recall::exchange(&mut connection, (heard, Testimony::default())).await.is_ok()
-        {
-            return connection;
-        }
-    }
+/// An inbox that leaves it to the test to open each connection.
+struct Gate {
+    heard: mpsc::UnboundedSender<Bytes>,
+    held: mpsc::UnboundedSender<oneshot::Sender<()>>,
 }
 
-/// The subject has talked with the laggard, and then lost its connection. The witness is silent.
-struct Scene {
-    subject: Arc<Transport>,
-    told: Received,
-    /// What the laggard hears from then on.
-    heard: Received,
-    witness: TcpListener,
-}
-
-impl Scene {
-    async fn new(leads: bool) -> Scene {
-        let ((laggard, at_laggard), (witness, at_witness)) = (listen().await, listen().await);
-        let node = |id: NodeId, sockets: [SocketAddr; 3]| {
-            Transport::new(plain(id.0), sockets.map(address).into(), Traffic::default())
-        };
-        let (listener, at_subject) = listen().await;
-        let sockets = [at_laggard, at_witness, at_subject];
-        let (subject, told) = run(node(SUBJECT, sockets), listener);
-        let connection = take_call(&plain(LAGGARD.0), &laggard, Stamp::default()).await;
-        until(|| subject.connected_peers() == 1).await;
-        subject.continuity.note_read();
-        if leads {
-            subject.take_office();
-        }
-        drop(connection);
-        until(|| subject.connected_peers() == 0).await;
-        let (_, heard) = run(node(LAGGARD, sockets), laggard);
-        Scene { subject, told, heard, witness }
+impl Inbox for Gate {
+    fn receive(&self, _: NodeId, _: Lane, message: Bytes) -> io::Result<()> {
+        self.heard.send(message).map_err(io::Error::other)
     }
 
-    /// Whether the laggard hears anything that the subject keeps saying for so long.
-    async fn is_heard_within(&mut self, moments: u32) -> bool {
-        for _ in 0..moments {
-            self.subject.send(LAGGARD, Lane::Control, "false".into());
-            sleep(MOMENT).await;
-        }
-        !self.heard.is_empty()
+    fn hello(&self, _: NodeId) -> oneshot::Receiver<Hello> {
+        ready(Hello::default())
+    }
+
+    fn connected(&self, _: NodeId, _: Hello, _: bool) -> oneshot::Receiver<()> {
+        let (open, opened) = oneshot::channel();
+        self.held.send(open).ok();
+        opened
     }
 }
 
@@ -84,147 +57,147 @@ async fn until(is_so: impl Fn() -> bool) {
 }
 
 #[tokio::test]
-async fn nothing_that_a_leader_says_after_losing_every_connection_is_ever_heard() {
-    let mut scene = Scene::new(true).await;
-    assert!(!scene.is_heard_within(30).await);
-    scene.subject.send(LAGGARD, Lane::Control, "false".into());
-    scene.subject.leave_office();
-    until(|| scene.subject.connected_peers() == 1).await;
-    scene.subject.send(LAGGARD, Lane::Control, "as a follower".into());
-    assert_eq!(scene.heard.recv().await.unwrap().2, "as a follower");
+async fn a_held_connection_carries_nothing_and_what_a_leader_queued_for_it_is_never_heard() {
+    let ((first, at_first), (second, at_second)) = (listen().await, listen().await);
+    let addresses = vec![address(at_first), address(at_second)];
+    let node = |id| Transport::new(plain(id), addresses.clone(), Traffic::default());
+    let ((heard, at_leader), (held, mut waiting)) =
+        (mpsc::unbounded_channel(), mpsc::unbounded_channel());
+    let (leader, (laggard, mut at_laggard)) = (Arc::new(node(0)), run(node(1), second));
+    tokio::spawn(super::run(leader.clone(), first, Arc::new(Gate { heard, held })));
+
+    let mut open = waiting.recv().await.unwrap();
+    for lane in Lane::ALL.into_iter().cycle().take(30) {
+        leader.send(NodeId(1), lane, "false".into());
+        laggard.send(NodeId(0), lane, "a vote".into());
+        sleep(MOMENT).await;
+    }
+    assert!(at_leader.is_empty() && at_laggard.is_empty());
+    leader.send(NodeId(1), Lane::Control, "false".into());
+    leader.drop_queued();
+    // The other end gives up on a connection that stays silent, and makes another.
+    while at_laggard.is_empty() {
+        leader.send(NodeId(1), Lane::Control, "as a follower".into());
+        open.send(()).ok();
+        open = timeout(MOMENT, waiting.recv()).await.ok().flatten().unwrap_or(oneshot::channel().0);
+    }
+    assert!(std::iter::from_fn(|| at_laggard.try_recv().ok()).all(|it| it.2 == "as a follower"));
 }
 
-#[tokio::test]
-async fn a_leader_with_one_working_connection_makes_more() {
-    let nodes = [listen().await, listen().await, listen().await];
-    let addresses = Vec::from_iter(nodes.iter().map(|it| address(it.1)));
-    let start = |id, listener| {
-        run(Transport::new(plain(id), addresses.clone(), Traffic::default()), listener)
-    };
-    let [(first, _), (second, _), (third, _)] = nodes;
-    let ((leader, _told), (_, mut at_second)) = (start(0, first), start(1, second));
-    get_through(&leader, 1, &mut at_second, "before").await;
-    leader.take_office();
-    get_through(&leader, 2, &mut start(2, third).1, "welcome").await;
+#[test]
+fn the_word_to_open_one_connection_does_not_open_the_next() {
+    let (mut held, (open, mut opened)) = (HeldConnections::default(), oneshot::channel());
+    let replaced = held.add(NodeId(1), true, oneshot::channel().0);
+    let latest = held.add(NodeId(1), true, open);
+    held.open(replaced);
+    assert!(opened.try_recv().is_err());
+    held.open(latest);
+    assert!(opened.try_recv().is_ok());
 }
 
-#[tokio::test]
-async fn a_follower_is_exposed_by_a_slow_witness_before_a_quick_laggard_hears_it() {
-    let mut scene = Scene::new(false).await;
-    assert!(!scene.is_heard_within(3).await);
-    let forgotten = scene.subject.peers[WITNESS.index()].memory.lock().clone().stamp();
-    let _connection = take_call(&plain(WITNESS.0), &scene.witness, forgotten).await;
-    assert_eq!(scene.told.recv().await.unwrap().2, GONE_BACK);
-    assert!(!scene.is_heard_within(25).await);
+/// A cluster of two that has closed an epoch.
+struct Pair {
+    dir: TempDir,
+    config: Config,
+    servers: [Option<Server>; 2],
 }
 
-#[tokio::test]
-async fn a_follower_does_not_wait_for_ever_for_a_witness() {
-    let mut scene = Scene::new(false).await;
-    get_through(&scene.subject, LAGGARD.0, &mut scene.heard, "at last").await;
+impl Pair {
+    fn new() -> Pair {
+        let dir = TempDir::new().unwrap();
+        let config = Config::for_tests(2, dir.path());
+        let mut pair = Pair { dir, config, servers: [None, None] };
+        (0..2).for_each(|id| pair.start(id));
+        form(&pair.config);
+        insist(&pair.config, "POST /v1/epochs/0/close", "");
+        pair
+    }
+
+    fn start(&mut self, id: u32) {
+        let data = self.dir.path().join(id.to_string());
+        let options = Options { id, data, threads: Some(1), memory: None };
+        let server = Server::start(&Job::new("idle", |_| {}), &self.config, &options);
+        self.servers[id as usize] = Some(server.unwrap());
+    }
+
+    /// Stops node `id`, and connects to the other in its name. Returns the other's hello.
+    async fn impersonate(&mut self, id: u32, hello: Hello) -> (Hello, Connection) {
+        self.servers[id as usize] = None;
+        let identity = Identity { fingerprint: self.config.fingerprint("idle"), ..plain(id) };
+        let at = |id: u32| &self.config.nodes[id as usize].peer;
+        let listener = TcpListener::bind(at(id).to_string()).await.unwrap();
+        loop {
+            let connection = match id {
+                0 => identity.accept(listener.accept().await.unwrap().0).await.map(|it| it.1),
+                _ => identity.dial(NodeId(0), at(0), MOMENT).await,
+            };
+            if let Ok(mut it) = connection
+                && let Ok(theirs) = swap_hellos(&mut it.reader, &mut it.writer, &hello).await
+            {
+                return (theirs, it);
+            }
+        }
+    }
+
+    async fn why_it_stops(&mut self, id: u32) -> String {
+        let server = self.servers[id as usize].take().unwrap();
+        until(|| server.has_stopped()).await;
+        server.wait().unwrap_err().to_string()
+    }
+}
+
+fn altered(hello: Hello, alter: impl FnOnce(&mut Vec<u8>)) -> Hello {
+    let mut bytes = borsh::to_vec(&hello).unwrap();
+    alter(&mut bytes);
+    borsh::from_slice(&bytes).unwrap()
 }
 
 #[tokio::test]
 async fn an_exposed_node_stops_and_its_next_start_is_as_a_lost_disk() {
-    let dir = TempDir::new().unwrap();
-    let (config, job) = (Config::for_tests(2, dir.path()), Job::new("idle", |_| {}));
-    let witness = Identity { fingerprint: config.fingerprint("idle"), ..plain(0) };
-    let of = |id: u32| Options {
-        id,
-        data: dir.path().join(id.to_string()),
-        threads: Some(1),
-        memory: None,
-    };
-    // A node that has joined no cluster would say nothing that a peer could recall.
-    let pair = [0, 1].map(|id| Server::start(&job, &config, &of(id)).unwrap());
-    super::fuzz::form(&config);
-    super::fuzz::insist(&config, "POST /v1/epochs/0/close", "");
-    drop(pair);
-    let listener = TcpListener::bind(config.nodes[0].peer.to_string()).await.unwrap();
-    let options = of(1);
-    let server = Server::start(&job, &config, &options).unwrap();
+    let mut pair = Pair::new();
+    // Node 1 stays up while its connection is taken over, to learn what node 0 last heard from it.
+    let subject = pair.servers[1].take();
+    let identity = Identity { fingerprint: pair.config.fingerprint("idle"), ..plain(1) };
+    let mut it = identity.dial(NodeId(0), &pair.config.nodes[0].peer, MOMENT).await.unwrap();
+    let truthful = swap_hellos(&mut it.reader, &mut it.writer, &Hello::default()).await.unwrap();
+    pair.servers[1] = subject;
 
-    let mut connection = take_call(&witness, &listener, Stamp::default()).await;
-    let (mut deframer, mut bytes) = (Deframer::default(), Vec::new());
-    while deframer.stamp.is_none() {
-        assert!(connection.reader.read_buf(&mut bytes).await.unwrap() > 0);
-        bytes.drain(..deframer.read(&bytes, |_, _| Ok(())).unwrap());
-    }
+    let (_, mut connection) = pair.impersonate(0, truthful).await;
+    let opens = connection.reader.read_u8().await;
+    assert!(opens.is_ok(), "a process that has forgotten nothing is not accused");
     drop(connection);
-    let _connection =
-        take_call(&witness, &listener, deframer.stamp.unwrap().a_moment_later()).await;
-    until(|| server.has_stopped()).await;
-    assert!(server.wait().unwrap_err().to_string().contains("gone back in time"));
+    let (_, mut connection) =
+        pair.impersonate(0, altered(truthful, |it| it[STAMP_TIME] ^= 1)).await;
+    assert!(pair.why_it_stops(1).await.contains("gone back in time"));
+    let said = connection.reader.read_u8().await;
+    assert!(said.is_err(), "it is exposed before it is heard");
 
-    let fingerprint = witness.fingerprint;
-    let owner = crate::disk::Owner { cluster: config.name, fingerprint, node: NodeId(1) };
-    let syncs = crate::metrics::Metrics::new().syncs;
-    let (_disk, stored) =
-        crate::disk::Disk::open(&options.data, &owner, &syncs, |_, _| {}).unwrap();
-    assert!(!stored.log.contains_key(&tidewater_ledger::LogKey(0)), "its identity has gone");
+    let Pair { dir, config, .. } = pair;
+    let owner =
+        Owner { fingerprint: config.fingerprint("idle"), cluster: config.name, node: NodeId(1) };
+    let opened = Disk::open(&dir.path().join("1"), &owner, &Metrics::new().syncs, |_, _| {});
+    assert!(!opened.unwrap().1.log.contains_key(&LogKey(0)), "its identity has gone");
 }
 
 #[tokio::test]
 async fn a_node_that_has_restarted_testifies_from_its_disk_at_its_first_connection() {
-    let dir = TempDir::new().unwrap();
-    let (config, job) = (Config::for_tests(2, dir.path()), Job::new("idle", |_| {}));
-    let start = |id: u32| {
-        let options =
-            Options { id, data: dir.path().join(id.to_string()), threads: Some(1), memory: None };
-        Server::start(&job, &config, &options).unwrap()
-    };
-    let servers = [start(0), start(1)];
-    super::fuzz::form(&config);
-    super::fuzz::insist(&config, "POST /v1/epochs/0/close", "");
-    drop(servers);
-
-    let listener = TcpListener::bind(config.nodes[0].peer.to_string()).await.unwrap();
-    let _restarted = start(1);
-    let peer = Identity { fingerprint: config.fingerprint("idle"), ..plain(0) };
-    let (_, mut connection) = peer.accept(listener.accept().await.unwrap().0).await.unwrap();
-    let (stamp, testimony) = recall::exchange(&mut connection, Default::default()).await.unwrap();
-    assert!(stamp == Stamp::default() && testimony != Testimony::default());
+    let mut pair = Pair::new();
+    pair.servers = [None, None];
+    pair.start(1);
+    let hello = borsh::to_vec(&pair.impersonate(0, Hello::default()).await.0).unwrap();
+    let (has_stamp, hash_of_log) = (hello[0] != 0, hello.last_chunk::<8>().unwrap());
+    assert!(!has_stamp && *hash_of_log != [0; 8]);
 }
 
 #[tokio::test]
 async fn a_leader_gives_up_its_disk_to_a_restarted_peer_that_has_an_entry_which_it_forgot() {
-    let dir = TempDir::new().unwrap();
-    let (config, job) = (Config::for_tests(2, dir.path()), Job::new("idle", |_| {}));
-    let start = |id: u32| {
-        let options =
-            Options { id, data: dir.path().join(id.to_string()), threads: Some(1), memory: None };
-        Server::start(&job, &config, &options).unwrap()
-    };
-    let mut servers = vec![start(0), start(1)];
-    super::fuzz::form(&config);
-    super::fuzz::insist(&config, "POST /v1/epochs/0/close", "");
-    let status = super::fuzz::insist(&config, "GET /v1/status", "");
+    let mut pair = Pair::new();
+    let status = insist(&pair.config, "GET /v1/status", "");
     let status: serde_json::Value = serde_json::from_str(&status).unwrap();
-    let id = status["leader"].as_u64().unwrap() as u32;
-    let leader = servers.swap_remove(id as usize);
-    drop(servers);
-
-    let peer = Identity { fingerprint: config.fingerprint("idle"), ..plain(1 - id) };
-    let listener =
-        TcpListener::bind(config.nodes[peer.node.index()].peer.to_string()).await.unwrap();
-    let testify = async |ours: Testimony| loop {
-        let connection = match id {
-            0 => peer.dial(NodeId(0), &config.nodes[0].peer, MOMENT).await,
-            _ => peer.accept(listener.accept().await.unwrap().0).await.map(|it| it.1),
-        };
-        if let Ok(mut connection) = connection
-            && let Ok((_, theirs)) =
-                recall::exchange(&mut connection, (Stamp::default(), ours)).await
-        {
-            break (theirs, connection);
-        }
-    };
+    let leader = status["leader"].as_u64().unwrap() as u32;
     // The leader's own words, from the other node, and with another hash of the log.
-    let mut bytes = borsh::to_vec(&testify(Testimony::default()).await.0).unwrap();
-    for place in [size_of::<u128>(), Testimony::BYTES - 1] {
-        bytes[place] ^= 1;
-    }
-    let _connection = testify(borsh::from_slice(&bytes).unwrap()).await;
-    until(|| leader.has_stopped()).await;
-    assert!(leader.wait().unwrap_err().to_string().contains("rejoin as a lost disk"));
+    let (own, _) = pair.impersonate(1 - leader, Hello::default()).await;
+    let forged = altered(own, |bytes| *bytes.last_mut().unwrap() ^= 1);
+    let _connection = pair.impersonate(1 - leader, forged).await;
+    assert!(pair.why_it_stops(leader).await.contains("rejoin as a lost disk"));
 }

@@ -9,10 +9,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tempfile::TempDir;
+use tidewater_ledger::Hello;
 use tidewater_ledger::NodeId;
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 
 use super::handshake::is_refusal;
@@ -25,7 +26,6 @@ use crate::security::Tls;
 use tidewater_cluster::Lane;
 
 pub(super) const MOMENT: Duration = Duration::from_millis(100);
-pub(super) const GONE_BACK: &str = "gone back";
 
 pub(super) type Received = mpsc::UnboundedReceiver<(NodeId, Lane, Bytes)>;
 
@@ -34,9 +34,19 @@ impl Inbox for mpsc::UnboundedSender<(NodeId, Lane, Bytes)> {
         self.send((from, lane, message)).map_err(io::Error::other)
     }
 
-    fn gone_back(&self, peer: NodeId) {
-        self.send((peer, Lane::Control, GONE_BACK.into())).ok();
+    fn hello(&self, _: NodeId) -> oneshot::Receiver<Hello> {
+        ready(Hello::default())
     }
+
+    fn connected(&self, _: NodeId, _: Hello, _: bool) -> oneshot::Receiver<()> {
+        ready(())
+    }
+}
+
+pub(super) fn ready<T>(value: T) -> oneshot::Receiver<T> {
+    let (sender, receiver) = oneshot::channel();
+    sender.send(value).ok();
+    receiver
 }
 
 pub(super) fn address(socket: SocketAddr) -> Address {
@@ -165,44 +175,6 @@ async fn a_connection_that_goes_silent_is_replaced() {
         sleep(MOMENT).await;
     }
     get_through(&first, 1, &mut at_second, "after").await;
-}
-
-#[tokio::test]
-async fn a_process_resumed_from_a_snapshot_is_exposed_before_it_is_heard() {
-    for is_stale in [false, true] {
-        let (listener, socket) = listen().await;
-        let (_witness, mut heard) = start(plain(0), listener, nowhere());
-        let node = || Transport::new(plain(1), vec![address(socket); 2], Traffic::default());
-        // A runtime of its own lets the original die with all its tasks.
-        let machine = tokio::runtime::Builder::new_multi_thread().enable_all().build().unwrap();
-        let (original, listener) = (node(), listen().await.0);
-        let (original, _replies) = {
-            let _on_it = machine.enter();
-            run(original, listener)
-        };
-        get_through(&original, 0, &mut heard, "before the snapshot").await;
-        let mut snapshot = original.peers[0].memory.lock().clone();
-        get_through(&original, 0, &mut heard, "after it").await;
-        machine.shutdown_background();
-        if !is_stale {
-            snapshot = original.peers[0].memory.lock().clone();
-        }
-
-        let resumed = node();
-        *resumed.peers[0].memory.lock() = snapshot;
-        resumed.send(NodeId(0), Lane::Control, "resumed".into());
-        let (resumed, mut told) = run(resumed, listen().await.0);
-        if is_stale {
-            let (.., news) = timeout(300 * MOMENT, told.recv()).await.unwrap().unwrap();
-            assert_eq!(news, GONE_BACK);
-            resumed.send(NodeId(0), Lane::Control, "resumed".into());
-            sleep(5 * MOMENT).await;
-            assert!(std::iter::from_fn(|| heard.try_recv().ok()).all(|it| it.2 != "resumed"));
-        } else {
-            get_through(&resumed, 0, &mut heard, "resumed").await;
-            assert!(told.is_empty(), "a process that was only paused is not accused");
-        }
-    }
 }
 
 #[tokio::test]

@@ -241,6 +241,7 @@ impl Simulation {
             }
             Effect::Announce { announcement, .. } => self.announced(id, announcement)?,
             Effect::Engine(engine) => self.set_engine(id, engine),
+            Effect::Open(_) | Effect::DropQueued => {}
             Effect::Stop(why) | Effect::Quarantine(why) => self.stop(id, &why)?,
         }
         Ok(())

@@ -1,0 +1,230 @@
+//! Decides when a new connection may open, in case this process has been resumed from a snapshot.
+//!
+//! Such a process has forgotten things, and has made no start that probes could test. But its old
+//! connections are useless, since their other ends have moved on, so it must make new ones before it
+//! can do harm. Each begins with both ends sending a [`Hello`](crate::Hello), and carries nothing
+//! else until both have opened it.
+//!
+//! - **A peer that heard what the process has forgotten exposes it.** Messages carry a [`Stamp`], and
+//!   a hello repeats the last one that its sender got.
+//! - **The first peer that it reaches may be one that cannot tell.** So a connection is held until a
+//!   ping that was sent after it came has been answered over another, which shows that there has
+//!   been no break.
+//! - **If none is answered,** a leader holds it until it has left office, and then has its queued
+//!   messages dropped. Any other node waits for all its peers' hellos, as a starting node waits for
+//!   their replies, and for as long.
+//!
+//! So, however long anything takes, what a resumed leader says in office never crosses a connection
+//! that was made after it was resumed, unless one from before still works.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::mem;
+use std::time::Duration;
+
+use crate::config::planted;
+use crate::message::{Body, Stamp};
+use crate::outbox::Outbox;
+use crate::timing::WAIT_FOR_ALL_TIMEOUTS;
+use crate::{Config, Effect, Membership, NewConnection, NodeId};
+
+/// Far more than are sent to a peer between a snapshot and the first hello after it.
+const KEPT_STAMPS: usize = 4096;
+
+/// What this process remembers of one peer, across connections.
+#[derive(Default)]
+struct Peer {
+    /// The times in the latest stamps that were sent to it, oldest first.
+    sent: VecDeque<u64>,
+    heard: Option<Stamp>,
+}
+
+/// A connection that may not open yet.
+struct Held {
+    connection: NewConnection,
+    since: Duration,
+}
+
+/// What is known about this process's past, as far as new connections are concerned.
+#[derive(Clone, Copy)]
+enum Past {
+    /// It has heard from nobody since it started, so it has nothing to forget.
+    None,
+    /// It last heard from this peer, and no connection has been held since.
+    Unquestioned(NodeId),
+    /// A connection was held at that time, and no ping has been answered since.
+    InDoubt { since: Duration },
+}
+
+pub(crate) struct Handshakes {
+    /// Drawn when the process starts.
+    run: u64,
+    past: Past,
+    /// Those with which there has been a connection.
+    peers: BTreeMap<NodeId, Peer>,
+    held: BTreeMap<NodeId, Held>,
+    /// Those that have said hello, or been found not to run, since the past was last unquestioned.
+    answered: BTreeSet<NodeId>,
+    was_leading: bool,
+}
+
+impl Handshakes {
+    pub fn new(run: u64) -> Self {
+        let (peers, held, answered) = Default::default();
+        Self { run, past: Past::None, peers, held, answered, was_leading: false }
+    }
+
+    /// The stamp for a message to `peer`, unless messages only ever reach it through other nodes.
+    pub fn stamp(&mut self, peer: NodeId, now: Duration) -> Option<Stamp> {
+        let (stamp, sent) = (Stamp::new(self.run, now), &mut self.peers.get_mut(&peer)?.sent);
+        if sent.back() != Some(&stamp.nanos) {
+            sent.drain(..(sent.len() + 1).saturating_sub(KEPT_STAMPS));
+            sent.push_back(stamp.nanos);
+        }
+        Some(stamp)
+    }
+
+    /// Must be told of every message.
+    pub fn hear(&mut self, from: NodeId, stamp: Option<Stamp>) {
+        if let (Some(peer), Some(stamp)) = (self.peers.get_mut(&from), stamp)
+            && peer.heard.is_none_or(|heard| heard.run != stamp.run || heard.nanos < stamp.nanos)
+        {
+            peer.heard = Some(stamp);
+        }
+        if self.held.is_empty() {
+            self.past = Past::Unquestioned(from);
+            self.answered.clear();
+        }
+    }
+
+    pub fn last_stamp_from(&self, peer: NodeId) -> Option<Stamp> {
+        self.peers.get(&peer)?.heard
+    }
+
+    /// Whether this process sent `stamp` to `peer`, and ought to remember that but does not.
+    pub fn has_forgotten(&self, peer: NodeId, stamp: Stamp) -> bool {
+        let may_have_sent = |Peer { sent, .. }: &Peer| {
+            sent.contains(&stamp.nanos) || (sent.len() == KEPT_STAMPS && stamp.nanos < sent[0])
+        };
+        stamp.run == self.run && !self.peers.get(&peer).is_some_and(may_have_sent)
+    }
+
+    /// Takes a connection whose peer has nothing against this process. Unless this node `leads`, one
+    /// that follows no failure opens at once, so that connecting on demand never slows an election.
+    pub fn connected(
+        &mut self,
+        connection: NewConnection,
+        leads: bool,
+        now: Duration,
+        out: &mut Outbox,
+    ) {
+        let peer = connection.peer;
+        self.peers.entry(peer).or_default();
+        self.answered.insert(peer);
+        self.held.remove(&peer);
+        let is_suspect = connection.follows_a_failure && !matches!(self.past, Past::None);
+        if !(leads || self.was_leading || is_suspect) {
+            return out.effects.push(Effect::Open(connection));
+        }
+        self.held.insert(peer, Held { connection, since: now });
+        match self.past {
+            Past::InDoubt { .. } => return,
+            Past::Unquestioned(last) if last != peer => self.ping(last, now, out),
+            Past::Unquestioned(_) | Past::None => {}
+        }
+        self.past = Past::InDoubt { since: now };
+    }
+
+    /// Notes that nothing is listening at a peer's address, so that it has nothing to say.
+    pub fn refused(&mut self, peer: NodeId) {
+        self.answered.insert(peer);
+    }
+
+    fn ping(&self, peer: NodeId, now: Duration, out: &mut Outbox) {
+        out.send(peer, Body::Ping(Stamp::new(self.run, now)));
+    }
+
+    /// The work of each heartbeat: while any connection is held, all the others are tried.
+    pub fn on_heartbeat(&self, now: Duration, out: &mut Outbox) {
+        if !self.held.is_empty() {
+            let others = self.peers.keys().filter(|peer| !self.held.contains_key(peer));
+            others.for_each(|&peer| self.ping(peer, now, out));
+        }
+    }
+
+    /// Opens the connections that came before the ping that is answered. An answer to an earlier one
+    /// proves nothing, since it may have been waiting in a socket when the snapshot was taken.
+    pub fn hear_pong(&mut self, from: NodeId, ping: Stamp, out: &mut Outbox) {
+        let sent_at = Duration::from_nanos(ping.nanos);
+        let is_proven = |_: &NodeId, held: &mut Held| ping.run == self.run && sent_at >= held.since;
+        let proven = Vec::from_iter(self.held.extract_if(.., is_proven));
+        if !proven.is_empty() {
+            let earliest = self.held.values().map(|held| held.since).min();
+            self.past = earliest.map_or(Past::Unquestioned(from), |since| Past::InDoubt { since });
+            self.answered = self.held.keys().copied().collect();
+        }
+        out.effects.extend(proven.into_iter().map(|(_, held)| Effect::Open(held.connection)));
+    }
+
+    /// Must come after all else that a poll sends.
+    pub fn advance(
+        &mut self,
+        leads: bool,
+        membership: &Membership,
+        config: &Config,
+        now: Duration,
+        out: &mut Outbox,
+    ) {
+        if mem::replace(&mut self.was_leading, leads)
+            && !leads
+            && !planted!(config, QueueOutlivesOffice)
+        {
+            out.effects.push(Effect::DropQueued);
+        }
+        let have_all_answered =
+            || membership.nodes().all(|it| it == config.node || self.answered.contains(&it));
+        let has_waited = |until| now >= until || have_all_answered();
+        if self.waits_until(config).is_some_and(has_waited) || planted!(config, OpenWithoutProof) {
+            let held = mem::take(&mut self.held).into_values();
+            out.effects.extend(held.map(|held| Effect::Open(held.connection)));
+        }
+    }
+
+    /// When the held connections open without a proof. For a leader they never do.
+    pub fn waits_until(&self, config: &Config) -> Option<Duration> {
+        let Past::InDoubt { since } = self.past else { return None };
+        let until = since + WAIT_FOR_ALL_TIMEOUTS * config.election_timeout;
+        (!self.was_leading && !self.held.is_empty()).then_some(until)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PEER: NodeId = NodeId(1);
+
+    fn process(run: u64) -> Handshakes {
+        Handshakes { peers: [(PEER, Peer::default())].into(), ..Handshakes::new(run) }
+    }
+
+    fn stamp(process: &mut Handshakes, nanos: u64) -> Stamp {
+        process.stamp(PEER, Duration::from_nanos(nanos)).unwrap()
+    }
+
+    #[test]
+    fn a_restored_process_is_exposed_however_much_it_has_written_since() {
+        let (mut original, mut restored) = (process(7), process(7));
+        let [shared, _] = [&mut original, &mut restored].map(|it| stamp(it, 10));
+        let forgotten = stamp(&mut original, 20);
+        assert!(restored.has_forgotten(PEER, forgotten));
+        (0..1000).for_each(|step| _ = stamp(&mut restored, 11 + 2 * step));
+        assert!(restored.has_forgotten(PEER, forgotten) && !restored.has_forgotten(PEER, shared));
+    }
+
+    #[test]
+    fn a_sound_process_is_never_accused() {
+        let (mut sound, earlier_run) = (process(7), stamp(&mut process(6), u64::MAX));
+        let stamps = Vec::from_iter((0..2 * KEPT_STAMPS as u64).map(|it| stamp(&mut sound, it)));
+        assert!(!stamps.into_iter().chain([earlier_run]).any(|it| sound.has_forgotten(PEER, it)));
+    }
+}

@@ -1,0 +1,113 @@
+//! When a new connection opens, among peers of which only one can tell that a node was resumed.
+
+use tidewater_ledger::*;
+
+use crate::world::*;
+
+/// Three nodes that have all connected and talked since, with the leader first.
+fn connected() -> (World, [usize; 3]) {
+    let mut world = World::new(3);
+    for (node, peer) in (0..9).map(|it| (it / 3, it % 3)).filter(|(node, peer)| node != peer) {
+        world.connect(node, peer, world.hello(peer, node), false);
+    }
+    world.run_for(millis(300));
+    world.machines.iter_mut().for_each(|machine| machine.opened.clear());
+    let roles = world.leader_first().try_into().unwrap();
+    (world, roles)
+}
+
+fn reconnect(world: &mut World, node: usize, peer: usize) {
+    world.connect(node, peer, world.hello(peer, node), true);
+}
+
+#[test]
+fn a_leader_that_has_lost_every_connection_opens_none_until_it_has_left_office_and_dropped_its_queues()
+ {
+    let (mut world, [leader, first, second]) = connected();
+    world.isolate(&[leader]);
+    [first, second].into_iter().for_each(|peer| reconnect(&mut world, leader, peer));
+    world.run_until("anything", |world| !world.machines[leader].opened.is_empty());
+    assert_ne!(world.ledger(leader).leader(), Some(NodeId(leader as u32)));
+    assert_eq!(
+        world.machines[leader].opened,
+        [None, Some(first.min(second)), Some(first.max(second))]
+    );
+}
+
+#[test]
+fn a_leader_with_one_working_connection_makes_more() {
+    let (mut world, [leader, _, newcomer]) = connected();
+    world.isolate(&[newcomer]);
+    reconnect(&mut world, leader, newcomer);
+    world.run_for(millis(105));
+    assert_eq!(world.machines[leader].opened, [Some(newcomer)]);
+    assert_eq!(world.ledger(leader).leader(), Some(NodeId(leader as u32)));
+}
+
+/// What waits in a socket when a snapshot is taken is read after every restore, however late.
+#[test]
+fn what_was_on_its_way_before_a_connection_came_does_not_open_it() {
+    let (mut world, [leader, _, newcomer]) = connected();
+    world.repeats = (1..20).map(|step| millis(25 * step)).collect();
+    world.isolate(&[newcomer]);
+    reconnect(&mut world, leader, newcomer);
+    world.run_for(millis(105));
+    world.isolate(&[leader]);
+    world.run_for(millis(1));
+    reconnect(&mut world, leader, newcomer);
+    world.run_for(millis(600));
+    assert_eq!(world.machines[leader].opened, [Some(newcomer)], "only the first was proven");
+}
+
+#[test]
+fn a_follower_is_exposed_by_a_slow_witness_before_a_quick_laggard_hears_it() {
+    let ((mut world, [witness, victim, laggard]), (mut snapshot, _)) = (connected(), connected());
+    // It answers a heartbeat, and that is all that there is to forget.
+    world.run_for(millis(110));
+    world.restore_machine(victim, snapshot.machines.swap_remove(victim));
+    world.isolate(&[victim]);
+    let hello = world.hello(witness, victim);
+    reconnect(&mut world, victim, laggard);
+    world.run_for(millis(1900));
+    world.connect(victim, witness, hello, true);
+    let machine = &world.machines[victim];
+    assert!(machine.is_quarantined && machine.opened.is_empty());
+    assert!(machine.stopped.as_ref().unwrap().contains("gone back in time"));
+}
+
+#[test]
+fn a_peer_that_has_restarted_exposes_a_follower_from_its_disk() {
+    let ((mut world, [_, victim, peer]), (mut snapshot, _)) = (connected(), connected());
+    world.run_for(seconds(5));
+    world.start(peer);
+    world.restore_machine(victim, snapshot.machines.swap_remove(victim));
+    reconnect(&mut world, victim, peer);
+    assert!(world.machines[victim].is_quarantined && world.machines[victim].opened.is_empty());
+}
+
+#[test]
+fn a_follower_that_was_only_paused_is_not_accused_and_opens_once_all_have_answered() {
+    let (mut world, [leader, paused, other]) = connected();
+    world.isolate(&[paused]);
+    world.run_for(seconds(5));
+    reconnect(&mut world, paused, leader);
+    assert_eq!(world.machines[paused].opened, []);
+    reconnect(&mut world, paused, other);
+    assert_eq!((world.machines[paused].opened.len(), &world.machines[paused].stopped), (2, &None));
+}
+
+#[test]
+fn a_follower_does_not_wait_for_ever_for_a_witness_nor_at_all_for_one_that_is_not_running() {
+    for is_refused in [false, true] {
+        let (mut world, [witness, node, laggard]) = connected();
+        world.isolate(&[node]);
+        world.run_for(millis(10));
+        if is_refused {
+            world.machines[node].ledger.as_mut().unwrap().refused(NodeId(witness as u32));
+        }
+        let since = world.now;
+        reconnect(&mut world, node, laggard);
+        world.run_until("it to open", |world| world.machines[node].opened == [Some(laggard)]);
+        assert_eq!(world.now - since, seconds(if is_refused { 0 } else { 2 }));
+    }
+}
