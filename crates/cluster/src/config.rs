@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use tidewater_ledger::{self as ledger, NodeId};
 
+use crate::timing;
+
 /// A node's settings. All but its id and its memory must be the same throughout a cluster.
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -13,11 +15,12 @@ pub struct Config {
     pub workers: u32,
     /// How many copies of the job run, on disjoint sets of nodes, while enough nodes are up.
     pub replicas: u32,
-    /// How often each node reports to the leader.
+    /// How often each node sends the leader a heartbeat.
     pub heartbeat_interval: Duration,
     /// How long a node may be silent before its workers move.
     pub failure_timeout: Duration,
-    /// While epochs take longer than this, a node that is much slower than the rest loses its seat.
+    /// How soon after its close an epoch should be announced. Background work keeps out of the way of
+    /// that, and a node that is much slower than the rest is charged for whatever is over it.
     pub latency_target: Duration,
     /// How long a look-up waits for its epoch, or for a recovery.
     pub ask_timeout: Duration,
@@ -50,10 +53,10 @@ impl Config {
             ledger: ledger::Config::new(node, nodes),
             workers,
             replicas: 1,
-            heartbeat_interval: Duration::from_millis(200),
-            failure_timeout: Duration::from_millis(2500),
-            latency_target: Duration::from_millis(300),
-            ask_timeout: Duration::from_secs(5),
+            heartbeat_interval: timing::HEARTBEAT_INTERVAL,
+            failure_timeout: timing::FAILURE_TIMEOUT,
+            latency_target: timing::LATENCY_TARGET,
+            ask_timeout: timing::ASK_TIMEOUT,
             memory_budget: u64::MAX,
             max_backlog_bytes: 256 << 20,
             max_unannounced_epochs: 20,
@@ -77,7 +80,8 @@ pub struct CheckpointPolicy {
     pub replay_budget: Duration,
     /// The most state that is saved in one step, under one worker's lock.
     pub chunk_bytes: usize,
-    /// How fast each node saves. A large state goes faster, so that it ends in good time.
+    /// The fastest that each node saves, so as to spread the work out. A large state goes faster, so
+    /// that it ends in good time, and a slow link or disk makes it slower.
     pub bytes_per_second: u64,
 }
 
@@ -86,7 +90,7 @@ impl Default for CheckpointPolicy {
         CheckpointPolicy {
             every_epochs: 120,
             every_bytes_per_node: 8 << 20,
-            replay_budget: Duration::from_millis(1500),
+            replay_budget: timing::REPLAY_BUDGET,
             chunk_bytes: 4 << 20,
             bytes_per_second: 16 << 20,
         }

@@ -6,11 +6,12 @@ use std::time::Duration;
 use tidewater_ledger::{GenerationRecord, Ledger, NodeId, State, Ticket};
 use tidewater_progress::{Epoch, Generation};
 
-use crate::driver::task::Work;
-use crate::memory::{Memory, MemoryStatus};
-use crate::placement::plan::fewest_nodes;
-use crate::protocol::message::Body;
-use crate::{Config, Effect, Failure, Reply, Task};
+use crate::config::Config;
+use crate::driver::{Effect, Task, Work};
+use crate::memory::Memory;
+use crate::placement::fewest_nodes;
+use crate::protocol::{Body, Failure, MemoryStatus, Position, Reply, WrongBuild};
+use crate::timing::Timings;
 
 /// Who is waiting for the answer to a request made of the ledger.
 #[derive(Clone, Copy, Debug)]
@@ -25,8 +26,8 @@ pub(crate) enum Waiter {
     Build(Ticket),
     /// A look-up, which wants to know whether its epoch has closed.
     Lookup(Ticket),
-    /// This node's seat, if it still belongs to this generation.
-    Seat(Generation),
+    /// This node's runtime, if it still belongs to this generation.
+    Runtime(Generation),
     /// The leader, which makes one proposal at a time.
     Leader,
     /// Nobody: the outcome will show in the ledger's state.
@@ -35,6 +36,7 @@ pub(crate) enum Waiter {
 
 pub(crate) struct Context {
     pub config: Config,
+    pub timings: Timings,
     pub ledger: Ledger,
     pub memory: Memory,
     pub now: Duration,
@@ -50,6 +52,11 @@ impl Context {
     pub fn new(config: Config, ledger: Ledger, now: Duration) -> Context {
         Context {
             memory: Memory::new(config.memory_budget, config.workers),
+            timings: Timings::new(
+                config.latency_target,
+                config.failure_timeout,
+                config.heartbeat_interval,
+            ),
             config,
             ledger,
             now,
@@ -85,6 +92,17 @@ impl Context {
     pub fn memory_status(&self) -> MemoryStatus {
         let fewest = fewest_nodes(self.voters(), self.config.replicas);
         self.memory.status(self.state(), fewest, self.ledger.pending_bytes() as u64)
+    }
+
+    pub fn position(&self) -> Position {
+        Position::of(self.state(), self.config.replicas)
+    }
+
+    /// Present if this node's build is not the cluster's. Only a state that is as new as the node's
+    /// own start can say so: an older one may not yet have the handover to this very build.
+    pub fn wrong_build(&self) -> Option<WrongBuild> {
+        let (ours, allowed) = (self.config.ledger.build, self.state().builds().current);
+        self.ledger.incarnation().and((ours != allowed).then_some(WrongBuild { ours, allowed }))
     }
 
     /// The current generation of each replica that is running.

@@ -2,25 +2,41 @@
 //!
 //! The ledger alone decides what an epoch holds, and a job's output is a function of that. So
 //! everything here may be thrown away and recomputed, and that is the whole of recovery: when
-//! anything goes wrong, the leader starts a new *generation*, whose seats restore the last
+//! anything goes wrong, the leader starts a new *generation*, whose *members* restore the last
 //! checkpoint and feed the ledger's batches again.
 //!
 //! ```text
-//!             reports                    generations, checkpoint cuts
-//!   any node ─────────▶ leader::* ───────────────────────────────────┐
+//!             heartbeats                    generations, checkpoint cuts
+//!   health ──────────────▶ leader, placement ──────────────────────────┐
+//!                                                                      ▼
+//!   submit, close ──▶ admission ───────────────────────────────────▶ ledger
+//!                                                                    │    ▲
+//!                                      batches, closes, saved chunks ▼    │ chunks
+//!   ask ──▶ query ────────────────────────────────────▶ execution, checkpoint ◀──▶ engine
+//!                                                                    │ completed epochs
 //!                                                                    ▼
-//!   submit, close ──▶ door ──────────────────────────────────────▶ ledger
-//!                                                                  │    ▲
-//!                                    batches, closes, saved chunks ▼    │ chunks
-//!   ask ──▶ lookup::* ─────────────────────────────────────────▶ seat::* ◀──▶ engine
-//!                                                                  │ completed epochs
-//!                                                                  ▼
-//!                                                               announcer
+//!                                                                 announce
 //! ```
 //!
 //! A [`Node`] has no sockets, disks, clocks or threads. Events and the time go in, [`Effect`]s
 //! come out, and so the simulator runs the very code that ships. `docs/recovery.md` tells the
 //! same story for operators.
+//!
+//! Each module uses only those above it. Start with `Node::poll`, then `execution` and `leader`.
+//!
+//! | Module | Its job |
+//! |---|---|
+//! | `timing`, `config` | Every duration with its reason, and the settings |
+//! | `placement` | Which nodes run each replica, and which workers each holds |
+//! | `protocol`, `driver` | What a node says to others, and what it asks of the server or the simulator |
+//! | `memory`, `context` | The forecast of memory, and all that the parts share |
+//! | `overlay` | Relays, which spare a large cluster packets |
+//! | `announce` | Announcements, and when the next close is due |
+//! | `checkpoint` | Scheduling, saving and restoring, within a budget for background bytes |
+//! | `execution`, `query` | One member's work for its generation, and look-ups |
+//! | `health` | Which nodes are gone, cut off or slow |
+//! | `admission`, `builds`, `status` | Whether to take input, which build may run, and what to tell people |
+//! | `leader`, `node` | The leader's duties, and the whole |
 
 mod admission;
 mod announce;
@@ -39,23 +55,19 @@ mod placement;
 mod protocol;
 mod query;
 mod status;
+mod timing;
 
-pub use builds::{BuildStatus, WrongBuild};
+pub use builds::BuildStatus;
 pub use config::{CheckpointPolicy, Config};
-pub use driver::effect::{BuildEngine, Effect};
-pub use driver::engine_handle::EngineHandle;
-pub use driver::task::{Task, TaskDone};
-pub use health::readiness::Unready;
-pub use memory::{MemoryStatus, Shortage};
+pub use driver::{BuildEngine, Effect, EngineHandle, Task, TaskDone};
+pub use health::{NotServing, Unready};
 pub use node::Node;
-pub use placement::plan::fewest_nodes;
-pub use protocol::announcements::{Announcement, Announcements, Timing};
-pub use protocol::chain::Chain;
-pub use protocol::heartbeat::Blocker;
-pub use protocol::lane::Lane;
-pub use protocol::message::Message;
-pub use protocol::request::{Ask, Backpressure, Failure, Reply};
-pub use status::{CheckpointStatus, GenerationStatus, NodeStatus, NotServing, Status};
+pub use placement::fewest_nodes;
+pub use protocol::{
+    Announcement, Announcements, Ask, Backpressure, Blocker, Chain, Failure, Lane, MemoryStatus,
+    Message, Reply, Shortage, Timing, WrongBuild,
+};
+pub use status::{CheckpointStatus, GenerationStatus, NodeStatus, Status};
 pub use tidewater_ledger as ledger;
 pub use tidewater_ledger::{
     Availability, ClusterId, DiskError, DiskId, DiskRequest, DiskResult, MemoryDisk, NewBatch,

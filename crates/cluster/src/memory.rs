@@ -2,7 +2,7 @@
 //!
 //! An acknowledged batch must be computed, however many nodes fail afterwards, so the only time to
 //! defend memory is before the acknowledgement. The invariant is that **input is taken only while
-//! the forecast is within [`LIMIT_PERCENT`] of every node's budget.** The forecast is what this node
+//! the forecast is within every node's [limit](MemoryStatus::limit).** The forecast is what this node
 //! would hold once all acknowledged input has been computed, if it had as many workers as failures
 //! can leave it with:
 //!
@@ -20,17 +20,11 @@
 //!
 //! It is a forecast and not a bound: a job can make any amount of state out of one row.
 
-use std::fmt::{self, Display};
-
-use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_ledger::{NodeId, State};
+use tidewater_ledger::State;
 use tidewater_progress::Epoch;
 
-use crate::protocol::announcements::worker_memory_of;
+use crate::protocol::{MemoryStatus, worker_memory_of};
 
-/// The part of the budget that the forecast may reach. The rest is for the forecast's errors, and for
-/// saving a checkpoint, which has added 28% to the main job.
-const LIMIT_PERCENT: u64 = 75;
 /// What an open epoch's growth comes to once it closes, since operators put off work until then.
 const CLOSE_PERCENT: u64 = 175;
 /// Closes and restores also fill buffers, which grow with the state only until they are full. They
@@ -47,59 +41,6 @@ const GUESS_WEIGHT_BYTES: f64 = 256.0 * 1024.0;
 /// Records that busy operators have taken in may not have reached their full size. So the expansion
 /// then falls only to this part of itself at each measurement, which halves it in about two seconds.
 const KEPT: f64 = 0.97;
-
-/// One node's memory, in bytes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct MemoryStatus {
-    /// The most that the process may take.
-    pub budget: u64,
-    /// What it takes now.
-    pub used: u64,
-    /// What it would take on the fewest nodes, with all acknowledged input computed. This is 0 on a
-    /// node that holds too few workers to tell, and leaves it to the others.
-    pub needed: u64,
-}
-
-impl MemoryStatus {
-    /// The need above which input is refused.
-    pub fn limit(&self) -> u64 {
-        self.budget / 100 * LIMIT_PERCENT
-    }
-}
-
-/// The job may come to need more memory than a node can give it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Shortage {
-    /// The node with the smallest budget.
-    pub node: NodeId,
-    /// That budget, in bytes.
-    pub budget: u64,
-    /// The highest forecast of any node, in bytes.
-    pub needed: u64,
-}
-
-impl Shortage {
-    /// Workers are dealt evenly, and any node may be among the survivors. So the highest forecast
-    /// is held against the smallest budget.
-    pub(crate) fn among(nodes: &[(NodeId, MemoryStatus)]) -> Option<Shortage> {
-        let needed = nodes.iter().map(|(_, memory)| memory.needed).max()?;
-        let &(node, smallest) = nodes.iter().min_by_key(|(_, memory)| memory.budget)?;
-        (needed > smallest.limit()).then_some(Shortage { node, budget: smallest.budget, needed })
-    }
-}
-
-impl Display for Shortage {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (node, needed, budget) = (self.node, self.needed >> 20, self.budget >> 20);
-        write!(
-            f,
-            "memory is short: once all input is computed, and if a minority of nodes failed, node \
-             {node} could need {needed} MiB, which is over {LIMIT_PERCENT}% of its budget of \
-             {budget} MiB; close the open epoch, and if that does not help, add nodes or raise \
-             their --memory"
-        )
-    }
-}
 
 /// What a node's workers hold at the moment when its process is measured.
 pub(crate) struct Holding {

@@ -1,37 +1,17 @@
-//! What a node can say about the cluster, and whether it can vouch for it.
+//! What a node can say about the cluster.
 
 use std::collections::BTreeMap;
 
-use tidewater_ledger::{Availability, GenerationRecord, NodeId, Role, Stage, State};
+use tidewater_ledger::{GenerationRecord, NodeId, Role, Stage, State};
 use tidewater_progress::{Epoch, Generation};
 
+use crate::announce::Announcer;
+use crate::builds::BuildStatus;
 use crate::context::Context;
-use crate::placement::plan::{Plan, first_epoch, placement};
-use crate::{Backpressure, Blocker, BuildStatus, MemoryStatus, WrongBuild};
-
-/// Why a node cannot vouch for its idea of the latest epoch.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum NotServing {
-    /// It is not in touch with a majority, or is still reading the ledger.
-    #[error("{0}")]
-    Ledger(Availability),
-    /// It has restarted, and clients may have been told of epochs that it does not know again yet.
-    #[error("this node has restarted, and is catching up to epoch {until}; try again shortly")]
-    Replaying {
-        /// The last epoch that could have been announced before this node started.
-        until: Epoch,
-    },
-    /// It may not run the job, and is about to stop.
-    #[error("{0}")]
-    WrongBuild(WrongBuild),
-    /// Two runs of the job disagreed.
-    #[error(
-        "two runs of epoch {0} gave different digests, so announcements have stopped; the job's \
-         output must not depend on the order of its records: restart every node, then bring in \
-         a mended build with `change-job`"
-    )]
-    Mismatch(Epoch),
-}
+use crate::execution::Runtime;
+use crate::health::{NotServing, Unready};
+use crate::placement::{Plan, first_epoch, placement};
+use crate::protocol::{Backpressure, Blocker, Chain, HeartbeatReply, MemoryStatus};
 
 /// One node's view of the cluster.
 #[derive(Clone, Debug)]
@@ -39,7 +19,7 @@ pub struct Status {
     /// If present, the rest may be out of date.
     pub not_serving: Option<NotServing>,
     /// If present, this node counts as failed.
-    pub unready: Option<crate::Unready>,
+    pub unready: Option<Unready>,
     /// How many blobs the cluster is known to be unable to read.
     pub unreadable_blobs: u64,
     /// If present, input is being refused.
@@ -49,7 +29,7 @@ pub struct Status {
     /// The latest epoch that is announced.
     pub announced_epoch: Option<Epoch>,
     /// That epoch's chain.
-    pub announced_chain: Option<crate::Chain>,
+    pub announced_chain: Option<Chain>,
     /// The ledger's leader.
     pub leader: Option<NodeId>,
     /// The generation of each running replica.
@@ -85,7 +65,7 @@ pub struct GenerationStatus {
     pub replica: u32,
     /// Its generation.
     pub generation: Generation,
-    /// The node in each seat.
+    /// Its members, by rank.
     pub nodes: Vec<NodeId>,
     /// The first epoch after the checkpoint that it started from.
     pub first_epoch: Epoch,
@@ -104,7 +84,7 @@ pub struct NodeStatus {
     pub address: Option<String>,
     /// Whether the leader has heard from it lately.
     pub up: bool,
-    /// The replica in which it has a seat.
+    /// The replica of which it is a member.
     pub replica: Option<u32>,
     /// How many workers it holds.
     pub workers: u32,
@@ -117,6 +97,67 @@ pub struct CheckpointStatus {
     pub epoch: Epoch,
     /// Its size before coding.
     pub bytes: u64,
+}
+
+impl Status {
+    /// The first three arguments are the node's own verdicts.
+    pub(crate) fn of(
+        not_serving: Option<NotServing>,
+        unready: Option<Unready>,
+        backpressure: Option<Backpressure>,
+        cx: &Context,
+        announcer: &Announcer,
+        runtime: Option<&Runtime>,
+        news: &HeartbeatReply,
+    ) -> Status {
+        let (state, nodes, builds) =
+            (cx.state(), NodeStatus::all(cx), BuildStatus::of(cx.state().builds()));
+        let (latest, unannounced) =
+            (announcer.retained().latest(), announcer.retained().unannounced());
+        let holding_back = (unannounced < state.open_epoch()).then(|| {
+            let waiting = |epoch, reason| Blocker { epoch, reason, nodes: Vec::new() };
+            let is_computed = |&epoch: &Epoch| {
+                cx.generations().any(|record| announcer.unfinished_in(record) > epoch)
+            };
+            let at_work = match state.unsaved_bulk_load().filter(is_computed) {
+                Some(load) => {
+                    Some(waiting(load, "saving the checkpoint of a bulk load".to_owned()))
+                }
+                None => news.blocker.clone().or(runtime.map(Runtime::blocker)),
+            };
+            match builds.waiting_for.clone().filter(|_| state.builds().is_fenced(unannounced)) {
+                Some(reason) => waiting(unannounced, reason),
+                None => find_blocker(unannounced, &nodes, at_work),
+            }
+        });
+        Status {
+            not_serving,
+            unready,
+            unreadable_blobs: state.unreadable_blobs() as u64,
+            backpressure,
+            // An announcement from another node can outrun this node's copy of the ledger.
+            open_epoch: state.open_epoch().max(unannounced),
+            announced_epoch: latest.map(|latest| latest.epoch),
+            announced_chain: latest.map(|latest| latest.chain),
+            leader: cx.ledger.leader(),
+            generations: cx.generations().map(GenerationStatus::of).collect(),
+            checkpoint: (state.checkpoint()).map(|sealed| CheckpointStatus {
+                epoch: sealed.cut().epoch,
+                bytes: sealed.bytes(),
+            }),
+            checkpointing: state.pending_checkpoint().map(|pending| pending.cut().epoch),
+            cannot_checkpoint: news.cannot_checkpoint,
+            quarantined: news.quarantined.clone(),
+            holding_back,
+            builds,
+            backlog_bytes: runtime
+                .map_or(0, |runtime| runtime.handle.engine.backlog_bytes() as u64),
+            retained_batch_bytes: state.retained_batch_bytes(),
+            memory: cx.memory_status(),
+            resizing: resizing(state, &nodes),
+            nodes,
+        }
+    }
 }
 
 impl GenerationStatus {
@@ -132,7 +173,7 @@ impl GenerationStatus {
 }
 
 impl NodeStatus {
-    pub(crate) fn all(cx: &Context) -> Vec<NodeStatus> {
+    fn all(cx: &Context) -> Vec<NodeStatus> {
         let (state, reachable) = (cx.state(), cx.ledger.reachable());
         let idle = |node| {
             Some((
@@ -150,10 +191,10 @@ impl NodeStatus {
         let mut nodes: BTreeMap<NodeId, NodeStatus> = cx.ids().filter_map(idle).collect();
         for record in cx.generations() {
             let mut held = vec![0; record.members.len()];
-            placement(record, cx.config.workers).iter().for_each(|seat| held[seat.index()] += 1);
+            placement(record, cx.config.workers).iter().for_each(|rank| held[rank.index()] += 1);
             for (member, workers) in record.members.iter().zip(held) {
                 let node =
-                    nodes.get_mut(&member.node).expect("a node leaves only once it has no seat");
+                    nodes.get_mut(&member.node).expect("a node leaves only once it is no member");
                 node.replica = Some(record.replica);
                 node.workers = workers;
             }
@@ -163,7 +204,7 @@ impl NodeStatus {
 }
 
 /// What a change of membership is doing or waiting for, if there is one.
-pub(crate) fn resizing(state: &State, nodes: &[NodeStatus]) -> Option<String> {
+fn resizing(state: &State, nodes: &[NodeStatus]) -> Option<String> {
     let is_awaited = |it: &&NodeStatus| it.role == Role::Joining && !it.up;
     let awaited = nodes.iter().find(is_awaited).map(|it| it.node);
     Some(match (state.membership().stage(), awaited, state.blobs_to_recode()) {
@@ -175,24 +216,22 @@ pub(crate) fn resizing(state: &State, nodes: &[NodeStatus]) -> Option<String> {
     })
 }
 
-impl Blocker {
-    /// The most fundamental cause that this node can see. `at_work` is what some seat says.
-    pub(crate) fn find(epoch: Epoch, nodes: &[NodeStatus], at_work: Option<Blocker>) -> Blocker {
-        let seated = || nodes.iter().filter(|node| node.replica.is_some());
-        let down: Vec<NodeId> = seated().filter(|node| !node.up).map(|node| node.node).collect();
-        let (reason, nodes) = if seated().next().is_none() {
-            ("waiting for enough nodes to start a generation".to_owned(), Vec::new())
-        } else if !down.is_empty() {
-            ("some nodes are not answering; their workers will move".to_owned(), down)
-        } else {
-            match at_work {
-                Some(it) if it.epoch < epoch => {
-                    (format!("replaying epoch {}: {}", it.epoch, it.reason), it.nodes)
-                }
-                Some(it) => (it.reason, it.nodes),
-                None => ("computing on other nodes".to_owned(), Vec::new()),
+/// The most fundamental cause that this node can see. `at_work` is what some member says.
+fn find_blocker(epoch: Epoch, nodes: &[NodeStatus], at_work: Option<Blocker>) -> Blocker {
+    let members = || nodes.iter().filter(|node| node.replica.is_some());
+    let down: Vec<NodeId> = members().filter(|node| !node.up).map(|node| node.node).collect();
+    let (reason, nodes) = if members().next().is_none() {
+        ("waiting for enough nodes to start a generation".to_owned(), Vec::new())
+    } else if !down.is_empty() {
+        ("some nodes are not answering; their workers will move".to_owned(), down)
+    } else {
+        match at_work {
+            Some(it) if it.epoch < epoch => {
+                (format!("replaying epoch {}: {}", it.epoch, it.reason), it.nodes)
             }
-        };
-        Blocker { epoch, reason, nodes }
-    }
+            Some(it) => (it.reason, it.nodes),
+            None => ("computing on other nodes".to_owned(), Vec::new()),
+        }
+    };
+    Blocker { epoch, reason, nodes }
 }

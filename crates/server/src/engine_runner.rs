@@ -120,7 +120,7 @@ impl Inbox for Current {
         if lane != Lane::Dataflow {
             self.signals.events.send(Event::Message(from, borsh::from_slice(&message)?));
         } else if let Some(handle) = self.handle()
-            && let Some(seat) = handle.seat_of(from)
+            && let Some(seat) = handle.rank_of(from)
         {
             handle.engine.receive(seat, message);
         }

@@ -1,7 +1,7 @@
-//! Turns completed epochs into announcements: in order, without gaps, and never contradicted.
+//! This node's announcements, and what it has heard of each replica's progress.
 //!
 //! An epoch's digest is a function of the ledger, so an announcement needs no agreement. Whoever
-//! learns of one first may pass it on: this node's own seat, a seat of any generation, the leader
+//! learns of one first may pass it on: this node's own member, a member of any generation, the leader
 //! or a checkpoint. If two of them ever differ, the job has broken its contract, and the only
 //! safe thing is to stop announcing.
 
@@ -12,13 +12,14 @@ use bytes::Bytes;
 use tidewater_ledger::{Cut, GenerationRecord};
 use tidewater_progress::{Epoch, Generation};
 
-use crate::announce::idle::Lull;
+use super::idle::IdleWindow;
 use crate::context::Context;
-use crate::placement::plan::first_epoch;
-use crate::protocol::announcements::summary_of;
-use crate::protocol::heartbeat::PollAnswer;
-use crate::protocol::message::{Body, Completed};
-use crate::{Announcement, Announcements, Effect, Timing};
+use crate::driver::Effect;
+use crate::placement::first_epoch;
+use crate::protocol::{
+    Announcement, Announcements, Body, Completed, PollAnswer, Timing, summary_of,
+};
+use crate::timing::USUAL_PERIOD;
 
 const WINNERS_REMEMBERED: usize = 32;
 
@@ -32,11 +33,11 @@ pub(crate) struct Announcer {
     unfinished: BTreeMap<Generation, Epoch>,
     /// The generation that was first to complete each recent epoch.
     winners: VecDeque<Generation>,
-    /// The last epoch that was seen to have a batch while it was open.
-    opened: Option<Epoch>,
+    /// The last epoch that was seen to have a batch while it was open, and when.
+    opened: Option<(Epoch, Duration)>,
     /// The checkpoint whose summary we have taken in.
     checkpoint: Option<Cut>,
-    /// When each unannounced epoch was closed, and then fed.
+    /// When each epoch since the checkpoint was closed, and then fed.
     clocks: BTreeMap<Epoch, (Duration, Option<Duration>)>,
     /// What each epoch since the checkpoint took, not counting its wait for the one before.
     costs: BTreeMap<Epoch, Duration>,
@@ -44,7 +45,7 @@ pub(crate) struct Announcer {
     /// When to ask another node for the next announcement, and how many have been asked.
     ask_around_at: Duration,
     asked_around: usize,
-    pub lull: Lull,
+    pub idle: IdleWindow,
     /// An epoch for which this node has seen two digests.
     pub mismatch: Option<Epoch>,
     /// The same, seen by another node.
@@ -57,11 +58,11 @@ impl Announcer {
     }
 
     pub fn closed(&mut self, epoch: Epoch, now: Duration) {
+        self.clocks.insert(epoch, (now, None));
         if epoch >= self.retained.unannounced() {
-            self.clocks.insert(epoch, (now, None));
-            self.lull.closed(now);
+            self.idle.closed(now);
         } else {
-            self.lull.beat.closed(now);
+            self.idle.predictor.closed(now);
         }
     }
 
@@ -69,9 +70,16 @@ impl Announcer {
     pub fn follow_input(&mut self, cx: &Context) {
         let open = cx.state().open_epoch();
         let has_batch = cx.state().epoch(open).is_some_and(|record| !record.batches.is_empty());
-        if has_batch && self.opened.replace(open) != Some(open) {
-            self.lull.beat.opened(cx.now);
+        if has_batch && self.opened.is_none_or(|(epoch, _)| epoch != open) {
+            self.opened = Some((open, cx.now));
+            self.idle.predictor.opened(cx.now);
         }
+    }
+
+    /// For how long the open epoch has had input.
+    pub fn open_for(&self, cx: &Context) -> Duration {
+        let opened = self.opened.filter(|&(epoch, _)| epoch == cx.state().open_epoch());
+        opened.map_or(Duration::ZERO, |(_, at)| cx.now - at)
     }
 
     pub fn fed(&mut self, epoch: Epoch, now: Duration) {
@@ -80,7 +88,7 @@ impl Announcer {
         }
     }
 
-    /// Takes in a seat's news.
+    /// Takes in a member's news.
     pub fn completed(&mut self, cx: &mut Context, news: &Completed) {
         let Completed { generation, unfinished, ref announcements } = *news;
         if generation <= cx.state().builds().retired_through {
@@ -121,7 +129,7 @@ impl Announcer {
         Some(PollAnswer { poll: fence.poll?.id, has_announced })
     }
 
-    /// The summary for a checkpoint at `cut`, if the announcements and those that a seat has
+    /// The summary for a checkpoint at `cut`, if the announcements and those that a member has
     /// `withheld` reach that epoch without a gap.
     pub fn summarize(&self, cx: &Context, cut: Epoch, withheld: &[Announcement]) -> Option<Bytes> {
         let mut known = self.retained.clone();
@@ -156,7 +164,7 @@ impl Announcer {
         if self.mismatch.or(self.mismatch_elsewhere).is_some() {
             return;
         }
-        let clock = self.clocks.remove(&announcement.epoch);
+        let clock = self.clocks.get(&announcement.epoch).copied();
         let timing =
             clock.map(|(closed_at, fed_at)| Timing { closed_at, fed_at, announced_at: cx.now });
         let began_at = clock.map_or(self.last_announced_at, |(closed_at, _)| closed_at);
@@ -164,21 +172,21 @@ impl Announcer {
             self.costs.insert(announcement.epoch, cx.now - began_at.max(self.last_announced_at));
         }
         if announcement.epoch.next() >= cx.state().open_epoch() {
-            self.lull.all_announced(cx.now);
+            self.idle.all_announced(cx.now);
         }
         self.last_announced_at = cx.now;
         self.retained.push(announcement);
         cx.effects.push(Effect::Announce { announcement, timing });
     }
 
-    /// Asks the other nodes in turn for an announcement that is long overdue. The seat and the
+    /// Asks the other nodes in turn for an announcement that is long overdue. The member and the
     /// leader that should send it may both be unable to reach this node.
     pub fn ask_around(&mut self, cx: &mut Context) {
-        let (next, patience) = (self.retained.unannounced(), cx.config.failure_timeout);
+        let (next, timeout) = (self.retained.unannounced(), cx.config.failure_timeout);
         if next >= cx.state().open_epoch() {
-            self.ask_around_at = cx.now + patience;
-        } else if cx.now >= self.ask_around_at.max(self.last_announced_at + patience) {
-            self.ask_around_at = cx.now + patience / 5;
+            self.ask_around_at = cx.now + timeout;
+        } else if cx.now >= self.ask_around_at.max(self.last_announced_at + timeout) {
+            self.ask_around_at = cx.now + cx.timings.stalled;
             self.asked_around += 1;
             let nodes = cx.ledger.reachable();
             if let Some(turn) = (cx.node().index() + self.asked_around).checked_rem(nodes.len()) {
@@ -196,6 +204,18 @@ impl Announcer {
     pub fn keeps_up(&self, cx: &Context, record: &GenerationRecord) -> bool {
         let unfinished = self.unfinished.get(&record.generation);
         unfinished.is_some_and(|unfinished| unfinished.next() >= cx.state().open_epoch())
+    }
+
+    /// Whether a generation is late with its oldest epoch. While clients wait for that, it has the
+    /// latency target. Once another replica has announced it, this one is only a standby, and is late
+    /// when it is a whole period behind, and so could not take over unnoticed.
+    pub fn is_late(&self, cx: &Context, record: &GenerationRecord) -> bool {
+        let (epoch, target) = (self.unfinished_in(record), cx.config.latency_target);
+        let is_awaited = epoch >= self.retained.unannounced();
+        let allowed =
+            if is_awaited { target } else { target.max(self.idle.period()).max(USUAL_PERIOD) };
+        epoch < cx.state().open_epoch()
+            && self.clocks.get(&epoch).is_none_or(|&(closed_at, _)| cx.now > closed_at + allowed)
     }
 
     /// How many recent epochs this generation was the first to complete.

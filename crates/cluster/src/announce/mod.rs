@@ -1,6 +1,13 @@
-//! Turns completed epochs into announcements.
+//! Turns completed epochs into announcements: in order, without gaps, and never contradicted.
+//!
+//! The [`Announcer`] also sees every close and every replica's progress, so it is what the rest of
+//! the node asks when the next close is due, and which replica keeps up.
 
-pub(crate) mod announcer;
-pub(crate) mod gossip;
-pub(crate) mod idle;
-pub(crate) mod predictor;
+mod announcer;
+mod gossip;
+mod idle;
+mod predictor;
+
+pub(crate) use self::announcer::Announcer;
+pub(crate) use self::gossip::Gossip;
+pub(crate) use self::predictor::{Forecast, Recent};

@@ -4,11 +4,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use crate::timing::{USUAL_PERIOD, rhythm_forgotten, share_of_period};
+
 const REMEMBERED: usize = 9;
-/// The default time between closes, assumed for one epoch. A wrong guess costs little.
-const FIRST_GUESS: Duration = Duration::from_secs(1);
-/// Input that resumes after this many silent beats owes nothing to the old rhythm.
-const FORGOTTEN_AFTER_BEATS: u32 = 8;
 /// How many times the usual wait after a close the early part is given. It is the larger part, and
 /// running over costs far more than finishing early.
 const ALLOWANCE: u32 = 3;
@@ -32,19 +30,19 @@ impl Recent {
 
 /// The rhythm of the ledger's closes. It belongs to the node, and so outlasts a generation.
 #[derive(Default)]
-pub(crate) struct Beat {
+pub(crate) struct ClosePredictor {
     closes: Recent,
     forecast: Option<Forecast>,
 }
 
-/// What a steady beat says of the open epoch.
+/// What steady closes say of the open epoch.
 #[derive(Clone, Copy)]
 pub(crate) struct Forecast {
     pub period: Duration,
     pub close_at: Duration,
 }
 
-impl Beat {
+impl ClosePredictor {
     pub fn closed(&mut self, now: Duration) {
         self.closes.push(now);
         self.forecast = self.foresee();
@@ -53,9 +51,9 @@ impl Beat {
     /// The open epoch has had its first batch. After a silence, as behind a bulk load, that is a
     /// better sign of when the epoch began than the close before it.
     pub fn opened(&mut self, now: Duration) {
-        let was_silent = |it: Forecast| now > it.close_at + it.period * FORGOTTEN_AFTER_BEATS;
+        let was_silent = |it: Forecast| now > it.close_at + rhythm_forgotten(it.period);
         if self.closes.0.len() == 1 || self.forecast.is_some_and(was_silent) {
-            let period = self.forecast.map_or(FIRST_GUESS, |it| it.period);
+            let period = self.forecast.map_or(USUAL_PERIOD, |it| it.period);
             self.closes = Recent([now].into());
             self.forecast = Some(Forecast { period, close_at: now + period });
         }
@@ -77,10 +75,11 @@ impl Beat {
 }
 
 impl Forecast {
-    /// When to make the last call, if an epoch usually takes `wait` after its close.
-    pub fn last_call_at(self, wait: Duration) -> Option<Duration> {
+    /// When to make the early cut-off, if an epoch usually takes `wait` after its close.
+    pub fn cut_off_at(self, wait: Duration) -> Option<Duration> {
         // With no time for two passes, one is cheaper.
-        let lead = (wait < self.period / 2).then(|| (wait * ALLOWANCE).min(self.period * 2 / 5))?;
+        let lead = (wait < self.period / 2)
+            .then(|| (wait * ALLOWANCE).min(share_of_period(self.period)))?;
         self.close_at.checked_sub(lead)
     }
 }
@@ -95,49 +94,49 @@ fn median(times: impl Iterator<Item = Duration>) -> Option<Duration> {
 mod tests {
     use super::*;
 
-    fn after(closes: &[u64]) -> Beat {
-        let mut beat = Beat::default();
-        closes.iter().for_each(|&close| beat.closed(Duration::from_millis(close)));
-        beat
+    fn after(closes: &[u64]) -> ClosePredictor {
+        let mut predictor = ClosePredictor::default();
+        closes.iter().for_each(|&close| predictor.closed(Duration::from_millis(close)));
+        predictor
     }
 
-    fn call(beat: &Beat, wait: u64) -> Option<u128> {
-        beat.forecast()?.last_call_at(Duration::from_millis(wait)).map(|at| at.as_millis())
-    }
-
-    #[test]
-    fn the_call_comes_three_waits_before_the_next_beat_even_after_a_late_close() {
-        assert_eq!(call(&after(&[1000, 2000, 3000, 4000]), 100), Some(4700));
-        assert_eq!(call(&after(&[1000, 2000, 3000, 4300]), 100), Some(4700));
+    fn cut_off(predictor: &ClosePredictor, wait: u64) -> Option<u128> {
+        predictor.forecast()?.cut_off_at(Duration::from_millis(wait)).map(|at| at.as_millis())
     }
 
     #[test]
-    fn one_epoch_after_a_silence_is_enough_to_find_the_beat() {
+    fn the_cut_off_comes_three_waits_before_the_next_close_even_after_a_late_close() {
+        assert_eq!(cut_off(&after(&[1000, 2000, 3000, 4000]), 100), Some(4700));
+        assert_eq!(cut_off(&after(&[1000, 2000, 3000, 4300]), 100), Some(4700));
+    }
+
+    #[test]
+    fn one_epoch_after_a_silence_is_enough_to_find_the_rhythm() {
         for closes in [&[1000][..], &[1000, 1100, 1200]] {
-            let mut beat = Beat::default();
-            beat.opened(Duration::from_millis(900));
-            closes.iter().for_each(|&close| beat.closed(Duration::from_millis(close)));
-            beat.opened(Duration::from_secs(80));
-            beat.closed(Duration::from_secs(81));
-            beat.opened(Duration::from_millis(81_900));
-            assert_eq!(call(&beat, 100), Some(81_700));
+            let mut predictor = ClosePredictor::default();
+            predictor.opened(Duration::from_millis(900));
+            closes.iter().for_each(|&close| predictor.closed(Duration::from_millis(close)));
+            predictor.opened(Duration::from_secs(80));
+            predictor.closed(Duration::from_secs(81));
+            predictor.opened(Duration::from_millis(81_900));
+            assert_eq!(cut_off(&predictor, 100), Some(81_700));
         }
     }
 
     #[test]
-    fn the_first_load_is_no_beat_and_the_epoch_after_it_gets_a_guess() {
-        let mut beat = Beat::default();
-        beat.opened(Duration::ZERO);
-        beat.closed(Duration::from_secs(60));
-        assert!(beat.forecast().is_none());
-        beat.opened(Duration::from_secs(90));
-        assert_eq!(call(&beat, 100), Some(90_700));
+    fn the_first_load_sets_no_rhythm_and_the_epoch_after_it_gets_a_guess() {
+        let mut predictor = ClosePredictor::default();
+        predictor.opened(Duration::ZERO);
+        predictor.closed(Duration::from_secs(60));
+        assert!(predictor.forecast().is_none());
+        predictor.opened(Duration::from_secs(90));
+        assert_eq!(cut_off(&predictor, 100), Some(90_700));
     }
 
     #[test]
-    fn there_is_no_call_without_a_beat_or_without_time_for_two_passes() {
-        assert_eq!(call(&after(&[1000]), 100), None);
-        assert_eq!(call(&after(&[1000, 1400, 2400, 5000]), 100), None);
-        assert_eq!(call(&after(&[1000, 2000, 3000, 4000]), 600), None);
+    fn there_is_no_cut_off_without_a_rhythm_or_without_time_for_two_passes() {
+        assert_eq!(cut_off(&after(&[1000]), 100), None);
+        assert_eq!(cut_off(&after(&[1000, 1400, 2400, 5000]), 100), None);
+        assert_eq!(cut_off(&after(&[1000, 2000, 3000, 4000]), 600), None);
     }
 }

@@ -7,21 +7,21 @@
 use tidewater_ledger::{BuildStep, Handover, Poll};
 use tidewater_progress::Epoch;
 
-use crate::Announcements;
 use crate::config::planted;
 use crate::context::Context;
-use crate::health::detector::Roster;
+use crate::health::FailureDetector;
+use crate::protocol::Announcements;
 
 /// The step that the ledger is waiting for, if it can be taken now.
 pub(crate) fn next_step(
     cx: &Context,
-    roster: &Roster,
+    detector: &FailureDetector,
     announced: &Announcements,
 ) -> Option<BuildStep> {
     let builds = cx.state().builds();
     let fence = builds.fence?;
     if let Some(poll) = fence.poll {
-        let was_announced = result_of(poll, cx, roster)?;
+        let was_announced = result_of(poll, cx, detector)?;
         Some(BuildStep::Polled { id: poll.id, was_announced })
     } else if let Some(Handover::Upgrade(_)) = builds.handover {
         let epochs = (cx.state().first_epoch().0..fence.epoch.0).map(Epoch);
@@ -34,10 +34,10 @@ pub(crate) fn next_step(
 
 /// Whether any node has announced the fenced epoch. One "yes" settles it, but "no" takes every
 /// node's word, or with an operator's leave that of every node that is there.
-fn result_of(poll: Poll, cx: &Context, roster: &Roster) -> Option<bool> {
+fn result_of(poll: Poll, cx: &Context, detector: &FailureDetector) -> Option<bool> {
     let nodes = || cx.state().membership().nodes();
-    let answer = |node| roster.poll_answer(node).filter(|it| it.poll == poll.id);
-    let is_excused = |node| poll.is_forced && roster.is_gone(cx, node);
+    let answer = |node| detector.heartbeat(node)?.poll_answer.filter(|it| it.poll == poll.id);
+    let is_excused = |node| poll.is_forced && detector.is_gone(cx, node);
     let has_all = nodes().all(|node| answer(node).is_some() || is_excused(node));
     if planted!(cx, UnpolledFence) {
         Some(false)

@@ -1,66 +1,100 @@
-//! What the next checkpoint will cost: how large it is, and how fast it can be saved.
+//! Estimates of what the next checkpoint and the next recovery would cost. They only ever decide when
+//! to do something, so a wrong one costs time and nothing else.
 
 use std::time::Duration;
 
-use tidewater_ledger::{Urgency, fragments_needed};
+use tidewater_ledger::{GenerationRecord, Urgency, fragments_needed};
 
+use crate::announce::Announcer;
 use crate::context::Context;
+use crate::timing::{LONG_REPLAY, SAVE_DEADLINE};
 
-/// A large state is saved fast enough to end in about this time, since the replay grows meanwhile.
-const TARGET_SECONDS: u64 = 20;
 /// The state that a byte of input is assumed to make, until a checkpoint has shown better.
 const STATE_PER_INPUT_BYTE: u64 = 2;
 /// The most that coding multiplies a chunk by, in a cluster that has all its nodes.
 const USUAL_EXPANSION: f64 = 3.0;
-/// What a machine's network is assumed to move, flat out.
-pub(crate) const NETWORK_BYTES_PER_SECOND: f64 = 200e6;
+/// How fast one node is assumed to compute input that has not been timed, because its epoch is open.
+const UNTIMED_BYTES_PER_SECOND: f64 = 10e6;
 
-/// One seat's share of a checkpoint.
+/// One member's share of the next checkpoint.
 #[derive(Clone, Copy)]
-pub(crate) struct Outlay {
-    bytes: u64,
-    expansion: f64,
+pub(super) struct SavePlan {
+    pub bytes: u64,
+    /// How long it should take at most.
+    pub deadline: Duration,
+    /// How fast it goes at most, unless somebody is waiting for it.
     pub bytes_per_second: f64,
-    pub chunk_bytes: usize,
 }
 
-impl Outlay {
-    /// For a seat that holds this `share` of the workers.
-    pub fn of(cx: &Context, share: f64) -> Outlay {
-        let (state, policy) = (cx.state(), &cx.config.checkpoints);
-        let guess = || STATE_PER_INPUT_BYTE * state.retained_batch_bytes();
-        let bytes = state.checkpoint().map_or(0, |sealed| sealed.bytes()).max(guess());
-        let bytes = (bytes as f64 * share) as u64;
+impl SavePlan {
+    /// For a member that holds this `share` of the workers.
+    pub fn of(cx: &Context, share: f64) -> SavePlan {
+        let guess = STATE_PER_INPUT_BYTE * cx.state().retained_batch_bytes();
+        let bytes = saved_bytes(cx).max(guess) as f64 * share;
         // With 65 nodes of 128 left, a chunk costs 32 times its size. The network is no faster.
         let slowdown = (expansion(cx) / USUAL_EXPANSION).max(1.0);
-        Outlay {
-            bytes,
-            expansion: expansion(cx),
-            bytes_per_second: policy.bytes_per_second.max(bytes / TARGET_SECONDS) as f64 / slowdown,
-            chunk_bytes: (policy.chunk_bytes as f64 / slowdown) as usize,
-        }
+        let deadline = SAVE_DEADLINE.mul_f64(slowdown);
+        let least = cx.config.checkpoints.bytes_per_second as f64 / slowdown;
+        let bytes_per_second = least.max(bytes / deadline.as_secs_f64());
+        SavePlan { bytes: bytes as u64, deadline, bytes_per_second }
     }
 
     pub fn duration(self) -> Duration {
         Duration::from_secs_f64(self.bytes as f64 / self.bytes_per_second)
     }
-
-    /// How long it would take at full speed.
-    pub fn least_duration(self) -> Duration {
-        Duration::from_secs_f64(self.bytes as f64 * self.expansion / NETWORK_BYTES_PER_SECOND)
-    }
 }
 
 /// How many bytes are sent and stored for each byte of a chunk.
-fn expansion(cx: &Context) -> f64 {
+pub(super) fn expansion(cx: &Context) -> f64 {
     let holders = cx.ledger.reachable().len() as u32;
     let needed = fragments_needed(cx.voters(), holders, Urgency::Bulk);
     needed.map_or(1.0, |needed| f64::from(holders) / f64::from(needed))
 }
 
+/// The size of the last checkpoint.
+pub(super) fn saved_bytes(cx: &Context) -> u64 {
+    cx.state().checkpoint().map_or(0, |sealed| sealed.bytes())
+}
+
 /// The input that is worth a checkpoint to be rid of.
-pub(crate) fn input_worth_trimming(cx: &Context) -> u64 {
-    let last_bytes = cx.state().checkpoint().map_or(0, |sealed| sealed.bytes());
+pub(super) fn input_worth_trimming(cx: &Context) -> u64 {
     let least = cx.config.checkpoints.every_bytes_per_node.saturating_mul(cx.voters().into());
-    least.max(last_bytes / 2)
+    least.max(saved_bytes(cx) / 2)
+}
+
+/// How long so many bytes take at a measured speed. With none measured, there has been little to move.
+pub(super) fn transfer_time(bytes: f64, bytes_per_second: Option<u64>) -> Duration {
+    bytes_per_second.map_or(Duration::ZERO, |rate| Duration::from_secs_f64(bytes / rate as f64))
+}
+
+/// About how long the successor of a generation would take to restore and catch up.
+pub(crate) fn recovery_time(
+    cx: &Context,
+    announcer: &Announcer,
+    record: &GenerationRecord,
+    bytes_per_second: Option<u64>,
+) -> Duration {
+    let restore =
+        transfer_time(saved_bytes(cx) as f64 / record.members.len() as f64, bytes_per_second);
+    // The open epoch's input is taken to need as long to read again as it has taken to come. And the
+    // epochs since the checkpoint may be just the slow ones, which a replay would do faster.
+    let timed = (announcer.cost_since_checkpoint() + announcer.open_for(cx)).min(LONG_REPLAY);
+    restore + timed.max(untimed_replay_time(cx))
+}
+
+/// About how long a new generation would take to catch up, after restoring.
+pub(crate) fn replay_time(cx: &Context, announcer: &Announcer) -> Duration {
+    announcer.cost_since_checkpoint().max(untimed_replay_time(cx))
+}
+
+/// The same for a bulk load that has no checkpoint behind it. Steady input is none, however heavy.
+pub(crate) fn bulk_replay_time(cx: &Context) -> Duration {
+    let is_bulk = cx.state().retained_batch_bytes() >= input_worth_trimming(cx);
+    if is_bulk { untimed_replay_time(cx) } else { Duration::ZERO }
+}
+
+/// The same, judged by the amount of input alone.
+fn untimed_replay_time(cx: &Context) -> Duration {
+    let per_node = cx.state().retained_batch_bytes() as f64 / f64::from(cx.voters());
+    Duration::from_secs_f64(per_node / UNTIMED_BYTES_PER_SECOND)
 }

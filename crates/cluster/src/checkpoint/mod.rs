@@ -1,6 +1,17 @@
 //! Schedules, saves and restores checkpoints.
+//!
+//! The leader's [`Scheduler`] decides when one is due. Each member of one generation then runs a
+//! [`Saver`], and each member of a later one a [`Restorer`]. Both move bytes only as fast as the other
+//! nodes have been finishing them, and only when no client waits if they can help it: see `budget`.
 
+mod budget;
 pub(crate) mod cost;
-pub(crate) mod restorer;
-pub(crate) mod saver;
-pub(crate) mod schedule;
+mod restorer;
+mod saver;
+mod schedule;
+mod space;
+
+pub(crate) use self::restorer::Restorer;
+pub(crate) use self::saver::Saver;
+pub(crate) use self::schedule::Scheduler;
+pub(crate) use self::space::DiskSpace;

@@ -1,10 +1,8 @@
-//! Writes a seat's share of one checkpoint, while the job runs on.
+//! Writes a member's share of one checkpoint, while the job runs on.
 //!
-//! Saving competes with the job for locks, cores and the network. So it goes at a steady pace,
-//! and only in a [lull](crate::announce::idle). It hurries only when a failure would cost far more than that.
-//!
-//! A checkpoint ends with its slowest seat, and the next recovery grows until then. So a seat that
-//! falls behind its pace keeps more chunks on their way, and is less courteous.
+//! Saving competes with the job for locks, cores and the network. How much it may get in the way
+//! depends on its [`Priority`], and the [`Budget`] turns that into bytes. A checkpoint that is making
+//! progress is never given up, however slow it is.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -13,118 +11,129 @@ use tidewater_dataflow::Saved;
 use tidewater_ledger::{Availability, Cut, Failure, NewChunk, Ticket};
 use tidewater_progress::WorkerId;
 
-use crate::announce::announcer::Announcer;
-use crate::announce::idle::Lateness;
-use crate::checkpoint::cost::Outlay;
+use super::budget::{Budget, LEAST_BYTES};
+use super::cost::{self, SavePlan};
+use crate::announce::Announcer;
 use crate::context::{Context, Waiter};
-use crate::driver::task::Work;
-use crate::{Announcement, EngineHandle};
+use crate::driver::{EngineHandle, Work};
+use crate::protocol::Announcement;
+use crate::timing::{
+    BULK_LOAD_SAVE_TIMEOUT, BULK_LOAD_WAIT_FOR_REPLICAS, LONG_REPLAY, LONGEST_QUEUE,
+    MADE_UP_AT_MOST, REPEAT_EVERY, RETRY_CHUNK, SAVE_SLACK, SHORTEST_QUEUE, WAIT_FOR_REPLICAS,
+};
 
-/// The chunks' worth of bytes on their way to the disks at once: usually, and when behind.
-const SENT_AT_ONCE: usize = 3;
-const SENT_AT_ONCE_IF_BEHIND: usize = 5;
-/// The chunks, however small, that have yet to commit.
+/// The budget is spent in this many chunks, so that one is packed while the others are sent.
+const CHUNKS_PER_BUDGET: usize = 3;
+/// Bounds on memory: the full chunks' worth of bytes on their way, and the chunks yet to commit.
+const MAX_SENDING: usize = 4;
 const MAX_STORING: usize = 16;
-/// How late the next chunk is when a seat counts as behind. Courtesy alone costs it under a second.
-const BEHIND: Duration = Duration::from_millis(1500);
-const FAR_BEHIND: Duration = Duration::from_secs(3);
-/// The most lost time that is made up. A long delay must not end in a long flood.
-const MADE_UP_AT_MOST: Duration = Duration::from_secs(4);
-const RETRY_AFTER: Duration = Duration::from_millis(200);
-/// How long sealing, which trims the ledger, waits for a replica that is behind.
-const MAX_WAIT_FOR_REPLICAS: Duration = Duration::from_secs(60);
-/// The same for a bulk load, whose announcement waits too.
-const BULK_LOAD_WAITS_FOR_REPLICAS: Duration = Duration::from_secs(10);
-/// A seat can compute though it reaches too few disks to store anything, and must not hold a bulk
-/// load back for ever. It gives up after storing nothing for this long, or for as long as the load
-/// took if that is longer: the load's own time is the best measure of how slow the cluster is.
-const BULK_LOAD_LEAST_TIMEOUT: Duration = Duration::from_secs(15);
-/// After storing nothing for so many of the ledger's request timeouts, a seat tells the leader that
+/// After getting nowhere for so many of the ledger's request timeouts, a member tells the leader that
 /// it cannot save. The ledger fails a chunk after six, which may end the checkpoint and this saver.
 const TIMEOUTS_UNTIL_STUCK: u32 = 4;
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Priority {
+    /// It will meet its deadline, and so keeps out of every epoch's way.
+    Background,
+    /// It will not. A checkpoint ends with its slowest member, and the next recovery grows until
+    /// then. So it yields only to a close, and only if no other replica is serving the clients.
+    Overdue,
+    /// Somebody is waiting for it, or a failure would cost far more than slow epochs do.
+    Urgent,
+}
+
 pub(crate) struct Saver {
     pub cut: Cut,
+    plan: SavePlan,
+    budget: Budget,
+    /// When the cut's epoch closed, and later when it was complete.
+    began_at: Duration,
+    taken_bytes: u64,
+    urgent_until: Duration,
     /// Until when sealing waits for other replicas.
-    pub waits_until: Duration,
-    outlay: Outlay,
-    /// Until when to go at full speed.
-    pub hurry_until: Duration,
+    waits_until: Duration,
     /// The workers with more to save, and the index of each one's next chunk.
     unsaved: VecDeque<(WorkerId, u32)>,
     /// Whether a task is taking a chunk from the first of them.
-    taking: bool,
+    is_taking: bool,
     storing: BTreeMap<Ticket, NewChunk>,
     /// Chunks that the ledger failed to store. They are kept, for the engine gives each only once.
     failed: Vec<NewChunk>,
     not_before: Duration,
-    summary: Summary,
+    /// The request that carries the summary, unless that has yet to be sent.
+    summary: Option<Ticket>,
     /// The checkpoint cannot succeed, and the ledger is to be told until it has dropped it.
-    giving_up: bool,
-    /// How long chunks may go unstored before it gives up, if an announcement is waiting.
+    is_giving_up: bool,
+    /// How long it may get nowhere before it gives up, if an announcement is waiting.
     timeout: Option<Duration>,
-    /// When it last stored a chunk, had none on its way, or had no majority to store one with.
+    /// When its chunks last made progress, or it had none on their way, or no majority.
     progressed_at: Duration,
 }
 
-#[derive(PartialEq)]
-enum Summary {
-    Unsent,
-    Sent(Ticket),
-}
-
 impl Saver {
+    /// The cut's epoch has just been closed in the engine.
     pub fn new(cx: &Context, cut: Cut, workers: &[WorkerId]) -> Saver {
-        let share = workers.len() as f64 / f64::from(cx.config.workers);
+        // Behind a fence there is no epoch for it to slow down, nor any for another replica to race
+        // to, and the next build is waiting for it.
+        let is_last = cx.state().builds().is_fenced(cut.epoch.next());
         Saver {
             cut,
-            waits_until: cx.now + MAX_WAIT_FOR_REPLICAS,
-            outlay: Outlay::of(cx, share),
-            hurry_until: Duration::ZERO,
+            plan: SavePlan::of(cx, workers.len() as f64 / f64::from(cx.config.workers)),
+            budget: Budget::default(),
+            began_at: cx.now,
+            taken_bytes: 0,
+            urgent_until: if is_last { Duration::MAX } else { Duration::ZERO },
+            waits_until: if is_last { cx.now } else { cx.now + WAIT_FOR_REPLICAS },
             unsaved: workers.iter().map(|&worker| (worker, 0)).collect(),
-            taking: false,
+            is_taking: false,
             storing: BTreeMap::new(),
             failed: Vec::new(),
             not_before: cx.now,
-            summary: Summary::Unsent,
-            giving_up: false,
+            summary: None,
+            is_giving_up: false,
             timeout: None,
             progressed_at: cx.now,
         }
     }
 
-    /// The cut is a bulk load that has just been computed, and is announced only once it is saved.
-    pub fn hurry_for_bulk_load(&mut self, now: Duration) {
-        self.hurry_until = Duration::MAX;
-        self.waits_until = now + BULK_LOAD_WAITS_FOR_REPLICAS;
-        self.timeout = Some(BULK_LOAD_LEAST_TIMEOUT.max(now - self.progressed_at));
-    }
-
-    pub fn could_end_within(&self, time: Duration) -> bool {
-        self.outlay.least_duration() <= time
-    }
-
-    pub fn lateness(&self, cx: &Context) -> Lateness {
-        match cx.now.saturating_sub(self.not_before) {
-            late if late >= FAR_BEHIND => Lateness::FarBehind,
-            late if late >= BEHIND => Lateness::Behind,
-            _ => Lateness::OnPace,
+    /// The cut's epoch is complete, in a generation that has `replayed_for` so long, and that moves
+    /// chunks at this speed.
+    ///
+    /// A paced checkpoint takes so long that failures could keep dropping it, while the replay grew
+    /// without bound. So one that spares us a bulk load, or a replay found to be long, is urgent.
+    /// Not so if that would only slow the backlog without ending in time, or slow another replica.
+    pub fn begin(
+        &mut self,
+        cx: &Context,
+        announcer: &Announcer,
+        replayed_for: Duration,
+        bytes_per_second: Option<u64>,
+    ) {
+        let computed_for = cx.now - std::mem::replace(&mut self.began_at, cx.now);
+        let coded_bytes = self.plan.bytes as f64 * cost::expansion(cx);
+        if cx.state().unsaved_bulk_load() == Some(self.cut.epoch) {
+            (self.urgent_until, self.waits_until) =
+                (Duration::MAX, cx.now + BULK_LOAD_WAIT_FOR_REPLICAS);
+            // The load's own time is the best measure of how slow the cluster is.
+            self.timeout = Some(BULK_LOAD_SAVE_TIMEOUT.max(computed_for));
+        } else if replayed_for > LONG_REPLAY
+            && cost::transfer_time(coded_bytes, bytes_per_second) <= 2 * replayed_for
+            && !announcer.is_covered(cx, self.cut.generation)
+        {
+            // A replica with the same replay ahead of it does better to start from here.
+            (self.urgent_until, self.waits_until) = (cx.now + 2 * replayed_for, cx.now);
         }
     }
 
-    pub fn is_hurrying(&self, cx: &Context) -> bool {
-        cx.now < self.hurry_until
-    }
-
-    /// Notes, at every poll once the cut is made, whether any wait now is for this seat's chunks.
-    pub fn watch_progress(&mut self, cx: &Context) {
-        if self.is_idle() || cx.ledger.availability() != Availability::Ready {
-            self.progressed_at = cx.now;
+    fn priority(&self, now: Duration) -> Priority {
+        let done = (self.taken_bytes as f64 / self.plan.bytes.max(1) as f64).min(1.0);
+        if now < self.urgent_until {
+            Priority::Urgent
+        } else if now > self.began_at + self.plan.deadline.mul_f64(done) + SAVE_SLACK {
+            Priority::Overdue
+        } else {
+            Priority::Background
         }
-    }
-
-    fn is_idle(&self) -> bool {
-        self.storing.is_empty() && self.failed.is_empty()
     }
 
     /// Whether its chunks have got nowhere for so long that another node should have its workers.
@@ -133,88 +142,121 @@ impl Saver {
         !self.is_idle() && cx.now > self.progressed_at + TIMEOUTS_UNTIL_STUCK * timeout
     }
 
-    /// Takes the next chunk if it is time.
-    pub fn advance(&mut self, cx: &mut Context, seated: &EngineHandle) {
-        self.giving_up |= self.timeout.is_some_and(|it| cx.now > self.progressed_at + it);
-        if cx.now < self.not_before {
-            return;
+    fn is_idle(&self) -> bool {
+        self.storing.is_empty() && self.failed.is_empty()
+    }
+
+    /// Takes the next chunk if it is time. A backlog comes first if the generation `is_catching_up`.
+    pub fn advance(
+        &mut self,
+        cx: &mut Context,
+        handle: &EngineHandle,
+        announcer: &Announcer,
+        is_catching_up: bool,
+    ) {
+        if self.is_idle() || cx.ledger.availability() != Availability::Ready {
+            self.progressed_at = cx.now;
+        } else if cx.ledger.is_storing_chunks() {
+            // The ledger counts on a silent holder for a while, so this is only sure as of then.
+            let sure_at = cx.now.saturating_sub(
+                cx.config.ledger.request_timeout + cx.config.ledger.election_timeout,
+            );
+            self.progressed_at = self.progressed_at.max(sure_at);
         }
-        let (cut, max_bytes) = (self.cut, self.outlay.chunk_bytes);
-        if self.giving_up {
-            self.not_before = cx.now + 5 * RETRY_AFTER;
+        self.is_giving_up |= self.timeout.is_some_and(|it| cx.now > self.progressed_at + it);
+        let idle =
+            |avoids_early_part| announcer.idle.time_left(cx.now, &cx.timings, avoids_early_part);
+        let is_covered = || announcer.is_covered(cx, self.cut.generation);
+        let time = match self.priority(cx.now) {
+            Priority::Urgent => Some(LONGEST_QUEUE),
+            _ if is_catching_up => None,
+            Priority::Overdue => idle(false).or(is_covered().then_some(SHORTEST_QUEUE)),
+            Priority::Background => idle(handle.engine.has_early_inputs()),
+        };
+        let Some(time) = time.filter(|_| cx.now >= self.not_before) else { return };
+        let (cut, time, full_bytes) =
+            (self.cut, time + cx.ledger.backoff(), cx.config.checkpoints.chunk_bytes);
+        if self.is_giving_up {
+            self.not_before = cx.now + REPEAT_EVERY;
             cx.request(Waiter::Nobody, |ledger, now| ledger.abandon_checkpoint(cut, now));
             return;
         }
         for chunk in std::mem::take(&mut self.failed) {
             self.store(cx, chunk);
         }
+        let max_bytes =
+            (self.budget.allowance(time) / CHUNKS_PER_BUDGET).max(LEAST_BYTES).min(full_bytes);
         if let Some(&(worker, _)) = self.unsaved.front()
-            && !self.taking
-            && self.has_room(cx)
+            && !self.is_taking
+            && self.budget.has_room(max_bytes, time)
+            && self.storing.len() < MAX_STORING
+            && cx.ledger.pending_chunk_bytes() < MAX_SENDING * full_bytes
         {
-            self.taking = true;
-            cx.run(Work::Save { seated: seated.clone(), cut, worker, max_bytes });
+            self.is_taking = true;
+            cx.run(Work::Save { handle: handle.clone(), cut, worker, max_bytes });
         }
     }
 
-    fn has_room(&self, cx: &Context) -> bool {
-        let is_behind = self.lateness(cx) != Lateness::OnPace && !self.is_hurrying(cx);
-        let chunks = if is_behind { SENT_AT_ONCE_IF_BEHIND } else { SENT_AT_ONCE };
-        self.storing.len() < MAX_STORING
-            && cx.ledger.pending_chunk_bytes() < chunks * self.outlay.chunk_bytes
-    }
-
-    pub fn saved(&mut self, cx: &mut Context, worker: WorkerId, saved: Saved) {
-        self.taking = false;
+    /// A task has taken a chunk from `worker`, or has failed to.
+    pub fn taken(&mut self, cx: &mut Context, worker: WorkerId, saved: Saved) {
+        self.is_taking = false;
         match saved {
-            Saved::NotYet => self.not_before = cx.now + Duration::from_millis(10),
-            Saved::Abandoned => self.giving_up = true,
+            Saved::NotYet => self.not_before = cx.now + cx.timings.tick / 5,
+            Saved::Abandoned => self.is_giving_up = true,
             Saved::Chunk { bytes, last } => {
                 let (_, index) = self.unsaved.pop_front().expect("the chunk was asked for");
                 if !last {
                     // Taking turns keeps any one worker's lock from being taken twice running.
                     self.unsaved.push_back((worker, index + 1));
                 }
-                let paced_bytes = if self.is_hurrying(cx) { 0 } else { bytes.len() };
+                self.taken_bytes += bytes.len() as u64;
+                let paced_bytes = if cx.now < self.urgent_until { 0 } else { bytes.len() };
                 self.not_before = self.not_before.max(cx.now.saturating_sub(MADE_UP_AT_MOST))
-                    + Duration::from_secs_f64(paced_bytes as f64 / self.outlay.bytes_per_second);
+                    + Duration::from_secs_f64(paced_bytes as f64 / self.plan.bytes_per_second);
                 self.store(cx, NewChunk { cut: self.cut, worker, index, last, bytes });
             }
         }
     }
 
     fn store(&mut self, cx: &mut Context, chunk: NewChunk) {
-        let waiter = Waiter::Seat(self.cut.generation);
+        let waiter = Waiter::Runtime(self.cut.generation);
         let ticket = cx.request(waiter, |ledger, now| ledger.save_chunk(chunk.clone(), now));
+        self.budget.start(ticket, chunk.bytes.len(), cx.now);
         self.storing.insert(ticket, chunk);
     }
 
-    pub fn stored(&mut self, cx: &Context, ticket: Ticket, failure: Option<Failure>) {
+    /// The ledger has answered a request.
+    pub fn answered(&mut self, cx: &Context, ticket: Ticket, failure: Option<Failure>) {
         let chunk = self.storing.remove(&ticket);
-        let Some(failure) = failure else {
-            self.progressed_at = cx.now;
-            return;
-        };
-        if self.summary == Summary::Sent(ticket) {
-            self.summary = Summary::Unsent;
-        } else if let Some(chunk) = chunk {
-            self.giving_up |= failure == Failure::NotStored { disks_full: true };
-            self.failed.push(chunk);
-        } else {
-            return;
+        let stored = chunk.as_ref().filter(|_| failure.is_none()).map(|chunk| chunk.bytes.len());
+        self.budget.finish(ticket, stored, cx.now);
+        let Some(failure) = failure else { return self.progressed_at = cx.now };
+        if chunk.is_some() || self.summary.take_if(|sent| *sent == ticket).is_some() {
+            self.is_giving_up |= failure == Failure::NotStored { disks_full: true };
+            self.failed.extend(chunk);
+            self.not_before = self.not_before.max(cx.now + RETRY_CHUNK);
         }
-        self.not_before = self.not_before.max(cx.now + RETRY_AFTER);
     }
 
-    /// The root's last duty. Without the summary the checkpoint cannot be sealed, so holding it
-    /// back also keeps the ledger from trimming what a slower replica has yet to read.
+    /// How fast its chunks have gone over the network, once coded.
+    pub fn bytes_per_second(&self, cx: &Context) -> Option<u64> {
+        self.budget.bytes_per_second().map(|rate| (rate as f64 * cost::expansion(cx)) as u64)
+    }
+
+    /// The root's last duty. Without the summary the checkpoint cannot be sealed, so holding it back
+    /// also keeps the ledger from trimming what a slower replica has yet to read. If that one
+    /// `is_recovering`, it would have to start again, and on slow links might never finish.
     pub fn summarize(
         &mut self,
         cx: &mut Context,
         announcer: &Announcer,
         withheld: &[Announcement],
+        is_recovering: bool,
     ) {
-        if self.summary != Summary::Unsent || !self.unsaved.is_empty() || cx.now < self.not_before {
+        if is_recovering && self.urgent_until.is_zero() {
+            self.waits_until = cx.now + WAIT_FOR_REPLICAS;
+        }
+        if self.summary.is_some() || !self.unsaved.is_empty() || cx.now < self.not_before {
             return;
         }
         let (cut, workers) = (self.cut, cx.config.workers);
@@ -222,10 +264,9 @@ impl Saver {
         if (all_past || cx.now > self.waits_until)
             && let Some(summary) = announcer.summarize(cx, cut.epoch, withheld)
         {
-            self.summary =
-                Summary::Sent(cx.request(Waiter::Seat(cut.generation), |ledger, now| {
-                    ledger.summarize_checkpoint(cut, workers, summary, now)
-                }));
+            self.summary = Some(cx.request(Waiter::Runtime(cut.generation), |ledger, now| {
+                ledger.summarize_checkpoint(cut, workers, summary, now)
+            }));
         }
     }
 }

@@ -3,7 +3,8 @@
 use tidewater_dataflow::{Engine, Setup};
 use tidewater_ledger::{DiskId, DiskRequest, NodeId, Ticket, Urgency};
 
-use crate::{Announcement, EngineHandle, Failure, Message, Reply, Task, Timing};
+use super::{EngineHandle, Task};
+use crate::protocol::{Announcement, Failure, Message, Reply, Timing};
 
 /// Builds this node's engine for a generation. The driver does it, since it runs the engine and
 /// so chooses how to be woken. When the engine has completed an epoch, it calls

@@ -7,7 +7,7 @@ use tidewater_dataflow::Engine;
 use tidewater_ledger::NodeId;
 use tidewater_progress::{Generation, Rank};
 
-/// This node's engine, and where the other seats of its generation are.
+/// This node's engine, and where the other members of its generation are.
 ///
 /// Dataflow packets go straight between the transport and the engine, never through the
 /// [`Node`](crate::Node). The engine ignores other generations, and resends what is dropped.
@@ -17,20 +17,20 @@ pub struct EngineHandle {
     pub engine: Arc<Engine>,
     /// The generation that it belongs to.
     pub generation: Generation,
-    /// The node in each seat.
+    /// The members, by rank.
     pub nodes: Arc<[NodeId]>,
 }
 
 impl EngineHandle {
-    /// The seat that `node` holds in this generation, if any.
-    pub fn seat_of(&self, node: NodeId) -> Option<Rank> {
-        let seat = self.nodes.iter().position(|&seated| seated == node)?;
-        Some(Rank(seat as u32))
+    /// The rank of `node` in this generation, if any.
+    pub fn rank_of(&self, node: NodeId) -> Option<Rank> {
+        let rank = self.nodes.iter().position(|&member| member == node)?;
+        Some(Rank(rank as u32))
     }
 
-    /// The node that holds `seat`.
-    pub fn node_of(&self, seat: Rank) -> NodeId {
-        self.nodes[seat.0 as usize]
+    /// The node that has `rank`.
+    pub fn node_of(&self, rank: Rank) -> NodeId {
+        self.nodes[rank.index()]
     }
 }
 

@@ -5,9 +5,9 @@ use tidewater_dataflow::{Engine, Saved, catch_job_panic};
 use tidewater_ledger::{self as ledger, Cut, NodeId, Urgency};
 use tidewater_progress::{Generation, WorkerId};
 
-use crate::EngineHandle;
-use crate::driver::compression::{compress, decompress};
-use crate::protocol::question::{Answer, Question};
+use super::EngineHandle;
+use super::compression::{compress, decompress};
+use crate::protocol::{Answer, Question};
 
 /// Work for another thread.
 #[derive(Debug)]
@@ -21,18 +21,18 @@ pub struct TaskDone(pub(crate) Outcome);
 pub(crate) enum Work {
     Ledger(ledger::Task),
     Restore {
-        seated: EngineHandle,
+        handle: EngineHandle,
         worker: WorkerId,
         chunk: Bytes,
     },
     Save {
-        seated: EngineHandle,
+        handle: EngineHandle,
         cut: Cut,
         worker: WorkerId,
         max_bytes: usize,
     },
     Answer {
-        seated: EngineHandle,
+        handle: EngineHandle,
         asker: NodeId,
         question: Question,
         workers: Vec<WorkerId>,
@@ -63,25 +63,25 @@ impl Task {
     pub fn run(self) -> TaskDone {
         TaskDone(match self.0 {
             Work::Ledger(task) => Outcome::Ledger(task.run()),
-            Work::Restore { seated, worker, chunk } => or_fail(&seated.engine, || {
-                restore(&seated, worker, &chunk)
-                    .map(|()| Outcome::Restored(seated.generation))
+            Work::Restore { handle, worker, chunk } => or_fail(&handle.engine, || {
+                restore(&handle, worker, &chunk)
+                    .map(|()| Outcome::Restored(handle.generation))
                     .map_err(|error| format!("this build cannot load the last checkpoint: {error}"))
             }),
-            Work::Save { seated, cut, worker, max_bytes } => or_fail(&seated.engine, || {
-                let mut saved = seated.engine.save(worker, cut.epoch, max_bytes);
+            Work::Save { handle, cut, worker, max_bytes } => or_fail(&handle.engine, || {
+                let mut saved = handle.engine.save(worker, cut.epoch, max_bytes);
                 if let Saved::Chunk { bytes, .. } = &mut saved {
                     *bytes = compress(std::mem::take(bytes));
                 }
                 // An operator that has panicked may have left this state half changed.
-                let is_sound = seated.engine.failure().is_none();
+                let is_sound = handle.engine.failure().is_none();
                 Ok(if is_sound { Outcome::Saved { cut, worker, saved } } else { Outcome::Ended })
             }),
-            Work::Answer { seated, asker, question, workers } => {
-                Outcome::Answered { asker, answer: question.put_to(&seated.engine, &workers) }
+            Work::Answer { handle, asker, question, workers } => {
+                Outcome::Answered { asker, answer: question.put_to(&handle.engine, &workers) }
             }
-            Work::Free(seated) => {
-                drop(seated);
+            Work::Free(handle) => {
+                drop(handle);
                 Outcome::Ended
             }
         })
@@ -116,6 +116,6 @@ fn or_fail(engine: &Engine, work: impl FnOnce() -> Result<Outcome, String>) -> O
     })
 }
 
-fn restore(seated: &EngineHandle, worker: WorkerId, chunk: &[u8]) -> Result<(), String> {
-    seated.engine.restore(worker, &decompress(chunk)?).map_err(|error| error.to_string())
+fn restore(handle: &EngineHandle, worker: WorkerId, chunk: &[u8]) -> Result<(), String> {
+    handle.engine.restore(worker, &decompress(chunk)?).map_err(|error| error.to_string())
 }

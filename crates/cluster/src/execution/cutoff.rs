@@ -1,24 +1,24 @@
 //! When to end the early part of an epoch's input.
 //!
 //! A job with an [input in two parts](tidewater_dataflow::Scope::input_in_two_parts) works through
-//! the early part before the close. Too late a call leaves that work unfinished at the close, and
-//! too early a call leaves much for the late part. Either costs only time.
+//! the early part before the close. Too late a cut-off leaves that work unfinished at the close, and
+//! too early a cut-off leaves much for the late part. Either costs only time.
 
 use std::time::Duration;
 
-use crate::announce::predictor::{Forecast, Recent};
+use crate::announce::{Forecast, Recent};
 
-/// The call for the epoch that is open in a seat's engine.
+/// The cut-off for the epoch that is open in a member's engine.
 #[derive(Default)]
-pub(crate) struct LastCall {
+pub(crate) struct CutOff {
     waits: Recent,
     usual_wait: Option<Duration>,
     is_wanted: bool,
     due_at: Option<Duration>,
 }
 
-impl LastCall {
-    /// The engine has moved on to the next epoch, which may or may not be worth a call.
+impl CutOff {
+    /// The engine has moved on to the next epoch, which may or may not be worth a cut-off.
     pub fn moved_on(&mut self, is_wanted: bool) {
         self.is_wanted = is_wanted;
     }
@@ -29,7 +29,7 @@ impl LastCall {
         self.usual_wait = self.waits.median();
     }
 
-    /// When to make the call, if it is still to be made.
+    /// When to make the cut-off, if it is still to be made.
     pub fn due_at(&self) -> Option<Duration> {
         self.due_at.filter(|_| self.is_wanted)
     }
@@ -38,7 +38,7 @@ impl LastCall {
     pub fn take_due(&mut self, now: Duration, forecast: Option<Forecast>) -> bool {
         // Until an epoch has been timed, early is safer than late.
         self.due_at =
-            forecast.and_then(|it| it.last_call_at(self.usual_wait.unwrap_or(it.period / 4)));
+            forecast.and_then(|it| it.cut_off_at(self.usual_wait.unwrap_or(it.period / 4)));
         self.due_at().is_some_and(|at| at <= now) && std::mem::take(&mut self.is_wanted)
     }
 }
@@ -48,14 +48,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_new_seat_makes_its_first_call_early_and_only_once() {
-        let (mut call, at) = (LastCall::default(), Duration::from_millis);
+    fn a_new_member_makes_its_first_cut_off_early_and_only_once() {
+        let (mut cut_off, at) = (CutOff::default(), Duration::from_millis);
         let forecast = Some(Forecast { period: at(1000), close_at: at(5000) });
-        call.moved_on(true);
+        cut_off.moved_on(true);
         assert_eq!(
-            [4599, 4600, 4601].map(|now| call.take_due(at(now), forecast)),
+            [4599, 4600, 4601].map(|now| cut_off.take_due(at(now), forecast)),
             [false, true, false]
         );
-        assert_eq!(call.due_at(), None);
+        assert_eq!(cut_off.due_at(), None);
     }
 }

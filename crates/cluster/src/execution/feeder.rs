@@ -1,4 +1,4 @@
-//! Feeds a seat's share of the ledger's batches to its engine, each exactly once, and closes each
+//! Feeds a member's share of the ledger's batches to its engine, each exactly once, and closes each
 //! epoch behind them.
 //!
 //! The feeder is a cursor over the ledger's state, not a listener for its events. Live input, a
@@ -13,9 +13,9 @@ use tidewater_ledger::{Batch, GenerationRecord, Member, State, Ticket};
 use tidewater_progress::{Epoch, Generation, Rank};
 
 use crate::context::{Context, Waiter};
-use crate::placement::plan::{Plan, seat_of_blob};
+use crate::placement::{Plan, rank_of_blob};
 
-/// Bounds on what is read ahead of the engine.
+/// Bounds on what is read ahead of the engine, and the first also on what waits in it for a thread.
 const MAX_QUEUED_BYTES: u64 = 64 << 20;
 const MAX_QUEUED_STEPS: usize = 256;
 
@@ -23,61 +23,55 @@ const MAX_QUEUED_STEPS: usize = 256;
 const MAX_EPOCHS_IN_ENGINE: u64 = 8;
 const MAX_EARLY_BYTES: u64 = 16 << 20;
 
-/// A congested engine still gets the oldest epoch's batches, at this rate. Its backlog may be
-/// records of later epochs, which only that epoch's completion can release.
-const TRICKLE_BYTES_PER_SECOND: f64 = 8e6;
-
 /// What the ledger says of a closed epoch.
 #[derive(Clone, Copy)]
-pub(crate) struct Closed {
+pub(super) struct Closed {
     pub epoch: Epoch,
     pub batches: u64,
     pub changes: u64,
     pub batches_hash: u64,
     /// Whether this generation cuts its state here, so that it can save a checkpoint.
     pub is_cut: bool,
-    /// When this seat learned of the close, unless the epoch is being replayed.
+    /// When this member learned of the close, unless the epoch is being replayed.
     pub live_at: Option<Duration>,
 }
 
 /// The ledger no longer has the batches that come next.
-pub(crate) struct Trimmed;
+pub(super) struct Trimmed;
 
 enum Step {
     Feed { batch: Batch, ticket: Ticket, payload: Option<Bytes> },
     Close(Closed),
 }
 
-pub(crate) struct Feeder {
+pub(super) struct Feeder {
     generation: Generation,
     members: Vec<Member>,
-    seat: Rank,
+    rank: Rank,
     live_from: Epoch,
     /// The next batch to consider: its epoch, and its place in that epoch.
     cursor: (Epoch, usize),
     queue: VecDeque<Step>,
     queued_bytes: u64,
-    next_trickle: Duration,
     /// The bytes fed to each epoch beyond the oldest.
     early_bytes: BTreeMap<Epoch, u64>,
 }
 
 impl Feeder {
-    pub fn new(record: &GenerationRecord, seat: Rank, first_epoch: Epoch) -> Feeder {
+    pub fn new(record: &GenerationRecord, rank: Rank, first_epoch: Epoch) -> Feeder {
         Feeder {
             generation: record.generation,
             members: record.members.clone(),
-            seat,
+            rank,
             live_from: Plan::of(record).live_from,
             cursor: (first_epoch, 0),
             queue: VecDeque::new(),
             queued_bytes: 0,
-            next_trickle: Duration::ZERO,
             early_bytes: BTreeMap::new(),
         }
     }
 
-    /// Moves the cursor over what has been committed, and starts reading this seat's share.
+    /// Moves the cursor over what has been committed, and starts reading this member's share.
     pub fn read_ahead(&mut self, cx: &mut Context) -> Result<(), Trimmed> {
         while self.queued_bytes < MAX_QUEUED_BYTES && self.queue.len() < MAX_QUEUED_STEPS {
             let (epoch, index) = self.cursor;
@@ -87,7 +81,7 @@ impl Feeder {
             let record = cx.state().epoch(epoch).ok_or(Trimmed)?;
             if let Some(batch) = record.batches.get(index) {
                 self.cursor.1 += 1;
-                if seat_of_blob(batch.blob, epoch >= self.live_from, &self.members) == self.seat {
+                if rank_of_blob(batch.blob, epoch >= self.live_from, &self.members) == self.rank {
                     self.start_reading(batch.clone(), cx);
                 }
             } else if epoch < cx.state().open_epoch() {
@@ -108,7 +102,7 @@ impl Feeder {
     }
 
     fn start_reading(&mut self, batch: Batch, cx: &mut Context) {
-        let waiter = Waiter::Seat(self.generation);
+        let waiter = Waiter::Runtime(self.generation);
         let ticket = cx.request(waiter, |ledger, now| ledger.read_batch(&batch, now));
         self.queued_bytes += batch.len;
         self.queue.push_back(Step::Feed { batch, ticket, payload: None });
@@ -130,14 +124,14 @@ impl Feeder {
         epoch < self.live_from
     }
 
-    /// The bytes of input from `first` on that the cursor has not reached, whichever seat feeds them.
+    /// The bytes of input from `first` on that the cursor has not reached, whichever member feeds them.
     pub fn unread_bytes(&self, state: &State, first: Epoch) -> u64 {
         let (epoch, index) = self.cursor.max((first, 0));
         let passed = state.epoch(epoch).into_iter().flat_map(|it| &it.batches).take(index);
         state.batch_bytes_from(epoch) - passed.map(|batch| batch.len).sum::<u64>()
     }
 
-    /// The bytes that this seat has begun to read, and not fed.
+    /// The bytes that this member has begun to read, and not fed.
     pub fn queued_bytes(&self) -> u64 {
         self.queued_bytes
     }
@@ -168,21 +162,20 @@ impl Feeder {
                     return Some(closed);
                 }
                 Step::Feed { batch, payload: Some(payload), .. } if batch.epoch < horizon => {
-                    let congested = congested_elsewhere
-                        || engine.backlog_bytes() as u64 > cx.config.max_backlog_bytes;
-                    let must_wait = if batch.epoch > oldest {
-                        congested || self.early_bytes.values().sum::<u64>() >= MAX_EARLY_BYTES
-                    } else {
-                        congested && cx.now < self.next_trickle
-                    };
+                    // A backlog may be records of later epochs, which only the oldest epoch's completion
+                    // can release. So that epoch waits only for what drains by itself.
+                    let limit = cx.config.max_backlog_bytes;
+                    let must_wait = engine.queued_bytes() as u64 > limit.min(MAX_QUEUED_BYTES)
+                        || (batch.epoch > oldest
+                            && (congested_elsewhere
+                                || engine.backlog_bytes() as u64 > limit
+                                || self.early_bytes.values().sum::<u64>() >= MAX_EARLY_BYTES));
                     if must_wait {
                         return None;
                     }
                     *self.early_bytes.entry(batch.epoch).or_default() += batch.len;
                     engine.feed(&batch.input, batch.epoch, payload.clone());
                     self.queued_bytes -= batch.len;
-                    let rest = batch.len as f64 / TRICKLE_BYTES_PER_SECOND;
-                    self.next_trickle = cx.now + Duration::from_secs_f64(rest);
                     self.queue.pop_front();
                 }
                 _ => return None,

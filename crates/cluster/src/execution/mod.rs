@@ -1,7 +1,11 @@
-//! Runs this node's part of a generation.
+//! Runs this node's part of one generation, from restoring its workers until it is replaced.
+//!
+//! A [`Runtime`] belongs to one run of one process. It is never resumed or repaired: a node that
+//! restarts has a new incarnation, which no existing generation names.
 
-pub(crate) mod cutoff;
-pub(crate) mod feeder;
-pub(crate) mod runtime;
-pub(crate) mod tardiness;
-pub(crate) mod verdict;
+mod cutoff;
+mod feeder;
+mod job_watch;
+mod runtime;
+
+pub(crate) use self::runtime::Runtime;

@@ -1,39 +1,67 @@
-//! Remembers which nodes have cost the cluster a generation, so that a flapping one is made to
-//! wait twice as long each time before it is trusted again.
+//! Flap damping: a node that keeps costing the cluster generations waits twice as long each time
+//! before it gets workers again, and reliefs that do not help come ever further apart.
+//!
+//! Every node keeps this, from the generations that it sees committed, so a new leader knows too.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidewater_ledger::NodeId;
 
-use crate::placement::plan::Offence;
+use crate::placement::Cause;
+use crate::timing::{FORGIVEN_AFTER, LONGEST_BACKOFF, RELIEF_BACKOFF};
 
-const MAX_PROBATION: Duration = Duration::from_secs(300);
-/// Longer than any probation, or a node would be forgiven for merely having been kept out.
-const FORGIVEN_AFTER: Duration = Duration::from_secs(900);
-
-/// Each blamed node's strikes, and the time of its last. Every node keeps this, from the
-/// generations that it sees committed.
 #[derive(Default)]
-pub(crate) struct Reputation(BTreeMap<NodeId, (u32, Duration)>);
+pub(crate) struct FlapDamping {
+    nodes: BTreeMap<NodeId, Penalty>,
+    reliefs: Penalty,
+}
 
-impl Reputation {
-    pub fn blame(&mut self, node: NodeId, offence: Offence, now: Duration) {
+/// A count that is forgotten once it has not risen for a while.
+#[derive(Clone, Copy, Default)]
+struct Penalty {
+    count: u32,
+    raised_at: Duration,
+}
+
+impl Penalty {
+    fn count(self, now: Duration) -> u32 {
+        if now < self.raised_at + FORGIVEN_AFTER { self.count } else { 0 }
+    }
+
+    fn raise(&mut self, by: u32, now: Duration) {
+        *self = Penalty { count: self.count(now) + by, raised_at: now };
+    }
+
+    fn backoff(self, first: Duration, now: Duration) -> Duration {
+        let doublings = self.count(now).checked_sub(1);
+        doublings.map_or(Duration::ZERO, |it| (first * (1 << it.min(16))).min(LONGEST_BACKOFF))
+    }
+}
+
+impl FlapDamping {
+    pub fn blame(&mut self, node: NodeId, cause: Cause, now: Duration) {
         // Without workers such a machine looks well, so only trying it again can tell. Wait longer.
-        let strikes = if matches!(offence, Offence::Slow | Offence::TooFewDisks) { 5 } else { 1 };
-        self.0.insert(node, (self.strikes(node, now) + strikes, now));
-    }
-
-    pub fn strikes(&self, node: NodeId, now: Duration) -> u32 {
-        let recent = self.0.get(&node).filter(|(_, last_at)| now < *last_at + FORGIVEN_AFTER);
-        recent.map_or(0, |&(strikes, _)| strikes)
-    }
-
-    /// How long the node must have been sound before it gets a seat, in multiples of `unit`.
-    pub fn probation(&self, node: NodeId, now: Duration, unit: Duration) -> Duration {
-        match self.strikes(node, now) {
-            0 => Duration::ZERO,
-            strikes => (unit * (1 << (strikes - 1).min(16))).min(MAX_PROBATION),
+        let by = if matches!(cause, Cause::Slow | Cause::TooFewDisks) { 5 } else { 1 };
+        self.nodes.entry(node).or_default().raise(by, now);
+        if cause == Cause::Slow {
+            self.reliefs.raise(1, now);
         }
+    }
+
+    pub fn penalty(&self, node: NodeId, now: Duration) -> u32 {
+        self.nodes.get(&node).map_or(0, |penalty| penalty.count(now))
+    }
+
+    /// How long the node must have been sound before it gets workers: `first` after one failure.
+    pub fn suppression(&self, node: NodeId, first: Duration, now: Duration) -> Duration {
+        self.nodes.get(&node).map_or(Duration::ZERO, |penalty| penalty.backoff(first, now))
+    }
+
+    /// Whether a straggler may be relieved, if the job was last seen to be well at `well_at`. Either
+    /// that came after the last relief, which has therefore helped, or its back-off is over.
+    pub fn allows_relief(&self, well_at: Duration, now: Duration) -> bool {
+        let last_at = self.reliefs.raised_at;
+        well_at > last_at || now >= last_at + self.reliefs.backoff(RELIEF_BACKOFF, now)
     }
 }

@@ -1,7 +1,7 @@
 //! Finds the pairs of nodes that cannot talk, though both can reach the leader.
 //!
 //! A node pings only while it has cause: its epoch is stalled, it cannot store input, or it has no
-//! seat and must show that it deserves one. It then pings its neighbours, and any other node that
+//! workers and must show that it deserves some. It then pings its neighbours, and any other node that
 //! it may be waiting for. One broken link seldom comes alone, and finding the rest one by one would
 //! cost a generation each. So at the first sign of one, a node pings everyone once; and it goes on
 //! pinging whoever does not answer, cause or no cause, so that what was found is not forgotten.
@@ -14,8 +14,8 @@ use std::time::Duration;
 use tidewater_ledger::NodeId;
 
 use crate::context::Context;
-use crate::overlay::neighbourhood::Neighbourhood;
-use crate::protocol::message::Body;
+use crate::overlay::Neighbourhood;
+use crate::protocol::Body;
 
 /// The unanswered pings in a row that make a node unreachable. Pings are counted, not seconds,
 /// so that a pause of the sender's own accuses nobody.
@@ -26,24 +26,23 @@ const PINGS_TO_GIVE_UP: u32 = 7;
 const PINGS_TO_SUSPECT: u32 = 3;
 
 #[derive(Default)]
-pub(crate) struct Prober {
+pub(super) struct LinkProber {
     next_round: Duration,
     /// For each node in the last round.
     unanswered: BTreeMap<NodeId, u32>,
     /// Whether the next round is to go to everyone.
     pub must_sweep: bool,
-    /// Pinging everyone would add to an overload, so a suspicion waits for that to end.
-    pub is_overloaded: bool,
     has_unswept_suspect: bool,
     pub hears_more_than_the_leader: bool,
 }
 
-impl Prober {
+impl LinkProber {
     /// Sends a round of pings, if one is due. `awaited` is `None` if there is no cause.
     pub fn probe(
         &mut self,
         cx: &mut Context,
         innocent_silence: Duration,
+        is_overloaded: bool,
         awaited: impl FnOnce(&Context) -> Option<Vec<NodeId>>,
     ) {
         if cx.now < self.next_round {
@@ -55,7 +54,7 @@ impl Prober {
             return;
         }
         // Where every answer is slow, a late one is no sign of a broken link.
-        let least = cx.config.failure_timeout / 5;
+        let least = cx.timings.stalled;
         self.next_round = cx.now + (innocent_silence / 5).clamp(least, 4 * least);
         let (before, reachable) = (std::mem::take(&mut self.unanswered), cx.ledger.reachable());
         let is_there = |node: &NodeId| reachable.binary_search(node).is_ok();
@@ -66,7 +65,7 @@ impl Prober {
         let mut targets: Vec<NodeId> = missed.into_iter().filter(is_there).collect();
         let missed_pings = || targets.iter().map(|node| before[node]);
         self.has_unswept_suspect |= missed_pings().any(|count| count == PINGS_TO_SUSPECT);
-        let has_new_suspect = !self.is_overloaded
+        let has_new_suspect = !is_overloaded
             && std::mem::take(&mut self.has_unswept_suspect)
             && missed_pings().any(|count| count >= PINGS_TO_SUSPECT);
         if std::mem::take(&mut self.must_sweep) || has_new_suspect {

@@ -1,9 +1,31 @@
-//! Notices nodes that are gone, cut off or slow.
+//! Notices nodes that are gone, cut off or slow, and tells them from nodes that are only busy.
+//!
+//! ```text
+//!   every node                                  the leader
+//!   Monitor ── meter: its own signals ──┐       FailureDetector: who is gone or cut off
+//!           ── links: who misses pings ─┴─────▶ Stragglers: who is worth a generation to be rid of
+//!                                  heartbeats   shares: who gets fewer workers in the next one
+//! ```
+//!
+//! Nothing here is needed for safety: a wrong verdict costs a generation, and never a right answer.
+//!
+//! To add a signal that a node is slow, give it a field in [`Signals`](crate::protocol::Signals), measure
+//! it in `meter`, and say in `Signals::symptom` when it stands out. The rule for relief needs no change.
+//! A new way of being *broken* goes in the heartbeat too, is read in `detector`, and gets a
+//! [`Cause`](crate::placement::Cause) in the planner.
 
-pub(crate) mod damping;
-pub(crate) mod detector;
-pub(crate) mod laggards;
-pub(crate) mod links;
-pub(crate) mod meter;
-pub(crate) mod readiness;
-pub(crate) mod straggler;
+mod damping;
+mod detector;
+mod links;
+mod meter;
+mod monitor;
+mod readiness;
+pub(crate) mod shares;
+mod straggler;
+
+pub(crate) use self::damping::FlapDamping;
+pub(crate) use self::detector::FailureDetector;
+pub(crate) use self::monitor::Monitor;
+pub(crate) use self::readiness::Readiness;
+pub use self::readiness::{NotServing, Unready};
+pub(crate) use self::straggler::Stragglers;

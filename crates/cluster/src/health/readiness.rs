@@ -1,6 +1,6 @@
 //! Tells an operator whether this node is sound, so that another may be taken down.
 //!
-//! A node is *serving* while it can vouch for its answers, which is all that a client cares about. It
+//! A node is *serving* while it knows that its answers are up to date, which is all that a client cares about. It
 //! is *ready* when it serves and its own log and fragments are whole. Replacing disks one at a time,
 //! each once every node is ready, therefore never leaves more than one node failed.
 //!
@@ -11,15 +11,37 @@
 use std::time::Duration;
 
 use tidewater_ledger::{Availability, Failure, Ledger};
+use tidewater_progress::Epoch;
 
-use crate::NotServing;
+use crate::protocol::WrongBuild;
+use crate::timing::{ELECTION_ALLOWANCE, PAUSE};
 
-/// For how long a node without a leader takes that for an election, and not for being cut off.
-const ELECTION_ALLOWANCE: Duration = Duration::from_secs(5);
 /// An election takes several syncs in a row, so on slow disks the ledger's back-off is added so often.
 const BACKOFFS_IN_AN_ELECTION: u32 = 4;
-/// A node that has taken no step for this long is itself the one that failed, and gets no allowance.
-const PAUSE: Duration = Duration::from_secs(1);
+
+/// Why a node may not tell a client which epoch is the latest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum NotServing {
+    /// It is not in touch with a majority, or is still reading the ledger.
+    #[error("{0}")]
+    Ledger(Availability),
+    /// It has restarted, and clients may have been told of epochs that it does not know again yet.
+    #[error("this node has restarted, and is catching up to epoch {until}; try again shortly")]
+    Replaying {
+        /// The last epoch that could have been announced before this node started.
+        until: Epoch,
+    },
+    /// It may not run the job, and is about to stop.
+    #[error("{0}")]
+    WrongBuild(WrongBuild),
+    /// Two runs of the job disagreed.
+    #[error(
+        "two runs of epoch {0} gave different digests, so announcements have stopped; the job's \
+         output must not depend on the order of its records: restart every node, then bring in \
+         a mended build with `change-job`"
+    )]
+    Mismatch(Epoch),
+}
 
 /// Why a node is not ready.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -69,7 +91,7 @@ impl Readiness {
             _ if now > self.observed_at + PAUSE => Err(Unready::NotServing(
                 serving.err().unwrap_or(NotServing::Ledger(Availability::CatchingUp)),
             )),
-            Err(doubt) if !is_electing => Err(Unready::NotServing(doubt)),
+            Err(why) if !is_electing => Err(Unready::NotServing(why)),
             _ if !ledger.is_whole() => Err(Unready::Rebuilding),
             _ => Ok(()),
         }

@@ -1,86 +1,157 @@
-//! Decides whether a slow machine is worth a new generation to be rid of.
+//! Decides whether a slow node is worth a new generation to be rid of. That is called *relieving* it.
 //!
-//! A slow network is a fault, and seldom passes by itself. A machine that is short of processor time
-//! often recovers within a minute, and may not be the cause of slow epochs at all. So that one is
-//! borne until it has cost as much time as starting again would.
+//! A member that [stands out](crate::protocol::Signals::symptom) from the other nodes is charged for
+//! all the time in which its replica is [late](Announcer::is_late). **It is relieved once that
+//! lateness exceeds what moving the workers would cost,** as in renting skis until the rent would have
+//! bought them. So the cluster never loses more than about twice what hindsight would have.
 //!
-//! While another replica keeps up, clients lose nothing by a slow one, and would lose much by its
-//! restore. It is left alone for as long as it keeps up too, and could take over.
+//! A relief causes a restore, whose traffic makes other nodes look slow. Three guards keep that from
+//! feeding on itself:
+//!
+//! - nobody is charged under load that the cluster has brought on itself: a bulk load, a recovery, or
+//!   a backlog that is shrinking;
+//! - the only one of several replicas that keeps up is never restarted;
+//! - no relief follows another until that one has been seen to help, or its back-off is over.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidewater_ledger::{GenerationRecord, NodeId};
+use tidewater_progress::Generation;
 
-use crate::announce::announcer::Announcer;
-use crate::checkpoint::schedule::{LONG_REPLAY, bulk_replay_time, recovery_time};
+use super::{FailureDetector, FlapDamping};
+use crate::announce::Announcer;
+use crate::checkpoint::cost;
 use crate::context::Context;
-use crate::placement::plan::Plan;
-use crate::protocol::heartbeat::SeatReport;
+use crate::protocol::Symptom;
+use crate::timing::{RELIEF_PROOF, lateness_forgotten};
 
-/// The slow epochs in a row after which a straggler is looked for.
-const SLOW_EPOCHS: u32 = 3;
-/// A generation that costs no more than this may be started on a likely guess.
-const CHEAP_RECOVERY: Duration = Duration::from_secs(5);
+/// The leader's score for each member that stands out.
+pub(crate) struct Stragglers {
+    scores: BTreeMap<NodeId, Score>,
+    /// The fewest closed epochs that each generation has had left to complete, since it recovered.
+    least_backlog: BTreeMap<Generation, u64>,
+    /// The last time that any replica was late or recovering, and that none had been for a while.
+    troubled_at: Duration,
+    well_at: Duration,
+    ticked_at: Duration,
+}
 
-/// What is known of one member of a generation.
-pub(crate) struct Suspect<'a> {
+struct Score {
+    symptom: Symptom,
+    /// Since when the node has stood out without a break.
+    since: Duration,
+    /// For how long its replica has been late meanwhile, and when it last was.
+    lateness: Duration,
+    late_at: Duration,
+}
+
+/// A node that should be relieved.
+pub(crate) struct Straggler {
     pub node: NodeId,
-    pub seat: Option<&'a SeatReport>,
-    pub lagging_for: Option<Duration>,
-    /// Its round trips have for a while been so long that no epoch could be on time.
-    pub is_choked: bool,
-    /// Its round trips are long, and not for want of processor time.
-    pub has_slow_network: bool,
-    pub is_very_far: bool,
+    /// Why, for people.
+    pub evidence: String,
 }
 
-pub(crate) fn find(
-    cx: &Context,
-    announcer: &Announcer,
-    record: &GenerationRecord,
-    suspects: &[Suspect],
-) -> Option<NodeId> {
-    // While a bulk load has no checkpoint behind it, starting again would cost more than it saves.
-    if bulk_replay_time(cx) > LONG_REPLAY {
-        return None;
+impl Stragglers {
+    pub fn new(now: Duration) -> Stragglers {
+        let (scores, least_backlog, well_at) = Default::default();
+        Stragglers { scores, least_backlog, troubled_at: now, well_at, ticked_at: now }
     }
-    let seats = suspects.iter().filter_map(|suspect| suspect.seat);
-    let mut holdups = seats.clone().filter_map(|seat| seat.holdup.as_ref());
-    let is_covered = announcer.is_covered(cx, record.generation);
-    if is_covered && announcer.keeps_up(cx, record) {
-        return None;
+
+    /// Brings the scores up to date.
+    pub fn tick(&mut self, cx: &Context, announcer: &Announcer, detector: &FailureDetector) {
+        // The time in which the leader itself was held up is nobody's.
+        let elapsed = (cx.now - self.ticked_at).min(cx.config.heartbeat_interval);
+        self.ticked_at = cx.now;
+        let mut before = std::mem::take(&mut self.scores);
+        if detector.is_under_shared_load(cx) {
+            self.least_backlog.clear();
+            self.troubled_at = cx.now;
+            return;
+        }
+        if self.is_any_catching_up(cx, announcer) {
+            before.clear();
+        }
+        for record in cx.generations() {
+            let is_late = announcer.is_late(cx, record);
+            self.troubled_at = if is_late { cx.now } else { self.troubled_at };
+            for node in record.members.iter().map(|member| member.node) {
+                let Some(symptom) = detector.symptom(node) else { continue };
+                let new =
+                    Score { symptom, since: cx.now, lateness: Duration::ZERO, late_at: cx.now };
+                let mut score = before.remove(&node).map_or(new, |old| Score { symptom, ..old });
+                if is_late {
+                    (score.lateness, score.late_at) = (score.lateness + elapsed, cx.now);
+                } else if cx.now > score.late_at + lateness_forgotten(announcer.idle.period()) {
+                    score.lateness = Duration::ZERO;
+                }
+                self.scores.insert(node, score);
+            }
+        }
+        if cx.now >= self.troubled_at + RELIEF_PROOF {
+            self.well_at = cx.now;
+        }
     }
-    let patience =
-        if is_covered { cx.config.failure_timeout * 4 } else { cx.config.failure_timeout * 3 / 4 };
-    let has_lagged = |it: &Suspect| it.lagging_for >= Some(patience);
-    let cost = recovery_time(cx, announcer, record.members.len());
-    // Behind a choked link, three epochs would take many seconds to go by. A link that was slow
-    // already has very likely just been choked, and its round trips take a while to show that.
-    let is_cheap_to_lose =
-        |it: &Suspect| it.has_slow_network && has_lagged(it) && cost <= CHEAP_RECOVERY;
-    let is_choked =
-        |it: &&Suspect| (it.is_choked && (!is_covered || has_lagged(it))) || is_cheap_to_lose(it);
-    if let Some(choked) = suspects.iter().find(is_choked)
-        && holdups.any(|holdup| holdup.epoch >= Plan::of(record).live_from)
-    {
-        return Some(choked.node);
+
+    /// Whether some generation has just gained on the backlog that its recovery left.
+    fn is_any_catching_up(&mut self, cx: &Context, announcer: &Announcer) -> bool {
+        let mut has_gained = false;
+        for record in cx.generations() {
+            let backlog =
+                cx.state().open_epoch().0.saturating_sub(announcer.unfinished_in(record).0);
+            let least = self.least_backlog.entry(record.generation).or_insert(backlog);
+            has_gained |= backlog < *least;
+            *least = backlog.min(*least);
+        }
+        has_gained
     }
-    // The next checkpoint is likely to choke such a link, and by then a replay will be longer.
-    let is_doomed = |it: &&Suspect| it.is_very_far && is_cheap_to_lose(it) && !is_covered;
-    if let Some(doomed) = suspects.iter().find(is_doomed) {
-        return Some(doomed.node);
+
+    /// The node to relieve now, if there is one.
+    pub fn find(
+        &self,
+        cx: &Context,
+        announcer: &Announcer,
+        detector: &FailureDetector,
+        damping: &FlapDamping,
+    ) -> Option<Straggler> {
+        if self.scores.is_empty() || !damping.allows_relief(self.well_at, cx.now) {
+            return None;
+        }
+        let is_needed = |record: &GenerationRecord| {
+            cx.generations().count() > 1
+                && announcer.keeps_up(cx, record)
+                && !announcer.is_covered(cx, record.generation)
+        };
+        cx.generations().filter(|record| !is_needed(record)).find_map(|record| {
+            let is_serving = !announcer.is_covered(cx, record.generation);
+            let (lateness, node, score) = (record.members.iter())
+                .filter_map(|member| Some((member.node, self.scores.get(&member.node)?)))
+                .filter(|(_, score)| cx.now >= score.since + cx.config.failure_timeout)
+                .map(|(node, score)| (score.total(is_serving), node, score))
+                .max_by_key(|&(lateness, ..)| lateness)?;
+            // A move that ends within the latency target makes nobody late.
+            let cost = cost::recovery_time(cx, announcer, record, detector.bytes_per_second())
+                .saturating_sub(cx.config.latency_target);
+            (lateness > cost).then(|| Straggler {
+                node,
+                evidence: format!(
+                    "{}, which has cost {} ms, while moving should cost {} ms",
+                    score.symptom,
+                    lateness.as_millis(),
+                    cost.as_millis()
+                ),
+            })
+        })
     }
-    let slow_seats = seats.filter(|seat| seat.slow_epochs >= SLOW_EPOCHS);
-    let overrun = Duration::from_millis(slow_seats.map(|seat| seat.overrun_millis).max()?);
-    // A replica that is only slow is better than none.
-    let is_needed = cx.generations().any(|other| is_starting(other, record, announcer));
-    let culprits =
-        suspects.iter().filter(|it| has_lagged(it) && (it.has_slow_network || overrun >= cost));
-    culprits.max_by_key(|suspect| suspect.lagging_for).filter(|_| !is_needed).map(|it| it.node)
 }
 
-/// Whether `other` is another replica that has yet to replay as far as its own beginning.
-fn is_starting(other: &GenerationRecord, ours: &GenerationRecord, announcer: &Announcer) -> bool {
-    other.generation != ours.generation
-        && announcer.unfinished_in(other) <= Plan::of(other).live_from
+impl Score {
+    /// A slow network also delays every request that a serving replica answers, with or without epochs.
+    fn total(&self, is_serving: bool) -> Duration {
+        match self.symptom {
+            Symptom::SlowNetwork(delay) if is_serving => self.lateness + delay,
+            _ => self.lateness,
+        }
+    }
 }

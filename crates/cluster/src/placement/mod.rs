@@ -1,4 +1,12 @@
 //! Decides which nodes run each replica, and which workers each of them holds.
+//!
+//! Everything here is a pure function. The leader's [`next_change`] goes from a [`Survey`] of the
+//! cluster to a new generation, and the rest goes from that generation's record to each member's
+//! share, so that all members agree without a word.
 
-pub(crate) mod plan;
-pub(crate) mod planner;
+mod plan;
+mod planner;
+
+pub use self::plan::fewest_nodes;
+pub(crate) use self::plan::{Cause, Plan, SlowNode, first_epoch, placement, rank_of_blob};
+pub(crate) use self::planner::{Change, NodeHealth, Presence, Running, Survey, next_change};

@@ -1,6 +1,4 @@
 //! What the leader writes into a generation's record, and who does what as a result.
-//!
-//! Everything here is a function of that record alone, so all seats agree without a word.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -12,29 +10,29 @@ pub(crate) struct Plan {
     /// The epoch that was open when the generation was proposed. Earlier ones are replayed.
     pub live_from: Epoch,
     /// The nodes whose fault it was. Every node counts these, so that a new leader knows too.
-    pub blamed: Vec<(NodeId, Offence)>,
+    pub blamed: Vec<(NodeId, Cause)>,
     /// Why the generation was started, for people.
     pub reason: String,
-    /// The nodes that were slow at the time, seated or not, the worst first.
-    pub laggards: Vec<Laggard>,
+    /// The nodes that were slow at the time, members or not, the worst first.
+    pub slow_nodes: Vec<SlowNode>,
 }
 
 /// A slow node, of which little is to be asked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Laggard {
+pub(crate) struct SlowNode {
     pub node: NodeId,
     pub max_workers: u32,
 }
 
 /// How a node can cost the cluster a generation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
-pub(crate) enum Offence {
+pub(crate) enum Cause {
     #[error("restarted")]
     Restarted,
     #[error("stopped answering")]
     Silent,
     #[error("cannot reach every other node")]
-    Severed,
+    Partitioned,
     #[error("is much slower than the rest")]
     Slow,
     #[error("reaches too few disks to read its share, or to save it")]
@@ -51,22 +49,22 @@ impl Plan {
     }
 }
 
-/// The seat of each worker.
+/// The rank that holds each worker.
 pub(crate) fn placement(record: &GenerationRecord, workers: u32) -> Vec<Rank> {
-    let laggards = Plan::of(record).laggards;
+    let slow_nodes = Plan::of(record).slow_nodes;
     let limit = |member: &Member| {
-        laggards.iter().find(|it| it.node == member.node).map_or(workers, |it| it.max_workers)
+        slow_nodes.iter().find(|it| it.node == member.node).map_or(workers, |it| it.max_workers)
     };
     deal(&record.members.iter().map(limit).collect::<Vec<_>>(), workers)
 }
 
-/// Deals in rounds, passing over each seat once it has reached its limit, unless all have. Rounds
-/// go from the last seat down, so the root of the progress tree never has extra.
+/// Deals in rounds, passing over each member once it has reached its limit, unless all have. Rounds
+/// go from the last member down, so the root of the progress tree never has extra.
 fn deal(limits: &[u32], workers: u32) -> Vec<Rank> {
-    let highest = limits.iter().copied().max().expect("a generation with workers has seats");
+    let highest = limits.iter().copied().max().expect("a generation with workers has members");
     let round = |round: u32| {
-        let has_room = move |&seat: &usize| round < limits[seat] || round >= highest;
-        (0..limits.len()).rev().filter(has_room).map(|seat| Rank(seat as u32))
+        let has_room = move |&rank: &usize| round < limits[rank] || round >= highest;
+        (0..limits.len()).rev().filter(has_room).map(|rank| Rank(rank as u32))
     };
     (0..).flat_map(round).take(workers as usize).collect()
 }
@@ -88,11 +86,11 @@ pub(crate) fn first_epoch(record: &GenerationRecord) -> Epoch {
     record.base.map_or(Epoch(0), |base| base.epoch.next())
 }
 
-/// The one seat that feeds the batches of `blob`.
+/// The one member that feeds the batches of `blob`.
 ///
 /// The node that took a live batch still has it in memory. Anything else has to be read from
-/// fragments, and is spread evenly so that a replay uses every seat's network.
-pub(crate) fn seat_of_blob(blob: BlobId, is_live: bool, members: &[Member]) -> Rank {
+/// fragments, and is spread evenly so that a replay uses every member's network.
+pub(crate) fn rank_of_blob(blob: BlobId, is_live: bool, members: &[Member]) -> Rank {
     let taker = Member { node: blob.node, incarnation: blob.incarnation };
     let in_memory = is_live.then(|| members.iter().position(|member| *member == taker)).flatten();
     let spread = blob.turn().wrapping_add(u64::from(blob.node.0) * 7919) % members.len() as u64;
@@ -105,21 +103,21 @@ mod tests {
 
     fn counts(limits: &[u32], workers: u32) -> Vec<usize> {
         let placement = deal(limits, workers);
-        let held = |seat| placement.iter().filter(|it| it.index() == seat).count();
+        let held = |rank| placement.iter().filter(|it| it.index() == rank).count();
         (0..limits.len()).map(held).collect()
     }
 
     #[test]
-    fn every_worker_has_one_seat_and_the_root_has_the_fewest() {
-        for seats in 1..20 {
-            let counts = counts(&vec![13; seats], 13);
+    fn every_worker_has_one_rank_and_the_root_has_the_fewest() {
+        for members in 1..20 {
+            let counts = counts(&vec![13; members], 13);
             assert_eq!(counts.iter().sum::<usize>(), 13);
-            assert!(counts.is_sorted() && counts[seats - 1] - counts[0] <= 1, "{counts:?}");
+            assert!(counts.is_sorted() && counts[members - 1] - counts[0] <= 1, "{counts:?}");
         }
     }
 
     #[test]
-    fn a_limit_holds_unless_no_seat_has_room() {
+    fn a_limit_holds_unless_no_rank_has_room() {
         assert_eq!(counts(&[13, 13, 13, 1], 13), [4, 4, 4, 1]);
         assert_eq!(counts(&[1, 2], 5), [2, 3]);
     }

@@ -1,4 +1,4 @@
-//! Decides who should hold a seat. A pure function, from a survey of the cluster to one change.
+//! Decides which nodes should be members. A pure function, from a survey of the cluster to one change.
 //!
 //! Replica `r` of `R` is at home on the nodes whose id is `r` modulo `R`, if those are about even.
 //! A replica that has lost too much of its home stops, and the others carry on undisturbed. If none
@@ -8,29 +8,30 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_ledger::{Incarnation, Member, NodeId};
 
-use crate::placement::plan::{Offence, fewest_in_home};
+use super::plan::{Cause, fewest_in_home};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Presence {
     Present,
-    /// It has missed a few reports.
+    /// It has missed a few heartbeats.
     Quiet,
-    /// It has not reported to this leader, or since it restarted, but still has time to.
+    /// It has sent no heartbeat to this leader, or since it restarted, but still has time to.
     Expected,
     Gone,
 }
 
 #[derive(Clone, Debug)]
-pub(crate) struct Vitals {
+pub(crate) struct NodeHealth {
     /// Its latest start, by the ledger.
     pub incarnation: Option<Incarnation>,
-    /// Only a voter is given a seat. One that is being removed keeps its own until the next change.
+    /// Only a voter is given workers. One that is being removed keeps its own until the next change.
     pub is_voter: bool,
     pub presence: Presence,
-    /// Its seat reaches too few disks to read what it needs, or to store its part of a checkpoint.
+    /// It reaches too few disks to read what it needs, or to store its part of a checkpoint.
     pub lacks_disks: bool,
-    pub strikes: u32,
-    pub on_probation: bool,
+    /// How often it has lately cost a generation, and whether it must wait for that.
+    pub penalty: u32,
+    pub is_suppressed: bool,
 }
 
 /// A replica's current generation. It has no members if the replica is not running.
@@ -43,10 +44,10 @@ pub(crate) struct Running {
 #[derive(Clone, Debug)]
 pub(crate) struct Survey {
     pub leader: NodeId,
-    pub nodes: Vec<Vitals>,
+    pub nodes: Vec<NodeHealth>,
     /// Pairs of present nodes that cannot talk, the lower id first.
     pub broken_links: BTreeSet<(NodeId, NodeId)>,
-    /// A seated node that is holding every epoch back.
+    /// A member that has made its replica late by more than moving its workers would.
     pub straggler: Option<NodeId>,
     pub replicas: Vec<Running>,
 }
@@ -59,20 +60,20 @@ pub(crate) struct Change {
     pub members: Vec<Member>,
     /// Whether the replica is getting nowhere as it is.
     pub is_urgent: bool,
-    pub blamed: Vec<(NodeId, Offence)>,
+    pub blamed: Vec<(NodeId, Cause)>,
     pub reason: String,
 }
 
 /// Why a generation cannot go on.
 struct Fault {
-    blamed: Vec<(NodeId, Offence)>,
+    blamed: Vec<(NodeId, Cause)>,
     reason: String,
 }
 
 pub(crate) fn next_change(survey: &Survey) -> Option<Change> {
-    let severed = survey.severed();
-    let faults: Vec<_> = survey.replicas.iter().map(|it| survey.fault(it, &severed)).collect();
-    let layout = survey.layout(&severed, faults[0].is_none())?;
+    let partitioned = survey.partitioned();
+    let faults: Vec<_> = survey.replicas.iter().map(|it| survey.fault(it, &partitioned)).collect();
+    let layout = survey.layout(&partitioned, faults[0].is_none())?;
     let is_divided = layout.iter().filter(|wanted| !wanted.is_empty()).count() > 1;
     let (mut changes, mut stops) = (Vec::new(), Vec::new());
     for (replica, (wanted, fault)) in layout.into_iter().zip(faults).enumerate() {
@@ -98,7 +99,7 @@ pub(crate) fn next_change(survey: &Survey) -> Option<Change> {
         }
         let is_urgent = fault.is_some() || current.is_empty();
         let Fault { blamed, reason } = fault.unwrap_or_else(|| {
-            let reason = if current.is_empty() { "starting" } else { "sharing the workers anew" };
+            let reason = if current.is_empty() { "starting" } else { "rebalancing the workers" };
             Fault { blamed: Vec::new(), reason: reason.to_owned() }
         });
         let members = wanted.into_iter().filter_map(|node| survey.member(node)).collect();
@@ -112,48 +113,48 @@ pub(crate) fn next_change(survey: &Survey) -> Option<Change> {
 }
 
 impl Survey {
-    /// Whether a node that had a seat, or any node at the very start, is neither here nor gone.
+    /// Whether a member, or any node at the very start, is neither here nor gone.
     pub fn awaits_a_node(&self) -> bool {
         let is_first = self.replicas.iter().all(|running| running.members.is_empty());
         self.ids().any(|node| {
-            matches!(self.vitals(node).presence, Presence::Quiet | Presence::Expected)
+            matches!(self.health(node).presence, Presence::Quiet | Presence::Expected)
                 && (is_first || self.replica_of(node).is_some())
         })
     }
 
     /// Whether a replica's generation cannot go on.
     pub fn is_broken(&self, replica: u32) -> bool {
-        self.fault(&self.replicas[replica as usize], &self.severed()).is_some()
+        self.fault(&self.replicas[replica as usize], &self.partitioned()).is_some()
     }
 
     fn ids(&self) -> impl Iterator<Item = NodeId> {
-        (0..self.nodes.len() as u32).map(NodeId).filter(|&node| self.vitals(node).is_voter)
+        (0..self.nodes.len() as u32).map(NodeId).filter(|&node| self.health(node).is_voter)
     }
 
     fn voters(&self) -> usize {
         self.ids().count()
     }
 
-    fn vitals(&self, node: NodeId) -> &Vitals {
+    fn health(&self, node: NodeId) -> &NodeHealth {
         &self.nodes[node.0 as usize]
     }
 
     fn member(&self, node: NodeId) -> Option<Member> {
-        self.vitals(node).incarnation.map(|incarnation| Member { node, incarnation })
+        self.health(node).incarnation.map(|incarnation| Member { node, incarnation })
     }
 
     fn replica_of(&self, node: NodeId) -> Option<usize> {
         self.replicas.iter().position(|it| it.members.iter().any(|member| member.node == node))
     }
 
-    /// Whether this very run of the node holds a seat.
-    fn is_seated(&self, node: NodeId) -> bool {
+    /// Whether this very run of the node is a member.
+    fn is_member(&self, node: NodeId) -> bool {
         let member = self.member(node);
-        self.replicas.iter().flat_map(|it| &it.members).any(|&seated| Some(seated) == member)
+        self.replicas.iter().flat_map(|it| &it.members).any(|&it| Some(it) == member)
     }
 
     fn is_there(&self, node: NodeId) -> bool {
-        matches!(self.vitals(node).presence, Presence::Present | Presence::Quiet)
+        matches!(self.health(node).presence, Presence::Present | Presence::Quiet)
     }
 
     /// How many more nodes are there than a majority, unless they are fewer.
@@ -161,13 +162,13 @@ impl Survey {
         self.ids().filter(|&node| self.is_there(node)).count().checked_sub(self.voters() / 2 + 1)
     }
 
-    /// A small set of nodes without which all the rest can talk. A node without a seat goes first,
+    /// A small set of nodes without which all the rest can talk. A node without workers goes first,
     /// so that it never displaces one that is working; but not if that leaves less than a majority,
-    /// for then the seats that were spared may be unable to read the ledger's fragments.
-    fn severed(&self) -> BTreeSet<NodeId> {
-        let sparing_seats = self.cover(|node| self.is_seated(node));
-        if Some(sparing_seats.len()) <= self.to_spare() {
-            sparing_seats
+    /// for then the members that were spared may be unable to read the ledger's fragments.
+    fn partitioned(&self) -> BTreeSet<NodeId> {
+        let sparing_members = self.cover(|node| self.is_member(node));
+        if Some(sparing_members.len()) <= self.to_spare() {
+            sparing_members
         } else {
             self.cover(|_| false)
         }
@@ -175,65 +176,65 @@ impl Survey {
 
     /// Whether a majority is there, and can all talk to each other.
     pub fn has_connected_majority(&self) -> bool {
-        Some(self.severed().len()) <= self.to_spare()
+        Some(self.partitioned().len()) <= self.to_spare()
     }
 
     /// A greedy vertex cover of the broken links.
     fn cover(&self, is_spared: impl Fn(NodeId) -> bool) -> BTreeSet<NodeId> {
-        let (mut links, mut severed) = (self.broken_links.clone(), BTreeSet::new());
+        let (mut links, mut partitioned) = (self.broken_links.clone(), BTreeSet::new());
         loop {
             let mut degrees = BTreeMap::<NodeId, usize>::new();
             for node in links.iter().flat_map(|&(one, other)| [one, other]) {
                 *degrees.entry(node).or_default() += 1;
             }
             let Some((worst, _)) = degrees.into_iter().max_by_key(|&(node, degree)| {
-                let Vitals { lacks_disks, strikes, .. } = *self.vitals(node);
-                (node != self.leader, lacks_disks, !is_spared(node), degree, strikes)
+                let NodeHealth { lacks_disks, penalty, .. } = *self.health(node);
+                (node != self.leader, lacks_disks, !is_spared(node), degree, penalty)
             }) else {
-                return severed;
+                return partitioned;
             };
             links.retain(|&(one, other)| one != worst && other != worst);
-            severed.insert(worst);
+            partitioned.insert(worst);
         }
     }
 
     /// Whether the node is here, and can reach the others.
-    fn is_fit(&self, node: NodeId, severed: &BTreeSet<NodeId>) -> bool {
-        self.is_there(node) && !severed.contains(&node)
+    fn is_fit(&self, node: NodeId, partitioned: &BTreeSet<NodeId>) -> bool {
+        self.is_there(node) && !partitioned.contains(&node)
     }
 
     /// The straggler, if it can be spared. When several nodes seem slow in turn, the fault is not
     /// theirs, so only about one in eight may be out.
-    fn relieved(&self, severed: &BTreeSet<NodeId>) -> Option<NodeId> {
+    fn relieved(&self, partitioned: &BTreeSet<NodeId>) -> Option<NodeId> {
         let straggler = self.straggler?;
-        let fit = self.ids().filter(|&node| self.is_fit(node, severed));
-        let (seated, out): (Vec<_>, Vec<_>) = fit.partition(|&node| self.is_seated(node));
+        let fit = self.ids().filter(|&node| self.is_fit(node, partitioned));
+        let (members, out): (Vec<_>, Vec<_>) = fit.partition(|&node| self.is_member(node));
         let can_spare =
-            seated.len() > self.voters() / 2 + 1 && out.len() < self.voters().div_ceil(8);
+            members.len() > self.voters() / 2 + 1 && out.len() < self.voters().div_ceil(8);
         can_spare.then_some(straggler)
     }
 
-    /// Whether the node is to lose its seat for want of disks. If the rest are no majority, the
+    /// Whether the node is to lose its workers for want of disks. If the rest are no majority, the
     /// fault is the cluster's, and another generation would do no better.
     fn is_cut_off_from_disks(&self, node: NodeId) -> bool {
-        let lacks_disks = |&node: &NodeId| self.vitals(node).lacks_disks;
+        let lacks_disks = |&node: &NodeId| self.health(node).lacks_disks;
         lacks_disks(&node) && Some(self.ids().filter(lacks_disks).count()) <= self.to_spare()
     }
 
-    fn fault(&self, running: &Running, severed: &BTreeSet<NodeId>) -> Option<Fault> {
+    fn fault(&self, running: &Running, partitioned: &BTreeSet<NodeId>) -> Option<Fault> {
         let mut blamed = Vec::new();
         for &member in &running.members {
             let node = member.node;
             if self.member(node) != Some(member) {
-                blamed.push((node, Offence::Restarted));
-            } else if self.vitals(node).presence == Presence::Gone {
-                blamed.push((node, Offence::Silent));
+                blamed.push((node, Cause::Restarted));
+            } else if self.health(node).presence == Presence::Gone {
+                blamed.push((node, Cause::Silent));
             } else if self.is_cut_off_from_disks(node) {
-                blamed.push((node, Offence::TooFewDisks));
-            } else if severed.contains(&node) {
-                blamed.push((node, Offence::Severed));
-            } else if self.relieved(severed) == Some(node) {
-                blamed.push((node, Offence::Slow));
+                blamed.push((node, Cause::TooFewDisks));
+            } else if partitioned.contains(&node) {
+                blamed.push((node, Cause::Partitioned));
+            } else if self.relieved(partitioned) == Some(node) {
+                blamed.push((node, Cause::Slow));
             }
         }
         let reason = match blamed.as_slice() {
@@ -250,28 +251,29 @@ impl Survey {
     /// The nodes that each replica should have, or `None` if too few are fit for any.
     fn layout(
         &self,
-        severed: &BTreeSet<NodeId>,
+        partitioned: &BTreeSet<NodeId>,
         first_is_sound: bool,
     ) -> Option<Vec<BTreeSet<NodeId>>> {
-        let relieved = self.relieved(severed);
+        let relieved = self.relieved(partitioned);
         let is_fit = |&node: &NodeId| {
-            self.is_fit(node, severed)
+            self.is_fit(node, partitioned)
                 && Some(node) != relieved
                 && !self.is_cut_off_from_disks(node)
         };
-        let (mut trusted, mut doubted): (Vec<_>, Vec<_>) = (self.ids().filter(is_fit))
-            .partition(|&node| !self.vitals(node).on_probation || self.is_seated(node));
+        let (mut trusted, mut suppressed): (Vec<_>, Vec<_>) = (self.ids().filter(is_fit))
+            .partition(|&node| !self.health(node).is_suppressed || self.is_member(node));
         if let Some(homes) = self.homes(&trusted, first_is_sound) {
             return Some(homes);
         }
-        // The state is only promised to fit on a majority, so probation gives way to reach one. If a
+        // The state is only promised to fit on a majority, so flap damping gives way to reach one. If a
         // majority is there but cannot all talk, fewer must try: waiting would not help.
         self.to_spare()?;
         let shortfall = (self.voters() / 2 + 1).saturating_sub(trusted.len());
-        if let Some(last) = shortfall.min(doubted.len()).checked_sub(1) {
-            doubted.sort_by_key(|&node| self.vitals(node).strikes);
-            let tolerated = self.vitals(doubted[last]).strikes;
-            trusted.extend(doubted.iter().filter(|&&node| self.vitals(node).strikes <= tolerated));
+        if let Some(last) = shortfall.min(suppressed.len()).checked_sub(1) {
+            suppressed.sort_by_key(|&node| self.health(node).penalty);
+            let tolerated = self.health(suppressed[last]).penalty;
+            trusted
+                .extend(suppressed.iter().filter(|&&node| self.health(node).penalty <= tolerated));
         }
         let mut layout = vec![BTreeSet::new(); self.replicas.len()];
         layout[0].extend(trusted);
@@ -283,7 +285,7 @@ impl Survey {
     fn ranks(&self) -> Vec<usize> {
         let replicas = self.replicas.len();
         let voters: Vec<usize> =
-            self.ids().filter(|&it| self.vitals(it).is_voter).map(NodeId::index).collect();
+            self.ids().filter(|&it| self.health(it).is_voter).map(NodeId::index).collect();
         let size = |home| voters.iter().filter(|&id| id % replicas == home).count();
         let is_even = (0..replicas).all(|home| 4 * size(home) >= 3 * (voters.len() / replicas));
         let rank = |id| if is_even { id } else { voters.partition_point(|&other| other < id) };

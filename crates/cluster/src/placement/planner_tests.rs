@@ -4,17 +4,17 @@ use super::*;
 
 /// A cluster that has settled with every node present.
 fn settled(nodes: usize, replicas: usize) -> Survey {
-    let vitals = Vitals {
+    let health = NodeHealth {
         incarnation: Some(Incarnation(1)),
         is_voter: true,
         presence: Presence::Present,
         lacks_disks: false,
-        strikes: 0,
-        on_probation: false,
+        penalty: 0,
+        is_suppressed: false,
     };
     let mut survey = Survey {
         leader: NodeId(0),
-        nodes: vec![vitals; nodes],
+        nodes: vec![health; nodes],
         broken_links: BTreeSet::new(),
         straggler: None,
         replicas: vec![Running::default(); replicas],
@@ -39,7 +39,7 @@ fn set(survey: &mut Survey, nodes: &[usize], presence: Presence) {
 }
 
 #[test]
-fn a_quiet_node_keeps_its_seat_and_a_gone_one_loses_it() {
+fn a_quiet_node_keeps_its_workers_and_a_gone_one_loses_it() {
     let mut survey = settled(3, 1);
     set(&mut survey, &[2], Presence::Quiet);
     assert_eq!(settle(&mut survey), []);
@@ -62,7 +62,7 @@ fn a_partial_partition_costs_only_the_node_at_its_centre() {
 }
 
 #[test]
-fn a_seat_gives_way_to_the_nodes_it_cannot_reach_when_a_majority_needs_them() {
+fn a_member_gives_way_to_the_nodes_it_cannot_reach_when_a_majority_needs_them() {
     let mut survey = settled(5, 1);
     set(&mut survey, &[3, 4], Presence::Gone);
     settle(&mut survey);
@@ -73,12 +73,12 @@ fn a_seat_gives_way_to_the_nodes_it_cannot_reach_when_a_majority_needs_them() {
 }
 
 #[test]
-fn probation_keeps_a_node_out_unless_a_majority_needs_it() {
+fn flap_damping_keeps_a_node_out_unless_a_majority_needs_it() {
     let mut survey = settled(3, 1);
     set(&mut survey, &[2], Presence::Gone);
     settle(&mut survey);
     set(&mut survey, &[2], Presence::Present);
-    survey.nodes[2].on_probation = true;
+    survey.nodes[2].is_suppressed = true;
     assert_eq!(settle(&mut survey), []);
     set(&mut survey, &[1], Presence::Gone);
     assert_eq!(settle(&mut survey), [(0, vec![0, 2])]);
@@ -88,7 +88,7 @@ fn probation_keeps_a_node_out_unless_a_majority_needs_it() {
 fn a_straggler_is_relieved_but_not_a_second_one() {
     let mut survey = settled(5, 1);
     survey.straggler = Some(NodeId(3));
-    survey.nodes[3].on_probation = true;
+    survey.nodes[3].is_suppressed = true;
     assert_eq!(settle(&mut survey), [(0, vec![0, 1, 2, 4])]);
     survey.straggler = Some(NodeId(1));
     assert_eq!(settle(&mut survey), []);
@@ -118,9 +118,9 @@ fn from_any_set_of_failures_a_majority_ends_up_with_a_working_replica() {
         let mut survey = settled(7, replicas);
         // Each pattern follows on from the last, so this covers many starting layouts too.
         for gone in (0..1 << 14).map(|step: u32| step.wrapping_mul(step / 5 + 77) % 128) {
-            for (node, vitals) in survey.nodes.iter_mut().enumerate() {
+            for (node, health) in survey.nodes.iter_mut().enumerate() {
                 let is_gone = gone >> node & 1 == 1;
-                vitals.presence = if is_gone { Presence::Gone } else { Presence::Present };
+                health.presence = if is_gone { Presence::Gone } else { Presence::Present };
             }
             settle(&mut survey);
             let works = |running: &Running| {
@@ -132,7 +132,7 @@ fn from_any_set_of_failures_a_majority_ends_up_with_a_working_replica() {
 }
 
 #[test]
-fn seats_that_reach_too_few_disks_are_lost_only_if_the_rest_are_a_majority() {
+fn members_that_reach_too_few_disks_are_lost_only_if_the_rest_are_a_majority() {
     let mut survey = settled(5, 1);
     (2..5).for_each(|node| survey.nodes[node].lacks_disks = true);
     assert_eq!(settle(&mut survey), []);
@@ -141,7 +141,7 @@ fn seats_that_reach_too_few_disks_are_lost_only_if_the_rest_are_a_majority() {
 }
 
 #[test]
-fn a_seat_that_cannot_read_across_a_broken_link_gives_way_to_the_node_at_the_other_end() {
+fn a_member_that_cannot_read_across_a_broken_link_gives_way_to_the_node_at_the_other_end() {
     let mut survey = settled(3, 1);
     survey.broken_links = [(NodeId(1), NodeId(2))].into();
     assert_eq!(settle(&mut survey), [(0, vec![0, 1])]);

@@ -13,7 +13,7 @@ use tidewater_dataflow::Horizons;
 use tidewater_ledger::Checkpoint;
 use tidewater_progress::Epoch;
 
-use crate::Chain;
+use super::Chain;
 
 /// The word that an epoch's output is final.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -39,7 +39,7 @@ pub struct Announcement {
 pub struct Timing {
     /// When this node learned from the ledger that the epoch had closed.
     pub closed_at: Duration,
-    /// When this node's seat had fed its share and closed the epoch in its engine.
+    /// When this node's member had fed its share and closed the epoch in its engine.
     pub fed_at: Option<Duration>,
     /// When this node announced it.
     pub announced_at: Duration,
@@ -99,7 +99,7 @@ impl Announcements {
         if announcement.epoch > self.unannounced() {
             self.0.clear();
         }
-        // They come from many seats, and are searched by this.
+        // They come from many members, and are searched by this.
         let before = self.latest().map_or(Epoch(0), |latest| latest.open_epoch);
         announcement.open_epoch = announcement.open_epoch.max(before);
         self.0.push_back(announcement);

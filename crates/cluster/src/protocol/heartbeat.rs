@@ -1,29 +1,28 @@
-//! The heartbeat: each node reports to the leader, and the leader answers if it has news.
+//! Each node sends the leader heartbeats, and the leader replies if it has news.
 //!
-//! A node reports only while it hears the leader, and counts only if the leader hears it, so a
-//! report proves that the path works both ways.
+//! A node sends them only while it hears the leader, and counts only if the leader hears it, so a
+//! heartbeat proves that the path works both ways.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_ledger::{Build, Incarnation, NodeId, State};
 use tidewater_progress::{Epoch, Generation};
 
-use crate::protocol::signals::Pace;
-use crate::{Backpressure, MemoryStatus};
+use super::{Backpressure, MemoryStatus, Signals};
 
 /// How one node is doing.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Report {
+pub(crate) struct Heartbeat {
     pub incarnation: Incarnation,
     pub build: Build,
     pub position: Position,
     /// The first epoch that this node has not announced.
     pub unannounced: Epoch,
-    pub seat: Option<SeatReport>,
+    pub member: Option<MemberStatus>,
     /// The nodes that have stopped answering this node's pings.
     pub unreachable: Vec<NodeId>,
     /// This node cannot store input, though it is in touch with nodes that the leader is not.
     pub wants_another_leader: bool,
-    pub pace: Pace,
+    pub signals: Signals,
     pub free_disk: u64,
     pub memory: MemoryStatus,
     /// Its data folder has a quarantined copy that no operator has taken away.
@@ -42,24 +41,24 @@ pub(crate) struct PollAnswer {
 
 /// How a node's share of its generation is doing.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub(crate) struct SeatReport {
+pub(crate) struct MemberStatus {
     pub generation: Generation,
+    /// It is restoring or replaying, and making progress.
+    pub is_recovering: bool,
     pub congested: bool,
     /// What it still had to read was trimmed, so its generation can never catch up.
     pub overtaken: bool,
     /// It has long been waiting for one batch or chunk.
     pub cannot_read: bool,
-    /// It has long had chunks of a checkpoint to store, and has stored none.
+    /// It has long had chunks of a checkpoint to store, and has got nowhere with them.
     pub cannot_save: bool,
-    /// How many epochs in a row have been slow.
-    pub slow_epochs: u32,
-    /// By how much they were too slow, in all.
-    pub overrun_millis: u64,
+    /// How fast it has been seen to move chunks over the network, once it has moved any.
+    pub bytes_per_second: Option<u64>,
     /// From the root alone, while an epoch is stalled.
-    pub holdup: Option<Blocker>,
+    pub blocker: Option<Blocker>,
 }
 
-/// How far a node has read the ledger, in the two things that other seats wait for.
+/// How far a node has read the ledger, in the two things that other members wait for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Position {
     open_epoch: Epoch,
@@ -76,21 +75,24 @@ impl Position {
     }
 }
 
-/// The leader's answer to a report. It lapses unless repeated, so silence means all is well.
+/// The leader's news of the rest of the cluster. It expires unless repeated, so silence means that
+/// all is well.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Bulletin {
+pub(crate) struct HeartbeatReply {
     /// Refuse input.
-    pub door: Option<Backpressure>,
+    pub backpressure: Option<Backpressure>,
     /// The disks have no room for a checkpoint.
     pub cannot_checkpoint: bool,
-    /// The generations with a congested seat, which are to be fed gently.
+    /// A replica is recovering from what the pending checkpoint would trim.
+    pub delays_sealing: bool,
+    /// The generations with a congested member, which are to be fed gently.
     pub congested: Vec<Generation>,
     /// Some node has seen two digests for this epoch: announce no more.
     pub mismatch: Option<Epoch>,
     /// The nodes that have a quarantined copy.
     pub quarantined: Vec<NodeId>,
     /// What the root says of a stalled epoch.
-    pub holdup: Option<Blocker>,
+    pub blocker: Option<Blocker>,
 }
 
 /// What holds back the oldest epoch that is closed but not announced.

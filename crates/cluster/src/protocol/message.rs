@@ -1,18 +1,11 @@
 //! What nodes say to each other, apart from the dataflow's own packets.
-//!
-//! Any message may be lost, repeated or reordered. Each is therefore either repeated on a timer
-//! (reports, pings, questions) or repaired by one that is (announcements).
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tidewater_ledger::{self as ledger, NodeId, Urgency};
 use tidewater_progress::{Epoch, Generation};
 
-use super::lane::Lane;
-use crate::Announcement;
-use crate::overlay::Bundle;
-use crate::protocol::heartbeat::{Bulletin, Report};
-use crate::protocol::question::{Answer, Question};
+use super::{Announcement, Answer, Heartbeat, HeartbeatReply, Lane, Question};
 
 /// A longer message is a payload, however urgent it is.
 const CONTROL_BYTES: usize = 64 << 10;
@@ -33,13 +26,15 @@ pub(crate) enum Wire {
 pub(crate) enum Body {
     Ledger(ledger::Message),
     /// To a relay, and from there or direct to the leader.
-    ReportToCarry(Box<Report>),
-    Reports(Vec<(NodeId, Report)>),
-    /// The leader's answer to those, and a relay's copy for each node whose report it carried.
-    Bulletin(Bulletin),
-    CarriedBulletin(Bulletin),
-    /// From the leader: your reports are not getting through.
-    ReportDirectly,
+    HeartbeatToRelay(Box<Heartbeat>),
+    Heartbeats(Vec<(NodeId, Heartbeat)>),
+    /// The leader's answer to those, or a relay's copy for each node whose heartbeat it carried.
+    HeartbeatReply {
+        reply: HeartbeatReply,
+        is_relayed: bool,
+    },
+    /// From the leader: your heartbeats are not getting through.
+    BypassRelay,
     /// The time, if the sender wants to measure the round trip, is only echoed.
     Ping {
         sent_micros: Option<u64>,
@@ -47,7 +42,7 @@ pub(crate) enum Body {
     Pong {
         sent_micros: Option<u64>,
     },
-    /// From a seat to a node outside its generation: how far that generation has come.
+    /// From a member to a node outside its generation: how far that generation has come.
     Completed(Completed),
     /// Announcements that the receiver was found to lack.
     Missed(Vec<Announcement>),
@@ -57,14 +52,32 @@ pub(crate) enum Body {
     Answer(Answer),
 }
 
-/// A seat's news.
+/// A member's news.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Completed {
     pub generation: Generation,
-    /// The first epoch that the seat has not completed.
+    /// The first epoch that the member has not completed.
     pub unfinished: Epoch,
     /// What may now be announced. Behind an unsaved bulk load, that is less than is complete.
     pub announcements: Vec<Announcement>,
+}
+
+/// A message on its way through a relay.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Envelope {
+    pub from: NodeId,
+    pub to: NodeId,
+    pub body: Body,
+}
+
+/// What one neighbour sends another.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Bundle {
+    pub urgency: Urgency,
+    /// For its receipt, if it needs one.
+    pub number: Option<u64>,
+    pub receipts: Vec<u64>,
+    pub envelopes: Vec<Envelope>,
 }
 
 impl Message {
@@ -110,6 +123,18 @@ impl Message {
     }
 }
 
+impl Envelope {
+    pub fn size(&self) -> usize {
+        9 + self.body.size()
+    }
+}
+
+impl Bundle {
+    pub fn size(&self) -> usize {
+        18 + 8 * self.receipts.len() + self.envelopes.iter().map(Envelope::size).sum::<usize>()
+    }
+}
+
 impl From<Body> for Message {
     fn from(body: Body) -> Message {
         Message(Wire::Direct(body))
@@ -125,9 +150,9 @@ impl Body {
     pub(crate) fn size(&self) -> usize {
         match self {
             Body::Ledger(message) => message.size(),
-            Body::Ping { .. } | Body::Pong { .. } | Body::ReportDirectly | Body::Wanted(_) => 10,
-            Body::ReportToCarry(_) | Body::Bulletin(_) | Body::CarriedBulletin(_) => 80,
-            Body::Reports(reports) => 80 * reports.len(),
+            Body::Ping { .. } | Body::Pong { .. } | Body::BypassRelay | Body::Wanted(_) => 10,
+            Body::HeartbeatToRelay(_) | Body::HeartbeatReply { .. } => 80,
+            Body::Heartbeats(heartbeats) => 80 * heartbeats.len(),
             Body::Completed(Completed { announcements: list, .. }) | Body::Missed(list) => {
                 16 + size_of_val(list.as_slice())
             }

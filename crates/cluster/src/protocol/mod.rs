@@ -1,10 +1,27 @@
-//! What nodes say to each other and to clients.
+//! What nodes say to each other and to their clients: plain data, which uses nothing else here.
+//!
+//! Any message may be lost, repeated or reordered. Each is therefore either repeated on a timer
+//! (heartbeats, pings, questions) or repaired by one that is (announcements).
 
-pub(crate) mod announcements;
-pub(crate) mod chain;
-pub(crate) mod heartbeat;
-pub(crate) mod lane;
-pub(crate) mod message;
-pub(crate) mod question;
-pub(crate) mod request;
-pub(crate) mod signals;
+mod announcements;
+mod chain;
+mod heartbeat;
+mod lane;
+mod message;
+mod question;
+mod refusal;
+mod request;
+mod signals;
+
+pub use self::announcements::{Announcement, Announcements, Timing};
+pub(crate) use self::announcements::{summary_of, worker_memory_of};
+pub use self::chain::Chain;
+pub use self::heartbeat::Blocker;
+pub(crate) use self::heartbeat::{Heartbeat, HeartbeatReply, MemberStatus, PollAnswer, Position};
+pub use self::lane::Lane;
+pub use self::message::Message;
+pub(crate) use self::message::{Body, Bundle, Completed, Envelope, Wire};
+pub(crate) use self::question::{Answer, Question, QuestionId};
+pub use self::refusal::{Backpressure, MemoryStatus, Shortage, WrongBuild};
+pub use self::request::{Ask, Failure, Reply};
+pub(crate) use self::signals::{Signals, Symptom};

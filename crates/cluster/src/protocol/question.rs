@@ -1,11 +1,11 @@
-//! A look-up on its way to a seat, and that seat's answer.
+//! A look-up on its way to a member, and that member's answer.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tidewater_dataflow::{Engine, catch_job_panic};
 use tidewater_progress::{Generation, WorkerId};
 
-use crate::Ask;
+use super::Ask;
 
 /// Names a look-up at the node that asks, across its restarts too.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -18,7 +18,7 @@ pub(crate) struct Question {
     pub ask: Ask,
 }
 
-/// The answers of one seat's workers.
+/// The answers of one member's workers.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Answer {
     pub id: QuestionId,

@@ -2,10 +2,10 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use tidewater_ledger::{self as ledger, NodeId};
+use tidewater_ledger as ledger;
 use tidewater_progress::{Epoch, Generation, WorkerId};
 
-use crate::{Shortage, WrongBuild};
+use super::{Backpressure, WrongBuild};
 
 /// A look-up: a question for the job, as of an announced epoch.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -79,32 +79,5 @@ impl Failure {
             Failure::Ledger(failure) => failure.is_refusal(),
             _ => true,
         }
-    }
-}
-
-/// Why the cluster is taking no input for now.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
-pub enum Backpressure {
-    /// This node's engine has too much work queued.
-    #[error("node {0} has too much work queued; send the batch again shortly")]
-    Backlog(NodeId),
-    /// This many epochs are closed but not announced.
-    #[error("{0} closed epochs are not announced yet; send the batch again shortly")]
-    Unannounced(u64),
-    /// Too few nodes have any room on their disks but what they keep for the next checkpoint.
-    #[error(
-        "the cluster's disks are full until a checkpoint frees them, which needs the open epoch to \
-         close; if that does not help, free some space, or bring back or remove any dead nodes"
-    )]
-    Disk,
-    /// With more input, the job's state might not fit on the nodes that failures could leave.
-    #[error("{0}")]
-    Memory(Shortage),
-}
-
-impl Backpressure {
-    /// Whether it ends by itself as the job works, with no need of an operator or a close.
-    pub fn is_transient(self) -> bool {
-        matches!(self, Backpressure::Backlog(_) | Backpressure::Unannounced(_))
     }
 }

@@ -1,40 +1,91 @@
-//! How fast this node is, in terms that the leader can compare with the others'.
+//! How fast a node is, in terms that the leader can compare with the others'.
 //!
-//! A slow machine is never silent, so failure detection cannot see it. The measures are chosen
-//! not to depend on where the job's hot keys happen to be: moving those would cure nothing.
+//! A slow machine is never silent, so failure detection cannot see it. The signals are chosen not to
+//! depend on where the job's hot keys happen to be: moving those would cure nothing.
 
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-/// The speeds below which a machine is given fewer workers, and below which it may lose them all.
-const STARVED_BELOW: f64 = 0.8;
-const CRIPPLED_BELOW: f64 = 0.6;
+use crate::timing::ROUND_TRIP_JITTER;
 
-/// What a node reports of its speed.
+/// How many times worse than the others a node must be to stand out. It lies between the tenfold
+/// faults that must be caught and the ordinary spread between machines.
+const FACTOR: u32 = 3;
+/// Processors that run at under this part of the others' speed stand out too.
+const SLOWEST_PROCESSORS: f64 = 0.6;
+
+/// What a node says of its speed in each heartbeat.
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Pace {
-    /// The usual round trip to other nodes. Zero until it is known.
+pub(crate) struct Signals {
+    /// The usual round trip to other nodes. Zero while it is not known.
     pub round_trip_micros: u64,
     /// How long a good share of its round trips have lately been, which is what queues add.
     pub queued_micros: u64,
     /// The usual share of its workers that are running, or waiting for a thread.
     pub load_percent: u64,
     /// The share of the processor time that it wants which goes to other tenants of its host.
-    pub stolen_percent: u8,
+    pub stolen_percent: u64,
 }
 
-impl Pace {
-    /// The median of each measure.
-    pub fn typical(paces: impl Iterator<Item = Pace>) -> Pace {
-        let paces: Vec<Pace> = paces.collect();
-        let of = |measure: fn(&Pace) -> u64| median(paces.iter().map(measure).collect());
-        Pace {
-            round_trip_micros: of(|it| it.round_trip_micros),
-            queued_micros: of(|it| it.queued_micros),
-            load_percent: of(|it| it.load_percent),
-            stolen_percent: of(|it| it.stolen_percent.into()) as u8,
+/// The way in which a node stands out from the rest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub(crate) enum Symptom {
+    #[error("its round trips take {} ms longer", .0.as_millis())]
+    SlowNetwork(Duration),
+    #[error("{0}% of its workers are busy")]
+    BusyWorkers(u64),
+    #[error("other tenants take {0}% of its processor time")]
+    StolenTime(u64),
+}
+
+impl Signals {
+    /// The median of each signal.
+    pub fn median(all: &[Signals]) -> Signals {
+        Signals::ranked(all, |count| count / 2)
+    }
+
+    /// The worst of each signal, once the worst eighth of the nodes are set aside. No more than those
+    /// could be relieved, so whatever more nodes share is load, and nobody's fault.
+    pub fn baseline(all: &[Signals]) -> Signals {
+        Signals::ranked(all, |count| count.saturating_sub(count.div_ceil(8) + 1))
+    }
+
+    fn ranked(all: &[Signals], rank: fn(usize) -> usize) -> Signals {
+        let pick = |mut values: Vec<u64>| {
+            values.sort_unstable();
+            values.get(rank(values.len())).copied().unwrap_or(0)
+        };
+        let known = all.iter().map(|it| it.round_trip_micros).filter(|&micros| micros > 0);
+        Signals {
+            round_trip_micros: pick(known.collect()),
+            queued_micros: pick(all.iter().map(|it| it.queued_micros).collect()),
+            load_percent: pick(all.iter().map(|it| it.load_percent).collect()),
+            stolen_percent: pick(all.iter().map(|it| it.stolen_percent).collect()),
         }
+    }
+
+    /// How this node stands out from `others`, if it is both far worse and bad enough to matter.
+    pub fn symptom(self, others: Signals) -> Option<Symptom> {
+        if self.is_far(others, ROUND_TRIP_JITTER) {
+            Some(Symptom::SlowNetwork(self.round_trip() - others.round_trip()))
+        } else if self.load_percent > (u64::from(FACTOR) * others.load_percent).max(50) {
+            Some(Symptom::BusyWorkers(self.load_percent))
+        } else {
+            (self.speed(others) < SLOWEST_PROCESSORS)
+                .then_some(Symptom::StolenTime(self.stolen_percent))
+        }
+    }
+
+    /// Whether its round trips are several times those of `others`, with `margin` to spare.
+    pub fn is_far(self, others: Signals, margin: Duration) -> bool {
+        others.round_trip_micros > 0 && self.round_trip() > FACTOR * others.round_trip() + margin
+    }
+
+    /// How fast its processors run, as a fraction of those of `others`.
+    pub fn speed(self, others: Signals) -> f64 {
+        let kept = |signals: Signals| (100 - signals.stolen_percent.min(99)) as f64;
+        kept(self) / kept(others)
     }
 
     /// How long a sound node might go unheard, behind such queues. The worst is far above the usual.
@@ -45,47 +96,24 @@ impl Pace {
     fn round_trip(self) -> Duration {
         Duration::from_micros(self.round_trip_micros)
     }
-
-    /// Whether these round trips cost more than an election would, or a new generation.
-    pub fn is_distant(self, typical: Pace) -> bool {
-        typical.round_trip_micros > 0
-            && self.round_trip() > 3 * typical.round_trip() + Duration::from_millis(50)
-    }
-
-    /// Whether this is both far worse than is `typical`, and bad enough to matter.
-    pub fn lags(self, typical: Pace) -> bool {
-        self.is_far(typical) || self.load_percent > (3 * typical.load_percent).max(50)
-    }
-
-    /// Whether its round trips are several times what is `typical`.
-    pub fn is_far(self, typical: Pace) -> bool {
-        typical.round_trip_micros > 0
-            && self.round_trip_micros > 3 * typical.round_trip_micros + 3000
-    }
-
-    /// Whether they are longer still, by more than a busy machine's jitter.
-    pub fn is_very_far(self, typical: Pace) -> bool {
-        self.is_far(typical) && self.round_trip_micros > 3 * typical.round_trip_micros + 8000
-    }
-
-    /// Whether other tenants slow it by more than machines usually differ.
-    pub fn is_starved(self, typical: Pace) -> bool {
-        self.speed(typical) < STARVED_BELOW
-    }
-
-    /// Whether they slow it so much that slow epochs may be blamed on it.
-    pub fn is_crippled(self, typical: Pace) -> bool {
-        self.speed(typical) < CRIPPLED_BELOW
-    }
-
-    /// How fast its processors run, as a fraction of what is `typical`.
-    pub fn speed(self, typical: Pace) -> f64 {
-        let kept = |pace: Pace| f64::from(100 - pace.stolen_percent.min(99));
-        kept(self) / kept(typical)
-    }
 }
 
-fn median(mut values: Vec<u64>) -> u64 {
-    values.sort_unstable();
-    values.get(values.len() / 2).copied().unwrap_or(0)
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How many of 64 nodes stand out, if so many have round trips of 50 ms and the rest of 1 ms.
+    fn outliers(slow: u64) -> usize {
+        let signals = |node| {
+            let round_trip_micros = if node < slow { 50_000 } else { 1000 };
+            Signals { round_trip_micros, ..Signals::default() }
+        };
+        let all = Vec::from_iter((0..64).map(signals));
+        all.iter().filter_map(|it| it.symptom(Signals::baseline(&all))).count()
+    }
+
+    #[test]
+    fn slowness_that_over_an_eighth_of_the_nodes_share_is_nobodys_fault() {
+        assert_eq!([0, 1, 8, 9, 64].map(outliers), [0, 1, 8, 0, 0]);
+    }
 }

@@ -1,4 +1,4 @@
-//! The answering end of a look-up: holds each question until this seat has completed its epoch.
+//! The answering end of a look-up: holds each question until this member has completed its epoch.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -6,10 +6,9 @@ use std::time::Duration;
 use tidewater_ledger::NodeId;
 
 use crate::context::Context;
-use crate::driver::task::Work;
-use crate::execution::runtime::Tenure;
-use crate::protocol::message::Body;
-use crate::protocol::question::{Answer, Question, QuestionId};
+use crate::driver::Work;
+use crate::execution::Runtime;
+use crate::protocol::{Answer, Body, Question, QuestionId};
 
 #[derive(Default)]
 pub(crate) struct Answerer {
@@ -26,16 +25,16 @@ impl Answerer {
         }
     }
 
-    pub fn advance(&mut self, cx: &mut Context, tenure: &Tenure) {
+    pub fn advance(&mut self, cx: &mut Context, runtime: &Runtime) {
         let ready = self.waiting.extract_if(.., |_, (question, _)| {
-            question.generation == tenure.seated.generation
-                && tenure.has_completed(question.ask.epoch)
+            question.generation == runtime.handle.generation
+                && runtime.has_completed(question.ask.epoch)
         });
         for ((asker, id), (question, _)) in ready {
-            let mut workers = tenure.workers.clone();
+            let mut workers = runtime.workers.clone();
             workers.retain(|&worker| question.ask.worker.is_none_or(|asked| asked == worker));
             self.running.insert((asker, id));
-            cx.run(Work::Answer { seated: tenure.seated.clone(), asker, question, workers });
+            cx.run(Work::Answer { handle: runtime.handle.clone(), asker, question, workers });
         }
     }
 

@@ -9,15 +9,11 @@ use tidewater_dataflow::FEED;
 use tidewater_ledger::{GenerationRecord, NodeId, Ticket};
 use tidewater_progress::{Generation, WorkerId};
 
-use crate::announce::announcer::Announcer;
+use crate::announce::Announcer;
 use crate::context::{Context, Waiter};
-use crate::placement::plan::placement;
-use crate::protocol::message::Body;
-use crate::protocol::question::{Answer, Question, QuestionId};
-use crate::{Ask, Failure, Reply, WrongBuild};
-
-/// The wait before asking again. It doubles, since a large answer may simply be on its way.
-const FIRST_PATIENCE: Duration = Duration::from_millis(250);
+use crate::placement::placement;
+use crate::protocol::{Answer, Ask, Body, Failure, Question, QuestionId, Reply};
+use crate::timing::FIRST_ASK_RETRY;
 
 pub(crate) struct Asker {
     /// Added to a ticket to name its question, so that an answer meant for this node's previous
@@ -29,7 +25,7 @@ pub(crate) struct Asker {
 struct Lookup {
     ask: Ask,
     deadline: Duration,
-    patience: Duration,
+    retry_after: Duration,
     attempt: Option<Attempt>,
 }
 
@@ -56,7 +52,7 @@ impl Asker {
             cx.request(Waiter::Lookup(ticket), |ledger, now| ledger.catch_up(now));
         }
         let deadline = cx.now + cx.config.ask_timeout;
-        let mut lookup = Lookup { ask, deadline, patience: FIRST_PATIENCE, attempt: None };
+        let mut lookup = Lookup { ask, deadline, retry_after: FIRST_ASK_RETRY, attempt: None };
         match lookup.advance(cx, announcer, self.id(ticket)) {
             Ok(()) => drop(self.lookups.insert(ticket, lookup)),
             Err(failure) => cx.answer(ticket, Err(failure)),
@@ -108,7 +104,7 @@ impl Lookup {
         if cx.now >= self.deadline {
             return Err(Failure::Recovering);
         }
-        if let Some(wrong) = WrongBuild::of(cx) {
+        if let Some(wrong) = cx.wrong_build() {
             return Err(Failure::WrongBuild(wrong));
         }
         // The standard feed is rows that the old code stored. Any other answer is worked out anew.
@@ -126,8 +122,8 @@ impl Lookup {
         let Some(record) = self.choose_generation(cx, announcer) else { return Ok(()) };
         self.attempt.take_if(|attempt| attempt.generation != record.generation);
         let attempt = self.attempt.get_or_insert_with(|| Attempt::new(cx, &self.ask, record));
-        attempt.retry_at = cx.now + self.patience;
-        self.patience *= 2;
+        attempt.retry_at = cx.now + self.retry_after;
+        self.retry_after *= 2;
         for &node in &attempt.awaited {
             let question = Question { id, generation: attempt.generation, ask: self.ask.clone() };
             cx.send(node, Body::Question(question));
@@ -154,7 +150,7 @@ impl Lookup {
             })
     }
 
-    /// Takes one seat's answer, and returns the whole once it is known.
+    /// Takes one member's answer, and returns the whole once it is known.
     fn gather(
         &mut self,
         cx: &Context,
@@ -171,7 +167,7 @@ impl Lookup {
         }
         // Large answers queue for this node's network. While they keep coming, keep waiting.
         self.deadline = cx.now + cx.config.ask_timeout;
-        attempt.retry_at = cx.now + self.patience;
+        attempt.retry_at = cx.now + self.retry_after;
         attempt.awaited.is_empty().then(|| {
             let answers = std::mem::take(&mut attempt.answers).into_values().collect();
             Ok(Reply::Answers { generation: attempt.generation, answers })
@@ -184,8 +180,8 @@ impl Attempt {
         let members = &record.members;
         let awaited = match ask.worker {
             Some(worker) => {
-                let seat = placement(record, cx.config.workers)[worker.index()];
-                [members[seat.index()].node].into()
+                let rank = placement(record, cx.config.workers)[worker.index()];
+                [members[rank.index()].node].into()
             }
             None => members.iter().map(|member| member.node).collect(),
         };

@@ -1,6 +1,6 @@
-//! Look-ups: any node asks, and the seats that hold the workers answer.
+//! Look-ups: any node asks, and the members that hold the workers answer.
 //!
-//! A seat answers only for an epoch that it has completed, so a look-up never shows unfinished
+//! A member answers only for an epoch that it has completed, so a look-up never shows unfinished
 //! work. All the answers to one look-up come from one generation.
 
 mod answerer;

@@ -37,6 +37,39 @@ pub fn counting_by(stride: u64) -> Dataflow {
     })
 }
 
+/// The same job, which also keeps every row of the input `cargo`, so that its checkpoints are large.
+pub fn keeping_cargo() -> Dataflow {
+    Arc::new(|scope: &Scope| {
+        counting_by(1)(scope);
+        let kept = scope.keyed::<u64, u64>("cargo");
+        let mut waiting = Notificator::<Vec<u64>>::default();
+        let rows = scope.input::<u64>("cargo").exchange(|row| *row);
+        rows.unary::<()>("keep", Watch::Exact, move |input, _, _| {
+            input.by_ref().for_each(|(capability, rows)| waiting.at(capability).extend(rows));
+            while let Some((_, rows)) = waiting.next_passed(&[&input.frontier()]) {
+                rows.into_iter().for_each(|row| _ = kept.lock().insert(row, scramble(row)));
+            }
+        });
+    })
+}
+
+/// A quarter of a mebibyte, which makes twice as much state that cannot be compressed.
+pub fn cargo(sequence: u64) -> NewBatch {
+    let rows = Vec::from_iter((0..1 << 15).map(|index| scramble(sequence << 15 | index)));
+    NewBatch {
+        input: "cargo".into(),
+        producer: "cargo".into(),
+        sequence,
+        epoch: None,
+        rows: rows.len() as u64,
+        payload: encode_batch(&rows),
+    }
+}
+
+fn scramble(number: u64) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(&number.to_le_bytes())
+}
+
 /// Every batch has each key once.
 pub fn batches(epoch: Epoch) -> impl Iterator<Item = NewBatch> {
     (0..BATCHES_PER_EPOCH).map(move |index| NewBatch {

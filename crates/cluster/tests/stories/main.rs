@@ -2,6 +2,7 @@
 //! checked against the digest that its epoch must have.
 
 mod bulk_load;
+mod busy;
 mod job;
 mod memory;
 mod saving;

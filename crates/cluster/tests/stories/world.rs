@@ -14,9 +14,11 @@ use crate::job;
 
 const STEP: Duration = Duration::from_millis(2);
 pub const WORKERS: u32 = 10;
+/// How much of a capped link's queue has left the process, so that urgent messages cannot overtake it.
+const SOCKET_BUFFER: Duration = Duration::from_millis(100);
 
 enum Packet {
-    Control(Message),
+    Control(Message, Urgency),
     Dataflow(Bytes),
 }
 
@@ -33,6 +35,30 @@ struct Machine {
     /// See [`World::slow_down`].
     computes_every: u64,
     listens_every: u64,
+    /// See [`World::cap_link`].
+    uplink: Option<Uplink>,
+}
+
+/// A machine's way out, where that has a finite speed.
+#[derive(Clone, Copy)]
+struct Uplink {
+    bytes_per_second: f64,
+    /// When it will have sent all that it has been given.
+    idle_at: Duration,
+}
+
+impl Uplink {
+    /// Queues a packet, and returns when it will have left. Urgent ones overtake most of the queue.
+    fn send(&mut self, packet: &Packet, now: Duration) -> Duration {
+        let (bytes, queued) = match packet {
+            Packet::Control(message, Urgency::Bulk) => (message.size(), Duration::MAX),
+            Packet::Control(message, Urgency::Urgent) => (message.size(), SOCKET_BUFFER),
+            Packet::Dataflow(bytes) => (bytes.len(), SOCKET_BUFFER),
+        };
+        let time = Duration::from_secs_f64(bytes as f64 / self.bytes_per_second);
+        self.idle_at = self.idle_at.max(now) + time;
+        now + (self.idle_at - now).min(queued)
+    }
 }
 
 pub struct World {
@@ -44,6 +70,9 @@ pub struct World {
     /// The memory that a process is said to take for each worker that it holds.
     pub worker_bytes: u64,
     machines: Vec<Machine>,
+    /// Packets with their senders and receivers, by when they arrive.
+    in_flight: BTreeMap<Duration, Vec<(u32, u32, Packet)>>,
+    job: Dataflow,
     tune: fn(&mut Config),
     initial_nodes: u32,
     starts: u64,
@@ -53,12 +82,18 @@ pub struct World {
 
 impl World {
     pub fn new(nodes: u32, tune: fn(&mut Config)) -> World {
+        World::running(job::counting_by(1), nodes, tune)
+    }
+
+    pub fn running(job: Dataflow, nodes: u32, tune: fn(&mut Config)) -> World {
         let mut world = World {
             now: Duration::ZERO,
             cuts: BTreeSet::new(),
             generations: BTreeSet::new(),
             worker_bytes: 0,
+            in_flight: BTreeMap::new(),
             machines: (0..nodes).map(|_| Machine::default()).collect(),
+            job,
             tune,
             initial_nodes: nodes,
             starts: 0,
@@ -75,7 +110,7 @@ impl World {
     }
 
     pub fn start(&mut self, node: u32) {
-        self.start_running(node, job::counting_by(1));
+        self.start_running(node, self.job.clone());
     }
 
     pub fn start_running(&mut self, node: u32, dataflow: Dataflow) {
@@ -125,6 +160,12 @@ impl World {
     pub fn slow_down(&mut self, node: u32, computes_every: u64, listens_every: u64) {
         let machine = &mut self.machines[node as usize];
         (machine.computes_every, machine.listens_every) = (computes_every, listens_every);
+    }
+
+    /// Lets a node send only so many megabits a second.
+    pub fn cap_link(&mut self, node: u32, megabits: u32) {
+        let bytes_per_second = f64::from(megabits) * 1e6 / 8.0;
+        self.machines[node as usize].uplink = Some(Uplink { bytes_per_second, idle_at: self.now });
     }
 
     /// Has a node's machine say that it loses this much of its processor time.
@@ -212,14 +253,18 @@ impl World {
 
     fn step(&mut self) {
         self.now += STEP;
-        let mut sent = Vec::new();
         for (from, machine) in (0..).zip(&mut self.machines) {
             machine.measure_memory(self.worker_bytes);
-            let packets = machine.step(self.now, &self.expected);
-            sent.extend(packets.into_iter().map(|(to, packet)| (from, to.0, packet)));
+            for (to, packet) in machine.step(self.now, &self.expected) {
+                let at = machine.uplink.as_mut().map_or(self.now, |it| it.send(&packet, self.now));
+                self.in_flight.entry(at).or_default().push((from, to.0, packet));
+            }
             self.generations.extend(machine.seated.as_ref().map(|seated| seated.generation));
         }
-        for (from, to, packet) in sent {
+        let later = self.in_flight.split_off(&(self.now + STEP));
+        for (from, to, packet) in
+            std::mem::replace(&mut self.in_flight, later).into_values().flatten()
+        {
             let machine = &mut self.machines[to as usize];
             if machine.node.is_some() && !self.cuts.contains(&(from, to)) {
                 machine.inbox.push_back((NodeId(from), packet));
@@ -244,9 +289,9 @@ impl Machine {
         let arrived = if is_turn(self.listens_every) { self.inbox.len() } else { 0 };
         for (from, packet) in self.inbox.drain(..arrived) {
             match (packet, &self.seated) {
-                (Packet::Control(message), _) => node.receive(from, message, now),
+                (Packet::Control(message, _), _) => node.receive(from, message, now),
                 (Packet::Dataflow(bytes), Some(seated)) => {
-                    seated.seat_of(from).into_iter().for_each(|seat| {
+                    seated.rank_of(from).into_iter().for_each(|seat| {
                         seated.engine.receive(seat, bytes.clone());
                     });
                 }
@@ -264,7 +309,9 @@ impl Machine {
         node.set_free_disk(room as u64);
         for effect in node.poll(now) {
             match effect {
-                Effect::Send { to, message, .. } => sent.push((to, Packet::Control(message))),
+                Effect::Send { to, message, urgency } => {
+                    sent.push((to, Packet::Control(message, urgency)))
+                }
                 Effect::Disk { id, request: DiskRequest::PutFragment { bytes, reserve, .. } }
                     if bytes.len().max(reserve as usize) > room =>
                 {

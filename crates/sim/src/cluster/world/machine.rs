@@ -186,7 +186,7 @@ impl Process {
             }
             Packet::Dataflow(bytes) => {
                 if let Some(handle) = &self.engine
-                    && let Some(rank) = handle.seat_of(from)
+                    && let Some(rank) = handle.rank_of(from)
                 {
                     self.unread.push_back((rank, bytes));
                     self.read_packets();

@@ -1,4 +1,4 @@
-//! Overlays alone, on a network of fixed delay.
+//! Routers alone, on a network of fixed delay.
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -10,7 +10,7 @@ const STEP: Duration = Duration::from_millis(1);
 
 struct Network {
     chart: Chart,
-    overlays: Vec<Overlay>,
+    overlays: Vec<Router>,
     now: Duration,
     delay: Duration,
     in_flight: VecDeque<(Duration, NodeId, Effect)>,
@@ -39,7 +39,7 @@ impl Network {
     fn new(nodes: u32) -> Network {
         let ids = || (0..nodes).map(NodeId);
         let (now, delay, in_flight, cut, packets, delivered) = Default::default();
-        let overlays = ids().map(|id| Overlay::new(id, 7)).collect();
+        let overlays = ids().map(|id| Router::new(id, 7)).collect();
         let unsent = ids().map(|_| Vec::new()).collect();
         Network {
             chart: Chart { grid: Grid::new(ids(), 0) },

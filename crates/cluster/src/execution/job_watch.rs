@@ -1,6 +1,6 @@
-//! Tells the ledger that a seat's job has failed, or that it has passed an upgrade's trial.
+//! Tells the ledger that a member's job has failed, or that it has passed an upgrade's trial.
 //!
-//! The ledger acts on the first seat to say so, which changes the state that is read here. Until
+//! The ledger acts on the first member to say so, which changes the state that is read here. Until
 //! then each says it again now and then, so a request that was lost costs only time.
 
 use std::time::Duration;
@@ -9,15 +9,15 @@ use tidewater_dataflow::{Engine, Failure};
 use tidewater_ledger::{BuildStep, JobFailure};
 use tidewater_progress::Epoch;
 
-use crate::EngineHandle;
 use crate::config::planted;
 use crate::context::{Context, Waiter};
+use crate::driver::EngineHandle;
+use crate::timing::REPEAT_EVERY;
 
-const REPEAT_EVERY: Duration = Duration::from_secs(1);
 /// Every node keeps a failure's message, and a panic's may hold a whole batch.
 const MAX_MESSAGE_BYTES: usize = 1000;
 
-pub(crate) struct Verdict {
+pub(super) struct JobWatch {
     /// The epoch of the failure that this generation is trying again, if there is one.
     retries: Option<Epoch>,
     /// An epoch whose digest was not the one that the trial asks for.
@@ -25,13 +25,13 @@ pub(crate) struct Verdict {
     next_at: Duration,
 }
 
-impl Verdict {
+impl JobWatch {
     /// Prepares an engine that has not started.
-    pub fn watch(cx: &Context, engine: &mut Engine) -> Verdict {
+    pub fn new(cx: &Context, engine: &mut Engine) -> JobWatch {
         let retries = cx.state().builds().failure.as_ref().map(|failure| failure.epoch);
         engine.catch_panics();
         retries.into_iter().for_each(|last| engine.run_singly_through(last));
-        Verdict { retries, wrong_digest: None, next_at: cx.now }
+        JobWatch { retries, wrong_digest: None, next_at: cx.now }
     }
 
     /// Whether a digest that has just been computed may be announced. Once one may not, none may.
@@ -47,10 +47,10 @@ impl Verdict {
         self.wrong_digest.is_none()
     }
 
-    /// `unfinished` is the first epoch that the seat has not completed, once it has started.
-    pub fn tell(&mut self, cx: &mut Context, seated: &EngineHandle, unfinished: Option<Epoch>) {
+    /// `unfinished` is the first epoch that the member has not completed, once it has started.
+    pub fn tell(&mut self, cx: &mut Context, handle: &EngineHandle, unfinished: Option<Epoch>) {
         if cx.now >= self.next_at
-            && let Some(step) = self.step(cx, seated, unfinished)
+            && let Some(step) = self.step(cx, handle, unfinished)
         {
             self.next_at = cx.now + REPEAT_EVERY;
             cx.request(Waiter::Nobody, |ledger, now| ledger.take_build_step(step, now));
@@ -60,13 +60,13 @@ impl Verdict {
     fn step(
         &self,
         cx: &Context,
-        seated: &EngineHandle,
+        handle: &EngineHandle,
         unfinished: Option<Epoch>,
     ) -> Option<BuildStep> {
         let builds = cx.state().builds();
-        let Some(failure) = self.wrong_digest.clone().or_else(|| seated.engine.failure()) else {
+        let Some(failure) = self.wrong_digest.clone().or_else(|| handle.engine.failure()) else {
             let has_passed = builds.trial().is_some() && builds.is_fenced(unfinished?);
-            return has_passed.then_some(BuildStep::Passed(seated.generation));
+            return has_passed.then_some(BuildStep::Passed(handle.generation));
         };
         let Failure { operator, epoch, mut message } = failure;
         message.truncate(message.floor_char_boundary(MAX_MESSAGE_BYTES));
@@ -75,6 +75,6 @@ impl Verdict {
         let is_known = builds.halting_failure().is_some_and(|known| known.epoch <= epoch);
         let failure = JobFailure { operator, epoch, message, is_repeated };
         let is_news = !is_known && !planted!(cx, IgnoredFailure);
-        is_news.then_some(BuildStep::Failed(seated.generation, failure))
+        is_news.then_some(BuildStep::Failed(handle.generation, failure))
     }
 }

@@ -1,3 +1,0 @@
-//! Decides whether input is taken.
-
-pub(crate) mod door;

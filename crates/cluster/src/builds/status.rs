@@ -1,0 +1,97 @@
+//! Stops a node of the wrong build, and puts the ledger's record of builds into words.
+
+use std::time::Duration;
+
+use tidewater_ledger::{Build, Builds, Handover, JobFailure};
+use tidewater_progress::Epoch;
+
+use crate::context::Context;
+use crate::driver::Effect;
+use crate::timing::WRONG_BUILD_STOPS_AFTER;
+
+/// The cluster's build, and whatever is stopping it or replacing it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct BuildStatus {
+    /// The only build that may run.
+    pub build: Build,
+    /// The first epoch after the last job change.
+    pub job_since: Epoch,
+    /// The failure that has halted the job, if one has.
+    pub failure: Option<JobFailure>,
+    /// The build that is to take over.
+    pub next: Option<Build>,
+    /// The first epoch that is held back by either of those.
+    pub fence: Option<Epoch>,
+    /// What that epoch is waiting for, in words.
+    pub waiting_for: Option<String>,
+    /// Whether that is an operator's `--force`.
+    pub needs_force: bool,
+    /// Why the last upgrade was undone.
+    pub rejection: Option<String>,
+}
+
+/// Stops a node that has been refused for long enough.
+#[derive(Default)]
+pub(crate) struct WrongBuildTimer {
+    since: Option<Duration>,
+}
+
+impl WrongBuildTimer {
+    pub fn tick(&mut self, cx: &mut Context) {
+        let Some(wrong) = cx.wrong_build() else { return self.since = None };
+        if cx.now >= *self.since.get_or_insert(cx.now) + WRONG_BUILD_STOPS_AFTER {
+            cx.effects.push(Effect::Stop(match &cx.state().builds().rejection {
+                Some(why) => format!("an upgrade was undone ({why}): {wrong}"),
+                None => wrong.to_string(),
+            }));
+        }
+    }
+}
+
+impl BuildStatus {
+    /// What the ledger's record comes to.
+    pub fn of(builds: &Builds) -> BuildStatus {
+        BuildStatus {
+            build: builds.current,
+            job_since: builds.job_since,
+            failure: builds.halting_failure().cloned(),
+            next: match builds.handover {
+                Some(Handover::JobChange(next) | Handover::Upgrade(next)) => Some(next),
+                Some(Handover::Trial { .. }) | None => None,
+            },
+            fence: builds.fence.map(|fence| fence.epoch),
+            waiting_for: waiting_for(builds),
+            needs_force: builds.needs_force(),
+            rejection: builds.rejection.clone(),
+        }
+    }
+}
+
+fn waiting_for(builds: &Builds) -> Option<String> {
+    let (fence, current) = (builds.fence?, builds.current);
+    let epoch = fence.epoch;
+    let step = match &builds.handover {
+        _ if builds.needs_force() => format!(
+            "a node has restarted or left since epoch {epoch} closed, and may have announced it; \
+             if no client has heard of that epoch, run a mended build's \
+             `change-job --give-up {epoch} --force`"
+        ),
+        _ if fence.poll.is_some() => format!(
+            "asking every node whether it has announced epoch {epoch}; if one is down, and no \
+             client has heard of that epoch, run a mended build's \
+             `change-job --give-up {epoch} --force`"
+        ),
+        None => "run a mended build's `change-job` or `upgrade`, or `resume` to try again".into(),
+        Some(Handover::JobChange(next)) => format!(
+            "build {current} is finishing and saving the epochs before {epoch}, for build {next}"
+        ),
+        Some(Handover::Upgrade(next)) => format!(
+            "build {current} is finishing the epochs before {epoch}, for build {next} to match"
+        ),
+        Some(Handover::Trial { previous, digests }) => format!(
+            "build {current} is on trial, and must give the last {} digests of build {previous}",
+            digests.len()
+        ),
+    };
+    Some(builds.halting_failure().map(|failure| format!("{failure}; {step}")).unwrap_or(step))
+}

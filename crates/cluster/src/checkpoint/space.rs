@@ -1,0 +1,83 @@
+//! Whether the cluster's disks have room for more input, and for the checkpoint that would trim it.
+
+use tidewater_ledger::{Urgency, fragments_needed, holders_required};
+use tidewater_progress::Epoch;
+
+use super::cost::{SavePlan, input_worth_trimming, saved_bytes};
+use crate::announce::Announcer;
+use crate::context::Context;
+use crate::timing::USUAL_PERIOD;
+
+/// A disk with less room than this has none.
+const MIN_FREE_DISK: u64 = 1 << 20;
+
+/// The leader's picture of the voters' disks.
+pub(crate) struct DiskSpace {
+    /// The free bytes of each disk that works, the least first.
+    free: Vec<u64>,
+    /// How many voters are there.
+    present: u32,
+}
+
+impl DiskSpace {
+    pub fn new(mut free: Vec<u64>, present: u32) -> DiskSpace {
+        free.sort_unstable();
+        DiskSpace { free, present }
+    }
+
+    /// The free space that at least `count` nodes have, or all of them if they are fewer.
+    fn free_on(&self, count: usize) -> u64 {
+        self.free.get(self.free.len().saturating_sub(count)).copied().unwrap_or(u64::MAX)
+    }
+
+    /// Whether a majority's disks still have the room that they keep for the next checkpoint.
+    pub fn has_room_for_input(&self, cx: &Context) -> bool {
+        self.free_on(cx.majority()) >= cx.state().checkpoint_reserve().max(MIN_FREE_DISK)
+    }
+
+    /// Whether input waits for a checkpoint, for which there is still some room.
+    pub fn has_only_the_reserve(&self, cx: &Context) -> bool {
+        self.free_on(cx.majority()) >= MIN_FREE_DISK && !self.has_room_for_input(cx)
+    }
+
+    /// The room that the next checkpoint would leave, if it would fit.
+    pub fn slack(&self, cx: &Context, announcer: &Announcer) -> Option<u64> {
+        // A little larger than the last, or more if much input has come since.
+        let expected =
+            (saved_bytes(cx) + saved_bytes(cx) / 8).max(cx.state().retained_batch_bytes());
+        self.room(cx).checked_sub(expected + self.input_while_saving(cx, announcer))
+    }
+
+    /// Whether the dead nodes could soon no longer be removed. That would make room, since data is
+    /// then coded more finely, but it first takes a second copy of everything.
+    pub fn is_last_chance_to_shrink(&self, cx: &Context) -> bool {
+        let (present, bytes) = (self.present, saved_bytes(cx) + cx.state().retained_batch_bytes());
+        let k_among = |nodes: u32| fragments_needed(nodes, present.min(nodes), Urgency::Bulk);
+        let could_shrink_to = |nodes| {
+            let k = k_among(nodes).unwrap_or(1);
+            self.free_on(holders_required(nodes, k) as usize) >= (bytes + bytes / 8) / u64::from(k)
+        };
+        let would_help = k_among(cx.voters()).is_some_and(|k| k_among(present) > Some(k));
+        // A minority whose disks are full must not stop input. They could be removed as well.
+        would_help && !could_shrink_to(present) && !could_shrink_to(cx.majority() as u32)
+    }
+
+    /// The input that will need room before the checkpoint can trim any. It matters when so few nodes
+    /// are left that saving takes minutes.
+    fn input_while_saving(&self, cx: &Context, announcer: &Announcer) -> u64 {
+        let saving = SavePlan::of(cx, 1.0 / f64::from(self.present.max(1))).duration();
+        let last_closed = cx.state().open_epoch().0.checked_sub(1).map(Epoch);
+        let bytes =
+            last_closed.and_then(|epoch| cx.state().epoch(epoch)).map(|record| record.bytes);
+        // So large an epoch says nothing of the next.
+        let Some(bytes) = bytes.filter(|&bytes| bytes < input_worth_trimming(cx)) else { return 0 };
+        (bytes as f64 * saving.div_duration_f64(announcer.idle.period().max(USUAL_PERIOD))) as u64
+    }
+
+    /// How much more data the cluster can store. With `k` fragments to decode, each holder stores
+    /// one `k`th, and `k` more holders are needed than there are nodes in a minority.
+    fn room(&self, cx: &Context) -> u64 {
+        let k = fragments_needed(cx.voters(), self.present, Urgency::Bulk).unwrap_or(1);
+        self.free_on(holders_required(cx.voters(), k) as usize).saturating_mul(k.into())
+    }
+}

@@ -1,0 +1,139 @@
+//! Every node's part in health: it measures itself, pings the others, and tells the leader.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidewater_ledger::NodeId;
+
+use super::FlapDamping;
+use super::links::LinkProber;
+use super::meter::Meter;
+use crate::announce::Announcer;
+use crate::context::Context;
+use crate::execution::Runtime;
+use crate::overlay::Aggregator;
+use crate::placement::{Cause, Plan};
+use crate::protocol::{Backpressure, Body, Heartbeat, HeartbeatReply};
+
+#[derive(Default)]
+pub(crate) struct Monitor {
+    meter: Meter,
+    prober: LinkProber,
+    aggregator: Aggregator,
+    next_heartbeat: Duration,
+    /// The leader's latest news, and when it expires.
+    news: HeartbeatReply,
+    news_until: Duration,
+    /// Until when this node's last failure to store a batch counts as recent.
+    failing_until: Duration,
+    /// Both are kept in case this node comes to lead. `refusals` says when each node last refused a
+    /// connection.
+    pub damping: FlapDamping,
+    pub refusals: BTreeMap<NodeId, Duration>,
+    /// What the driver has said of the disk. Its room is unlimited until then.
+    pub free_disk: Option<u64>,
+    pub has_quarantine: bool,
+}
+
+impl Monitor {
+    pub fn news(&self) -> &HeartbeatReply {
+        &self.news
+    }
+
+    pub fn set_stolen_time(&mut self, percent: u8) {
+        self.meter.stolen_percent = percent;
+    }
+
+    pub fn failed_to_store(&mut self, cx: &Context) {
+        self.failing_until = cx.now + cx.config.failure_timeout;
+    }
+
+    /// A generation has been committed with this plan.
+    pub fn note_plan(&mut self, plan: Plan, now: Duration) {
+        for (node, cause) in plan.blamed {
+            self.damping.blame(node, cause, now);
+            self.prober.must_sweep |= cause == Cause::Partitioned;
+        }
+    }
+
+    /// Takes a message that concerns it, and gives back any other.
+    pub fn receive(&mut self, cx: &mut Context, from: NodeId, body: Body) -> Option<Body> {
+        match body {
+            Body::Ping { sent_micros } => cx.send(from, Body::Pong { sent_micros }),
+            Body::Pong { sent_micros: None } => self.prober.answered(from),
+            Body::Pong { sent_micros: Some(sent) } => self.meter.answered(cx, sent),
+            // A node that has not caught up takes no part in anything else.
+            other if cx.ledger.incarnation().is_none() => return Some(other),
+            Body::HeartbeatToRelay(heartbeat) => self.aggregator.gather(from, *heartbeat),
+            Body::HeartbeatReply { reply, is_relayed } => {
+                if !is_relayed {
+                    self.aggregator.pass_on(cx, &reply);
+                }
+                (self.news, self.news_until) = (reply, cx.now + cx.timings.reply_expiry);
+            }
+            Body::BypassRelay => {
+                self.aggregator.go_direct(cx.now);
+                self.beat_at_once();
+            }
+            other => return Some(other),
+        }
+        None
+    }
+
+    pub fn beat_at_once(&mut self) {
+        self.next_heartbeat = Duration::ZERO;
+    }
+
+    /// Sends a heartbeat if one is due.
+    pub fn beat(&mut self, cx: &mut Context, announcer: &Announcer, runtime: Option<&Runtime>) {
+        self.meter.note_uploads(cx);
+        if cx.now >= self.next_heartbeat
+            && cx.wrong_build().is_none()
+            && let (Some(leader), Some(incarnation)) = (cx.ledger.leader(), cx.ledger.incarnation())
+        {
+            self.next_heartbeat = cx.now + cx.config.heartbeat_interval;
+            let heartbeat = Heartbeat {
+                incarnation,
+                build: cx.config.ledger.build,
+                position: cx.position(),
+                unannounced: announcer.retained().unannounced(),
+                member: runtime.map(|runtime| runtime.status(cx)),
+                unreachable: self.prober.unreachable(),
+                wants_another_leader: self.cannot_store(cx.now)
+                    && self.prober.hears_more_than_the_leader,
+                signals: self.meter.signals(),
+                free_disk: self.free_disk.unwrap_or(u64::MAX),
+                memory: cx.memory_status(),
+                has_quarantine: self.has_quarantine,
+                mismatch: announcer.mismatch,
+                poll_answer: announcer.answer_poll(cx),
+            };
+            self.aggregator.send(cx, leader, heartbeat);
+            self.meter.ping(cx);
+        }
+    }
+
+    /// Pinging everyone would add to an overload, so while `is_overloaded` that waits.
+    pub fn tick(&mut self, cx: &mut Context, runtime: Option<&Runtime>, is_overloaded: bool) {
+        let cannot_store = self.cannot_store(cx.now);
+        // Only a leader can act on what the pings find.
+        if cx.ledger.leader().is_some() {
+            let silence = self.meter.signals().innocent_silence();
+            self.prober.probe(cx, silence, is_overloaded, |cx| match runtime {
+                _ if cannot_store => Some(cx.state().membership().nodes().collect()),
+                Some(runtime) => runtime.is_stalled(cx).then(|| runtime.awaited_nodes(cx)),
+                None => Some(Vec::new()),
+            });
+        }
+        let (busy_workers, workers) = runtime.map_or((0, 0), Runtime::load);
+        self.meter.sample_load(busy_workers, workers);
+        if cx.now >= self.news_until {
+            self.news = HeartbeatReply::default();
+        }
+    }
+
+    /// Whether input is being refused for want of disks to put it on.
+    fn cannot_store(&self, now: Duration) -> bool {
+        self.news.backpressure == Some(Backpressure::Disk) || now < self.failing_until
+    }
+}

@@ -1,0 +1,544 @@
+//! The node itself: it owns the parts, hands each event to the one that it concerns, and steps them.
+
+use std::time::Duration;
+
+use tidewater_ledger::{
+    self as ledger, Availability, BuildStep, DiskId, DiskResult, FolderId, FormError, Ledger,
+    Member, NewBatch, NewBuild, NodeId, Part, Resize, StartError, StateEvent, Stored, Ticket,
+};
+use tidewater_progress::{Epoch, Generation, Rank};
+
+use crate::admission;
+use crate::announce::Announcer;
+use crate::builds::WrongBuildTimer;
+use crate::config::Config;
+use crate::context::{Context, Waiter};
+use crate::driver::{BuildEngine, Effect, Outcome, TaskDone, Work};
+use crate::execution::Runtime;
+use crate::health::{Monitor, NotServing, Readiness, Unready};
+use crate::leader::Leader;
+use crate::overlay::Router;
+use crate::placement::Plan;
+use crate::protocol::{Announcements, Ask, Backpressure, Body, Failure, Message, Reply, Wire};
+use crate::query::{Answerer, Asker};
+use crate::status::{GenerationStatus, Status};
+use crate::timing::REPAIR_CYCLE;
+
+/// One node's logic, as a single-threaded state machine.
+///
+/// Events and requests only record. After each, or after a burst of them, the driver calls
+/// [`poll`](Node::poll) and carries out the effects; and it polls by [`wake_at`](Node::wake_at)
+/// in any case. Every request is answered exactly once, by a timeout if need be.
+pub struct Node {
+    cx: Context,
+    build: BuildEngine,
+    announcer: Announcer,
+    asker: Asker,
+    answerer: Answerer,
+    monitor: Monitor,
+    router: Router,
+    readiness: Readiness,
+    wrong_build: WrongBuildTimer,
+    /// Present while this node is a member of a generation.
+    runtime: Option<Runtime>,
+    /// The newest generation that it has joined. None is joined twice.
+    joined: Option<Generation>,
+    /// Present while this node leads the ledger.
+    leader: Option<Leader>,
+    /// The last leader that this node followed, or was.
+    last_leader: Option<NodeId>,
+    /// The epoch that was open when this start was recorded. Any earlier one may have been
+    /// announced to a client before then, by this node or another.
+    open_at_start: Option<Epoch>,
+    /// When this node last had no backlog of announcements.
+    kept_up_at: Duration,
+    next_ticket: u64,
+    next_tick: Duration,
+}
+
+/// Starting, and what clients ask.
+impl Node {
+    /// Starts a node from what its disk holds. `seed` must be fresh randomness at every start.
+    pub fn new(
+        mut config: Config,
+        stored: Stored,
+        build: BuildEngine,
+        seed: u64,
+        now: Duration,
+    ) -> Result<Node, StartError> {
+        assert!(config.workers > 0, "a job needs a worker");
+        assert!((1..=config.ledger.nodes).contains(&config.replicas), "a replica needs a node");
+        config.ledger.bulk_bytes_per_node = config.checkpoints.every_bytes_per_node;
+        let ledger = Ledger::new(config.ledger.clone(), stored, seed, now)?;
+        Ok(Node {
+            router: Router::new(config.ledger.node, seed),
+            cx: Context::new(config, ledger, now),
+            build,
+            announcer: Announcer::default(),
+            asker: Asker::new(seed.wrapping_mul(0x9E37_79B9_7F4A_7C15)),
+            answerer: Answerer::default(),
+            monitor: Monitor::default(),
+            readiness: Readiness::default(),
+            wrong_build: WrongBuildTimer::default(),
+            runtime: None,
+            joined: None,
+            leader: None,
+            last_leader: None,
+            open_at_start: None,
+            kept_up_at: now,
+            next_ticket: 0,
+            next_tick: now,
+        })
+    }
+
+    /// Forms a cluster, as [`Ledger::form`] does. The outcome is known at once.
+    pub fn form(&mut self, folders: Vec<FolderId>) -> Result<(), FormError> {
+        self.cx.ledger.form(folders)
+    }
+
+    /// Offers a batch. The answer is [`Reply::Acknowledged`].
+    pub fn submit(&mut self, batch: NewBatch, now: Duration) -> Ticket {
+        let ticket = self.begin_request(now);
+        // Another build may encode the same rows differently.
+        let wrong_build = self.cx.wrong_build().map(Failure::WrongBuild);
+        match wrong_build.map_or_else(|| self.admission().map_err(Failure::Backpressure), Err) {
+            Ok(()) => {
+                self.cx.request(Waiter::Submit(ticket), |ledger, now| ledger.submit(batch, now));
+            }
+            Err(failure) => self.cx.answer(ticket, Err(failure)),
+        }
+        ticket
+    }
+
+    /// Closes an epoch, or votes to. The answer is [`Reply::Closed`].
+    pub fn close(&mut self, epoch: Epoch, part: Option<Part>, now: Duration) -> Ticket {
+        let ticket = self.begin_request(now);
+        self.cx.request(Waiter::Close(ticket, epoch), |ledger, now| ledger.close(epoch, part, now));
+        ticket
+    }
+
+    /// Begins to add or remove nodes. The answer is [`Reply::Resizing`].
+    pub fn resize(&mut self, resize: Resize, now: Duration) -> Ticket {
+        let ticket = self.begin_request(now);
+        self.cx.request(Waiter::Resize(ticket), |ledger, now| ledger.resize(resize, now));
+        ticket
+    }
+
+    /// Begins a handover to another build. With `None`, calls off any, and has the job try a failed
+    /// epoch again. The answer is [`Reply::Recorded`].
+    pub fn change_build(&mut self, new: Option<NewBuild>, now: Duration) -> Ticket {
+        let (ticket, step) =
+            (self.begin_request(now), new.map_or(BuildStep::Resume, BuildStep::Request));
+        self.cx.request(Waiter::Build(ticket), |ledger, now| ledger.take_build_step(step, now));
+        ticket
+    }
+
+    /// Starts a look-up, which waits for a closed epoch to complete, and through a recovery.
+    /// The answer is [`Reply::Answers`]. Retention is the job's to check.
+    pub fn ask(&mut self, ask: Ask, now: Duration) -> Ticket {
+        let ticket = self.begin_request(now);
+        self.asker.ask(&mut self.cx, &self.announcer, ticket, ask);
+        ticket
+    }
+
+    fn begin_request(&mut self, now: Duration) -> Ticket {
+        self.cx.now = now;
+        self.next_ticket += 1;
+        Ticket(self.next_ticket)
+    }
+
+    /// The node's copy of the ledger.
+    pub fn ledger(&self) -> &Ledger {
+        &self.cx.ledger
+    }
+
+    /// The announcements that this node retains.
+    pub fn announcements(&self) -> &Announcements {
+        self.announcer.retained()
+    }
+
+    /// Whether this node may tell a client which epoch is the latest.
+    pub fn serving(&self) -> Result<(), NotServing> {
+        if let Some(epoch) = self.announcer.mismatch.or(self.announcer.mismatch_elsewhere) {
+            return Err(NotServing::Mismatch(epoch));
+        }
+        if let Some(wrong) = self.cx.wrong_build() {
+            return Err(NotServing::WrongBuild(wrong));
+        }
+        // No client was told of an epoch behind a proven fence, however long ago it closed.
+        let fence = self.cx.state().builds().proven_fence();
+        let needed = self.open_at_start.map(|open| open.min(fence.unwrap_or(open)));
+        match (self.cx.ledger.availability(), needed) {
+            (Availability::Ready, Some(open)) if self.announcements().unannounced() >= open => {
+                Ok(())
+            }
+            (Availability::Ready, Some(open)) => {
+                Err(NotServing::Replaying { until: Epoch(open.0 - 1) })
+            }
+            (Availability::Ready, None) => Err(NotServing::Ledger(Availability::CatchingUp)),
+            (standing, _) => Err(NotServing::Ledger(standing)),
+        }
+    }
+
+    /// Whether this node serves and its own log and fragments are whole. One that has not been
+    /// polled lately, as after a pause, cannot know, and so is not.
+    pub fn ready(&self, now: Duration) -> Result<(), Unready> {
+        self.readiness.judge(self.serving(), &self.cx.ledger, now)
+    }
+
+    /// Whether input is being taken, so that a server can refuse before reading a body.
+    pub fn admission(&self) -> Result<(), Backpressure> {
+        admission::check(&self.cx, &self.announcer, self.runtime.as_ref(), self.monitor.news())
+    }
+
+    /// This node's view of the cluster.
+    pub fn status(&self) -> Status {
+        Status::of(
+            self.serving().err(),
+            self.ready(self.cx.now).err(),
+            self.admission().err(),
+            &self.cx,
+            &self.announcer,
+            self.runtime.as_ref(),
+            self.monitor.news(),
+        )
+    }
+
+    /// Each replica's latest generation that is newer than `known`, oldest first, for a log. One with
+    /// no nodes has stopped its replica.
+    pub fn generations_after(&self, known: Option<Generation>) -> Vec<GenerationStatus> {
+        let records = (0..self.cx.config.replicas).filter_map(|it| self.cx.state().generation(it));
+        let mut new = Vec::from_iter(records.filter(|record| Some(record.generation) > known));
+        new.sort_by_key(|record| record.generation);
+        new.into_iter().map(GenerationStatus::of).collect()
+    }
+}
+
+/// What the driver tells it.
+impl Node {
+    /// A message has come from another node.
+    pub fn receive(&mut self, from: NodeId, message: Message, now: Duration) {
+        self.cx.now = now;
+        match message.0 {
+            Wire::Direct(body) => self.on_message(from, body),
+            Wire::Bundle(bundle) => {
+                for (sender, body) in self.router.receive(from, bundle, now) {
+                    self.on_message(sender, body);
+                }
+            }
+        }
+    }
+
+    /// A connection to `node` was refused, so its process has probably ended. It is only a hint,
+    /// which saves waiting out the silence.
+    pub fn refused(&mut self, node: NodeId) {
+        self.cx.ledger.refused(node);
+        self.monitor.refusals.insert(node, self.cx.now);
+        if let Some(leader) = &mut self.leader {
+            leader.detector.refused(node);
+        }
+    }
+
+    /// A connection has been made, and `hello` came over it. It carries nothing else until an
+    /// [`Effect::Open`]. The hello for the other end is [`Ledger::hello`].
+    pub fn connected(
+        &mut self,
+        connection: ledger::NewConnection,
+        hello: &ledger::Hello,
+        now: Duration,
+    ) {
+        self.cx.now = now;
+        self.cx.ledger.connected(connection, hello, now);
+    }
+
+    /// The disk has answered an [`Effect::Disk`].
+    pub fn disk_done(&mut self, id: DiskId, result: DiskResult, now: Duration) {
+        self.cx.now = now;
+        self.cx.ledger.disk_done(id, result, now);
+    }
+
+    /// Something else has changed the fragments on this node's disk.
+    pub fn suspect_disk(&mut self) {
+        self.cx.ledger.suspect_disk();
+    }
+
+    /// Tells the node how many more bytes its fragment store can take. Unlimited until called.
+    pub fn set_free_disk(&mut self, bytes: u64) {
+        self.monitor.free_disk = Some(bytes);
+    }
+
+    /// Tells the node whether its disk has a [quarantined](Effect::Quarantine) copy, so that
+    /// every node's status can name it.
+    pub fn set_has_quarantine(&mut self, has_quarantine: bool) {
+        self.monitor.has_quarantine = has_quarantine;
+    }
+
+    /// Tells the node how much memory its process takes. A driver that sets a budget must
+    /// call this before the first poll, and about ten times a second from then on.
+    pub fn set_used_memory(&mut self, bytes: u64) {
+        self.cx.memory.set_used(bytes);
+        self.forecast_memory();
+    }
+
+    /// Tells the node what share of the processor time that its machine wants goes to other
+    /// tenants, in percent. A machine that loses much is given fewer workers.
+    pub fn set_stolen_time(&mut self, percent: u8) {
+        self.monitor.set_stolen_time(percent);
+    }
+
+    /// The task of an [`Effect::Run`] has finished.
+    pub fn task_done(&mut self, done: TaskDone, now: Duration) {
+        self.cx.now = now;
+        let cx = &mut self.cx;
+        match done.0 {
+            Outcome::Ledger(done) => cx.ledger.task_done(done, now),
+            Outcome::Restored(generation) => {
+                if let Some(runtime) = runtime_in(&mut self.runtime, generation) {
+                    runtime.restored();
+                }
+            }
+            Outcome::Saved { cut, worker, saved } => {
+                if let Some(runtime) = runtime_in(&mut self.runtime, cut.generation) {
+                    runtime.saved(cx, cut, worker, saved);
+                }
+            }
+            Outcome::Answered { asker, answer } => self.answerer.answered(cx, asker, answer),
+            Outcome::Ended => {}
+        }
+    }
+
+    fn on_message(&mut self, from: NodeId, body: Body) {
+        let cx = &mut self.cx;
+        let Some(body) = self.monitor.receive(cx, from, body) else { return };
+        match body {
+            Body::Ledger(message) => cx.ledger.receive(from, message, cx.now),
+            // A node that has not caught up takes no part in anything else.
+            _ if self.open_at_start.is_none() => {}
+            Body::Heartbeats(heartbeats) => {
+                if let Some(leader) = &mut self.leader {
+                    leader.receive(cx, from, heartbeats, self.announcer.retained());
+                }
+            }
+            Body::Wanted(epoch) => {
+                cx.send(from, Body::Missed(self.announcer.retained().since(epoch)));
+            }
+            Body::Completed(completed) => self.announcer.completed(cx, &completed),
+            Body::Missed(list) => self.announcer.learn(cx, &list),
+            Body::Question(question) => self.answerer.receive(from, question, cx.now),
+            Body::Answer(answer) => self.asker.receive(cx, from, answer),
+            // The rest are the monitor's.
+            _ => {}
+        }
+    }
+
+    fn on_ledger_effect(&mut self, effect: ledger::Effect) {
+        let effects = &mut self.cx.effects;
+        match effect {
+            ledger::Effect::Send { to, message, urgency } => {
+                effects.push(Effect::Send { to, message: Body::Ledger(message).into(), urgency });
+            }
+            ledger::Effect::Disk { id, request } => effects.push(Effect::Disk { id, request }),
+            ledger::Effect::Open(connection) => effects.push(Effect::Open(connection)),
+            ledger::Effect::DropQueued => effects.push(Effect::DropQueued),
+            ledger::Effect::Stop(why) => effects.push(Effect::Stop(why)),
+            ledger::Effect::Quarantine(why) => effects.push(Effect::Quarantine(why)),
+            ledger::Effect::Run(task) => self.cx.run(Work::Ledger(task)),
+            ledger::Effect::Answer { ticket, result } => self.on_ledger_answer(ticket, result),
+            ledger::Effect::Event(event) => self.on_state_event(event),
+        }
+    }
+
+    /// Events serve only to note when things happened. All else reads the ledger's state, which is
+    /// right even when a snapshot has skipped some events.
+    fn on_state_event(&mut self, event: StateEvent) {
+        match event {
+            _ if self.open_at_start.is_none() => {}
+            StateEvent::Closed(epoch) => self.announcer.closed(epoch, self.cx.now),
+            StateEvent::Generation(record) => {
+                self.monitor.note_plan(Plan::of(&record), self.cx.now)
+            }
+            _ => {}
+        }
+    }
+
+    fn on_ledger_answer(&mut self, ticket: Ticket, result: Result<ledger::Reply, ledger::Failure>) {
+        let cx = &mut self.cx;
+        match cx.waiters.remove(&ticket).expect("the ledger answers each request once") {
+            Waiter::Submit(client) => {
+                if let Err(ledger::Failure::NotStored { .. }) = result {
+                    self.monitor.failed_to_store(cx);
+                }
+                let result = result.map(|reply| match reply {
+                    ledger::Reply::Acknowledged(epoch) => Reply::Acknowledged(epoch),
+                    other => unreachable!("a batch was answered with {other:?}"),
+                });
+                cx.answer(client, result.map_err(Failure::Ledger));
+            }
+            Waiter::Close(client, epoch) => {
+                let result = result.map(|_| Reply::Closed(epoch < cx.state().open_epoch()));
+                cx.answer(client, result.map_err(Failure::Ledger));
+            }
+            Waiter::Resize(client) => {
+                let known = || cx.ledger.known_commit().expect("only a cluster can be resized");
+                cx.answer(client, result.map(|_| Reply::Resizing(known())).map_err(Failure::Ledger))
+            }
+            Waiter::Build(client) => {
+                cx.answer(client, result.map(|_| Reply::Recorded).map_err(Failure::Ledger))
+            }
+            Waiter::Lookup(client) if result.is_ok() => self.asker.caught_up(cx, client),
+            Waiter::Runtime(generation) => {
+                if let Some(runtime) = runtime_in(&mut self.runtime, generation) {
+                    runtime.answered(cx, ticket, result);
+                }
+            }
+            Waiter::Leader => {
+                if let Some(leader) = &mut self.leader {
+                    leader.is_proposing = false;
+                }
+            }
+            Waiter::Lookup(_) | Waiter::Nobody => {}
+        }
+    }
+}
+
+/// One poll, as a list of named steps.
+impl Node {
+    /// Does everything that is due, and returns the effects in order. Cheap when idle.
+    pub fn poll(&mut self, now: Duration) -> Vec<Effect> {
+        self.cx.now = now;
+        loop {
+            self.poll_ledger();
+            self.deliver_to_self();
+            if self.cx.ledger.incarnation().is_some() {
+                self.open_at_start.get_or_insert(self.cx.state().open_epoch());
+                self.announcer.follow_checkpoint(&mut self.cx);
+                self.announcer.follow_input(&self.cx);
+                self.follow_generations();
+                self.follow_leader();
+                self.advance_runtime();
+                if self.runtime.is_none() {
+                    // With no workers to measure, the forecast rests on the ledger alone.
+                    self.forecast_memory();
+                }
+                self.monitor.beat(&mut self.cx, &self.announcer, self.runtime.as_ref());
+            }
+            self.tick();
+            if !self.cx.ledger_is_due && self.cx.loopback.is_empty() {
+                self.readiness.observe(self.serving(), &self.cx.ledger, now);
+                let effects = std::mem::take(&mut self.cx.effects);
+                return self.router.dispatch(effects, &self.cx.ledger, now);
+            }
+        }
+    }
+
+    /// When to poll at the latest. Ask again after each poll.
+    pub fn wake_at(&self) -> Duration {
+        let runtime = self.runtime.as_ref().and_then(Runtime::wake_at).unwrap_or(Duration::MAX);
+        self.cx.ledger.wake_at().min(self.next_tick).min(self.router.wake_at()).min(runtime)
+    }
+
+    fn poll_ledger(&mut self) {
+        self.cx.ledger_is_due = false;
+        for effect in self.cx.ledger.poll(self.cx.now) {
+            self.on_ledger_effect(effect);
+        }
+    }
+
+    fn deliver_to_self(&mut self) {
+        while let Some(body) = self.cx.loopback.pop_front() {
+            self.on_message(self.cx.node(), body);
+        }
+    }
+
+    /// Leaves a generation that has been replaced, and joins one that names this run of the node.
+    fn follow_generations(&mut self) {
+        let cx = &mut self.cx;
+        if let Some(old) =
+            self.runtime.take_if(|old| cx.generation(old.handle.generation).is_none())
+        {
+            cx.effects.push(Effect::Engine(None));
+            cx.run(Work::Free(old.handle));
+        }
+        let is_free = self.runtime.is_none() && cx.wrong_build().is_none();
+        let Some(incarnation) = cx.ledger.incarnation().filter(|_| is_free) else { return };
+        let us = Member { node: cx.node(), incarnation };
+        let Some((record, rank)) = (cx.generations())
+            .filter(|record| Some(record.generation) > self.joined)
+            .find_map(|record| Some((record, record.members.iter().position(|&it| it == us)?)))
+        else {
+            return;
+        };
+        self.joined = Some(record.generation);
+        let record = record.clone();
+        let effect = match Runtime::begin(cx, &record, Rank(rank as u32), &mut self.build) {
+            Ok(runtime) => Effect::Engine(Some(self.runtime.insert(runtime).handle.clone())),
+            Err(error) => Effect::Stop(format!("the job's dataflow cannot be built: {error}")),
+        };
+        cx.effects.push(effect);
+    }
+
+    /// Takes up or lays down the leader's duties, and greets a new leader with a heartbeat at once.
+    fn follow_leader(&mut self) {
+        let (current, us) = (self.cx.ledger.leader(), self.cx.node());
+        if current != Some(us) || self.cx.wrong_build().is_some() {
+            self.leader = None;
+        } else if self.leader.is_none() {
+            let predecessor = self.last_leader.filter(|&last| last != us);
+            self.leader = Some(Leader::new(&self.cx, predecessor, &self.monitor));
+        }
+        if current.is_some() && current != self.last_leader {
+            self.last_leader = current;
+            self.monitor.beat_at_once();
+        }
+    }
+
+    fn advance_runtime(&mut self) {
+        self.announcer.mismatch_elsewhere = self.monitor.news().mismatch;
+        if let Some(runtime) = &mut self.runtime {
+            runtime.advance(&mut self.cx, &mut self.announcer, self.monitor.news());
+            self.answerer.advance(&mut self.cx, runtime);
+        }
+    }
+
+    fn forecast_memory(&mut self) {
+        let (cx, unannounced) = (&mut self.cx, self.announcer.retained().unannounced());
+        let is_current = |it: &Member| cx.state().incarnation(it.node) == Some(it.incarnation);
+        if let Some(holding) = self.runtime.as_ref().and_then(|it| it.holding(cx, unannounced)) {
+            cx.memory.follow_workers(&holding, cx.ledger.state());
+        } else if cx.generations().any(|record| record.members.iter().all(is_current)) {
+            cx.memory.leave_to_others();
+        } else {
+            cx.memory.follow_checkpoint(cx.ledger.state(), unannounced);
+        }
+    }
+
+    fn put_catching_up_first(&mut self) {
+        let (cx, unannounced) = (&mut self.cx, self.announcer.retained().unannounced());
+        let is_behind = unannounced.next().next() < cx.state().open_epoch();
+        self.kept_up_at = if is_behind { self.kept_up_at } else { cx.now };
+        let cycles = (cx.now - self.kept_up_at).div_duration_f64(REPAIR_CYCLE);
+        cx.ledger.give_way(is_behind && cycles.fract() < 0.8);
+    }
+
+    fn tick(&mut self) {
+        if self.cx.now < self.next_tick {
+            return;
+        }
+        self.put_catching_up_first();
+        let cx = &mut self.cx;
+        self.next_tick = cx.now + cx.timings.tick;
+        self.monitor.tick(cx, self.runtime.as_ref(), self.router.is_overloaded(cx.now));
+        self.wrong_build.tick(cx);
+        self.announcer.ask_around(cx);
+        self.asker.tick(cx, &self.announcer);
+        self.answerer.tick(cx);
+        if let Some(leader) = &mut self.leader {
+            leader.tick(cx, &self.announcer, &self.monitor.damping);
+        }
+    }
+}
+
+/// The runtime, unless what has just finished was begun for an earlier generation.
+fn runtime_in(runtime: &mut Option<Runtime>, generation: Generation) -> Option<&mut Runtime> {
+    runtime.as_mut().filter(|runtime| runtime.handle.generation == generation)
+}

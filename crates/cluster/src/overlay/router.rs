@@ -1,0 +1,176 @@
+//! Carries messages along the rows and columns of the [`Grid`], where that is sparse.
+//!
+//! ```text
+//!  sender ──bundle──▶ the corner that it shares with the receiver ──bundle──▶ receiver
+//!         ◀─receipt──                                             ◀─receipt──
+//! ```
+//!
+//! The rest of the node addresses whom it likes. Here each message for a node that is no neighbour
+//! becomes an envelope, and the envelopes for one neighbour share a bundle. A node then has about 2√N
+//! connections, and its packets are bounded by those, however many nodes it writes to or hears from.
+//!
+//! **If two nodes can talk directly, no third can keep them apart.** A neighbour that gives no
+//! receipt in time is *silent* until it does. A sender goes straight to the receiver when its relay
+//! is silent, and a relay whose way on is silent returns the envelope, for the sender to do the same.
+//! That needs neither a leader nor any agreement about who is alive.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tidewater_ledger::{Grid, Ledger, NodeId, Urgency};
+
+use super::hop::Hop;
+use crate::driver::Effect;
+use crate::protocol::{Body, Bundle, Envelope, Message, Wire};
+use crate::timing::{LATE_NEIGHBOUR_REMEMBERED, MOST_SLACK, SLACK_PER_LATE_NEIGHBOUR};
+
+/// So many neighbours that were given up on, and then answered, are a sign of overload.
+const LATE_NEIGHBOURS_IN_OVERLOAD: usize = 5;
+
+/// What the overlay needs to know of the cluster.
+pub(crate) trait Map {
+    fn grid(&self) -> &Grid;
+    /// This only helps to choose between two corners.
+    fn seems_up(&self, node: NodeId) -> bool;
+}
+
+impl Map for Ledger {
+    fn grid(&self) -> &Grid {
+        self.grid()
+    }
+
+    fn seems_up(&self, node: NodeId) -> bool {
+        self.reaches(node)
+    }
+}
+
+pub(crate) struct Router {
+    us: NodeId,
+    hops: BTreeMap<NodeId, Hop>,
+    /// Where hops begin to number their bundles. It is random, so that a receipt which was meant
+    /// for this node's last run confirms nothing.
+    first_number: u64,
+    /// The hops that have something to do, by when.
+    agenda: BTreeSet<(Duration, NodeId)>,
+    /// The neighbours that were only late when they were given up on, and until when that counts.
+    late_neighbours: BTreeMap<NodeId, Duration>,
+    effects: Vec<Effect>,
+}
+
+impl Router {
+    pub fn new(us: NodeId, seed: u64) -> Router {
+        let (hops, agenda, late_neighbours, effects) = Default::default();
+        Router { us, hops, first_number: seed, agenda, late_neighbours, effects }
+    }
+
+    /// Takes the messages that are to be relayed out of `effects`, and adds the bundles that are due.
+    pub fn dispatch(&mut self, effects: Vec<Effect>, map: &impl Map, now: Duration) -> Vec<Effect> {
+        let is_sparse = map.grid().is_sparse();
+        if !is_sparse && self.hops.is_empty() {
+            return effects;
+        }
+        for effect in effects {
+            match effect {
+                Effect::Send { to, message: Message(Wire::Direct(body)), urgency }
+                    if is_sparse && !body.tests_a_link() =>
+                {
+                    let envelope = Envelope { from: self.us, to, body };
+                    let mut corners = map.grid().corners(self.us, to);
+                    let relay = corners.clone().find(|&it| map.seems_up(it)).or(corners.next());
+                    self.send(envelope, relay, urgency);
+                }
+                other => self.effects.push(other),
+            }
+        }
+        while self.wake_at() <= now
+            && let Some((_, neighbour)) = self.agenda.pop_first()
+        {
+            self.attend_to(neighbour, now);
+        }
+        std::mem::take(&mut self.effects)
+    }
+
+    /// Does a relay's part, and returns the messages that are for this node, with their senders.
+    pub fn receive(&mut self, from: NodeId, bundle: Bundle, now: Duration) -> Vec<(NodeId, Body)> {
+        let urgency = bundle.urgency;
+        if self.hop(from).was_only_late(&bundle) {
+            self.late_neighbours.insert(from, now + LATE_NEIGHBOUR_REMEMBERED);
+        }
+        let mut ours = Vec::new();
+        for envelope in self.hop(from).receive(bundle, now) {
+            match (envelope.from == self.us, envelope.to == self.us) {
+                (true, true) => {}
+                (false, true) => ours.push((envelope.from, envelope.body)),
+                (true, false) => self.send(envelope, None, urgency),
+                (false, false) if self.hop(envelope.to).may_take() => {
+                    self.hop(envelope.to).queue(envelope, urgency);
+                }
+                (false, false) => self.give_back(envelope, urgency),
+            }
+        }
+        ours
+    }
+
+    /// Whether silence is, for now, likelier to mean overload than a broken link.
+    pub fn is_overloaded(&self, now: Duration) -> bool {
+        self.late_neighbours.values().filter(|&&until| now < until).count()
+            >= LATE_NEIGHBOURS_IN_OVERLOAD
+    }
+
+    /// When to dispatch again at the latest.
+    pub fn wake_at(&self) -> Duration {
+        self.agenda.first().map_or(Duration::MAX, |&(due, _)| due)
+    }
+
+    fn send(&mut self, envelope: Envelope, relay: Option<NodeId>, urgency: Urgency) {
+        match relay.filter(|&relay| self.hop(relay).may_take()) {
+            Some(relay) => self.hop(relay).queue(envelope, urgency),
+            None => {
+                let Envelope { to, body, .. } = envelope;
+                self.effects.push(Effect::Send { to, message: body.into(), urgency });
+            }
+        }
+    }
+
+    /// Returns an envelope that its next hop would not take to its sender, which may be this node.
+    fn give_back(&mut self, envelope: Envelope, urgency: Urgency) {
+        if envelope.from == self.us {
+            self.send(envelope, None, urgency);
+        } else {
+            self.hop(envelope.from).queue(envelope, urgency);
+        }
+    }
+
+    /// The hop is attended to at the next dispatch.
+    fn hop(&mut self, neighbour: NodeId) -> &mut Hop {
+        let hop = self.hops.entry(neighbour).or_insert_with(|| Hop::new(self.first_number));
+        if hop.on_agenda != Some(Duration::ZERO) {
+            if let Some(due) = hop.on_agenda.replace(Duration::ZERO) {
+                self.agenda.remove(&(due, neighbour));
+            }
+            self.agenda.insert((Duration::ZERO, neighbour));
+        }
+        hop
+    }
+
+    fn attend_to(&mut self, to: NodeId, now: Duration) {
+        self.late_neighbours.retain(|_, until| now < *until);
+        let slack = MOST_SLACK.min(SLACK_PER_LATE_NEIGHBOUR * self.late_neighbours.len() as u32);
+        let hop = self.hops.get_mut(&to).expect("hops are never dropped");
+        let undelivered = hop.give_up(now);
+        while let Some(bundle) = hop.next_bundle(now, slack) {
+            let (urgency, message) = (bundle.urgency, Message(Wire::Bundle(bundle)));
+            self.effects.push(Effect::Send { to, message, urgency });
+        }
+        hop.on_agenda = hop.wake_at();
+        self.agenda.extend(hop.on_agenda.map(|due| (due, to)));
+        // One that was already on its way back is dropped: its sender will miss our receipts.
+        for envelope in undelivered.into_iter().filter(|envelope| envelope.from != to) {
+            self.give_back(envelope, Urgency::Urgent);
+        }
+    }
+}
+
+#[cfg(test)]
+#[path = "router_tests.rs"]
+mod tests;

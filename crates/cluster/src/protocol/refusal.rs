@@ -1,0 +1,104 @@
+//! The reasons for which a node refuses input.
+
+use std::fmt::{self, Display};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_ledger::{Build, NodeId};
+
+/// The part of the budget that a node's forecast may reach. The rest is for the forecast's errors, and for
+/// saving a checkpoint, which has added 28% to the main job.
+const LIMIT_PERCENT: u64 = 75;
+
+/// Why the cluster is taking no input for now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
+pub enum Backpressure {
+    /// This node's engine has too much work queued.
+    #[error("node {0} has too much work queued; send the batch again shortly")]
+    Backlog(NodeId),
+    /// This many epochs are closed but not announced.
+    #[error("{0} closed epochs are not announced yet; send the batch again shortly")]
+    Unannounced(u64),
+    /// Too few nodes have any room on their disks but what they keep for the next checkpoint.
+    #[error(
+        "the cluster's disks are full until a checkpoint frees them, which needs the open epoch to \
+         close; if that does not help, free some space, or bring back or remove any dead nodes"
+    )]
+    Disk,
+    /// With more input, the job's state might not fit on the nodes that failures could leave.
+    #[error("{0}")]
+    Memory(Shortage),
+}
+
+impl Backpressure {
+    /// Whether it ends by itself as the job works, with no need of an operator or a close.
+    pub fn is_transient(self) -> bool {
+        matches!(self, Backpressure::Backlog(_) | Backpressure::Unannounced(_))
+    }
+}
+
+/// This node runs a build that the ledger does not allow.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "this program is build {ours}, but this cluster runs build {allowed}; start that one, and if \
+     this one is to replace it, run this one's `change-job` (if answers may differ) or `upgrade` \
+     (if they must not)"
+)]
+pub struct WrongBuild {
+    /// This node's.
+    pub ours: Build,
+    /// The cluster's.
+    pub allowed: Build,
+}
+
+/// One node's memory, in bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct MemoryStatus {
+    /// The most that the process may take.
+    pub budget: u64,
+    /// What it takes now.
+    pub used: u64,
+    /// What it would take on the fewest nodes, with all acknowledged input computed. This is 0 on a
+    /// node that holds too few workers to tell, and leaves it to the others.
+    pub needed: u64,
+}
+
+impl MemoryStatus {
+    /// The need above which input is refused.
+    pub fn limit(&self) -> u64 {
+        self.budget / 100 * LIMIT_PERCENT
+    }
+}
+
+/// The job may come to need more memory than a node can give it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Shortage {
+    /// The node with the smallest budget.
+    pub node: NodeId,
+    /// That budget, in bytes.
+    pub budget: u64,
+    /// The highest forecast of any node, in bytes.
+    pub needed: u64,
+}
+
+impl Shortage {
+    /// Workers are dealt evenly, and any node may be among the survivors. So the highest forecast
+    /// is held against the smallest budget.
+    pub(crate) fn among(nodes: &[(NodeId, MemoryStatus)]) -> Option<Shortage> {
+        let needed = nodes.iter().map(|(_, memory)| memory.needed).max()?;
+        let &(node, smallest) = nodes.iter().min_by_key(|(_, memory)| memory.budget)?;
+        (needed > smallest.limit()).then_some(Shortage { node, budget: smallest.budget, needed })
+    }
+}
+
+impl Display for Shortage {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (node, needed, budget) = (self.node, self.needed >> 20, self.budget >> 20);
+        write!(
+            f,
+            "memory is short: once all input is computed, and if a minority of nodes failed, node \
+             {node} could need {needed} MiB, which is over {LIMIT_PERCENT}% of its budget of \
+             {budget} MiB; close the open epoch, and if that does not help, add nodes or raise \
+             their --memory"
+        )
+    }
+}

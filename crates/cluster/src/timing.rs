@@ -1,0 +1,196 @@
+//! Every duration in this crate, with its reason.
+//!
+//! Three are settings: the latency target, the failure timeout and the heartbeat interval. Those that
+//! depend on a setting are in [`Timings`], and those that depend on the time between closes are
+//! functions of that `period`. None stands for the speed of a link or a disk, which is measured.
+
+use std::time::Duration;
+
+const fn millis(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+const fn seconds(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
+// The defaults of the settings.
+
+/// What the main job must meet.
+pub(crate) const LATENCY_TARGET: Duration = millis(300);
+/// It outlasts an election, and saves most of the needless generations that twice as long would.
+pub(crate) const FAILURE_TIMEOUT: Duration = millis(2500);
+/// A dozen heartbeats in a row must be lost before a node is given up.
+pub(crate) const HEARTBEAT_INTERVAL: Duration = millis(200);
+/// Long enough to wait out the loss of one node in a small cluster.
+pub(crate) const ASK_TIMEOUT: Duration = seconds(5);
+/// Replaying takes up to twice this, which leaves most of a recovery's time for the restore.
+pub(crate) const REPLAY_BUDGET: Duration = millis(1500);
+
+/// The durations that follow from the settings.
+#[derive(Clone, Copy)]
+pub(crate) struct Timings {
+    /// How often timers are looked at: a few times for each heartbeat.
+    pub tick: Duration,
+    /// Three missed heartbeats. One or two may merely have been lost.
+    pub heartbeat_overdue: Duration,
+    /// The leader repeats its reply for as long as it has news, so an old reply means nothing.
+    pub reply_expiry: Duration,
+    /// News of an announcement may cross with a heartbeat that takes two hops.
+    pub news_in_flight: Duration,
+    /// An epoch or a read that has got nowhere for this long is worth pinging about, this often.
+    pub stalled: Duration,
+    /// A node that is up answers pings, and so clears complaints about it, within this time.
+    pub complaints_clear: Duration,
+    /// The old leader had been silent for an election already when the new one took over.
+    pub predecessor_silence: Duration,
+    /// How long another node must want a different leader before this one resigns.
+    pub opposition: Duration,
+    /// However busy the cluster is, a node that is silent for this long is gone.
+    pub longest_failure_timeout: Duration,
+    /// How long before a close is due, and after if it does not come, background work stops.
+    pub close_margin: Duration,
+    /// How long background work waits for an epoch. A job that is always late needs checkpoints too.
+    pub longest_yield: Duration,
+}
+
+impl Timings {
+    pub fn new(
+        latency_target: Duration,
+        failure_timeout: Duration,
+        heartbeat: Duration,
+    ) -> Timings {
+        Timings {
+            tick: heartbeat / 4,
+            heartbeat_overdue: heartbeat * 3,
+            reply_expiry: heartbeat * 5,
+            news_in_flight: heartbeat * 2,
+            stalled: failure_timeout / 5,
+            complaints_clear: failure_timeout * 3 / 4,
+            predecessor_silence: failure_timeout * 2 / 3,
+            opposition: failure_timeout / 2,
+            longest_failure_timeout: failure_timeout * 4,
+            close_margin: latency_target / 2,
+            longest_yield: latency_target * 5 / 3,
+        }
+    }
+}
+
+// Closes.
+
+/// The default time between closes, assumed until two have been seen. A wrong guess costs little.
+pub(crate) const USUAL_PERIOD: Duration = seconds(1);
+
+/// Input that resumes after so long a silence owes nothing to the old rhythm.
+pub(crate) fn rhythm_forgotten(period: Duration) -> Duration {
+    period * 8
+}
+
+/// The most of a period that comes after the early cut-off, and the least that background work keeps.
+pub(crate) fn share_of_period(period: Duration) -> Duration {
+    period * 2 / 5
+}
+
+// Health.
+
+/// How long a recovery may take once faults have stopped. For this long it comes before checkpoints,
+/// and one that has taken no step for this long no longer counts as making progress.
+pub(crate) const RECOVERY_PROMISE: Duration = seconds(30);
+/// Round trips on a quiet network differ by this much for no lasting reason.
+pub(crate) const ROUND_TRIP_JITTER: Duration = millis(3);
+/// A leader whose round trips are this much too long delays each epoch by more than an election would.
+pub(crate) const SLOW_LEADER: Duration = millis(50);
+/// A relief has helped once every replica has been on time for this long.
+pub(crate) const RELIEF_PROOF: Duration = seconds(10);
+/// The wait after a relief that has not helped. It doubles with each further one.
+pub(crate) const RELIEF_BACKOFF: Duration = seconds(60);
+/// The longest that a back-off keeps a node out, or a straggler in.
+pub(crate) const LONGEST_BACKOFF: Duration = seconds(300);
+/// Longer than any back-off, or a node would be forgiven for merely having been kept out.
+pub(crate) const FORGIVEN_AFTER: Duration = seconds(900);
+/// A member that has waited this long for one read says so, in case a broken link is the reason.
+pub(crate) const STUCK_READ: Duration = seconds(8);
+/// For how long a node without a leader takes that for an election, and not for being cut off.
+pub(crate) const ELECTION_ALLOWANCE: Duration = seconds(5);
+/// A node that has taken no step for this long is itself the one that failed.
+pub(crate) const PAUSE: Duration = seconds(1);
+
+/// Lateness counts towards relief only while it keeps coming. Three epochs on time end a run of it.
+pub(crate) fn lateness_forgotten(period: Duration) -> Duration {
+    period.max(USUAL_PERIOD) * 3
+}
+
+// Generations that can wait, such as the one that takes a node back.
+
+/// A replay this short is not worth taking a checkpoint to avoid.
+pub(crate) const SHORT_REPLAY: Duration = seconds(1);
+/// None is started if it would replay for longer, and the checkpoint after such a replay is hurried.
+pub(crate) const LONG_REPLAY: Duration = seconds(8);
+/// How long one waits for a checkpoint before it settles for a longer replay.
+pub(crate) const WAIT_FOR_CHECKPOINT: Duration = seconds(60);
+/// How long it waits for a backlog to clear. One that lasts longer needs the nodes on offer.
+pub(crate) const WAIT_FOR_BACKLOG: Duration = seconds(30);
+/// How long it waits for another replica to keep up. If that never does, nodes must still be removable.
+pub(crate) const WAIT_FOR_COVER: Duration = seconds(300);
+
+// Checkpoints.
+
+/// When a save is due to end, since the next replay grows meanwhile.
+pub(crate) const SAVE_DEADLINE: Duration = seconds(20);
+/// How far a save may fall behind its deadline. Yielding to one epoch costs it under a second.
+pub(crate) const SAVE_SLACK: Duration = seconds(2);
+/// The most lost time that a save makes up. A long delay must not end in a long flood.
+pub(crate) const MADE_UP_AT_MOST: Duration = seconds(4);
+/// Background bytes that would take longer than this to finish would only wait in queues.
+pub(crate) const LONGEST_QUEUE: Duration = millis(750);
+/// The queue that an epoch can bear. Background work aims to end this long before it is in the way.
+pub(crate) const SHORTEST_QUEUE: Duration = millis(40);
+/// A restore this long leaves a recovery no time to spare, so the replay gets its least budget.
+pub(crate) const LONGEST_RESTORE: Duration = seconds(10);
+/// How long a replica waits for an older one to restore. One early is better than both late.
+pub(crate) const HEAD_START: Duration = seconds(20);
+/// How long sealing, which trims the ledger, waits for a replica that is behind and not recovering.
+pub(crate) const WAIT_FOR_REPLICAS: Duration = seconds(60);
+/// How long it waits for any replica behind a bulk load, whose announcement waits too.
+pub(crate) const BULK_LOAD_WAIT_FOR_REPLICAS: Duration = seconds(10);
+/// A bulk load is announced unsaved once a member has stored nothing for at least this long.
+pub(crate) const BULK_LOAD_SAVE_TIMEOUT: Duration = seconds(15);
+/// The rest between one checkpoint's failure and the next attempt.
+pub(crate) const RETRY_CHECKPOINT: Duration = seconds(5);
+/// The rest before a chunk is stored again, or taken again from a worker that was not ready.
+pub(crate) const RETRY_CHUNK: Duration = millis(200);
+/// While announcements are behind, repair gets the last fifth of each such cycle. It cannot stop
+/// altogether, since a member that is cut off from some holders may need what it rebuilds.
+pub(crate) const REPAIR_CYCLE: Duration = seconds(5);
+
+// Requests.
+
+/// How often a member repeats a word to the ledger that has not taken effect.
+pub(crate) const REPEAT_EVERY: Duration = seconds(1);
+/// The wait before a look-up asks again. It doubles, since a large answer may simply be on its way.
+pub(crate) const FIRST_ASK_RETRY: Duration = millis(250);
+/// How long a node of the wrong build goes on voting. The others may be of its build too, and can
+/// only find that out while a majority is up.
+pub(crate) const WRONG_BUILD_STOPS_AFTER: Duration = seconds(5);
+
+// The overlay.
+
+/// How long a node that was asked to send its heartbeats direct does so, before trying a relay again.
+pub(crate) const DIRECT_FOR: Duration = seconds(5);
+/// How long a receipt waits for a bundle to ride on.
+pub(crate) const RECEIPT_DELAY: Duration = millis(50);
+/// The least time between two urgent bundles: about one hop.
+pub(crate) const URGENT_GAP: Duration = millis(2);
+/// A dead relay must be got round, there and back, within an election's timeout.
+pub(crate) const URGENT_RECEIPT_TIMEOUT: Duration = millis(300);
+/// Nobody waits for one bulk message, so those gather for longer.
+pub(crate) const BULK_GAP: Duration = millis(20);
+/// Bulk bundles yield to everything else on their way.
+pub(crate) const BULK_RECEIPT_TIMEOUT: Duration = seconds(1);
+/// If many neighbours have lately been given up on and then answered, all are overloaded. Going round
+/// them would add copies and connections to the load, so each such neighbour buys the rest this long.
+pub(crate) const SLACK_PER_LATE_NEIGHBOUR: Duration = millis(150);
+/// With more slack, a dead relay would outlast the failure timeout by too much.
+pub(crate) const MOST_SLACK: Duration = seconds(3);
+/// Overload comes in bursts, so a late neighbour is remembered across the gaps between them.
+pub(crate) const LATE_NEIGHBOUR_REMEMBERED: Duration = seconds(8);

@@ -1,0 +1,103 @@
+//! Busy is not dead. On links of finite speed, the cluster's own traffic makes queues. That must
+//! cost no generation and no election, and background work must not make epochs late.
+
+use std::time::Duration;
+
+use tidewater_cluster::Config;
+
+use crate::world::World;
+use crate::{job, seconds};
+
+const TARGET: Duration = Duration::from_millis(300);
+const NODES: u32 = 48;
+
+fn one_replica(config: &mut Config) {
+    config.checkpoints.chunk_bytes = 4 << 20;
+    config.checkpoints.every_bytes_per_node = 512 << 10;
+}
+
+fn two_replicas(config: &mut Config) {
+    one_replica(config);
+    config.replicas = 2;
+}
+
+/// Puts every fifth machine on a crowded host, which leaves it far less of the network than the rest
+/// have. An epoch's own messages are too small for that to matter.
+fn crowd(world: &mut World, megabits: u32) {
+    (0..NODES).for_each(|node| world.cap_link(node, if node % 5 == 2 { megabits } else { 200 }));
+}
+
+/// Loads so many batches through `node`, as fast as it takes them, and waits for the announcement.
+fn load(world: &mut World, node: u32, batches: u64) {
+    for batch in (0..batches).map(job::cargo) {
+        while world.request(node, |node, now| node.submit(batch.clone(), now)).is_err() {
+            world.run_for(Duration::from_millis(100));
+        }
+    }
+    let epoch = world.send_epoch(node);
+    while world.node(node).announcements().get(epoch).is_none() {
+        assert!(world.now < seconds(600), "{:#?}", world.node(node).status());
+        world.run_for(seconds(1));
+    }
+}
+
+/// Closes an epoch each second, and returns the latencies of those that missed the target.
+fn late_epochs(world: &mut World, node: u32, epochs: u32) -> Vec<Duration> {
+    let began = world.now;
+    let latency = |due: Duration| {
+        let epoch = world.send_rows(node);
+        world.run_until(|world| world.now >= due);
+        world.close(node, epoch);
+        world.run_until(|world| world.node(node).announcements().get(epoch).is_some());
+        world.now - due
+    };
+    (1..=epochs).map(|n| began + n * seconds(1)).map(latency).filter(|&it| it > TARGET).collect()
+}
+
+fn term(world: &World) -> u64 {
+    world.node(0).ledger().statistics().term
+}
+
+#[test]
+fn a_load_that_fills_some_links_costs_no_generation_and_no_election() {
+    let mut world = World::running(job::keeping_cargo(), NODES, two_replicas);
+    let (leader, first_term) = (world.leader(0), term(&world));
+    crowd(&mut world, 10);
+    world.cap_link(leader, 50);
+    load(&mut world, leader, 256);
+    late_epochs(&mut world, leader, 10);
+    assert_eq!((world.generations.len(), term(&world)), (2, first_term));
+}
+
+#[test]
+fn one_replicas_restore_does_not_make_stragglers_of_the_nodes_that_serve_it() {
+    let mut world = World::running(job::keeping_cargo(), NODES, two_replicas);
+    let leader = world.leader(0);
+    load(&mut world, leader, 256);
+    crowd(&mut world, 2);
+    world.cap_link(leader, 200);
+    assert_eq!(late_epochs(&mut world, leader, 5), []);
+
+    world.kill_process(if leader == 1 { 3 } else { 1 });
+    let late = late_epochs(&mut world, leader, 60);
+    assert_eq!(world.generations.len(), 3, "one failure is one generation; late: {late:?}");
+    assert!(late.iter().all(|&it| it < seconds(1)), "a replica was always serving: {late:?}");
+}
+
+#[test]
+fn checkpoints_on_slow_links_make_no_epoch_late() {
+    let run = |(replicas, megabits): (usize, u32)| {
+        let tune = [one_replica, two_replicas][replicas - 1];
+        let mut world = World::running(job::keeping_cargo(), 8, tune);
+        load(&mut world, 0, 256);
+        (0..8).for_each(|node| world.cap_link(node, megabits));
+        let late = late_epochs(&mut world, 0, 170);
+        assert!(world.node(0).status().checkpoint.unwrap().epoch.0 > 0, "none was saved");
+        (late, world.generations.len() - replicas)
+    };
+    let outcomes = [(1, 100), (2, 100), (1, 25)].map(run);
+    assert!(
+        outcomes.iter().all(|it| *it == (vec![], 0)),
+        "late, and new generations: {outcomes:?}"
+    );
+}
