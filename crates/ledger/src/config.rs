@@ -38,7 +38,7 @@ pub struct Config {
     /// longer while commits are slow: see [`Ledger::backoff`](crate::Ledger::backoff).
     pub request_timeout: Duration,
     /// How much unacknowledged input this node holds before it refuses more, and likewise how much
-    /// may wait for its disk. The windows of its writes and reads are fixed parts of this.
+    /// may wait for its disk. Its windows and its cache are fixed parts of this.
     pub max_pending_bytes: usize,
     /// The fewest log entries between two snapshots.
     pub snapshot_every: u64,

@@ -472,8 +472,20 @@ impl Ledger {
     fn blobs(&mut self) -> (&mut Blobs, blobs::Context<'_>) {
         let Self { blobs, config, now, state, rejoin, consensus, out, .. } = self;
         let (incarnation, reachable) = (rejoin.incarnation(), consensus.reachable());
-        let backoff = consensus.backoff();
-        (blobs, blobs::Context { config, now: *now, backoff, state, incarnation, reachable, out })
+        let (backoff, slack) = (consensus.backoff(), consensus.slack());
+        (
+            blobs,
+            blobs::Context {
+                config,
+                now: *now,
+                backoff,
+                slack,
+                state,
+                incarnation,
+                reachable,
+                out,
+            },
+        )
     }
 }
 
@@ -697,6 +709,12 @@ impl Ledger {
     /// their commit cost the network nothing, and do not count.
     pub fn pending_chunk_bytes(&self) -> usize {
         self.blobs.pending_chunk_bytes()
+    }
+
+    /// What to add to the time for which a node may be silent before it counts as gone. It is zero
+    /// unless most nodes' messages have lately been coming late, as under a load that they share.
+    pub fn slack(&self) -> Duration {
+        self.consensus.slack()
     }
 
     /// Whether chunks are being stored, however slowly: within the last second or so, enough holders

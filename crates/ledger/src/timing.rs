@@ -40,6 +40,22 @@ pub const RETIREMENT_TIMEOUTS: u32 = 10;
 /// commit can take one heartbeat.
 pub const REPROPOSE_HEARTBEATS: u32 = 2;
 
+/// Answers to heartbeats come up to so far apart on a healthy cluster, where one may be lost.
+pub const USUAL_GAP_HEARTBEATS: u32 = 2;
+
+/// A longer gap fades by one part in so many at each heartbeat, which halves it in about 5 s.
+pub const GAP_MEMORY_HEARTBEATS: u32 = 64;
+
+/// The most slack that congestion gives. It covers three losses running on one TCP connection, and
+/// leaves most of the 30 s for a recovery.
+pub const MOST_SLACK_TIMEOUTS: u32 = 4;
+
+/// The longest pause before entries are sent again to a follower that has yet to confirm them.
+pub const RESEND_ENTRIES_TIMEOUTS: u32 = 2;
+
+/// The first and the longest pause before a snapshot, or a whole log, is sent again.
+pub const RESEND_LOG_TIMEOUTS: (u32, u32) = (2, 8);
+
 // The disk.
 
 /// How long to wait before offering a write to a full disk again, so as not to spin.

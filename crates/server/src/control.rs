@@ -91,7 +91,7 @@ impl Control {
             for (_, event) in first.into_iter().chain(events.try_iter().take(MAX_BURST)) {
                 let now = self.now();
                 match event {
-                    Event::Message(from, message) => self.node.receive(from, message, now),
+                    Event::Message(from, message, _room) => self.node.receive(from, message, now),
                     Event::Refused(node) => self.node.refused(node),
                     Event::Form(folders, reply) => _ = reply.send(self.node.form(folders)),
                     Event::Hello(peer, reply) => _ = reply.send(self.node.ledger().hello(peer)),
@@ -148,6 +148,7 @@ impl Control {
         if self.node.ledger().incarnation().is_some() {
             self.build_log.follow(self.node.ledger().state().builds());
         }
+        self.transport.set_slack(self.node.ledger().slack());
         let mut peers = BTreeSet::new();
         for effect in effects {
             match effect {

@@ -14,6 +14,7 @@ use tidewater_cluster::{EngineHandle, NodeId};
 use tidewater_dataflow::{Engine, Wake};
 use tidewater_ledger::Hello;
 use tidewater_pool::{Bell, Pool};
+use tokio::sync::Semaphore;
 use tokio::sync::oneshot;
 
 use crate::events::{Event, Events};
@@ -32,6 +33,9 @@ pub(crate) struct EngineRunner {
 struct Current {
     handle: RwLock<Option<EngineHandle>>,
     signals: Arc<Signals>,
+    /// How many bytes of messages may wait for the control thread, and how many more.
+    queue_bytes: usize,
+    queue_room: Arc<Semaphore>,
 }
 
 /// What an engine calls. It is apart from [`Current`], or the engine would keep itself alive.
@@ -49,11 +53,21 @@ struct Flags {
 }
 
 impl EngineRunner {
-    pub(crate) fn spawn(threads: usize, transport: Arc<Transport>, events: Events) -> EngineRunner {
+    pub(crate) fn spawn(
+        threads: usize,
+        queue_bytes: usize,
+        transport: Arc<Transport>,
+        events: Events,
+    ) -> EngineRunner {
         let pool = threads::spawn("pool", Priority::Normal, move || Pool::new(threads)).join();
         let (pool, (flags, raised)) = (pool.expect("a pool starts"), Default::default());
         let signals = Arc::new(Signals { bell: pool.bell(), events, flags, raised });
-        let current = Arc::new(Current { handle: RwLock::default(), signals });
+        let current = Arc::new(Current {
+            handle: RwLock::default(),
+            signals,
+            queue_bytes,
+            queue_room: Arc::new(Semaphore::new(queue_bytes)),
+        });
         let flushed = current.clone();
         let flusher =
             threads::spawn("flush", Priority::Prompt, move || flushed.flush_all(&transport));
@@ -118,7 +132,11 @@ impl Current {
 impl Inbox for Current {
     fn receive(&self, from: NodeId, lane: Lane, message: Bytes) -> io::Result<()> {
         if lane != Lane::Dataflow {
-            self.signals.events.send(Event::Message(from, borsh::from_slice(&message)?));
+            // A message that finds the control thread's queue full is lost, as any message may be.
+            let bytes = message.len().min(self.queue_bytes) as u32;
+            if let Ok(room) = self.queue_room.clone().try_acquire_many_owned(bytes) {
+                self.signals.events.send(Event::Message(from, borsh::from_slice(&message)?, room));
+            }
         } else if let Some(handle) = self.handle()
             && let Some(seat) = handle.rank_of(from)
         {

@@ -9,7 +9,7 @@ use tidewater_cluster::{
 };
 use tidewater_dataflow::Engine;
 use tidewater_ledger::{FolderId, FormError, Hello};
-use tokio::sync::oneshot;
+use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use crate::metrics::Readings;
 use crate::timings::DISK_CHECK_TIMEOUT;
@@ -19,7 +19,8 @@ type Request = Box<dyn FnOnce(&mut Node, Duration) -> Ticket + Send>;
 
 /// Something that the control thread must hear about.
 pub(crate) enum Event {
-    Message(NodeId, Message),
+    /// With the room that it takes in this queue.
+    Message(NodeId, Message, OwnedSemaphorePermit),
     /// Nothing is listening at that node's address.
     Refused(NodeId),
     /// Asks for the first thing to send on a new connection to that node.

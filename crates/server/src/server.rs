@@ -163,7 +163,8 @@ impl Parts {
         let peer_addresses = config.nodes.iter().map(|node| node.peer.clone()).collect();
         let transport = Transport::new(identity, peer_addresses, metrics.traffic.clone());
         let transport = Arc::new(transport.with_initial_nodes(config.initial_nodes()));
-        let runner = EngineRunner::spawn(threads, transport.clone(), events.clone());
+        let runner =
+            EngineRunner::spawn(threads, queue_bytes(memory), transport.clone(), events.clone());
         let control = Control {
             node: build_node(&job, &config, id, memory, stored, &runner)?,
             started: Instant::now(),
@@ -232,6 +233,13 @@ fn credentials(config: &Config, id: NodeId) -> Result<Option<Tls>> {
     Ok(None)
 }
 
+/// The bound on each of a node's three large queues: batches that are being stored, messages that
+/// wait for the control thread, and fragments that wait for the disk. With the windows and the
+/// cache, which are parts of it, they fit in the quarter of the budget that the job may not use.
+fn queue_bytes(memory: u64) -> usize {
+    (memory / 16).clamp(16 << 20, 256 << 20) as usize
+}
+
 fn build_node(
     job: &Job,
     config: &Config,
@@ -246,6 +254,7 @@ fn build_node(
     settings.ledger.committed = config.committed.map(|it| it.0);
     settings.replicas = config.replicas;
     settings.memory_budget = memory;
+    settings.ledger.max_pending_bytes = queue_bytes(memory);
     settings.ledger.fingerprint = config.fingerprint(&job.name);
     settings.ledger.build = job.build()?;
     settings.ledger.epoch_every = config.epoch_every.0;

@@ -14,6 +14,8 @@ pub(crate) struct Context<'a> {
     pub now: Duration,
     /// What to add to any wait for the holders' disks.
     pub backoff: Duration,
+    /// What to add to any wait for their answers.
+    pub slack: Duration,
     pub state: &'a State,
     pub incarnation: Option<Incarnation>,
     /// The nodes that the leader hears.
@@ -40,7 +42,7 @@ impl Context<'_> {
 
     /// How long work may go without any progress before it is given up.
     pub(super) fn stall_timeout(&self) -> Duration {
-        self.config.request_timeout + self.backoff
+        self.config.request_timeout + self.backoff + self.slack
     }
 }
 

@@ -64,7 +64,8 @@ impl Peers {
     /// Whether it has left a ping unanswered for `timeout` longer than a ping may usually take.
     pub fn is_silent(&self, node: NodeId, timeout: Duration, context: &Context) -> bool {
         let since = self.peers.get(&node).and_then(|peer| peer.unanswered_since);
-        since.is_some_and(|since| context.now >= since + timeout + self.round_trip.outlier())
+        let usual = self.round_trip.outlier().max(context.slack);
+        since.is_some_and(|since| context.now >= since + timeout + usual)
     }
 
     /// How long its disk had gone without finishing a write, when it last said.

@@ -40,7 +40,7 @@ impl Blobs {
     /// Blobs are numbered from a random `serial`, so that a fragment left behind by an earlier
     /// cluster cannot pass for one of ours.
     pub fn new(config: &Config, held: Vec<BlobId>, state: &State, serial: u32) -> Self {
-        let (reader, repair, scrub, recoder, cache) = Default::default();
+        let (reader, repair, scrub, recoder) = Default::default();
         let mut store = FragmentStore::new(config.node, held);
         store.reconcile(state);
         Self {
@@ -52,7 +52,7 @@ impl Blobs {
             repair,
             scrub,
             recoder,
-            cache,
+            cache: Cache::new(config.max_pending_bytes / 4),
             unreadable: Unreadable::default(),
             gives_way: false,
         }

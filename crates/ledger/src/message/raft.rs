@@ -49,6 +49,8 @@ pub(crate) enum Kind {
         serial: u64,
         commit: HashedPosition,
         reachable: NodeSet,
+        /// How much longer than usual a node may be silent, because most are late.
+        slack_millis: u32,
     },
     HeartbeatReply,
     /// Ours, not Raft's, which would send an empty append and have every follower answer it.

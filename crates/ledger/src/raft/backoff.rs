@@ -9,8 +9,8 @@
 //! it once, and nodes that cannot reach a majority, and so begin no terms, do not back off at all.
 //! Nor does a node whose own disk hangs while the others commit, which is how it can tell.
 //!
-//! Heartbeats touch no disk, so the wait for a silent leader never backs off. Safety rests on none
-//! of these waits.
+//! Heartbeats touch no disk, so the wait for a silent leader takes no notice of this. Safety rests
+//! on none of these waits.
 
 use std::time::Duration;
 

@@ -8,25 +8,27 @@ use std::collections::BTreeMap;
 use std::mem;
 use std::time::Duration;
 
+use super::congestion::Congestion;
 use super::driver::RaftDriver;
 use super::group_commit::GroupCommit;
+use super::resends::Resends;
 use crate::disk::encode;
 use crate::message::{Envelope, Kind, RaftMessage};
 use crate::node_set::NodeSet;
 use crate::outbox::Outbox;
 use crate::position::Position;
 use crate::state::{Changes, Command};
-use crate::timing::TICK;
+use crate::timing::{RESEND_ENTRIES_TIMEOUTS, RESEND_LOG_TIMEOUTS, TICK};
 use crate::{Config, Membership, NodeId, StateEvent};
 
-/// The rate at which a busy leader is still assumed to reach all its followers together.
-const SLOW_BYTES_PER_SECOND: f64 = 20e6;
+/// Entries that come to no more than this, for all followers together, cost little to send twice.
+const CHEAP_RESEND_BYTES: usize = 256 << 10;
 
 pub(super) struct Leader {
     pub term: u64,
     since: Duration,
     heartbeats_sent: u64,
-    /// Until when each node counts as reachable.
+    /// Until when each node counts as reachable, apart from the slack.
     leases: BTreeMap<NodeId, Duration>,
     pub reachable: NodeSet,
     pub waiting: GroupCommit,
@@ -41,14 +43,22 @@ pub(super) struct Leader {
     recent_ends: [u64; 2],
     commit_at_tick: Position,
     next_close: Option<Duration>,
-    snapshots_sent: BTreeMap<NodeId, Duration>,
-    next_chase: BTreeMap<NodeId, Duration>,
+    awaited_snapshots: NodeSet,
+    snapshots_resent: Resends<u64>,
+    entries_resent: Resends<u64>,
+    pub congestion: Congestion,
 }
 
 impl Leader {
     /// Takes office. The `presumed` nodes get a moment to answer before they count as gone.
-    pub fn new(term: u64, presumed: &NodeSet, config: &Config, now: Duration) -> Self {
-        let grace = now + config.election_timeout / 2;
+    pub fn new(
+        term: u64,
+        presumed: &NodeSet,
+        slack: Duration,
+        config: &Config,
+        now: Duration,
+    ) -> Self {
+        let grace = now + config.election_timeout / 2 + slack;
 
         Self {
             term,
@@ -64,12 +74,15 @@ impl Leader {
             recent_ends: [u64::MAX; 2],
             commit_at_tick: Position::default(),
             next_close: config.epoch_every.map(|every| now + every),
-            snapshots_sent: BTreeMap::new(),
-            next_chase: BTreeMap::new(),
+            awaited_snapshots: NodeSet::default(),
+            snapshots_resent: Resends::default(),
+            entries_resent: Resends::default(),
+            congestion: Congestion::new(slack),
         }
     }
 
     pub fn hear(&mut self, follower: NodeId, config: &Config, now: Duration) {
+        self.congestion.hear(follower, self.reachable.contains(follower), now);
         self.leases.insert(follower, now + config.election_timeout);
         self.reachable.insert(follower);
     }
@@ -86,14 +99,9 @@ impl Leader {
         if self.awaits_relay(follower, driver, config) {
             return false;
         }
-        let next = self.next_chase.entry(follower).or_default();
-        let is_due = now >= *next;
-        if is_due {
-            let bytes = driver.bytes_to_resend(follower) as f64 * f64::from(config.nodes);
-            let pause = Duration::from_secs_f64(bytes / SLOW_BYTES_PER_SECOND);
-            *next = now + pause.min(2 * config.election_timeout);
-        }
-        is_due
+        let pauses = (2 * config.heartbeat, RESEND_ENTRIES_TIMEOUTS * config.election_timeout);
+        driver.bytes_to_resend(follower) * config.nodes as usize <= CHEAP_RESEND_BYTES
+            || self.entries_resent.take_turn(follower, driver.matched(follower), pauses, now)
     }
 
     /// Whether all that a follower lacks may still be on its way through a relay. Raft would chase
@@ -128,7 +136,11 @@ impl Leader {
     ) {
         let lease = |node| self.leases.get(&node).copied().unwrap_or_default();
         let peers = || membership.nodes().filter(|&node| node != config.node);
-        let is_there = |&node: &NodeId| node == config.node || now < lease(node);
+        self.congestion.on_heartbeat(&self.reachable, config);
+        let slack = self.congestion.slack();
+        let is_there = |&node: &NodeId| {
+            node == config.node || self.leases.get(&node).is_some_and(|&until| now < until + slack)
+        };
         self.reachable = membership.nodes().filter(is_there).collect();
         let recent = now + config.election_timeout.saturating_sub(5 * config.heartbeat / 2);
         // Missed entries are resent directly. One that stays behind must show that it can be reached
@@ -142,6 +154,7 @@ impl Leader {
             serial: self.heartbeats_sent,
             commit: driver.hashed_commit(),
             reachable: self.reachable.clone(),
+            slack_millis: slack.as_millis() as u32,
         };
         self.tell(peers(), kind, out);
         for peer in peers().filter(|&peer| !self.reachable.contains(peer)) {
@@ -159,13 +172,18 @@ impl Leader {
     }
 
     fn resend_lost_snapshots(&mut self, driver: &mut RaftDriver, config: &Config, now: Duration) {
-        let sent_at = |node| (node, self.snapshots_sent.get(&node).copied().unwrap_or(now));
-        self.snapshots_sent = driver.awaiting_snapshot().map(sent_at).collect();
-        let is_overdue =
-            |_: &NodeId, sent: &mut Duration| now > *sent + 2 * config.election_timeout;
-        for (follower, _) in self.snapshots_sent.extract_if(.., is_overdue) {
-            driver.give_up_on_snapshot(follower);
+        let (first, longest) = RESEND_LOG_TIMEOUTS;
+        let pauses = (first * config.election_timeout, longest * config.election_timeout);
+        let awaiting: NodeSet = driver.awaiting_snapshot().collect();
+        for follower in awaiting.iter() {
+            // Its first turn is taken by the snapshot that Raft has just sent.
+            if self.snapshots_resent.take_turn(follower, driver.matched(follower), pauses, now)
+                && self.awaited_snapshots.contains(follower)
+            {
+                driver.give_up_on_snapshot(follower);
+            }
         }
+        self.awaited_snapshots = awaiting;
     }
 
     /// Proposes what is waiting, if it is time, and tells the followers of any new commit.

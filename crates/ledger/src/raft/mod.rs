@@ -8,6 +8,7 @@
 //! [backs off](backoff).
 
 mod backoff;
+mod congestion;
 mod driver;
 mod election_timer;
 mod forks;
@@ -15,6 +16,7 @@ mod group_commit;
 mod leader;
 mod log;
 mod log_fetch;
+mod resends;
 mod voters;
 mod wire;
 
@@ -58,6 +60,7 @@ struct Heard {
     term: u64,
     until: Duration,
     reachable: NodeSet,
+    slack: Duration,
     /// That leader's highest heartbeat serial, and the furthest index that it has sent, in that term.
     serial: u64,
     index: u64,
@@ -117,6 +120,11 @@ impl Consensus {
     /// How much longer than usual to wait for anything that needs a majority of the disks.
     pub fn backoff(&self) -> Duration {
         if planted!(self.config, NoBackoff) { Duration::ZERO } else { self.backoff.extra() }
+    }
+
+    /// How much longer than usual a node may be silent, because of [congestion].
+    pub fn slack(&self) -> Duration {
+        self.leading.as_ref().map_or(self.heard.slack, |leader| leader.congestion.slack())
     }
 
     pub fn last(&self) -> Position {
@@ -260,10 +268,11 @@ impl Consensus {
                 self.hear_leader(from, term, (0, snapshot.at.index), now);
                 true
             }
-            Kind::Heartbeat { serial, commit, reachable } => {
+            Kind::Heartbeat { serial, commit, reachable, slack_millis } => {
                 self.hear_of_commit(commit.at, term);
                 if self.hear_leader(from, term, (*serial, 0), now) {
                     self.heard.reachable = reachable.clone();
+                    self.heard.slack = Duration::from_millis((*slack_millis).into());
                 }
                 if is_current && participation.follows && !participation.is_stalled {
                     out.reply(
@@ -328,7 +337,7 @@ impl Consensus {
             }
             Kind::FetchLog(after) => {
                 if !self.is_disputed() {
-                    self.fetches.answer(from, *after, &self.driver, now, out);
+                    self.fetches.answer(from, *after, &self.driver, &self.config, now, out);
                 }
                 false
             }
@@ -407,8 +416,8 @@ impl Consensus {
         } else {
             return false;
         }
-        heard.until = now + self.config.election_timeout;
-        self.timer.arm(now);
+        heard.until = now + self.config.election_timeout + heard.slack;
+        self.timer.arm(now + heard.slack);
         true
     }
 
@@ -417,13 +426,15 @@ impl Consensus {
         let has_left =
             |leader: &mut Leader| !self.driver.leads() || leader.term != self.driver.term();
         if let Some(former) = self.leading.take_if(has_left) {
+            self.heard.slack = former.congestion.slack();
             self.heard.reachable = former.reachable;
             self.timer.arm(now);
         }
         if self.driver.leads() && self.leading.is_none() {
             let predecessor = self.heard.leader.take();
             let presumed = self.heard.reachable.iter().filter(|&node| Some(node) != predecessor);
-            let mut leader = Leader::new(self.term(), &presumed.collect(), &self.config, now);
+            let mut leader =
+                Leader::new(self.term(), &presumed.collect(), self.heard.slack, &self.config, now);
             leader.heartbeat(&mut self.driver, &self.membership, &self.config, now, out);
             self.leading = Some(leader);
         }

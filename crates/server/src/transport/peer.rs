@@ -164,6 +164,7 @@ impl Peer {
         &self,
         reader: impl AsyncRead + Unpin,
         ping_every: Duration,
+        slack: impl Fn() -> Duration,
         mut deliver: impl FnMut(Lane, Bytes) -> io::Result<()>,
     ) -> io::Error {
         let deliver = |lane, message| {
@@ -173,7 +174,7 @@ impl Peer {
         tokio::select! {
             biased;
             error = poll_fn(|context| self.poll_backlog(context)) => error,
-            Err(error) = receive(reader, PEER_SILENCE + ping_every, deliver, self) => error,
+            Err(error) = receive(reader, || PEER_SILENCE + ping_every + slack(), deliver, self) => error,
             never = self.ping(ping_every) => match never {},
         }
     }
@@ -239,13 +240,13 @@ impl SendHalf {
 
 async fn receive(
     mut reader: impl AsyncRead + Unpin,
-    timeout: Duration,
+    timeout: impl Fn() -> Duration,
     mut deliver: impl FnMut(Lane, Bytes) -> io::Result<()>,
     peer: &Peer,
 ) -> io::Result<()> {
     let (mut buffer, mut deframer) = (Vec::with_capacity(READ_BYTES), Deframer::default());
     // One timer, moved only when it fires, costs less than a timeout around every read.
-    let mut alarm = std::pin::pin!(sleep(timeout));
+    let mut alarm = std::pin::pin!(sleep(timeout()));
     let mut heard_at = Instant::now();
     loop {
         tokio::select! {
@@ -262,10 +263,10 @@ async fn receive(
                 }
             }
             () = &mut alarm => {
-                if heard_at.elapsed() >= timeout {
+                if heard_at.elapsed() >= timeout() {
                     return Err(io::Error::new(io::ErrorKind::TimedOut, "the peer fell silent"));
                 }
-                alarm.as_mut().reset(heard_at + timeout);
+                alarm.as_mut().reset(heard_at + timeout());
             }
         }
     }

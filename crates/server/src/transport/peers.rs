@@ -49,6 +49,7 @@ pub(crate) struct Transport {
     /// One for every possible id, since a node that is not listed may call.
     pub(super) peers: Vec<Peer>,
     pub(super) senders: [Senders; Lane::ALL.len()],
+    pub(super) slack_millis: AtomicU64,
     pub(super) traffic: Traffic,
     pub(super) upkeep: Upkeep,
     /// Raised when a peer is reached after failures.
@@ -68,6 +69,7 @@ impl Transport {
             addresses,
             peers,
             senders: Default::default(),
+            slack_millis: AtomicU64::new(0),
             traffic,
             upkeep,
             peer_returned,
@@ -134,6 +136,15 @@ impl Transport {
         let mut times: Vec<_> = connected.collect();
         times.sort();
         times.get(times.len() / 2).copied().unwrap_or_default()
+    }
+
+    /// Lets a connection be silent for this much longer, while the whole cluster is congested.
+    pub(crate) fn set_slack(&self, slack: Duration) {
+        self.slack_millis.store(slack.as_millis() as u64, SeqCst);
+    }
+
+    pub(super) fn slack(&self) -> Duration {
+        Duration::from_millis(self.slack_millis.load(SeqCst))
     }
 
     pub(crate) fn connected_peers(&self) -> u64 {

@@ -6,7 +6,6 @@ use bytes::Bytes;
 
 use crate::BlobId;
 
-const MAX_BYTES: usize = 64 << 20;
 const MAX_BLOBS: usize = 4096;
 
 #[derive(Default)]
@@ -14,9 +13,14 @@ pub(in crate::blobs) struct Cache {
     payloads: BTreeMap<BlobId, Bytes>,
     oldest_first: VecDeque<BlobId>,
     bytes: usize,
+    max_bytes: usize,
 }
 
 impl Cache {
+    pub fn new(max_bytes: usize) -> Self {
+        Self { max_bytes, ..Self::default() }
+    }
+
     pub fn get(&self, blob: BlobId) -> Option<&Bytes> {
         self.payloads.get(&blob)
     }
@@ -26,7 +30,7 @@ impl Cache {
         self.bytes += payload.len();
         self.payloads.insert(blob, payload);
         self.oldest_first.push_back(blob);
-        while (self.bytes > MAX_BYTES || self.oldest_first.len() > MAX_BLOBS)
+        while (self.bytes > self.max_bytes || self.oldest_first.len() > MAX_BLOBS)
             && let Some(oldest) = self.oldest_first.pop_front()
         {
             self.remove(oldest);
