@@ -257,6 +257,11 @@ impl Node {
         self.cx.ledger.disk_done(id, result, now);
     }
 
+    /// The disk has finished part of a long write of fragments, so it is slow and has not stalled.
+    pub fn disk_progressed(&mut self, now: Duration) {
+        self.cx.ledger.disk_progressed(now);
+    }
+
     /// Something else has changed the fragments on this node's disk.
     pub fn suspect_disk(&mut self) {
         self.cx.ledger.suspect_disk();

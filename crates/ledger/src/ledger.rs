@@ -229,6 +229,11 @@ impl Ledger {
         }
     }
 
+    /// The disk has finished part of a long write of fragments, so it is slow and has not stalled.
+    pub fn disk_progressed(&mut self, now: Duration) {
+        self.blobs.disk_progressed(now);
+    }
+
     /// Takes word that something else has changed this node's fragments. Every one counts as
     /// missing until it has been read back.
     pub fn suspect_disk(&mut self) {

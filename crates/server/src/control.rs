@@ -80,6 +80,9 @@ impl Control {
                 self.node.set_stolen_time(steal.measure());
                 self.patrol(None);
             }
+            if self.disk.take_progress() {
+                self.node.disk_progressed(self.now());
+            }
             self.step()?;
             inspections.drain(..).for_each(|inspection| self.answer(inspection));
 

@@ -192,6 +192,11 @@ impl Disk {
         self.store.room_bytes()
     }
 
+    /// Whether part of a long write has been finished since this was last asked.
+    pub(crate) fn take_progress(&self) -> bool {
+        self.store.fragments.take_progress()
+    }
+
     pub(crate) fn fragment_bytes(&self) -> u64 {
         self.store.fragments.stored_bytes()
     }

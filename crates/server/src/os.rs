@@ -1,13 +1,15 @@
-//! What a node asks of the operating system, besides files and connected sockets. Nothing here
+//! What a node asks of the operating system, besides plain files and connected sockets. Nothing here
 //! decides anything, and a system that cannot answer gives a harmless default.
 
 mod descriptors;
 mod listen;
 mod memory;
 mod priority;
+mod writeback;
 
 pub(crate) use self::descriptors::ConnectionLimits;
 pub use self::descriptors::allow_many_connections;
 pub(crate) use self::listen::{accept, bind};
 pub(crate) use self::memory::MemoryGauge;
 pub(crate) use self::priority::Priority;
+pub(crate) use self::writeback::PacedWriter;

@@ -178,6 +178,10 @@ impl Blobs {
         self.store.reconcile(state);
     }
 
+    pub fn disk_progressed(&mut self, now: Duration) {
+        self.store.disk_progressed(now);
+    }
+
     pub fn suspect_disk(&mut self, state: &State) {
         self.store.suspect(state);
     }

@@ -7,7 +7,6 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File, OpenOptions};
 use std::io;
-use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
@@ -18,6 +17,7 @@ use tidewater_ledger::BlobId;
 
 use super::files::sync_dir;
 use super::segment::{HEADER_BYTES, Header, Segment};
+use crate::os::PacedWriter;
 
 const SEGMENT_BYTES: u64 = 32 << 20;
 
@@ -31,6 +31,8 @@ pub(super) struct Fragments {
     segments: Mutex<Vec<Weak<Segment>>>,
     /// Whether a change to a segment has been seen, and not yet reported.
     is_suspect: AtomicBool,
+    /// Whether the device has finished part of a long write, and that is not yet reported.
+    has_progressed: AtomicBool,
 }
 
 #[derive(Clone)]
@@ -65,8 +67,10 @@ impl Fragments {
     /// Indexes the segments in `dir`.
     pub(super) fn open(dir: PathBuf) -> io::Result<Fragments> {
         fs::create_dir_all(&dir)?;
-        let (index, counter, stored_bytes, segments, is_suspect) = Default::default();
-        let fragments = Fragments { dir, index, counter, stored_bytes, segments, is_suspect };
+        let (index, counter, stored_bytes, segments, is_suspect, has_progressed) =
+            Default::default();
+        let fragments =
+            Fragments { dir, index, counter, stored_bytes, segments, is_suspect, has_progressed };
         for entry in fs::read_dir(&fragments.dir)? {
             let path = entry?.path();
             if let Some(number) = path.file_stem().and_then(|it| it.to_str()?.parse::<u64>().ok()) {
@@ -159,21 +163,27 @@ impl Fragments {
         group: &[(BlobId, Bytes)],
     ) -> io::Result<u64> {
         let file = OpenOptions::new().write(true).open(&segment.path)?;
-        let (mut places, mut offset) = (Vec::new(), at);
+        let (mut places, mut writer) = (Vec::new(), PacedWriter::new(&file, at));
+        let progressed = || self.has_progressed.store(true, Relaxed);
         segment.change(|| {
             group.iter().try_for_each(|(blob, bytes)| {
                 let (version, len) = (self.counter.fetch_add(1, Relaxed), bytes.len() as u64);
                 let header = Header { blob: blob.to_bytes(), version, len };
-                file.write_all_at(&header.encode(offset)?, offset)?;
-                file.write_all_at(bytes, offset + HEADER_BYTES as u64)?;
-                places.push((*blob, Place { segment: segment.clone(), at: offset, len, version }));
-                offset += HEADER_BYTES as u64 + len;
+                let at = writer.offset();
+                writer.write(&header.encode(at)?, progressed)?;
+                writer.write(bytes, progressed)?;
+                places.push((*blob, Place { segment: segment.clone(), at, len, version }));
                 Ok(())
             })
         })?;
         file.sync_data()?;
         places.into_iter().for_each(|(blob, place)| self.insert(blob, place));
-        Ok(offset)
+        Ok(writer.offset())
+    }
+
+    /// Whether the device has finished part of a long write since this was last asked.
+    pub(super) fn take_progress(&self) -> bool {
+        self.has_progressed.swap(false, Relaxed)
     }
 
     fn insert(&self, blob: BlobId, place: Place) {

@@ -34,7 +34,7 @@ enum Job {
 #[derive(Default)]
 struct Outstanding {
     jobs: usize,
-    /// When one last finished, or the first of them began.
+    /// When one last finished or made progress, or the first of them began.
     since: Duration,
 }
 
@@ -96,6 +96,14 @@ impl FragmentStore {
 
     pub fn take_newly_missing(&mut self) -> Vec<BlobId> {
         mem::take(&mut self.newly_missing)
+    }
+
+    pub fn disk_progressed(&mut self, now: Duration) {
+        self.writes.since = now;
+    }
+
+    pub fn has_writes_waiting(&self) -> bool {
+        self.unwritten_bytes > 0
     }
 
     pub fn disk_waits(&self, now: Duration) -> DiskWaits {

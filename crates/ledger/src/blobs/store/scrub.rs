@@ -15,10 +15,17 @@ const MIN_BYTES_PER_SECOND: f64 = 2e6;
 /// A read costs about as much as so many bytes, however few it wants.
 const MIN_BYTES: u64 = 200_000;
 
+/// While writes wait for the disk, the scrub rests so many times as long as its last read took.
+const RESTS_PER_READ: u32 = 7;
+
 #[derive(Default)]
 pub(in crate::blobs) struct Scrub {
     last_read: BlobId,
     next_read: Duration,
+    /// When the read that is under way began.
+    reading_since: Option<Duration>,
+    /// Until then it gives way to writes.
+    yields_until: Duration,
     bytes_per_second: f64,
     next_adjustment: Duration,
     /// When the last whole pass began, and the present one.
@@ -37,8 +44,14 @@ impl Scrub {
 
     /// Checks one more fragment, if it is time.
     pub fn advance(&mut self, store: &mut FragmentStore, context: &mut Context) {
-        while context.now >= self.next_read && !store.is_checking() {
+        let now = context.now;
+        if let Some(began) = self.reading_since.take_if(|_| !store.is_checking()) {
+            self.yields_until = now + RESTS_PER_READ * (now - began);
+        }
+        let yields = now < self.yields_until && store.has_writes_waiting();
+        while now >= self.next_read && !store.is_checking() && !yields {
             self.step(store, context);
+            self.reading_since = store.is_checking().then_some(now);
         }
     }
 

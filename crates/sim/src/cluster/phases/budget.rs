@@ -7,8 +7,8 @@
 use std::fmt;
 use std::time::Duration;
 
-use tidewater_cluster::Urgency;
 use tidewater_cluster::ledger::fragments_needed;
+use tidewater_cluster::{Config, Urgency};
 
 use crate::cluster::coverage::Coverage;
 use crate::cluster::promise::{Promise, Verdict};
@@ -85,13 +85,17 @@ pub struct Budget {
     plan: Overload,
     machines: u32,
     replicas: u64,
+    /// The most that one node may have asked others to read for it.
+    read_window: u64,
     /// How many machines have been lost.
     lost: u32,
 }
 
 impl Budget {
-    pub fn new(plan: &Overload, machines: u32, replicas: u32) -> Budget {
-        Budget { plan: plan.clone(), machines, replicas: replicas.into(), lost: 0 }
+    pub fn new(plan: &Overload, config: &Config) -> Budget {
+        let (machines, replicas) = (config.ledger.nodes, config.replicas);
+        let read_window = config.ledger.max_pending_bytes as u64 / 8 + plan.batch_bytes;
+        Budget { plan: plan.clone(), machines, replicas: replicas.into(), read_window, lost: 0 }
     }
 
     /// Allows for one recovery, and for the larger fragments that fewer machines must hold.
@@ -106,15 +110,22 @@ impl Budget {
         let saved = (reading.checkpoints + 1) * self.plan.state_bytes;
         let in_flight = offered.min(self.plan.batch_bytes * u64::from(self.plan.streams));
         let item = |name, spent, needed, allowance| Item { name, spent, needed, allowance };
+        let reads = self.reads(offered);
         let records = offered * u64::from(self.plan.hops) * self.replicas * (1 + self.recoveries());
         [
-            item("bytes of messages", usage.messages, self.to_send(offered, saved), background),
+            item(
+                "bytes of messages",
+                usage.messages,
+                self.fragments(offered, saved) + reads,
+                background,
+            ),
             item("bytes of records", usage.records, records, background),
             item("bytes written", usage.written, machines * self.share(offered, saved), background),
             item(
                 "bytes queued",
                 reading.most_queued,
-                self.to_send(in_flight, self.plan.state_bytes),
+                self.fragments(in_flight, self.plan.state_bytes)
+                    + reads.min(machines * self.read_window),
                 SPARE_QUEUED_BYTES * machines,
             ),
         ]
@@ -169,12 +180,14 @@ impl Budget {
         batches / needed(Urgency::Urgent) + saved / needed(Urgency::Bulk)
     }
 
-    /// Every other node gets its fragments, and every other replica reads each batch. In a recovery
-    /// each replica reads the batches again, and a checkpoint.
-    fn to_send(&self, batches: u64, saved: u64) -> u64 {
-        let reread = self.recoveries() * self.replicas * (batches + self.plan.state_bytes);
+    /// Every other node is sent its share.
+    fn fragments(&self, batches: u64, saved: u64) -> u64 {
         u64::from(self.machines - 1) * self.share(batches, saved)
-            + (self.replicas - 1) * batches
-            + reread
+    }
+
+    /// Every replica but one reads each batch. In a recovery all read it again, and a checkpoint.
+    fn reads(&self, batches: u64) -> u64 {
+        let again = self.recoveries() * self.replicas * (batches + self.plan.state_bytes);
+        (self.replicas - 1) * batches + again
     }
 }

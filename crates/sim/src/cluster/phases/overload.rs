@@ -27,7 +27,7 @@ pub fn backfill_under_shared_caps(sim: &mut Simulation, plan: &Overload) -> Verd
         sim.history.unannounced().0 >= 3 && sim.world.all(|world, node| world.has_engine(node))
     })?;
     let scenario = sim.world.scenario.clone();
-    let mut budget = Budget::new(plan, scenario.machines(), scenario.config.replicas);
+    let mut budget = Budget::new(plan, &scenario.config);
     let mut random = Random::new(scenario.seed, "shared caps");
     let start = (sim.now(), sim.world.coverage.clone());
     let (mut reading, mut period_ends) = (Reading::default(), sim.now());

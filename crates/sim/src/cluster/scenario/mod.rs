@@ -173,15 +173,18 @@ impl Scenario {
         let mut config = Config::new(NodeId(0), machines, workers);
         config.replicas = random.pick(&[1, 1, 2]).min(machines);
         config.ledger.epoch_every = scenario.config.ledger.epoch_every;
+        let overload = Overload::draw(seed, machines, config.replicas, overrides);
         // Backfills are small here, so in some runs the limits that they should meet are small too.
+        // The ledger's keeps the proportion to the largest batch and chunk that it ships with.
         scenario.has_small_queues = random.bool();
         if scenario.has_small_queues {
             config.max_backlog_bytes = 2 << 20;
-            config.ledger.max_pending_bytes = 4 << 20;
+            config.ledger.max_pending_bytes = (16 * overload.batch_bytes as usize).max(4 << 20);
+            config.checkpoints.chunk_bytes = config.ledger.max_pending_bytes / 64;
             config.checkpoints.every_bytes_per_node = 1 << 20;
         }
         config.checkpoints.every_epochs = random.pick(&[10, 120]);
-        scenario.overload = Some(Overload::draw(seed, machines, config.replicas, overrides));
+        scenario.overload = Some(overload);
         (scenario.config, scenario.spares, scenario.has_releases) = (config, 0, false);
         // Enough cells that no worker gets much more than its share.
         (scenario.load.cells, scenario.load.rows) = (64 * workers, 0..=6);

@@ -56,6 +56,8 @@ impl fmt::Debug for Packet {
 pub enum Input {
     Packet(NodeId, Packet),
     Disk(DiskId),
+    /// The disk has finished part of a long write.
+    DiskProgress,
     Task(Box<Task>),
     /// The processor has done the work of the workers' last steps.
     WorkersFree,

@@ -305,6 +305,7 @@ impl World {
             Some(Served::Disk(id, requests)) => {
                 requests.into_iter().for_each(|it| self.sync(id, it))
             }
+            Some(Served::PartOfAWrite(id)) => return Some((id, Input::DiskProgress)),
             None => {}
         }
         None

@@ -16,6 +16,14 @@ const SLICES_PER_SECOND: u64 = 200;
 pub struct Flow {
     pub id: u32,
     pub weight: u64,
+    /// Whether it goes on whatever the load, so that its time says nothing of useful work.
+    pub is_routine: bool,
+}
+
+impl Flow {
+    pub fn new(id: u32) -> Flow {
+        Flow { id, weight: 1, is_routine: false }
+    }
 }
 
 struct Backlog<Job> {
@@ -62,16 +70,16 @@ impl<Job> FairQueue<Job> {
         let longest = self.speed.div_ceil(SLICES_PER_SECOND);
         let candidates = self.backlogs.iter_mut().filter_map(|(flow, backlog)| {
             let slice = backlog.jobs.front()?.0.min(longest);
-            Some((backlog.virtual_time + slice / flow.weight, slice, backlog))
+            Some((backlog.virtual_time + slice / flow.weight, slice, flow, backlog))
         });
-        let (ends_at, slice, backlog) = candidates.min_by_key(|&(ends_at, ..)| ends_at)?;
+        let (ends_at, slice, flow, backlog) = candidates.min_by_key(|&(ends_at, ..)| ends_at)?;
         self.virtual_time = self.virtual_time.max(backlog.virtual_time);
         backlog.virtual_time = ends_at;
         backlog.jobs[0].0 -= slice;
         let finished = backlog.jobs.pop_front_if(|(left, _)| *left == 0);
         self.state = State::Serving(finished.map(|(_, job)| job));
         let takes = Duration::from_nanos(slice * 1_000_000_000 / self.speed);
-        self.busy_for += takes;
+        self.busy_for += if flow.is_routine { Duration::ZERO } else { takes };
         Some(takes)
     }
 
@@ -91,7 +99,7 @@ impl<Job> FairQueue<Job> {
         }
     }
 
-    /// For how long the device has been busy since this was last called.
+    /// For how long the device has been busy, other than with routine, since this was last called.
     pub fn take_busy_time(&mut self) -> Duration {
         std::mem::take(&mut self.busy_for)
     }
@@ -106,7 +114,7 @@ mod tests {
         let (mut queue, mut now) = (FairQueue::new(1000), Duration::ZERO);
         let mut ends = vec![0; jobs.len()];
         for (index, &(id, weight, work)) in jobs.iter().enumerate() {
-            queue.push(Flow { id, weight }, work, index);
+            queue.push(Flow { weight, ..Flow::new(id) }, work, index);
         }
         while let Some(takes) = queue.start_slice() {
             now += takes;

@@ -50,7 +50,7 @@ pub enum Thread {
 impl From<Thread> for Flow {
     fn from(thread: Thread) -> Flow {
         let weight = if matches!(thread, Thread::BackgroundTasks) { 1 } else { 3 };
-        Flow { id: thread as u32, weight }
+        Flow { weight, ..Flow::new(thread as u32) }
     }
 }
 
@@ -72,6 +72,7 @@ pub enum Served<Packet, Input> {
     Packet(NodeId, NodeId, Packet),
     Input(NodeId, Input),
     Disk(NodeId, Vec<DiskId>),
+    PartOfAWrite(NodeId),
 }
 
 enum Job<Packet, Input> {
@@ -79,7 +80,7 @@ enum Job<Packet, Input> {
     Frame(NodeId, NodeId, Frame<Packet>),
     /// With the bytes that are still to be parsed.
     Input(Input, u64),
-    Group(Role, Vec<DiskId>),
+    DiskSlice(Role),
 }
 
 struct Machine<Packet, Input> {
@@ -87,7 +88,7 @@ struct Machine<Packet, Input> {
     devices: [FairQueue<Job<Packet, Input>>; 4],
     connections: Connections<Packet>,
     /// By [`Role`].
-    disk_threads: [DiskThread; 4],
+    disk_threads: [DiskThread; 5],
 }
 
 /// What all machines together have asked of their links and disks, in bytes.
@@ -140,7 +141,7 @@ impl<Packet, Input> Resources<Packet, Input> {
 
     /// A client sends a body of this size on a connection of its own, and the server parses it.
     pub fn upload(&mut self, client: usize, to: NodeId, bytes: u64, input: Input) {
-        let flow = Flow { id: (self.machines.len() + client) as u32, weight: 1 };
+        let flow = Flow::new((self.machines.len() + client) as u32);
         self.push(to, Device::Downlink, flow, bytes, Job::Input(input, bytes));
     }
 
@@ -157,11 +158,11 @@ impl<Packet, Input> Resources<Packet, Input> {
     /// Queues a request that reads or writes this many bytes.
     pub fn use_disk(&mut self, id: NodeId, (disk_id, request): (DiskId, &DiskRequest), bytes: u64) {
         let role = Role::of(request);
-        if matches!(role, Role::UrgentFragments | Role::BulkFragments) {
+        if role.writes_fragments() {
             self.usage.written += bytes;
         }
         self.machines[id.index()].disk_threads[role as usize].push(disk_id, bytes);
-        self.start_group(id, role);
+        self.start_disk_slice(id, role);
     }
 
     /// Drops what a machine's process had queued, and what its peers had queued for it.
@@ -190,7 +191,7 @@ impl<Packet, Input> Resources<Packet, Input> {
         self.touched.push(end);
         match (device, self.machines[id.index()].devices[device as usize].end_slice()?) {
             (Device::Uplink, Job::Frame(from, to, frame)) => {
-                let flow = Flow { id: from.0, weight: 1 };
+                let flow = Flow::new(from.0);
                 self.push(to, Device::Downlink, flow, frame.bytes, Job::Frame(from, to, frame));
                 None
             }
@@ -210,10 +211,11 @@ impl<Packet, Input> Resources<Packet, Input> {
                 None
             }
             (_, Job::Input(input, _)) => Some(Served::Input(id, input)),
-            (_, Job::Group(role, requests)) => {
-                self.machines[id.index()].disk_threads[role as usize].finish_group();
-                self.start_group(id, role);
-                Some(Served::Disk(id, requests))
+            (_, Job::DiskSlice(role)) => {
+                let done = self.machines[id.index()].disk_threads[role as usize].finish_slice();
+                self.start_disk_slice(id, role);
+                let progress = role.writes_fragments().then_some(Served::PartOfAWrite(id));
+                done.map(|requests| Served::Disk(id, requests)).or(progress)
             }
         }
     }
@@ -244,17 +246,21 @@ impl<Packet, Input> Resources<Packet, Input> {
 
     fn send_frames(&mut self, from: NodeId, to: NodeId) {
         while let Some(frame) = self.machines[from.index()].connections.next_frame(to) {
-            let flow = Flow { id: to.0, weight: 1 };
+            let flow = Flow::new(to.0);
             self.push(from, Device::Uplink, flow, frame.bytes, Job::Frame(from, to, frame));
         }
     }
 
-    fn start_group(&mut self, id: NodeId, role: Role) {
+    fn start_disk_slice(&mut self, id: NodeId, role: Role) {
         let thread = &mut self.machines[id.index()].disk_threads[role as usize];
-        if let Some((requests, bytes)) = thread.next_group() {
-            let (flow, job) = (Flow { id: 0, weight: 1 }, Job::Group(role, requests));
-            self.push(id, Device::Disk, flow, bytes + SYNC_OVERHEAD_BYTES, job);
-        }
+        let Some(bytes) = thread.next_slice() else { return };
+        // Writes share one queue. Reads take their share of the device's time without joining it.
+        let flow = match role {
+            Role::Reads => Flow::new(1),
+            Role::Checks => Flow { is_routine: true, ..Flow::new(2) },
+            _ => Flow::new(0),
+        };
+        self.push(id, Device::Disk, flow, bytes + SYNC_OVERHEAD_BYTES, Job::DiskSlice(role));
     }
 
     fn compute(&mut self, id: NodeId, thread: Thread, nanos: u64, input: Input) {
