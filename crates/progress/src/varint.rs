@@ -30,12 +30,12 @@ pub fn put(number: u64, bytes: &mut Vec<u8>) {
 }
 
 /// Takes a number off the front of `bytes`, unless they hold none that fits an `N`.
-#[inline]
+#[inline(always)]
 pub fn take<N: TryFrom<u64>>(bytes: &mut &[u8]) -> Option<N> {
     decode(|| bytes.split_off_first().copied().ok_or(())).ok()?
 }
 
-#[inline]
+#[inline(always)]
 fn decode<N: TryFrom<u64>, E>(mut next: impl FnMut() -> Result<u8, E>) -> Result<Option<N>, E> {
     let mut number = 0;
     for shift in (0..u64::BITS).step_by(7) {
