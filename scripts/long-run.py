@@ -18,10 +18,11 @@ import time
 import urllib.request
 from pathlib import Path
 
+import plotting
+
 PROGRAM = Path(__file__).parent.parent / "target/release/tidewater"
 NODES = range(3)
-SERIES = {"memory": "#0072b2", "disk": "#e69f00", "state": "#009e73"}
-LEFT, RIGHT, TOP, BOTTOM = 70, 700, 40, 220
+SERIES = ["memory", "disk", "state"]
 
 
 def resident_bytes(process):
@@ -77,29 +78,13 @@ def report(samples, epochs):
         print(f"epochs {first + 1} to {first + epochs // 4}:", ", ".join(peaks), file=sys.stderr)
 
 
-def plot(samples, epochs, title):
-    most = (max(it[name] for it in samples for name in SERIES) // 100 + 1) * 100
-
-    def x(epoch):
-        return round(LEFT + (RIGHT - LEFT) * epoch / epochs)
-
-    def y(megabytes):
-        return round(BOTTOM - (BOTTOM - TOP) * megabytes / most)
-
-    yield '<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 760 260" font-family="sans-serif" font-size="12">'
-    yield '<rect width="100%" height="100%" fill="white"/>'
-    yield f'<text x="{LEFT}" y="24" font-size="14" font-weight="bold">{title}</text>'
-    for step in range(5):
-        size, epoch = most * step / 4, epochs * step // 4
-        yield f'<path d="M{LEFT} {y(size)}H{RIGHT}" stroke="#e3e3e3"/>'
-        yield f'<text x="{LEFT - 6}" y="{y(size) + 4}" text-anchor="end">{size:.0f} MB</text>'
-        yield f'<text x="{x(epoch)}" y="{BOTTOM + 16}" text-anchor="middle">{epoch}</text>'
-    yield f'<text x="{x(epochs / 2)}" y="{BOTTOM + 32}" text-anchor="middle">epoch</text>'
-    for name, colour in SERIES.items():
-        points = " ".join(f"{x(it['epoch'])},{y(it[name])}" for it in samples)
-        yield f'<polyline points="{points}" fill="none" stroke="{colour}"/>'
-        yield f'<text x="{RIGHT + 6}" y="{y(samples[-1][name]) + 4}" fill="{colour}">{name}</text>'
-    yield "</svg>"
+def plot(samples, title):
+    figure, [axes] = plotting.panels()
+    for name in SERIES:
+        axes.plot([it["epoch"] for it in samples], [it[name] for it in samples], linewidth=1, label=name)
+    axes.set(title=title, xlabel="epoch", ylabel="MB", ylim=(0, None))
+    axes.legend()
+    return figure
 
 
 def main():
@@ -112,7 +97,7 @@ def main():
         samples = run(options, folder, cleanup)
     report(samples, options.epochs)
     title = f"The fullest of three nodes: {options.shape} at scale {options.scale}"
-    print("\n".join(plot(samples, options.epochs, title)))
+    plotting.save(plot(samples, title))
 
 
 if __name__ == "__main__":
