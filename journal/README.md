@@ -2,7 +2,7 @@
 
 Why Tidewater is as it is. Each entry is one decision: the problem and how we knew, the options with their numbers, what
 we chose, and what we got wrong. Where a choice was argued and not measured, the entry says so. An entry describes its
-own moment; for how things work now, see [docs/](../docs), starting with [design.md](../docs/design.md).
+own moment; for how things work now, see [docs/](../docs/README.md).
 
 ## Where to start
 
@@ -25,6 +25,8 @@ own moment; for how things work now, see [docs/](../docs), starting with [design
 | [saving-state](saving-state.md) | Cut a checkpoint by changing one number, and copy a key only when it is about to change. |
 | [pacing](pacing.md) | Gather records by machine, relay them only when that saves packets, and rest after a burst. |
 | [last-call](last-call.md) | End the early part of an epoch's input before the close, so that most of its solving is done by then. |
+| [engine-modules](engine-modules.md) | Fail on any import cycle between modules, and keep digests and epoch 0 out of the engine's core. |
+| [exchange-flow-control](exchange-flow-control.md) | Pace records by a window, pause long work while queues are full, and never refuse what has arrived. |
 | [own-jobs](own-jobs.md) | Give a job's author operators that cannot depend on order, and a kit that names the mistake. |
 | [from-scratch](from-scratch.md) | Keep each change with its iteration, limit loops, and test every epoch against a run from scratch. |
 | [stable-placement](stable-placement.md) | Place a key by a hash of its encoding, and check its owner when it is added and restored. |
@@ -95,6 +97,7 @@ own moment; for how things work now, see [docs/](../docs), starting with [design
 
 | Entry | Decision |
 |---|---|
+| [runs](runs.md) | Not a decision: every measurement of the whole system, with its commit and its command. |
 | [workload](workload.md) | Make every epoch a pure function of the seed, and check it by halving time. |
 | [measuring-latency](measuring-latency.md) | Fix every due instant in advance, and let skew count against us. |
 | [unseen-workloads](unseen-workloads.md) | Try 31 workloads that the job was not tuned on. Chains were fixed; a lost anchor is still slow. |

@@ -66,7 +66,7 @@ We left out packing two at once, since packing was never the wait.
 
 ## What it gave
 
-[At scale 1 on 28 machines](../docs/benchmarks.md#on-30-machines-with-more-checkpoints), on hosts that took twice as
+[At scale 1 on 28 machines](runs.md#on-30-machines-with-more-checkpoints), on hosts that took twice as
 much as before:
 
 | | Before | After |

@@ -94,7 +94,7 @@ recovery.
 ## Where that left us
 
 On 30 machines of 8 cores with two replicas, 1,000 epochs of `identity` had
-[p50 / p99 of 119 / 184 ms](../docs/benchmarks.md#on-30-machines-of-8-cores). On 18 such machines we had begun with 155
+[p50 / p99 of 119 / 184 ms](runs.md#on-30-machines-of-8-cores). On 18 such machines we had begun with 155
 / 305, in 70 epochs. The machines differed, so that is no measure of these changes. We would have chosen 64 of 4 cores,
 which are nearer the target and harder, but they could not be had again.
 

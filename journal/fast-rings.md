@@ -71,7 +71,7 @@ all the messages of a stage, and catches both. With that, 20,000 seeds of the au
 ## What it gained
 
 At scale 0.01 the worst of 30 epochs fell from 3.6–4.2 s to 11–15 ms for `payments`, and from 97–155 ms to 16–20 for
-`identity`. The median hardly moved for `payments`. [The benchmarks](../docs/benchmarks.md#on-one-machine) have every
+`identity`. The median hardly moved for `payments`. [The benchmarks](runs.md#on-one-machine) have every
 run.
 
 ## What we did not build

@@ -3,7 +3,8 @@
 A plain, careful algorithm ran end to end in tens of milliseconds an epoch, and showed that renaming the giant ring
 would cost seconds.
 
-It is kept at the tag `first-version` (`1f219e0`), in `crates/rings/src/labels`. Later versions are measured against it.
+It is commit `1f219e0d0728c6749278b538a6f4d28292578fe8`, in `crates/rings/src/labels`. Later versions are measured
+against it.
 
 ## The problem
 
@@ -83,5 +84,5 @@ node at once under load, four times a run (`crates/rings/tests/processes`). We h
 where the layers first met. These tests found none. The first `bench` found one: the client could
 panic if its runtime shut down while it was waiting for an announcement.
 
-The README's first command, `cargo run --release -- demo`, does not work at the tag, because the workspace has several
-programs. There, add `--bin tidewater`. A test now runs the README as written.
+The README's first command, `cargo run --release -- demo`, does not work at that commit, because the workspace has
+several programs. There, add `--bin tidewater`. A test now runs the README as written.

@@ -53,7 +53,7 @@ the aim is 1.25. We suspected the extra orphans, since a tenth of all changes th
 
 So we measured before changing anything: three pairs in turn, 300 epochs each, at 16 machines' share of the load. The
 generator scaled the account down with the graph, so it gained `--hot-size`, which keeps all 5M links.
-[Over the 900 epochs](../docs/benchmarks.md#the-hot-account) the p99 was 117 ms against 99, or 1.18 times, and the
+[Over the 900 epochs](runs.md#the-hot-account) the p99 was 117 ms against 99, or 1.18 times, and the
 medians were the same. The single pairs gave 0.91, 1.64 and 0.79. **One pair says more about the hosts than about the
 account,** and we should not have drawn a conclusion from one. What the account does cost shows in CPU, 2 to 19% at the
 median node.

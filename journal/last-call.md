@@ -62,6 +62,6 @@ run took the settings in rotation, 12 each.
 That is a tenth to a fifth, where we had hoped for a third. The two settings that are nearly the same differ by 14 ms,
 which shows the noise. What is left is mostly hops, which a smaller pass does not shorten.
 
-At scale 1 on [20 machines](../docs/benchmarks.md#on-20-machines-of-8-cores) it was not enough: `identity` took 226 /
+At scale 1 on [20 machines](runs.md#on-20-machines-of-8-cores) it was not enough: `identity` took 226 /
 553 ms. There the early pass sometimes ran past the close, even with the call at its limit of two fifths of a beat. We
 had taken solving for the problem because it was the largest stage at the median. The tail is in mending.

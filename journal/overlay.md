@@ -90,7 +90,7 @@ for each descriptor applied, and one for each message that a starting node gets.
 
 These were all the runs of `scripts/many-nodes.sh 250 1000 81` along the way, on 32 cores, latest first. The first row
 had the quietest machine as well as the latest code, so it did not show that the cures worked.
-[Three later runs](../docs/scaling.md#250-real-processes), on only 20 cores, all caught up.
+[Three later runs](runs.md#250-real-processes), on only 20 cores, all caught up.
 
 | Code | Load average before | All ready in | Digests checked, wrong | Latency before the kill | From the kill to the stalled epoch | Latency after |
 |---|--:|--:|--:|---|--:|---|

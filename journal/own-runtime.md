@@ -39,7 +39,7 @@ frontiers compared, 7,526 were three loops deep and 8,838 had several times. The
 alternation. We ran it three times on an idle machine of 32 cores (AMD EPYC). Each figure is one run's median of five,
 in nanoseconds. A ratio below 1 is in our favour.
 
-| | Threads | Tidewater | timely | Ratio | Ratio at `first-version` |
+| | Threads | Tidewater | timely | Ratio | Ratio at `1f219e0` |
 |---|--:|--:|--:|--:|--:|
 | Empty loop barrier, a round | 2 | 2,878, 2,822, 2,037 | 3,846, 3,459, 2,658 | 0.75, 0.82, 0.77 | 2.21, 1.76, 1.51 |
 | | 4 | 3,259, 3,613, 3,442 | 6,228, 6,527, 4,778 | 0.52, 0.55, 0.72 | 1.51, 1.55, 1.60 |

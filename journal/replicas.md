@@ -48,7 +48,7 @@ mostly idle, an epoch among 8 nodes has fewer to wait for than among 16, and the
 A second visit gave 75 / 143 ms for one replica, 97 / 178 for two and 106 / 230 for four, on machines whose speed
 changed by nearly half between runs. A node's median CPU was 38, 54 and 68% of a core. So two may cost some latency
 after all. Four took 36 GiB against 22, and 56 s to load against 30, and we did not try them under faults: two already
-hide any one. [A third visit](../docs/benchmarks.md#stragglers) had two no slower than one. At the full load on busy
+hide any one. [A third visit](runs.md#stragglers) had two no slower than one. At the full load on busy
 hosts they were [far better in the tail](crowded-machines.md).
 
 ## The choice

@@ -56,7 +56,7 @@ largest ring has 40,000, went from 43 ms of CPU an epoch to 271. With a limit of
 | `identity` 0.08, 80 epochs, seed 221 | 21 / 55 | 18 / 33 |
 | `payments` 0.02, 200 epochs, seed 222 | 13 / 15 | 11 / 13 |
 
-At scale 1 no `identity` epoch of 70 had a flood. [The benchmarks](../docs/benchmarks.md#on-one-machine) have the times.
+At scale 1 no `identity` epoch of 70 had a flood. [The benchmarks](runs.md#on-one-machine) have the times.
 At scale 0.25, run alternately, the median fell to between a half and a third, and the worst epoch by 29% to 65%;
 loading became slower. We timed the changes only together.
 

@@ -26,7 +26,7 @@ were argued, not raced.
 
 | The simulation | The product | Why |
 |---|---|---|
-| Contraction in rounds: 6 to 21 barriers an epoch | A union-find that runs free, and 3 barriers | A barrier costs [5 times a hop](../docs/benchmarks.md#on-30-machines-of-8-cores) on real machines. |
+| Contraction in rounds: 6 to 21 barriers an epoch | A union-find that runs free, and 3 barriers | A barrier costs [5 times a hop](runs.md#on-30-machines-of-8-cores) on real machines. |
 | One worker finishes once few edges remain | A set that grows *heavy* reports to the coordinator at once | Knowing that few remain takes a barrier. Weight is known locally. |
 | Each segment is an object | Segments share *blocks* of compact arrays | Scattered, a `shuffle` epoch took 270 ms a core; a pass over arrays takes 16 to 37. Most rings are a few accounts. |
 | A hub's links are hashed into buckets, which its owner counts | A vertex that fills up splits its *range* of far accounts | It needs no barrier, and both ends of a link can still name each other by account alone. |
@@ -50,7 +50,7 @@ One machine of 32 cores at scale 0.1 or less, shared with other work, unless it 
 
 ## The race
 
-[benchmarks.md](../docs/benchmarks.md#every-shape) has every shape. These are ordinary days, as p50 / worst in ms. Each
+[benchmarks.md](runs.md#every-shape) has every shape. These are ordinary days, as p50 / worst in ms. Each
 is one run, and not the three alternating ones that a close result would need. The digests at scale 1 were checked.
 
 | Machines | Scale | Graph | Default | Segments | Loading, s |
@@ -59,7 +59,7 @@ is one run, and not the three alternating ones that a close result would need. T
 | 16 of 4 cores, before segments compacted at the last call | 0.125 | `payments` | 52 / 113 | 102 / 191 | 32 against 41 |
 | The same | 0.125 | `identity` | 67 / 89 | 88 / 131 | |
 | 60 of 4 cores | 1 | `payments` | 152 / 397 | 371 / 590 | 93 against 135 |
-| 128 of 4 cores, leaving out [needless restarts](../docs/benchmarks.md#on-128-machines) | 1 | `payments` | 142 / 217, 166 / 209, 218 / 357 | 420 / 692 | 76 to 91 against 98 |
+| 128 of 4 cores, leaving out [needless restarts](runs.md#on-128-machines) | 1 | `payments` | 142 / 217, 166 / 209, 218 / 357 | 420 / 692 | 76 to 91 against 98 |
 
 On 128 machines, segments take about 80 ms until the close is acknowledged, 110 to apply the late changes and see the
 frontier pass them, and 230 to solve. Solving is 10 or 11 hops and rounds over some 290,000 open segments, of which

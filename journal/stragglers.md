@@ -83,7 +83,7 @@ is a poor bargain: the worst epoch took 5 s, where bearing the slow link had cos
 
 ## On 128 machines, relief feeds on itself
 
-This is not fixed. In [five runs](../docs/benchmarks.md#on-128-machines) on busy hosts, in which no node failed, the
+This is not fixed. In [five runs](runs.md#on-128-machines) on busy hosts, in which no node failed, the
 leader started 9 to 40 generations. Most left out one more node than the last, at times three in a second, until a
 replica was down from 64 nodes to as few as 48. The bursts came as a load began, and while a replica was being restored.
 Where `status` still had the reason, it was that a node "is much slower than the rest". The nodes differed from burst to
