@@ -84,6 +84,9 @@ impl Peers {
         oldest_owed: impl Fn(NodeId) -> Option<BlobId>,
         context: &mut Context,
     ) {
+        // After an outage many pings are answered late at once. With only dead holders left to ping,
+        // no quick answer would ever bring the average down again.
+        self.round_trip.add(Duration::ZERO);
         for (&node, peer) in &mut self.peers {
             let is_in_doubt = peer.unanswered_since.is_some() || peer.disk != DiskWaits::default();
             let is_wanted = peer.is_awaited || (is_in_doubt && context.reachable.contains(node));

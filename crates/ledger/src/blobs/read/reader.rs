@@ -119,7 +119,7 @@ impl Read {
         let spare = if urgency == Urgency::Urgent && needed > 1 { needed.div_ceil(8) } else { 0 };
         let mut expected = self.expected();
         while expected < needed + spare
-            && let Some(node) = self.candidates.pop_front()
+            && let Some(node) = self.next_candidate(context)
         {
             if !self.fragments.contains_key(&node) && !self.fetches.contains_key(&node) {
                 (expected, self.fetches_sent) = (expected + 1, self.fetches_sent + 1);
@@ -131,6 +131,12 @@ impl Read {
                 context.out.send(node, FragmentMessage::Fetch { blob, urgency });
             }
         }
+    }
+
+    /// A read can outlast the ranking that it began with, so a holder that has failed since waits.
+    fn next_candidate(&mut self, context: &Context) -> Option<NodeId> {
+        let first_up = self.candidates.iter().position(|&node| context.reachable.contains(node));
+        self.candidates.remove(first_up.unwrap_or(0))
     }
 
     /// Asks after the fetches that have taken over the `usual` time, and passes over the holders
