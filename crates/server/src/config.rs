@@ -3,6 +3,7 @@
 mod address;
 mod committed;
 mod epoch_every;
+mod timing;
 mod tokens;
 
 use std::collections::HashSet;
@@ -16,6 +17,7 @@ use sha2::{Digest, Sha256};
 pub use self::address::Address;
 pub use self::committed::Committed;
 pub use self::epoch_every::EpochEvery;
+pub use self::timing::{Time, Timing};
 pub(crate) use self::tokens::Role;
 pub use self::tokens::TokenHashes;
 
@@ -50,6 +52,9 @@ pub struct Config {
     /// Where the ledger's log had come to when the nodes last changed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub committed: Option<Committed>,
+    /// The timings that differ from the defaults.
+    #[serde(default, skip_serializing_if = "Timing::is_default")]
+    pub timing: Timing,
     /// The nodes, by id.
     #[serde(rename = "node")]
     pub nodes: Vec<NodeAddresses>,
@@ -122,7 +127,7 @@ impl Config {
         {
             ensure!(seen.insert(address), "{address} is used twice; give each its own port");
         }
-        Ok(())
+        self.timing.check()
     }
 
     /// How many nodes the cluster was formed with.
@@ -137,7 +142,7 @@ impl Config {
 
     /// Writes `cluster.toml`, whole or not at all.
     pub fn save(&self) -> Result<()> {
-        let head = "# Give every node this same file. Edit only addresses and tokens.\n";
+        let head = "# Give every node this same file. Edit only addresses, tokens and timings.\n";
         let (draft, path) = (self.dir.join("cluster.toml.new"), self.path());
         fs::write(&draft, format!("{head}{}", toml::to_string(self)?))
             .and_then(|()| fs::rename(&draft, &path))
@@ -186,7 +191,7 @@ macro_rules! kept_as_text {
         }
     )*};
 }
-kept_as_text!(Address, Committed, EpochEvery);
+kept_as_text!(Address, Committed, EpochEvery, Time);
 
 #[cfg(test)]
 impl Config {
@@ -208,6 +213,7 @@ impl Config {
             tokens: None,
             initial_nodes: None,
             committed: None,
+            timing: Timing::default(),
             nodes: (0..nodes)
                 .map(|_| NodeAddresses { http: free(), peer: free(), removed: false })
                 .collect(),
@@ -233,6 +239,19 @@ mod tests {
     }
 
     #[test]
+    fn timings_override_only_the_defaults_that_they_name() {
+        let text = GOOD.replace("[[node]]", "[timing]\nlatency_target = '2s'\n[[node]]");
+        let config =
+            Config::parse(&toml::to_string(&Config::parse(&text).unwrap()).unwrap()).unwrap();
+        let mut settings = tidewater_cluster::Config::new(tidewater_cluster::NodeId(0), 1, 1);
+        config.timing.apply_to(&mut settings);
+        assert_eq!(
+            [settings.latency_target, settings.failure_timeout].map(|it| it.as_millis()),
+            [2000, 2500]
+        );
+    }
+
+    #[test]
     fn a_mistake_is_explained_on_one_line() {
         for (from, to, expected) in [
             ("format = 2", "format = 3\nnovelty = 1", "it has format 3"),
@@ -241,6 +260,8 @@ mod tests {
             ("workers", "wrokers", "line 3: unknown field `wrokers`"),
             ("replicas = 1", "replicas = 2", "`replicas` must be 1 to 1"),
             ("localhost:2", "[::1]:1", "[::1]:1 is used twice"),
+            ("[[node]]", "[timing]\nlatency_target = '300'\n[[node]]", "is not a time from"),
+            ("[[node]]", "[timing]\nelection_timeout = '3s'\n[[node]]", "must be at least 6s"),
             ("localhost:2", "localhost", "is not HOST:PORT"),
         ] {
             let error = Config::parse(&GOOD.replace(from, to)).unwrap_err().to_string();

@@ -17,9 +17,10 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail};
 use bytes::Bytes;
 use tidewater_cluster::{
-    Availability, Backpressure, Effect, EngineHandle, Message, Node, NodeId, NotServing, Task,
-    Ticket, Unready, Urgency,
+    Availability, Backpressure, Effect, EngineHandle, GenerationStatus, Message, Node, NodeId,
+    NotServing, Task, Ticket, Unready, Urgency,
 };
+use tidewater_progress::Generation;
 use tokio::sync::{oneshot, watch};
 use tracing::{debug, error, info, warn};
 
@@ -30,7 +31,7 @@ use crate::events::{Answer, Event, Events, Inspection};
 use crate::gateway::{Health, View};
 use crate::metrics::{Metrics, Readings};
 use crate::os::MemoryGauge;
-use crate::steal::Steal;
+use crate::os::Steal;
 use crate::threads::ThreadPool;
 use crate::transport::{HeldConnections, Transport};
 use tidewater_cluster::Lane;
@@ -59,6 +60,7 @@ pub(crate) struct Control {
     pub(crate) waiting: HashMap<Ticket, oneshot::Sender<Answer>>,
     pub(crate) held: HeldConnections,
     pub(crate) build_log: BuildLog,
+    pub(crate) logged_generation: Option<Generation>,
 }
 
 impl Control {
@@ -150,6 +152,7 @@ impl Control {
         self.publish(&effects);
         if self.node.ledger().incarnation().is_some() {
             self.build_log.follow(self.node.ledger().state().builds());
+            self.log_generations();
         }
         self.transport.set_slack(self.node.ledger().slack());
         let mut peers = BTreeSet::new();
@@ -215,6 +218,21 @@ impl Control {
         match urgency {
             Urgency::Urgent => &self.urgent,
             Urgency::Bulk => &self.background,
+        }
+    }
+
+    /// Every node logs why each generation was started, whether or not it is a member.
+    fn log_generations(&mut self) {
+        for new in self.node.generations_after(self.logged_generation) {
+            let GenerationStatus { replica, generation, nodes, reason, .. } = new;
+            info!(
+                replica,
+                generation = generation.0,
+                nodes = nodes.len(),
+                reason,
+                "new generation"
+            );
+            self.logged_generation = Some(generation);
         }
     }
 

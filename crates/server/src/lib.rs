@@ -31,13 +31,12 @@ mod rows;
 mod salvage;
 mod security;
 mod server;
-mod steal;
 mod threads;
 mod timings;
 mod transport;
 
 pub use config::{
-    Address, CONFIG_FORMAT, Committed, Config, EpochEvery, NodeAddresses, TokenHashes,
+    Address, CONFIG_FORMAT, Committed, Config, EpochEvery, NodeAddresses, Time, Timing, TokenHashes,
 };
 pub use disk::DISK_FORMAT;
 pub use http::{Path, Query};

@@ -5,6 +5,7 @@ mod descriptors;
 mod listen;
 mod memory;
 mod priority;
+mod steal;
 mod writeback;
 
 pub(crate) use self::descriptors::ConnectionLimits;
@@ -12,4 +13,5 @@ pub use self::descriptors::allow_many_connections;
 pub(crate) use self::listen::{accept, bind};
 pub(crate) use self::memory::MemoryGauge;
 pub(crate) use self::priority::Priority;
+pub(crate) use self::steal::Steal;
 pub(crate) use self::writeback::PacedWriter;

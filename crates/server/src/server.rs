@@ -181,6 +181,7 @@ impl Parts {
             waiting: HashMap::new(),
             held: Default::default(),
             build_log: Default::default(),
+            logged_generation: None,
         };
 
         tracing::info!(node = id.0, http = %addresses.http, threads, memory, tls = tls.is_some(), "starting");
@@ -253,6 +254,7 @@ fn build_node(
     settings.ledger.initial_nodes = config.initial_nodes();
     settings.ledger.committed = config.committed.map(|it| it.0);
     settings.replicas = config.replicas;
+    config.timing.apply_to(&mut settings);
     settings.memory_budget = memory;
     settings.ledger.max_pending_bytes = queue_bytes(memory);
     settings.ledger.fingerprint = config.fingerprint(&job.name);

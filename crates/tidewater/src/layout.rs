@@ -63,6 +63,7 @@ impl Layout {
             tokens: None,
             initial_nodes: None,
             committed: None,
+            timing: Default::default(),
             nodes,
             dir: dir.to_owned(),
         };
