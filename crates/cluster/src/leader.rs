@@ -143,7 +143,7 @@ impl Leader {
         if survey.has_connected_majority() {
             self.had_majority_at = cx.now;
         }
-        if !self.detector.is_leader_far(cx) {
+        if !self.detector.is_leader_far(cx) || self.stragglers.is_under_shared_load(cx.now) {
             self.was_near_at = cx.now;
         }
         // On slow disks, mending the first two takes longer, and so would electing another leader.

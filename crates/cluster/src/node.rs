@@ -103,7 +103,8 @@ impl Node {
         let wrong_build = self.cx.wrong_build().map(Failure::WrongBuild);
         match wrong_build.map_or_else(|| self.admission().map_err(Failure::Backpressure), Err) {
             Ok(()) => {
-                self.cx.request(Waiter::Submit(ticket), |ledger, now| ledger.submit(batch, now));
+                self.cx
+                    .request(Waiter::Submit(ticket, now), |ledger, now| ledger.submit(batch, now));
             }
             Err(failure) => self.cx.answer(ticket, Err(failure)),
         }
@@ -369,7 +370,7 @@ impl Node {
     fn on_ledger_answer(&mut self, ticket: Ticket, result: Result<ledger::Reply, ledger::Failure>) {
         let cx = &mut self.cx;
         match cx.waiters.remove(&ticket).expect("the ledger answers each request once") {
-            Waiter::Submit(client) => {
+            Waiter::Submit(client, _) => {
                 if let Err(ledger::Failure::NotStored { .. }) = result {
                     self.monitor.failed_to_store(cx);
                 }
@@ -429,7 +430,7 @@ impl Node {
             }
             self.tick();
             if !self.cx.ledger_is_due && self.cx.loopback.is_empty() {
-                self.readiness.observe(self.serving(), &self.cx.ledger, now);
+                self.readiness.observe(self.serving(), &self.cx);
                 let effects = std::mem::take(&mut self.cx.effects);
                 return self.router.dispatch(effects, &self.cx.ledger, now);
             }

@@ -98,6 +98,8 @@ pub(crate) fn share_of_period(period: Duration) -> Duration {
 pub(crate) const RECOVERY_PROMISE: Duration = seconds(30);
 /// Round trips on a quiet network differ by this much for no lasting reason.
 pub(crate) const ROUND_TRIP_JITTER: Duration = millis(3);
+/// About how far back a node's signals reach, and so for how long a load shows in them after its end.
+pub(crate) const SIGNALS_REMEMBERED: Duration = seconds(3);
 /// A leader whose round trips are this much too long delays each epoch by more than an election would.
 pub(crate) const SLOW_LEADER: Duration = millis(50);
 /// A relief has helped once every replica has been on time for this long.
@@ -110,14 +112,17 @@ pub(crate) const LONGEST_BACKOFF: Duration = seconds(300);
 pub(crate) const FORGIVEN_AFTER: Duration = seconds(900);
 /// A member that has waited this long for one read says so, in case a broken link is the reason.
 pub(crate) const STUCK_READ: Duration = seconds(8);
-/// For how long a node without a leader takes that for an election, and not for being cut off.
-pub(crate) const ELECTION_ALLOWANCE: Duration = seconds(5);
 /// A node that has taken no step for this long is itself the one that failed.
 pub(crate) const PAUSE: Duration = seconds(1);
 
 /// Lateness counts towards relief only while it keeps coming. Three epochs on time end a run of it.
 pub(crate) fn lateness_forgotten(period: Duration) -> Duration {
     period.max(USUAL_PERIOD) * 3
+}
+
+/// For how long a node without a leader takes that for an election, and not for being cut off.
+pub(crate) fn election_allowance(election_timeout: Duration) -> Duration {
+    election_timeout * 5
 }
 
 // Generations that can wait, such as the one that takes a node back.

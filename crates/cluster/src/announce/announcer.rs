@@ -13,6 +13,7 @@ use tidewater_ledger::{Cut, GenerationRecord};
 use tidewater_progress::{Epoch, Generation};
 
 use super::idle::IdleWindow;
+use super::input::UsualInput;
 use crate::context::Context;
 use crate::driver::Effect;
 use crate::placement::first_epoch;
@@ -33,8 +34,8 @@ pub(crate) struct Announcer {
     unfinished: BTreeMap<Generation, Epoch>,
     /// The generation that was first to complete each recent epoch.
     winners: VecDeque<Generation>,
-    /// The last epoch that was seen to have a batch while it was open, and when.
-    opened: Option<(Epoch, Duration)>,
+    /// The last epoch that was seen to have a batch while it was open.
+    opened: Option<Epoch>,
     /// The checkpoint whose summary we have taken in.
     checkpoint: Option<Cut>,
     /// When each epoch since the checkpoint was closed, and then fed.
@@ -45,6 +46,7 @@ pub(crate) struct Announcer {
     /// When to ask another node for the next announcement, and how many have been asked.
     ask_around_at: Duration,
     asked_around: usize,
+    usual_input: UsualInput,
     pub idle: IdleWindow,
     /// An epoch for which this node has seen two digests.
     pub mismatch: Option<Epoch>,
@@ -70,16 +72,9 @@ impl Announcer {
     pub fn follow_input(&mut self, cx: &Context) {
         let open = cx.state().open_epoch();
         let has_batch = cx.state().epoch(open).is_some_and(|record| !record.batches.is_empty());
-        if has_batch && self.opened.is_none_or(|(epoch, _)| epoch != open) {
-            self.opened = Some((open, cx.now));
+        if has_batch && self.opened.replace(open) != Some(open) {
             self.idle.predictor.opened(cx.now);
         }
-    }
-
-    /// For how long the open epoch has had input.
-    pub fn open_for(&self, cx: &Context) -> Duration {
-        let opened = self.opened.filter(|&(epoch, _)| epoch == cx.state().open_epoch());
-        opened.map_or(Duration::ZERO, |(_, at)| cx.now - at)
     }
 
     pub fn fed(&mut self, epoch: Epoch, now: Duration) {
@@ -171,6 +166,11 @@ impl Announcer {
         if !self.last_announced_at.is_zero() || clock.is_some() {
             self.costs.insert(announcement.epoch, cx.now - began_at.max(self.last_announced_at));
         }
+        if let (Some((closed_at, _)), Some(record)) = (clock, cx.state().epoch(announcement.epoch))
+        {
+            self.usual_input
+                .announced(record.bytes, cx.now <= closed_at + cx.config.latency_target);
+        }
         if announcement.epoch.next() >= cx.state().open_epoch() {
             self.idle.all_announced(cx.now);
         }
@@ -216,6 +216,16 @@ impl Announcer {
             if is_awaited { target } else { target.max(self.idle.period()).max(USUAL_PERIOD) };
         epoch < cx.state().open_epoch()
             && self.clocks.get(&epoch).is_none_or(|&(closed_at, _)| cx.now > closed_at + allowed)
+    }
+
+    /// Whether any replica has yet to complete an epoch with far more input than usual.
+    pub fn has_surge(&self, cx: &Context) -> bool {
+        let oldest = cx.generations().map(|record| self.unfinished_in(record)).min();
+        let unfinished = cx.state().epochs().filter(|&(epoch, _)| Some(epoch) >= oldest);
+        unfinished
+            .map(|(_, record)| record.bytes)
+            .max()
+            .is_some_and(|it| self.usual_input.is_surge(it))
     }
 
     /// How many recent epochs this generation was the first to complete.

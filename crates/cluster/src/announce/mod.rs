@@ -6,6 +6,7 @@
 mod announcer;
 mod gossip;
 mod idle;
+mod input;
 mod predictor;
 
 pub(crate) use self::announcer::Announcer;

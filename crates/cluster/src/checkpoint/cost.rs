@@ -76,9 +76,8 @@ pub(crate) fn recovery_time(
 ) -> Duration {
     let restore =
         transfer_time(saved_bytes(cx) as f64 / record.members.len() as f64, bytes_per_second);
-    // The open epoch's input is taken to need as long to read again as it has taken to come. And the
-    // epochs since the checkpoint may be just the slow ones, which a replay would do faster.
-    let timed = (announcer.cost_since_checkpoint() + announcer.open_for(cx)).min(LONG_REPLAY);
+    // The epochs since the checkpoint may be just the slow ones, which a replay would do faster.
+    let timed = announcer.cost_since_checkpoint().min(LONG_REPLAY);
     restore + timed.max(untimed_replay_time(cx))
 }
 

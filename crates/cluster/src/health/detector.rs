@@ -11,7 +11,7 @@ use crate::checkpoint::{DiskSpace, cost};
 use crate::context::Context;
 use crate::placement::{NodeHealth, Presence, Running, Survey};
 use crate::protocol::{Blocker, Heartbeat, MemberStatus, Position, Signals, Symptom};
-use crate::timing::{LONG_REPLAY, SLOW_LEADER};
+use crate::timing::SLOW_LEADER;
 
 pub(crate) struct FailureDetector {
     /// By node.
@@ -111,7 +111,8 @@ impl FailureDetector {
         // would have the most to replay. And where round trips are long, it would only add to the queues.
         self.timeout = (cost::bulk_replay_time(cx) / 2)
             .max(Signals::median(&signals).innocent_silence())
-            .clamp(cx.config.failure_timeout, cx.timings.longest_failure_timeout);
+            .max(cx.config.failure_timeout + cx.ledger.slack())
+            .min(cx.timings.longest_failure_timeout);
         for (node, entry) in cx.ids().zip(&mut self.entries) {
             let is_reached = cx.ledger.reaches(node) || entry.heartbeat.is_none();
             entry.reached_at = if is_reached { cx.now } else { entry.reached_at + excused };
@@ -185,17 +186,9 @@ impl FailureDetector {
         })
     }
 
-    /// Whether the cluster's own work may be making long queues anywhere, so that they accuse nobody.
-    pub fn is_under_shared_load(&self, cx: &Context) -> bool {
-        cx.state().unsaved_bulk_load().is_some()
-            || cost::bulk_replay_time(cx) > LONG_REPLAY
-            || self.is_any_recovering(cx)
-    }
-
     /// Whether the leader's own network is so slow that it delays every acknowledgement and close.
     pub fn is_leader_far(&self, cx: &Context) -> bool {
         self.heartbeat(cx.node()).is_some_and(|own| own.signals.is_far(self.baseline, SLOW_LEADER))
-            && !self.is_under_shared_load(cx)
     }
 
     /// How fast the median member has moved chunks, if any has.

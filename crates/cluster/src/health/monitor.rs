@@ -9,11 +9,14 @@ use super::FlapDamping;
 use super::links::LinkProber;
 use super::meter::Meter;
 use crate::announce::Announcer;
-use crate::context::Context;
+use crate::context::{Context, Waiter};
 use crate::execution::Runtime;
 use crate::overlay::Aggregator;
 use crate::placement::{Cause, Plan};
 use crate::protocol::{Backpressure, Body, Heartbeat, HeartbeatReply};
+
+/// So much input that is waiting to be stored can fill a link's queue.
+const FLOOD_BYTES: usize = 64 << 10;
 
 #[derive(Default)]
 pub(crate) struct Monitor {
@@ -86,7 +89,6 @@ impl Monitor {
 
     /// Sends a heartbeat if one is due.
     pub fn beat(&mut self, cx: &mut Context, announcer: &Announcer, runtime: Option<&Runtime>) {
-        self.meter.note_uploads(cx);
         if cx.now >= self.next_heartbeat
             && cx.wrong_build().is_none()
             && let (Some(leader), Some(incarnation)) = (cx.ledger.leader(), cx.ledger.incarnation())
@@ -102,6 +104,7 @@ impl Monitor {
                 wants_another_leader: self.cannot_store(cx.now)
                     && self.prober.hears_more_than_the_leader,
                 signals: self.meter.signals(),
+                is_flooded: is_flooded(cx),
                 free_disk: self.free_disk.unwrap_or(u64::MAX),
                 memory: cx.memory_status(),
                 has_quarantine: self.has_quarantine,
@@ -136,4 +139,10 @@ impl Monitor {
     fn cannot_store(&self, now: Duration) -> bool {
         self.news.backpressure == Some(Backpressure::Disk) || now < self.failing_until
     }
+}
+
+/// Whether producers are offering this node more than the cluster can store in good time.
+fn is_flooded(cx: &Context) -> bool {
+    let is_late = |waiter: &Waiter| matches!(*waiter, Waiter::Submit(_, at) if cx.now > at + cx.config.latency_target);
+    cx.ledger.pending_bytes() >= FLOOD_BYTES && cx.waiters.values().any(is_late)
 }

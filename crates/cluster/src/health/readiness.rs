@@ -13,8 +13,9 @@ use std::time::Duration;
 use tidewater_ledger::{Availability, Failure, Ledger};
 use tidewater_progress::Epoch;
 
+use crate::context::Context;
 use crate::protocol::WrongBuild;
-use crate::timing::{ELECTION_ALLOWANCE, PAUSE};
+use crate::timing::{PAUSE, election_allowance};
 
 /// An election takes several syncs in a row, so on slow disks the ledger's back-off is added so often.
 const BACKOFFS_IN_AN_ELECTION: u32 = 4;
@@ -69,8 +70,10 @@ pub(crate) struct Readiness {
 
 impl Readiness {
     /// Notes, after each step, whether the node is serving.
-    pub fn observe(&mut self, serving: Result<(), NotServing>, ledger: &Ledger, now: Duration) {
-        let allowance = ELECTION_ALLOWANCE + BACKOFFS_IN_AN_ELECTION * ledger.backoff();
+    pub fn observe(&mut self, serving: Result<(), NotServing>, cx: &Context) {
+        let now = cx.now;
+        let allowance = election_allowance(cx.config.ledger.election_timeout)
+            + BACKOFFS_IN_AN_ELECTION * cx.ledger.backoff();
         let was_paused = now > std::mem::replace(&mut self.observed_at, now) + PAUSE;
         match serving {
             Ok(()) => self.electing_until = now + allowance,

@@ -8,8 +8,8 @@
 //! A relief causes a restore, whose traffic makes other nodes look slow. Three guards keep that from
 //! feeding on itself:
 //!
-//! - nobody is charged under load that the cluster has brought on itself: a bulk load, a recovery, or
-//!   a backlog that is shrinking;
+//! - nobody is charged under *shared load*, which is a recovery or a surge of input, nor while a backlog
+//!   is shrinking;
 //! - the only one of several replicas that keeps up is never restarted;
 //! - no relief follows another until that one has been seen to help, or its back-off is over.
 
@@ -24,13 +24,15 @@ use crate::announce::Announcer;
 use crate::checkpoint::cost;
 use crate::context::Context;
 use crate::protocol::Symptom;
-use crate::timing::{RELIEF_PROOF, lateness_forgotten};
+use crate::timing::{RELIEF_PROOF, SIGNALS_REMEMBERED, lateness_forgotten};
 
 /// The leader's score for each member that stands out.
 pub(crate) struct Stragglers {
     scores: BTreeMap<NodeId, Score>,
     /// The fewest closed epochs that each generation has had left to complete, since it recovered.
     least_backlog: BTreeMap<Generation, u64>,
+    /// Until when the last shared load may show in the signals.
+    loaded_until: Duration,
     /// The last time that any replica was late or recovering, and that none had been for a while.
     troubled_at: Duration,
     well_at: Duration,
@@ -55,8 +57,15 @@ pub(crate) struct Straggler {
 
 impl Stragglers {
     pub fn new(now: Duration) -> Stragglers {
-        let (scores, least_backlog, well_at) = Default::default();
-        Stragglers { scores, least_backlog, troubled_at: now, well_at, ticked_at: now }
+        let (scores, least_backlog, loaded_until, well_at) = Default::default();
+        Stragglers {
+            scores,
+            least_backlog,
+            loaded_until,
+            troubled_at: now,
+            well_at,
+            ticked_at: now,
+        }
     }
 
     /// Brings the scores up to date.
@@ -65,7 +74,14 @@ impl Stragglers {
         let elapsed = (cx.now - self.ticked_at).min(cx.config.heartbeat_interval);
         self.ticked_at = cx.now;
         let mut before = std::mem::take(&mut self.scores);
-        if detector.is_under_shared_load(cx) {
+        if detector.is_any_recovering(cx)
+            || announcer.has_surge(cx)
+            || cx.state().unsaved_bulk_load().is_some()
+            || detector.heartbeats().any(|(_, heartbeat)| heartbeat.is_flooded)
+        {
+            self.loaded_until = cx.now + SIGNALS_REMEMBERED;
+        }
+        if self.is_under_shared_load(cx.now) {
             self.least_backlog.clear();
             self.troubled_at = cx.now;
             return;
@@ -92,6 +108,11 @@ impl Stragglers {
         if cx.now >= self.troubled_at + RELIEF_PROOF {
             self.well_at = cx.now;
         }
+    }
+
+    /// Whether there may be long queues anywhere, so that they accuse nobody.
+    pub fn is_under_shared_load(&self, now: Duration) -> bool {
+        now < self.loaded_until
     }
 
     /// Whether some generation has just gained on the backlog that its recovery left.

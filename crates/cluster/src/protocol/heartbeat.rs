@@ -23,6 +23,8 @@ pub(crate) struct Heartbeat {
     /// This node cannot store input, though it is in touch with nodes that the leader is not.
     pub wants_another_leader: bool,
     pub signals: Signals,
+    /// Producers are offering it more than the cluster can store in good time.
+    pub is_flooded: bool,
     pub free_disk: u64,
     pub memory: MemoryStatus,
     /// Its data folder has a quarantined copy that no operator has taken away.

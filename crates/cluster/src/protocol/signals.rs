@@ -12,6 +12,8 @@ use crate::timing::ROUND_TRIP_JITTER;
 /// How many times worse than the others a node must be to stand out. It lies between the tenfold
 /// faults that must be caught and the ordinary spread between machines.
 const FACTOR: u32 = 3;
+/// With fewer workers than this, one hot worker looks just like a slow machine.
+const FEWEST_WORKERS_TO_JUDGE: u32 = 3;
 /// Processors that run at under this part of the others' speed stand out too.
 const SLOWEST_PROCESSORS: f64 = 0.6;
 
@@ -24,6 +26,8 @@ pub(crate) struct Signals {
     pub queued_micros: u64,
     /// The usual share of its workers that are running, or waiting for a thread.
     pub load_percent: u64,
+    /// How many workers it has.
+    pub workers: u32,
     /// The share of the processor time that it wants which goes to other tenants of its host.
     pub stolen_percent: u64,
 }
@@ -61,6 +65,7 @@ impl Signals {
             round_trip_micros: pick(known.collect()),
             queued_micros: pick(all.iter().map(|it| it.queued_micros).collect()),
             load_percent: pick(all.iter().map(|it| it.load_percent).collect()),
+            workers: 0,
             stolen_percent: pick(all.iter().map(|it| it.stolen_percent).collect()),
         }
     }
@@ -69,7 +74,9 @@ impl Signals {
     pub fn symptom(self, others: Signals) -> Option<Symptom> {
         if self.is_far(others, ROUND_TRIP_JITTER) {
             Some(Symptom::SlowNetwork(self.round_trip() - others.round_trip()))
-        } else if self.load_percent > (u64::from(FACTOR) * others.load_percent).max(50) {
+        } else if self.workers >= FEWEST_WORKERS_TO_JUDGE
+            && self.load_percent > (u64::from(FACTOR) * others.load_percent).max(50)
+        {
             Some(Symptom::BusyWorkers(self.load_percent))
         } else {
             (self.speed(others) < SLOWEST_PROCESSORS)
