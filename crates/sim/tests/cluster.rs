@@ -120,6 +120,15 @@ fn every_promise_holds_when_control_traffic_keeps_to_the_grid() {
 }
 
 #[test]
+fn a_machine_that_is_resumed_from_a_snapshot_stops_and_harms_no_other() {
+    let (failures, coverage) = explore(&Arguments { resume: true, ..first_seeds(24) }, None);
+    assert_eq!(failures, []);
+    assert!(
+        coverage.runs_with("leaders resumed") > 0 && coverage.runs_with("followers resumed") > 0
+    );
+}
+
+#[test]
 fn seeds_that_once_failed_pass() {
     for &(edition, ending, seeds) in ONCE_FAILED {
         let arguments = Arguments { edition: Some(edition), ending, ..Arguments::default() };
@@ -305,6 +314,22 @@ mod planted {
     #[test]
     fn a_stale_generation_that_is_accepted_is_caught() {
         assert!(is_caught(Bug::StaleGeneration, Promise::Correctness));
+    }
+
+    #[test]
+    fn a_connection_that_opens_without_proof_is_caught() {
+        let arguments = Arguments { resume: true, ..Arguments::default() };
+        assert!(is_caught_with(&arguments, Bug::OpenWithoutProof, Promise::Durability));
+    }
+
+    #[test]
+    fn a_resumed_leaders_queue_that_outlives_its_office_is_caught() {
+        let arguments = Arguments { resume: true, ..Arguments::default() };
+        let misleads = |seed| {
+            let violation = run(arguments.scenario(seed, Some(Bug::QueueOutlivesOffice))).violation;
+            violation.is_some_and(|it| it.to_string().contains("has replaced an entry"))
+        };
+        assert!((0..2000).par_bridge().any(misleads));
     }
 
     fn releases() -> Arguments {

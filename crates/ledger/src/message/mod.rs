@@ -9,7 +9,7 @@ use bytes::Bytes;
 
 pub(crate) use self::raft::{Kind, LogTail, RaftMessage, StoredSnapshot};
 pub use self::rejoin::Hello;
-pub(crate) use self::rejoin::{LogSummary, ProbeReply, RejoinMessage, Stamp};
+pub(crate) use self::rejoin::{LogSummary, Ping, ProbeReply, RejoinMessage, Stamp};
 pub(crate) use self::relay::{Envelope, RelayMessage, Topic};
 use crate::ClusterId;
 use crate::blobs::FragmentMessage;
@@ -61,9 +61,8 @@ pub(crate) enum Body {
     Relay(RelayMessage),
     /// Commands for the leader to put in the log.
     Propose(Vec<Command>),
-    /// A round trip, by which a node proves to itself that a connection still works.
-    Ping(Stamp),
-    Pong(Stamp),
+    Ping(Ping),
+    Pong(Ping),
 }
 
 impl From<RejoinMessage> for Body {

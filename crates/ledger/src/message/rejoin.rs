@@ -1,7 +1,5 @@
 //! The messages by which nodes find out whether one of them has forgotten something.
 
-use std::time::Duration;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::ClusterId;
@@ -27,20 +25,24 @@ pub(crate) enum RejoinMessage {
     MissedChange(Applied),
 }
 
-/// Tells the moment at which a process sent something from every other, in this history or a
-/// forgotten one.
+/// Sums up when a process has sent messages to one peer, so that no other history has the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Stamp {
     /// Drawn when the process starts.
     pub run: u64,
-    /// By its clock. A counter would repeat itself after a restore, and so would random numbers.
-    pub nanos: u64,
+    /// At how many moments it had sent to that peer before.
+    pub count: u64,
+    /// Of those moments and this one, by its clock. A counter alone would repeat itself after a
+    /// restore, and so would random numbers.
+    pub hash: u32,
 }
 
-impl Stamp {
-    pub fn new(run: u64, now: Duration) -> Self {
-        Self { run, nanos: now.as_nanos() as u64 }
-    }
+/// A round trip, by which a process proves to itself that a connection still works.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Ping {
+    pub run: u64,
+    /// When it was sent, by that process's clock.
+    pub nanos: u64,
 }
 
 /// What each end of a new connection says first: all that could show the other to have forgotten

@@ -21,8 +21,10 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem;
 use std::time::Duration;
 
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
 use crate::config::planted;
-use crate::message::{Body, Stamp};
+use crate::message::{Body, Ping, Stamp};
 use crate::outbox::Outbox;
 use crate::timing::WAIT_FOR_ALL_TIMEOUTS;
 use crate::{Config, Effect, Membership, NewConnection, NodeId};
@@ -33,8 +35,11 @@ const KEPT_STAMPS: usize = 4096;
 /// What this process remembers of one peer, across connections.
 #[derive(Default)]
 struct Peer {
-    /// The times in the latest stamps that were sent to it, oldest first.
-    sent: VecDeque<u64>,
+    /// The hashes in the latest stamps that were sent to it, oldest first.
+    sent: VecDeque<u32>,
+    /// How many came before those.
+    dropped: u64,
+    last_sent_at: Option<Duration>,
     heard: Option<Stamp>,
 }
 
@@ -75,18 +80,22 @@ impl Handshakes {
 
     /// The stamp for a message to `peer`, unless messages only ever reach it through other nodes.
     pub fn stamp(&mut self, peer: NodeId, now: Duration) -> Option<Stamp> {
-        let (stamp, sent) = (Stamp::new(self.run, now), &mut self.peers.get_mut(&peer)?.sent);
-        if sent.back() != Some(&stamp.nanos) {
-            sent.drain(..(sent.len() + 1).saturating_sub(KEPT_STAMPS));
-            sent.push_back(stamp.nanos);
+        let Peer { sent, dropped, last_sent_at, .. } = self.peers.get_mut(&peer)?;
+        if last_sent_at.replace(now) != Some(now) {
+            let previous = sent.back().copied().unwrap_or_default();
+            sent.push_back(xxh3_64_with_seed(&now.as_nanos().to_le_bytes(), previous.into()) as u32);
         }
-        Some(stamp)
+        if sent.len() > KEPT_STAMPS {
+            sent.pop_front();
+            *dropped += 1;
+        }
+        Some(Stamp { run: self.run, count: *dropped + sent.len() as u64 - 1, hash: *sent.back()? })
     }
 
     /// Must be told of every message.
     pub fn hear(&mut self, from: NodeId, stamp: Option<Stamp>) {
         if let (Some(peer), Some(stamp)) = (self.peers.get_mut(&from), stamp)
-            && peer.heard.is_none_or(|heard| heard.run != stamp.run || heard.nanos < stamp.nanos)
+            && peer.heard.is_none_or(|heard| heard.run != stamp.run || heard.count < stamp.count)
         {
             peer.heard = Some(stamp);
         }
@@ -102,8 +111,9 @@ impl Handshakes {
 
     /// Whether this process sent `stamp` to `peer`, and ought to remember that but does not.
     pub fn has_forgotten(&self, peer: NodeId, stamp: Stamp) -> bool {
-        let may_have_sent = |Peer { sent, .. }: &Peer| {
-            sent.contains(&stamp.nanos) || (sent.len() == KEPT_STAMPS && stamp.nanos < sent[0])
+        let may_have_sent = |Peer { sent, dropped, .. }: &Peer| {
+            let place = stamp.count.checked_sub(*dropped);
+            place.is_none_or(|place| sent.get(place as usize) == Some(&stamp.hash))
         };
         stamp.run == self.run && !self.peers.get(&peer).is_some_and(may_have_sent)
     }
@@ -140,7 +150,7 @@ impl Handshakes {
     }
 
     fn ping(&self, peer: NodeId, now: Duration, out: &mut Outbox) {
-        out.send(peer, Body::Ping(Stamp::new(self.run, now)));
+        out.send(peer, Body::Ping(Ping { run: self.run, nanos: now.as_nanos() as u64 }));
     }
 
     /// The work of each heartbeat: while any connection is held, all the others are tried.
@@ -153,7 +163,7 @@ impl Handshakes {
 
     /// Opens the connections that came before the ping that is answered. An answer to an earlier one
     /// proves nothing, since it may have been waiting in a socket when the snapshot was taken.
-    pub fn hear_pong(&mut self, from: NodeId, ping: Stamp, out: &mut Outbox) {
+    pub fn hear_pong(&mut self, from: NodeId, ping: Ping, out: &mut Outbox) {
         let sent_at = Duration::from_nanos(ping.nanos);
         let is_proven = |_: &NodeId, held: &mut Held| ping.run == self.run && sent_at >= held.since;
         let proven = Vec::from_iter(self.held.extract_if(.., is_proven));
@@ -219,6 +229,14 @@ mod tests {
         assert!(restored.has_forgotten(PEER, forgotten));
         (0..1000).for_each(|step| _ = stamp(&mut restored, 11 + 2 * step));
         assert!(restored.has_forgotten(PEER, forgotten) && !restored.has_forgotten(PEER, shared));
+    }
+
+    #[test]
+    fn it_is_exposed_even_if_its_timers_fire_at_the_same_instants_again() {
+        let (mut original, mut restored) = (process(7), process(7));
+        let [_, forgotten] = [5, 10].map(|nanos| stamp(&mut original, nanos));
+        [6, 10].into_iter().for_each(|nanos| _ = stamp(&mut restored, nanos));
+        assert!(restored.has_forgotten(PEER, forgotten));
     }
 
     #[test]

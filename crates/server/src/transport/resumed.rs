@@ -22,8 +22,8 @@ use crate::disk::{Disk, Owner};
 use crate::metrics::{Metrics, Traffic};
 use crate::{Config, Job, Options, Server};
 
-/// Where a hello that has a stamp keeps the low byte of its time.
-const STAMP_TIME: usize = 9;
+/// Where a hello that has a stamp keeps the first byte of its hash.
+const STAMP_HASH: usize = 17;
 
 /// An inbox that leaves it to the test to open each connection.
 struct Gate {
@@ -167,7 +167,7 @@ async fn an_exposed_node_stops_and_its_next_start_is_as_a_lost_disk() {
     assert!(opens.is_ok(), "a process that has forgotten nothing is not accused");
     drop(connection);
     let (_, mut connection) =
-        pair.impersonate(0, altered(truthful, |it| it[STAMP_TIME] ^= 1)).await;
+        pair.impersonate(0, altered(truthful, |it| it[STAMP_HASH] ^= 1)).await;
     assert!(pair.why_it_stops(1).await.contains("gone back in time"));
     let said = connection.reader.read_u8().await;
     assert!(said.is_err(), "it is exposed before it is heard");

@@ -175,6 +175,7 @@ impl Outline {
 pub fn note_if_rebuilt(world: &mut World, id: NodeId) -> Result<bool, Violation> {
     let (disk, ledger) = (&world.machines[id.index()].disk, world.node(id).ledger());
     let is_rebuilt = disk.damage.is_some()
+        && !world.machines[id.index()].is_resumed
         && ledger.incarnation().is_some()
         && ledger.statistics().missing_fragments == 0
         && disk.is_settled();

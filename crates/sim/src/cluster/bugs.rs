@@ -47,6 +47,10 @@ pub enum Bug {
     LateIsLost,
     /// A node whose engine's queues are full reads no more records, so two such wait for each other.
     StopReadingWhenFull,
+    /// A new connection opens at once, though the machine may just have been resumed from a snapshot.
+    OpenWithoutProof,
+    /// What a leader has queued for a held connection is still sent after it has left office.
+    QueueOutlivesOffice,
 }
 
 impl Bug {
@@ -72,6 +76,8 @@ impl Bug {
             Bug::ReadyBeforeRebuilt => Some(PlantedBug::ReadyBeforeRebuilt),
             Bug::UnpolledFence => Some(PlantedBug::UnpolledFence),
             Bug::TrustedUpgrade => Some(PlantedBug::TrustedUpgrade),
+            Bug::OpenWithoutProof => Some(PlantedBug::OpenWithoutProof),
+            Bug::QueueOutlivesOffice => Some(PlantedBug::QueueOutlivesOffice),
             Bug::LateIsLost => Some(PlantedBug::LateIsLost),
             Bug::IgnoredFailure => Some(PlantedBug::IgnoredFailure),
             Bug::StaleGeneration

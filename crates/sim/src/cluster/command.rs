@@ -49,6 +49,9 @@ pub struct Arguments {
     /// Slow disks down during every fault phase, and restart the leader on slow disks after it
     #[arg(long)]
     pub slow_disks: bool,
+    /// Have nodes talk over connections, and end each run by resuming a machine from a snapshot
+    #[arg(long, conflicts_with_all = ["overload", "releases"])]
+    pub resume: bool,
     /// Give the machines finite bandwidth, disk speed and processor time, and offer them too much
     #[arg(long)]
     pub overload: bool,
@@ -68,6 +71,8 @@ impl Arguments {
     pub fn scenario(&self, seed: u64, bug: Option<Bug>) -> Scenario {
         let edition = self.edition.unwrap_or(Scenario::LATEST_EDITION);
         let Options { machines, workers, .. } = self.options;
+        // A machine can be resumed only where one can be spared.
+        let machines = machines.or(self.resume.then_some([3, 3, 4, 5, 5, 7][seed as usize % 6]));
         let mut drawn = match self.overload || self.overrides != Overrides::default() {
             true => Scenario::overloaded(seed, edition, machines, workers, &self.overrides),
             false => Scenario::with_faults(seed, edition, machines, workers),
@@ -79,6 +84,10 @@ impl Arguments {
         drawn.faults.awaits_leader = self.await_leader;
         drawn.faults.slows_disks |= self.slow_disks;
         drawn.faults.ends_on_slow_disks |= self.slow_disks;
+        if self.resume {
+            drawn.has_releases = false;
+            (drawn.faults.resumes_a_machine, drawn.faults.restores_cold_copy) = (true, false);
+        }
         if self.sparse {
             drawn.config.ledger.mesh_up_to = 0;
         }
@@ -133,6 +142,7 @@ pub fn simulate(arguments: &Arguments) -> Result<bool, String> {
         arguments.releases.then(|| " --releases".to_owned()),
         arguments.straggler.then(|| " --straggler".to_owned()),
         arguments.slow_disks.then(|| " --slow-disks".to_owned()),
+        arguments.resume.then(|| " --resume".to_owned()),
         arguments.starved.then(|| " --starved".to_owned()),
         arguments.overload.then(|| " --overload".to_owned()),
         Some(arguments.overrides.flags()),

@@ -6,7 +6,7 @@ use tidewater_cluster::Status;
 
 use super::coverage::Coverage;
 use super::history::check_outputs;
-use super::phases::{form, play, restore_a_cold_copy};
+use super::phases::{form, play, restore_a_cold_copy, resume_a_machine};
 use super::promise::{Promise, Violation};
 use super::scenario::Scenario;
 use super::simulation::Simulation;
@@ -35,6 +35,9 @@ pub fn run(scenario: Scenario) -> RunResult {
         check_outputs(&sim.history, sim.world.scenario.load.cells).and(played).err();
     if violation.is_none() && sim.world.scenario.faults.restores_cold_copy {
         violation = restore_a_cold_copy(&mut sim).err();
+    }
+    if violation.is_none() && sim.world.scenario.faults.resumes_a_machine {
+        violation = resume_a_machine(&mut sim).err();
     }
     if violation.is_some() {
         log_every_status(&sim.world);

@@ -107,6 +107,13 @@ impl Simulation {
                     self.check_disks()?;
                 }
             }
+            Event::Upkeep => world.keep_up_sessions(),
+            Event::Arrival(from, to, serial, packet) => {
+                let sessions = world.sessions.as_mut().expect("this run has connections");
+                if let Some(packet) = sessions.arrive(from, to, serial, packet) {
+                    self.deliver(to, None, Input::Packet(from, packet));
+                }
+            }
             Event::Slice(end) => {
                 if let Some((node, input)) = world.end_slice(end) {
                     self.deliver(node, None, input);
@@ -158,6 +165,9 @@ impl Simulation {
         process.has_news |= !matches!(input, Input::Packet(..));
         match input {
             Input::Packet(from, packet) => process.receive(from, packet, local),
+            Input::Connected(connection, hello) => {
+                process.node.connected(connection, &hello, local)
+            }
             Input::Disk(request) => {
                 let result = machine.disk.finish(request, now, &mut world.random);
                 process.node.disk_done(request, result, local);
@@ -235,6 +245,10 @@ impl Simulation {
             Effect::Run(task) => self.world.run_task(id, task),
             Effect::Answer { ticket, result } => {
                 let call = self.world.process(id).calls.remove(&ticket);
+                // The clients of a resumed process's old requests are long gone.
+                if call.is_none() && self.world.machines[id.index()].is_resumed {
+                    return Ok(());
+                }
                 let call = call.expect("each request is answered once");
                 if let Ok(Reply::Acknowledged(_)) = result {
                     self.notice(Moment::Acknowledged, id);
@@ -243,7 +257,15 @@ impl Simulation {
             }
             Effect::Announce { announcement, .. } => self.announced(id, announcement)?,
             Effect::Engine(engine) => self.set_engine(id, engine),
-            Effect::Open(_) | Effect::DropQueued => {}
+            Effect::Open(connection) => self.world.open(id, connection),
+            Effect::DropQueued => self.world.sessions.iter_mut().for_each(|it| it.drop_queued(id)),
+            Effect::Quarantine(why) if self.world.machines[id.index()].is_resumed => {
+                self.world.log(format_args!("node {id} is exposed: {why}"));
+                self.world.crash(id, self.now() + millis(100));
+                let machine = &mut self.world.machines[id.index()];
+                machine.is_resumed = false;
+                machine.disk.quarantine_log();
+            }
             Effect::Stop(why) | Effect::Quarantine(why) => self.stop(id, &why)?,
         }
         Ok(())

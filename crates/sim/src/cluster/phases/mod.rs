@@ -2,7 +2,7 @@
 //!
 //! ```text
 //!  form ─▶ (backfill under caps) ─▶ faults ─▶ recovery by a bare majority ─▶ (restart on slow disks)
-//!       ─▶ (repair ─▶ disk replacement) ─▶ (cold copy)
+//!       ─▶ (repair ─▶ disk replacement) ─▶ (cold copy, or a resumed machine)
 //! ```
 //!
 //! Every run has the phases that are not in brackets.
@@ -13,8 +13,10 @@ mod completion;
 mod disk_replacement;
 mod overload;
 mod repair;
+mod resumed;
 mod script;
 mod slow_disks;
 
 pub use self::cold_copy::restore_a_cold_copy;
+pub use self::resumed::resume_a_machine;
 pub use self::script::{form, play};

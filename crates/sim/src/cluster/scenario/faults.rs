@@ -127,6 +127,8 @@ pub struct FaultPlan {
     pub repairs_everything: bool,
     /// Whether the run ends with a copy of every disk being put back.
     pub restores_cold_copy: bool,
+    /// Whether nodes talk over connections, and the run ends with a machine resumed from a snapshot.
+    pub resumes_a_machine: bool,
     /// Whether the ending waits for a leader that it can take away.
     pub awaits_leader: bool,
     /// Whether some disks become slow during the fault phase.
@@ -155,6 +157,7 @@ impl FaultPlan {
             starts_while_forming: random.one_in(8),
             repairs_everything: false,
             restores_cold_copy: false,
+            resumes_a_machine: false,
             awaits_leader: false,
             slows_disks: false,
             ends_on_slow_disks: false,

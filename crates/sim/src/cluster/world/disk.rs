@@ -170,6 +170,12 @@ impl Disk {
         self.note_damage();
     }
 
+    /// Sets the log aside, as the server does for a node that asks for that.
+    pub fn quarantine_log(&mut self) {
+        self.image.stores.log.clear();
+        self.note_damage();
+    }
+
     /// Empties the log, the fragments or, most often, both.
     pub fn wipe(&mut self, random: &mut Random) {
         let extent = random.u32(..6);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tidewater_cluster::NodeId;
 use tidewater_cluster::ledger::FolderId;
 
-use super::machine::Input;
+use super::machine::{Input, Packet};
 use super::resources::SliceEnd;
 use crate::cluster::scenario::FaultKind;
 
@@ -33,6 +33,10 @@ pub enum Event {
     /// It is time to choose a fault.
     ChooseFault,
     Inject(Box<Fault>),
+    /// It is time to look at the connections.
+    Upkeep,
+    /// A packet from the first machine reaches the second, in the session with that serial.
+    Arrival(NodeId, NodeId, u64, Packet),
     /// A device of finite speed has done a slice of work.
     Slice(SliceEnd),
 }

@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
+use tidewater_cluster::ledger::{Hello, NewConnection};
 use tidewater_cluster::{
     BuildEngine, Config, DiskId, EngineHandle, Message, Node, NodeId, StartError, Task, Ticket,
 };
@@ -55,6 +56,7 @@ impl fmt::Debug for Packet {
 #[derive(Debug)]
 pub enum Input {
     Packet(NodeId, Packet),
+    Connected(NewConnection, Box<Hello>),
     Disk(DiskId),
     /// The disk has finished part of a long write.
     DiskProgress,
@@ -75,6 +77,8 @@ pub struct Machine {
     pub slow_until: Duration,
     /// Until when a fault of any kind has this machine as its victim.
     pub faulty_until: Duration,
+    /// Whether its process was put back from a snapshot, and has yet to find that out.
+    pub is_resumed: bool,
 }
 
 pub struct Process {

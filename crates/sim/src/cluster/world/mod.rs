@@ -11,15 +11,17 @@ mod members;
 mod meter;
 mod network;
 mod resources;
+mod sessions;
 
 use std::fmt;
 use std::time::Duration;
 
-use tidewater_cluster::ledger::{Build, KnownCommit};
+use tidewater_cluster::ledger::{Build, KnownCommit, NewConnection};
 use tidewater_cluster::{
     DiskId, DiskRequest, Lane, Node, NodeId, StartError, Task, Unready, Urgency,
 };
 
+use self::clock::Clock;
 pub use self::clock::TRUE_RATE;
 pub use self::event::{Event, Fault};
 pub use self::machine::{Input, Packet};
@@ -31,6 +33,7 @@ use self::network::Network;
 pub use self::network::Path;
 pub use self::resources::Usage;
 use self::resources::{Resources, Served, SliceEnd, Thread};
+use self::sessions::Sessions;
 use super::bugs::Bug;
 use super::coverage::Coverage;
 use super::job::Release;
@@ -69,6 +72,8 @@ pub struct World {
     pub random: Random,
     /// `None` in a run where bytes and steps cost nothing.
     resources: Option<Resources<Packet, Input>>,
+    /// `None` in a run where packets need no connection.
+    pub sessions: Option<Sessions>,
 }
 
 impl World {
@@ -82,6 +87,10 @@ impl World {
         }
         events.after(Duration::ZERO, Event::ReadFolders);
         World {
+            sessions: scenario
+                .faults
+                .resumes_a_machine
+                .then(|| Sessions::new(&scenario, &mut events)),
             events,
             machines: scenario.nodes().map(|_| Machine::default()).collect(),
             members,
@@ -213,6 +222,7 @@ impl World {
             self.coverage.add("fragments repaired", process.node.ledger().statistics().repaired);
             self.coverage.add("torn writes", machine.disk.crash(&mut self.random));
             self.resources.iter_mut().for_each(|resources| resources.crash(id));
+            self.sessions.iter_mut().for_each(|sessions| sessions.forget(id));
             // What it had just sent may never have left the machine.
             let (now, hardware) = (self.events.now(), &self.scenario.hardware);
             for peer in
@@ -225,6 +235,47 @@ impl World {
         (machine.down_until, machine.paused_until) =
             (until.max(machine.down_until), Duration::ZERO);
         self.events.at(until, Event::Boot(id));
+    }
+
+    /// Puts a machine back as it is in `snapshot`, with its process running and its connections
+    /// dead. What was on its way to that process then is waiting for it now.
+    pub fn resume_from(&mut self, id: NodeId, mut snapshot: World) {
+        let (taken_at, now) = (snapshot.now(), self.now());
+        let mut machine = std::mem::take(&mut snapshot.machines[id.index()]);
+        let process = machine.process.as_mut().expect("a snapshot is of a running machine");
+        process.clock = Clock::new(now, process.clock.read(taken_at));
+        (process.next_step, process.next_alarm) = (None, None);
+        process.calls.clear();
+        let (old, new) = (machine.starts, self.machines[id.index()].starts + 1);
+        (machine.starts, machine.is_resumed) = (new, true);
+        machine.disk.damage = Some(Damage::Hidden);
+        self.machines[id.index()] = machine;
+        self.sessions.iter_mut().for_each(|sessions| sessions.forget(id));
+        while let Some(event) = snapshot.events.pop() {
+            let delay = snapshot.now() - taken_at;
+            let input = match event {
+                Event::Input(node, Some(run), input) if (node, run) == (id, old) => input,
+                Event::Arrival(from, to, _, packet) if to == id => Input::Packet(from, packet),
+                _ => continue,
+            };
+            self.events.after(delay, Event::Input(id, Some(new), input));
+        }
+        self.schedule_step(id);
+    }
+
+    pub fn keep_up_sessions(&mut self) {
+        let sessions = self.sessions.as_mut().expect("this run has connections");
+        sessions.keep_up(&self.machines, &mut self.network, &mut self.events);
+    }
+
+    pub fn open(&mut self, id: NodeId, connection: NewConnection) {
+        let sessions = self.sessions.as_mut().expect("this run has connections");
+        let ([queued, unread], run) =
+            (sessions.open(id, connection), self.machines[id.index()].starts);
+        queued.into_iter().for_each(|packet| self.propagate(id, connection.peer, packet));
+        for input in unread.into_iter().map(|packet| Input::Packet(connection.peer, packet)) {
+            self.events.after(Duration::ZERO, Event::Input(id, Some(run), input));
+        }
     }
 
     /// Starts a machine now that was to stay down.
@@ -331,12 +382,22 @@ impl World {
     }
 
     fn propagate(&mut self, from: NodeId, to: NodeId, packet: Packet) {
+        let (serial, packet) = match &mut self.sessions {
+            None => (None, packet),
+            Some(sessions) => match sessions.send(from, to, packet) {
+                Some((serial, packet)) => (Some(serial), packet),
+                None => return,
+            },
+        };
+        let event = |packet| match serial {
+            Some(serial) => Event::Arrival(from, to, serial, packet),
+            None => Event::Input(to, None, Input::Packet(from, packet)),
+        };
         let Some(arrival) = self.network.arrival(from, to, self.events.now()) else { return };
         if let Some(delay) = self.network.duplicate_delay() {
-            self.events
-                .at(arrival + delay, Event::Input(to, None, Input::Packet(from, packet.clone())));
+            self.events.at(arrival + delay, event(packet.clone()));
         }
-        self.events.at(arrival, Event::Input(to, None, Input::Packet(from, packet)));
+        self.events.at(arrival, event(packet));
     }
 
     pub fn trace(&self, detail: Trace, line: fmt::Arguments) {

@@ -1,0 +1,90 @@
+//! The last phase, for some runs: a machine is put back to an earlier moment, memory and all.
+//!
+//! It is aimed at the worst case. Some nodes, the *laggards*, are out of touch for all of the time
+//! that the machine forgets, so they can neither expose it nor tell a false entry from a true one.
+//! They are the first that it reaches afterwards, and may make a majority with it. The nodes that
+//! can tell are slower, but in time.
+//!
+//! The machine must stop, no other may, and every promise must hold. The snapshot is taken by
+//! playing the seed again up to that moment.
+
+use std::time::Duration;
+
+use tidewater_cluster::NodeId;
+
+use super::completion::finish_everything;
+use super::repair::repair_everything;
+use super::script::play;
+use crate::cluster::history::check_outputs;
+use crate::cluster::promise::{Verdict, Violation};
+use crate::cluster::random::{Random, millis, seconds};
+use crate::cluster::scenario::Scenario;
+use crate::cluster::simulation::{DEADLINE, Simulation};
+use crate::cluster::world::{FOR_GOOD, World};
+
+/// The longest that a node which can tell takes to reach the machine: within the 2 s that it waits.
+const SLOWEST_WITNESS: Duration = millis(1500);
+
+/// The same where the machine and the laggards are no majority, and so can decide nothing. It then
+/// stops waiting, but they do not yet fetch its log.
+const SLOWEST_WITNESS_OF_A_MINORITY: Duration = millis(3500);
+
+/// Takes a run that has ended well through a snapshot, the time that is forgotten, and the restore.
+pub fn resume_a_machine(sim: &mut Simulation) -> Verdict {
+    let mut snapshot = Simulation::new(Scenario { trace: None, ..sim.world.scenario.clone() });
+    play(&mut snapshot)?;
+    let Some((victim, laggards)) = prepare(sim)? else { return Ok(()) };
+    prepare(&mut snapshot)?;
+    assert_eq!(
+        snapshot.world.events.count(),
+        sim.world.events.count(),
+        "a seed gives the same run"
+    );
+    sim.world.log(format_args!("SNAPSHOT of node {victim}, with the laggards {laggards:?}"));
+    let was_leading = sim.world.leader() == Some(victim);
+    sim.world.coverage.count(if was_leading { "leaders resumed" } else { "followers resumed" });
+
+    let mut random = Random::new(sim.world.scenario.seed, "forgotten time");
+    let others = sim.world.members.all().into_iter().filter(|node| !laggards.contains(node));
+    let others = Vec::from_iter(others);
+    others.iter().for_each(|&node| cut(&mut sim.world, node, &laggards, FOR_GOOD));
+    // A follower that hears no leader says nothing, and then it has nothing to forget.
+    sim.wait("a leader among the others", |sim| {
+        sim.world.leader().is_some_and(|it| others.contains(&it))
+    })?;
+    sim.run_for(random.spread(millis(500), seconds(6)))?;
+
+    let back_at = sim.now();
+    cut(&mut sim.world, victim, &laggards, back_at);
+    sim.world.log(format_args!("RESUMED node {victim}"));
+    sim.world.resume_from(victim, snapshot.world);
+    let is_minority = laggards.len() < sim.world.members.minority();
+    let slowest = if is_minority { SLOWEST_WITNESS_OF_A_MINORITY } else { SLOWEST_WITNESS };
+    for &witness in others.iter().filter(|&&node| node != victim) {
+        let until = back_at + slowest - random.spread(millis(1), slowest);
+        cut(&mut sim.world, witness, &[victim], until);
+        cut(&mut sim.world, witness, &laggards, until);
+    }
+    sim.wait("the resumed machine to stop", |sim| !sim.world.machines[victim.index()].is_resumed)?;
+    finish_everything(sim, back_at + slowest + DEADLINE)?;
+    check_outputs(&sim.history, sim.world.scenario.load.cells)
+}
+
+/// Makes the cluster whole, and chooses the machine and the laggards, if it can spare any.
+fn prepare(sim: &mut Simulation) -> Result<Option<(NodeId, Vec<NodeId>)>, Violation> {
+    repair_everything(sim)?;
+    let mut random = Random::new(sim.world.scenario.seed, "snapshot");
+    sim.run_for(random.up_to(seconds(2)))?;
+    let (mut nodes, minority) = (sim.world.members.all(), sim.world.members.minority());
+    random.shuffle(&mut nodes);
+    let leader = sim.world.leader().filter(|_| !random.one_in(3));
+    nodes.sort_by_key(|&node| Some(node) != leader);
+    let laggards = if random.one_in(3) { random.usize(..=minority) } else { minority };
+    Ok((minority > 0).then(|| (nodes[0], nodes[1..][..laggards].to_vec())))
+}
+
+fn cut(world: &mut World, node: NodeId, peers: &[NodeId], until: Duration) {
+    for (from, to) in peers.iter().flat_map(|&peer| [(node, peer), (peer, node)]) {
+        world.network.path(from, to).cut_until = until;
+    }
+}
