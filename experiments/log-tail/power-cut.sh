@@ -29,12 +29,12 @@ echo "before: $(closed)"
 kill -STOP $node && cp image after-the-cut && kill -9 $node
 wait 2>/dev/null; umount disk && mount -o loop after-the-cut disk
 
-python3 - disk/data/tidewater-log/*.jnl "$damage" <<'PYTHON'
+python3 - disk/data/tidewater-log/log "$damage" <<'PYTHON'
 import sys
-with open(sys.argv[1], "r+b") as journal:
+with open(sys.argv[1], "r+b") as log:
     count = int(sys.argv[2])
-    journal.seek(len(journal.read().rstrip(b"\0")) - count)
-    journal.write(bytes(count))
+    log.seek(len(log.read().rstrip(b"\0")) - count)
+    log.write(bytes(count))
 PYTHON
 start
 echo "after:  $(closed)"

@@ -3,16 +3,12 @@
 //! The log, urgent fragments and bulk fragments each have their own files and thread, so a sync that
 //! a client is waiting for never includes a checkpoint. No write is reported done before its sync.
 
-mod census;
-mod echo;
 mod files;
 mod fingerprint;
 mod folder;
 mod fragments;
-mod inventory;
-mod journal;
 mod log;
-mod log_store;
+mod log_file;
 mod offline;
 mod quarantine;
 mod segment;
@@ -33,6 +29,7 @@ use tidewater_ledger::{
     BlobId, DiskError, DiskId, DiskRequest, DiskResult, Ledger, LogKey, Stored, Urgency,
 };
 
+use self::files::{RESERVE_BYTES, is_full};
 pub use self::folder::DISK_FORMAT;
 use self::folder::Folder;
 pub(crate) use self::folder::Owner;
@@ -43,8 +40,6 @@ use crate::metrics::Syncs;
 use crate::os::Priority;
 use crate::threads::{self, ThreadPool};
 
-/// Fragments are refused when they would leave less than this free, so that the log has room.
-const RESERVE_BYTES: u64 = 128 << 20;
 /// A sync waits behind whatever the device has already been given, so groups are kept modest.
 const GROUP_BYTES: usize = 4 << 20;
 const READERS: usize = 4;
@@ -244,10 +239,6 @@ impl Store {
 fn disk_error(error: std::io::Error) -> DiskError {
     tracing::warn!(%error, "cannot store fragments");
     if is_full(&error) { DiskError::Full } else { DiskError::Failed(error.to_string()) }
-}
-
-fn is_full(error: &std::io::Error) -> bool {
-    matches!(error.kind(), std::io::ErrorKind::StorageFull | std::io::ErrorKind::QuotaExceeded)
 }
 
 fn timed<T>(timer: &Histogram, work: impl FnOnce() -> T) -> T {

@@ -53,8 +53,7 @@ fn write(
     may_lose_checkpoint: bool,
 ) -> Result<SalvageReport> {
     let open = |path: &PathBuf| {
-        OldFolder::open(path, &working.join("log"))
-            .with_context(|| format!("cannot salvage {}", path.display()))
+        OldFolder::open(path).with_context(|| format!("cannot salvage {}", path.display()))
     };
     let (old, logs): (Vec<_>, Vec<_>) = survivors.iter().map(open).collect::<Result<_>>()?;
     let fingerprint = config.fingerprint(&job.name);

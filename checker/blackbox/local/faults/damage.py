@@ -1,7 +1,6 @@
 """Disks that are harmed under a running node. It is paused just while we do it."""
 
 import os
-import re
 import shutil
 import time
 from collections.abc import Callable
@@ -66,63 +65,30 @@ def _rely_on_the_repair(nemesis: Nemesis) -> None:
 
 
 def damage_log(nemesis: Nemesis) -> None:
-    """Each node must stop by itself, and be mended by nothing more than starting it again.
-
-    Only if the file was an outdated list of tables may it carry on. It must then have noticed and
-    read its log back, and its next start must find that log sound.
-    """
+    """Each node must stop by itself, and be mended by nothing more than starting it again."""
     cluster = nemesis.cluster
     nodes = nemesis.damaged = nemesis.minority()
     disks.back_up(nemesis, nodes)
     time.sleep(1)
     cluster.send(SIGSTOP, nodes)
-    born = {node: _birth_of_log(cluster.data(node)) for node in nodes}
     harms = [_harm_log(nemesis, cluster.data(node)) for node in nodes]
-    said_before = {node: cluster.output(node).stat().st_size for node in nodes}
     cluster.send(SIGCONT, nodes)
-    carried_on = {}
-    for node, (harm, was_outdated) in zip(nodes, harms):
+    for node, harm in zip(nodes, harms):
         if cluster.await_exit(node) is None:
-            if was_outdated:
-                carried_on[node] = harm
-            else:
-                nemesis.complain(f"node {node} did not stop after {harm}")
+            nemesis.complain(f"node {node} did not stop after {harm}")
         shutil.rmtree(f"{cluster.data(node)}.old", ignore_errors=True)
     cluster.start(nodes)
-    if not carried_on:
-        return
-    nemesis.leave_unmended("  read back")
-    if nemesis.await_repair():
-        for node, harm in carried_on.items():
-            said = cluster.output(node).read_bytes()[said_before[node] :]
-            if b"reading it back" not in said:
-                nemesis.complain(f"node {node} did not notice {harm}")
-            if b"cannot read the log" in said or _birth_of_log(cluster.data(node)) != born[node]:
-                nemesis.complain(f"node {node} carried on with a bad log after {harm}")
 
 
-def _birth_of_log(folder: Path) -> int:
-    return (folder / "tidewater-log/version").stat().st_mtime_ns
-
-
-def _is_outdated_list(path: Path) -> bool:
-    """The lists of tables are v0, v1 and so on, and only the latest is ever read."""
-    lists = [other.name for other in path.parent.iterdir() if re.fullmatch(r"v\d+", other.name)]
-    return path.name in lists and any(int(name[1:]) > int(path.name[1:]) for name in lists)
-
-
-def _harm_log(nemesis: Nemesis, folder: Path) -> tuple[str, bool]:
-    """Harms the whole folder or one file of the log. Says how, and whether that was outdated."""
+def _harm_log(nemesis: Nemesis, folder: Path) -> str:
+    """Harms the whole folder or the log's file, and says how."""
     chance = nemesis.random
     if chance.random() < 0.3:
         files.restore(folder)
-        return "its folder was replaced with an old copy", False
+        return "its folder was replaced with an old copy"
     if chance.random() < 0.2:
         shutil.rmtree(folder)
-        return "its folder was deleted", False
-    log = [path for path in files.under(folder / "tidewater-log") if files.used_length(path)]
-    journals = [path for path in log if path.suffix == ".jnl"]
-    harm, path = chance.choice(_HARMS), chance.choice(chance.choice([log, journals]))
-    was_outdated = _is_outdated_list(path)
-    harm(path, chance)
-    return f"{harm.__name__} on {path.relative_to(folder)}", was_outdated
+        return "its folder was deleted"
+    harm = chance.choice(_HARMS)
+    harm(folder / "tidewater-log/log", chance)
+    return f"{harm.__name__} on its log"

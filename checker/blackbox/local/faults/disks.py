@@ -79,8 +79,7 @@ def roll_back_barely_seen(nemesis: Nemesis) -> None:
 
 def _tear_log(folder: Path, count: int) -> None:
     shutil.rmtree(f"{folder}.old")
-    journals = (folder / "tidewater-log").glob("*.jnl")
-    files.zero_the_end(max(journals, key=lambda path: int(path.stem)), count)
+    files.zero_the_end(folder / "tidewater-log/log", count)
 
 
 def back_up(nemesis: Nemesis, nodes: list[int]) -> None:

@@ -1,11 +1,20 @@
-//! The names in a data folder, and two operations on folders that several parts of the disk need.
+//! The names in a data folder, and what several parts of the disk need to know and do there.
 
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 
 pub(super) const LOG: &str = "tidewater-log";
+/// Within that folder.
+pub(super) const LOG_FILE: &str = "log";
 pub(super) const FRAGMENTS: &str = "tidewater-fragments";
+
+/// Fragments are refused when they would leave less than this free, so that the log has room.
+pub(super) const RESERVE_BYTES: u64 = 128 << 20;
+
+pub(super) fn is_full(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+}
 
 /// Makes the names in a folder durable.
 pub(super) fn sync_dir(path: &Path) -> io::Result<()> {

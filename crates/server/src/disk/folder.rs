@@ -7,12 +7,11 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use tidewater_ledger::NodeId;
 
-use super::files::{FRAGMENTS, LOG, names_in, sync_dir};
+use super::files::{FRAGMENTS, LOG, LOG_FILE, sync_dir};
 use super::quarantine;
 
-/// Covers every file in the folder and every record in them. Raise it when any of those changes.
-/// The version of everything in a data folder.
-pub const DISK_FORMAT: u32 = 10;
+/// The version of every file in a data folder, and every record in them. Raise it when any changes.
+pub const DISK_FORMAT: u32 = 11;
 /// Up to this much of what ext4 calls free is for its own use, and not even root can have it.
 const KEPT_FROM_ROOT_BYTES: u64 = 16 << 20;
 
@@ -74,10 +73,10 @@ impl Folder {
 
     /// Without its own log, the node will sweep any fragments that the cluster's does not refer to.
     fn check_for_log(&self) -> io::Result<()> {
-        if names_in(&self.log())?.is_empty() {
-            self.quarantine("the log is missing")
-        } else {
+        if fs::exists(self.log().join(LOG_FILE))? {
             Ok(())
+        } else {
+            self.quarantine("the log is missing")
         }
     }
 

@@ -1,11 +1,11 @@
 //! Data folders that no node is running on: the ones that a salvage reads, and the ones that it writes.
 //!
 //! An old folder may be the last copy of something, so **nothing here writes to one.** A node's own
-//! way of opening a folder would: it recovers the log in place, and deletes segments that it has no
+//! way of opening a folder would: it quarantines a damaged log, and deletes segments that it has no
 //! use for.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File, TryLockError};
+use std::fs::{File, TryLockError};
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
@@ -14,11 +14,11 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use tidewater_ledger::{BlobId, LogKey};
 
-use super::files::{FRAGMENTS, LOG, names_in};
+use super::files::{FRAGMENTS, LOG, LOG_FILE, names_in};
 use super::folder::{Folder, Owner};
 use super::fragments::{Fragments, Tail};
-use super::log::{Log, is_corruption};
-use super::log_store::LogStore;
+use super::log::Log;
+use super::log_file::{Scan, is_corruption};
 use super::segment::{HEADER_BYTES, Segment};
 
 /// A surviving folder, locked so that no node starts on it meanwhile.
@@ -29,12 +29,8 @@ pub(crate) struct OldFolder {
 }
 
 impl OldFolder {
-    /// Also returns its log, which is empty if it is missing or damaged. That is read from a copy,
-    /// which is made at `scratch` and removed again.
-    pub(crate) fn open(
-        path: &Path,
-        scratch: &Path,
-    ) -> Result<(OldFolder, BTreeMap<LogKey, Bytes>)> {
+    /// Also returns its log, which is empty if it is missing or damaged.
+    pub(crate) fn open(path: &Path) -> Result<(OldFolder, BTreeMap<LogKey, Bytes>)> {
         let lock = File::open(path)?;
         match lock.try_lock() {
             Err(TryLockError::WouldBlock) => bail!("a node is using it; stop every node first"),
@@ -51,13 +47,12 @@ impl OldFolder {
                 fragments.entry(blob).or_default().push(place);
             }
         }
-        copy_tree(&path.join(LOG), scratch).context("cannot copy its log")?;
-        let log = match LogStore::open(scratch) {
-            Ok((_, contents)) => contents,
-            Err(error) if is_corruption(&error) => BTreeMap::new(),
-            Err(error) => return Err(error).context("cannot open a copy of its log"),
-        };
-        fs::remove_dir_all(scratch)?;
+        let log =
+            match File::open(path.join(LOG).join(LOG_FILE)).and_then(|mut it| Scan::of(&mut it)) {
+                Ok(scan) => scan.contents,
+                Err(error) if is_corruption(&error) => BTreeMap::new(),
+                Err(error) => return Err(error).context("cannot read its log"),
+            };
         Ok((OldFolder { fragments, _lock: lock }, log))
     }
 
@@ -66,15 +61,6 @@ impl OldFolder {
         let places = self.fragments.get(&blob).into_iter().flatten();
         places.filter_map(|(segment, at, len)| segment.read(*at, *len).ok().map(Bytes::from))
     }
-}
-
-fn copy_tree(from: &Path, to: &Path) -> io::Result<()> {
-    fs::create_dir_all(to)?;
-    names_in(from)?.into_iter().try_for_each(|name| match (from.join(&name), to.join(&name)) {
-        (from, to) if from.is_dir() => copy_tree(&from, &to),
-        // Not `fs::copy`, which would make the copy of a read-only file read-only.
-        (from, to) => io::copy(&mut File::open(from)?, &mut File::create(to)?).map(drop),
-    })
 }
 
 /// A new node's folder, while it is being filled.

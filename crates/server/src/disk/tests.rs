@@ -12,6 +12,8 @@ use tidewater_ledger::{Incarnation, MemoryDisk, NodeId};
 use super::*;
 use crate::metrics::Metrics;
 
+mod log;
+
 struct Opened {
     disk: Disk,
     stored: Stored,
@@ -167,22 +169,6 @@ fn a_damaged_folder_opens_as_an_old_or_lost_disk_and_never_as_a_wrong_one() {
 }
 
 #[test]
-fn no_damage_to_the_end_of_a_table_keeps_a_node_from_starting() {
-    for from_end in 1..=40 {
-        let dir = TempDir::new().unwrap();
-        open(&dir).apply(entry(1));
-        let tables = files(&dir.path().join("tidewater-log/keyspaces/0/tables"));
-        assert!(!tables.is_empty());
-        for table in tables {
-            let mut bytes = fs::read(&table).unwrap();
-            *bytes.iter_mut().nth_back(from_end - 1).unwrap() ^= 0x80;
-            fs::write(table, bytes).unwrap();
-        }
-        assert!(open(&dir).stored.log.len() <= 1);
-    }
-}
-
-#[test]
 fn a_disowned_folder_opens_as_a_lost_disk() {
     let dir = TempDir::new().unwrap();
     let opened = open(&dir);
@@ -251,113 +237,12 @@ fn a_folder_that_is_in_use_or_is_anothers_is_refused() {
     assert!(refusal(owner()).contains(&advice));
 }
 
-#[test]
-fn damage_in_the_middle_of_the_log_never_passes_for_a_torn_tail() {
-    for place in (0..120).step_by(5) {
-        let dir = TempDir::new().unwrap();
-        let real = open(&dir);
-        let entry = |key: u64| (LogKey(key), Some(vec![7; 20].into()));
-        (0..4).for_each(|key| _ = real.apply(DiskRequest::WriteLog(vec![entry(key)])));
-        drop(real);
-        let journal = journal(&dir);
-        let mut bytes = fs::read(&journal).unwrap();
-        bytes.truncate(4096);
-        bytes[150 + place] ^= 0x10;
-        fs::write(journal, bytes).unwrap();
-        let found = open(&dir).stored.log.len();
-        assert!(found == 0 || found == 4, "{found} of 4 writes after damage at {place}");
-    }
-}
-
-fn journal(dir: &TempDir) -> PathBuf {
-    let is_journal = |path: &PathBuf| path.extension().is_some_and(|it| it == "jnl");
-    files(dir.path()).into_iter().find(is_journal).unwrap()
-}
-
 fn overwrite(path: &Path, offset: u64, bytes: &[u8]) {
     fs::File::options().write(true).open(path).unwrap().write_all_at(bytes, offset).unwrap();
 }
 
 fn entry(key: u64) -> DiskRequest {
     DiskRequest::WriteLog(vec![(LogKey(key), Some(vec![key as u8 + 1; 20].into()))])
-}
-
-/// Four writes to the log, and where in its journal the last one lies.
-fn four_writes(dir: &TempDir) -> std::ops::Range<u64> {
-    let real = open(dir);
-    let end = || {
-        let mut start = [0; 4096];
-        fs::File::open(journal(dir)).unwrap().read_exact_at(&mut start, 0).unwrap();
-        start.iter().rposition(|&byte| byte != 0).unwrap() as u64 + 1
-    };
-    (0..3).for_each(|key| _ = real.apply(entry(key)));
-    let start = end();
-    real.apply(entry(3));
-    start..end()
-}
-
-#[test]
-fn the_last_write_to_the_log_is_made_again_if_its_record_is_gone() {
-    for share in 0..4 {
-        let dir = TempDir::new().unwrap();
-        let last = four_writes(&dir);
-        overwrite(&journal(&dir), last.start + (last.end - last.start) * share / 4, &[0; 512]);
-        let real = open(&dir);
-        assert_eq!(real.stored.log.len(), 4);
-        (4..7).for_each(|key| _ = real.apply(entry(key)));
-        drop(real);
-        assert_eq!(open(&dir).stored.log.len(), 7);
-    }
-}
-
-#[test]
-fn a_torn_echo_costs_nothing_however_often_it_happens() {
-    let dir = TempDir::new().unwrap();
-    let echoes = ["echo-0", "echo-1"].map(|name| dir.path().join("tidewater-log").join(name));
-    for key in 0..4 {
-        let real = open(&dir);
-        assert_eq!(real.stored.log.len() as u64, key);
-        let before = echoes.each_ref().map(|path| fs::read(path).unwrap());
-        real.apply(entry(key));
-        drop(real);
-        let written = echoes.iter().zip(before).find(|(path, old)| fs::read(path).unwrap() != *old);
-        overwrite(written.unwrap().0, 20, &[0xff; 8]);
-    }
-}
-
-#[test]
-fn a_log_that_has_lost_its_tail_and_its_echo_is_a_lost_disk() {
-    let dir = TempDir::new().unwrap();
-    let last = four_writes(&dir);
-    overwrite(&journal(&dir), last.start, &[0; 512]);
-    let is_echo = |path: &PathBuf| path.to_string_lossy().contains("echo-");
-    files(dir.path()).into_iter().filter(is_echo).for_each(|it| fs::write(it, []).unwrap());
-    assert!(open(&dir).stored.log.is_empty());
-}
-
-#[test]
-fn a_log_whose_journal_is_deleted_or_cut_short_takes_no_more_writes() {
-    for damage in [|path| fs::remove_file(path), |path| fs::write(path, [])] {
-        let dir = TempDir::new().unwrap();
-        let real = open(&dir);
-        real.apply(entry(0));
-        damage(journal(&dir)).unwrap();
-        real.disk.submit(DiskId(0), entry(1));
-        assert!(matches!(real.results.recv().unwrap(), Err(DiskError::Failed(_))));
-    }
-}
-
-#[test]
-fn a_log_goes_on_through_fjalls_own_changes_to_its_files() {
-    let dir = TempDir::new().unwrap();
-    let real = open(&dir);
-    let first = journal(&dir);
-    let noise: Bytes = std::iter::repeat_with(|| fastrand::u8(..)).take(1 << 20).collect();
-    for _ in (0..1000).take_while(|_| first.exists()) {
-        real.apply(DiskRequest::WriteLog(vec![(LogKey(0), Some(noise.clone()))]));
-    }
-    assert!(!first.exists(), "no new journal was begun");
-    real.apply(entry(1));
 }
 
 #[test]
@@ -387,16 +272,6 @@ fn a_patrol_reports_each_change_by_others_once_and_writes_go_elsewhere() {
     assert_eq!((patrol(), patrol()), (true, false));
     drop(real);
     assert_eq!(open(&dir).stored.fragments, [blob(3)]);
-}
-
-#[test]
-fn a_log_that_lacks_a_write_from_its_middle_is_a_lost_disk() {
-    let dir = TempDir::new().unwrap();
-    four_writes(&dir);
-    let database = fjall::Database::builder(dir.path().join("tidewater-log")).open().unwrap();
-    database.keyspace("log", Default::default).unwrap().remove(1u64.to_be_bytes()).unwrap();
-    drop(database);
-    assert!(open(&dir).stored.log.is_empty());
 }
 
 #[test]

@@ -1,0 +1,236 @@
+//! The one file that holds the ledger's log: two slots, and then a record for each write.
+//!
+//! ```text
+//! | slot | slot | record | record | ... | record |
+//! ```
+//!
+//! After a power cut, a file that ends in nonsense is normal. So is one whose last synced records
+//! have been damaged, to look at, and taking that for the first would turn a sound log into a
+//! plausible older one. The slots tell the two apart. Each write goes to the end of the file and to
+//! the older slot, under one sync. A record that is torn or damaged is taken from its slot, and a
+//! file whose records stop short of a slot's has lost what it had reported as durable.
+//!
+//! A write that is too large for a slot is appended twice instead. Only when that is synced does a
+//! slot say so.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{self, Read};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use tidewater_ledger::LogKey;
+
+use super::files::sync_dir;
+use super::fingerprint::Fingerprint;
+
+/// Holds the entry of an epoch with a thousand batches. What a write does not fill is not written.
+pub(super) const SLOT_BYTES: u64 = 256 << 10;
+pub(super) const FIRST_RECORD: u64 = 2 * SLOT_BYTES;
+/// A length and a checksum.
+const FRAME_BYTES: u64 = 12;
+
+pub(super) type Contents = BTreeMap<LogKey, Bytes>;
+
+/// One atomic write, by key and in order. `None` deletes.
+pub(super) type Changes = Vec<(u64, Option<Bytes>)>;
+
+/// The latest write, as of when the slot was written.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Slot {
+    /// Where its record begins and ends.
+    start: u64,
+    end: u64,
+    /// Absent if the copy is in the next record.
+    copy: Option<Changes>,
+}
+
+/// What a file holds, and what must be done to it before it is appended to.
+pub(super) struct Scan {
+    pub(super) contents: Contents,
+    end: u64,
+    older_slot: u64,
+    /// The records that were taken from their copies, each with its place.
+    repairs: Vec<(u64, Changes)>,
+}
+
+impl Scan {
+    /// Reads a file without changing it. `InvalidData` means that it has lost something.
+    pub(super) fn of(file: &mut File) -> io::Result<Scan> {
+        let mut bytes = Vec::new();
+        file.read_to_end(&mut bytes)?;
+        let slots = [0, SLOT_BYTES].map(|at| unframe::<Slot>(&bytes, at).map(|(slot, _)| slot));
+        let [first, second] = slots.each_ref().map(|slot| slot.as_ref().map(|slot| slot.end));
+        let durable =
+            first.max(second).ok_or_else(|| invalid("nothing shows whether it is whole"))?;
+        let older_slot = if first < second { 0 } else { SLOT_BYTES };
+        let copy_of = |start| {
+            let slot = slots.iter().flatten().find(|slot| slot.start == start)?;
+            Some((slot.copy.clone().or_else(|| Some(unframe(&bytes, slot.end)?.0))?, slot.end))
+        };
+        let (mut contents, mut end, mut repairs) = (Contents::new(), FIRST_RECORD, Vec::new());
+        loop {
+            let repaired = || copy_of(end).inspect(|(copy, _)| repairs.push((end, copy.clone())));
+            let Some((changes, next)) = unframe(&bytes, end).or_else(repaired) else { break };
+            apply(&mut contents, changes);
+            end = next;
+        }
+        if end < durable {
+            return Err(invalid(format!("it is sound for {end} of its {durable} bytes")));
+        }
+        Ok(Scan { contents, end, older_slot, repairs })
+    }
+}
+
+/// The file, open for appending.
+pub(super) struct LogFile {
+    path: PathBuf,
+    file: File,
+    left_as: Fingerprint,
+    end: u64,
+    older_slot: u64,
+    /// Present until the first write, and after one that failed, when rubbish may follow `end`. The
+    /// work is left for the next write, since the disk may be full now.
+    repairs: Option<Vec<(u64, Changes)>>,
+}
+
+impl LogFile {
+    /// Puts a file with these `contents` at `path` in one step, in place of any that is there.
+    pub(super) fn create(path: &Path, contents: &Contents) -> io::Result<LogFile> {
+        let draft = path.with_extension("new");
+        let write = || {
+            let file = File::create(&draft)?;
+            let (path, left_as) = (draft.clone(), Fingerprint::of(&draft));
+            let mut log =
+                LogFile { path, file, left_as, end: FIRST_RECORD, older_slot: 0, repairs: None };
+            log.append(contents.iter().map(|(key, value)| (key.0, Some(value.clone()))).collect())?;
+            Ok(log)
+        };
+        let log = write().and_then(|log| fs::rename(&draft, path).map(|()| log));
+        let log = log.inspect_err(|_: &io::Error| drop(fs::remove_file(&draft)))?;
+        // The old file has gone, so this failure must not pass for a lack of space.
+        let folder = path.parent().expect("the log is in a folder");
+        sync_dir(folder)
+            .map_err(|error| invalid(format!("its folder cannot be synced: {error}")))?;
+        Ok(LogFile { path: path.to_owned(), ..log })
+    }
+
+    /// Opens the file and reads all of it.
+    pub(super) fn open(path: &Path) -> io::Result<(LogFile, Contents)> {
+        let mut file = File::options().read(true).write(true).open(path)?;
+        // A killed process may have left writes that only the page cache holds. And after a failed
+        // sync, Linux goes on showing pages that never reached the disk.
+        file.sync_data()?;
+        #[cfg(target_os = "linux")]
+        rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed).ok();
+        let Scan { contents, end, older_slot, repairs } = Scan::of(&mut file)?;
+        let (path, left_as) = (path.to_owned(), Fingerprint::of(path));
+        Ok((LogFile { path, file, left_as, end, older_slot, repairs: Some(repairs) }, contents))
+    }
+
+    /// The length of its records.
+    pub(super) fn len(&self) -> u64 {
+        self.end - FIRST_RECORD
+    }
+
+    /// Returns once the write is durable. After a failure it may be there, whole, or not at all.
+    pub(super) fn append(&mut self, changes: Changes) -> io::Result<()> {
+        self.check_is_intact()?;
+        let result = self.repair().and_then(|()| self.write(changes));
+        self.left_as = self.left_as.after_own_write(Fingerprint::of(&self.path));
+        if result.is_err() {
+            self.repairs.get_or_insert_default();
+        }
+        result
+    }
+
+    /// Makes the write by replacing the file with one that holds only what is then left.
+    pub(super) fn rewrite(&mut self, changes: Changes) -> io::Result<()> {
+        self.check_is_intact()?;
+        let Scan { mut contents, end, .. } = Scan::of(&mut File::open(&self.path)?)?;
+        if end < self.end {
+            return Err(invalid("its last write cannot be read back"));
+        }
+        apply(&mut contents, changes);
+        *self = LogFile::create(&self.path, &contents)?;
+        Ok(())
+    }
+
+    /// Writes to a file that has been deleted would succeed, and be gone at the next start.
+    fn check_is_intact(&self) -> io::Result<()> {
+        match Fingerprint::of(&self.path) == self.left_as {
+            true => Ok(()),
+            false => Err(invalid("something else has changed or replaced its file")),
+        }
+    }
+
+    /// Has a sync of its own, because the next write may take the slot that a repair comes from.
+    fn repair(&mut self) -> io::Result<()> {
+        let Some(repairs) = &self.repairs else { return Ok(()) };
+        for (at, changes) in repairs {
+            self.file.write_all_at(&frame(changes, *at)?, *at)?;
+        }
+        self.file.set_len(self.end)?;
+        self.file.sync_data()?;
+        self.repairs = None;
+        Ok(())
+    }
+
+    fn write(&mut self, changes: Changes) -> io::Result<()> {
+        let (start, record) = (self.end, frame(&changes, self.end)?);
+        let mut end = start + record.len() as u64;
+        self.file.write_all_at(&record, start)?;
+        let mut slot = Slot { start, end, copy: Some(changes) };
+        if FRAME_BYTES + borsh::object_length(&slot)? as u64 > SLOT_BYTES {
+            let changes = slot.copy.take().expect("it was set above");
+            self.file.write_all_at(&frame(&changes, end)?, end)?;
+            self.file.sync_data()?;
+            end += record.len() as u64;
+        }
+        self.file.write_all_at(&frame(&slot, self.older_slot)?, self.older_slot)?;
+        self.file.sync_data()?;
+        (self.end, self.older_slot) = (end, SLOT_BYTES - self.older_slot);
+        Ok(())
+    }
+}
+
+fn apply(contents: &mut Contents, changes: Changes) {
+    for (key, value) in changes {
+        match value {
+            Some(value) => contents.insert(LogKey(key), value),
+            None => contents.remove(&LogKey(key)),
+        };
+    }
+}
+
+fn frame(value: &impl BorshSerialize, at: u64) -> io::Result<Vec<u8>> {
+    let body = borsh::to_vec(value)?;
+    let header = borsh::to_vec(&(body.len() as u64, checksum(&body, at)))?;
+    Ok([header, body].concat())
+}
+
+/// The value that was framed for the place `at`, if that is what is there, and where it ends.
+fn unframe<T: BorshDeserialize>(file: &[u8], at: u64) -> Option<(T, u64)> {
+    let mut rest = file.get(at as usize..)?;
+    let (len, found) = <(u64, u32)>::deserialize(&mut rest).ok()?;
+    let body = rest.get(..len as usize).filter(|body| checksum(body, at) == found)?;
+    Some((borsh::from_slice(body).ok()?, at + FRAME_BYTES + len))
+}
+
+/// It covers the place too, so that a record which has moved does not pass.
+fn checksum(body: &[u8], at: u64) -> u32 {
+    let mut hasher = crc32fast::Hasher::new();
+    [&at.to_le_bytes(), body].into_iter().for_each(|bytes| hasher.update(bytes));
+    hasher.finalize()
+}
+
+fn invalid(why: impl Into<String>) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, why.into())
+}
+
+/// Whether the log itself is bad. A full disk or a lack of permission is no reason to give it up.
+pub(super) fn is_corruption(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::NotFound)
+}

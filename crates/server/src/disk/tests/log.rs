@@ -1,0 +1,161 @@
+//! The log's file against torn writes, and against damage that looks like them.
+
+use super::super::log_file::{FIRST_RECORD, SLOT_BYTES};
+use super::*;
+
+const SLOTS: [u64; 2] = [0, SLOT_BYTES];
+
+fn file(dir: &TempDir) -> PathBuf {
+    dir.path().join("tidewater-log/log")
+}
+
+fn len(dir: &TempDir) -> u64 {
+    fs::metadata(file(dir)).unwrap().len()
+}
+
+/// Three small writes and then `last`. Returns where in the file each begins, and its end.
+fn four_writes(dir: &TempDir, last: DiskRequest) -> [u64; 5] {
+    let real = open(dir);
+    let [a, b, c, d] =
+        [entry(0), entry(1), entry(2), last].map(|write| (len(dir), real.apply(write)).0);
+    [a, b, c, d, len(dir)]
+}
+
+fn large_entry(key: u64) -> DiskRequest {
+    DiskRequest::WriteLog(vec![(LogKey(key), Some(vec![7; SLOT_BYTES as usize].into()))])
+}
+
+/// How many of the four writes a start finds in these bytes. `None` is a lost disk.
+fn found_in(bytes: &[u8]) -> Option<usize> {
+    let mut file = tempfile::tempfile().unwrap();
+    file.write_all_at(bytes, 0).unwrap();
+    log_file::Scan::of(&mut file).ok().map(|scan| scan.contents.len())
+}
+
+#[test]
+fn damage_in_the_middle_of_the_log_never_passes_for_a_torn_tail() {
+    let dir = TempDir::new().unwrap();
+    let [.., third, _, end] = four_writes(&dir, entry(3));
+    let sound = fs::read(file(&dir)).unwrap();
+    for place in (FIRST_RECORD..end).chain(SLOTS.into_iter().flat_map(|slot| slot..slot + 80)) {
+        let mut bytes = sound.clone();
+        bytes[place as usize] ^= 0x10;
+        let has_no_copy = (FIRST_RECORD..third).contains(&place);
+        assert_eq!(found_in(&bytes), (!has_no_copy).then_some(4), "after damage at {place}");
+    }
+}
+
+#[test]
+fn a_log_that_is_cut_short_or_zeroed_from_any_place_is_whole_or_a_lost_disk() {
+    let dir = TempDir::new().unwrap();
+    let [.., third, _, end] = four_writes(&dir, entry(3));
+    let sound = fs::read(file(&dir)).unwrap();
+    for place in (FIRST_RECORD..end).chain([0, 40, 100, SLOT_BYTES, SLOT_BYTES + 100]) {
+        let mut bytes = sound[..place as usize].to_vec();
+        for len in [place, end] {
+            bytes.resize(len as usize, 0);
+            let found = found_in(&bytes);
+            assert!(found == Some(4) || (found.is_none() && place < third), "{found:?} at {place}");
+        }
+    }
+}
+
+/// The record and the slot share a sync, so each may reach the disk whole, in part or not at all.
+#[test]
+fn a_power_cut_in_the_middle_of_a_write_leaves_all_of_it_or_none_however_often_it_happens() {
+    let (dir, mut held) = (TempDir::new().unwrap(), 0);
+    for (slot_share, record_share) in (0..27).map(|round| (round % 3, round / 3 % 3)) {
+        let real = open(&dir);
+        assert_eq!(real.stored.log.len(), held);
+        // The first write makes any repair, and the second is the one that is cut off.
+        real.apply(entry(held as u64));
+        let before = fs::read(file(&dir)).unwrap();
+        real.apply(entry(held as u64 + 1));
+        drop(real);
+        let mut after = fs::read(file(&dir)).unwrap();
+        let changed = Vec::from_iter((0..before.len()).filter(|&at| before[at] != after[at]));
+        changed[changed.len() * slot_share / 2..].iter().for_each(|&at| after[at] = before[at]);
+        after.truncate(before.len() + (after.len() - before.len()) * record_share / 2);
+        fs::write(file(&dir), after).unwrap();
+        held += 1 + usize::from(slot_share == 2 || record_share == 2);
+    }
+}
+
+#[test]
+fn the_last_write_to_the_log_is_made_again_if_its_record_is_gone() {
+    for (share, last) in (0..4).flat_map(|share| [(share, entry(3)), (share, large_entry(3))]) {
+        let dir = TempDir::new().unwrap();
+        let [.., start, end] = four_writes(&dir, last);
+        overwrite(&file(&dir), start + (end - start) * share / 4, &[0; 512]);
+        let real = open(&dir);
+        assert_eq!(real.stored.log.len(), 4);
+        (4..7).for_each(|key| _ = real.apply(entry(key)));
+        drop(real);
+        assert_eq!(open(&dir).stored.log.len(), 7);
+    }
+}
+
+#[test]
+fn a_torn_slot_costs_nothing_however_often_it_happens() {
+    let dir = TempDir::new().unwrap();
+    let slot = |at: u64| fs::read(file(&dir)).unwrap()[at as usize..][..64].to_vec();
+    for key in 0..4 {
+        let real = open(&dir);
+        assert_eq!(real.stored.log.len() as u64, key);
+        let before = SLOTS.map(slot);
+        real.apply(entry(key));
+        drop(real);
+        let written = SLOTS.into_iter().zip(before).find(|(at, old)| slot(*at) != *old);
+        overwrite(&file(&dir), written.unwrap().0 + 20, &[0xff; 8]);
+    }
+}
+
+#[test]
+fn a_log_that_has_lost_its_tail_and_its_slots_is_a_lost_disk() {
+    let dir = TempDir::new().unwrap();
+    let [.., last, _] = four_writes(&dir, entry(3));
+    [last, 0, SLOT_BYTES].into_iter().for_each(|at| overwrite(&file(&dir), at, &[0; 512]));
+    let real = open(&dir);
+    assert!(real.stored.log.is_empty() && real.disk.quarantined_copies() == 1);
+}
+
+#[test]
+fn a_log_that_lacks_a_write_from_its_middle_is_a_lost_disk() {
+    let dir = TempDir::new().unwrap();
+    let [first, second, ..] = four_writes(&dir, entry(3));
+    let mut bytes = fs::read(file(&dir)).unwrap();
+    bytes.drain(first as usize..second as usize);
+    fs::write(file(&dir), bytes).unwrap();
+    assert!(open(&dir).stored.log.is_empty());
+}
+
+#[test]
+fn a_log_whose_file_is_deleted_or_cut_short_takes_no_more_writes() {
+    for damage in [|path| fs::remove_file(path), |path| fs::write(path, [])] {
+        let dir = TempDir::new().unwrap();
+        let real = open(&dir);
+        real.apply(entry(0));
+        damage(file(&dir)).unwrap();
+        real.disk.submit(DiskId(0), entry(1));
+        assert!(matches!(real.results.recv().unwrap(), Err(DiskError::Failed(_))));
+    }
+}
+
+#[test]
+fn a_log_goes_on_through_the_replacing_of_its_file_and_stays_small() {
+    let dir = TempDir::new().unwrap();
+    let real = open(&dir);
+    real.apply(entry(0));
+    let noise: Bytes = std::iter::repeat_with(|| fastrand::u8(..)).take(1 << 20).collect();
+    for key in 2..40 {
+        real.apply(DiskRequest::WriteLog(vec![
+            (LogKey(key - 1), None),
+            (LogKey(key), Some(noise.clone())),
+        ]));
+        assert!(len(&dir) < 6 << 20);
+    }
+    real.apply(entry(1));
+    drop(real);
+    let found = open(&dir).stored.log;
+    assert!(found.keys().map(|key| key.0).eq([0, 1, 39]) && found[&LogKey(39)] == noise);
+}
