@@ -128,6 +128,13 @@ fn a_machine_that_is_resumed_from_a_snapshot_stops_and_harms_no_other() {
     );
 }
 
+/// An idle leader's timers fired at the very same instants again, and so gave the same stamps.
+#[test]
+fn the_seed_whose_resumed_leader_once_went_unnoticed_passes() {
+    let arguments = Arguments { resume: true, edition: Some(8), ..Arguments::default() };
+    assert_eq!(run(arguments.scenario(195, None)).violation, None);
+}
+
 #[test]
 fn seeds_that_once_failed_pass() {
     for &(edition, ending, seeds) in ONCE_FAILED {

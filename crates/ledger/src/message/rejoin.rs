@@ -32,8 +32,8 @@ pub(crate) struct Stamp {
     pub run: u64,
     /// At how many moments it had sent to that peer before.
     pub count: u64,
-    /// Of those moments and this one, by its clock. A counter alone would repeat itself after a
-    /// restore, and so would random numbers.
+    /// Of those moments and this one, by its clock, and of the last stamp that it had from the peer
+    /// at each. A counter alone would repeat itself after a restore, and so would random numbers.
     pub hash: u32,
 }
 

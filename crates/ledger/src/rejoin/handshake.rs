@@ -21,9 +21,10 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem;
 use std::time::Duration;
 
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::config::planted;
+use crate::disk::encode;
 use crate::message::{Body, Ping, Stamp};
 use crate::outbox::Outbox;
 use crate::timing::WAIT_FOR_ALL_TIMEOUTS;
@@ -80,10 +81,9 @@ impl Handshakes {
 
     /// The stamp for a message to `peer`, unless messages only ever reach it through other nodes.
     pub fn stamp(&mut self, peer: NodeId, now: Duration) -> Option<Stamp> {
-        let Peer { sent, dropped, last_sent_at, .. } = self.peers.get_mut(&peer)?;
+        let Peer { sent, dropped, last_sent_at, heard } = self.peers.get_mut(&peer)?;
         if last_sent_at.replace(now) != Some(now) {
-            let previous = sent.back().copied().unwrap_or_default();
-            sent.push_back(xxh3_64_with_seed(&now.as_nanos().to_le_bytes(), previous.into()) as u32);
+            sent.push_back(xxh3_64(&encode(&(sent.back(), now.as_nanos(), *heard))) as u32);
         }
         if sent.len() > KEPT_STAMPS {
             sent.pop_front();
@@ -236,6 +236,14 @@ mod tests {
         let (mut original, mut restored) = (process(7), process(7));
         let [_, forgotten] = [5, 10].map(|nanos| stamp(&mut original, nanos));
         [6, 10].into_iter().for_each(|nanos| _ = stamp(&mut restored, nanos));
+        assert!(restored.has_forgotten(PEER, forgotten));
+    }
+
+    #[test]
+    fn or_if_all_of_them_do_and_it_only_lacks_what_it_heard() {
+        let (mut original, mut restored) = (process(7), process(7));
+        original.hear(PEER, Some(stamp(&mut process(8), 1)));
+        let [forgotten, _] = [&mut original, &mut restored].map(|it| stamp(it, 10));
         assert!(restored.has_forgotten(PEER, forgotten));
     }
 
