@@ -143,7 +143,7 @@ impl Blobs {
 
     fn decoded(&mut self, blob: BlobId, payload: Bytes, context: &mut Context) {
         if self.reader.finish(blob, &payload, context) == Some(Urgency::Urgent) {
-            self.cache.insert(blob, payload.clone());
+            self.cache.insert(blob, payload.clone(), true);
         }
         self.unreadable.was_read(blob, context);
         if let Some(name) = self.recoder.was_read(blob) {
@@ -221,8 +221,11 @@ impl Blobs {
     pub fn advance(&mut self, context: &mut Context) -> Vec<Written> {
         let mut written = self.writer.advance(&self.peers, context);
         for (blob, payload) in written.iter_mut().filter_map(|it| it.to_cache.take()) {
-            self.cache.insert(blob, payload);
+            self.cache.insert(blob, payload, false);
         }
+        // Unread payloads borrow the room that batches which are being stored have left free.
+        self.cache
+            .trim(context.config.max_pending_bytes.saturating_sub(self.writer.pending_bytes()));
         self.store.sweep(context);
         self.store.check_doubted(context);
         self.scrub.advance(&mut self.store, context);

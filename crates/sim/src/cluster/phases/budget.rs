@@ -116,7 +116,7 @@ impl Budget {
             item(
                 "bytes of messages",
                 usage.messages,
-                self.fragments(offered, saved) + reads,
+                (machines - 1) * self.share(offered, saved) + reads,
                 background,
             ),
             item("bytes of records", usage.records, records, background),
@@ -124,7 +124,7 @@ impl Budget {
             item(
                 "bytes queued",
                 reading.most_queued,
-                self.fragments(in_flight, self.plan.state_bytes)
+                machines * self.share(in_flight, self.plan.state_bytes)
                     + reads.min(machines * self.read_window),
                 SPARE_QUEUED_BYTES * machines,
             ),
@@ -178,11 +178,6 @@ impl Budget {
         let needed =
             |urgency| fragments_needed(self.machines, usable, urgency).map_or(1, u64::from);
         batches / needed(Urgency::Urgent) + saved / needed(Urgency::Bulk)
-    }
-
-    /// Every other node is sent its share.
-    fn fragments(&self, batches: u64, saved: u64) -> u64 {
-        u64::from(self.machines - 1) * self.share(batches, saved)
     }
 
     /// Every replica but one reads each batch. In a recovery all read it again, and a checkpoint.
