@@ -76,9 +76,14 @@ this change and [the engine's reorganisation](engine-modules.md).
 RAYON_NUM_THREADS=1 valgrind --tool=cachegrind --cache-sim=no target/release/examples/hops payments 0.001 10 16 20 1 64   # with its `cpu_ms` made to return 0, since valgrind cannot run that clock
 ```
 
-Three node processes at scale 0.04, run alternately on a machine that was busy with other work, had a median latency of
-14 ms before and 15 after for `payments`, and 23 and 23 for `identity`. Their loads took from 7 to 32 s, and were slower
-afterwards in five pairs of six. That machine was too noisy to tell whether it means anything.
+We also ran three node processes at scale 0.04, in nine alternating pairs for each graph, on a machine that was busy with other work. These are the medians.
+
+| | Load, s: before | After | An epoch's latency, ms: before | After | Peak memory, GiB: before | After |
+|---|--:|--:|--:|--:|--:|--:|
+| `payments` | 19.6 | 23.5 | 14 | 10 | 3.39 | 3.50 |
+| `identity` | 10.6 | 10.3 | 23 | 23 | 3.21 | 3.22 |
+
+One program's loads ranged from 12 to 32 s, and the later program was slower in 11 pairs of 18. That machine was too noisy to show a difference of a fifth either way.
 
 ## What is not bounded
 
