@@ -137,9 +137,18 @@ pub fn dataflow_within(scope: &Scope, limits: Limits) {
         };
         match turn.phase {
             COMPACT => run.of(compact.on(Occasion::Start), &mut compacting, cx),
+            APPLY_EARLY | APPLY_LATE if turn.round == apply::SPREADING => {
+                let spreads = if run.is_first { apply.spreads(cx) } else { Vec::new() };
+                run.of(compact.spreading(spreads), &mut compacting, cx);
+            }
+            APPLY_EARLY | APPLY_LATE if turn.round > 0 => run.of(&mut apply, &mut applying, cx),
             APPLY_EARLY | APPLY_LATE => {
                 let capability = run.capability.clone();
                 run.of(&mut apply, &mut applying, cx);
+                if apply.has_hot_accounts() {
+                    agenda.book(later(&capability, 0, apply::SPREADING));
+                    agenda.book(later(&capability, 0, apply::SPREADING + 1));
+                }
                 if epoch == Epoch(0) || apply.new_accounts() >= BULK_LOAD * limits.bulk {
                     agenda.book(later(&capability, COMPACT_BULK_LOAD - turn.phase, 0));
                 } else if turn.phase == APPLY_EARLY {

@@ -2,18 +2,34 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater::{WorkerId, varint};
+use tidewater_rings::mix;
 
 /// Names one vertex: that of `account` whose range holds `key`.
 ///
-/// An account's end of a link is at the vertex whose range holds the far account's id. Most accounts
-/// have one vertex, whose range holds every id.
+/// An account's end of a link is at the vertex whose range holds the far account's [`key`]. Most
+/// accounts have one vertex, whose range holds every key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Address {
     pub account: u64,
     pub key: u64,
 }
 
-/// The far accounts for which a vertex holds its account's link ends. Both bounds are included.
+/// Where a far account lies among a hub's ranges. Ids are often given out in order, and then all of a
+/// hub's new links would fall in its last range, on one worker. No two accounts have the same key.
+#[inline]
+pub fn key(far: u64) -> u64 {
+    mix(far)
+}
+
+impl Address {
+    /// The vertex that has `account`'s end of its link to `far`.
+    #[inline]
+    pub fn of_end(account: u64, far: u64) -> Self {
+        Self { account, key: key(far) }
+    }
+}
+
+/// The keys of the far accounts for which a vertex holds link ends. Both bounds are included.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Range {
     pub low: u64,
@@ -22,6 +38,12 @@ pub struct Range {
 
 impl Range {
     pub const ALL: Self = Self { low: 0, high: u64::MAX };
+
+    /// The range as it is sent and logged, since nearly all are [`Self::ALL`].
+    #[inline]
+    pub fn unless_all(self) -> Option<Self> {
+        (self != Self::ALL).then_some(self)
+    }
 }
 
 /// A block, and so also the worker that has it: its *home*.
@@ -48,6 +70,9 @@ impl BlockId {
         self.0 / workers
     }
 }
+
+/// A vertex's place in its block. It keeps it until it leaves.
+pub type Slot = u32;
 
 /// A segment's number within its block.
 pub type Label = u32;

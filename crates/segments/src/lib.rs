@@ -25,13 +25,14 @@ mod history;
 mod ids;
 mod limits;
 mod link;
+mod map;
 mod phase;
 mod sketch;
 mod solve;
 
 pub use dataflow::{dataflow, dataflow_within};
 use futures_util::stream::BoxStream;
-pub use history::questions::{feed, members, ring_of};
+pub use history::questions::{feed, links_of, members, ring_of};
 pub use limits::Limits;
 use tidewater::{Problem, Scope, Snapshot};
 use tidewater_rings::{Algorithm, Feed, LookUp, Ring};

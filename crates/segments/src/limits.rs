@@ -15,6 +15,8 @@ pub struct Limits {
     pub heavy: u32,
     /// The weight above which a block is repacked into smaller ones.
     pub block: u32,
+    /// How many of an account's changes one block takes in a phase, before the account is spread.
+    pub hot: u32,
     /// The weight that is moved in an epoch for each light segment that has links out, on average.
     pub effort: u32,
     /// How many of its links out a segment probes, if it has too many to probe them all.
@@ -37,6 +39,7 @@ impl Default for Limits {
             cached: 128,
             heavy: 1 << 14,
             block: 1 << 18,
+            hot: 1 << 15,
             effort: 64,
             probes: 3,
             in_flight: 1 << 19,
@@ -62,6 +65,7 @@ impl Limits {
             bulk: one_of(&[1, 4, 10_000]) as usize,
             listed_one_in: one_of(&[1, 8, 10_000]).into(),
             step: one_of(&[1, 7, 1000]) as usize,
+            hot: one_of(&[2, 12, 10_000]),
         }
     }
 

@@ -24,11 +24,10 @@ pub enum Link {
 impl Link {
     /// The vertices at its two ends.
     pub fn ends(self) -> [Address; 2] {
-        let address = |account, key| Address { account, key };
         match self {
-            Self::Accounts(a, b) => [address(a, b), address(b, a)],
+            Self::Accounts(a, b) => [Address::of_end(a, b), Address::of_end(b, a)],
             Self::Chain { account, boundary } => {
-                [address(account, boundary - 1), address(account, boundary)]
+                [boundary - 1, boundary].map(|key| Address { account, key })
             }
         }
     }

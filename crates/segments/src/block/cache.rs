@@ -11,9 +11,9 @@ use super::sample::Sample;
 use super::search::reach;
 use super::segments::Segment;
 use super::summary::{Members, Summary};
-use super::{Map, Slot};
-use crate::ids::{Address, Label};
+use crate::ids::{Address, Label, Slot};
 use crate::link::{Keys, Link};
+use crate::map::Map;
 use crate::sketch::Sketch;
 
 /// A segment keeps its sketch if it weighs this many times as much as the lightest that is large.
@@ -60,7 +60,7 @@ impl Entry {
     #[inline]
     fn toggle(&mut self, (link, far): (Link, Address), hash: u128) {
         self.summary.boundary ^= hash;
-        self.sample.toggle(hash, far);
+        self.sample.toggle(hash, (link, far));
         self.sketch.iter_mut().for_each(|sketch| sketch.toggle(link, hash));
     }
 }
@@ -179,6 +179,10 @@ impl Cache {
         segment: &Segment,
         sum: &mut Sketch,
     ) {
+        let sample = self.entries.get(&label).map(|entry| &entry.sample);
+        if let Some(all) = sample.filter(|it| it.len() == segment.links_out as usize) {
+            return all.links().for_each(|(link, hash)| sum.toggle(link, hash));
+        }
         let mut scan_into = |sketch: &mut Sketch| {
             for slot in reach(graph, &[segment.root]) {
                 graph

@@ -8,10 +8,9 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater::varint;
 
-use super::Slot;
 use super::graph::{Graph, put};
 use super::segments::Segments;
-use crate::ids::Label;
+use crate::ids::{Label, Slot};
 
 pub fn write(graph: &Graph, segments: &Segments, bytes: &mut Vec<u8>) -> io::Result<()> {
     let origin = |label| (segments[label].weight > 0).then(|| segments.origin(label));

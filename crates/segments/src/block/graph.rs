@@ -17,8 +17,8 @@ use tidewater::varint;
 use super::arena::{Arena, Span};
 use super::index::Index;
 use super::sums::{LargeSums, Sum, is_large};
-use super::{Slot, warm};
-use crate::ids::{Address, Label, Range};
+use super::warm::warm;
+use crate::ids::{Address, Label, Range, Slot, key};
 use crate::link::Link;
 
 /// No account links to itself, so an end that names its own account is of a chain link. Its sum is
@@ -206,6 +206,15 @@ impl Graph {
         live.map(move |end| self.resolve(slot, *end))
     }
 
+    /// The far account and the sum of each of a vertex's link ends, live or not.
+    pub fn sums(&self, slot: Slot) -> impl Iterator<Item = (u64, i64)> {
+        let Vertex { account, inner, outer, .. } = *self.at(slot);
+        let inner = self.inner.get(inner).iter().map(|end| (self.account(end.far()), end.sum()));
+        let ends = inner.chain(self.outer.get(outer).iter().map(|end| (end.far, end.sum)));
+        let links = ends.filter(move |&(far, _)| far != account);
+        links.map(move |(far, sum)| (far, self.large_sums.get((account, far), sum)))
+    }
+
     #[inline]
     pub fn find(&self, address: Address) -> Option<Slot> {
         let slot = self.index.any_vertex(address.account, |slot| self.account(slot))?;
@@ -299,7 +308,7 @@ impl Graph {
             return if was_live { Effect::Closed } else { Effect::Nothing };
         }
 
-        let twin = self.find(Address { account: far, key: account });
+        let twin = self.find(Address::of_end(far, account));
         let twin = twin.filter(|&twin| self.label(twin) == self.label(slot));
         let leads_to_twin = |end: &InnerEnd| Some(end.far()) == twin;
         let position = twin.and_then(|_| self.inner.get(inner).iter().position(leads_to_twin));
@@ -346,19 +355,21 @@ impl Graph {
         (before - self.inner_degree(slot)) as u32
     }
 
-    /// Gives the upper half of a vertex's links to a new part, and chains the two together.
-    pub fn split(&mut self, slot: Slot) {
-        let (Vertex { account, label, .. }, range) = (*self.at(slot), self.range(slot));
-        let inner = self.inner.get(self.at(slot).inner).iter().map(|end| self.account(end.far()));
-        let outer = self.outer.get(self.at(slot).outer).iter().map(|end| end.far);
-        let mut fars: Vec<u64> = inner.chain(outer).filter(|&far| far != account).collect();
-        let middle = fars.len() / 2;
-        let boundary = *fars.select_nth_unstable(middle).1;
+    /// The key below which a vertex has half of its links.
+    pub fn middle_key(&self, slot: Slot) -> u64 {
+        let mut keys: Vec<u64> = self.sums(slot).map(|(far, _)| key(far)).collect();
+        let middle = keys.len() / 2;
+        *keys.select_nth_unstable(middle).1
+    }
 
+    /// Gives a vertex's range from `boundary` on to a new part, and chains the two together.
+    pub fn split(&mut self, slot: Slot, boundary: u64) {
+        let (Vertex { account, label, .. }, range) = (*self.at(slot), self.range(slot));
         let upper = self.reserve();
         self.set_range(slot, Range { high: boundary - 1, ..range });
         self.add(upper, account, Range { low: boundary, ..range }, label);
-        let is_upper = |far, sum| if far == account { sum == TO_NEXT } else { far >= boundary };
+        let is_upper =
+            |far, sum| if far == account { sum == TO_NEXT } else { key(far) >= boundary };
         self.move_ends(slot, upper, is_upper);
         self.push_inner(slot, InnerEnd::new(upper, TO_NEXT));
         self.push_inner(upper, InnerEnd::new(slot, TO_PREVIOUS));
@@ -367,6 +378,14 @@ impl Graph {
     /// Every vertex that is a part of an account, in order.
     pub fn parts(&self) -> Vec<Slot> {
         self.index.parts().collect()
+    }
+
+    /// The vertices of one account, in order.
+    pub fn vertices_of(&self, account: u64) -> Vec<Slot> {
+        match self.index.any_vertex(account, |slot| self.account(slot)) {
+            Some(slot) if self.at(slot).kind == Kind::Whole => vec![slot],
+            _ => self.index.parts_of(account).collect(),
+        }
     }
 
     /// The next part of the same account, if an inner link leads to it.
@@ -459,7 +478,7 @@ impl Graph {
         let account = self.account(slot);
         if far != account {
             let link = Link::Accounts(account.min(far), account.max(far));
-            return (link, Address { account: far, key: account });
+            return (link, Address::of_end(far, account));
         }
         let (Range { low, high }, is_next) = (self.range(slot), sum == TO_NEXT);
         let link = Link::Chain { account, boundary: if is_next { high + 1 } else { low } };

@@ -10,8 +10,8 @@ use std::hint::black_box;
 use foldhash::fast::FixedState;
 use hashbrown::HashTable;
 
-use super::{Map, Slot};
-use crate::ids::{Address, Range};
+use crate::ids::{Address, Range, Slot};
+use crate::map::Map;
 
 #[derive(Clone)]
 pub struct Index {
@@ -58,6 +58,10 @@ impl Index {
 
     pub fn parts(&self) -> impl Iterator<Item = Slot> {
         self.parts.values().map(|&(_, slot)| slot)
+    }
+
+    pub fn parts_of(&self, account: u64) -> impl Iterator<Item = Slot> {
+        self.parts.range((account, 0)..=(account, u64::MAX)).map(|(_, &(_, slot))| slot)
     }
 
     pub fn range_of_part(&self, slot: Slot) -> Range {

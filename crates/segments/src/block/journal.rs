@@ -4,14 +4,16 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater::{Epoch, varint};
 use tidewater_rings::Ring;
 
-use super::Slot;
 use super::graph::put;
-use crate::ids::Label;
+use super::link_log::{Event, LinkLog};
+use super::shipment::Shipment;
+use crate::ids::{Label, Slot};
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct Journal {
     pub epoch: Epoch,
     pub undo: UndoLog,
+    pub links: LinkLog,
     /// The ring of each segment that had links out when the epoch ended. Any other was a whole ring.
     pub rings: Vec<(Label, Ring)>,
     pub feed: FeedRows,
@@ -67,7 +69,15 @@ impl Journal {
         }
     }
 
+    #[inline]
+    pub fn record_links(&mut self, event: Event<&Shipment>) {
+        if self.epoch > Epoch(0) {
+            self.links.record(event);
+        }
+    }
+
     pub fn shrink_to_fit(&mut self) {
+        self.links.shrink_to_fit();
         self.undo.0.shrink_to_fit();
         self.rings.shrink_to_fit();
         self.feed.renames.shrink_to_fit();

@@ -12,40 +12,40 @@ mod encoding;
 mod graph;
 mod index;
 mod journal;
+mod link_log;
 mod origin;
 mod sample;
 mod search;
 mod segments;
+mod shipment;
 mod summary;
 mod sums;
+mod warm;
 
 use std::hint::black_box;
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use fastrand::Rng;
-use tidewater::{Epoch, varint};
+use tidewater::Epoch;
 use tidewater_rings::Ring;
 
 use self::cache::Cache;
 use self::graph::{Effect, Graph, Size};
 use self::journal::Before;
 pub use self::journal::{Journal, UndoLog, View};
+use self::link_log::Event;
+pub use self::link_log::{Ends, LinkLog};
 pub use self::origin::{Answer, Provenance};
 use self::origin::{Membership, Origin};
 pub use self::sample::probes_for;
 use self::search::Outcome;
 use self::segments::{Segment, Segments};
+pub use self::shipment::{Shipment, weight_of};
 pub use self::summary::{Members, Summary};
-use crate::ids::{Address, Label, Range};
+use crate::ids::{Address, Label, Range, Slot};
 use crate::link::{Keys, Link};
 use crate::sketch::Sketch;
-
-/// A vertex's place in its block. It keeps it until it leaves.
-type Slot = u32;
-
-/// A map with keys that the job chooses itself, so its hash need not be secret.
-pub type Map<K, V> = hashbrown::HashMap<K, V, foldhash::fast::FixedState>;
 
 /// Reading a whole block in order costs about as much as fetching one in so many of its vertices.
 const WARMED_FOR_ONE_IN: usize = 48;
@@ -69,17 +69,6 @@ pub struct Block {
     /// the block is cheaper than a search for each.
     allowance: u64,
     has_unverified: bool,
-}
-
-/// A segment on its way to another block.
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub struct Shipment {
-    origin: Origin,
-    #[borsh(serialize_with = "varint::write", deserialize_with = "varint::read")]
-    vertices: u32,
-    #[borsh(serialize_with = "varint::write", deserialize_with = "varint::read")]
-    pub weight: u32,
-    bytes: Vec<u8>,
 }
 
 impl Block {
@@ -110,6 +99,11 @@ impl Block {
         let graph = &self.graph;
         let present = |slot| (graph.account(slot), graph.member(slot).map(|_| graph.label(slot)));
         View::new((0..graph.slots()).map(present), logs)
+    }
+
+    /// An account's link ends here, as they were before all that `logs` record.
+    pub fn ends_of<'a>(&self, account: u64, logs: impl Iterator<Item = &'a LinkLog>) -> Ends {
+        Ends::before(logs, &self.graph, account, self.settings.keys.tables)
     }
 
     pub fn weight(&self) -> u64 {
@@ -173,14 +167,15 @@ impl Block {
 
     /// Applies one end of a change. The other end may come before or after it, or go elsewhere.
     pub fn apply(&mut self, account: u64, far: u64, delta: i8) {
-        let slot = self.graph.find(Address { account, key: far }).expect("the directory is right");
+        let slot = self.graph.find(Address::of_end(account, far)).expect("the directory is right");
         let (label, degree) = (self.graph.label(slot), self.graph.degree(slot));
         let effect = self.graph.change(slot, far, delta);
+        self.journal.record_links(Event::Changed { account, far, delta });
         let (links_out, leads_to) = match effect {
             Effect::Nothing => (0, None),
-            Effect::Opened { .. } => (1, Some(Address { account: far, key: account })),
-            Effect::Closed => (-1, Some(Address { account: far, key: account })),
-            Effect::Severed(_) => (1, Some(Address { account, key: far })),
+            Effect::Opened { .. } => (1, Some(Address::of_end(far, account))),
+            Effect::Closed => (-1, Some(Address::of_end(far, account))),
+            Effect::Severed(_) => (1, Some(Address::of_end(account, far))),
         };
         let weight = self.graph.degree(slot) as i32 - degree as i32;
         self.segments.grow(label, Size { weight, links_out });
@@ -195,9 +190,13 @@ impl Block {
             _ => {}
         }
         if self.graph.degree(slot) > self.settings.degree.into() {
-            self.graph.split(slot);
-            self.segments.grow(label, Size::PART);
+            self.split_vertex(slot, self.graph.middle_key(slot));
         }
+    }
+
+    fn split_vertex(&mut self, slot: Slot, boundary: u64) {
+        self.graph.split(slot, boundary);
+        self.segments.grow(self.graph.label(slot), Size::PART);
     }
 
     fn split_if_disconnected(&mut self, label: Label, ends: [Slot; 2]) {
@@ -242,8 +241,13 @@ impl Block {
         }
     }
 
-    /// Makes some vertices of a segment into a new one.
+    /// Makes a new segment of some vertices that no inner link joins to the rest of theirs.
     fn carve(&mut self, from: Label, slots: &[Slot]) {
+        let label = self.relabel(from, slots);
+        self.cache.split(&self.graph, [from, label], &self.segments[label], slots);
+    }
+
+    fn relabel(&mut self, from: Label, slots: &[Slot]) -> Label {
         let label = self.segments.add(slots[0], self.segments.origin(from).of_part());
         for &slot in slots {
             self.graph.set_label(slot, label);
@@ -254,7 +258,7 @@ impl Block {
         let size = self.graph.measure(slots);
         self.segments.grow(from, size.negated());
         self.segments.grow(label, size);
-        self.cache.split(&self.graph, [from, label], &self.segments[label], slots);
+        label
     }
 
     pub fn summary(&mut self, label: Label) -> Summary {
@@ -321,15 +325,17 @@ impl Block {
     /// Takes a segment out of the block.
     pub fn ship(&mut self, label: Label) -> Shipment {
         let slots = self.vertices_of(label);
-        let shipment = self.write_shipment(label, &slots);
+        let shipment = self.pack(label, &slots);
+        self.journal.record_links(Event::Left(&shipment));
         self.graph.remove_segment(&slots);
         self.segments.remove(label);
         self.cache.remove(label);
         shipment
     }
 
-    /// Takes every segment out, having first cut up those that weigh more than `most`.
-    pub fn ship_all(&mut self, most: u32) -> Vec<Shipment> {
+    /// Takes every segment out, in bundles that weigh at most `most`. If it `keeps_one`, it lays the
+    /// heaviest bundle out afresh instead, which costs neither the network nor the directory anything.
+    pub fn repack(&mut self, most: u32, keeps_one: bool) -> Vec<Vec<Shipment>> {
         self.warm_for(self.graph.len());
         for label in self.segments.labels() {
             if self.segments[label].weight > most {
@@ -340,45 +346,79 @@ impl Block {
         for label in self.segments.labels() {
             if self.segments[label].weight > 0 {
                 let slots = self.vertices_of(label);
-                shipments.push(self.write_shipment(label, &slots));
+                shipments.push(self.pack(label, &slots));
             }
         }
         let journal = std::mem::take(&mut self.journal);
         *self = Self { journal, ..Self::new(self.settings, Epoch(0)) };
-        shipments
+
+        let mut bundles = shipment::bundles(shipments, most);
+        let kept = bundles.pop_if(|_| keeps_one).unwrap_or_default();
+        self.expect(&kept);
+        kept.iter().for_each(|shipment| _ = self.unpack(shipment, None));
+        self.allowance = self.weight() / 2;
+        bundles.iter().flatten().for_each(|it| self.journal.record_links(Event::Left(it)));
+        bundles
+    }
+
+    /// Takes an account's vertices out, having first split them at `boundaries`. Each goes as a segment
+    /// of its own.
+    pub fn ship_account(&mut self, account: u64, boundaries: &[u64]) -> Vec<(Range, Shipment)> {
+        self.verify();
+        for &key in boundaries {
+            let slot = self.graph.find(Address { account, key }).expect("the directory is right");
+            if self.graph.range(slot).low < key {
+                self.split_vertex(slot, key);
+            }
+        }
+        let mut slots = self.graph.vertices_of(account);
+        slots.sort_by_key(|&slot| self.graph.label(slot));
+        let same_segment = |&a: &Slot, &b: &Slot| self.graph.label(a) == self.graph.label(b);
+        let by_segment: Vec<&[Slot]> = slots.chunk_by(same_segment).collect();
+        by_segment.into_iter().for_each(|slots| self.isolate(slots));
+        let ship = |slot| (self.graph.range(slot), self.ship(self.graph.label(slot)));
+        slots.into_iter().map(ship).collect()
+    }
+
+    /// Makes a segment of each of these vertices, which are of one account and in one segment.
+    fn isolate(&mut self, slots: &[Slot]) {
+        let (label, account) = (self.graph.label(slots[0]), self.graph.account(slots[0]));
+        let all = self.vertices_of(label);
+        let other = all.iter().copied().find(|&slot| self.graph.account(slot) != account);
+        let root = other.unwrap_or(slots[0]);
+        self.segments[label].root = root;
+        self.cut(label, &all, slots.iter().filter(|&&it| it != root).map(|&it| vec![it]).collect());
+        if other.is_some() {
+            (self.segments[label].is_unverified, self.has_unverified) = (true, true);
+        }
     }
 
     fn divide(&mut self, label: Label, most: u32) {
-        let root = self.segments[label].root;
-        self.note_origin(label, &[root]);
+        let all = self.vertices_of(label);
+        let parts = search::partition(&mut self.graph, self.segments[label].root, most);
+        self.cut(label, &all, parts);
+    }
+
+    /// Makes `parts` of a segment with `all` these vertices into new ones, though links still join them.
+    fn cut(&mut self, label: Label, all: &[Slot], parts: Vec<Vec<Slot>>) {
+        self.note_origin(label, &all[..1]);
         self.cache.remove(label);
-        let slots = self.vertices_of(label);
-        for part in search::partition(&mut self.graph, root, most) {
-            self.carve(label, &part);
-        }
-        for slot in slots {
+        parts.iter().for_each(|part| _ = self.relabel(label, part));
+        for &slot in all {
             let unpaired = self.graph.unpair_ends(slot);
             self.segments.grow(self.graph.label(slot), Size::links_out(unpaired as i32));
         }
     }
 
     /// This spoils the labels of `slots`, which must be removed next.
-    fn write_shipment(&mut self, label: Label, slots: &[Slot]) -> Shipment {
-        let weight = self.segments[label].weight;
-        let mut bytes = Vec::with_capacity(10 * weight as usize);
-        (0..).zip(slots).for_each(|(number, &slot)| self.graph.set_label(slot, number));
+    fn pack(&mut self, label: Label, slots: &[Slot]) -> Shipment {
         for &slot in slots {
-            self.graph.write(slot, |far| self.graph.label(far), &mut bytes);
             if let Some(account) = self.graph.member(slot) {
                 self.journal.record(slot, Before::Member(account, label));
             }
         }
-        Shipment {
-            origin: self.segments.origin(label),
-            vertices: slots.len() as u32,
-            weight,
-            bytes,
-        }
+        let (origin, weight) = (self.segments.origin(label), self.segments[label].weight);
+        Shipment::pack(&mut self.graph, slots, origin, weight)
     }
 
     /// Makes room for these segments.
@@ -390,20 +430,24 @@ impl Block {
     /// accounts were in the same ring. Calls `arrived` with each vertex.
     pub fn receive(
         &mut self,
-        Shipment { origin, vertices, bytes, .. }: Shipment,
+        shipment: &Shipment,
         into: Option<Label>,
         mut arrived: impl FnMut(u64, Range),
     ) {
-        let slots: Vec<Slot> = (0..vertices).map(|_| self.graph.reserve()).collect();
+        for slot in self.unpack(shipment, into) {
+            let (account, range) = (self.graph.account(slot), self.graph.range(slot));
+            self.journal.record_links(Event::Arrived { account, range: range.unless_all() });
+            arrived(account, range);
+        }
+    }
+
+    fn unpack(&mut self, shipment: &Shipment, into: Option<Label>) -> Vec<Slot> {
+        let origin = shipment.origin;
+        let slots: Vec<Slot> = (0..shipment.vertices).map(|_| self.graph.reserve()).collect();
         let label = into.unwrap_or_else(|| self.segments.add(slots[0], origin));
-        let bytes = &mut &bytes[..];
-        for &slot in &slots {
-            let read = self.graph.read((slot, label), |number| slots[number as usize], bytes);
-            read.expect("a shipment is read as it was written");
-            if self.graph.member(slot).is_some() {
-                self.journal.record(slot, Before::Nobody);
-            }
-            arrived(self.graph.account(slot), self.graph.range(slot));
+        shipment.unpack(&mut self.graph, &slots, label);
+        for &slot in slots.iter().filter(|&&slot| self.graph.member(slot).is_some()) {
+            self.journal.record(slot, Before::Nobody);
         }
         self.segments.grow(label, self.graph.measure(&slots));
         if into.is_some() {
@@ -417,6 +461,7 @@ impl Block {
         if self.segments[label].links_out > 0 {
             self.cache.prepare(&mut self.graph, label, &self.segments[label]);
         }
+        slots
     }
 
     /// Frees what is no longer needed: parts of accounts that have few links left, and accounts that
@@ -448,11 +493,6 @@ impl Block {
         debug_assert!(!self.segments[label].is_unverified);
         search::reach(&mut self.graph, &[self.segments[label].root])
     }
-}
-
-/// Reads a byte from each cache line of `items`.
-fn warm<T>(items: &[T], byte_of: impl Fn(&T) -> u8) {
-    black_box(items.iter().step_by(64 / size_of::<T>()).fold(0, |sum, it| sum ^ byte_of(it)));
 }
 
 impl BorshSerialize for Block {

@@ -5,17 +5,18 @@
 
 use fastrand::Rng;
 
-use super::Map;
 use super::segments::Segment;
 use crate::ids::Address;
+use crate::link::Link;
+use crate::map::Map;
 
 /// About how many links a sample has, if it does not have them all.
 const AIMED_AT: u64 = 12;
 
 #[derive(Clone)]
 pub struct Sample {
-    /// By the link's hash.
-    far_ends: Map<u128, Address>,
+    /// By its hash, each link and the vertex at its far end.
+    links: Map<u128, (Link, Address)>,
     threshold: u32,
     /// It differs between segments, so that two neighbours do not favour the same link.
     salt: u32,
@@ -39,22 +40,27 @@ impl Sample {
         let most = 8 * few(weight) + 2 * AIMED_AT as u32;
         let threshold = if links_out <= most / 2 { u32::MAX } else { thinned(u32::MAX, links_out) };
         let salt = (root ^ weight << 12).wrapping_mul(0x9E37_79B9);
-        Self { far_ends: Map::default(), threshold, salt, most }
+        Self { links: Map::default(), threshold, salt, most }
     }
 
     pub fn len(&self) -> usize {
-        self.far_ends.len()
+        self.links.len()
     }
 
     #[inline]
-    pub fn toggle(&mut self, hash: u128, far: Address) {
-        if draw(hash, self.salt) <= self.threshold && self.far_ends.remove(&hash).is_none() {
-            self.far_ends.insert(hash, far);
-            if self.far_ends.len() > self.most as usize {
+    pub fn toggle(&mut self, hash: u128, end: (Link, Address)) {
+        if draw(hash, self.salt) <= self.threshold && self.links.remove(&hash).is_none() {
+            self.links.insert(hash, end);
+            if self.links.len() > self.most as usize {
                 self.threshold = thinned(self.threshold, self.most);
-                self.far_ends.retain(|&hash, _| draw(hash, self.salt) <= self.threshold);
+                self.links.retain(|&hash, _| draw(hash, self.salt) <= self.threshold);
             }
         }
+    }
+
+    /// Each link, with its hash.
+    pub fn links(&self) -> impl Iterator<Item = (Link, u128)> {
+        self.links.iter().map(|(&hash, &(link, _))| (link, hash))
     }
 
     /// The far ends of up to `count` of the links.
@@ -64,7 +70,7 @@ impl Sample {
         random: &mut Rng,
     ) -> impl Iterator<Item = Address> + use<'_> {
         let skipped = if count < self.len() { random.usize(..self.len()) } else { 0 };
-        self.far_ends.values().copied().cycle().skip(skipped).take(count.min(self.len()))
+        self.links.values().map(|it| it.1).cycle().skip(skipped).take(count.min(self.len()))
     }
 }
 

@@ -1,8 +1,8 @@
 //! Breadth-first searches along the inner links of a block.
 
 use super::graph::Graph;
-use super::{Map, Slot};
-use crate::ids::Label;
+use crate::ids::{Label, Slot};
+use crate::map::Map;
 
 /// What became of a segment that has just lost the link between two vertices.
 pub enum Outcome {

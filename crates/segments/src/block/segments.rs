@@ -2,8 +2,9 @@
 
 use super::graph::Size;
 use super::origin::{Membership, Origin};
-use super::{Map, Slot, warm};
-use crate::ids::Label;
+use super::warm::warm;
+use crate::ids::{Label, Slot};
+use crate::map::Map;
 
 #[derive(Clone, Copy, Default)]
 pub struct Segment {

@@ -2,8 +2,8 @@
 
 use tidewater_rings::mix;
 
-use super::Slot;
 use super::graph::Graph;
+use crate::ids::Slot;
 
 /// All that the digest and a ring's name and size need to know of some accounts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

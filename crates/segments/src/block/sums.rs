@@ -2,12 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use crate::ids::Range;
+use crate::ids::{Range, key};
 
 /// A sum, or if it is at either extreme, only its sign.
 pub type Sum = i8;
 
-/// By account and far account, the sums that a [`Sum`] cannot hold.
+/// By account and the far account's key, the sums that a [`Sum`] cannot hold.
 #[derive(Clone, Default)]
 pub struct LargeSums(BTreeMap<(u64, u64), i64>);
 
@@ -16,19 +16,23 @@ pub fn is_large(sum: Sum) -> bool {
     sum == Sum::MIN || sum == Sum::MAX
 }
 
+fn by_key((account, far): (u64, u64)) -> (u64, u64) {
+    (account, key(far))
+}
+
 impl LargeSums {
     #[inline]
     pub fn add(&mut self, end: (u64, u64), sum: Sum, delta: i8) -> Sum {
         let exact = self.get(end, sum) + i64::from(delta);
         if is_large(sum) {
-            self.0.remove(&end);
+            self.0.remove(&by_key(end));
         }
         self.put(end, exact)
     }
 
     #[inline]
     pub fn get(&self, end: (u64, u64), sum: Sum) -> i64 {
-        if is_large(sum) { self.0[&end] } else { sum.into() }
+        if is_large(sum) { self.0[&by_key(end)] } else { sum.into() }
     }
 
     /// Drops the sums of one vertex.
@@ -44,7 +48,7 @@ impl LargeSums {
     pub fn put(&mut self, end: (u64, u64), exact: i64) -> Sum {
         let sum = exact.clamp(Sum::MIN.into(), Sum::MAX.into()) as Sum;
         if is_large(sum) {
-            self.0.insert(end, exact);
+            self.0.insert(by_key(end), exact);
         }
         sum
     }

@@ -1,12 +1,13 @@
 //! Blocks that are too heavy or too empty are *repacked*, and so is one of a worker that holds too much.
 //!
-//! To repack a block is to ship all that it has, in bundles of a good size, each to the lightest worker
-//! that this one knows of, which may be itself. Workers learn each other's weights by gossip.
+//! To repack a block is to divide all that it has into bundles of a good size. One usually stays, and
+//! each of the others goes to the lightest worker that this one knows of, which may be itself. Workers
+//! learn each other's weights by gossip.
 
 use tidewater::WorkerId;
 
 use super::message::Message;
-use crate::block::Shipment;
+use crate::block::{Shipment, weight_of};
 use crate::ids::BlockId;
 use crate::phase::Context;
 
@@ -60,26 +61,17 @@ impl Balance {
             false => block.waste() > vertices / 3 + most as usize / 256 && self.shipped == 0,
         };
         let lightest = self.peers.iter().map(|peer| peer.0).min().unwrap_or(self.weight);
-        let holds_too_much = self.weight > lightest + most && weight > 0 && self.shipped == 0;
+        let holds_too_much =
+            self.weight > lightest + most + lightest / 8 && weight > 0 && self.shipped == 0;
         if self.shipped >= cx.limits.in_flight || !(is_too_heavy || is_too_empty || holds_too_much)
         {
             return None;
         }
         self.split_a_block |= is_too_heavy && vertices > 1;
-        (self.shipped, self.weight) = (self.shipped + weight, self.weight.saturating_sub(weight));
-
-        let (fill, mut bundle, mut bundled) = (cx.limits.fill(), Vec::new(), 0);
-        for shipment in cx.blocks[id].ship_all(fill) {
-            if bundled + shipment.weight > fill && bundled > 0 {
-                self.send(std::mem::take(&mut bundle), cx.id, out);
-                bundled = 0;
-            }
-            bundled += shipment.weight;
-            bundle.push(shipment);
-        }
-        if bundled > 0 {
-            self.send(bundle, cx.id, out);
-        }
+        let bundles = cx.blocks[id].repack(cx.limits.fill(), !holds_too_much);
+        self.shipped += weight;
+        self.weight = self.weight.saturating_sub(weight) + cx.blocks[id].weight();
+        bundles.into_iter().for_each(|bundle| self.send(bundle, cx.id, out));
         Some(vertices)
     }
 
@@ -95,8 +87,4 @@ impl Balance {
 pub fn block_for(bundle: &[Shipment], cx: &mut Context) -> BlockId {
     let room = u64::from(cx.limits.fill()).saturating_sub(weight_of(bundle));
     cx.blocks.find_or_add(cx.epoch, |block| block.weight() <= room)
-}
-
-fn weight_of(bundle: &[Shipment]) -> u64 {
-    bundle.iter().map(|shipment| u64::from(shipment.weight)).sum()
 }

@@ -7,8 +7,8 @@
 use tidewater_rings::mix;
 
 use super::message::{Message, Request};
-use crate::block::Map;
 use crate::ids::{BlockId, SegmentId};
+use crate::map::Map;
 use crate::phase::Context;
 
 #[derive(Default)]

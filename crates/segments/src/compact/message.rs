@@ -17,6 +17,14 @@ pub struct Request {
     pub neighbour: Address,
 }
 
+/// An owner asks a block to cut an account's vertices at these keys, and to send the pieces away.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct Spread {
+    pub account: u64,
+    pub block: BlockId,
+    pub boundaries: Vec<u64>,
+}
+
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub enum Message {
     /// To the neighbour's owner, which passes it on.
@@ -34,7 +42,8 @@ pub enum Message {
         of: WorkerId,
         weight: u64,
     },
-    /// Segments from a block that is being repacked, for one block of that worker.
+    Spread(Spread),
+    /// Segments that are leaving their block, for one block of that worker.
     Bundle(WorkerId, Vec<Shipment>),
     /// To a vertex's owner. A range of `None` is the whole account.
     Moved {
@@ -49,7 +58,7 @@ pub enum Message {
 impl Message {
     #[inline]
     pub fn moved(account: u64, range: Range, block: BlockId) -> Self {
-        Self::Moved { account, range: Some(range).filter(|&range| range != Range::ALL), block }
+        Self::Moved { account, range: range.unless_all(), block }
     }
 
     #[inline]
@@ -61,7 +70,7 @@ impl Message {
             Self::Grant { segment, .. } | Self::Merge(segment, _) => {
                 Needs::Home(segment.block, None)
             }
-            Self::Weight { .. } | Self::Bundle(..) => Needs::Nothing,
+            Self::Weight { .. } | Self::Spread(_) | Self::Bundle(..) => Needs::Nothing,
         }
     }
 }
@@ -72,7 +81,9 @@ impl Routed for Message {
         match self {
             Self::Find(request) => router.worker_for(&request.neighbour.account),
             Self::Moved { account, .. } | Self::Forget(account) => router.worker_for(account),
-            Self::Request(block, _) => block.home(router.workers()),
+            Self::Request(block, _) | Self::Spread(Spread { block, .. }) => {
+                block.home(router.workers())
+            }
             Self::Grant { segment, .. } | Self::Merge(segment, _) => {
                 segment.block.home(router.workers())
             }

@@ -7,10 +7,11 @@
 mod balance;
 mod merge;
 mod message;
+mod spread;
 
 use self::balance::Balance;
 use self::merge::Merge;
-pub use self::message::Message;
+pub use self::message::{Message, Spread};
 use crate::block::Shipment;
 use crate::ids::{BlockId, Label, Range};
 use crate::phase::{Context, Phase, handle_by_block};
@@ -41,6 +42,8 @@ pub enum Occasion {
     LastCall,
     /// After changes that brought very many new accounts, on those alone.
     BulkLoad,
+    /// Between two rounds of changes, only to [`spread`] the accounts that have very many.
+    HotAccounts,
 }
 
 #[derive(Default)]
@@ -52,6 +55,8 @@ pub struct Compact {
     repeats_after: Option<usize>,
     /// The blocks that this round has yet to look at.
     blocks: Vec<BlockId>,
+    /// The requests that the next round will send.
+    spreads: Vec<Spread>,
     merge: Merge,
     balance: Balance,
 }
@@ -63,6 +68,12 @@ impl Compact {
         self
     }
 
+    /// The phase, as it runs to spread these accounts and any that other workers ask for.
+    pub fn spreading(&mut self, spreads: Vec<Spread>) -> &mut Self {
+        self.spreads = spreads;
+        self.on(Occasion::HotAccounts)
+    }
+
     /// How much weight may ask to merge in the round that is beginning.
     fn budget(&self, cx: &Context) -> u64 {
         let weight = cx.blocks.weight().max(cx.limits.block.into());
@@ -71,6 +82,7 @@ impl Compact {
             Occasion::Start => 2 * cx.limits.in_flight,
             Occasion::LastCall => 1 + weight / MOVED_AT_LAST_CALL_ONE_IN,
             Occasion::BulkLoad => cx.limits.in_flight,
+            Occasion::HotAccounts => 0,
         }
     }
 
@@ -87,6 +99,7 @@ impl Compact {
                 receive(into.block, Some(into.label), *shipment, cx, out)
             }
             Message::Weight { of, weight, .. } => self.balance.hear_of(of, weight),
+            Message::Spread(request) => spread::spread(request, cx, out),
             Message::Bundle(_, shipments) => {
                 let block = balance::block_for(&shipments, cx);
                 cx.blocks[block].expect(&shipments);
@@ -107,7 +120,7 @@ fn receive(
     cx: &mut Context,
     out: &mut Vec<Message>,
 ) {
-    cx.blocks[block].receive(shipment, into, |account, range| {
+    cx.blocks[block].receive(&shipment, into, |account, range| {
         out.push(Message::moved(account, range, block));
     });
 }
@@ -116,12 +129,16 @@ impl Phase for Compact {
     type Message = Message;
 
     fn begin(&mut self, round: u32, cx: &mut Context, out: &mut Vec<Message>) {
+        if self.occasion == Occasion::HotAccounts {
+            out.extend(self.spreads.drain(..).map(Message::Spread));
+            return self.repeats_after = None;
+        }
         self.blocks = cx.blocks.ids().collect();
         cx.random.shuffle(&mut self.blocks);
         self.merge = Merge::within(self.budget(cx));
         self.was_last_call = self.occasion == Occasion::LastCall;
         let rounds = match self.occasion {
-            Occasion::LastCall => return self.repeats_after = None,
+            Occasion::LastCall | Occasion::HotAccounts => return self.repeats_after = None,
             Occasion::Start => MOST_ROUNDS_AT_START,
             Occasion::BulkLoad => {
                 MOST_ROUNDS_IN_BULK

@@ -8,14 +8,16 @@ use tidewater::{Epoch, Reads, Scope};
 use tidewater_rings::Ring;
 
 use super::archive::SavedArchive;
-use crate::block::{Journal, Map, View};
+use crate::block::{Journal, View};
 use crate::blocks::SavedBlocks;
 use crate::directory::SavedDirectory;
 use crate::ids::{BlockId, Label};
+use crate::map::Map;
 
 pub(super) const BLOCK_OF: &str = "block of";
 pub(super) const RING_OF: &str = "ring of";
 pub(super) const MEMBERS: &str = "members";
+pub(super) const LINKS_OF: &str = "links of";
 pub(super) const RENAMES: &str = "renames";
 pub(super) const MOVES: &str = "moves";
 
@@ -30,6 +32,24 @@ pub(super) struct MembersWanted {
     /// The smallest `count` members from `first` on are wanted.
     pub first: u64,
     pub count: u32,
+}
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(super) struct LinksWanted {
+    pub account: u64,
+    /// The one block to read. Otherwise all are.
+    pub only_block: Option<BlockId>,
+    /// The links to the smallest `count` accounts from `first` on are wanted.
+    pub first: u64,
+    pub count: u32,
+}
+
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(super) struct Links {
+    /// Each far account, in ascending order, with the link's sum.
+    pub sums: Vec<(u64, i64)>,
+    /// Whether other blocks may have more.
+    pub is_partial: bool,
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -63,6 +83,8 @@ impl Answers {
         scope.answer(RING_OF, move |epoch, (block, account)| it.ring_of(epoch, block, account));
         let it = self.clone();
         scope.answer(MEMBERS, move |epoch, wanted| it.members(epoch, wanted));
+        let it = self.clone();
+        scope.answer(LINKS_OF, move |epoch, wanted| it.links_of(epoch, wanted));
         let it = self.clone();
         scope.answer(RENAMES, move |epoch, (): ()| it.renames(epoch));
         let it = self.clone();
@@ -114,6 +136,23 @@ impl Answers {
         }
         found.sort_unstable();
         Some(found)
+    }
+
+    fn links_of(&self, epoch: Epoch, wanted: LinksWanted) -> Option<Links> {
+        let LinksWanted { account, only_block, first, count } = wanted;
+        let mut links = Links::default();
+        for id in only_block.map_or_else(|| self.ids(), |block| vec![block]) {
+            let ends = {
+                let (blocks, archive) = (self.blocks.lock(), self.archive.lock());
+                let is_kept = archive.keeps(Reads::LookUps, epoch);
+                is_kept.then(|| archive.ends_of(account, id, &blocks[id], epoch))?
+            };
+            links.is_partial |= ends.is_partial;
+            links.sums.extend(ends.sums.into_iter().filter(|&(far, sum)| far >= first && sum > 0));
+            links.sums.sort_unstable();
+            links.sums.truncate(count as usize);
+        }
+        Some(links)
     }
 
     fn renames(&self, epoch: Epoch) -> Option<Vec<(u64, u64)>> {

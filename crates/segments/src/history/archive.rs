@@ -2,7 +2,7 @@
 
 use tidewater::{Epoch, Locked, Packing, Placement, Reads, Retention, Scope, State};
 
-use crate::block::{Block, Journal, View};
+use crate::block::{Block, Ends, Journal, View};
 use crate::ids::BlockId;
 
 #[derive(Clone)]
@@ -62,7 +62,7 @@ impl Archive<'_> {
             feeds.iter().for_each(|&epoch| _ = self.journals.remove(&(block, epoch)));
             for &epoch in &look_ups {
                 if let Some(journal) = self.journals.get_mut(&(block, epoch)) {
-                    journal.rings = Vec::new();
+                    (journal.rings, journal.links) = Default::default();
                 }
             }
             let oldest = self.oldest_views.get_mut(&block).expect("each block has a journal");
@@ -92,7 +92,21 @@ impl Archive<'_> {
 
     /// A block's accounts as they were when `epoch` ended.
     pub fn view(&self, id: BlockId, block: &Block, epoch: Epoch) -> View {
+        block.view(self.since(id, block, epoch).map(|journal| &journal.undo))
+    }
+
+    /// An account's link ends in a block, as they were when `epoch` ended.
+    pub fn ends_of(&self, account: u64, id: BlockId, block: &Block, epoch: Epoch) -> Ends {
+        block.ends_of(account, self.since(id, block, epoch).map(|journal| &journal.links))
+    }
+
+    fn since<'a>(
+        &'a self,
+        id: BlockId,
+        block: &'a Block,
+        epoch: Epoch,
+    ) -> impl Iterator<Item = &'a Journal> {
         let later = (epoch.0 + 1..=block.journal().epoch.0).map(Epoch);
-        block.view(later.filter_map(|epoch| self.journal(id, block, epoch)).map(|it| &it.undo))
+        later.filter_map(move |epoch| self.journal(id, block, epoch))
     }
 }

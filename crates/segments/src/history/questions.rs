@@ -7,7 +7,7 @@ use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use tidewater::WorkerId;
 use tidewater_rings::{AsOf, Feed, Ring, ask_all_retained, ask_retained};
 
-use super::answers::{self, Found, MembersWanted, Moves, MovesWanted};
+use super::answers::{self, Found, Links, LinksWanted, MembersWanted, Moves, MovesWanted};
 use crate::ids::BlockId;
 
 /// About how many rows all workers together put in the first part of a feed, which is usually all of it.
@@ -54,6 +54,30 @@ pub async fn members<J: AsOf>(
     }
 }
 
+/// The first `limit` accounts above `after` that `account` is linked to, in ascending order, each with
+/// the link's sum.
+pub async fn links_of<J: AsOf>(
+    job: &J,
+    account: u64,
+    after: Option<u64>,
+    limit: usize,
+) -> Result<Vec<(u64, i64)>, J::Error> {
+    let Some(first) = after.map_or(Some(0), |id| id.checked_add(1)) else { return Ok(Vec::new()) };
+    let Some(block) = block_of(job, account).await? else { return Ok(Vec::new()) };
+    let wanted = LinksWanted { account, only_block: Some(block), first, count: limit as u32 };
+    let home = block.home(job.router().workers());
+    let Links { sums, is_partial } = ask_retained(job, home, answers::LINKS_OF, wanted).await?;
+    if !is_partial {
+        return Ok(sums);
+    }
+    let wanted = LinksWanted { only_block: None, ..wanted };
+    let shares: Vec<Links> = ask_all_retained(job, answers::LINKS_OF, wanted).await?;
+    let mut sums: Vec<_> = shares.into_iter().flat_map(|share| share.sums).collect();
+    sums.sort_unstable();
+    sums.truncate(limit);
+    Ok(sums)
+}
+
 /// The epoch's changes, in parts of bounded size. The first part has all the renames.
 pub fn feed<J: AsOf + Clone>(job: J) -> impl Stream<Item = Result<Feed, J::Error>> {
     let parts = async move {
@@ -85,11 +109,12 @@ async fn more_moves<J: AsOf>(
 
 /// An account's block and ring, unless it was in no block.
 async fn find<J: AsOf>(job: &J, account: u64) -> Result<Option<(BlockId, Found)>, J::Error> {
-    let router = job.router();
-    let block: Option<BlockId> =
-        ask_retained(job, router.worker_for(&account), answers::BLOCK_OF, account).await?;
-    let Some(block) = block else { return Ok(None) };
-    let found: Option<Found> =
-        ask_retained(job, block.home(router.workers()), answers::RING_OF, (block, account)).await?;
+    let Some(block) = block_of(job, account).await? else { return Ok(None) };
+    let home = block.home(job.router().workers());
+    let found: Option<Found> = ask_retained(job, home, answers::RING_OF, (block, account)).await?;
     Ok(found.map(|found| (block, found)))
+}
+
+async fn block_of<J: AsOf>(job: &J, account: u64) -> Result<Option<BlockId>, J::Error> {
+    ask_retained(job, job.router().worker_for(&account), answers::BLOCK_OF, account).await
 }

@@ -8,8 +8,9 @@ use tidewater::WorkerId;
 use super::message::{Message, Report, Verdict};
 use super::search::Salts;
 use super::totals::Totals;
-use crate::block::{Answer, Map};
+use crate::block::Answer;
 use crate::ids::SegmentId;
+use crate::map::Map;
 
 #[derive(Default)]
 pub struct Coordinator {

@@ -11,8 +11,9 @@ use smallvec::SmallVec;
 
 use super::message::{Message, Name};
 use super::totals::Totals;
-use crate::block::{Map, Members};
+use crate::block::Members;
 use crate::ids::SegmentId;
+use crate::map::Map;
 
 pub struct Node {
     class: u8,

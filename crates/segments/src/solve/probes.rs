@@ -6,8 +6,8 @@
 
 use super::forest::Forest;
 use super::message::{Message, Name};
-use crate::block::Map;
 use crate::ids::Address;
+use crate::map::Map;
 
 /// How many probes for one account leave a worker.
 const SENT_FOR_AN_ACCOUNT: u8 = 3;

@@ -1,9 +1,9 @@
 //! Finds links out of a set that its probes have missed, by summing the sketches of its segments.
 
 use super::message::Message;
-use crate::block::Map;
 use crate::ids::SegmentId;
 use crate::link::{Keys, Link};
+use crate::map::Map;
 use crate::phase::Context;
 use crate::sketch::{Cell, Salt, Sketch};
 

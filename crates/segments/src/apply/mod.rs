@@ -2,66 +2,46 @@
 //!
 //! Each end of a change goes to its account's owner, and from there to the block that has its vertex.
 //! No vertex moves meanwhile, and no segments merge, so the order of changes does not matter.
+//!
+//! One round does all that, unless an account is [`hot`]. Then compaction spreads the account in a
+//! second round, and its remaining ends are applied in a third.
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater::{Router, WorkerId};
-use tidewater_rings::Change;
+mod end;
+mod hot;
 
+use self::end::End;
+pub use self::end::{Message, ends};
+use self::hot::HotAccounts;
 use crate::block::Block;
-use crate::ids::{Address, BlockId};
-use crate::phase::{Context, Needs, Phase, Routed, handle_by_block};
+use crate::compact::Spread;
+use crate::ids::BlockId;
+use crate::phase::{Context, Phase, handle_by_block};
 
-/// A change, as one of its two accounts sees it.
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub struct End {
-    account: u64,
-    far: u64,
-    delta: i8,
-}
-
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub enum Message {
-    ToOwner(End),
-    ToHome(BlockId, End),
-}
+/// The round in which hot accounts are spread.
+pub const SPREADING: u32 = 1;
 
 #[derive(Default)]
 pub struct Apply {
+    round: u32,
     /// The block that new accounts are being put in.
     filling: Option<BlockId>,
     new_accounts: usize,
-}
-
-/// The messages that start a change on its way.
-pub fn ends(Change { from, to, delta }: Change) -> impl Iterator<Item = Message> {
-    let end = move |(account, far)| Message::ToOwner(End { account, far, delta });
-    [(from, to), (to, from)].into_iter().filter(move |_| from != to).map(end)
-}
-
-impl Message {
-    #[inline]
-    fn needs(&self) -> Needs {
-        match *self {
-            Self::ToOwner(end) => Needs::Owner(end.account),
-            Self::ToHome(block, end) => Needs::Link(block, end.account, end.far),
-        }
-    }
-}
-
-impl Routed for Message {
-    #[inline]
-    fn worker(&self, router: &Router) -> WorkerId {
-        match self {
-            Self::ToOwner(end) => router.worker_for(&end.account),
-            Self::ToHome(block, _) => block.home(router.workers()),
-        }
-    }
+    hot: HotAccounts,
 }
 
 impl Apply {
     /// How many accounts this worker has seen for the first time in this epoch.
     pub fn new_accounts(&self) -> usize {
         self.new_accounts
+    }
+
+    pub fn has_hot_accounts(&self) -> bool {
+        !self.hot.is_empty()
+    }
+
+    /// What must be spread before the ends that this worker has held back are applied.
+    pub fn spreads(&self, cx: &mut Context) -> Vec<Spread> {
+        self.hot.spreads(cx.limits.hot, cx.random)
     }
 
     fn add_account(&mut self, account: u64, cx: &mut Context) -> BlockId {
@@ -81,23 +61,31 @@ impl Apply {
 impl Phase for Apply {
     type Message = Message;
 
-    fn begin(&mut self, _: u32, _: &mut Context, _: &mut Vec<Message>) {
-        *self = Self::default();
+    fn begin(&mut self, round: u32, _: &mut Context, _: &mut Vec<Message>) {
+        if round == 0 {
+            *self = Self::default();
+        }
+        self.round = round;
     }
 
-    fn work(&mut self, _: &mut Context, _: &mut Vec<Message>) -> Option<usize> {
-        None
+    fn work(&mut self, cx: &mut Context, out: &mut Vec<Message>) -> Option<usize> {
+        let ends = (self.round > SPREADING).then(|| self.hot.release(cx.limits.step))??;
+        let block_of = |end: End| cx.directory.block_of(end.address()).expect("it was forwarded");
+        out.extend(ends.iter().map(|&end| Message::ToHome(block_of(end), end)));
+        Some(ends.len())
     }
 
     fn handle(&mut self, messages: Vec<Message>, cx: &mut Context, out: &mut Vec<Message>) {
         let (mut at_home, mut at_owner) = (Vec::with_capacity(messages.len()), messages);
         at_home.extend(at_owner.extract_if(.., |message| matches!(message, Message::ToHome(..))));
         handle_by_block(at_owner, cx, Message::needs, |message, cx| {
-            let Message::ToOwner(end @ End { account, far, .. }) = message else { return };
-            let block = cx.directory.block_of(Address { account, key: far });
-            let block = block.unwrap_or_else(|| self.add_account(account, cx));
-            let next = if cx.blocks.is_local(block) { &mut at_home } else { &mut *out };
-            next.push(Message::ToHome(block, end));
+            let Message::ToOwner(end) = message else { return };
+            let block = cx.directory.block_of(end.address());
+            let block = block.unwrap_or_else(|| self.add_account(end.account, cx));
+            if !self.hot.holds_back(end, block, cx.limits.hot, cx.random) {
+                let next = if cx.blocks.is_local(block) { &mut at_home } else { &mut *out };
+                next.push(Message::ToHome(block, end));
+            }
         });
         handle_by_block(at_home, cx, Message::needs, |message, cx| {
             let Message::ToHome(block, End { account, far, delta }) = message else { return };

@@ -1,0 +1,68 @@
+//! Finds the accounts that would flood one block with changes, and holds those changes back.
+//!
+//! Most accounts are in one block, and any of them may gain millions of links in an epoch. Its owner
+//! notices that from a sample of the ends that it forwards, and keeps the rest until the account has
+//! been spread over many workers.
+
+use fastrand::Rng;
+
+use super::end::End;
+use crate::compact::Spread;
+use crate::ids::{BlockId, key};
+use crate::map::Map;
+
+/// An account is hot once it has been sampled so often.
+const SAMPLES: u32 = 16;
+
+/// The ends that are held back are spread in pieces so many times smaller than makes an account hot.
+const PIECES: usize = 8;
+
+#[derive(Default)]
+pub struct HotAccounts {
+    /// By account and block, how many of the ends that went there were sampled.
+    samples: Map<(u64, BlockId), u32>,
+    held_back: Map<(u64, BlockId), Vec<End>>,
+}
+
+impl HotAccounts {
+    /// Whether `end` is kept here, because about `most` of its account's have gone to `block` already.
+    #[inline]
+    pub fn holds_back(&mut self, end: End, block: BlockId, most: u32, random: &mut Rng) -> bool {
+        let place = (end.account, block);
+        if let Some(ends) = self.held_back.get_mut(&place) {
+            ends.push(end);
+            return true;
+        }
+        if random.u32(..most) < SAMPLES {
+            let samples = self.samples.entry(place).or_default();
+            *samples += 1;
+            if *samples >= most.min(SAMPLES) {
+                self.held_back.insert(place, Vec::new());
+            }
+        }
+        false
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.held_back.is_empty()
+    }
+
+    /// How to cut up each hot account so that the pieces will get about equal shares of its ends.
+    pub fn spreads(&self, most: u32, random: &mut Rng) -> Vec<Spread> {
+        let spread = |(&(account, block), ends): (_, &Vec<End>)| {
+            let cuts = (PIECES * ends.len() / most as usize).min(ends.len());
+            let any_key = |_| key(ends[random.usize(..ends.len())].far);
+            Spread { account, block, boundaries: (0..cuts).map(any_key).collect() }
+        };
+        self.held_back.iter().map(spread).filter(|it| !it.boundaries.is_empty()).collect()
+    }
+
+    /// Gives up at most `count` of the ends.
+    pub fn release(&mut self, count: usize) -> Option<Vec<End>> {
+        let (&place, ends) = self.held_back.iter_mut().next()?;
+        if ends.len() <= count {
+            return self.held_back.remove(&place);
+        }
+        Some(ends.split_off(ends.len() - count))
+    }
+}

@@ -1,0 +1,110 @@
+//! What happened to a block's link ends in one epoch, so that they can be read as of an earlier one.
+//!
+//! An end's sum back then is its sum when it first left the block afterwards, or else its sum now,
+//! less the changes in between. So the log has the changes, and the vertices that came and went.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use rangemap::RangeInclusiveSet;
+
+use super::graph::Graph;
+use super::shipment::Shipment;
+use crate::ids::{Range, Slot, key};
+use crate::map::Map;
+
+/// Events, oldest first.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct LinkLog(Vec<u8>);
+
+/// `S` is a shipment, or for writing, a reference to one.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub enum Event<S> {
+    Changed {
+        account: u64,
+        far: u64,
+        delta: i8,
+    },
+    /// A vertex came from another block. A range of `None` is the whole account.
+    Arrived {
+        account: u64,
+        range: Option<Range>,
+    },
+    Left(S),
+}
+
+/// The ends that one account had in one block.
+#[derive(Default)]
+pub struct Ends {
+    /// By far account.
+    pub sums: Map<u64, i64>,
+    /// Whether the account has been split, and so may have had ends in other blocks too.
+    pub is_partial: bool,
+    /// The keys whose sums are known, so that later events in them do not matter.
+    known: RangeInclusiveSet<u64>,
+}
+
+impl LinkLog {
+    #[inline]
+    pub fn record(&mut self, event: Event<&Shipment>) {
+        event.serialize(&mut self.0).expect("a vector takes any bytes");
+    }
+
+    pub fn shrink_to_fit(&mut self) {
+        self.0.shrink_to_fit();
+    }
+
+    fn events(&self) -> impl Iterator<Item = Event<Shipment>> {
+        let mut bytes = &self.0[..];
+        std::iter::from_fn(move || {
+            let event = (!bytes.is_empty()).then(|| Event::deserialize(&mut bytes))?;
+            Some(event.expect("a log is read as it was written"))
+        })
+    }
+}
+
+impl Ends {
+    /// Those of `wanted` before all that `logs` record. The logs come oldest first.
+    pub(super) fn before<'a>(
+        logs: impl Iterator<Item = &'a LinkLog>,
+        present: &Graph,
+        wanted: u64,
+        seed: u64,
+    ) -> Self {
+        let mut ends = Self::default();
+        for event in logs.flat_map(LinkLog::events) {
+            match event {
+                Event::Changed { account, far, delta } if account == wanted => {
+                    ends.add(far, -i64::from(delta));
+                }
+                Event::Arrived { account, range } if account == wanted => {
+                    ends.know(range.unwrap_or(Range::ALL));
+                }
+                Event::Left(shipment) => {
+                    let mut departed = Graph::new(seed, shipment.vertices);
+                    shipment.unpack(&mut departed, &Vec::from_iter(0..shipment.vertices), 0);
+                    ends.read(&departed, wanted);
+                }
+                Event::Changed { .. } | Event::Arrived { .. } => {}
+            }
+        }
+        ends.read(present, wanted);
+        ends.sums.retain(|_, sum| *sum != 0);
+        ends
+    }
+
+    fn read(&mut self, graph: &Graph, account: u64) {
+        let slots: Vec<Slot> = graph.vertices_of(account);
+        slots.iter().flat_map(|&it| graph.sums(it)).for_each(|(far, sum)| self.add(far, sum));
+        slots.iter().for_each(|&slot| self.know(graph.range(slot)));
+    }
+
+    fn add(&mut self, far: u64, sum: i64) {
+        if !self.known.contains(&key(far)) {
+            *self.sums.entry(far).or_default() += sum;
+        }
+    }
+
+    fn know(&mut self, range: Range) {
+        self.is_partial |= range != Range::ALL;
+        self.known.insert(range.low..=range.high);
+    }
+}

@@ -1,0 +1,56 @@
+//! A segment as bytes, on its way from one block to another.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater::varint;
+
+use super::graph::Graph;
+use super::origin::Origin;
+use crate::ids::{Label, Slot};
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct Shipment {
+    pub(super) origin: Origin,
+    #[borsh(serialize_with = "varint::write", deserialize_with = "varint::read")]
+    pub(super) vertices: u32,
+    #[borsh(serialize_with = "varint::write", deserialize_with = "varint::read")]
+    pub weight: u32,
+    bytes: Vec<u8>,
+}
+
+impl Shipment {
+    /// Packs a segment. This spoils the labels of its `slots`, which must be removed next.
+    pub(super) fn pack(graph: &mut Graph, slots: &[Slot], origin: Origin, weight: u32) -> Self {
+        let mut bytes = Vec::with_capacity(10 * weight as usize);
+        (0..).zip(slots).for_each(|(number, &slot)| graph.set_label(slot, number));
+        slots.iter().for_each(|&slot| graph.write(slot, |far| graph.label(far), &mut bytes));
+        Self { origin, vertices: slots.len() as u32, weight, bytes }
+    }
+
+    /// Puts its vertices in `slots`, which have been reserved for them.
+    pub(super) fn unpack(&self, graph: &mut Graph, slots: &[Slot], label: Label) {
+        let bytes = &mut &self.bytes[..];
+        for &slot in slots {
+            let read = graph.read((slot, label), |number| slots[number as usize], bytes);
+            read.expect("a shipment is read as it was written");
+        }
+    }
+}
+
+/// Gathers shipments into bundles that weigh at most `most`, or are of one segment. The heaviest is last.
+pub fn bundles(shipments: Vec<Shipment>, most: u32) -> Vec<Vec<Shipment>> {
+    let (mut bundles, mut bundled) = (Vec::<Vec<Shipment>>::new(), 0);
+    for shipment in shipments {
+        if bundles.is_empty() || bundled + shipment.weight > most {
+            bundles.push(Vec::new());
+            bundled = 0;
+        }
+        bundled += shipment.weight;
+        bundles.last_mut().expect("there is one").push(shipment);
+    }
+    bundles.sort_by_cached_key(|bundle| weight_of(bundle));
+    bundles
+}
+
+pub fn weight_of(bundle: &[Shipment]) -> u64 {
+    bundle.iter().map(|shipment| u64::from(shipment.weight)).sum()
+}
