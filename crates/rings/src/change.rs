@@ -3,6 +3,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater::{Fields, Invalid, Row};
 
+/// The name of the job's one input.
+pub const LINKS: &str = "links";
+
 /// A link added or removed. Links have no direction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Change {
@@ -24,11 +27,6 @@ impl Row for Change {
             other => Err(Invalid::new(format!("must be 1 or -1, not {other}"))),
         }
     }
-}
-
-/// What `account` adds, wrapping, to the digest while it is in `ring`.
-pub(crate) fn digest_term(account: u64, ring: u64) -> u64 {
-    if account == ring { 0 } else { mix(account).wrapping_mul(mix(ring) | 1) }
 }
 
 /// SplitMix64's step, from which the digest is made.

@@ -3,22 +3,42 @@
 //! A link exists while the sum of its [`Change`]s is above zero. An account's *ring* is the
 //! smallest account that it is connected to. The job uses only the engine's public API.
 //!
-//! The [`Algorithm`] is behind four functions: [`dataflow`], and the look-ups [`ring_of`], [`members`]
-//! and [`feed`]. Routes and tests know nothing else about it.
+//! Accounts live in *segments*: connected groups of bounded size, each whole on one worker. An epoch
+//! finds which segments make up each ring, so its cost follows its changes, and not the number of
+//! accounts that change ring. `docs/rings.md` explains that, and argues that it is right.
+//!
+//! | To see | Read |
+//! |---|---|
+//! | The vocabulary | `change`, `ids`, `link`, `limits` |
+//! | A worker's state | `block`, `blocks`, `directory` |
+//! | An epoch's phases, each with its own messages | `compact`, `apply`, `solve`, and `phase` for their outline |
+//! | Frontiers and capabilities | `dataflow`, which alone knows of them |
+//! | Look-ups and the feed | `look_up`, `history`, and `routes` for their HTTP |
+//! | The command line | `commands` |
 
-mod algorithm;
+mod apply;
+mod block;
+mod blocks;
 mod change;
 mod commands;
-mod labels;
+mod compact;
+mod dataflow;
+mod directory;
+mod history;
+mod ids;
+mod limits;
+mod link;
 mod look_up;
+mod map;
+mod phase;
 mod routes;
+mod sketch;
+mod solve;
 
-pub use algorithm::{Algorithm, Labels, LookUp};
-pub use change::{Change, mix};
+pub use change::{Change, LINKS, mix};
 pub use commands::main;
-pub use labels::{Limits, dataflow, dataflow_within, feed, members, ring_of};
-pub use look_up::{AsOf, Feed, Ring, ask_all_retained, ask_retained};
+pub use dataflow::{dataflow, dataflow_within};
+pub use history::questions::{feed, links_of, members, ring_of};
+pub use limits::Limits;
+pub use look_up::{AsOf, Feed, Ring};
 pub use routes::job;
-
-/// The name of the job's one input.
-pub const LINKS: &str = "links";

@@ -1,4 +1,4 @@
-//! What look-ups need and what they give, whatever the algorithm and wherever its workers run.
+//! What look-ups need and what they give, wherever the workers run.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater::{Record, Router, WorkerId, varint};

@@ -1,5 +1,5 @@
 //! The `tidewater` program.
 
 fn main() -> std::process::ExitCode {
-    tidewater_rings::main(&tidewater_rings::job(&tidewater_rings::Labels))
+    tidewater_rings::main(&tidewater_rings::job())
 }

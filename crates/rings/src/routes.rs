@@ -2,8 +2,8 @@
 
 use std::io::Write;
 
+use axum::Json;
 use axum::extract::State;
-use axum::{Extension, Json};
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tidewater::{Epoch, Job, Path, Problem, Query, Record, Router, Snapshot, WorkerId, Workers};
@@ -11,18 +11,19 @@ use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use crate::{Algorithm, AsOf, Change, Feed, LINKS};
+use crate::change::{Change, LINKS};
+use crate::dataflow::dataflow;
+use crate::history::questions;
+use crate::look_up::{AsOf, Feed};
 
 const DEFAULT_PAGE: usize = 1000;
 const LARGEST_PAGE: usize = 10_000;
 
 /// The whole job, ready for a cluster.
-pub fn job(algorithm: &'static dyn Algorithm) -> Job {
+pub fn job() -> Job {
     let routes = OpenApiRouter::new().routes(routes!(account)).routes(routes!(members));
-    Job::new("rings", |scope| algorithm.dataflow(scope))
-        .input::<Change>(LINKS)
-        .feed(move |snapshot| changes(algorithm, snapshot))
-        .routes(routes.layer(Extension(algorithm)))
+    let routes = routes.routes(routes!(links));
+    Job::new("rings", dataflow).input::<Change>(LINKS).feed(changes).routes(routes)
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -38,8 +39,17 @@ struct Paging {
     /// The `next` of the previous page. Pass that page's `epoch` with it.
     #[param(value_type = Option<String>)]
     after: Option<u64>,
-    /// How many members to return at most: 1,000 by default, and never over 10,000.
+    /// How many to return at most: 1,000 by default, and never over 10,000.
     limit: Option<usize>,
+}
+
+impl Paging {
+    fn limit(&self) -> Result<usize, Problem> {
+        match self.limit.unwrap_or(DEFAULT_PAGE) {
+            0 => Err(Problem::bad_request("`limit` must be at least 1")),
+            limit => Ok(limit.min(LARGEST_PAGE)),
+        }
+    }
 }
 
 /// An account's ring. Ids are strings, because JSON numbers cannot hold 64 bits.
@@ -68,6 +78,26 @@ struct Members {
     next: Option<String>,
 }
 
+/// One page of an account's links.
+#[derive(Serialize, ToSchema)]
+struct Links {
+    /// The epoch that this is true of.
+    epoch: u64,
+    /// In ascending order of `to`.
+    links: Vec<Link>,
+    /// The value of `after` for the next page, or null on the last.
+    next: Option<String>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct Link {
+    /// The account that was asked about.
+    from: String,
+    to: String,
+    /// The sum of the link's deltas, which is above zero.
+    sum: i64,
+}
+
 /// The ring that an account is in, and its size.
 #[utoipa::path(
     get,
@@ -77,12 +107,11 @@ struct Members {
 )]
 async fn account(
     State(workers): State<Workers>,
-    Extension(algorithm): Extension<&'static dyn Algorithm>,
     Path(id): Path<u64>,
     Query(when): Query<When>,
 ) -> Result<Json<Account>, Problem> {
     let snapshot = workers.as_of(when.epoch.map(Epoch)).await?;
-    let ring = algorithm.ring_of(&snapshot, id).await?;
+    let ring = questions::ring_of(&snapshot, id).await?;
     Ok(Json(Account { epoch: snapshot.epoch().0, ring: ring.id.to_string(), size: ring.size }))
 }
 
@@ -95,19 +124,15 @@ async fn account(
 )]
 async fn members(
     State(workers): State<Workers>,
-    Extension(algorithm): Extension<&'static dyn Algorithm>,
     Path(id): Path<u64>,
     Query(when): Query<When>,
     Query(paging): Query<Paging>,
 ) -> Result<Json<Members>, Problem> {
-    let limit = paging.limit.unwrap_or(DEFAULT_PAGE).min(LARGEST_PAGE);
-    if limit == 0 {
-        return Err(Problem::bad_request("`limit` must be at least 1"));
-    }
+    let limit = paging.limit()?;
     let snapshot = workers.as_of(when.epoch.map(Epoch)).await?;
-    let ring = algorithm.ring_of(&snapshot, id).await?;
+    let ring = questions::ring_of(&snapshot, id).await?;
     // One more than a page shows whether there is another.
-    let found = algorithm.members(&snapshot, ring, paging.after, limit + 1).await?;
+    let found = questions::members(&snapshot, ring, paging.after, limit + 1).await?;
     Ok(Json(Members {
         epoch: snapshot.epoch().0,
         ring: ring.id.to_string(),
@@ -117,14 +142,35 @@ async fn members(
     }))
 }
 
-fn changes(
-    algorithm: &'static dyn Algorithm,
-    snapshot: Snapshot,
-) -> impl Stream<Item = Result<Vec<u8>, Problem>> {
+/// An account's links, in pages.
+#[utoipa::path(
+    get,
+    path = "/v1/accounts/{id}/links",
+    params(("id" = String, Path, description = "Any account"), When, Paging),
+    responses((status = 200, body = Links), (status = "default", body = Problem)),
+)]
+async fn links(
+    State(workers): State<Workers>,
+    Path(id): Path<u64>,
+    Query(when): Query<When>,
+    Query(paging): Query<Paging>,
+) -> Result<Json<Links>, Problem> {
+    let limit = paging.limit()?;
+    let snapshot = workers.as_of(when.epoch.map(Epoch)).await?;
+    let found = questions::links_of(&snapshot, id, paging.after, limit + 1).await?;
+    let link = |&(far, sum): &(u64, i64)| Link { from: id.to_string(), to: far.to_string(), sum };
+    Ok(Json(Links {
+        epoch: snapshot.epoch().0,
+        links: found.iter().take(limit).map(link).collect(),
+        next: (found.len() > limit).then(|| found[limit - 1].0.to_string()),
+    }))
+}
+
+fn changes(snapshot: Snapshot) -> impl Stream<Item = Result<Vec<u8>, Problem>> {
     let header = stream::once(async { Ok(b"kind,subject,ring\n".to_vec()) });
     // Writing out a large feed would hold up every request that shares this thread.
     header
-        .chain(algorithm.feed(snapshot).and_then(|part| tidewater::compute(move || Ok(csv(part)))))
+        .chain(questions::feed(snapshot).and_then(|part| tidewater::compute(move || Ok(csv(part)))))
 }
 
 fn csv(feed: Feed) -> Vec<u8> {

@@ -1,0 +1,55 @@
+//! The messages that carry a change to the vertices at its two ends.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater::{Router, WorkerId};
+
+use crate::change::Change;
+use crate::ids::{Address, BlockId};
+use crate::phase::{Needs, Routed};
+
+/// A change, as one of its two accounts sees it.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct End {
+    pub account: u64,
+    pub far: u64,
+    pub delta: i8,
+}
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub enum Message {
+    ToOwner(End),
+    ToHome(BlockId, End),
+}
+
+/// The messages that start a change on its way.
+pub fn ends(Change { from, to, delta }: Change) -> impl Iterator<Item = Message> {
+    let end = move |(account, far)| Message::ToOwner(End { account, far, delta });
+    [(from, to), (to, from)].into_iter().filter(move |_| from != to).map(end)
+}
+
+impl End {
+    #[inline]
+    pub fn address(self) -> Address {
+        Address::of_end(self.account, self.far)
+    }
+}
+
+impl Message {
+    #[inline]
+    pub fn needs(&self) -> Needs {
+        match *self {
+            Self::ToOwner(end) => Needs::Owner(end.account),
+            Self::ToHome(block, end) => Needs::Link(block, end.account, end.far),
+        }
+    }
+}
+
+impl Routed for Message {
+    #[inline]
+    fn worker(&self, router: &Router) -> WorkerId {
+        match self {
+            Self::ToOwner(end) => router.worker_for(&end.account),
+            Self::ToHome(block, _) => block.home(router.workers()),
+        }
+    }
+}

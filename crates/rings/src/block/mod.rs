@@ -1,0 +1,535 @@
+//! A *block*: some tens of thousands of vertices in compact arrays, on one worker.
+//!
+//! Its vertices are grouped into *segments*. The invariant is that each segment is connected by its
+//! inner links, once the block has been [verified](Block::verify). While an epoch's changes are
+//! applied, segments only ever split. They merge when compaction ships one to another.
+//!
+//! Nothing here sends a message or knows of another block.
+
+mod arena;
+mod cache;
+mod encoding;
+mod graph;
+mod index;
+mod journal;
+mod link_log;
+mod origin;
+mod sample;
+mod search;
+mod segments;
+mod shipment;
+mod summary;
+mod sums;
+mod warm;
+
+use std::hint::black_box;
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use fastrand::Rng;
+use tidewater::Epoch;
+
+use self::cache::Cache;
+use self::graph::{Effect, Graph, Size};
+use self::journal::Before;
+pub use self::journal::{Journal, UndoLog, View};
+use self::link_log::Event;
+pub use self::link_log::{Ends, LinkLog};
+pub use self::origin::{Answer, Provenance};
+use self::origin::{Membership, Origin};
+pub use self::sample::probes_for;
+use self::search::Outcome;
+use self::segments::{Segment, Segments};
+pub use self::shipment::{Shipment, weight_of};
+pub use self::summary::{Members, Summary};
+use crate::ids::{Address, Label, Range, Slot};
+use crate::link::{Keys, Link};
+use crate::look_up::Ring;
+use crate::sketch::Sketch;
+
+/// Reading a whole block in order costs about as much as fetching one in so many of its vertices.
+const WARMED_FOR_ONE_IN: usize = 48;
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct Settings {
+    pub keys: Keys,
+    /// See [`Limits`](crate::Limits).
+    pub degree: u8,
+    pub cached: u32,
+}
+
+#[derive(Clone)]
+pub struct Block {
+    settings: Settings,
+    graph: Graph,
+    segments: Segments,
+    cache: Cache,
+    journal: Journal,
+    /// How much more searching the links that go in this epoch may cause. Past that, one pass over
+    /// the block is cheaper than a search for each.
+    allowance: u64,
+    has_unverified: bool,
+}
+
+impl Block {
+    pub fn new(settings: Settings, epoch: Epoch) -> Self {
+        Self {
+            settings,
+            graph: Graph::new(settings.keys.tables, 0),
+            segments: Segments::default(),
+            cache: Cache::new(settings.keys, settings.cached),
+            journal: Journal { epoch, ..Journal::default() },
+            allowance: 0,
+            has_unverified: false,
+        }
+    }
+
+    /// Starts a new journal, and returns the last epoch's.
+    pub fn begin_epoch(&mut self, epoch: Epoch) -> Journal {
+        self.allowance = self.weight() / 2;
+        std::mem::replace(&mut self.journal, Journal { epoch, ..Journal::default() })
+    }
+
+    pub fn journal(&self) -> &Journal {
+        &self.journal
+    }
+
+    /// The accounts and their segments as they were before all that `logs` record.
+    pub fn view<'a>(&self, logs: impl Iterator<Item = &'a UndoLog>) -> View {
+        let graph = &self.graph;
+        let present = |slot| (graph.account(slot), graph.member(slot).map(|_| graph.label(slot)));
+        View::new((0..graph.slots()).map(present), logs)
+    }
+
+    /// An account's link ends here, as they were before all that `logs` record.
+    pub fn ends_of<'a>(&self, account: u64, logs: impl Iterator<Item = &'a LinkLog>) -> Ends {
+        Ends::before(logs, &self.graph, account, self.settings.keys.tables)
+    }
+
+    pub fn weight(&self) -> u64 {
+        self.segments.weight()
+    }
+
+    pub fn vertices(&self) -> usize {
+        self.graph.len()
+    }
+
+    /// How many slots and labels stand unused, counted in slots.
+    pub fn waste(&self) -> usize {
+        self.graph.slots() as usize - self.graph.len() + self.segments.unused_labels() * 2 / 3
+    }
+
+    #[inline]
+    pub fn segment(&self, label: Label) -> &Segment {
+        &self.segments[label]
+    }
+
+    /// Two segments may merge only if this is the same for both, and is not `None`.
+    pub fn provenance(&self, label: Label) -> Option<Provenance> {
+        self.segments.origin(label).provenance()
+    }
+
+    /// The segments that this epoch has yet to give a ring.
+    pub fn unsolved(&mut self) -> Vec<Label> {
+        self.segments.unsolved()
+    }
+
+    #[inline]
+    pub fn segment_at(&self, address: Address) -> Option<Label> {
+        self.graph.find(address).map(|slot| self.graph.label(slot))
+    }
+
+    /// Brings what `account` needs nearer to the processor: call it with levels 0 to 3 in turn.
+    #[inline]
+    pub fn prefetch(&self, account: u64, level: u8) {
+        black_box(self.graph.prefetch(account, level).and_then(|label| self.segments.get(label)));
+    }
+
+    /// Reads the whole block into the cache, if that is quicker than missing on so many vertices.
+    /// Returns whether it did.
+    pub fn warm_for(&self, vertices: usize) -> bool {
+        let is_worthwhile = vertices * WARMED_FOR_ONE_IN >= self.graph.len();
+        if is_worthwhile {
+            self.graph.warm();
+            self.segments.warm();
+        }
+        is_worthwhile
+    }
+
+    /// Adds an account that is in no block, as a segment of its own.
+    pub fn add_account(&mut self, account: u64) {
+        let slot = self.graph.reserve();
+        let label = self.segments.add(slot, Origin::New);
+        self.graph.add(slot, account, Range::ALL, label);
+        self.journal.record(slot, Before::Nobody);
+        self.segments.grow(label, self.graph.measure(&[slot]));
+    }
+
+    /// Applies one end of a change. The other end may come before or after it, or go elsewhere.
+    pub fn apply(&mut self, account: u64, far: u64, delta: i8) {
+        let slot = self.graph.find(Address::of_end(account, far)).expect("the directory is right");
+        let (label, degree) = (self.graph.label(slot), self.graph.degree(slot));
+        let effect = self.graph.change(slot, far, delta);
+        self.journal.record_links(Event::Changed { account, far, delta });
+        let (links_out, leads_to) = match effect {
+            Effect::Nothing => (0, None),
+            Effect::Opened { .. } => (1, Some(Address::of_end(far, account))),
+            Effect::Closed => (-1, Some(Address::of_end(far, account))),
+            Effect::Severed(_) => (1, Some(Address::of_end(account, far))),
+        };
+        let weight = self.graph.degree(slot) as i32 - degree as i32;
+        self.segments.grow(label, Size { weight, links_out });
+        if let Some(address) = leads_to {
+            self.cache.toggle(label, (Link::Accounts(account.min(far), account.max(far)), address));
+        }
+        match effect {
+            Effect::Severed(twin) => self.split_if_disconnected(label, [slot, twin]),
+            Effect::Opened { is_awaiting_twin: false } => {
+                self.cache.prepare(&mut self.graph, label, &self.segments[label]);
+            }
+            _ => {}
+        }
+        if self.graph.degree(slot) > self.settings.degree.into() {
+            self.split_vertex(slot, self.graph.middle_key(slot));
+        }
+    }
+
+    fn split_vertex(&mut self, slot: Slot, boundary: u64) {
+        self.graph.split(slot, boundary);
+        self.segments.grow(self.graph.label(slot), Size::PART);
+    }
+
+    fn split_if_disconnected(&mut self, label: Label, ends: [Slot; 2]) {
+        if self.segments[label].is_unverified {
+            return;
+        }
+        match search::from_both_ends(&mut self.graph, ends, &mut self.allowance) {
+            Outcome::Connected => {}
+            Outcome::Split(side) => {
+                self.note_origin(label, &ends);
+                self.segments[label].root = ends[usize::from(side[0] == ends[0])];
+                self.carve(label, &side);
+            }
+            Outcome::Unknown => {
+                self.note_origin(label, &ends);
+                (self.segments[label].is_unverified, self.has_unverified) = (true, true);
+            }
+        }
+    }
+
+    /// Splits into their connected parts the segments that were too dear to search one link at a time.
+    pub fn verify(&mut self) {
+        if !std::mem::take(&mut self.has_unverified) {
+            return;
+        }
+        self.warm_for(self.graph.len());
+        let is_unverified = |label| self.segments[label].is_unverified;
+        for (label, mut parts) in search::components(&mut self.graph, is_unverified) {
+            parts.sort_by_key(Vec::len);
+            let largest = parts.pop().expect("a segment has a vertex");
+            (self.segments[label].root, self.segments[label].is_unverified) = (largest[0], false);
+            parts.iter().for_each(|part| self.carve(label, part));
+        }
+    }
+
+    /// Before a whole ring is first split, writes down what it was. `roots` reach all of it.
+    fn note_origin(&mut self, label: Label, roots: &[Slot]) {
+        if self.segments.origin(label) == Origin::WholeRing {
+            let summary = self.cache.summary(&mut self.graph, label, &self.segments[label], roots);
+            let membership = Origin::WholeRing.membership(summary.members).expect("it is not new");
+            self.segments.set_origin(label, Origin::PartOf(membership));
+        }
+    }
+
+    /// Makes a new segment of some vertices that no inner link joins to the rest of theirs.
+    fn carve(&mut self, from: Label, slots: &[Slot]) {
+        let label = self.relabel(from, slots);
+        self.cache.split(&self.graph, [from, label], &self.segments[label], slots);
+    }
+
+    fn relabel(&mut self, from: Label, slots: &[Slot]) -> Label {
+        let label = self.segments.add(slots[0], self.segments.origin(from).of_part());
+        for &slot in slots {
+            self.graph.set_label(slot, label);
+            if self.graph.member(slot).is_some() {
+                self.journal.record(slot, Before::Label(from));
+            }
+        }
+        let size = self.graph.measure(slots);
+        self.segments.grow(from, size.negated());
+        self.segments.grow(label, size);
+        label
+    }
+
+    pub fn summary(&mut self, label: Label) -> Summary {
+        let segment = &self.segments[label];
+        self.cache.summary(&mut self.graph, label, segment, &[segment.root])
+    }
+
+    /// Tells the far ends of `count` of a segment's links out, chosen at random, or seldom of fewer.
+    pub fn far_ends(
+        &mut self,
+        label: Label,
+        count: usize,
+        random: &mut Rng,
+        each: impl FnMut(Address),
+    ) {
+        self.cache.far_ends(&mut self.graph, (label, &self.segments[label]), (count, random), each);
+    }
+
+    /// Adds a segment's links out to `sum`.
+    pub fn add_to_sketch(&mut self, label: Label, sum: &mut Sketch) {
+        self.cache.add_to_sketch(&mut self.graph, label, &self.segments[label], sum);
+    }
+
+    /// The last epoch's ring of which this segment is the anchor, if any.
+    pub fn anchored_ring(&self, label: Label, members: Members) -> Option<Ring> {
+        let old = self.segments.origin(label).membership(members);
+        old.filter(|old| old.is_anchor).map(|old| old.ring)
+    }
+
+    /// Puts a segment in its ring, and returns what that adds to the digest. If its accounts change
+    /// ring, they are listed in the feed provided that `may_list` agrees to so many.
+    pub fn settle(
+        &mut self,
+        (label, members): (Label, Members),
+        Answer { ring, continues, is_anchor }: Answer,
+        may_list: impl FnOnce(u64) -> bool,
+    ) -> u64 {
+        let old = self.segments.origin(label).membership(members).map(|old| old.ring.id);
+        if let Some(old) = continues.filter(|&old| is_anchor && old != ring.id) {
+            self.journal.feed.renames.push((old, ring.id));
+        }
+        if members.count > 0 && (old.is_none() || old != continues) {
+            if may_list(members.count) {
+                let slots = if members.count > 1 { self.vertices_of(label) } else { Vec::new() };
+                let accounts = slots.iter().filter_map(|&slot| self.graph.member(slot));
+                let accounts = accounts.chain((members.count == 1).then_some(members.least));
+                let moved = accounts.filter(|&account| old.is_some() || account != ring.id);
+                self.journal.feed.list(moved, ring.id);
+            } else {
+                self.journal.feed.unlisted.push((label, ring.id));
+                self.journal.feed.moves += members.count;
+            }
+        }
+        if self.segments[label].links_out == 0 {
+            self.segments.set_origin(label, Origin::WholeRing);
+            self.cache.closed(label, &self.segments[label]);
+        } else {
+            self.segments.set_origin(label, Origin::PartOf(Membership { ring, is_anchor }));
+            self.journal.rings.push((label, ring));
+        }
+        members.digest_term(ring.id).wrapping_sub(old.map_or(0, |old| members.digest_term(old)))
+    }
+
+    /// Takes a segment out of the block.
+    pub fn ship(&mut self, label: Label) -> Shipment {
+        let slots = self.vertices_of(label);
+        let shipment = self.pack(label, &slots);
+        self.journal.record_links(Event::Left(&shipment));
+        self.graph.remove_segment(&slots);
+        self.segments.remove(label);
+        self.cache.remove(label);
+        shipment
+    }
+
+    /// Takes every segment out, in bundles that weigh at most `most`. If it `keeps_one`, it lays the
+    /// heaviest bundle out afresh instead, which costs neither the network nor the directory anything.
+    pub fn repack(&mut self, most: u32, keeps_one: bool) -> Vec<Vec<Shipment>> {
+        self.warm_for(self.graph.len());
+        for label in self.segments.labels() {
+            if self.segments[label].weight > most {
+                self.divide(label, most);
+            }
+        }
+        let mut shipments = Vec::new();
+        for label in self.segments.labels() {
+            if self.segments[label].weight > 0 {
+                let slots = self.vertices_of(label);
+                shipments.push(self.pack(label, &slots));
+            }
+        }
+        let journal = std::mem::take(&mut self.journal);
+        *self = Self { journal, ..Self::new(self.settings, Epoch(0)) };
+
+        let mut bundles = shipment::bundles(shipments, most);
+        let kept = bundles.pop_if(|_| keeps_one).unwrap_or_default();
+        self.expect(&kept);
+        kept.iter().for_each(|shipment| _ = self.unpack(shipment, None));
+        self.allowance = self.weight() / 2;
+        bundles.iter().flatten().for_each(|it| self.journal.record_links(Event::Left(it)));
+        bundles
+    }
+
+    /// Takes an account's vertices out, having first split them at `boundaries`. Each goes as a segment
+    /// of its own.
+    pub fn ship_account(&mut self, account: u64, boundaries: &[u64]) -> Vec<(Range, Shipment)> {
+        self.verify();
+        for &key in boundaries {
+            let slot = self.graph.find(Address { account, key }).expect("the directory is right");
+            if self.graph.range(slot).low < key {
+                self.split_vertex(slot, key);
+            }
+        }
+        let mut slots = self.graph.vertices_of(account);
+        slots.sort_by_key(|&slot| self.graph.label(slot));
+        let same_segment = |&a: &Slot, &b: &Slot| self.graph.label(a) == self.graph.label(b);
+        let by_segment: Vec<&[Slot]> = slots.chunk_by(same_segment).collect();
+        by_segment.into_iter().for_each(|slots| self.isolate(slots));
+        let ship = |slot| (self.graph.range(slot), self.ship(self.graph.label(slot)));
+        slots.into_iter().map(ship).collect()
+    }
+
+    /// Makes a segment of each of these vertices, which are of one account and in one segment.
+    fn isolate(&mut self, slots: &[Slot]) {
+        let (label, account) = (self.graph.label(slots[0]), self.graph.account(slots[0]));
+        let all = self.vertices_of(label);
+        let other = all.iter().copied().find(|&slot| self.graph.account(slot) != account);
+        let root = other.unwrap_or(slots[0]);
+        self.segments[label].root = root;
+        self.cut(label, &all, slots.iter().filter(|&&it| it != root).map(|&it| vec![it]).collect());
+        if other.is_some() {
+            (self.segments[label].is_unverified, self.has_unverified) = (true, true);
+        }
+    }
+
+    fn divide(&mut self, label: Label, most: u32) {
+        let all = self.vertices_of(label);
+        let parts = search::partition(&mut self.graph, self.segments[label].root, most);
+        self.cut(label, &all, parts);
+    }
+
+    /// Makes `parts` of a segment with `all` these vertices into new ones, though links still join them.
+    fn cut(&mut self, label: Label, all: &[Slot], parts: Vec<Vec<Slot>>) {
+        self.note_origin(label, &all[..1]);
+        self.cache.remove(label);
+        parts.iter().for_each(|part| _ = self.relabel(label, part));
+        for &slot in all {
+            let unpaired = self.graph.unpair_ends(slot);
+            self.segments.grow(self.graph.label(slot), Size::links_out(unpaired as i32));
+        }
+    }
+
+    /// This spoils the labels of `slots`, which must be removed next.
+    fn pack(&mut self, label: Label, slots: &[Slot]) -> Shipment {
+        for &slot in slots {
+            if let Some(account) = self.graph.member(slot) {
+                self.journal.record(slot, Before::Member(account, label));
+            }
+        }
+        let (origin, weight) = (self.segments.origin(label), self.segments[label].weight);
+        Shipment::pack(&mut self.graph, slots, origin, weight)
+    }
+
+    /// Makes room for these segments.
+    pub fn expect(&mut self, shipments: &[Shipment]) {
+        self.graph.expect(shipments.iter().map(|shipment| shipment.vertices as usize).sum());
+    }
+
+    /// Takes in a segment, as a new one or as more of one that it has a live link to, and whose
+    /// accounts were in the same ring. Calls `arrived` with each vertex.
+    pub fn receive(
+        &mut self,
+        shipment: &Shipment,
+        into: Option<Label>,
+        mut arrived: impl FnMut(u64, Range),
+    ) {
+        for slot in self.unpack(shipment, into) {
+            let (account, range) = (self.graph.account(slot), self.graph.range(slot));
+            self.journal.record_links(Event::Arrived { account, range: range.unless_all() });
+            arrived(account, range);
+        }
+    }
+
+    fn unpack(&mut self, shipment: &Shipment, into: Option<Label>) -> Vec<Slot> {
+        let origin = shipment.origin;
+        let slots: Vec<Slot> = (0..shipment.vertices).map(|_| self.graph.reserve()).collect();
+        let label = into.unwrap_or_else(|| self.segments.add(slots[0], origin));
+        shipment.unpack(&mut self.graph, &slots, label);
+        for &slot in slots.iter().filter(|&&slot| self.graph.member(slot).is_some()) {
+            self.journal.record(slot, Before::Nobody);
+        }
+        self.segments.grow(label, self.graph.measure(&slots));
+        if into.is_some() {
+            if origin.is_anchor() {
+                self.segments.set_origin(label, origin);
+            }
+            self.cache.merge(&self.graph, label, &slots);
+            let paired: u32 = slots.iter().map(|&slot| self.graph.pair_ends(slot)).sum();
+            self.segments.grow(label, Size::links_out(-2 * paired as i32));
+        }
+        if self.segments[label].links_out > 0 {
+            self.cache.prepare(&mut self.graph, label, &self.segments[label]);
+        }
+        slots
+    }
+
+    /// Frees what is no longer needed: parts of accounts that have few links left, and accounts that
+    /// have none, which it returns.
+    pub fn sweep(&mut self) -> Vec<u64> {
+        for slot in self.graph.parts() {
+            while let Some(next) = self.graph.next_part(slot)
+                && self.graph.degree(slot) + self.graph.degree(next)
+                    <= u32::from(self.settings.degree / 2).max(2) + 2
+            {
+                let label = self.graph.label(slot);
+                self.graph.rejoin(slot, next);
+                self.segments[label].root = slot;
+                self.segments.grow(label, Size::PART.negated());
+            }
+        }
+        let mut forgotten = Vec::new();
+        for label in self.segments.labels() {
+            if self.segments[label].weight == 1 && self.segments.origin(label) == Origin::WholeRing
+            {
+                forgotten.push(self.graph.account(self.segments[label].root));
+                self.ship(label);
+            }
+        }
+        forgotten
+    }
+
+    fn vertices_of(&mut self, label: Label) -> Vec<Slot> {
+        debug_assert!(!self.segments[label].is_unverified);
+        search::reach(&mut self.graph, &[self.segments[label].root])
+    }
+}
+
+impl BorshSerialize for Block {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let mut bytes = Vec::with_capacity(8 * self.weight() as usize);
+        encoding::write(&self.graph, &self.segments, &mut bytes)?;
+        (self.settings, &self.journal, bytes).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Block {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (settings, journal, bytes) = <(Settings, _, Vec<u8>)>::deserialize_reader(reader)?;
+        let (graph, segments) = encoding::read(settings.keys.tables, &mut &bytes[..])?;
+        Ok(Self { graph, segments, journal, ..Self::new(settings, Epoch(0)) })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_hub_that_loses_its_links_leaves_nothing_behind() {
+        let settings =
+            Settings { keys: borsh::from_slice(&[7; 24]).unwrap(), degree: 8, cached: 4 };
+        let mut block = Block::new(settings, Epoch(0));
+        block.add_account(0);
+        (1..1000).for_each(|far| block.apply(0, far, 1));
+        assert!(block.vertices() > 1000 / 8, "it is split into parts");
+        (1..1000).for_each(|far| block.apply(0, far, -1));
+
+        let (label, ring) = (block.unsolved()[0], Ring { id: 0, size: 1 });
+        let Summary { members, boundary } = block.summary(label);
+        assert_eq!((members.count, boundary), (1, 0));
+        block.settle((label, members), Answer { ring, continues: None, is_anchor: true }, |_| true);
+        assert_eq!(block.sweep(), [0]);
+        assert_eq!((block.vertices(), block.weight()), (0, 0));
+    }
+}

@@ -1,0 +1,110 @@
+//! Light segments join heavier neighbours.
+//!
+//! Each light, open segment asks with a chance of `effort / weight`. So the weight that moves follows
+//! the number of such segments, which is also what solving costs: merging speeds up just when it
+//! pays. A segment that has promised to take another in stays where it is for the round.
+
+use super::message::{Message, Request};
+use crate::change::mix;
+use crate::ids::{BlockId, SegmentId};
+use crate::map::Map;
+use crate::phase::Context;
+
+#[derive(Default)]
+pub struct Merge {
+    /// How much more weight may ask in this round.
+    budget: u64,
+    /// The weight that each block has agreed to take, counting what it had at the first request.
+    promised: Map<BlockId, u64>,
+    staying: Map<SegmentId, ()>,
+    merged: usize,
+}
+
+impl Merge {
+    pub fn within(budget: u64) -> Self {
+        Self { budget, ..Self::default() }
+    }
+
+    /// Whether more segments might have asked, had the budget allowed.
+    pub fn is_spent(&self) -> bool {
+        self.budget == 0
+    }
+
+    /// How many of this worker's segments have left.
+    pub fn merged(&self) -> usize {
+        self.merged
+    }
+
+    /// Has some of a block's segments ask: in a bulk load, all the new ones.
+    pub fn request(
+        &mut self,
+        id: BlockId,
+        is_bulk: bool,
+        cx: &mut Context,
+        out: &mut Vec<Message>,
+    ) {
+        if self.budget == 0 {
+            return;
+        }
+        let block = &mut cx.blocks[id];
+        let unsolved = block.unsolved();
+        block.warm_for(if is_bulk { 4 * unsolved.len() } else { 0 });
+        for label in unsolved {
+            let (weight, links_out) = (block.segment(label).weight, block.segment(label).links_out);
+            let is_chosen = if is_bulk {
+                block.segment(label).is_new()
+            } else {
+                cx.random.u32(..weight) < cx.limits.effort
+            };
+            if is_chosen
+                && weight < cx.limits.block / 4
+                && links_out > 0
+                && let Some(provenance) = block.provenance(label)
+            {
+                let segment = SegmentId { block: id, label };
+                block.far_ends(label, 1, cx.random, |neighbour| {
+                    out.push(Message::Find(Request { segment, weight, provenance, neighbour }));
+                });
+                self.budget = self.budget.saturating_sub(weight.into());
+            }
+        }
+    }
+
+    pub fn consider(
+        &mut self,
+        id: BlockId,
+        Request { segment, weight, neighbour, provenance }: Request,
+        cx: &mut Context,
+        out: &mut Vec<Message>,
+    ) {
+        let block = &cx.blocks[id];
+        let Some(label) = block.segment_at(neighbour) else { return };
+        let (into, own_weight) = (SegmentId { block: id, label }, block.segment(label).weight);
+        let rank = |weight, it: SegmentId| {
+            (weight, mix(u64::from(it.block.0) << 32 | u64::from(it.label)))
+        };
+        let promised = self.promised.entry(id).or_insert(block.weight());
+        let has_room = *promised + u64::from(weight) <= u64::from(cx.limits.block) * 3 / 2;
+        if has_room
+            && block.provenance(label) == Some(provenance)
+            && rank(own_weight, into) > rank(weight, segment)
+        {
+            *promised += u64::from(weight);
+            self.staying.insert(into, ());
+            out.push(Message::Grant { segment, into });
+        }
+    }
+
+    pub fn leave(
+        &mut self,
+        segment: SegmentId,
+        into: SegmentId,
+        cx: &mut Context,
+        out: &mut Vec<Message>,
+    ) {
+        if !self.staying.contains_key(&segment) {
+            self.merged += 1;
+            out.push(Message::Merge(into, cx.blocks[segment.block].ship(segment.label).into()));
+        }
+    }
+}

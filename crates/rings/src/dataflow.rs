@@ -1,0 +1,312 @@
+//! The loop that the phases run in. It decides when a worker may do what, and nothing else.
+//!
+//! ```text
+//!                   ┌─ phases ─ rounds ─ hops ─────────────────────────────────┐
+//!  epoch starts ────┼─▶ phase 0 ─▶ ┌───────┐                                   │
+//!  early changes ───┼─▶ phase 1 ─▶ │       │ ─▶ compaction's messages ─┐       │
+//!  late changes ────┼─▶ phase 3 ─▶ │ rings │ ─▶ changes, to homes ─────┤       ├─▶ digest
+//!  epoch closes ────┼─▶ phase 5 ─▶ └───────┘ ─▶ solving's messages ────┤       │
+//!                   │                  ▲                               │       │
+//!                   │                  └─── exchange ◀─── feedback ◀───┘       │
+//!                   └──────────────────────────────────────────────────────────┘
+//! ```
+//!
+//! A time is `(epoch, phase, round, hop)`. The epoch is complete when the frontier has passed it: the
+//! job has no other notion of being finished, and no limit on rounds or hops.
+
+use std::collections::BTreeMap;
+
+use fastrand::Rng;
+use tidewater::{
+    Antichain, Capability, Epoch, Input, Limit, OperatorBuilder, Output, Reads, Scope, Step,
+    Stream, Time, Watch,
+};
+
+use crate::apply::{self, Apply};
+use crate::block::Settings;
+use crate::blocks::SavedBlocks;
+use crate::change::{Change, LINKS};
+use crate::compact::{Compact, Occasion};
+use crate::directory::SavedDirectory;
+use crate::history::SavedArchive;
+use crate::history::answers::Answers;
+use crate::limits::Limits;
+use crate::link::Keys;
+use crate::phase::{Context, Phase, Routed};
+use crate::solve::Solve;
+
+/// The phases, as iterations of the outermost loop.
+const COMPACT: u32 = 0;
+const APPLY_EARLY: u32 = 1;
+const COMPACT_EARLY: u32 = 2;
+const APPLY_LATE: u32 = 3;
+const COMPACT_BULK_LOAD: u32 = 4;
+const SOLVE: u32 = 5;
+
+/// A worker compacts its new accounts before solving if it has this many times [`Limits::bulk`].
+const BULK_LOAD: usize = 8;
+
+/// The most steps' worth of messages that are gathered before they are handled. The engine slows the
+/// input only for a backlog that it can see, so this must be small.
+const GATHERED: usize = 8;
+
+/// One round of one phase of one epoch.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Turn {
+    epoch: Epoch,
+    phase: u32,
+    round: u32,
+}
+
+/// The turns that this worker has something to do in. One capability serves for all of a turn's
+/// messages, so that those which it causes travel together.
+#[derive(Default)]
+struct Agenda {
+    turns: BTreeMap<Turn, Capability>,
+    begun: Option<Turn>,
+    /// A turn that is worth taking only if it comes before the epoch's close.
+    if_time: Option<Capability>,
+}
+
+/// One kind of message: where it arrives, waits for its turn, and leaves.
+struct Port<M> {
+    input: Input<M>,
+    waiting: BTreeMap<Turn, Vec<Vec<M>>>,
+    output: Output<M>,
+}
+
+/// Builds one worker's copy of the job.
+pub fn dataflow(scope: &Scope) {
+    dataflow_within(scope, Limits::default());
+}
+
+/// Like [`dataflow`], with other thresholds.
+pub fn dataflow_within(scope: &Scope, limits: Limits) {
+    let (id, router, keys) = (scope.worker(), scope.router(), Keys::new(scope.hasher()));
+    let blocks =
+        SavedBlocks::new(scope, Settings { keys, degree: limits.degree, cached: limits.cached });
+    let (directory, archive) = (SavedDirectory::new(scope), SavedArchive::new(scope));
+    Answers { blocks: blocks.clone(), directory: directory.clone(), archive: archive.clone() }
+        .register(scope);
+
+    let phases = scope.new_loop("phases", Limit::Unlimited);
+    let rounds = phases.new_loop("rounds", Limit::Unlimited);
+    let hops = rounds.new_loop("hops", Limit::Unlimited);
+    let loops = [&phases, &rounds, &hops];
+    let (early, late) = scope.input_in_two_parts::<Change>(LINKS);
+    let [early, late] = [(early, APPLY_EARLY), (late, APPLY_LATE)].map(|(changes, phase)| {
+        enter(&changes.flat_map(apply::ends).send_to(move |end| end.worker(&router)), loops, phase)
+    });
+    let changes = early.concat(&late);
+    let calls =
+        enter(&scope.epoch_starts(), loops, COMPACT).concat(&enter(&scope.epochs(), loops, SOLVE));
+
+    let mut operator = hops.operator("rings");
+    let mut calls = operator.input(&calls, Watch::Nothing);
+    // All that is outstanding anywhere can lead to this input, so its frontier speaks for the whole job.
+    let mut applying = Port::new(&mut operator, &hops, Some(changes), Watch::Depth(2));
+    let mut compacting = Port::new(&mut operator, &hops, None, Watch::Nothing);
+    let mut solving = Port::new(&mut operator, &hops, None, Watch::Nothing);
+
+    let (mut apply, mut compact, mut solve) =
+        (Apply::default(), Compact::default(), Solve::default());
+    let mut random = Rng::with_seed(scope.hasher().stable_hash(&id));
+    let mut agenda = Agenda::default();
+    operator.build(move |step| {
+        calls.by_ref().for_each(|(capability, _)| _ = agenda.book(capability));
+        let arrived = applying.accept(&mut agenda)
+            + compacting.accept(&mut agenda)
+            + solving.accept(&mut agenda);
+        let Some((turn, capability)) = agenda.take_due(&applying.input.frontier()) else { return };
+
+        let (epoch, random) = (turn.epoch, &mut random);
+        let (blocks, directory) = (blocks.lock(), directory.lock());
+        let cx =
+            &mut Context { id, router, limits, keys, epoch, random, blocks, directory, digest: 0 };
+        let last = agenda.begun.replace(turn);
+        if last.is_none_or(|last| last.epoch != epoch) {
+            begin_epoch(cx, &archive);
+        }
+        let run = Run {
+            turn,
+            capability,
+            is_first: last != Some(turn),
+            arrived,
+            agenda: &mut agenda,
+            step,
+        };
+        match turn.phase {
+            COMPACT => run.of(compact.on(Occasion::Start), &mut compacting, cx),
+            APPLY_EARLY | APPLY_LATE if turn.round == apply::SPREADING => {
+                let spreads = if run.is_first { apply.spreads(cx) } else { Vec::new() };
+                run.of(compact.spreading(spreads), &mut compacting, cx);
+            }
+            APPLY_EARLY | APPLY_LATE if turn.round > 0 => run.of(&mut apply, &mut applying, cx),
+            APPLY_EARLY | APPLY_LATE => {
+                let capability = run.capability.clone();
+                run.of(&mut apply, &mut applying, cx);
+                if apply.has_hot_accounts() {
+                    agenda.book(later(&capability, 0, apply::SPREADING));
+                    agenda.book(later(&capability, 0, apply::SPREADING + 1));
+                }
+                if epoch == Epoch(0) || apply.new_accounts() >= BULK_LOAD * limits.bulk {
+                    agenda.book(later(&capability, COMPACT_BULK_LOAD - turn.phase, 0));
+                } else if turn.phase == APPLY_EARLY {
+                    agenda.if_time = Some(later(&capability, COMPACT_EARLY - APPLY_EARLY, 0));
+                }
+            }
+            COMPACT_EARLY => run.of(compact.on(Occasion::LastCall), &mut compacting, cx),
+            COMPACT_BULK_LOAD => run.of(compact.on(Occasion::BulkLoad), &mut compacting, cx),
+            _ => run.of(&mut solve, &mut solving, cx),
+        }
+        agenda.drop_what_is_too_late();
+    });
+}
+
+/// Files the last epoch's journals, and forgets what has become too old.
+fn begin_epoch(cx: &mut Context, archive: &SavedArchive) {
+    let mut archive = archive.lock();
+    for id in cx.blocks.ids() {
+        archive.add(id, cx.blocks[id].begin_epoch(cx.epoch));
+    }
+    archive.expire(cx.blocks.ids());
+    cx.directory.expire(|epoch| archive.keeps(Reads::LookUps, epoch));
+}
+
+/// Brings a stream into the innermost loop, at the start of `phase`.
+fn enter<T: Clone + Send + 'static>(
+    stream: &Stream<T>,
+    loops: [&Scope; 3],
+    phase: u32,
+) -> Stream<T> {
+    let [phases, rounds, hops] = loops;
+    let (skip, skipped) = phases.feedback_by(phase);
+    skip.connect(&stream.enter(phases));
+    skipped.enter(rounds).enter(hops)
+}
+
+impl Agenda {
+    fn book(&mut self, capability: Capability) -> Turn {
+        let turn = Turn::of(&capability);
+        self.turns.entry(turn).or_insert(capability);
+        turn
+    }
+
+    /// The earliest turn, if all that comes before it is over.
+    fn take_due(&mut self, frontier: &Antichain) -> Option<(Turn, Capability)> {
+        self.drop_what_is_too_late();
+        if let Some(capability) = self.if_time.take_if(|it| Turn::of(it).is_due(frontier)) {
+            self.book(capability);
+        }
+        let first = self.turns.first_entry()?;
+        first.key().is_due(frontier).then(|| first.remove_entry())
+    }
+
+    /// An epoch's close books its turn to solve.
+    fn drop_what_is_too_late(&mut self) {
+        let solving = |epoch| Turn { epoch, phase: SOLVE, round: 0 };
+        self.if_time.take_if(|it| self.turns.contains_key(&solving(it.epoch())));
+    }
+}
+
+impl Turn {
+    fn of(capability: &Capability) -> Self {
+        let iterations = capability.time().iterations();
+        Self { epoch: capability.epoch(), phase: iterations[0], round: iterations[1] }
+    }
+
+    /// Times are only partially ordered, so the round before does not speak for the phase before, nor
+    /// that for the epoch before.
+    fn is_due(self, frontier: &Antichain) -> bool {
+        let Self { epoch, phase, round } = self;
+        let before = [
+            epoch.0.checked_sub(1).map(|epoch| Time::new(Epoch(epoch))),
+            phase.checked_sub(1).map(|phase| Time::at(epoch, [phase])),
+            round.checked_sub(1).map(|round| Time::at(epoch, [phase, round])),
+        ];
+        before.iter().flatten().all(|time| frontier.has_passed(time))
+    }
+}
+
+impl<M: Routed> Port<M> {
+    fn new(
+        operator: &mut OperatorBuilder,
+        hops: &Scope,
+        entering: Option<Stream<M>>,
+        watch: Watch,
+    ) -> Self {
+        let ((feedback, again), router) = (hops.feedback::<M>(), hops.router());
+        let delivered = again.send_to(move |message| message.worker(&router));
+        let arriving = entering.map_or(delivered.clone(), |entering| delivered.concat(&entering));
+        let (output, sent) = operator.output();
+        feedback.connect(&sent);
+        Self { input: operator.input(&arriving, watch), waiting: BTreeMap::new(), output }
+    }
+
+    /// Returns how many messages have arrived.
+    fn accept(&mut self, agenda: &mut Agenda) -> usize {
+        let mut arrived = 0;
+        for (capability, batch) in &mut self.input {
+            arrived += batch.len();
+            self.waiting.entry(agenda.book(capability)).or_default().push(batch);
+        }
+        arrived
+    }
+
+    fn waiting_for(&self, turn: Turn) -> usize {
+        self.waiting.get(&turn).map_or(0, |batches| batches.iter().map(Vec::len).sum())
+    }
+
+    fn take(&mut self, turn: Turn) -> Option<Vec<M>> {
+        let mut all = Vec::with_capacity(self.waiting_for(turn));
+        self.waiting.remove(&turn)?.iter_mut().for_each(|batch| all.append(batch));
+        Some(all)
+    }
+}
+
+/// One step's share of a turn.
+struct Run<'a, 's> {
+    turn: Turn,
+    capability: Capability,
+    is_first: bool,
+    /// How many messages came with this step.
+    arrived: usize,
+    agenda: &'a mut Agenda,
+    step: &'a mut Step<'s>,
+}
+
+impl Run<'_, '_> {
+    fn of<P: Phase>(self, phase: &mut P, port: &mut Port<P::Message>, cx: &mut Context) {
+        let (mut out, mut done) = (Vec::new(), 0);
+        if self.is_first {
+            phase.begin(self.turn.round, cx, &mut out);
+        }
+        let mut is_working = true;
+        while is_working && done < cx.limits.step {
+            is_working = phase.work(cx, &mut out).map(|more| done += more).is_some();
+        }
+        // While messages are pouring in, it pays to gather many, so that those for one block go together.
+        let is_gathering = self.arrived > cx.limits.step / 2
+            && port.waiting_for(self.turn) < GATHERED * cx.limits.step;
+        if !is_working
+            && !is_gathering
+            && let Some(messages) = port.take(self.turn)
+        {
+            phase.handle(messages, cx, &mut out);
+        }
+        port.output.send(&self.capability, out);
+        self.step.add_to_digest(&self.capability, cx.digest);
+        if phase.needs_next_round() {
+            self.agenda.book(later(&self.capability, 0, 1));
+        }
+        if is_working || is_gathering {
+            self.agenda.book(self.capability);
+            self.step.run_again();
+        }
+    }
+}
+
+fn later(capability: &Capability, phases: u32, rounds: u32) -> Capability {
+    let iterations = capability.time().iterations().iter().zip([phases, rounds, 0]);
+    capability.delayed(Time::at(capability.epoch(), iterations.map(|(now, more)| now + more)))
+}

@@ -1,0 +1,89 @@
+//! How vertices, blocks and segments are named in messages.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater::{WorkerId, varint};
+
+use crate::change::mix;
+
+/// Names one vertex: that of `account` whose range holds `key`.
+///
+/// An account's end of a link is at the vertex whose range holds the far account's [`key`]. Most
+/// accounts have one vertex, whose range holds every key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Address {
+    pub account: u64,
+    pub key: u64,
+}
+
+/// Where a far account lies among a hub's ranges. Ids are often given out in order, and then all of a
+/// hub's new links would fall in its last range, on one worker. No two accounts have the same key.
+#[inline]
+pub fn key(far: u64) -> u64 {
+    mix(far)
+}
+
+impl Address {
+    /// The vertex that has `account`'s end of its link to `far`.
+    #[inline]
+    pub fn of_end(account: u64, far: u64) -> Self {
+        Self { account, key: key(far) }
+    }
+}
+
+/// The keys of the far accounts for which a vertex holds link ends. Both bounds are included.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Range {
+    pub low: u64,
+    pub high: u64,
+}
+
+impl Range {
+    pub const ALL: Self = Self { low: 0, high: u64::MAX };
+
+    /// The range as it is sent and logged, since nearly all are [`Self::ALL`].
+    #[inline]
+    pub fn unless_all(self) -> Option<Self> {
+        (self != Self::ALL).then_some(self)
+    }
+}
+
+/// A block, and so also the worker that has it: its *home*.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
+pub struct BlockId(
+    #[borsh(serialize_with = "varint::write", deserialize_with = "varint::read")] pub u32,
+);
+
+impl BlockId {
+    pub fn new(home: WorkerId, index: u32, workers: u32) -> Self {
+        Self(index * workers + home.0)
+    }
+
+    #[inline]
+    pub fn home(self, workers: u32) -> WorkerId {
+        WorkerId(self.0 % workers)
+    }
+
+    /// Its number among its home's blocks.
+    #[inline]
+    pub fn index(self, workers: u32) -> u32 {
+        self.0 / workers
+    }
+}
+
+/// A vertex's place in its block. It keeps it until it leaves.
+pub type Slot = u32;
+
+/// A segment's number within its block.
+pub type Label = u32;
+
+/// A segment.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
+pub struct SegmentId {
+    pub block: BlockId,
+    #[borsh(serialize_with = "varint::write", deserialize_with = "varint::read")]
+    pub label: Label,
+}

@@ -1,0 +1,6 @@
+//! The algorithm against the oracle, under shuffled schedules, with no ledger or network around it.
+
+mod any_graph;
+mod cases;
+mod every_shape;
+mod trial;
