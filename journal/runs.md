@@ -28,7 +28,7 @@ checked. In the rest, which ran one after another on the same machines, every di
 | `e010b61` | `payments`, 611 | 50 | 147 / 8,212 | 1 to 13 | 142 / 217 | 76 | 164 |
 | `6a94f51` | `payments`, 611 | 50 | 218 / 357 | None | | 76 | 167 |
 | `20e054a` | `payments`, 611 | 63 | 182 / 14,690 | 1 to 21, and the last | 166 / 209 | 91 | |
-| [Segments](../docs/segments.md) | `payments`, 611 | 60 | 476 / 6,091 | 4 to 25 | 420 / 692 | 98 | 230 |
+| [Segments](segments.md) | `payments`, 611 | 60 | 476 / 6,091 | 4 to 25 | 420 / 692 | 98 | 230 |
 | Segments | `twins`, 613 | 30 | 4,263 / 7,603 | 5 to 30 | 451 / 721 | 94 | 188 |
 
 **The long stalls are the leader's doing, and are not yet fixed.** It took nodes for
@@ -38,7 +38,7 @@ which suggests that it mistakes the cluster's own traffic for a slow network. In
 at once. In the fifth, one was catching up for most of the run. We ended the run of `20e054a` early, just as another
 burst began. So these runs cannot show whether the later commits are slower than `e010b61`.
 
-Every run of segments on this page had [a patch](../experiments/rings/keep-free-memory.patch) that keeps free memory,
+Every run of segments on this page had a patch that keeps free memory,
 which makes it faster and larger. On 60 such machines, `payments` (seed 601) had 152 / 397 ms at `6a94f51`, and 371 /
 590 with segments.
 
@@ -327,7 +327,7 @@ tidewater bench --nodes 3 --shape SHAPE --scale 0.01 --epochs 30 --seed SEED
 ## Every shape
 
 **Of the 35 [awkward shapes](../docs/benchmarking.md#awkward-shapes), the default keeps 5 within 300 ms, and
-[segments](../docs/segments.md) keep 32.** This is one node on an otherwise idle machine of 32 cores, at scale 0.1, for
+[segments](segments.md) keep 32.** This is one node on an otherwise idle machine of 32 cores, at scale 0.1, for
 20 epochs, with one run each on seed 501. Every run that finished had every digest right. A run was stopped after 60 s
 for the default (`6a94f51`), and after 90 s for segments, loading included. Its figures then cover only the epochs that
 were announced, which flatters it.

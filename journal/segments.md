@@ -2,7 +2,7 @@
 
 We built a second algorithm, which keeps 32 of 35 hostile graphs within 300 ms where the first keeps 5. It is not the
 default yet, because on 128 machines it takes 420 ms for an ordinary epoch, against 140 to 220.
-[segments.md](../docs/segments.md) explains it.
+[rings.md](../docs/rings.md) explains it.
 
 ## The problem
 
@@ -43,7 +43,7 @@ One machine of 32 cores at scale 0.1 or less, shared with other work, unless it 
 | Let segments up to a quarter of a block merge: heavy sets at scale 0.025 | 950 | 440 |
 | Compact at the last call, not only as the epoch opens: p50, without a node | 15 ms | 7 ms |
 | Combine a worker's probes of one account: a hot account regains its links | 352 ms | 69 ms |
-| [Keep free memory](../experiments/rings/keep-free-memory.patch) while under a quarter of the budget: memory in huge pages | 14% | 86%, and applying is twice as fast |
+| Keep free memory while under a quarter of the budget: memory in huge pages | 14% | 86%, and applying is twice as fast |
 | Merge effort from 8 to 256, on `hub-loss` | 21 to 25 µs a change | No trend |
 | Vertices of 32, 64 or 160 link ends | | No trend |
 | Arenas in chunks, to lower the peak while loading | 75 to 80 GB for each unit of scale | The same |

@@ -33,7 +33,7 @@ cargo run --release --example checkpoint -- payments 0.02 16 20 20
 
 - **A keyed state may bring [its own encoding](../crates/dataflow/src/state/packing.rs),** which is given 16 entries at
   a time. With borsh alone a value cannot refer to its key, nor use less than a byte.
-- **The job [packs five tables](../crates/rings/src/labels/packing/mod.rs).** Ids in order become gaps, high bits that
+- **The job packs five tables.** Ids in order become gaps, high bits that
   they share are left out, a parent or a ring's name is given as a place among the neighbours, and small numbers take a
   few bits. It touches all 16 values first, so their cache misses overlap.
 - **LZ4 finds nothing in that,** but other jobs need it. So a chunk is compressed only if four samples of it lose a

@@ -4,6 +4,7 @@ use std::cell::RefCell;
 
 use proptest::prelude::*;
 use proptest::test_runner::{Config, TestRunner};
+use serde_json::{Value, json};
 use tidewater::client::Client;
 use tidewater::local::LocalCluster;
 use tidewater_workload::{Change, Part, Recipe, Shape, Workload};
@@ -14,7 +15,7 @@ use crate::witness::Witness;
 const SIZES: [u16; 4] = [1, 2, 3, 5];
 
 struct Run {
-    _cluster: LocalCluster,
+    cluster: LocalCluster,
     client: Client,
     witness: Witness,
     open: u64,
@@ -23,7 +24,7 @@ struct Run {
 impl Run {
     fn on(nodes: u16) -> Self {
         let (cluster, client) = cluster::start(nodes);
-        Self { _cluster: cluster, witness: Witness::new(&client), client, open: 0 }
+        Self { cluster, witness: Witness::new(&client), client, open: 0 }
     }
 
     /// Sends them all before checking any, so that look-ups are of epochs that others have followed.
@@ -104,4 +105,21 @@ fn a_chain_far_deeper_than_forty_is_followed_to_its_end() {
     for nodes in SIZES {
         Run::on(nodes).epochs(&epochs);
     }
+}
+
+#[test]
+fn an_account_s_links_are_listed_in_pages_as_of_any_retained_epoch() {
+    let (mut run, link) = (Run::on(3), |from, to, delta| Change { from, to, delta });
+    let first = vec![link(1, 2, 1), link(3, 1, 1), link(1, 3, 1), link(1, 4, 1), link(1, 5, -1)];
+    run.epochs(&[first, vec![link(2, 1, -1), link(1, 3, -1)]]);
+    let links = |query: &str| -> Value {
+        let url = format!("http://{}/v1/accounts/1/links?{query}", run.cluster.addresses()[0]);
+        let http = reqwest::blocking::Client::builder().no_proxy().build().unwrap();
+        serde_json::from_slice(&http.get(url).send().unwrap().bytes().unwrap()).unwrap()
+    };
+    let to = |to: &str, sum: u8| json!({"from": "1", "to": to, "sum": sum});
+    let page = |epoch: u8, links: &[Value], next: Option<&str>| json!({"epoch": epoch, "links": links, "next": next});
+    assert_eq!(links("epoch=0&limit=2"), page(0, &[to("2", 1), to("3", 2)], Some("3")));
+    assert_eq!(links("epoch=0&limit=2&after=3"), page(0, &[to("4", 1)], None));
+    assert_eq!(links("epoch=1"), page(1, &[to("3", 1), to("4", 1)], None));
 }
