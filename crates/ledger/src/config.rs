@@ -44,6 +44,8 @@ pub struct Config {
     pub snapshot_every: u64,
     /// The fewest nodes to which one message is worth sending through relays.
     pub relay_from: u32,
+    /// The fewest producers for which small batches are forwarded to the leader, to share blobs.
+    pub forward_from: usize,
     /// The most nodes that may all talk to each other. More keep to their [`Grid`](crate::Grid).
     pub mesh_up_to: u32,
     /// A bug for the simulator to find.
@@ -120,6 +122,7 @@ impl Config {
             max_pending_bytes: 256 << 20,
             snapshot_every: 4096,
             relay_from: 48,
+            forward_from: 8,
             mesh_up_to: Self::MESH_UP_TO,
             #[cfg(feature = "planted-bugs")]
             planted: None,

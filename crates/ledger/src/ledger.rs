@@ -15,6 +15,7 @@ use tidewater_progress::{Epoch, Generation};
 use crate::blobs::{self, Blobs};
 use crate::config::planted;
 use crate::disk::{Corrupt, LogWriter, key, load};
+use crate::forwarding::{Collector, Forwarder};
 use crate::membership::Applied;
 use crate::message::{Body, Envelope, RejoinMessage};
 use crate::outbox::Outbox;
@@ -43,6 +44,8 @@ pub struct Ledger {
     handshakes: Handshakes,
     consensus: Consensus,
     proposals: Proposals,
+    forwarder: Forwarder,
+    collector: Collector,
     blobs: Blobs,
     writer: LogWriter,
     /// The disk request that `writer` waits for.
@@ -89,6 +92,8 @@ impl Ledger {
             blobs: Blobs::new(&config, stored.fragments, &state, rng.r#gen()),
             consensus: Consensus::new(&config, log, state.membership(), rng, now),
             proposals: Proposals::default(),
+            forwarder: Forwarder::default(),
+            collector: Collector::default(),
             out: Outbox::new(&config, state.membership()),
             state,
             writer,
@@ -180,6 +185,18 @@ impl Ledger {
         match body {
             Body::Rejoin(_) | Body::Ping(_) | Body::Pong(_) => {}
             Body::Propose(commands) => self.consensus.enqueue(commands, self.now),
+            Body::Forward { batch, build } => {
+                let ticket =
+                    self.admit(self.now, |ledger, ticket| match build == ledger.config.build {
+                        true => ledger.collector.push(ticket, *batch.clone()),
+                        false => ledger.out.answer(ticket, Err(Failure::Superseded)),
+                    });
+                self.collector.expect(ticket, from, &batch);
+            }
+            Body::Forwarded { hash, joined } => {
+                let declined = self.forwarder.hear(hash, joined, &mut self.out);
+                self.store(declined);
+            }
             Body::Envelope(envelope) => {
                 self.out.relays.heard_directly(from, envelope.topic());
                 self.read_envelope(from, envelope);
@@ -261,11 +278,15 @@ impl Ledger {
             self.replicate();
             let (rejoin, mut context) = self.rejoin();
             rejoin.advance(&mut context);
+            let forwarded = self.collector.take_group(self.now);
+            self.store(forwarded);
             self.propose();
+            self.collector.report(&mut self.out);
             if self.out.loopback.is_empty() {
                 break;
             }
         }
+        self.forwarder.soften_refusals(&mut self.out.effects);
         let replies = self.out.relays.due_replies(self.now);
         self.out.send_all(replies);
         if let Some(write) = self.writer.next_write(self.now) {
@@ -305,6 +326,7 @@ impl Ledger {
             self.rejoin.wake_at(&self.writer),
             self.handshakes.waits_until(&self.config).unwrap_or(Duration::MAX),
             self.out.relays.wake_at(),
+            self.collector.wake_at(),
         ];
         timers.into_iter().fold(self.next_heartbeat, Duration::min)
     }
@@ -317,6 +339,8 @@ impl Ledger {
     fn on_heartbeat(&mut self) {
         self.consensus.on_heartbeat(self.participation(), self.now, &mut self.out);
         self.proposals.on_heartbeat(&self.config, self.now, &mut self.out);
+        let lost = self.forwarder.take_lost(self.leader(), self.deadline() - self.now, self.now);
+        self.store(lost);
         let (blobs, mut context) = self.blobs();
         blobs.on_heartbeat(&mut context);
         let expiring = blobs.take_expiring(&context);
@@ -444,6 +468,11 @@ impl Ledger {
         }
     }
 
+    fn store(&mut self, batches: Vec<(Ticket, NewBatch)>) {
+        let (blobs, mut context) = self.blobs();
+        batches.into_iter().for_each(|(ticket, batch)| blobs.submit(ticket, batch, &mut context));
+    }
+
     /// Sends the leader the descriptors of newly stored blobs, and any other new requests.
     fn propose(&mut self) {
         let (blobs, mut context) = self.blobs();
@@ -502,8 +531,12 @@ impl Ledger {
             if ledger.state.unreadable_blobs() > 0 {
                 return ledger.out.answer(ticket, Err(Failure::Unreadable));
             }
-            let (blobs, mut context) = ledger.blobs();
-            blobs.submit(ticket, batch, &mut context);
+            let (leader, Self { forwarder, state, config, now, out, .. }) =
+                (ledger.leader(), &mut *ledger);
+            match leader.filter(|_| forwarder.suits(&batch, state, config, *now)) {
+                Some(leader) => forwarder.send((ticket, batch), leader, config, *now, out),
+                None => ledger.store(vec![(ticket, batch)]),
+            }
         })
     }
 

@@ -18,6 +18,7 @@
 //! | `state` | What is agreed: the commands, and the state that applying them gives. Read it first. |
 //! | `raft` | How it is agreed: elections, replication and the log. |
 //! | `blobs` | The payloads: writing, reading and repairing their fragments. |
+//! | `forwarding` | How the small batches of many producers come to share blobs. |
 //! | `rejoin` | Whether a node that starts or reconnects has forgotten something, and when it may vote. |
 //! | `membership` | Which nodes make up the cluster, how it is formed, and how that changes. |
 //! | `ledger` | The public face, which hands each event to one of those. |
@@ -34,6 +35,7 @@ mod code;
 mod config;
 mod disk;
 mod effect;
+mod forwarding;
 mod grid;
 mod ids;
 mod ledger;

@@ -10,7 +10,7 @@ use crate::{BuildObjection, Member, NodeId};
 pub const MAX_EPOCHS_AHEAD: u64 = 20;
 
 /// A batch on its way in.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct NewBatch {
     /// The input that it feeds.
     pub input: String,

@@ -97,6 +97,15 @@ pub const LOST_DISK_NOTICE_TIMEOUTS: u32 = 2;
 /// For how long such a notice is believed, so that a few lost ones change nothing.
 pub const LOST_DISK_BELIEVED_TIMEOUTS: u32 = 4 * LOST_DISK_NOTICE_TIMEOUTS;
 
+// Forwarding.
+
+/// The least time between two blobs of forwarded batches. It is small beside an epoch's latency, and
+/// holds them to a hundred a second however many producers there are.
+pub const STORE_FORWARDED_EVERY: Duration = Duration::from_millis(10);
+
+/// A node forwards no more batches while one has waited this long, since the leader may be the limit.
+pub const FORWARD_LATE_HEARTBEATS: u32 = 3;
+
 // Blobs.
 
 /// In a large cluster, each node stretches the longest gap between two probes of a holder by this

@@ -6,15 +6,19 @@ mod relay;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use tidewater_progress::Epoch;
 
 pub(crate) use self::raft::{Kind, LogTail, RaftMessage, StoredSnapshot};
 pub use self::rejoin::Hello;
 pub(crate) use self::rejoin::{LogSummary, Ping, ProbeReply, RejoinMessage, Stamp};
 pub(crate) use self::relay::{Envelope, RelayMessage, Topic};
-use crate::ClusterId;
 use crate::blobs::FragmentMessage;
 use crate::membership::Applied;
 use crate::state::Command;
+use crate::{Build, ClusterId, NewBatch};
+
+/// A hash of all of a [`NewBatch`].
+pub(crate) type BatchHash = u128;
 
 /// A message between ledgers. Cloning one copies no payload.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -31,9 +35,10 @@ impl Message {
         borsh::object_length(self).unwrap_or(usize::MAX)
     }
 
-    /// Whether it carries fragments, or must keep its place behind them.
+    /// Whether it carries fragments or a batch, or must keep its place behind them.
     pub fn is_payload(&self) -> bool {
         let envelope = match &self.body {
+            Body::Forward { .. } => return true,
             Body::Envelope(envelope) | Body::Relay(RelayMessage::Passed { envelope, .. }) => {
                 Some(envelope)
             }
@@ -61,6 +66,16 @@ pub(crate) enum Body {
     Relay(RelayMessage),
     /// Commands for the leader to put in the log.
     Propose(Vec<Command>),
+    /// A small batch for the leader to store, whose rows were encoded by that build.
+    Forward {
+        batch: Box<NewBatch>,
+        build: Build,
+    },
+    /// The epoch that such a batch is in, if the leader knows of one.
+    Forwarded {
+        hash: BatchHash,
+        joined: Option<Epoch>,
+    },
     Ping(Ping),
     Pong(Ping),
 }

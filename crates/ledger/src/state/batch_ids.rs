@@ -9,7 +9,7 @@
 //!   the session ends and its record is dropped. One number then stands for all ended sessions:
 //!   none of them began in `earliest_new_session` or later.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_progress::Epoch;
@@ -101,6 +101,12 @@ impl BatchIds {
             self.forget_oldest_before(open);
         }
         Ok(())
+    }
+
+    /// How many producers sent the latest `batches` of the epochs up to `open`.
+    pub fn recent_producers(&self, open: Epoch, batches: usize) -> usize {
+        let latest = self.by_epoch.range(..=open).rev().flat_map(|(_, ids)| ids.iter().rev());
+        BTreeSet::from_iter(latest.take(batches).map(|id| id.producer)).len()
     }
 
     /// How many ordinary names are kept for good.

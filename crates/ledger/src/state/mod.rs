@@ -55,7 +55,10 @@ use crate::membership::{Membership, Stage};
 use crate::node_set::NodeSet;
 use crate::placement::{fragments_needed, is_readable_by};
 use crate::position::Position;
-use crate::{BlobId, Cut, Failure, Incarnation, Member, NewGeneration, NodeId, Reply, Urgency};
+use crate::{
+    BlobId, Cut, Failure, Incarnation, MAX_EPOCHS_AHEAD, Member, NewBatch, NewGeneration, NodeId,
+    Reply, Urgency,
+};
 
 /// All that the cluster has agreed on, as far as one node has applied it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -171,6 +174,21 @@ impl State {
         let unsaved = retained.saturating_sub(bytes(self.pending_checkpoint()));
         let voters = self.membership().voter_count();
         unsaved / u64::from(fragments_needed(voters, voters, Urgency::Bulk).unwrap_or(1))
+    }
+
+    /// How many producers sent the latest `batches`.
+    pub(crate) fn recent_producers(&self, batches: usize) -> usize {
+        self.epochs.ids().recent_producers(self.open_epoch(), batches)
+    }
+
+    /// Whether it is not too soon for `batch`: not for its epoch, its session or its producer's name.
+    pub(crate) fn is_ready_for(&self, batch: &NewBatch) -> bool {
+        let (id, open) = (BatchId::new(&batch.input, &batch.producer, 0), self.open_epoch());
+        batch.epoch.is_none_or(|epoch| epoch.0 <= open.0 + MAX_EPOCHS_AHEAD)
+            && match id.session {
+                Some(began) => began <= open,
+                None => self.producer_names() < self.settings.max_remembered_batches,
+            }
     }
 
     /// How many producers' names are kept for good. Those of sessions are not.

@@ -117,3 +117,23 @@ fn whatever_is_sent_in_whatever_order_no_id_is_applied_twice() {
         assert!(applied.len() > 20, "seed {seed}");
     }
 }
+
+#[test]
+fn the_small_batches_of_many_producers_share_a_few_blobs() {
+    let mut world = World::new(12);
+    let mut blobs_for_one_batch_each = |epoch: u64| {
+        let before = world.ledger(0).statistics().blobs;
+        let send = |producer: usize| {
+            let batch = NewBatch { producer: format!("p{producer}"), ..batch(epoch, None) };
+            world.ask(producer % 12, |ledger, now| ledger.submit(batch, now))
+        };
+        for asked in Vec::from_iter((0..96).map(send)) {
+            assert_eq!(world.await_answer(asked), acknowledged(epoch));
+        }
+        world.close(0, epoch).unwrap();
+        world.run_for(seconds(1));
+        world.ledger(0).statistics().blobs - before
+    };
+    assert!(blobs_for_one_batch_each(0) >= 12, "no node knew yet that there would be many");
+    assert!(blobs_for_one_batch_each(1) <= 3);
+}

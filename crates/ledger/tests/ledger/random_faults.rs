@@ -211,6 +211,11 @@ fn no_acknowledged_batch_is_lost_and_no_refused_one_applied() {
 }
 
 #[test]
+fn the_same_holds_when_batches_are_forwarded_to_the_leader() {
+    assert_eq!(failing_seeds(chosen_seeds(30), |config| config.forward_from = 0), [0; 0]);
+}
+
+#[test]
 fn the_same_holds_while_nodes_are_added_and_removed() {
     let finished = std::sync::atomic::AtomicU64::new(0);
     let trial = |seed| {

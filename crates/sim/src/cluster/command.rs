@@ -52,6 +52,9 @@ pub struct Arguments {
     /// Have nodes talk over connections, and end each run by resuming a machine from a snapshot
     #[arg(long, conflicts_with_all = ["overload", "releases"])]
     pub resume: bool,
+    /// Forward every small batch to the leader, as when there are many producers
+    #[arg(long)]
+    pub forward: bool,
     /// Give the machines finite bandwidth, disk speed and processor time, and offer them too much
     #[arg(long)]
     pub overload: bool,
@@ -82,6 +85,9 @@ impl Arguments {
         drawn.hardware.starved = self.starved.then_some(NodeId(0));
         drawn.has_releases |= self.releases;
         drawn.faults.awaits_leader = self.await_leader;
+        if self.forward {
+            drawn.config.ledger.forward_from = 0;
+        }
         drawn.faults.slows_disks |= self.slow_disks;
         drawn.faults.ends_on_slow_disks |= self.slow_disks;
         if self.resume {
@@ -141,6 +147,7 @@ pub fn simulate(arguments: &Arguments) -> Result<bool, String> {
         arguments.resize.then(|| " --resize".to_owned()),
         arguments.releases.then(|| " --releases".to_owned()),
         arguments.straggler.then(|| " --straggler".to_owned()),
+        arguments.forward.then(|| " --forward".to_owned()),
         arguments.slow_disks.then(|| " --slow-disks".to_owned()),
         arguments.resume.then(|| " --resume".to_owned()),
         arguments.starved.then(|| " --starved".to_owned()),
