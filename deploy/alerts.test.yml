@@ -14,6 +14,7 @@ tests:
       - {series: 'tidewater_closed_epochs{job="tidewater", instance="a"}', values: 1+15x120}
       - {series: 'tidewater_announced_epochs{job="tidewater", instance="a"}', values: 0+15x120}
       - {series: 'tidewater_refusing_input{job="tidewater", instance="a"}', values: 0x120}
+      - {series: 'tidewater_saturated{job="tidewater", instance="a", resource="disk"}', values: 0x120}
       - {series: 'tidewater_short_of_memory{job="tidewater", instance="a"}', values: 0x120}
       - {series: 'tidewater_memory_needed_bytes{job="tidewater", instance="a"}', values: 70x120}
       - {series: 'tidewater_memory_limit_bytes{job="tidewater", instance="a"}', values: 100x120}
@@ -43,6 +44,7 @@ tests:
       - {series: 'tidewater_closed_epochs{job="tidewater", instance="a"}', values: 8x120}
       - {series: 'tidewater_announced_epochs{job="tidewater", instance="a"}', values: 7x120}
       - {series: 'tidewater_refusing_input{job="tidewater", instance="a"}', values: 1x120}
+      - {series: 'tidewater_saturated{job="tidewater", instance="a", resource="disk"}', values: 1x120}
       - {series: 'tidewater_short_of_memory{job="tidewater", instance="a"}', values: 1x120}
       - {series: 'tidewater_memory_needed_bytes{job="tidewater", instance="a"}', values: 90x120}
       - {series: 'tidewater_memory_limit_bytes{job="tidewater", instance="a"}', values: 100x120}
@@ -66,6 +68,7 @@ tests:
           - {labels: '{alertname="TidewaterDataQuarantined"}', value: 1}
           - {labels: '{alertname="TidewaterEpochStalled"}', value: 1}
           - {labels: '{alertname="TidewaterRefusingInput"}', value: 1}
+          - {labels: '{alertname="TidewaterSaturated"}', value: 1}
           - {labels: '{alertname="TidewaterShortOfMemory"}', value: 1}
           - {labels: '{alertname="TidewaterMemoryFilling"}', value: 1}
           - {labels: '{alertname="TidewaterCannotCheckpoint"}', value: 1}

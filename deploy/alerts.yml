@@ -49,6 +49,14 @@ groups:
           summary: The cluster is behind, or short of memory or disk, and is mostly answering 429.
           runbook: docs/runbook.md#input-is-refused
 
+      - alert: TidewaterSaturated
+        expr: avg_over_time(tidewater_saturated[2m]) > 0.8
+        for: 3m
+        labels: {severity: ticket}
+        annotations:
+          summary: The {{ $labels.resource }} of {{ $labels.instance }} is nearly always busy, and limits the cluster.
+          runbook: docs/runbook.md#short-of-network-disk-or-cpu
+
       - alert: TidewaterShortOfMemory
         expr: max by (job) (avg_over_time(tidewater_short_of_memory[2m])) > 0.5
         for: 1m

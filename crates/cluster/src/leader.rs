@@ -18,7 +18,7 @@ use crate::context::{Context, Waiter};
 use crate::health::{FailureDetector, FlapDamping, Monitor, Stragglers, shares};
 use crate::overlay::Neighbourhood;
 use crate::placement::{Cause, Change, Plan, Survey, next_change};
-use crate::protocol::{Announcements, Backpressure, Body, Heartbeat, HeartbeatReply};
+use crate::protocol::{Announcements, Backpressure, Body, Bottleneck, Heartbeat, HeartbeatReply};
 use crate::timing::{
     LONG_REPLAY, SHORT_REPLAY, WAIT_FOR_BACKLOG, WAIT_FOR_CHECKPOINT, WAIT_FOR_COVER,
 };
@@ -181,6 +181,7 @@ impl Leader {
         let backpressure = admission::verdict(cx, detector, space, cannot_checkpoint, &nodes);
         let is_recovering = |record| detector.find_member(record, |it| it.is_recovering).is_some();
         let quarantined = detector.heartbeats().filter(|(_, heartbeat)| heartbeat.has_quarantine);
+        let saturated = detector.heartbeats().map(|(node, it)| (node, it.saturated.as_slice()));
         HeartbeatReply {
             backpressure,
             cannot_checkpoint,
@@ -191,6 +192,7 @@ impl Leader {
             congested,
             mismatch: detector.heartbeats().find_map(|(_, heartbeat)| heartbeat.mismatch),
             quarantined: quarantined.map(|(node, _)| node).collect(),
+            bottlenecks: Bottleneck::among(&Vec::from_iter(saturated)),
             blocker: detector.blocker(cx),
         }
     }

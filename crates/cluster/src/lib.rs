@@ -64,8 +64,8 @@ pub use health::{NotServing, Unready};
 pub use node::Node;
 pub use placement::fewest_nodes;
 pub use protocol::{
-    Announcement, Announcements, Ask, Backpressure, Blocker, Chain, Failure, Lane, MemoryStatus,
-    Message, Reply, Shortage, Timing, WrongBuild,
+    Announcement, Announcements, Ask, Backpressure, Blocker, Bottleneck, Chain, Failure, Lane,
+    MemoryStatus, Message, Reply, Resource, Shortage, Timing, WrongBuild,
 };
 pub use status::{CheckpointStatus, GenerationStatus, NodeStatus, Status};
 pub use tidewater_ledger as ledger;

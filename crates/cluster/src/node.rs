@@ -19,7 +19,9 @@ use crate::health::{Monitor, NotServing, Readiness, Unready};
 use crate::leader::Leader;
 use crate::overlay::Router;
 use crate::placement::Plan;
-use crate::protocol::{Announcements, Ask, Backpressure, Body, Failure, Message, Reply, Wire};
+use crate::protocol::{
+    Announcements, Ask, Backpressure, Body, Bottleneck, Failure, Message, Reply, Resource, Wire,
+};
 use crate::query::{Answerer, Asker};
 use crate::status::{GenerationStatus, Status};
 use crate::timing::REPAIR_CYCLE;
@@ -192,6 +194,11 @@ impl Node {
         admission::check(&self.cx, &self.announcer, self.runtime.as_ref(), self.monitor.news())
     }
 
+    /// The resources that are saturated on any node that is up, as far as this one has heard.
+    pub fn bottlenecks(&self) -> &[Bottleneck] {
+        &self.monitor.news().bottlenecks
+    }
+
     /// This node's view of the cluster.
     pub fn status(&self) -> Status {
         Status::of(
@@ -277,6 +284,12 @@ impl Node {
     /// every node's status can name it.
     pub fn set_has_quarantine(&mut self, has_quarantine: bool) {
         self.monitor.has_quarantine = has_quarantine;
+    }
+
+    /// Tells the node which of its resources are nearly always busy, so that every node's status can
+    /// name them.
+    pub fn set_saturated(&mut self, resources: Vec<Resource>) {
+        self.monitor.saturated = resources;
     }
 
     /// Tells the node how much memory its process takes. A driver that sets a budget must

@@ -11,7 +11,7 @@ use crate::context::Context;
 use crate::execution::Runtime;
 use crate::health::{NotServing, Unready};
 use crate::placement::{Plan, first_epoch, placement};
-use crate::protocol::{Backpressure, Blocker, Chain, HeartbeatReply, MemoryStatus};
+use crate::protocol::{Backpressure, Blocker, Bottleneck, Chain, HeartbeatReply, MemoryStatus};
 
 /// One node's view of the cluster.
 #[derive(Clone, Debug)]
@@ -48,6 +48,8 @@ pub struct Status {
     pub cannot_checkpoint: bool,
     /// The nodes that are up and have a quarantined copy, which may be the last of something.
     pub quarantined: Vec<NodeId>,
+    /// The resources that are saturated on any node that is up.
+    pub bottlenecks: Vec<Bottleneck>,
     /// Absent when every closed epoch is announced.
     pub holding_back: Option<Blocker>,
     /// The work queued in this node's engine.
@@ -148,6 +150,7 @@ impl Status {
             checkpointing: state.pending_checkpoint().map(|pending| pending.cut().epoch),
             cannot_checkpoint: news.cannot_checkpoint,
             quarantined: news.quarantined.clone(),
+            bottlenecks: news.bottlenecks.clone(),
             holding_back,
             builds,
             backlog_bytes: runtime

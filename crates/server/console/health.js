@@ -22,6 +22,7 @@ function showHealth(status) {
     `Epoch ${status.open_epoch} is open.`,
     holdup ? `Epoch ${holdup.epoch} is held back: ${holdup.reason}.` : "Nothing is held back.",
     status.refusing_input && `Input is being refused: ${status.refusing_input}.`,
+    ...status.bottlenecks.map((it) => `At present ${it.description}.`),
     status.warning && `Warning: ${status.warning}.`,
     down > 0 && `${down} of ${status.nodes.length} nodes ${down === 1 ? "is" : "are"} down.`,
   ];
@@ -30,7 +31,8 @@ function showHealth(status) {
   const tile = ({ id, address, state, workers }) => {
     const holding = stalled && holdup.nodes.includes(id) ? " holding" : "";
     const role = id === status.leader ? ", leader" : "";
-    const details = [address, `${workers} workers${role}`].map((words) => html("small", {}, words));
+    const limits = status.bottlenecks.filter((it) => it.nodes.includes(id)).map((it) => `limited by ${it.resource}`);
+    const details = [address, `${workers} workers${role}`, ...limits].map((words) => html("small", {}, words));
     return html("li", { class: state + holding }, `node ${id}: ${state}`, ...details);
   };
   byId("nodes").replaceChildren(...status.nodes.map(tile));

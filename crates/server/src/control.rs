@@ -18,7 +18,7 @@ use anyhow::{Result, bail};
 use bytes::Bytes;
 use tidewater_cluster::{
     Availability, Backpressure, Effect, EngineHandle, GenerationStatus, Message, Node, NodeId,
-    NotServing, Task, Ticket, Unready, Urgency,
+    NotServing, Resource, Task, Ticket, Unready, Urgency,
 };
 use tidewater_progress::Generation;
 use tokio::sync::{oneshot, watch};
@@ -30,9 +30,11 @@ use crate::engine_runner::EngineRunner;
 use crate::events::{Answer, Event, Events, Inspection};
 use crate::gateway::{Health, View};
 use crate::metrics::{Metrics, Readings};
-use crate::os::MemoryGauge;
 use crate::os::Steal;
+use crate::os::{MemoryGauge, cpu_demand};
+use crate::saturation::Saturation;
 use crate::threads::ThreadPool;
+use crate::timings::{MEASURE_MACHINE_EVERY, MEASURE_MEMORY_EVERY};
 use crate::transport::{HeldConnections, Transport};
 use tidewater_cluster::Lane;
 
@@ -40,8 +42,6 @@ use tidewater_cluster::Lane;
 const SMALL_MESSAGE_BYTES: usize = 64 << 10;
 /// Events that arrive together share one step, and so one sync, but timers must get their turn.
 const MAX_BURST: usize = 1024;
-const MEASURE_DISK_EVERY: Duration = Duration::from_millis(500);
-const MEASURE_MEMORY_EVERY: Duration = Duration::from_millis(100);
 
 /// The node, and everything that its effects act on.
 pub(crate) struct Control {
@@ -55,6 +55,9 @@ pub(crate) struct Control {
     pub(crate) background: ThreadPool,
     pub(crate) disk: Disk,
     pub(crate) gauge: MemoryGauge,
+    pub(crate) saturation: Saturation,
+    /// How many cores this node has to itself.
+    pub(crate) cores: u32,
     pub(crate) view: watch::Sender<View>,
     pub(crate) metrics: Arc<Metrics>,
     pub(crate) waiting: HashMap<Ticket, oneshot::Sender<Answer>>,
@@ -66,7 +69,7 @@ pub(crate) struct Control {
 impl Control {
     /// Runs until told to stop, or until the node finds that it must.
     pub(crate) fn run(&mut self, events: &Receiver<(Instant, Event)>) -> Result<()> {
-        let (mut inspections, mut measure_disk_at) = (Vec::<Inspection>::new(), Duration::ZERO);
+        let (mut inspections, mut measure_machine_at) = (Vec::<Inspection>::new(), Duration::ZERO);
         let (mut steal, mut measure_memory_at) = (Steal::default(), Duration::ZERO);
         loop {
             if self.now() >= measure_memory_at {
@@ -75,11 +78,12 @@ impl Control {
                     self.node.set_used_memory(bytes);
                 }
             }
-            if self.now() >= measure_disk_at {
-                measure_disk_at = self.now() + MEASURE_DISK_EVERY;
+            if self.now() >= measure_machine_at {
+                measure_machine_at = self.now() + MEASURE_MACHINE_EVERY;
                 self.node.set_free_disk(self.disk.room_bytes());
                 self.node.set_has_quarantine(self.disk.quarantined_copies() > 0);
                 self.node.set_stolen_time(steal.measure());
+                self.measure_saturation();
                 self.patrol(None);
             }
             if self.disk.take_progress() {
@@ -89,7 +93,7 @@ impl Control {
             inspections.drain(..).for_each(|inspection| self.answer(inspection));
 
             let patience = self.node.wake_at().saturating_sub(self.now());
-            let first = events.recv_timeout(patience.min(MEASURE_DISK_EVERY)).ok();
+            let first = events.recv_timeout(patience.min(MEASURE_MACHINE_EVERY)).ok();
             if let Some((sent_at, _)) = &first {
                 self.metrics.control_delay.observe(sent_at.elapsed().as_secs_f64());
             }
@@ -117,6 +121,15 @@ impl Control {
                 }
             }
         }
+    }
+
+    fn measure_saturation(&mut self) {
+        self.saturation.sample(self.now(), |resource| match resource {
+            Resource::Network => self.transport.time_limited_by_network(),
+            Resource::Disk => self.metrics.syncs.fragment_time(),
+            Resource::Cpu => cpu_demand() / self.cores,
+        });
+        self.node.set_saturated(self.saturation.saturated());
     }
 
     fn now(&self) -> Duration {
@@ -267,6 +280,7 @@ impl Control {
         let before = self.view.borrow().health;
         self.view.send_if_modified(|view| {
             let mut changed = std::mem::replace(&mut view.health, health) != health;
+            self.node.bottlenecks().clone_into(&mut view.bottlenecks);
             view.horizons = self.node.announcements().horizons();
             for effect in effects {
                 if let Effect::Announce { announcement, timing } = effect {
@@ -312,6 +326,7 @@ impl Control {
         Readings {
             status: self.node.status(),
             ledger: self.node.ledger().statistics(),
+            saturated: self.saturation.saturated(),
             connected_peers: self.transport.connected_peers(),
             room_bytes: self.disk.room_bytes(),
             quarantined_copies: self.disk.quarantined_copies(),

@@ -24,7 +24,6 @@ use std::time::Instant;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use prometheus_client::metrics::histogram::Histogram;
 use tidewater_ledger::{
     BlobId, DiskError, DiskId, DiskRequest, DiskResult, Ledger, LogKey, Stored, Urgency,
 };
@@ -36,7 +35,7 @@ pub(crate) use self::folder::Owner;
 use self::fragments::{Fragments, Tail};
 use self::log::Log;
 pub(crate) use self::offline::{NewFolder, OldFolder};
-use crate::metrics::Syncs;
+use crate::metrics::{SyncTimer, Syncs};
 use crate::os::Priority;
 use crate::threads::{self, ThreadPool};
 
@@ -115,7 +114,7 @@ impl Disk {
         let (report, timer) = (store.report.clone(), syncs.log.clone());
         let body = move || write_log(log, &writes, &report, &timer);
         let mut writers = vec![threads::spawn("disk-log", Priority::Prompt, body)];
-        let mut fragment_writer = |name, urgency, timer: &Histogram| {
+        let mut fragment_writer = |name, urgency, timer: &SyncTimer| {
             let priority = match urgency {
                 Urgency::Urgent => Priority::Prompt,
                 Urgency::Bulk => Priority::Background,
@@ -197,7 +196,7 @@ impl Disk {
     }
 }
 
-fn write_log(mut log: Log, writes: &Receiver<LogWrite>, report: &Report, timer: &Histogram) {
+fn write_log(mut log: Log, writes: &Receiver<LogWrite>, report: &Report, timer: &SyncTimer) {
     for (id, changes) in writes {
         report(id, timed(timer, || log.write(changes)).map(|()| None));
     }
@@ -205,7 +204,7 @@ fn write_log(mut log: Log, writes: &Receiver<LogWrite>, report: &Report, timer: 
 
 impl Store {
     /// Whatever arrives during one sync shares the next.
-    fn write_all(&self, urgency: Urgency, writes: &Receiver<FragmentWrite>, timer: &Histogram) {
+    fn write_all(&self, urgency: Urgency, writes: &Receiver<FragmentWrite>, timer: &SyncTimer) {
         let mut tail = Tail::default();
         for first in writes {
             let (mut ids, mut group, mut size, mut kept) = (Vec::new(), Vec::new(), 0, 0);
@@ -241,7 +240,7 @@ fn disk_error(error: std::io::Error) -> DiskError {
     if is_full(&error) { DiskError::Full } else { DiskError::Failed(error.to_string()) }
 }
 
-fn timed<T>(timer: &Histogram, work: impl FnOnce() -> T) -> T {
+fn timed<T>(timer: &SyncTimer, work: impl FnOnce() -> T) -> T {
     let start = Instant::now();
     let result = work();
     timer.observe(start.elapsed().as_secs_f64());

@@ -29,6 +29,7 @@ mod os;
 mod problem;
 mod rows;
 mod salvage;
+mod saturation;
 mod security;
 mod server;
 mod threads;

@@ -6,10 +6,10 @@ use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, text};
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
-use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
-use tidewater_cluster::{Announcement, Backpressure, Statistics, Status, Timing};
+use tidewater_cluster::{Announcement, Backpressure, Resource, Statistics, Status, Timing};
 
 use tidewater_cluster::Lane;
 
@@ -54,9 +54,16 @@ struct LaneTraffic {
 
 /// How long a write and its sync took, for each of the disk's three writers.
 pub(crate) struct Syncs {
-    pub(crate) log: Histogram,
-    pub(crate) urgent: Histogram,
-    pub(crate) bulk: Histogram,
+    pub(crate) log: SyncTimer,
+    pub(crate) urgent: SyncTimer,
+    pub(crate) bulk: SyncTimer,
+}
+
+/// A histogram whose sum can be read back.
+#[derive(Clone)]
+pub(crate) struct SyncTimer {
+    histogram: Histogram,
+    micros: Counter,
 }
 
 /// The metrics that are read off the node when Prometheus asks.
@@ -64,6 +71,7 @@ pub(crate) struct Syncs {
 pub(crate) struct Readings {
     pub(crate) status: Status,
     pub(crate) ledger: Statistics,
+    pub(crate) saturated: Vec<Resource>,
     pub(crate) connected_peers: u64,
     pub(crate) room_bytes: u64,
     pub(crate) fragment_bytes: u64,
@@ -79,6 +87,7 @@ impl Metrics {
             registry.register(name, help, histogram.clone());
             histogram
         };
+        let sync_timer = || SyncTimer { histogram: timer(), micros: Counter::default() };
         let epochs = || Histogram::new(EPOCH_BUCKETS);
         let mut metrics = Metrics {
             acknowledge: histogram("acknowledge_seconds", "Time to make a batch durable", timer()),
@@ -100,7 +109,7 @@ impl Metrics {
                 Histogram::new(exponential_buckets(1.0, 2.0, 11)),
             ),
             traffic: Traffic::default(),
-            syncs: Syncs { log: timer(), urgent: timer(), bulk: timer() },
+            syncs: Syncs { log: sync_timer(), urgent: sync_timer(), bulk: sync_timer() },
             rows: Counter::default(),
             generations: Counter::default(),
             requests: Family::default(),
@@ -123,7 +132,7 @@ impl Metrics {
         for (name, timer) in [("log", &syncs.log), ("batch", &syncs.urgent), ("bulk", &syncs.bulk)]
         {
             let help = format!("Time to write and sync a group of {name} data");
-            registry.register(format!("{name}_sync_seconds"), help, timer.clone());
+            registry.register(format!("{name}_sync_seconds"), help, timer.histogram.clone());
         }
         let mut by_lane = |name: &str, help: &str, pick: fn(&mut LaneTraffic) -> &mut Counter| {
             let family = Labelled::<Counter, 1>::default();
@@ -159,6 +168,12 @@ impl Metrics {
         let gauge = |bytes| ConstGauge::new(bytes as i64);
         now.register("admission_window_bytes", "Input that may be stored at once", gauge(window));
         now.register("admission_queue_bytes", "Input that waits to be stored", gauge(queued));
+        let saturated = Labelled::<Gauge, 1>::default();
+        for resource in Resource::ALL {
+            let label = [("resource", resource.name().to_owned())];
+            saturated.get_or_create(&label).set(readings.saturated.contains(&resource).into());
+        }
+        now.register("saturated", "1 if this resource is nearly always busy here", saturated);
         now.register_collector(Box::new(readings));
         let mut page = String::new();
         text::encode_registry(&mut page, &self.registry)
@@ -180,6 +195,20 @@ fn name_counters_in_full(page: &str) -> String {
     counters.fold(page.to_owned(), |page, name| {
         page.replace(&format!(" {name} "), &format!(" {name}_total "))
     })
+}
+
+impl SyncTimer {
+    pub(crate) fn observe(&self, seconds: f64) {
+        self.histogram.observe(seconds);
+        self.micros.inc_by((seconds * 1e6) as u64);
+    }
+}
+
+impl Syncs {
+    /// The time spent on writing fragments, in all.
+    pub(crate) fn fragment_time(&self) -> Duration {
+        Duration::from_micros(self.urgent.micros.get() + self.bulk.micros.get())
+    }
 }
 
 impl Traffic {

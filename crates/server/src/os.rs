@@ -1,6 +1,7 @@
 //! What a node asks of the operating system, besides plain files and connected sockets. Nothing here
 //! decides anything, and a system that cannot answer gives a harmless default.
 
+mod cpu;
 mod descriptors;
 mod listen;
 mod memory;
@@ -8,6 +9,7 @@ mod priority;
 mod steal;
 mod writeback;
 
+pub(crate) use self::cpu::cpu_demand;
 pub(crate) use self::descriptors::ConnectionLimits;
 pub use self::descriptors::allow_many_connections;
 pub(crate) use self::listen::{accept, bind};

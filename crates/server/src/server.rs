@@ -176,6 +176,8 @@ impl Parts {
             background: ThreadPool::spawn("background", threads, Priority::Background),
             disk,
             gauge,
+            saturation: Default::default(),
+            cores: threads as u32,
             view: view.clone(),
             metrics: metrics.clone(),
             waiting: HashMap::new(),

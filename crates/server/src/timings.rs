@@ -55,3 +55,9 @@ pub(crate) const COMPLAIN_EVERY: Duration = Duration::from_secs(30);
 
 /// How long a probe waits for the disk to be checked. Metrics matter most when the disk hangs.
 pub(crate) const DISK_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
+/// How often the disk's room, stolen time and saturation are measured. They change slowly.
+pub(crate) const MEASURE_MACHINE_EVERY: Duration = Duration::from_millis(500);
+/// How often memory is measured. A load can add to it far faster.
+pub(crate) const MEASURE_MEMORY_EVERY: Duration = Duration::from_millis(100);
+/// Saturation is averaged over about this long, so that one epoch's burst does not count.
+pub(crate) const SATURATION_MEMORY: Duration = Duration::from_secs(5);

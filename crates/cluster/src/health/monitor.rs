@@ -13,7 +13,7 @@ use crate::context::{Context, Waiter};
 use crate::execution::Runtime;
 use crate::overlay::Aggregator;
 use crate::placement::{Cause, Plan};
-use crate::protocol::{Backpressure, Body, Heartbeat, HeartbeatReply};
+use crate::protocol::{Backpressure, Body, Heartbeat, HeartbeatReply, Resource};
 
 /// So much input that is waiting to be stored can fill a link's queue.
 const FLOOD_BYTES: usize = 64 << 10;
@@ -36,6 +36,8 @@ pub(crate) struct Monitor {
     /// What the driver has said of the disk. Its room is unlimited until then.
     pub free_disk: Option<u64>,
     pub has_quarantine: bool,
+    /// What the driver has said is nearly always busy.
+    pub saturated: Vec<Resource>,
 }
 
 impl Monitor {
@@ -108,6 +110,7 @@ impl Monitor {
                 free_disk: self.free_disk.unwrap_or(u64::MAX),
                 memory: cx.memory_status(),
                 has_quarantine: self.has_quarantine,
+                saturated: self.saturated.clone(),
                 mismatch: announcer.mismatch,
                 poll_answer: announcer.answer_poll(cx),
             };

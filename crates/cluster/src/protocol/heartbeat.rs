@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_ledger::{Build, Incarnation, NodeId, State};
 use tidewater_progress::{Epoch, Generation};
 
-use super::{Backpressure, MemoryStatus, Signals};
+use super::{Backpressure, Bottleneck, MemoryStatus, Resource, Signals};
 
 /// How one node is doing.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -29,6 +29,7 @@ pub(crate) struct Heartbeat {
     pub memory: MemoryStatus,
     /// Its data folder has a quarantined copy that no operator has taken away.
     pub has_quarantine: bool,
+    pub saturated: Vec<Resource>,
     /// An epoch for which this node has seen two different digests.
     pub mismatch: Option<Epoch>,
     pub poll_answer: Option<PollAnswer>,
@@ -93,6 +94,7 @@ pub(crate) struct HeartbeatReply {
     pub mismatch: Option<Epoch>,
     /// The nodes that have a quarantined copy.
     pub quarantined: Vec<NodeId>,
+    pub bottlenecks: Vec<Bottleneck>,
     /// What the root says of a stalled epoch.
     pub blocker: Option<Blocker>,
 }

@@ -4,6 +4,7 @@
 //! (heartbeats, pings, questions) or repaired by one that is (announcements).
 
 mod announcements;
+mod bottleneck;
 mod chain;
 mod heartbeat;
 mod lane;
@@ -15,6 +16,7 @@ mod signals;
 
 pub use self::announcements::{Announcement, Announcements, Timing};
 pub(crate) use self::announcements::{summary_of, worker_memory_of};
+pub use self::bottleneck::{Bottleneck, Resource};
 pub use self::chain::Chain;
 pub use self::heartbeat::Blocker;
 pub(crate) use self::heartbeat::{Heartbeat, HeartbeatReply, MemberStatus, PollAnswer, Position};

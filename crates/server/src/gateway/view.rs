@@ -3,7 +3,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use tidewater_cluster::{Announcement, Availability, Backpressure, ClusterId, NotServing, Unready};
+use tidewater_cluster::{
+    Announcement, Availability, Backpressure, Bottleneck, ClusterId, NotServing, Unready,
+};
 use tidewater_dataflow::{Horizons, Reads};
 use tidewater_ledger::Folder;
 use tidewater_progress::Epoch;
@@ -15,6 +17,7 @@ const KEPT_ANNOUNCEMENTS: usize = 4096;
 #[derive(Default)]
 pub(crate) struct View {
     pub(crate) health: Health,
+    pub(crate) bottlenecks: Vec<Bottleneck>,
     /// The oldest epochs that may be read.
     pub(crate) horizons: Horizons,
     /// Consecutive epochs, each with how long after its close it came, if this node saw both.

@@ -18,7 +18,7 @@ use super::api::Api;
 use super::connections::Connection;
 use super::extract::{Path, Query};
 use super::upload::{Upload, check_size};
-use crate::gateway::{MAX_BODY_BYTES, Turn, overloaded};
+use crate::gateway::{MAX_BODY_BYTES, Turn};
 use crate::job::Parse;
 use crate::problem::{Code, Outcome, Problem};
 use crate::rows::{Format, Records};
@@ -128,12 +128,16 @@ async fn admit(api: &Api, producer: &str, bytes: Option<usize>) -> Result<(), Pr
         caught_up(api).await;
     };
     let has_room = timeout(ADMISSION_TIMEOUT, room).await.is_ok();
-    let health = api.gateway.view.borrow().health;
-    match health.backpressure {
-        Some(why) if !has_room || !health.is_behind => Err(Failure::Backpressure(why).into()),
-        _ if has_room => Ok(()),
-        _ => Err(overloaded("batches")),
-    }
+    let view = api.gateway.view.borrow();
+    let why = match view.health.backpressure {
+        Some(why) if !has_room || !view.health.is_behind => why.to_string(),
+        _ if has_room => return Ok(()),
+        _ => {
+            "input is coming faster than it can be stored; send the batch again shortly".to_owned()
+        }
+    };
+    let causes = String::from_iter(view.bottlenecks.iter().map(|it| format!(" ({it})")));
+    Err(Problem::new(Code::Overloaded, why + &causes))
 }
 
 /// Waits while the job is too far behind to be given more input.

@@ -55,6 +55,8 @@ pub(super) struct Status {
     unreadable_blobs: u64,
     /// Why input is being refused, if it is.
     refusing_input: Option<String>,
+    /// The resources that are nearly always busy on some node, and so limit the cluster.
+    bottlenecks: Vec<Bottleneck>,
     /// Whatever needs an operator, though the cluster carries on for now.
     warning: Option<String>,
     checkpoint: Option<Checkpoint>,
@@ -110,6 +112,19 @@ struct Holdup {
     epoch: u64,
     reason: String,
     nodes: Vec<u32>,
+}
+
+/// A resource that has been nearly always busy, for several seconds, on some nodes.
+#[derive(Serialize, ToSchema)]
+struct Bottleneck {
+    /// `network`, `disk` or `cpu`.
+    resource: &'static str,
+    /// On how many nodes.
+    count: u32,
+    /// The first 16 of them.
+    nodes: Vec<u32>,
+    /// The same in words.
+    description: String,
 }
 
 /// The latest durable checkpoint.
@@ -185,6 +200,12 @@ fn describe(api: &Api, status: cluster::Status) -> Status {
         reason: it.reason,
         nodes: ids(it.nodes),
     };
+    let bottleneck = |it: cluster::Bottleneck| Bottleneck {
+        resource: it.resource.name(),
+        description: it.to_string(),
+        count: it.count,
+        nodes: ids(it.nodes),
+    };
     Status {
         cluster: api.cluster(),
         job: api.job.name.clone(),
@@ -204,6 +225,7 @@ fn describe(api: &Api, status: cluster::Status) -> Status {
         not_ready: status.unready.map(|why| why.to_string()),
         unreadable_blobs: status.unreadable_blobs,
         refusing_input,
+        bottlenecks: status.bottlenecks.into_iter().map(bottleneck).collect(),
         warning,
         checkpoint: status.checkpoint.map(|it| Checkpoint { epoch: it.epoch.0, bytes: it.bytes }),
         checkpointing: status.checkpointing.map(|epoch| epoch.0),

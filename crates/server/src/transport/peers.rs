@@ -130,7 +130,6 @@ impl Transport {
 
     /// For how long, in all, the median connection has had bytes that its congestion window held
     /// back. The network is this node's limit while that grows about as fast as time passes.
-    #[allow(dead_code, reason = "status does not name the limiting resource yet")]
     pub(crate) fn time_limited_by_network(&self) -> Duration {
         let connected = self.peers[..self.addresses.len()].iter().filter_map(Peer::time_held_back);
         let mut times: Vec<_> = connected.collect();

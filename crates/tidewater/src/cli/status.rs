@@ -35,10 +35,16 @@ struct Summary {
     node: u32,
     not_ready: Option<String>,
     refusing_input: Option<String>,
+    bottlenecks: Vec<Bottleneck>,
     warning: Option<String>,
     resizing: Option<String>,
     checkpoint: Option<Checkpoint>,
     memory: Memory,
+}
+
+#[derive(Deserialize)]
+struct Bottleneck {
+    description: String,
 }
 
 #[derive(Deserialize)]
@@ -104,6 +110,9 @@ impl Summary {
         self.print_build(out)?;
         if let Some(why) = &self.refusing_input {
             writeln!(out, "Input is being refused: {why}")?;
+        }
+        for Bottleneck { description } in &self.bottlenecks {
+            writeln!(out, "At present {description}.")?;
         }
         if let Some(why) = self.not_ready.as_ref().filter(|_| self.not_ready != self.refusing_input)
         {
