@@ -106,8 +106,8 @@ fn stalled_uploads_shut_no_batch_out() {
     assert!(replies.starts_with(b"HTTP/1.1 429"), "{}", String::from_utf8_lossy(&replies));
 }
 
-/// How many rows of each of the two tests below have been read.
-static ROWS_READ: [AtomicU64; 2] = [const { AtomicU64::new(0) }; 2];
+/// How many rows of each of the three tests below have been read.
+static ROWS_READ: [AtomicU64; 3] = [const { AtomicU64::new(0) }; 3];
 const ROWS: u64 = 20_000;
 
 /// A row that takes a millisecond to read. Its value says which test it belongs to.
@@ -151,4 +151,34 @@ fn decoding_stops_when_the_node_does() {
     let (cluster, _socket) = start_decoding(1);
     cluster.stop();
     assert!(ROWS_READ[1].load(SeqCst) < ROWS);
+}
+
+#[test]
+fn more_of_a_backfill_is_refused_unread_while_a_live_producer_gets_through() {
+    let job = Job::new("slow", |scope| drop(scope.input::<Slow>("n"))).input::<Slow>("n");
+    let (_cluster, address) = start(&job);
+    // Each takes over a minute to decode. Two fill the node's window, and the third its queue.
+    let body = format!("n\n{}", format!("{:0160}\n", 2).repeat(64_000));
+    let _backfill = [(); 3].map(|()| put(&address, &body, 0));
+    let offer = format!("http://{address}/v1/admission?producer=p&bytes={}", body.len());
+    wait_until("the queue is full", || http().get(&offer).send().unwrap().status() == 429);
+
+    let mut socket = TcpStream::connect(&address).unwrap();
+    let head =
+        "PUT /v1/inputs/n/batches/p/1 HTTP/1.1\r\ncontent-type: text/csv\r\nconnection: close";
+    write!(socket, "{head}\r\nexpect: 100-continue\r\ncontent-length: 9999999\r\n\r\n").unwrap();
+    let reply = std::io::read_to_string(socket).unwrap();
+    assert!(reply.starts_with("HTTP/1.1 429"), "{reply}");
+    for part in
+        ["retry-after: 1", "tidewater-busy: true", "faster than it can be stored", "refused"]
+    {
+        assert!(reply.contains(part), "{reply}");
+    }
+
+    let live = http().put(format!("http://{address}/v1/inputs/n/batches/live/0"));
+    assert_eq!(
+        live.header("content-type", "text/csv").body("n\n2\n").send().unwrap().status(),
+        200
+    );
+    assert!(ROWS_READ[2].load(SeqCst) < 64_000, "the live batch waited for the backfill");
 }
