@@ -179,22 +179,44 @@ impl Leader {
         let is_saving = cx.state().pending_checkpoint().is_some();
         let cannot_checkpoint = !is_saving && space.slack(cx, announcer).is_none();
         let backpressure = admission::verdict(cx, detector, space, cannot_checkpoint, &nodes);
-        let is_recovering = |record| detector.find_member(record, |it| it.is_recovering).is_some();
         let quarantined = detector.heartbeats().filter(|(_, heartbeat)| heartbeat.has_quarantine);
         let saturated = detector.heartbeats().map(|(node, it)| (node, it.saturated.as_slice()));
         HeartbeatReply {
             backpressure,
             cannot_checkpoint,
             // On full disks, it is input that waits for the seal.
-            delays_sealing: is_saving
-                && backpressure != Some(Backpressure::Disk)
-                && cx.generations().any(is_recovering),
+            delays_sealing: backpressure != Some(Backpressure::Disk)
+                && self.delays_sealing(cx, announcer),
             congested,
             mismatch: detector.heartbeats().find_map(|(_, heartbeat)| heartbeat.mismatch),
             quarantined: quarantined.map(|(node, _)| node).collect(),
             bottlenecks: Bottleneck::among(&Vec::from_iter(saturated)),
             blocker: detector.blocker(cx),
         }
+    }
+
+    /// Whether sealing should wait for a replica, which would otherwise have to start again. A client
+    /// is waiting for a bulk load, so that waits only for one that has nearly done it too.
+    fn delays_sealing(&self, cx: &Context, announcer: &Announcer) -> bool {
+        let Some(cut) = cx.state().pending_checkpoint().map(|pending| pending.cut()) else {
+            return false;
+        };
+        let is_worth_it = |record| {
+            let is_recovering = self.detector.find_member(record, |it| it.is_recovering).is_some();
+            match cx.state().unsaved_bulk_load() {
+                Some(_) => {
+                    !is_recovering
+                        && self.detector.find_member(record, |it| it.is_working).is_some()
+                }
+                None => is_recovering,
+            }
+        };
+        // If data is unreadable, this checkpoint may be the only way past it.
+        cx.state().unreadable_blobs() == 0
+            && cx
+                .generations()
+                .filter(|it| announcer.unfinished_in(it) <= cut.epoch)
+                .any(is_worth_it)
     }
 
     fn note_pending(&mut self, cx: &Context, change: Option<&Change>) {

@@ -154,9 +154,10 @@ pub(crate) const SHORTEST_QUEUE: Duration = millis(40);
 pub(crate) const LONGEST_RESTORE: Duration = seconds(10);
 /// How long a replica waits for an older one to restore. One early is better than both late.
 pub(crate) const HEAD_START: Duration = seconds(20);
-/// How long sealing, which trims the ledger, waits for a replica that is behind and not recovering.
+/// How long sealing, which trims the ledger, waits for a replica that is behind and not recovering,
+/// and the longest that a bulk load waits for one.
 pub(crate) const WAIT_FOR_REPLICAS: Duration = seconds(60);
-/// How long it waits for any replica behind a bulk load, whose announcement waits too.
+/// How long a bulk load, whose announcement waits too, waits for a replica that is not at work on it.
 pub(crate) const BULK_LOAD_WAIT_FOR_REPLICAS: Duration = seconds(10);
 /// A bulk load is announced unsaved once a member has stored nothing for at least this long.
 pub(crate) const BULK_LOAD_SAVE_TIMEOUT: Duration = seconds(15);

@@ -244,16 +244,20 @@ impl Saver {
     }
 
     /// The root's last duty. Without the summary the checkpoint cannot be sealed, so holding it back
-    /// also keeps the ledger from trimming what a slower replica has yet to read. If that one
-    /// `is_recovering`, it would have to start again, and on slow links might never finish.
+    /// also keeps the ledger from trimming what a slower replica has yet to read. It waits
+    /// longer if it `is_delayed` by one that is making progress, which on slow links might never finish
+    /// if it had to start again each time.
     pub fn summarize(
         &mut self,
         cx: &mut Context,
         announcer: &Announcer,
         withheld: &[Announcement],
-        is_recovering: bool,
+        is_delayed: bool,
     ) {
-        if is_recovering && self.urgent_until.is_zero() {
+        if is_delayed && self.timeout.is_some() {
+            self.waits_until =
+                (cx.now + BULK_LOAD_WAIT_FOR_REPLICAS).min(self.began_at + WAIT_FOR_REPLICAS);
+        } else if is_delayed && self.urgent_until.is_zero() {
             self.waits_until = cx.now + WAIT_FOR_REPLICAS;
         }
         if self.summary.is_some() || !self.unsaved.is_empty() || cx.now < self.not_before {

@@ -391,6 +391,7 @@ impl Runtime {
             cannot_read: self.cannot_read(cx),
             cannot_save: self.saver.as_ref().is_some_and(|saver| saver.is_stuck(cx)),
             is_recovering: self.is_recovering(cx),
+            is_working: self.awaited_read.0.is_some() || self.handle.engine.busy_workers() > 0,
             bytes_per_second: self.bytes_per_second,
             blocker: (self.rank == Rank(0) && self.is_stalled(cx)).then(|| self.blocker()),
         }

@@ -48,6 +48,8 @@ pub(crate) struct MemberStatus {
     pub generation: Generation,
     /// It is restoring or replaying, and making progress.
     pub is_recovering: bool,
+    /// It is reading or computing something just now.
+    pub is_working: bool,
     pub congested: bool,
     /// What it still had to read was trimmed, so its generation can never catch up.
     pub overtaken: bool,
@@ -86,7 +88,7 @@ pub(crate) struct HeartbeatReply {
     pub backpressure: Option<Backpressure>,
     /// The disks have no room for a checkpoint.
     pub cannot_checkpoint: bool,
-    /// A replica is recovering from what the pending checkpoint would trim.
+    /// A replica is making progress with what the pending checkpoint would trim.
     pub delays_sealing: bool,
     /// The generations with a congested member, which are to be fed gently.
     pub congested: Vec<Generation>,
