@@ -188,11 +188,9 @@ pub(crate) const RECEIPT_DELAY: Duration = millis(50);
 /// The least time between two urgent bundles: about one hop.
 pub(crate) const URGENT_GAP: Duration = millis(2);
 /// A dead relay must be got round, there and back, within an election's timeout.
-pub(crate) const URGENT_RECEIPT_TIMEOUT: Duration = millis(300);
+pub(crate) const RECEIPT_TIMEOUT: Duration = millis(300);
 /// Nobody waits for one bulk message, so those gather for longer.
 pub(crate) const BULK_GAP: Duration = millis(20);
-/// Bulk bundles yield to everything else on their way.
-pub(crate) const BULK_RECEIPT_TIMEOUT: Duration = seconds(1);
 /// If many neighbours have lately been given up on and then answered, all are overloaded. Going round
 /// them would add copies and connections to the load, so each such neighbour buys the rest this long.
 pub(crate) const SLACK_PER_LATE_NEIGHBOUR: Duration = millis(150);

@@ -1,29 +1,18 @@
 //! The way to one neighbour: which envelopes share a bundle, and whether bundles get there.
+//!
+//! Only a control bundle whose receipt is overdue makes the neighbour silent, and only its envelopes are
+//! sent again. Any other is as likely to be queued as lost, and dear to send twice. If its receipt is
+//! overdue, an empty control bundle is sent to find out.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use tidewater_ledger::{MAX_NODES, Urgency};
+use tidewater_ledger::{MAX_NODES, NodeId};
 
-use crate::protocol::{Bundle, Envelope};
-use crate::timing::{
-    BULK_GAP, BULK_RECEIPT_TIMEOUT, RECEIPT_DELAY, URGENT_GAP, URGENT_RECEIPT_TIMEOUT,
-};
+use crate::protocol::{Bundle, Envelope, Lane};
+use crate::timing::{BULK_GAP, RECEIPT_DELAY, RECEIPT_TIMEOUT, URGENT_GAP};
 
 const MAX_OVERDUE: usize = 32;
-
-/// How the envelopes of one urgency are sent.
-struct Policy {
-    /// The least time between two bundles, unless they are full. An envelope after a pause goes at once.
-    gap: Duration,
-    full_bytes: usize,
-    /// How long a receipt may take.
-    timeout: Duration,
-}
-
-const URGENT: Policy =
-    Policy { gap: URGENT_GAP, full_bytes: 32 << 10, timeout: URGENT_RECEIPT_TIMEOUT };
-const BULK: Policy = Policy { gap: BULK_GAP, full_bytes: 256 << 10, timeout: BULK_RECEIPT_TIMEOUT };
 
 #[derive(Default)]
 struct Queue {
@@ -33,9 +22,9 @@ struct Queue {
 
 /// A bundle that awaits its receipt.
 struct Unconfirmed {
+    lane: Lane,
     number: u64,
     deadline: Duration,
-    /// Only urgent ones are kept. Bulk is as likely to be queued as lost, and dear to send twice.
     envelopes: Vec<Envelope>,
 }
 
@@ -43,14 +32,14 @@ struct Unconfirmed {
 pub(super) struct Hop {
     /// For when the overlay has it down.
     pub on_agenda: Option<Duration>,
-    urgent: Queue,
-    bulk: Queue,
+    /// By lane.
+    queues: [Queue; Lane::ALL.len()],
     last_number: u64,
     unconfirmed: Vec<Unconfirmed>,
     is_silent: bool,
     /// Some of the bundles that have been given up on.
     overdue: Vec<u64>,
-    /// Whether to send a bundle even with no envelopes, to see if the silence is over.
+    /// Whether to send a control bundle even with no envelopes, to see if the neighbour is there.
     must_test: bool,
     receipts: Vec<u64>,
     receipts_due: Option<Duration>,
@@ -61,11 +50,16 @@ impl Queue {
         (!self.envelopes.is_empty()).then_some(self.not_before)
     }
 
-    /// One bundle's worth, if it is time.
-    fn take(&mut self, policy: &Policy, now: Duration) -> Option<Vec<Envelope>> {
+    /// One bundle's worth, if it is time. Bundles are a gap apart unless they are full, so an
+    /// envelope after a pause goes at once.
+    fn take(&mut self, lane: Lane, now: Duration) -> Option<Vec<Envelope>> {
+        let (gap, full_bytes) = match lane {
+            Lane::Bulk => (BULK_GAP, 256 << 10),
+            _ => (URGENT_GAP, 32 << 10),
+        };
         self.due().filter(|&due| due <= now)?;
         let (mut envelopes, mut bytes) = (Vec::new(), 0);
-        while bytes < policy.full_bytes
+        while bytes < full_bytes
             && let Some(envelope) = self.envelopes.pop_front()
         {
             bytes += envelope.size();
@@ -73,7 +67,7 @@ impl Queue {
         }
         if self.envelopes.is_empty() {
             // Afresh, so that a burst does not leave every hop holding memory.
-            *self = Queue { envelopes: VecDeque::new(), not_before: now + policy.gap };
+            *self = Queue { envelopes: VecDeque::new(), not_before: now + gap };
         }
         Some(envelopes)
     }
@@ -91,11 +85,14 @@ impl Hop {
         !self.is_silent
     }
 
-    pub fn queue(&mut self, envelope: Envelope, urgency: Urgency) {
-        match urgency {
-            Urgency::Urgent => self.urgent.envelopes.push_back(envelope),
-            Urgency::Bulk => self.bulk.envelopes.push_back(envelope),
-        }
+    pub fn queue(&mut self, envelope: Envelope, lane: Lane) {
+        self.queues[lane as usize].envelopes.push_back(envelope);
+    }
+
+    /// Forgets the envelopes from `sender`, whether they wait to be sent or to be sent again.
+    pub fn drop_from(&mut self, sender: NodeId) {
+        self.queues.iter_mut().for_each(|queue| queue.envelopes.retain(|it| it.from != sender));
+        self.unconfirmed.iter_mut().for_each(|sent| sent.envelopes.retain(|it| it.from != sender));
     }
 
     /// Whether `bundle` shows that the neighbour was not gone when it was given up on, but late.
@@ -116,50 +113,56 @@ impl Hop {
         envelopes
     }
 
-    /// If a receipt is overdue, finds the neighbour silent, and returns the urgent envelopes that it
+    /// If a receipt is overdue, finds the neighbour silent, and returns the envelopes that it
     /// has not confirmed.
     pub fn give_up(&mut self, now: Duration) -> Vec<Envelope> {
+        let queued = self
+            .unconfirmed
+            .extract_if(.., |sent| sent.lane != Lane::Control && now >= sent.deadline);
+        if queued.count() > 0 {
+            self.must_test |= self.unconfirmed.iter().all(|sent| sent.lane != Lane::Control);
+        }
         if self.unconfirmed.iter().all(|sent| now < sent.deadline) {
             return Vec::new();
         }
         if !std::mem::replace(&mut self.is_silent, true) || self.overdue.len() >= MAX_OVERDUE {
             self.overdue.clear();
         }
-        self.overdue.extend(self.unconfirmed.first().map(|sent| sent.number));
+        self.overdue.extend(
+            self.unconfirmed.iter().find(|sent| sent.lane == Lane::Control).map(|sent| sent.number),
+        );
         self.unconfirmed.drain(..).flat_map(|sent| sent.envelopes).collect()
     }
 
     /// The next bundle that is due. Its receipt may take `slack` longer than usual.
     pub fn next_bundle(&mut self, now: Duration, slack: Duration) -> Option<Bundle> {
-        if let Some(envelopes) = self.urgent.take(&URGENT, now).or(self.must_test.then(Vec::new)) {
-            let needs_receipt = std::mem::take(&mut self.must_test) || !envelopes.is_empty();
-            let number = needs_receipt
-                .then(|| self.expect_receipt(now + URGENT.timeout + slack, envelopes.clone()));
-            Some(self.urgent_bundle(number, envelopes))
-        } else if let Some(envelopes) = self.bulk.take(&BULK, now) {
-            // Receipts cannot ride on these, which may be overtaken for a long time.
-            let number = Some(self.expect_receipt(now + BULK.timeout + slack, Vec::new()));
-            Some(Bundle { urgency: Urgency::Bulk, number, receipts: Vec::new(), envelopes })
-        } else {
-            self.receipts_due.filter(|&due| due <= now)?;
-            Some(self.urgent_bundle(None, Vec::new()))
-        }
-    }
-
-    fn expect_receipt(&mut self, deadline: Duration, envelopes: Vec<Envelope>) -> u64 {
-        self.last_number = self.last_number.wrapping_add(1);
-        self.unconfirmed.push(Unconfirmed { number: self.last_number, deadline, envelopes });
-        self.last_number
-    }
-
-    fn urgent_bundle(&mut self, number: Option<u64>, envelopes: Vec<Envelope>) -> Bundle {
-        self.receipts_due = None;
-        let receipts = std::mem::take(&mut self.receipts);
-        Bundle { urgency: Urgency::Urgent, number, receipts, envelopes }
+        let mut due = Lane::ALL
+            .into_iter()
+            .filter_map(|lane| Some((lane, self.queues[lane as usize].take(lane, now)?)));
+        let (lane, envelopes) = match due.next() {
+            Some(due) => due,
+            None if self.must_test || self.receipts_due.is_some_and(|due| due <= now) => {
+                (Lane::Control, Vec::new())
+            }
+            None => return None,
+        };
+        let is_control = lane == Lane::Control;
+        let is_test = is_control && std::mem::take(&mut self.must_test);
+        let number = (is_test || !envelopes.is_empty()).then(|| {
+            self.last_number = self.last_number.wrapping_add(1);
+            let (number, deadline) = (self.last_number, now + RECEIPT_TIMEOUT + slack);
+            let envelopes = if is_control { envelopes.clone() } else { Vec::new() };
+            self.unconfirmed.push(Unconfirmed { lane, number, deadline, envelopes });
+            number
+        });
+        // Receipts ride only on control bundles, since the others may be overtaken for a long time.
+        let has_receipts = is_control && self.receipts_due.take().is_some();
+        let receipts = if has_receipts { std::mem::take(&mut self.receipts) } else { Vec::new() };
+        Some(Bundle { lane, number, receipts, envelopes })
     }
 
     pub fn wake_at(&self) -> Option<Duration> {
-        let timers = [self.urgent.due(), self.bulk.due(), self.receipts_due].into_iter().flatten();
+        let timers = self.queues.iter().filter_map(Queue::due).chain(self.receipts_due);
         timers.chain(self.unconfirmed.iter().map(|it| it.deadline)).min()
     }
 }

@@ -17,11 +17,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidewater_ledger::{Grid, Ledger, NodeId, Urgency};
+use tidewater_ledger::{Grid, Ledger, NodeId};
 
 use super::hop::Hop;
 use crate::driver::Effect;
-use crate::protocol::{Body, Bundle, Envelope, Message, Wire};
+use crate::protocol::{Body, Bundle, Envelope, Lane, Message, Wire};
 use crate::timing::{LATE_NEIGHBOUR_REMEMBERED, MOST_SLACK, SLACK_PER_LATE_NEIGHBOUR};
 
 /// So many neighbours that were given up on, and then answered, are a sign of overload.
@@ -69,15 +69,21 @@ impl Router {
         if !is_sparse && self.hops.is_empty() {
             return effects;
         }
+        let must_drop = effects.iter().any(|effect| matches!(effect, Effect::DropQueued));
         for effect in effects {
             match effect {
-                Effect::Send { to, message: Message(Wire::Direct(body)), urgency }
-                    if is_sparse && !body.tests_a_link() =>
-                {
-                    let envelope = Envelope { from: self.us, to, body };
-                    let mut corners = map.grid().corners(self.us, to);
-                    let relay = corners.clone().find(|&it| map.seems_up(it)).or(corners.next());
-                    self.send(envelope, relay, urgency);
+                Effect::Send { to, message, urgency } if is_sparse => {
+                    match (message.lane(urgency), message.0) {
+                        (lane, Wire::Direct(body)) if !body.tests_a_link() => {
+                            let mut corners = map.grid().corners(self.us, to);
+                            let relay =
+                                corners.clone().find(|&it| map.seems_up(it)).or(corners.next());
+                            self.send(Envelope { from: self.us, to, body }, relay, lane);
+                        }
+                        (_, wire) => {
+                            self.effects.push(Effect::Send { to, message: Message(wire), urgency })
+                        }
+                    }
                 }
                 other => self.effects.push(other),
             }
@@ -87,12 +93,17 @@ impl Router {
         {
             self.attend_to(neighbour, now);
         }
+        if must_drop {
+            // That applies to what has only now been bundled too, and to what might be sent again.
+            self.hops.values_mut().for_each(|hop| hop.drop_from(self.us));
+            self.effects.push(Effect::DropQueued);
+        }
         std::mem::take(&mut self.effects)
     }
 
     /// Does a relay's part, and returns the messages that are for this node, with their senders.
     pub fn receive(&mut self, from: NodeId, bundle: Bundle, now: Duration) -> Vec<(NodeId, Body)> {
-        let urgency = bundle.urgency;
+        let lane = bundle.lane;
         if self.hop(from).was_only_late(&bundle) {
             self.late_neighbours.insert(from, now + LATE_NEIGHBOUR_REMEMBERED);
         }
@@ -101,11 +112,11 @@ impl Router {
             match (envelope.from == self.us, envelope.to == self.us) {
                 (true, true) => {}
                 (false, true) => ours.push((envelope.from, envelope.body)),
-                (true, false) => self.send(envelope, None, urgency),
+                (true, false) => self.send(envelope, None, lane),
                 (false, false) if self.hop(envelope.to).may_take() => {
-                    self.hop(envelope.to).queue(envelope, urgency);
+                    self.hop(envelope.to).queue(envelope, lane);
                 }
-                (false, false) => self.give_back(envelope, urgency),
+                (false, false) => self.give_back(envelope, lane),
             }
         }
         ours
@@ -122,22 +133,26 @@ impl Router {
         self.agenda.first().map_or(Duration::MAX, |&(due, _)| due)
     }
 
-    fn send(&mut self, envelope: Envelope, relay: Option<NodeId>, urgency: Urgency) {
+    fn send(&mut self, envelope: Envelope, relay: Option<NodeId>, lane: Lane) {
         match relay.filter(|&relay| self.hop(relay).may_take()) {
-            Some(relay) => self.hop(relay).queue(envelope, urgency),
+            Some(relay) => self.hop(relay).queue(envelope, lane),
             None => {
                 let Envelope { to, body, .. } = envelope;
-                self.effects.push(Effect::Send { to, message: body.into(), urgency });
+                self.effects.push(Effect::Send {
+                    to,
+                    message: body.into(),
+                    urgency: lane.urgency(),
+                });
             }
         }
     }
 
     /// Returns an envelope that its next hop would not take to its sender, which may be this node.
-    fn give_back(&mut self, envelope: Envelope, urgency: Urgency) {
+    fn give_back(&mut self, envelope: Envelope, lane: Lane) {
         if envelope.from == self.us {
-            self.send(envelope, None, urgency);
+            self.send(envelope, None, lane);
         } else {
-            self.hop(envelope.from).queue(envelope, urgency);
+            self.hop(envelope.from).queue(envelope, lane);
         }
     }
 
@@ -159,14 +174,14 @@ impl Router {
         let hop = self.hops.get_mut(&to).expect("hops are never dropped");
         let undelivered = hop.give_up(now);
         while let Some(bundle) = hop.next_bundle(now, slack) {
-            let (urgency, message) = (bundle.urgency, Message(Wire::Bundle(bundle)));
+            let (urgency, message) = (bundle.lane.urgency(), Message(Wire::Bundle(bundle)));
             self.effects.push(Effect::Send { to, message, urgency });
         }
         hop.on_agenda = hop.wake_at();
         self.agenda.extend(hop.on_agenda.map(|due| (due, to)));
         // One that was already on its way back is dropped: its sender will miss our receipts.
         for envelope in undelivered.into_iter().filter(|envelope| envelope.from != to) {
-            self.give_back(envelope, Urgency::Urgent);
+            self.give_back(envelope, Lane::Control);
         }
     }
 }

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
+use tidewater_ledger::Urgency;
 use tidewater_progress::Epoch;
 
 use super::*;

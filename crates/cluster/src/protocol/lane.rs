@@ -4,8 +4,11 @@
 //! in the middle of one. Safety rests on neither. But a probe that overtakes its fragment has that
 //! sent twice, and a heartbeat that waits behind fragments makes a busy node look dead.
 
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_ledger::Urgency;
+
 /// The kinds of traffic between nodes, most urgent first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Lane {
     /// Small messages that something is waiting for: votes, commits, pings, questions.
     Control,
@@ -20,4 +23,8 @@ pub enum Lane {
 impl Lane {
     /// All of them, most urgent first.
     pub const ALL: [Lane; 4] = [Lane::Control, Lane::Dataflow, Lane::Payload, Lane::Bulk];
+
+    pub(crate) fn urgency(self) -> Urgency {
+        if self == Lane::Bulk { Urgency::Bulk } else { Urgency::Urgent }
+    }
 }

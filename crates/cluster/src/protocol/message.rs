@@ -73,7 +73,8 @@ pub(crate) struct Envelope {
 /// What one neighbour sends another.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Bundle {
-    pub urgency: Urgency,
+    /// That of all its envelopes.
+    pub lane: Lane,
     /// For its receipt, if it needs one.
     pub number: Option<u64>,
     pub receipts: Vec<u64>,
@@ -91,6 +92,9 @@ impl Message {
 
     /// The lane that it belongs in.
     pub fn lane(&self, urgency: Urgency) -> Lane {
+        if let Wire::Bundle(bundle) = &self.0 {
+            return bundle.lane;
+        }
         let is_payload = self.for_ledger().is_some_and(ledger::Message::is_payload);
         match urgency {
             Urgency::Bulk => Lane::Bulk,
