@@ -305,6 +305,12 @@ impl Node {
         self.monitor.set_stolen_time(percent);
     }
 
+    /// So many more bytes have come of a client's batch that is taking long to arrive. Uploads can
+    /// fill this node's link before any is submitted, and it must not pass for a slow node.
+    pub fn upload_is_late(&mut self, bytes: usize, now: Duration) {
+        self.monitor.upload_is_late(bytes, now);
+    }
+
     /// The task of an [`Effect::Run`] has finished.
     pub fn task_done(&mut self, done: TaskDone, now: Duration) {
         self.cx.now = now;

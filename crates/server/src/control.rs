@@ -111,6 +111,7 @@ impl Control {
                     Event::Disk(id, result) => self.node.disk_done(id, result, now),
                     Event::DiskAltered => self.node.suspect_disk(),
                     Event::Patrol(reply) => self.patrol(Some(reply)),
+                    Event::LateUpload(bytes) => self.node.upload_is_late(bytes, now),
                     Event::Task(done) => self.node.task_done(done, now),
                     Event::Completed => {}
                     Event::Request(request, reply) => {

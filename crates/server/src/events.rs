@@ -37,6 +37,8 @@ pub(crate) enum Event {
     DiskAltered,
     /// Asks for those files to be looked at now.
     Patrol(oneshot::Sender<()>),
+    /// So many more bytes have come of a body that is late.
+    LateUpload(usize),
     Task(TaskDone),
     /// The engine has completed an epoch.
     Completed,

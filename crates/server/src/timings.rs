@@ -7,6 +7,8 @@ use std::time::Duration;
 /// A client that sends nothing, or reads nothing, for this long is cut off. One that makes any
 /// progress is not.
 pub(crate) const CLIENT_IDLE: Duration = Duration::from_secs(30);
+/// A body that has been arriving for this long is held up by a link, which may be this node's own.
+pub(crate) const LATE_UPLOAD: Duration = Duration::from_millis(250);
 /// How long a batch should take to be stored when batches are queueing. It is far above a healthy
 /// round trip and sync, so that the slowest resource is kept busy, and it is the usual epoch.
 pub(crate) const STORE_TARGET: Duration = Duration::from_secs(1);
@@ -44,6 +46,9 @@ pub(crate) const PEER_SILENCE: Duration = Duration::from_secs(2);
 pub(crate) const URGENT_QUEUE_TARGET: Duration = Duration::from_millis(30);
 /// The same for checkpoints and repair. Each of an epoch's dozens of hops may wait this long.
 pub(crate) const BULK_QUEUE_TARGET: Duration = Duration::from_millis(8);
+/// The queue at which a lane gives up even its share of what a node may always send. The queues of
+/// all three lanes together are then well within an election timeout.
+pub(crate) const LONGEST_QUEUE: Duration = Duration::from_millis(200);
 /// After this long, or twice that, a connection's quickest round trip is measured afresh.
 pub(crate) const PATH_MEMORY: Duration = Duration::from_secs(10);
 /// How much longer that may have become. It is also the most queue that can pass for distance.

@@ -14,6 +14,7 @@ use crate::execution::Runtime;
 use crate::overlay::Aggregator;
 use crate::placement::{Cause, Plan};
 use crate::protocol::{Backpressure, Body, Heartbeat, HeartbeatReply, Resource};
+use crate::timing::SIGNALS_REMEMBERED;
 
 /// So much input that is waiting to be stored can fill a link's queue.
 const FLOOD_BYTES: usize = 64 << 10;
@@ -29,6 +30,8 @@ pub(crate) struct Monitor {
     news_until: Duration,
     /// Until when this node's last failure to store a batch counts as recent.
     failing_until: Duration,
+    /// The bytes of late uploads that have come since this time.
+    late_uploads: (usize, Duration),
     /// Both are kept in case this node comes to lead. `refusals` says when each node last refused a
     /// connection.
     pub damping: FlapDamping,
@@ -47,6 +50,13 @@ impl Monitor {
 
     pub fn set_stolen_time(&mut self, percent: u8) {
         self.meter.stolen_percent = percent;
+    }
+
+    pub fn upload_is_late(&mut self, bytes: usize, now: Duration) {
+        if now >= self.late_uploads.1 + SIGNALS_REMEMBERED {
+            self.late_uploads = (0, now);
+        }
+        self.late_uploads.0 += bytes;
     }
 
     pub fn failed_to_store(&mut self, cx: &Context) {
@@ -106,7 +116,7 @@ impl Monitor {
                 wants_another_leader: self.cannot_store(cx.now)
                     && self.prober.hears_more_than_the_leader,
                 signals: self.meter.signals(),
-                is_flooded: is_flooded(cx),
+                is_flooded: self.is_flooded(cx),
                 free_disk: self.free_disk.unwrap_or(u64::MAX),
                 memory: cx.memory_status(),
                 has_quarantine: self.has_quarantine,
@@ -138,14 +148,17 @@ impl Monitor {
         }
     }
 
+    /// Whether producers are offering this node more than its link can carry, or the cluster can
+    /// store, in good time.
+    fn is_flooded(&self, cx: &Context) -> bool {
+        let is_late = |waiter: &Waiter| matches!(*waiter, Waiter::Submit(_, at) if cx.now > at + cx.config.latency_target);
+        let (uploaded, since) = self.late_uploads;
+        (uploaded >= FLOOD_BYTES && cx.now < since + SIGNALS_REMEMBERED)
+            || (cx.ledger.pending_bytes() >= FLOOD_BYTES && cx.waiters.values().any(is_late))
+    }
+
     /// Whether input is being refused for want of disks to put it on.
     fn cannot_store(&self, now: Duration) -> bool {
         self.news.backpressure == Some(Backpressure::Disk) || now < self.failing_until
     }
-}
-
-/// Whether producers are offering this node more than the cluster can store in good time.
-fn is_flooded(cx: &Context) -> bool {
-    let is_late = |waiter: &Waiter| matches!(*waiter, Waiter::Submit(_, at) if cx.now > at + cx.config.latency_target);
-    cx.ledger.pending_bytes() >= FLOOD_BYTES && cx.waiters.values().any(is_late)
 }

@@ -12,13 +12,16 @@ use tokio::time::timeout;
 use super::api::Api;
 use super::connections::Connection;
 use crate::capacity::{Holder, Lease};
+use crate::events::{Event, Events};
 use crate::gateway::{MAX_BODY_BYTES, overloaded};
 use crate::job::{Parse, compute};
 use crate::problem::{Code, Problem};
 use crate::rows::{Format, Records};
-use crate::timings::CLIENT_IDLE;
+use crate::timings::{CLIENT_IDLE, LATE_UPLOAD};
 
 /// Parsing this much takes about as long as handing it to another thread would.
+/// A client that sends a byte at a time does not wake the control thread for each.
+const LATE_BYTES_PER_EVENT: usize = 8 << 10;
 const PARSE_IN_PLACE_BYTES: usize = 16 << 10;
 
 pub(super) fn check_size(bytes: usize) -> Result<(), Problem> {
@@ -48,7 +51,7 @@ impl Upload {
         // A holder of its own, so that an eviction gets a reply and does not close the connection.
         let sender = Holder::at(connection.holder.address);
         let mut upload = Upload { bytes: Vec::new(), room: api.gateway.limits.upload(&sender) };
-        let read = sender.unless_evicted(upload.fill(body)).await;
+        let read = sender.unless_evicted(upload.fill(body, &api.gateway.events)).await;
         read.ok_or_else(|| overloaded("batches"))??;
         upload.room.set_waiting(false);
         Ok(upload)
@@ -58,8 +61,8 @@ impl Upload {
         self.bytes.len()
     }
 
-    async fn fill(&mut self, body: Body) -> Result<(), Problem> {
-        let mut chunks = body.into_data_stream();
+    async fn fill(&mut self, body: Body, events: &Events) -> Result<(), Problem> {
+        let (mut chunks, began, mut late_bytes) = (body.into_data_stream(), Instant::now(), 0);
         while let Some(chunk) = timeout(CLIENT_IDLE, chunks.next()).await.map_err(|_| too_slow())? {
             let chunk =
                 chunk.map_err(|it| Problem::bad_request(format!("the body broke off: {it}")))?;
@@ -68,6 +71,10 @@ impl Upload {
                 return Err(overloaded("batches"));
             }
             self.bytes.extend_from_slice(&chunk);
+            late_bytes += if began.elapsed() > LATE_UPLOAD { chunk.len() } else { 0 };
+            if late_bytes >= LATE_BYTES_PER_EVENT {
+                events.send(Event::LateUpload(std::mem::take(&mut late_bytes)));
+            }
         }
         Ok(())
     }

@@ -7,7 +7,8 @@
 //! shows how long the queues are. Stretches grow while that is nothing, and shrink while it is over
 //! a target, as in TCP Vegas and LEDBAT. Control messages are never held back.
 //!
-//! A node's connections share one link, so they also share the least that a lane may send.
+//! A node's connections share one link, so they also share a stretch that a lane may send however
+//! its echoes fare, unless they come so late that heartbeats are in danger.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -15,11 +16,14 @@ use std::time::{Duration, Instant};
 
 use tidewater_cluster::Lane;
 
-use crate::timings::{BULK_QUEUE_TARGET, MOST_PATH_GROWTH, PATH_MEMORY, URGENT_QUEUE_TARGET};
+use crate::timings::{
+    BULK_QUEUE_TARGET, LONGEST_QUEUE, MOST_PATH_GROWTH, PATH_MEMORY, URGENT_QUEUE_TARGET,
+};
 
 const MAX_UNANSWERED: usize = 2;
 /// A shorter stretch would cost more in echoes than it saves in waiting.
 const SHORTEST_STRETCH: usize = 4 << 10;
+const FIRST_CEILING: usize = 8 << 10;
 const LONGEST_STRETCH: usize = 4 << 20;
 
 /// Counts the connections that have something to send in one lane. Each holds a clone while it does.
@@ -48,8 +52,10 @@ impl PathDelay {
 
 pub(super) struct Window {
     target: Duration,
-    /// The stretch that the node's busy connections may always divide among themselves.
+    /// The stretch that the node's busy connections may divide among themselves.
     shared_stretch: usize,
+    /// The most of that which this connection has shown that it can carry without a long queue.
+    ceiling: usize,
     /// The stretch that this connection's echoes have earned.
     own_stretch: usize,
     /// Present while the lane has something to send, or waits for an echo.
@@ -75,7 +81,18 @@ impl Window {
             PathDelay { ever: Duration::MAX, recent: [Duration::MAX; 2], period_began: None };
         let (senders, sent, marks, late_since) = Default::default();
         let own_stretch = SHORTEST_STRETCH;
-        Window { target, shared_stretch, own_stretch, senders, sent, marks, path, late_since }
+        let ceiling = if lane == Lane::Control { usize::MAX } else { FIRST_CEILING };
+        Window {
+            target,
+            shared_stretch,
+            ceiling,
+            own_stretch,
+            senders,
+            sent,
+            marks,
+            path,
+            late_since,
+        }
     }
 
     /// Says that the lane has something to send.
@@ -90,7 +107,7 @@ impl Window {
 
     fn stretch(&self) -> usize {
         let senders = self.senders.as_ref().map_or(1, |it| Arc::strong_count(&it.0) - 1);
-        self.own_stretch.max(self.shared_stretch / senders.max(1))
+        self.own_stretch.max(self.ceiling.min(self.shared_stretch / senders.max(1)))
     }
 
     pub(super) fn is_open(&self) -> bool {
@@ -119,6 +136,11 @@ impl Window {
         let took = now - sent_at;
         let path = self.path.update(took, now);
         let allowed = path + path / 2 + self.target;
+        if took > path + LONGEST_QUEUE {
+            self.ceiling = self.stretch().min(self.ceiling) / 2;
+        } else if was_full && took <= path + LONGEST_QUEUE / 2 {
+            self.ceiling = (2 * self.ceiling.max(SHORTEST_STRETCH)).min(self.shared_stretch);
+        }
         if took <= allowed {
             self.late_since = None;
             if was_full && took <= allowed - self.target / 2 {
@@ -175,6 +197,12 @@ mod tests {
                 saturate((Lane::Bulk, 1), bytes_per_second, Duration::from_millis(millis));
             assert!(used > 0.5 && longest < Duration::from_millis(200), "{used}, {longest:?}");
         }
+    }
+
+    #[test]
+    fn one_connection_on_a_very_slow_link_leaves_room_for_a_heartbeat() {
+        let (used, longest) = saturate((Lane::Payload, 1), 200e3, Duration::from_millis(2));
+        assert!(used > 0.9 && longest < Duration::from_millis(400), "{used}, {longest:?}");
     }
 
     #[test]

@@ -174,6 +174,7 @@ impl Simulation {
             }
             Input::Task(task) => process.node.task_done(task.run(), local),
             Input::DiskProgress => process.node.disk_progressed(local),
+            Input::LateUpload(bytes) => process.node.upload_is_late(bytes, local),
             Input::WorkersFree => process.are_workers_busy = false,
             Input::Call(call) => {
                 let (change, workers) =

@@ -60,6 +60,8 @@ pub enum Input {
     Disk(DiskId),
     /// The disk has finished part of a long write.
     DiskProgress,
+    /// So many bytes have come of a batch that is taking long to arrive.
+    LateUpload(usize),
     Task(Box<Task>),
     /// The processor has done the work of the workers' last steps.
     WorkersFree,

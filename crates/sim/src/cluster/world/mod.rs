@@ -110,10 +110,11 @@ impl World {
 
     /// Moves time on to the next event, unless that comes after `limit`.
     pub fn next_event(&mut self, limit: Duration) -> Option<Event> {
-        if let Some(resources) = &mut self.resources {
-            resources.start_slices(&mut self.events);
-        }
-        self.events.next_until(limit)
+        let Some(resources) = &mut self.resources else { return self.events.next_until(limit) };
+        resources.start_slices(&mut self.events);
+        let event = self.events.next_until(limit);
+        resources.set_time(self.events.now());
+        event
     }
 
     pub fn process(&mut self, id: NodeId) -> &mut Process {
@@ -356,6 +357,7 @@ impl World {
             Some(Served::Disk(id, requests)) => {
                 requests.into_iter().for_each(|it| self.sync(id, it))
             }
+            Some(Served::LateUpload(id, bytes)) => return Some((id, Input::LateUpload(bytes))),
             Some(Served::PartOfAWrite(id)) => return Some((id, Input::DiskProgress)),
             None => {}
         }

@@ -2,29 +2,37 @@
 //!
 //! Messages wait in lanes, and leave them as frames, the most urgent lane first. A frame that has
 //! left its lane is in the socket or the network, where nothing can overtake it, so each lane has a
-//! congestion window that limits its bytes in flight. These are the smallest windows that the
-//! transport uses. It grows them only to cover the round trip, which costs no window here.
+//! congestion window that limits its bytes in flight. The transport also grows its windows
+//! to cover the round trip. That is left out, since latency takes up no window here.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use tidewater_cluster::{Lane, NodeId};
 
 const SMALLEST_FRAME_BYTES: u64 = 4 << 10;
 const LARGEST_FRAME_BYTES: u64 = 32 << 10;
 
-/// The window of a lane that is busy on this many of the machine's connections.
-fn window(lane: Lane, busy_connections: u64) -> u64 {
-    let shared = match lane {
-        Lane::Control => return u64::MAX,
+/// A window's ceiling is halved when a frame takes longer than this, and doubled when one takes
+/// under half as long.
+const LONGEST_QUEUE: Duration = Duration::from_millis(200);
+const FIRST_CEILING: u64 = 16 << 10;
+
+/// The window that a machine's busy connections divide among themselves.
+fn shared_window(lane: Lane) -> u64 {
+    match lane {
+        Lane::Control => u64::MAX,
         Lane::Dataflow | Lane::Payload => 256 << 10,
         Lane::Bulk => 64 << 10,
-    };
-    (shared / busy_connections.max(1)).max(2 * SMALLEST_FRAME_BYTES)
+    }
 }
 
 /// A piece of a message. The last piece carries the message itself.
 pub struct Frame<Message> {
     lane: Lane,
+    sent_at: Duration,
+    /// The window that it was sent in.
+    window: u64,
     pub bytes: u64,
     pub message: Option<Message>,
 }
@@ -34,6 +42,8 @@ struct Queue<Message> {
     /// Each with the number of its bytes that are still to be sent.
     messages: VecDeque<(u64, Message)>,
     bytes_in_flight: u64,
+    /// The largest that its window may be.
+    ceiling: u64,
 }
 
 pub struct Connections<Message> {
@@ -43,7 +53,8 @@ pub struct Connections<Message> {
 
 impl<Message> Connections<Message> {
     pub fn new(machines: usize) -> Self {
-        let queue = |_| Queue { messages: VecDeque::new(), bytes_in_flight: 0 };
+        let queue =
+            |_| Queue { messages: VecDeque::new(), bytes_in_flight: 0, ceiling: FIRST_CEILING };
         Connections { queues: (0..machines).map(|_| Lane::ALL.map(queue)).collect() }
     }
 
@@ -52,16 +63,17 @@ impl<Message> Connections<Message> {
     }
 
     /// The next frame that may be sent to a peer now, if there is one.
-    pub fn next_frame(&mut self, to: NodeId) -> Option<Frame<Message>> {
-        Lane::ALL.into_iter().find_map(|lane| self.next_frame_in(to, lane))
+    pub fn next_frame(&mut self, to: NodeId, now: Duration) -> Option<Frame<Message>> {
+        Lane::ALL.into_iter().find_map(|lane| self.next_frame_in(to, lane, now))
     }
 
-    fn next_frame_in(&mut self, to: NodeId, lane: Lane) -> Option<Frame<Message>> {
+    fn next_frame_in(&mut self, to: NodeId, lane: Lane, now: Duration) -> Option<Frame<Message>> {
         let left = self.queues[to.index()][lane as usize].messages.front()?.0;
         let is_busy = |queue: &&Queue<_>| !queue.messages.is_empty() || queue.bytes_in_flight > 0;
         let busy = self.queues.iter().map(|lanes| &lanes[lane as usize]).filter(is_busy).count();
-        let (window, queue) =
-            (window(lane, busy as u64), &mut self.queues[to.index()][lane as usize]);
+        let queue = &mut self.queues[to.index()][lane as usize];
+        let ceiling = if lane == Lane::Control { u64::MAX } else { queue.ceiling };
+        let window = (shared_window(lane) / busy as u64).min(ceiling).max(2 * SMALLEST_FRAME_BYTES);
         if queue.bytes_in_flight >= window {
             return None;
         }
@@ -69,12 +81,20 @@ impl<Message> Connections<Message> {
         queue.messages[0].0 -= bytes;
         queue.bytes_in_flight += bytes;
         let message = queue.messages.pop_front_if(|(left, _)| *left == 0).map(|it| it.1);
-        Some(Frame { lane, bytes, message })
+        Some(Frame { lane, sent_at: now, window, bytes, message })
     }
 
     /// Notes that the peer has read a frame.
-    pub fn acknowledge(&mut self, to: NodeId, frame: &Frame<Message>) {
-        self.queues[to.index()][frame.lane as usize].bytes_in_flight -= frame.bytes;
+    pub fn acknowledge(&mut self, to: NodeId, frame: &Frame<Message>, now: Duration) {
+        let queue = &mut self.queues[to.index()][frame.lane as usize];
+        let (took, was_full) = (now - frame.sent_at, queue.bytes_in_flight >= frame.window);
+        queue.bytes_in_flight -= frame.bytes;
+        if took > LONGEST_QUEUE {
+            queue.ceiling = queue.ceiling.min(frame.window) / 2;
+        } else if was_full && took <= LONGEST_QUEUE / 2 {
+            queue.ceiling =
+                (2 * queue.ceiling.max(2 * SMALLEST_FRAME_BYTES)).min(shared_window(frame.lane));
+        }
     }
 
     /// Drops what is in the lanes to a peer, as when the connection breaks.
@@ -96,12 +116,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_vote_overtakes_all_of_a_fragment_but_this_connections_share_of_the_window() {
+    fn a_vote_overtakes_all_of_a_fragment_but_one_window() {
         let mut connections = Connections::new(4);
         (0..4).for_each(|to| connections.push(NodeId(to), Lane::Payload, 16 << 20, "fragment"));
-        let frames = std::iter::from_fn(|| connections.next_frame(NodeId(0)));
-        assert_eq!(frames.map(|frame| frame.bytes).sum::<u64>(), 64 << 10);
+        let frames = std::iter::from_fn(|| connections.next_frame(NodeId(0), Duration::ZERO));
+        assert_eq!(frames.map(|frame| frame.bytes).sum::<u64>(), FIRST_CEILING);
         connections.push(NodeId(0), Lane::Control, 50, "vote");
-        assert_eq!(connections.next_frame(NodeId(0)).unwrap().message, Some("vote"));
+        assert_eq!(
+            connections.next_frame(NodeId(0), Duration::ZERO).unwrap().message,
+            Some("vote")
+        );
     }
 }

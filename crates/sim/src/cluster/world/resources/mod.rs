@@ -31,6 +31,10 @@ const MESSAGE_OVERHEAD_BYTES: u64 = 100;
 /// What a sync writes beyond its data.
 const SYNC_OVERHEAD_BYTES: u64 = 4 << 10;
 
+/// The server tells the node of each such part of a body that has been arriving for this long.
+const BODY_PART_BYTES: u64 = 8 << 10;
+const LATE_UPLOAD: Duration = Duration::from_millis(250);
+
 /// What things cost a processor at full speed, in nanoseconds. A frame's cost is that of both ends.
 const NANOS_PER_FRAME: u64 = 5000;
 const NANOS_PER_FRAME_BYTE: u64 = 1;
@@ -73,6 +77,8 @@ pub enum Served<Packet, Input> {
     Input(NodeId, Input),
     Disk(NodeId, Vec<DiskId>),
     PartOfAWrite(NodeId),
+    /// So many bytes of an upload that is late.
+    LateUpload(NodeId, usize),
 }
 
 enum Job<Packet, Input> {
@@ -80,6 +86,8 @@ enum Job<Packet, Input> {
     Frame(NodeId, NodeId, Frame<Packet>),
     /// With the bytes that are still to be parsed.
     Input(Input, u64),
+    /// With the time at which its upload began.
+    PartOfABody(Duration),
     DiskSlice(Role),
 }
 
@@ -108,6 +116,7 @@ pub struct Resources<Packet, Input> {
     usage: Usage,
     /// The devices that may have a slice to begin.
     touched: Vec<SliceEnd>,
+    now: Duration,
 }
 
 impl<Packet, Input> Resources<Packet, Input> {
@@ -118,8 +127,13 @@ impl<Packet, Input> Resources<Packet, Input> {
             connections: Connections::new(count),
             disk_threads: Default::default(),
         };
-        let (usage, touched) = Default::default();
-        Resources { machines: (0..count).map(machine).collect(), usage, touched }
+        let (usage, touched, now) = Default::default();
+        Resources { machines: (0..count).map(machine).collect(), usage, touched, now }
+    }
+
+    /// Call it before every event.
+    pub fn set_time(&mut self, now: Duration) {
+        self.now = now;
     }
 
     pub fn set_speeds(&mut self, id: NodeId, Speeds { link, disk, processor }: Speeds) {
@@ -142,7 +156,10 @@ impl<Packet, Input> Resources<Packet, Input> {
     /// A client sends a body of this size on a connection of its own, and the server parses it.
     pub fn upload(&mut self, client: usize, to: NodeId, bytes: u64, input: Input) {
         let flow = Flow::new((self.machines.len() + client) as u32);
-        self.push(to, Device::Downlink, flow, bytes, Job::Input(input, bytes));
+        for _ in 0..bytes / BODY_PART_BYTES {
+            self.push(to, Device::Downlink, flow, BODY_PART_BYTES, Job::PartOfABody(self.now));
+        }
+        self.push(to, Device::Downlink, flow, bytes % BODY_PART_BYTES, Job::Input(input, bytes));
     }
 
     /// Runs a task that touches this many bytes.
@@ -202,7 +219,7 @@ impl<Packet, Input> Resources<Packet, Input> {
                 None
             }
             (_, Job::Frame(from, to, frame)) => {
-                self.machines[from.index()].connections.acknowledge(to, &frame);
+                self.machines[from.index()].connections.acknowledge(to, &frame, self.now);
                 self.send_frames(from, to);
                 frame.message.map(|packet| Served::Packet(from, to, packet))
             }
@@ -210,6 +227,8 @@ impl<Packet, Input> Resources<Packet, Input> {
                 self.compute(id, Thread::Http, bytes * NANOS_PER_PARSED_BYTE, input);
                 None
             }
+            (_, Job::PartOfABody(began)) => (self.now > began + LATE_UPLOAD)
+                .then_some(Served::LateUpload(id, BODY_PART_BYTES as usize)),
             (_, Job::Input(input, _)) => Some(Served::Input(id, input)),
             (_, Job::DiskSlice(role)) => {
                 let done = self.machines[id.index()].disk_threads[role as usize].finish_slice();
@@ -245,7 +264,7 @@ impl<Packet, Input> Resources<Packet, Input> {
     }
 
     fn send_frames(&mut self, from: NodeId, to: NodeId) {
-        while let Some(frame) = self.machines[from.index()].connections.next_frame(to) {
+        while let Some(frame) = self.machines[from.index()].connections.next_frame(to, self.now) {
             let flow = Flow::new(to.0);
             self.push(from, Device::Uplink, flow, frame.bytes, Job::Frame(from, to, frame));
         }
