@@ -13,7 +13,7 @@ const ONCE_FAILED: &[(u32, Option<Ending>, &[u64])] = &[
     (2, None, &[38, 2763, 4894]),
     (4, None, &[4544, 8457, 8514]),
     (6, None, &[1086, 1278, 2335, 2474, 2508, 2744, 2950]),
-    (8, None, &[103_912, 120_846, 122_552, 124_001]),
+    (8, None, &[27, 103_912, 120_846, 122_552, 124_001]),
 ];
 
 fn first_seeds(count: u64) -> Arguments {
@@ -133,6 +133,36 @@ fn a_machine_that_is_resumed_from_a_snapshot_stops_and_harms_no_other() {
 fn the_seed_whose_resumed_leader_once_went_unnoticed_passes() {
     let arguments = Arguments { resume: true, edition: Some(8), ..Arguments::default() };
     assert_eq!(run(arguments.scenario(195, None)).violation, None);
+}
+
+#[test]
+fn short_of_network_disk_or_processor_time_the_cluster_is_slower_and_nothing_worse() {
+    let (failures, coverage) = explore(&Arguments { overload: true, ..first_seeds(24) }, None);
+    assert_eq!(failures, []);
+    for what in [
+        "batches of a backfill",
+        "bulk loads",
+        "checkpoints sealed",
+        "minorities lost during a backfill",
+        "refusals",
+    ] {
+        assert!(coverage.runs_with(what) > 0, "no run had any {what}");
+    }
+}
+
+/// `journal/finite-resources.md` tells what each found.
+#[test]
+fn seeds_that_once_failed_with_finite_resources_pass() {
+    let arguments = Arguments { overload: true, edition: Some(8), ..Arguments::default() };
+    [0, 13, 65, 76, 209, 366, 482, 592, 704, 732, 790].par_iter().for_each(|&seed| {
+        assert_eq!(run(arguments.scenario(seed, None)).violation, None, "seed {seed}");
+    });
+}
+
+#[test]
+fn a_seed_gives_the_same_run_every_time_with_finite_resources_too() {
+    let result = || run(Arguments { overload: true, ..Arguments::default() }.scenario(65, None));
+    assert_eq!(result(), result());
 }
 
 #[test]
@@ -263,6 +293,26 @@ mod planted {
             let violation = catch_unwind(|| run(scenario).violation).unwrap_or_default();
             violation.is_some_and(|violation| violation.promise == promise)
         })
+    }
+
+    /// Whether some seed with finite resources passes, and fails with `symptom` once `bug` is planted.
+    fn is_caught_under_overload(bug: Bug, symptom: &str) -> bool {
+        let arguments = Arguments { overload: true, ..Arguments::default() };
+        let violation = |seed, bug| run(arguments.scenario(seed, bug)).violation;
+        (0..100).any(|seed| {
+            violation(seed, Some(bug)).is_some_and(|it| it.detail.starts_with(symptom))
+                && violation(seed, None).is_none()
+        })
+    }
+
+    #[test]
+    fn the_collapse_that_comes_of_treating_late_as_lost_is_caught() {
+        assert!(is_caught_under_overload(Bug::LateIsLost, "waste"));
+    }
+
+    #[test]
+    fn a_deadlock_of_bounded_queues_is_caught() {
+        assert!(is_caught_under_overload(Bug::StopReadingWhenFull, "stall"));
     }
 
     #[test]
