@@ -445,7 +445,7 @@ impl Node {
                     // With no workers to measure, the forecast rests on the ledger alone.
                     self.forecast_memory();
                 }
-                self.monitor.beat(&mut self.cx, &self.announcer, self.runtime.as_ref());
+                self.monitor.send_heartbeat(&mut self.cx, &self.announcer, self.runtime.as_ref());
             }
             self.tick();
             if !self.cx.ledger_is_due && self.cx.loopback.is_empty() {
@@ -513,7 +513,7 @@ impl Node {
         }
         if current.is_some() && current != self.last_leader {
             self.last_leader = current;
-            self.monitor.beat_at_once();
+            self.monitor.hasten_heartbeat();
         }
     }
 

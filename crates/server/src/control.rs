@@ -92,8 +92,8 @@ impl Control {
             self.step()?;
             inspections.drain(..).for_each(|inspection| self.answer(inspection));
 
-            let patience = self.node.wake_at().saturating_sub(self.now());
-            let first = events.recv_timeout(patience.min(MEASURE_MACHINE_EVERY)).ok();
+            let timeout = self.node.wake_at().saturating_sub(self.now());
+            let first = events.recv_timeout(timeout.min(MEASURE_MACHINE_EVERY)).ok();
             if let Some((sent_at, _)) = &first {
                 self.metrics.control_delay.observe(sent_at.elapsed().as_secs_f64());
             }

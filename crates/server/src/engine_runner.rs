@@ -113,9 +113,9 @@ impl Current {
         while self.signals.wait_for_flush(deadline) {
             deadline = self.handle().and_then(|handle| {
                 let flush = handle.engine.flush(started.elapsed());
-                let queue = |(seat, packet)| {
-                    transport.queue(handle.node_of(seat), Lane::Dataflow, packet);
-                    handle.node_of(seat)
+                let queue = |(rank, packet)| {
+                    transport.queue(handle.node_of(rank), Lane::Dataflow, packet);
+                    handle.node_of(rank)
                 };
                 let peers: Vec<NodeId> = flush.packets.into_iter().map(queue).collect();
                 peers.into_iter().for_each(|peer| transport.flush(peer));
@@ -138,9 +138,9 @@ impl Inbox for Current {
                 self.signals.events.send(Event::Message(from, borsh::from_slice(&message)?, room));
             }
         } else if let Some(handle) = self.handle()
-            && let Some(seat) = handle.rank_of(from)
+            && let Some(rank) = handle.rank_of(from)
         {
-            handle.engine.receive(seat, message);
+            handle.engine.receive(rank, message);
         }
         Ok(())
     }

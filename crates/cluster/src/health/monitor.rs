@@ -88,19 +88,24 @@ impl Monitor {
             }
             Body::BypassRelay => {
                 self.aggregator.go_direct(cx.now);
-                self.beat_at_once();
+                self.hasten_heartbeat();
             }
             other => return Some(other),
         }
         None
     }
 
-    pub fn beat_at_once(&mut self) {
+    pub fn hasten_heartbeat(&mut self) {
         self.next_heartbeat = Duration::ZERO;
     }
 
     /// Sends a heartbeat if one is due.
-    pub fn beat(&mut self, cx: &mut Context, announcer: &Announcer, runtime: Option<&Runtime>) {
+    pub fn send_heartbeat(
+        &mut self,
+        cx: &mut Context,
+        announcer: &Announcer,
+        runtime: Option<&Runtime>,
+    ) {
         if cx.now >= self.next_heartbeat
             && cx.wrong_build().is_none()
             && let (Some(leader), Some(incarnation)) = (cx.ledger.leader(), cx.ledger.incarnation())

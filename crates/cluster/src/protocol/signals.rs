@@ -49,7 +49,7 @@ impl Signals {
         Signals::ranked(all, |count| count / 2)
     }
 
-    /// The worst of each signal, once the worst eighth of the nodes are set aside. No more than those
+    /// The worst of each signal, once the worst eighth of the nodes are left out. No more than those
     /// could be relieved, so whatever more nodes share is load, and nobody's fault.
     pub fn baseline(all: &[Signals]) -> Signals {
         Signals::ranked(all, |count| count.saturating_sub(count.div_ceil(8) + 1))

@@ -104,7 +104,7 @@ fn a_bulk_load_whose_checkpoint_does_not_fit_is_announced_without_one() {
 }
 
 #[test]
-fn a_seat_that_can_compute_but_not_store_does_not_hold_a_bulk_load_back_for_ever() {
+fn a_member_that_can_compute_but_not_store_does_not_hold_a_bulk_load_back_for_ever() {
     let mut world = World::new(9, |config| {
         tiny_bulk_loads(config);
         config.replicas = 3;
@@ -113,9 +113,9 @@ fn a_seat_that_can_compute_but_not_store_does_not_hold_a_bulk_load_back_for_ever
     load(&mut world);
     let (leader, status) = (world.leader(0), world.node(0).status());
     let saver = world.node(0).ledger().state().pending_checkpoint().unwrap().cut().generation;
-    let seats = &status.generations.iter().find(|it| it.generation == saver).unwrap().nodes;
-    let victim = seats.iter().find(|node| node.0 != leader).unwrap().0;
-    let others = (0..9).filter(|&node| node != leader && !seats.contains(&NodeId(node)));
+    let members = &status.generations.iter().find(|it| it.generation == saver).unwrap().nodes;
+    let victim = members.iter().find(|node| node.0 != leader).unwrap().0;
+    let others = (0..9).filter(|&node| node != leader && !members.contains(&NodeId(node)));
     world.cuts.extend(others.map(|node| (victim, node)));
     world.run_until(|world| world.node(leader).announcements().latest().is_some());
     assert!(world.node(leader).status().checkpoint.is_none());

@@ -101,3 +101,24 @@ fn checkpoints_on_slow_links_make_no_epoch_late() {
         "late, and new generations: {outcomes:?}"
     );
 }
+
+#[test]
+fn a_restore_that_takes_over_a_minute_is_not_overtaken_by_the_other_replicas_checkpoints() {
+    let mut world = World::running(job::keeping_cargo(), 12, |config| {
+        (config.replicas, config.checkpoints.every_epochs) = (2, 10);
+    });
+    let leader = world.leader(0);
+    load(&mut world, leader, 256);
+    late_epochs(&mut world, leader, 20);
+    // Each of its many small chunks takes a long round trip.
+    world.slow_down((leader + 1) % 12, 1, 347);
+    world.kill_process((leader + 3) % 12);
+    late_epochs(&mut world, leader, 80);
+    assert_eq!(world.generations.len(), 3);
+    assert!(world.node(leader).status().checkpointing.is_some_and(|epoch| epoch.0 < 50));
+
+    world.slow_down((leader + 1) % 12, 1, 1);
+    late_epochs(&mut world, leader, 30);
+    assert_eq!(world.generations.len(), 3);
+    assert!(world.node(leader).status().checkpoint.unwrap().epoch.0 > 80);
+}

@@ -7,6 +7,7 @@ mod job;
 mod memory;
 mod saving;
 mod space;
+mod stragglers;
 mod world;
 
 use std::time::Duration;
@@ -83,7 +84,7 @@ fn losing_any_node_costs_under_five_seconds_and_it_takes_its_share_back() {
         world.start(victim);
         world.finish_epochs(victim, 2);
         look_up(&mut world, victim, Epoch(10));
-        while world.seated(client).len() < 3 {
+        while world.members(client).len() < 3 {
             assert!(world.now - killed_at < seconds(20));
             world.finish_epochs(client, 1);
             world.run_for(seconds(1));
@@ -100,7 +101,7 @@ fn a_node_that_refuses_connections_is_given_up_within_a_second() {
     world.finish_epochs(leader, 2);
     world.kill_process((leader + 1) % 3);
     world.run_for(seconds(1));
-    assert_eq!(world.seated(leader).len(), 2);
+    assert_eq!(world.members(leader).len(), 2);
     world.finish_epochs(leader, 2);
 }
 
@@ -112,7 +113,7 @@ fn a_new_leader_believes_the_refusals_that_came_before_its_election() {
     [old, (old + 1) % 5].into_iter().for_each(|node| world.kill_process(node));
     world.run_until(|world| world.node(client).status().leader.is_some_and(|new| new.0 != old));
     world.run_for(seconds(1));
-    assert_eq!(world.seated(client).len(), 3);
+    assert_eq!(world.members(client).len(), 3);
 }
 
 #[test]
@@ -145,7 +146,7 @@ fn a_leader_with_a_slow_network_makes_way() {
 }
 
 #[test]
-fn after_a_full_restart_no_node_vouches_for_less_than_was_announced() {
+fn after_a_full_restart_no_node_serves_less_than_was_announced() {
     let mut world = World::new(3, frequent_checkpoints);
     world.finish_epochs(0, 20);
     assert!(world.node(0).status().checkpoint.is_some());
@@ -201,7 +202,7 @@ fn a_one_way_cut_between_two_followers_settles_after_one_generation() {
         world.finish_epochs(leader, 1);
         world.run_for(seconds(1));
     }
-    assert_eq!((world.generations.len(), world.seated(leader).len()), (2, 4));
+    assert_eq!((world.generations.len(), world.members(leader).len()), (2, 4));
     for node in followers {
         assert_eq!(world.node(node).announcements().unannounced(), Epoch(40));
     }
@@ -224,13 +225,13 @@ fn a_flapping_node_is_soon_left_out() {
 }
 
 /// Sends an epoch each second for a minute, and returns the nodes that then hold workers.
-fn seated_after_a_minute(world: &mut World, client: u32) -> Vec<u32> {
+fn members_after_a_minute(world: &mut World, client: u32) -> Vec<u32> {
     for _ in 0..60 {
         let next = world.now + seconds(1);
         world.send_epoch(client);
         world.run_until(|world| world.now >= next);
     }
-    world.seated(client)
+    world.members(client)
 }
 
 #[test]
@@ -238,10 +239,10 @@ fn a_node_with_a_slow_network_is_relieved_until_it_is_well() {
     let mut world = World::new(3, |config| config.latency_target = Duration::from_millis(50));
     let leader = world.leader(0);
     world.slow_down((leader + 1) % 3, 1, 47);
-    assert!(!seated_after_a_minute(&mut world, leader).contains(&((leader + 1) % 3)));
+    assert!(!members_after_a_minute(&mut world, leader).contains(&((leader + 1) % 3)));
     assert_eq!(world.generations.len(), 2);
     world.slow_down((leader + 1) % 3, 1, 1);
-    assert_eq!(seated_after_a_minute(&mut world, leader).len(), 3);
+    assert_eq!(members_after_a_minute(&mut world, leader).len(), 3);
 }
 
 #[test]
@@ -251,15 +252,15 @@ fn a_very_slow_network_is_not_left_until_it_stalls_an_epoch() {
     world.finish_epochs(leader, 2);
     world.slow_down((leader + 1) % 5, 1, 47);
     world.run_for(seconds(6));
-    assert!(!world.seated(leader).contains(&((leader + 1) % 5)));
+    assert!(!world.members(leader).contains(&((leader + 1) % 5)));
 }
 
 #[test]
 fn a_node_with_slow_workers_is_relieved_and_seldom_tried_again() {
     let mut world = World::new(3, |_| {});
     world.slow_down(2, 700, 1);
-    seated_after_a_minute(&mut world, 0);
-    assert_eq!(seated_after_a_minute(&mut world, 0), [0, 1]);
+    members_after_a_minute(&mut world, 0);
+    assert_eq!(members_after_a_minute(&mut world, 0), [0, 1]);
     assert!(world.generations.len() <= 4, "{:?}", world.generations);
 }
 
@@ -286,9 +287,9 @@ fn a_starved_machine_is_borne_until_it_has_cost_as_much_as_a_recovery() {
     let leader = world.leader(0);
     world.steal_from((leader + 1) % 5, 60);
     world.slow_down((leader + 1) % 5, 1, 47);
-    assert_eq!(seated_after_a_minute(&mut world, leader).len(), 5);
-    seated_after_a_minute(&mut world, leader);
-    assert_eq!(seated_after_a_minute(&mut world, leader).len(), 4);
+    assert_eq!(members_after_a_minute(&mut world, leader).len(), 5);
+    members_after_a_minute(&mut world, leader);
+    assert_eq!(members_after_a_minute(&mut world, leader).len(), 4);
 }
 
 #[test]
@@ -297,9 +298,9 @@ fn a_node_is_taken_back_even_if_the_others_cannot_keep_up_without_it() {
     world.kill(2);
     world.finish_epochs(0, 1);
     (0..2).for_each(|node| world.slow_down(node, 700, 1));
-    seated_after_a_minute(&mut world, 0);
+    members_after_a_minute(&mut world, 0);
     world.start(2);
-    assert_eq!(seated_after_a_minute(&mut world, 0), [0, 1, 2]);
+    assert_eq!(members_after_a_minute(&mut world, 0), [0, 1, 2]);
 }
 
 #[test]
@@ -317,7 +318,7 @@ fn a_job_that_gives_two_digests_for_one_epoch_stops_the_announcements() {
 }
 
 #[test]
-fn the_door_shuts_while_announcements_are_far_behind() {
+fn input_is_refused_while_announcements_are_far_behind() {
     let mut world = World::new(3, |config| config.max_unannounced_epochs = 2);
     let leader = world.leader(0);
     world.pause((leader + 1) % 3, true);
@@ -341,7 +342,7 @@ fn with_two_replicas_a_paused_follower_delays_no_epoch() {
         world.pause((leader + 2) % 8, second < 5);
         world.run_for(seconds(1));
     }
-    assert_eq!(world.seated(leader).len(), 8);
+    assert_eq!(world.members(leader).len(), 8);
 }
 
 #[test]
@@ -352,9 +353,9 @@ fn a_slow_replica_is_left_alone_while_the_other_serves_unless_it_falls_behind() 
     });
     let leader = world.leader(0);
     world.slow_down((leader + 1) % 8, 1, 47);
-    assert_eq!(seated_after_a_minute(&mut world, leader).len(), 8);
+    assert_eq!(members_after_a_minute(&mut world, leader).len(), 8);
     world.slow_down((leader + 1) % 8, 1, 347);
-    assert_eq!(seated_after_a_minute(&mut world, leader).len(), 7);
+    assert_eq!(members_after_a_minute(&mut world, leader).len(), 7);
 }
 
 #[test]
@@ -365,7 +366,7 @@ fn the_slower_replica_saves_the_checkpoints() {
             config.checkpoints.every_epochs = 10;
         });
         (0..3).for_each(|node| world.slow_down(2 * node + slower, 20, 1));
-        seated_after_a_minute(&mut world, 0);
+        members_after_a_minute(&mut world, 0);
         let state = world.node(0).ledger().state();
         let saved_by = state.checkpoint().unwrap().cut().generation;
         assert_eq!(saved_by, state.generation(slower).unwrap().generation);
@@ -400,7 +401,7 @@ fn workers_spread_to_new_nodes_and_leave_old_ones_without_a_long_pause() {
                 world.run_for(seconds(1));
             }
             let status = world.node(2).status();
-            assert_eq!((world.seated(2), status.nodes.len()), (nodes.clone(), nodes.len()));
+            assert_eq!((world.members(2), status.nodes.len()), (nodes.clone(), nodes.len()));
             assert_eq!(status.resizing, None);
             look_up(&mut world, 7, status.announced_epoch.unwrap());
         }

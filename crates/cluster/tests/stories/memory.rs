@@ -93,6 +93,6 @@ fn nodes_that_have_all_restarted_refuse_input_before_they_have_restored_anything
     world.run_until(|world| {
         let is_ready = world.node(0).ledger().availability() == Availability::Ready;
         assert!(!is_ready || shortage(world, 0).is_some(), "{:#?}", world.node(0).status());
-        is_ready && world.seated(0).len() == 2
+        is_ready && world.members(0).len() == 2
     });
 }

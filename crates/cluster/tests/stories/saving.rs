@@ -1,29 +1,29 @@
-//! A seat that can compute but not save makes way, so that checkpoints go on.
+//! A member that can compute but not save makes way, so that checkpoints go on.
 
 use tidewater_cluster::NodeId;
 use tidewater_cluster::ledger::{Build, NewBuild};
 
 use crate::world::World;
 
-/// Three replicas of three, each with one seat that reaches only its own replica and the leader.
+/// Three replicas of three, each with one member that reaches only its own replica and the leader.
 /// That is enough to compute, but too few disks to store a chunk on.
-fn with_a_cut_off_seat_in_each_replica() -> (World, u32) {
+fn with_a_cut_off_member_in_each_replica() -> (World, u32) {
     let mut world = World::new(9, |config| {
         (config.replicas, config.checkpoints.every_epochs) = (3, 3);
     });
     world.run_until(|world| world.node(0).status().generations.len() == 3);
     let leader = world.leader(0);
-    for seats in world.node(0).status().generations.into_iter().map(|it| it.nodes) {
-        let victim = seats.iter().find(|node| node.0 != leader).unwrap().0;
-        let others = (0..9).filter(|&node| node != leader && !seats.contains(&NodeId(node)));
+    for members in world.node(0).status().generations.into_iter().map(|it| it.nodes) {
+        let victim = members.iter().find(|node| node.0 != leader).unwrap().0;
+        let others = (0..9).filter(|&node| node != leader && !members.contains(&NodeId(node)));
         world.cuts.extend(others.map(|node| (victim, node)));
     }
     (world, leader)
 }
 
 #[test]
-fn a_seat_that_cannot_save_does_not_hold_up_a_job_change() {
-    let (mut world, leader) = with_a_cut_off_seat_in_each_replica();
+fn a_member_that_cannot_save_does_not_hold_up_a_job_change() {
+    let (mut world, leader) = with_a_cut_off_member_in_each_replica();
     world.finish_epochs(leader, 1);
     let new = NewBuild { build: Build(7), gives_equal_answers: false, give_up: None, force: false };
     world.request(leader, |node, now| node.change_build(Some(new), now)).unwrap();
@@ -32,7 +32,7 @@ fn a_seat_that_cannot_save_does_not_hold_up_a_job_change() {
 
 #[test]
 fn nor_does_it_keep_the_ledger_from_being_trimmed() {
-    let (mut world, leader) = with_a_cut_off_seat_in_each_replica();
+    let (mut world, leader) = with_a_cut_off_member_in_each_replica();
     for _ in 0..100 {
         world.finish_epochs(leader, 1);
         world.run_for(crate::seconds(1));

@@ -26,7 +26,7 @@ enum Packet {
 struct Machine {
     disk: MemoryDisk,
     node: Option<Node>,
-    seated: Option<EngineHandle>,
+    handle: Option<EngineHandle>,
     inbox: VecDeque<(NodeId, Packet)>,
     answers: BTreeMap<Ticket, Result<Reply, Failure>>,
     paused: bool,
@@ -104,7 +104,7 @@ impl World {
         world.run_until(|world| (0..nodes).all(|node| folder(world, node).is_some()));
         let folders = (0..nodes).flat_map(|node| folder(&world, node)).collect();
         world.machines[0].node.as_mut().unwrap().form(folders).unwrap();
-        world.run_until(|world| world.machines.iter().all(|machine| machine.seated.is_some()));
+        world.run_until(|world| world.machines.iter().all(|machine| machine.handle.is_some()));
         world.run_until(|world| (0..nodes).all(|node| world.node(node).serving().is_ok()));
         world
     }
@@ -182,7 +182,7 @@ impl World {
     }
 
     /// The nodes that hold workers.
-    pub fn seated(&self, according_to: u32) -> Vec<u32> {
+    pub fn members(&self, according_to: u32) -> Vec<u32> {
         let nodes = self.node(according_to).status().nodes;
         nodes.iter().filter(|it| it.replica.is_some()).map(|it| it.node.0).collect()
     }
@@ -259,7 +259,7 @@ impl World {
                 let at = machine.uplink.as_mut().map_or(self.now, |it| it.send(&packet, self.now));
                 self.in_flight.entry(at).or_default().push((from, to.0, packet));
             }
-            self.generations.extend(machine.seated.as_ref().map(|seated| seated.generation));
+            self.generations.extend(machine.handle.as_ref().map(|handle| handle.generation));
         }
         let later = self.in_flight.split_off(&(self.now + STEP));
         for (from, to, packet) in
@@ -275,9 +275,9 @@ impl World {
 
 impl Machine {
     fn measure_memory(&mut self, worker_bytes: u64) {
-        let setup = self.seated.as_ref().map(|seated| seated.engine.setup());
+        let setup = self.handle.as_ref().map(|handle| handle.engine.setup());
         let held =
-            setup.map_or(0, |it| it.placement.iter().filter(|&&seat| seat == it.rank).count());
+            setup.map_or(0, |it| it.placement.iter().filter(|&&rank| rank == it.rank).count());
         self.node.iter_mut().for_each(|node| node.set_used_memory(held as u64 * worker_bytes));
     }
 
@@ -288,20 +288,20 @@ impl Machine {
             |every: u64| ((now.as_millis() / STEP.as_millis()) as u64).is_multiple_of(every.max(1));
         let arrived = if is_turn(self.listens_every) { self.inbox.len() } else { 0 };
         for (from, packet) in self.inbox.drain(..arrived) {
-            match (packet, &self.seated) {
+            match (packet, &self.handle) {
                 (Packet::Control(message, _), _) => node.receive(from, message, now),
-                (Packet::Dataflow(bytes), Some(seated)) => {
-                    seated.rank_of(from).into_iter().for_each(|seat| {
-                        seated.engine.receive(seat, bytes.clone());
+                (Packet::Dataflow(bytes), Some(handle)) => {
+                    handle.rank_of(from).into_iter().for_each(|rank| {
+                        handle.engine.receive(rank, bytes.clone());
                     });
                 }
                 (Packet::Dataflow(_), None) => {}
             }
         }
-        if let Some(seated) = &self.seated {
-            while is_turn(self.computes_every) && seated.engine.work(&mut Scratch::default()) {}
-            for (seat, bytes) in seated.engine.flush(now).packets {
-                sent.push((seated.node_of(seat), Packet::Dataflow(bytes)));
+        if let Some(handle) = &self.handle {
+            while is_turn(self.computes_every) && handle.engine.work(&mut Scratch::default()) {}
+            for (rank, bytes) in handle.engine.flush(now).packets {
+                sent.push((handle.node_of(rank), Packet::Dataflow(bytes)));
             }
         }
         let used = || self.disk.fragments.values().map(Bytes::len).sum();
@@ -323,9 +323,9 @@ impl Machine {
                 Effect::Announce { announcement: Announcement { epoch, digest, .. }, .. } => {
                     assert_eq!(digest, expected[epoch.index()], "the digest of epoch {epoch}");
                 }
-                Effect::Engine(seated) => self.seated = seated,
+                Effect::Engine(handle) => self.handle = handle,
                 Effect::Stop(why) if why.contains("removed") => {
-                    (self.node, self.seated) = (None, None);
+                    (self.node, self.handle) = (None, None);
                     return sent;
                 }
                 Effect::Open(_) | Effect::DropQueued => {}

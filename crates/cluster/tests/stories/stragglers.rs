@@ -1,0 +1,55 @@
+//! The guards on relieving a straggler. The plain cases are in `main.rs`, and shared load in `busy.rs`.
+
+use std::time::Duration;
+
+use tidewater_cluster::{Config, NodeStatus};
+
+use crate::world::World;
+use crate::{members_after_a_minute, seconds};
+
+fn tight_target(config: &mut Config) {
+    config.latency_target = Duration::from_millis(50);
+}
+
+#[test]
+fn a_relief_that_has_not_helped_is_not_followed_by_another_until_its_back_off_is_over() {
+    let mut world = World::new(17, tight_target);
+    let leader = world.leader(0);
+    let has_workers = |it: &&NodeStatus| it.workers > 0 && it.node.0 != leader;
+    let slow =
+        Vec::from_iter(world.node(0).status().nodes.iter().filter(has_workers).map(|it| it.node.0));
+    slow[..2].iter().for_each(|&node| world.slow_down(node, 1, 97));
+    assert_eq!(members_after_a_minute(&mut world, leader).len(), 16);
+    let reason = &world.node(leader).status().generations[0].reason;
+    assert!(
+        reason.contains("its round trips take") && reason.contains("moving should"),
+        "{reason}"
+    );
+    assert_eq!(members_after_a_minute(&mut world, leader).len(), 15);
+}
+
+#[test]
+fn a_relief_that_has_helped_does_not_delay_the_next() {
+    let mut world = World::new(17, |_| {});
+    let leader = world.leader(0);
+    for (slow, left) in [(leader + 1, 16), (leader + 2, 15)] {
+        world.slow_down(slow % 17, 1, 47);
+        world.run_for(seconds(6));
+        assert_eq!(world.members(leader).len(), left);
+        world.finish_epochs(leader, 1);
+        world.run_for(seconds(15));
+    }
+}
+
+#[test]
+fn the_only_replica_that_keeps_up_is_not_restarted_for_a_straggler() {
+    let mut world = World::new(8, |config| {
+        tight_target(config);
+        config.replicas = 2;
+    });
+    let leader = world.leader(0);
+    world.finish_epochs(leader, 2);
+    (0..8).filter(|node| node % 2 != leader % 2).for_each(|node| world.slow_down(node, 1500, 1));
+    world.slow_down((leader + 2) % 8, 1, 47);
+    assert_eq!(members_after_a_minute(&mut world, leader).len(), 8);
+}
