@@ -18,6 +18,7 @@ use crate::blobs::message::{FetchId, FragmentMessage};
 use crate::blobs::peers::Peers;
 use crate::blobs::task::{Task, Work};
 use crate::code::Coding;
+use crate::timing::STALLED_READ_TIMEOUTS;
 use crate::{BlobId, NodeId, Reply, State, Ticket, Urgency};
 
 /// A request for a blob, by its name.
@@ -165,8 +166,12 @@ impl Read {
             let is_quiet = peers.is_silent(holder, moment, context);
             let has_stalled = peers.is_silent(holder, timeout, context)
                 || (is_quiet && !context.reachable.contains(holder))
-                || peers.read_wait(holder) > timeout + usual;
-            let lags = is_quiet || (most_are_in && waited > usual.max(3 * self.slowest_arrival));
+                || peers.read_wait(holder)
+                    > STALLED_READ_TIMEOUTS * context.stall_timeout() + usual;
+            // A large read of a slow disk looks like a hung one at first, so that is only hedged.
+            let lags = is_quiet
+                || peers.read_wait(holder) > timeout + usual
+                || (most_are_in && waited > usual.max(3 * self.slowest_arrival));
             let bytes = self.coding.len / u64::from(self.coding.needed);
             if !fetch.is_passed_over && (has_stalled || (lags && holders.try_hedge(bytes))) {
                 fetch.is_passed_over = true;

@@ -240,7 +240,9 @@ impl Clients {
     fn settled_batch_to_repeat(&mut self, history: &History) -> Option<usize> {
         let random = &mut self.random;
         let sequence = random.choice(0..history.batches.len()).filter(|_| random.one_in(10))?;
-        history.batches[sequence].outcome.map(|_| sequence)
+        let sent = &history.batches[sequence];
+        // A backfill's budget has each of its batches sent once.
+        sent.outcome.filter(|_| sent.bytes() == 0 || !self.backfill.is_patient).map(|_| sequence)
     }
 
     fn new_batch(&mut self, history: &mut History, producer: usize) -> usize {
