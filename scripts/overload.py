@@ -67,7 +67,7 @@ class Machine:
         log = open((options.logs or folder) / f"node-{index}.log", "w")
         self.node = start(stack, "sh", "-ec", f"{join}exec nsenter -n -t {self.namespace.pid} {node}", stderr=log)
         self.tls = ssl.create_default_context(cafile=folder / "ca.pem")
-        self.token = (folder / "read.token").read_text().strip()
+        self.token = (folder / "write.token").read_text().strip()
 
     def cap(self, resource, is_on):
         if resource == "network":
@@ -92,11 +92,26 @@ class Machine:
         ticks = Path(f"/proc/{self.node.pid}/stat").read_text().rpartition(")")[2].split()[11:13]
         return [sum(map(int, ticks)) / os.sysconf("SC_CLK_TCK") / self.options.cores]
 
+    def request(self, path, body=None):
+        headers = {"Authorization": f"Bearer {self.token}", "Content-Type": "text/csv"}
+        request = urllib.request.Request(f"https://{self.host}:{PORT}{path}", body, headers, method=body and "PUT")
+        with urllib.request.urlopen(request, context=self.tls, timeout=300) as reply:
+            return reply.read().decode()
+
+    def put(self, producer, sequence, size):
+        """Sends links that change nothing, as a plain HTTP client would. Returns the seconds that they took."""
+        row, began = f"{2**63},{2**63},1\n", time.monotonic()
+        body = ("from,to,delta\n" + row * (size // len(row))).encode()
+        while True:
+            try:
+                self.request(f"/v1/admission?producer={producer}&bytes={size}")
+                self.request(f"/v1/inputs/links/batches/{producer}/{sequence}", body)
+                return round(time.monotonic() - began, 2)
+            except urllib.error.HTTPError as refusal:
+                time.sleep(int(refusal.headers["Retry-After"]))
+
     def metrics(self):
-        request = urllib.request.Request(f"https://{self.host}:{PORT}/metrics")
-        request.add_header("Authorization", f"Bearer {self.token}")
-        with urllib.request.urlopen(request, context=self.tls, timeout=60) as reply:
-            pairs = [line.rpartition(" ") for line in reply.read().decode().splitlines() if line[:1] != "#"]
+        pairs = [line.rpartition(" ") for line in self.request("/metrics").splitlines() if line[:1] != "#"]
         return {name.removeprefix("tidewater_"): float(value) for name, _, value in pairs}
 
 
@@ -147,6 +162,19 @@ def wait_until(is_done, limit):
     return round(time.monotonic() - began, 1)
 
 
+def send_beside(machines, seconds):
+    """Times a live producer's small batches on one node, and a batch of 16 MiB on another, amid the load."""
+    end, waits = time.monotonic() + seconds, []
+    time.sleep(10)
+    with ThreadPoolExecutor(1) as pool:
+        large = pool.submit(machines[1].put, "large", 0, 16 << 20)
+        while time.monotonic() < end or not large.done():
+            waits.append(machines[0].put("live", len(waits), 4 << 10))
+            time.sleep(0.2)
+    live = {"live_batches": len(waits), "live_p50_s": sorted(waits)[len(waits) // 2], "live_worst_s": max(waits)}
+    return live | {"large_s": large.result()}
+
+
 def measure(options, machines, epochs):
     resource, seconds = options.resource, options.seconds
     if wait_until(lambda: epochs, 300) is None:
@@ -156,7 +184,9 @@ def measure(options, machines, epochs):
     for machine in machines:
         machine.cap(resource, True)
     busy_before = [machine.busy_seconds(resource) for machine in machines]
-    time.sleep(seconds)
+    began = time.monotonic()
+    beside = send_beside(machines, seconds) if options.beside else time.sleep(seconds) or {}
+    seconds = round(time.monotonic() - began)
     busy = [max(now - then for now, then in zip(it.busy_seconds(resource), was)) for it, was in zip(machines, busy_before)]
     announced, after = epochs[1:], all_metrics(machines)
     for machine in machines:
@@ -183,7 +213,7 @@ def measure(options, machines, epochs):
         "saturated_nodes": {it: int(sum(after[f'saturated{{resource="{it}"}}'])) for it in ("network", "disk", "cpu")},
         "recovery_s": recovery,
         "back_to_normal_s": back_to_normal,
-    }
+    } | beside
 
 
 def point(options):
@@ -234,17 +264,17 @@ def judge(points):
 
 
 def plot(options):
-    from matplotlib import pyplot, ticker
+    import plotting
+    from matplotlib import ticker
 
     read = lambda path: [json.loads(line) for line in path.read_text().splitlines()] if path else []
     points, before = read(options.record), read(options.before)
     titles = {"network": f"Links of {options.mbit} Mbit/s", "disk": f"Disks of {options.disk_mib:g} MiB/s"}
     titles["cpu"] = f"{options.cores:g} of a core each"
-    pyplot.rcParams |= {"svg.fonttype": "none", "svg.hashsalt": "", "axes.spines.top": False, "axes.spines.right": False}
-    figure, panels = pyplot.subplots(1, len(titles), figsize=(11, 3.6), layout="constrained")
+    figure, panels = plotting.panels(len(titles))
     for panel, (resource, title) in zip(panels, titles.items()):
-        lines = [(points, "acknowledged", "o-", "#0072b2", ""), (points, "announced", "s-", "#e69f00", "")]
-        for record, key, style, colour, note in [*lines, (before, "announced", "x:", "#555555", ", without flow control")]:
+        lines = [(points, "acknowledged", "o-", "C0", ""), (points, "announced", "s-", "C1", "")]
+        for record, key, style, colour, note in [*lines, (before, "announced", "x:", "C6", ", without flow control")]:
             if own := [it for it in record if it["resource"] == resource]:
                 xs, ys = ([it[name] / 1000 for it in own] for name in ("offered", key))
                 panel.plot(xs, ys, style, color=colour, label=key + note)
@@ -252,8 +282,8 @@ def plot(options):
         panel.xaxis.set(major_locator=ticker.LogLocator(subs=(1, 2, 5)), minor_locator=ticker.NullLocator())
         panel.xaxis.set_major_formatter("{x:g}")
     panels[0].set_ylabel("Goodput, thousand rows a second")
-    figure.legend(*panels[0].get_legend_handles_labels(), loc="outside upper center", ncols=3, frameon=False)
-    figure.savefig(options.picture, metadata={"Date": None})
+    figure.legend(*panels[0].get_legend_handles_labels(), loc="outside upper center", ncols=3)
+    plotting.save(figure, options.picture)
 
 
 def main():
@@ -266,6 +296,7 @@ def main():
     parser.add_argument("--cores", type=float, default=0.2, help="each node's CPU, likewise")
     parser.add_argument("--seconds", type=int, default=60, help="how long the cap lasts")
     parser.add_argument("--tail", type=int, default=30, help="how long to wait for latency to be back to normal")
+    parser.add_argument("--beside", action="store_true", help="also send small batches, and one of 16 MiB")
     parser.add_argument("--side-by-side", type=int, default=1, help="how many runs of a sweep share this machine")
     parser.add_argument("--scratch", help="where to keep the nodes' disks")
     parser.add_argument("--logs", type=Path, help="a folder in which to keep the nodes' logs")
