@@ -14,7 +14,7 @@ use crate::call::{Call, Kind};
 use crate::error::{Error, parse};
 use crate::failover::{fetch, persist};
 use crate::nodes::Nodes;
-use crate::timings::DIAGNOSIS_PATIENCE;
+use crate::timings::DIAGNOSIS_TIMEOUT;
 
 /// A point in a cluster's history.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -91,7 +91,7 @@ async fn has_reopened(nodes: &Nodes, epoch: u64) -> Result<bool, Error> {
         open_epoch: u64,
     }
     let mut nodes = nodes.clone();
-    nodes.patience = DIAGNOSIS_PATIENCE;
+    nodes.patience = DIAGNOSIS_TIMEOUT;
     let reply = fetch(&nodes, Call::read("/v1/status")).await;
     match reply.and_then(|json| parse::<Status>(&json)) {
         Err(error @ Error::ClusterChanged { .. }) => Err(error),

@@ -31,4 +31,4 @@ pub const LONGEST_SILENCE: Duration = Duration::from_secs(3);
 /// Keeps a subscriber whose streams all end at once from spinning.
 pub const SHORTEST_VISIT: Duration = Duration::from_millis(20);
 /// How long to spend on finding out why a comparison of chains had no answer.
-pub const DIAGNOSIS_PATIENCE: Duration = Duration::from_secs(3);
+pub const DIAGNOSIS_TIMEOUT: Duration = Duration::from_secs(3);

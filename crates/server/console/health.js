@@ -1,7 +1,7 @@
 // The nodes, and in one sentence, whether anything is being held back.
 
 // A healthy epoch is waited for too, but it is over within a couple of readings.
-const PATIENCE_MS = 1000;
+const STALLED_AFTER_MS = 1000;
 let waiting = { epoch: null, since: 0 };
 
 function showVerdict(words, trouble) {
@@ -10,17 +10,17 @@ function showVerdict(words, trouble) {
 }
 
 function showHealth(status) {
-  const { job, cluster, node, workers, checkpoint, holding_back: holdup } = status;
+  const { job, cluster, node, workers, checkpoint, holding_back: blocker } = status;
   byId("identity").textContent = `${job} · ${workers} workers · cluster ${cluster} · seen from node ${node}`;
   byId("checkpoint").textContent = checkpoint ? `checkpoint at epoch ${checkpoint.epoch}` : "no checkpoint yet";
 
-  if (waiting.epoch !== holdup?.epoch) waiting = { epoch: holdup?.epoch, since: performance.now() };
-  const stalled = Boolean(holdup) && performance.now() - waiting.since > PATIENCE_MS;
+  if (waiting.epoch !== blocker?.epoch) waiting = { epoch: blocker?.epoch, since: performance.now() };
+  const stalled = Boolean(blocker) && performance.now() - waiting.since > STALLED_AFTER_MS;
   const down = status.nodes.filter((it) => it.state !== "up").length;
   const sentences = [
     status.announced_epoch === null ? "No epoch is final yet." : `Epoch ${status.announced_epoch} is final.`,
     `Epoch ${status.open_epoch} is open.`,
-    holdup ? `Epoch ${holdup.epoch} is held back: ${holdup.reason}.` : "Nothing is held back.",
+    blocker ? `Epoch ${blocker.epoch} is held back: ${blocker.reason}.` : "Nothing is held back.",
     status.refusing_input && `Input is being refused: ${status.refusing_input}.`,
     ...status.bottlenecks.map((it) => `At present ${it.description}.`),
     status.warning && `Warning: ${status.warning}.`,
@@ -29,7 +29,7 @@ function showHealth(status) {
   showVerdict(sentences.filter(Boolean).join(" "), stalled || down > 0 || Boolean(status.refusing_input || status.warning));
 
   const tile = ({ id, address, state, workers }) => {
-    const holding = stalled && holdup.nodes.includes(id) ? " holding" : "";
+    const holding = stalled && blocker.nodes.includes(id) ? " holding" : "";
     const role = id === status.leader ? ", leader" : "";
     const limits = status.bottlenecks.filter((it) => it.nodes.includes(id)).map((it) => `limited by ${it.resource}`);
     const details = [address, `${workers} workers${role}`, ...limits].map((words) => html("small", {}, words));

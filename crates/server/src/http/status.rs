@@ -48,7 +48,7 @@ pub(super) struct Status {
     /// What a change of nodes is doing, if one is under way.
     resizing: Option<String>,
     /// Null when every closed epoch is announced.
-    holding_back: Option<Holdup>,
+    holding_back: Option<Blocker>,
     /// Why this node counts as failed, if it does: what `/readyz` would say.
     not_ready: Option<String>,
     /// How many blobs the cluster is known to be unable to read. Above 0, data may be lost.
@@ -108,7 +108,7 @@ struct Node {
 
 /// What the oldest unfinished epoch is waiting for.
 #[derive(Serialize, ToSchema)]
-struct Holdup {
+struct Blocker {
     epoch: u64,
     reason: String,
     nodes: Vec<u32>,
@@ -149,8 +149,8 @@ pub(super) async fn status(State(api): State<Arc<Api>>) -> Result<Json<Status>, 
     if let Some(why) = unreadable(&status) {
         return Err(Problem::unavailable(format!("{why} (also, {doubt})")));
     }
-    let holdup = status.holding_back.map(|it| format!(" (epoch {}: {})", it.epoch.0, it.reason));
-    Err(Problem::unavailable(format!("{doubt}{}", holdup.unwrap_or_default())))
+    let blocker = status.holding_back.map(|it| format!(" (epoch {}: {})", it.epoch.0, it.reason));
+    Err(Problem::unavailable(format!("{doubt}{}", blocker.unwrap_or_default())))
 }
 
 fn unreadable(status: &cluster::Status) -> Option<String> {
@@ -195,7 +195,7 @@ fn describe(api: &Api, status: cluster::Status) -> Status {
         replica: it.replica,
         workers: it.workers,
     };
-    let holdup = |it: cluster::Blocker| Holdup {
+    let blocker = |it: cluster::Blocker| Blocker {
         epoch: it.epoch.0,
         reason: it.reason,
         nodes: ids(it.nodes),
@@ -221,7 +221,7 @@ fn describe(api: &Api, status: cluster::Status) -> Status {
         generations: status.generations.into_iter().map(generation).collect(),
         nodes: status.nodes.into_iter().map(node).collect(),
         resizing: status.resizing,
-        holding_back: status.holding_back.map(holdup),
+        holding_back: status.holding_back.map(blocker),
         not_ready: status.unready.map(|why| why.to_string()),
         unreadable_blobs: status.unreadable_blobs,
         refusing_input,

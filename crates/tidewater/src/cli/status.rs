@@ -31,7 +31,7 @@ struct Summary {
     epoch_every_ms: Option<u64>,
     leader: Option<u32>,
     nodes: Vec<Node>,
-    holding_back: Option<Holdup>,
+    holding_back: Option<Blocker>,
     node: u32,
     not_ready: Option<String>,
     refusing_input: Option<String>,
@@ -66,7 +66,7 @@ struct Node {
 }
 
 #[derive(Deserialize)]
-struct Holdup {
+struct Blocker {
     epoch: u64,
     reason: String,
 }
@@ -102,7 +102,7 @@ impl Summary {
             None => writeln!(out, "No epoch is final yet.")?,
         }
         match &self.holding_back {
-            Some(Holdup { epoch, reason }) => {
+            Some(Blocker { epoch, reason }) => {
                 writeln!(out, "Epoch {epoch} is not final: {reason}")?
             }
             None => writeln!(out, "Nothing is held back.")?,
@@ -138,7 +138,7 @@ impl Summary {
     fn print_build(&self, out: &mut impl Write) -> io::Result<()> {
         writeln!(out, "The job's build is {}.", self.build)?;
         if let Some((epoch, why)) = self.fenced_epoch.zip(self.fence_reason.as_ref())
-            && self.holding_back.as_ref().is_none_or(|holdup| holdup.reason != *why)
+            && self.holding_back.as_ref().is_none_or(|blocker| blocker.reason != *why)
         {
             writeln!(out, "It will not compute epoch {epoch} or later: {why}")?;
         }

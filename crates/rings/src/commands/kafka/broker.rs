@@ -12,7 +12,7 @@ use rskafka::client::{Client, ClientBuilder};
 use rskafka::record::{Record, RecordAndOffset};
 use tokio::time::timeout;
 
-const CONNECT_PATIENCE: Duration = Duration::from_secs(30);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(30);
 /// Asks for the broker's own default.
 const DEFAULT_REPLICATION: i16 = -1;
 const FETCH_BYTES: i32 = 1 << 20;
@@ -32,7 +32,7 @@ impl Brokers {
         let backoff =
             BackoffConfig { max_backoff: Duration::from_secs(2), ..BackoffConfig::default() };
         let connecting = ClientBuilder::new(addresses).backoff_config(backoff).build();
-        Ok(Self(timeout(CONNECT_PATIENCE, connecting).await.context(unreachable)??))
+        Ok(Self(timeout(CONNECT_TIMEOUT, connecting).await.context(unreachable)??))
     }
 
     pub async fn partition_count(&self, topic: &str) -> Result<usize> {
