@@ -165,7 +165,6 @@ def wait_until(is_done, limit):
 def send_beside(machines, seconds):
     """Times a live producer's small batches on one node, and a batch of 16 MiB on another, amid the load."""
     end, waits = time.monotonic() + seconds, []
-    time.sleep(10)
     with ThreadPoolExecutor(1) as pool:
         large = pool.submit(machines[1].put, "large", 0, 16 << 20)
         while time.monotonic() < end or not large.done():
@@ -180,15 +179,17 @@ def measure(options, machines, epochs):
     if wait_until(lambda: epochs, 300) is None:
         sys.exit("the graph was never loaded")
     time.sleep(3)
-    before = all_metrics(machines)
+    uncapped = all_metrics(machines)
     for machine in machines:
         machine.cap(resource, True)
+    time.sleep(options.warm_up)
+    before, first = all_metrics(machines), len(epochs)
     busy_before = [machine.busy_seconds(resource) for machine in machines]
     began = time.monotonic()
     beside = send_beside(machines, seconds) if options.beside else time.sleep(seconds) or {}
     seconds = round(time.monotonic() - began)
     busy = [max(now - then for now, then in zip(it.busy_seconds(resource), was)) for it, was in zip(machines, busy_before)]
-    announced, after = epochs[1:], all_metrics(machines)
+    announced, after = epochs[first:], all_metrics(machines)
     for machine in machines:
         machine.cap(resource, False)
     closed = max(all_metrics(machines)["closed_epochs"])
@@ -196,12 +197,12 @@ def measure(options, machines, epochs):
     heard = len(epochs)
     is_prompt = lambda: len(epochs) > heard and epochs[-1]["latency_ms"] <= LATENCY_TARGET_MS
     back_to_normal = wait_until(is_prompt, options.tail)
-    growth = lambda name, over: int(over(after[name] or [0]) - over(before[name] or [0]))
+    growth = lambda name, over, since=uncapped: int(over(after[name] or [0]) - over(since[name] or [0]))
     refusals = [name for name in after if name.startswith("http_requests") and '"429"' in name]
     return {
         "resource": resource,
         "offered": options.rows,
-        "acknowledged": growth("acknowledged_rows_total", sum) // seconds,
+        "acknowledged": growth("acknowledged_rows_total", sum, before) // seconds,
         "announced": sum(epoch["changes"] for epoch in announced) // seconds,
         "busy": round(sum(busy) / len(busy) / seconds, 2),
         "busiest": round(max(busy) / seconds, 2),
@@ -242,7 +243,7 @@ def sweep(options):
 
     failures = []
     for resource in options.resources:
-        capacity = run(resource, 25 * EPOCH_ROWS, "--seconds", "30", "--tail", "0")["announced"] or EPOCH_ROWS
+        capacity = run(resource, 10 * EPOCH_ROWS, "--tail", "0")["announced"] or EPOCH_ROWS
         with ThreadPoolExecutor(options.side_by_side) as pool:
             points = list(pool.map(lambda multiple: run(resource, multiple * capacity), MULTIPLES))
         print(*map(json.dumps, points), sep="\n", flush=True)
@@ -292,9 +293,10 @@ def main():
     parser.add_argument("--nodes", type=int, default=5)
     parser.add_argument("--producers", type=int, default=4)
     parser.add_argument("--mbit", type=int, default=25, help="each node's link, when that is capped")
-    parser.add_argument("--disk-mib", type=float, default=1, help="each node's writes a second, likewise")
+    parser.add_argument("--disk-mib", type=float, default=2, help="each node's writes a second, likewise")
     parser.add_argument("--cores", type=float, default=0.2, help="each node's CPU, likewise")
-    parser.add_argument("--seconds", type=int, default=60, help="how long the cap lasts")
+    parser.add_argument("--warm-up", type=int, default=20, help="seconds under the cap, in which queues fill")
+    parser.add_argument("--seconds", type=int, default=60, help="how long the cap then lasts, and goodput is measured")
     parser.add_argument("--tail", type=int, default=30, help="how long to wait for latency to be back to normal")
     parser.add_argument("--beside", action="store_true", help="also send small batches, and one of 16 MiB")
     parser.add_argument("--side-by-side", type=int, default=1, help="how many runs of a sweep share this machine")
