@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 
 #: The window of a client that has never been refused, in batches.
-WIDEST = 128.0
+WIDEST = 32.0
 #: For this long after a 429, a client asks before it uploads a large batch.
 ASK_FIRST_FOR = 30.0
 

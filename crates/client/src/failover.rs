@@ -170,6 +170,7 @@ impl Failover<'_> {
         self.nodes.prefer(node);
         if let Some(slot) = self.call.slot() {
             slot.acknowledged();
+            *self.nodes.busy_at(node) = Some(Instant::now());
             self.nodes.budget.acknowledged(sent_at.elapsed());
         }
         answer
@@ -228,16 +229,22 @@ impl Failover<'_> {
         let mut answered_for = Duration::ZERO;
         let began = Instant::now();
         loop {
+            let paused_at = Instant::now();
             sleep(pause).await;
             let (probed_at, timeout) = (Instant::now(), usual.max(answered_for));
-            let probed = self.nodes.probe(node, timeout.max(self.nodes.quiet)).await;
+            // What other calls have heard meanwhile is as good as a probe.
+            let is_busy = || *self.nodes.busy_at(node) >= Some(paused_at);
+            let probed = match is_busy() {
+                true => Probed::Busy,
+                false => self.nodes.probe(node, timeout.max(self.nodes.quiet)).await,
+            };
             let advanced_at = &mut self.attempts().advanced_at;
             match probed {
                 Probed::Busy if self.call.slot().is_some() => {
                     *advanced_at = Some(Instant::now());
                     self.nodes.budget.note_progress();
                 }
-                Probed::Silent if *advanced_at < Some(probed_at) => return,
+                Probed::Silent if *advanced_at < Some(probed_at) && !is_busy() => return,
                 _ => {}
             }
             (pause, answered_for) = ((pause * 2).min(LONGEST_PROBE_PAUSE), began.elapsed());

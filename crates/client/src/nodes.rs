@@ -1,12 +1,13 @@
 //! The nodes that a client knows of, and how it reaches them.
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::time::Duration;
 
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use reqwest::header::{AUTHORIZATION, HeaderMap, HeaderValue};
 use reqwest::{Certificate, Method, RequestBuilder, Url};
+use tokio::time::Instant;
 
 use crate::budget::Budget;
 use crate::error::Error;
@@ -48,6 +49,8 @@ pub(crate) struct Nodes {
     pub quiet: Duration,
     /// The node that the next request tries first.
     preferred: Arc<AtomicUsize>,
+    /// For each node, when it last showed that it is working through input.
+    busy_at: Arc<[Mutex<Option<Instant>>]>,
     pub budget: Arc<Budget>,
     cluster: Arc<OnceLock<String>>,
 }
@@ -74,7 +77,8 @@ impl Nodes {
         let Options { patience, quiet, .. } = options;
         let http = http_client(options)?;
         let (preferred, budget, cluster) = Default::default();
-        Ok(Self { http, urls, patience, quiet, preferred, budget, cluster })
+        let busy_at = urls.iter().map(|_| Mutex::default()).collect();
+        Ok(Self { http, urls, busy_at, patience, quiet, preferred, budget, cluster })
     }
 
     /// The same nodes, but preferring one that is `steps` further down the list.
@@ -124,9 +128,17 @@ impl Nodes {
         let reply = self.request(node, Method::GET, "/servingz").timeout(timeout).send().await;
         match reply.ok().filter(|reply| reply.status().is_success()) {
             None => Probed::Silent,
-            Some(reply) if reply.headers().contains_key(BUSY_HEADER) => Probed::Busy,
+            Some(reply) if reply.headers().contains_key(BUSY_HEADER) => {
+                *self.busy_at(node) = Some(Instant::now());
+                Probed::Busy
+            }
             Some(_) => Probed::Idle,
         }
+    }
+
+    /// When `node` last showed, to any call, that it is working through input.
+    pub fn busy_at(&self, node: usize) -> MutexGuard<'_, Option<Instant>> {
+        self.busy_at[node].lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// A request to `node`, which only this cluster will act on.

@@ -11,8 +11,9 @@ use tokio::time::Instant;
 
 use crate::timings::ASK_FIRST_FOR;
 
-/// The window of a producer that has never been refused, in batches.
-const WIDEST: f64 = 128.0;
+/// The window of a producer that has never been refused, in batches. Each takes a connection, and
+/// hundreds of those would crowd the nodes' own traffic out of a slow link.
+const WIDEST: f64 = 32.0;
 
 pub(crate) struct Window(watch::Sender<State>);
 

@@ -308,7 +308,9 @@ impl Control {
             Some(Unready::NotServing(_)) => {}
             None => info!("ready"),
         }
-        match (before.backpressure, health.backpressure) {
+        // While the job is merely behind, this changes several times a second.
+        let lasting = |health: Health| health.backpressure.filter(|_| !health.is_behind);
+        match (lasting(before), lasting(health)) {
             (None, Some(why)) => info!(%why, "refusing input"),
             (Some(_), None) => info!("taking input again"),
             _ => {}
