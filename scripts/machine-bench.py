@@ -23,24 +23,33 @@ from pathlib import Path
 PORT = 7400
 
 
-def get(options, path):
-    """One of this machine's node's JSON replies, or None while it has none to give."""
+def get(options, path, parse=json.load):
+    """One of this machine's node's replies, or None while it has none to give."""
     token = (options.cluster / "read.token").read_text().strip()
     url = f"https://{options.hosts[options.index]}:{PORT}{path}"
     request = urllib.request.Request(url, headers={"Authorization": f"Bearer {token}"})
     try:
         context = ssl.create_default_context(cafile=options.cluster / "ca.pem")
         with urllib.request.urlopen(request, context=context, timeout=5) as reply:
-            return json.load(reply)
+            return parse(reply)
     except OSError:
         return None
+
+
+def counters(options):
+    """What the node has sent and written so far, and what has gone wrong."""
+    page = get(options, "/metrics", lambda reply: reply.read().decode()) or ""
+    names = "peer_sent_bytes|peer_disconnections|ledger_term|generations|repaired_fragments|acknowledged_rows"
+    return {name: float(value) for name, value in re.findall(rf"^tidewater_((?:{names})\S*) (\S+)$", page, re.M)}
 
 
 def usage(process):
     status = Path(f"/proc/{process.pid}/status").read_text()
     ticks = Path(f"/proc/{process.pid}/stat").read_text().rpartition(")")[2].split()[11:13]
     now, peak = (int(re.search(rf"{name}:\s*(\d+)", status)[1]) / 2**20 for name in ("VmRSS", "VmHWM"))
-    return {"gib": now, "peak_gib": peak, "cpu_s": sum(map(int, ticks)) / os.sysconf("SC_CLK_TCK")}
+    written = int(re.search(r"^write_bytes: (\d+)", Path(f"/proc/{process.pid}/io").read_text(), re.M)[1]) / 2**30
+    cpu = sum(map(int, ticks)) / os.sysconf("SC_CLK_TCK")
+    return {"gib": now, "peak_gib": peak, "cpu_s": cpu, "written_gib": written}
 
 
 def serve(options, deadline):
@@ -54,11 +63,13 @@ def serve(options, deadline):
         while node.poll() is None and time.monotonic() < deadline:
             status = get(options, "/v1/status") or {}
             if (epoch := status.get("announced_epoch")) is not None:
-                figures.setdefault("loaded", usage(node))
+                if "loaded" not in figures:
+                    figures["loaded"] = usage(node) | counters(options)
                 if epoch >= options.epochs:
                     break
             time.sleep(1)
-        figures |= {"end": usage(node), "status": status, "timings": get(options, "/v1/timings")}
+        figures |= {"end": usage(node) | counters(options), "status": status}
+        figures["timings"] = get(options, "/v1/timings")
         (options.out / f"node-{options.index}.json").write_text(json.dumps(figures))
         # The others need a majority until they have heard of the last epoch too.
         time.sleep(3)
