@@ -168,7 +168,6 @@ impl Control {
             self.build_log.follow(self.node.ledger().state().builds());
             self.log_generations();
         }
-        self.transport.set_slack(self.node.ledger().slack());
         let mut peers = BTreeSet::new();
         for effect in effects {
             match effect {

@@ -30,6 +30,10 @@ use crate::threads::{self, ThreadPool};
 use crate::transport::{self, Identity, Transport};
 use crate::{Config, Job, os};
 
+/// About the most bytes that one client's connection may have on their way to this node. Uploads share
+/// its link with the peers' votes, and left to itself TCP fills that link's queue until it overflows.
+const UPLOAD_WINDOW_BYTES: usize = 128 << 10;
+
 /// What is particular to one node.
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -158,6 +162,7 @@ impl Parts {
         let report = move |id, result| reports.send(Event::Disk(id, result));
         let (disk, stored) = Disk::open(&options.data, &owner, &metrics.syncs, report)?;
         let (for_clients, for_peers) = (os::bind(&addresses.http)?, os::bind(&addresses.peer)?);
+        socket2::SockRef::from(&for_clients).set_recv_buffer_size(UPLOAD_WINDOW_BYTES)?;
 
         let identity = Identity { node: id, fingerprint, tls: tls.clone() };
         let peer_addresses = config.nodes.iter().map(|node| node.peer.clone()).collect();

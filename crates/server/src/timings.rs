@@ -41,6 +41,13 @@ pub(crate) const SHORTEST_REDIAL_PAUSE: Duration = Duration::from_millis(50);
 /// would wait minutes, backing off so far that a healed network would sit idle for as long as it
 /// had been broken.
 pub(crate) const PEER_SILENCE: Duration = Duration::from_secs(2);
+/// The same on a congested link. It covers four losses running, after each of which TCP waits
+/// twice as long. The ledger and the leader do not wait for this to notice a failure.
+pub(crate) const CONGESTED_PEER_SILENCE: Duration = Duration::from_secs(8);
+/// A ping that comes this late is a sign of congestion: TCP waits as long before it resends.
+pub(crate) const LATE_PING: Duration = Duration::from_millis(200);
+/// For how long one sign of congestion is believed: a little longer than that.
+pub(crate) const CONGESTION_MEMORY: Duration = Duration::from_secs(10);
 /// How long batches and records may keep other messages waiting in the network's queues. A tenth
 /// of the latency target would do for heartbeats, and shaped links begin to drop at about 50 ms.
 pub(crate) const URGENT_QUEUE_TARGET: Duration = Duration::from_millis(30);

@@ -19,6 +19,7 @@ mod peer;
 mod peers;
 #[cfg(test)]
 mod resumed;
+mod silence;
 #[cfg(test)]
 mod tests;
 mod window;

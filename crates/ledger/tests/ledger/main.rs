@@ -15,6 +15,7 @@ mod rollbacks;
 mod rot;
 mod salvage;
 mod slow_disks;
+mod slow_links;
 mod whole;
 mod witnesses;
 mod world;

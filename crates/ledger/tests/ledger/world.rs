@@ -65,6 +65,7 @@ pub struct Machine {
     pub opened: Vec<Option<usize>>,
     pub paused_until: Duration,
     pub packets_sent: u64,
+    pub fragments_sent: u64,
     busy_until: Duration,
     run: u64,
     wake_at: Option<Duration>,
@@ -85,6 +86,9 @@ pub struct World {
     /// What every use of a disk takes on top of that.
     pub extra_sync: Duration,
     pub hop: Duration,
+    /// How much longer fragments take, and what is queued behind them: to one machine, or to all.
+    pub payload_delay: Duration,
+    pub delayed_holder: Option<usize>,
     /// How long a machine is busy with each packet that it sends or receives.
     pub packet_cost: Duration,
     pub answers: BTreeMap<Asked, Answer>,
@@ -119,6 +123,8 @@ impl World {
             slowest_sync: millis(2),
             extra_sync: Duration::ZERO,
             hop: millis(1),
+            payload_delay: Duration::ZERO,
+            delayed_holder: None,
             packet_cost: Duration::ZERO,
             answers: BTreeMap::new(),
             events: BTreeMap::new(),
@@ -385,6 +391,7 @@ impl World {
 
     fn send(&mut self, from: usize, to: usize, message: &Message) {
         self.machines[from].packets_sent += 1;
+        self.machines[from].fragments_sent += u64::from(message.fragment().is_some());
         if to >= self.machines.len()
             || self.cuts.contains(&(from, to))
             || self.rng.gen_bool(self.loss)
@@ -394,7 +401,8 @@ impl World {
         let event = || Event::Packet(NodeId(from as u32), borsh::to_vec(message).unwrap());
         let jitter = if self.loss > 0.0 { millis(5) } else { Duration::ZERO };
         let delay = self.occupy(from) + self.hop + self.rng.gen_range(Duration::ZERO..=jitter);
-        self.schedule(delay, to, event());
+        let is_queued = message.is_payload() && self.delayed_holder.is_none_or(|it| it == to);
+        self.schedule(delay + self.payload_delay * u32::from(is_queued), to, event());
         self.repeats.clone().into_iter().for_each(|delay| self.schedule(delay, to, event()));
         if self.rng.gen_bool(self.loss / 2.0) {
             let delay = self.rng.gen_range(Duration::ZERO..seconds(8));

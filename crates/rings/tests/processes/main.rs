@@ -12,4 +12,6 @@ mod quarantine;
 mod readiness;
 #[cfg(target_os = "linux")]
 mod slow_disks;
+#[cfg(target_os = "linux")]
+mod slow_network;
 mod witness;

@@ -160,7 +160,7 @@ impl Connector {
         };
         let idle = OptionFuture::from(upkeep.close_idle_after.map(|period| peer.idle_for(period)));
         let has_failed = tokio::select! {
-            error = peer.serve(connection.reader, upkeep.ping_every, || self.transport.slack(), deliver) => {
+            error = peer.serve(connection.reader, upkeep.ping_every, &self.transport.silence, deliver) => {
                 traffic.disconnected();
                 info!(peer = self.id.0, %error, "lost a connection");
                 // The peer may have been the one to find it idle.

@@ -17,6 +17,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
 use super::frame::{Deframer, Framer, Signal};
+use super::silence::Silence;
 use super::window::Senders;
 use crate::timings::PEER_SILENCE;
 use tidewater_cluster::Lane;
@@ -164,7 +165,7 @@ impl Peer {
         &self,
         reader: impl AsyncRead + Unpin,
         ping_every: Duration,
-        slack: impl Fn() -> Duration,
+        silence: &Silence,
         mut deliver: impl FnMut(Lane, Bytes) -> io::Result<()>,
     ) -> io::Error {
         let deliver = |lane, message| {
@@ -174,7 +175,7 @@ impl Peer {
         tokio::select! {
             biased;
             error = poll_fn(|context| self.poll_backlog(context)) => error,
-            Err(error) = receive(reader, || PEER_SILENCE + ping_every + slack(), deliver, self) => error,
+            Err(error) = receive(reader, silence, deliver, self) => error,
             never = self.ping(ping_every) => match never {},
         }
     }
@@ -240,13 +241,13 @@ impl SendHalf {
 
 async fn receive(
     mut reader: impl AsyncRead + Unpin,
-    timeout: impl Fn() -> Duration,
+    silence: &Silence,
     mut deliver: impl FnMut(Lane, Bytes) -> io::Result<()>,
     peer: &Peer,
 ) -> io::Result<()> {
     let (mut buffer, mut deframer) = (Vec::with_capacity(READ_BYTES), Deframer::default());
     // One timer, moved only when it fires, costs less than a timeout around every read.
-    let mut alarm = std::pin::pin!(sleep(timeout()));
+    let mut alarm = std::pin::pin!(sleep(Duration::ZERO));
     let mut heard_at = Instant::now();
     loop {
         tokio::select! {
@@ -255,7 +256,8 @@ async fn receive(
                 if read? == 0 {
                     return Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the peer hung up"));
                 }
-                heard_at = Instant::now();
+                let now = Instant::now();
+                silence.note_bytes(std::mem::replace(&mut heard_at, now), now);
                 let used = deframer.read(&buffer, &mut deliver)?;
                 buffer.drain(..used);
                 if !deframer.signals.is_empty() {
@@ -263,10 +265,11 @@ async fn receive(
                 }
             }
             () = &mut alarm => {
-                if heard_at.elapsed() >= timeout() {
+                let timeout = silence.timeout(Instant::now());
+                if heard_at.elapsed() >= timeout {
                     return Err(io::Error::new(io::ErrorKind::TimedOut, "the peer fell silent"));
                 }
-                alarm.as_mut().reset(heard_at + timeout());
+                alarm.as_mut().reset((heard_at + timeout).min(Instant::now() + PEER_SILENCE));
             }
         }
     }

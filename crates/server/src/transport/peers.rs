@@ -10,6 +10,7 @@ use tokio::sync::{Notify, oneshot};
 
 use super::connect::Identity;
 use super::peer::Peer;
+use super::silence::Silence;
 use super::window::Senders;
 use crate::Address;
 use crate::config::MAX_NODES;
@@ -49,7 +50,7 @@ pub(crate) struct Transport {
     /// One for every possible id, since a node that is not listed may call.
     pub(super) peers: Vec<Peer>,
     pub(super) senders: [Senders; Lane::ALL.len()],
-    pub(super) slack_millis: AtomicU64,
+    pub(super) silence: Silence,
     pub(super) traffic: Traffic,
     pub(super) upkeep: Upkeep,
     /// Raised when a peer is reached after failures.
@@ -69,7 +70,7 @@ impl Transport {
             addresses,
             peers,
             senders: Default::default(),
-            slack_millis: AtomicU64::new(0),
+            silence: Silence::new(upkeep.ping_every),
             traffic,
             upkeep,
             peer_returned,
@@ -135,15 +136,6 @@ impl Transport {
         let mut times: Vec<_> = connected.collect();
         times.sort();
         times.get(times.len() / 2).copied().unwrap_or_default()
-    }
-
-    /// Lets a connection be silent for this much longer, while the whole cluster is congested.
-    pub(crate) fn set_slack(&self, slack: Duration) {
-        self.slack_millis.store(slack.as_millis() as u64, SeqCst);
-    }
-
-    pub(super) fn slack(&self) -> Duration {
-        Duration::from_millis(self.slack_millis.load(SeqCst))
     }
 
     pub(crate) fn connected_peers(&self) -> u64 {

@@ -1,0 +1,62 @@
+//! Fragments that wait in the network's queues, while small messages overtake them.
+
+use tidewater_ledger::*;
+
+use crate::world::*;
+
+fn fragments_sent(world: &World) -> u64 {
+    world.machines.iter().map(|machine| machine.fragments_sent).sum()
+}
+
+#[test]
+fn a_fragment_that_is_queued_for_longer_than_its_lifetime_is_sent_once_and_counts() {
+    let mut world = World::new(5);
+    world.payload_delay = seconds(150);
+    let asked = world.ask(0, |ledger, now| ledger.submit(batch(1, None), now));
+    world.run_for(seconds(160));
+    assert_eq!(world.answers[&asked], acknowledged(0));
+    assert_eq!(fragments_sent(&world), 4);
+    world.payload_delay = millis(0);
+    assert_eq!(world.read_everything(1), [(1, 0)].into());
+}
+
+#[test]
+fn a_fetch_that_is_queued_is_not_repeated() {
+    let mut world = World::new(16);
+    world.submit(0, batch(1, None)).unwrap();
+    world.run_for(seconds(1));
+    world.payload_delay = seconds(20);
+    let before = fragments_sent(&world);
+    assert_eq!(world.read_everything(1).len(), 1);
+    // Five and a spare.
+    assert!(fragments_sent(&world) - before <= 6);
+}
+
+#[test]
+fn only_a_window_is_in_flight_and_a_write_that_is_given_up_leaves_the_queue() {
+    let mut world = World::with(3, 0, |config| config.max_pending_bytes = 8000);
+    let [writer, ..] = world.leader_first()[..] else { unreachable!() };
+    world.payload_delay = seconds(20);
+    let asked =
+        [5, 32].map(|it| world.ask(writer, |ledger, now| ledger.submit(batch(it, None), now)));
+    world.run_for(seconds(5));
+    assert_eq!(fragments_sent(&world), 2);
+
+    world.isolate(&[writer]);
+    for asked in asked {
+        assert_eq!(world.await_answer(asked), Err(Failure::NotStored { disks_full: false }));
+    }
+    world.cuts.clear();
+    world.run_for(seconds(60));
+    assert_eq!(fragments_sent(&world), 2);
+}
+
+#[test]
+fn a_holder_does_not_rebuild_a_fragment_that_is_still_on_its_way() {
+    let mut world = World::new(5);
+    (world.payload_delay, world.delayed_holder) = (seconds(12), Some(4));
+    assert_eq!(world.submit(0, batch(1, None)), acknowledged(0));
+    world.run_for(seconds(20));
+    assert_eq!(world.machines[4].disk.fragments.len(), 1);
+    assert_eq!(fragments_sent(&world), 4);
+}
