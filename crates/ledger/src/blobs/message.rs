@@ -58,9 +58,9 @@ pub(crate) enum FragmentMessage {
         fetches: Vec<FetchId>,
     },
 
-    /// "Are you there?" The sender is still to deliver its blobs from `oldest_owed` on.
+    /// "Are you there?" The sender is still to deliver its blobs from `oldest_undelivered` on.
     Ping {
-        oldest_owed: Option<BlobId>,
+        oldest_undelivered: Option<BlobId>,
     },
     Pong(DiskWaits),
 }

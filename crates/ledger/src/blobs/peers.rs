@@ -81,7 +81,7 @@ impl Peers {
     /// Pings the holders that are awaited, and those in doubt, so that they can clear themselves.
     pub fn on_heartbeat(
         &mut self,
-        oldest_owed: impl Fn(NodeId) -> Option<BlobId>,
+        oldest_undelivered: impl Fn(NodeId) -> Option<BlobId>,
         context: &mut Context,
     ) {
         // After an outage many pings are answered late at once. With only dead holders left to ping,
@@ -94,7 +94,10 @@ impl Peers {
                 let since = *peer.unanswered_since.get_or_insert(context.now);
                 let waited = (context.now - since).max(self.round_trip.outlier());
                 (peer.is_awaited, peer.next_ping_at) = (false, context.next_probe_at(waited));
-                context.out.send(node, FragmentMessage::Ping { oldest_owed: oldest_owed(node) });
+                context.out.send(
+                    node,
+                    FragmentMessage::Ping { oldest_undelivered: oldest_undelivered(node) },
+                );
             }
         }
     }

@@ -27,11 +27,11 @@ pub(super) struct Repair {
     /// With the time at which each is due.
     queue: VecDeque<(Duration, BlobId)>,
     under_way: BTreeMap<BlobId, Rebuild>,
-    /// The oldest blob that each writer last said it still owes this node, and when it said so.
-    owed: BTreeMap<NodeId, (BlobId, Duration)>,
+    /// The oldest blob that each writer last said it is still to deliver here, and when it said so.
+    undelivered: BTreeMap<NodeId, (BlobId, Duration)>,
 }
 
-/// A writer that still owes a fragment pings its holder at least twice in this time.
+/// A writer that is still to deliver a fragment pings its holder at least twice in this time.
 fn grace(context: &Context) -> Duration {
     2 * context.longest_probe_interval()
 }
@@ -41,16 +41,16 @@ impl Repair {
         self.under_way.contains_key(&blob)
     }
 
-    pub fn note_owed(&mut self, writer: NodeId, oldest: Option<BlobId>, now: Duration) {
+    pub fn note_undelivered(&mut self, writer: NodeId, oldest: Option<BlobId>, now: Duration) {
         match oldest {
-            Some(oldest) => self.owed.insert(writer, (oldest, now)),
-            None => self.owed.remove(&writer),
+            Some(oldest) => self.undelivered.insert(writer, (oldest, now)),
+            None => self.undelivered.remove(&writer),
         };
     }
 
     fn is_on_its_way(&self, blob: BlobId, context: &Context) -> bool {
-        let owed = self.owed.get(&blob.node);
-        owed.is_some_and(|&(oldest, at)| oldest <= blob && context.now < at + grace(context))
+        let undelivered = self.undelivered.get(&blob.node);
+        undelivered.is_some_and(|&(oldest, at)| oldest <= blob && context.now < at + grace(context))
     }
 
     /// Starts as many rebuilds as are due and fit. One that has stalled joins the back of the queue.

@@ -116,8 +116,8 @@ impl Blobs {
             }
             // A node that has yet to catch up stores nothing, and must not be waited for.
             Ping { .. } if context.incarnation.is_none() => {}
-            Ping { oldest_owed } => {
-                repair.note_owed(from, oldest_owed, context.now);
+            Ping { oldest_undelivered } => {
+                repair.note_undelivered(from, oldest_undelivered, context.now);
                 context.out.send(from, Pong(store.disk_waits(context.now)));
             }
             Pong(_) => {}
@@ -214,7 +214,7 @@ impl Blobs {
         if !self.gives_way {
             self.recoder.on_heartbeat(&mut self.reader, &self.writer, context);
         }
-        self.peers.on_heartbeat(|holder| self.writer.oldest_owed(holder), context);
+        self.peers.on_heartbeat(|holder| self.writer.oldest_undelivered(holder), context);
     }
 
     /// Starts what can start, and returns the blobs that are now safely stored.

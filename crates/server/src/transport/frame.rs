@@ -35,7 +35,7 @@ const ECHO: u8 = 0x80;
 pub(super) struct Framer {
     lanes: [Queue; Lane::ALL.len()],
     ping: bool,
-    echoes_owed: Vec<Lane>,
+    echoes_due: Vec<Lane>,
     /// For how long some lane has had a message and a full window, and since when one has now.
     held_back: (Duration, Option<Instant>),
 }
@@ -58,7 +58,7 @@ impl Default for Framer {
         Framer {
             lanes: Lane::ALL.map(queue),
             ping: false,
-            echoes_owed: Vec::new(),
+            echoes_due: Vec::new(),
             held_back: Default::default(),
         }
     }
@@ -84,7 +84,7 @@ impl Framer {
     /// Acts on what has come the other way.
     pub(super) fn handle(&mut self, signal: Signal) {
         match signal {
-            Signal::Mark(lane) => self.echoes_owed.push(lane),
+            Signal::Mark(lane) => self.echoes_due.push(lane),
             Signal::Echo(lane) => self.lanes[lane as usize].window.echoed(Instant::now()),
         }
     }
@@ -92,7 +92,7 @@ impl Framer {
     /// Whether there is nothing that may be sent now.
     pub(super) fn is_idle(&self) -> bool {
         let is_idle = |queue: &Queue| queue.messages.is_empty() || !queue.window.is_open();
-        !self.ping && self.echoes_owed.is_empty() && self.lanes.iter().all(is_idle)
+        !self.ping && self.echoes_due.is_empty() && self.lanes.iter().all(is_idle)
     }
 
     /// Appends the most urgent frames to `out`, until it holds `enough` or no more may be sent.
@@ -100,7 +100,7 @@ impl Framer {
         if std::mem::take(&mut self.ping) {
             write_frame(out, PING, &[]);
         }
-        for lane in self.echoes_owed.drain(..) {
+        for lane in self.echoes_due.drain(..) {
             write_frame(out, ECHO + lane as u8, &[]);
         }
         for (lane, queue) in (0u8..).zip(&mut self.lanes) {

@@ -1,4 +1,4 @@
-//! The fragments that this node owes each holder, from their coding until the holder has synced them.
+//! The fragments that this node has for each holder, from their coding until the holder has synced them.
 //!
 //! Only a window of bytes is *in flight* to a holder: sent, and neither confirmed nor refused. That
 //! bounds the queues of the network and of the holder's disk, and paces this node by the slower of
@@ -205,12 +205,12 @@ impl SendQueues {
         }
     }
 
-    pub fn owes(&self, holder: NodeId, urgency: Urgency, blob: BlobId) -> bool {
+    pub fn is_delivering(&self, holder: NodeId, urgency: Urgency, blob: BlobId) -> bool {
         let queue = self.queues.get(&(holder, urgency));
         queue.is_some_and(|it| it.in_flight.contains_key(&blob) || it.waiting.contains_key(&blob))
     }
 
-    pub fn oldest_owed(&self, holder: NodeId) -> Option<BlobId> {
+    pub fn oldest_undelivered(&self, holder: NodeId) -> Option<BlobId> {
         let both = self.queues.range((holder, Urgency::Urgent)..=(holder, Urgency::Bulk));
         both.filter_map(|(_, queue)| Some(*queue.oldest()?.0)).min()
     }
@@ -232,8 +232,8 @@ impl SendQueues {
 
     /// Bounds what trails, and asks after what is late.
     pub fn on_heartbeat(&mut self, peers: &mut Peers, context: &mut Context) {
-        let laggards = self.queues.values().filter(|queue| queue.trailing_bytes() > 0).count();
-        let most_trailing = 2 * context.window_bytes() / laggards.max(1);
+        let slow_holders = self.queues.values().filter(|queue| queue.trailing_bytes() > 0).count();
+        let most_trailing = 2 * context.window_bytes() / slow_holders.max(1);
         for (&(holder, urgency), queue) in &mut self.queues {
             queue.trim(most_trailing);
             if !is_there(holder, peers, context)

@@ -131,8 +131,8 @@ impl Writer {
         self.contents().any(|content| matches!(content, Content::Replacement(it, _) if *it == name))
     }
 
-    pub fn oldest_owed(&self, holder: NodeId) -> Option<BlobId> {
-        self.queues.oldest_owed(holder)
+    pub fn oldest_undelivered(&self, holder: NodeId) -> Option<BlobId> {
+        self.queues.oldest_undelivered(holder)
     }
 
     pub fn submit(&mut self, ticket: Ticket, batch: NewBatch, context: &mut Context) {
@@ -320,7 +320,8 @@ impl Writer {
         let Some(attempt) = &write.attempt else { return self.note_progress(blob, context) };
         let (membership, usable) =
             (context.state.membership(), self.usable(urgency, peers, context));
-        let is_working = |node| usable.contains(node) && self.queues.owes(node, urgency, blob);
+        let is_working =
+            |node| usable.contains(node) && self.queues.is_delivering(node, urgency, blob);
         let likely =
             membership.nodes().filter(|&it| attempt.is_held_by(it, context) || is_working(it));
         let has_expired = context.state.clock() > context.state.expiry(blob);
