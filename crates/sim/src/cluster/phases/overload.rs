@@ -14,11 +14,14 @@ use tidewater_cluster::NodeId;
 use super::budget::{Budget, Reading};
 use crate::cluster::coverage::Coverage;
 use crate::cluster::history::Sent;
-use crate::cluster::promise::Verdict;
+use crate::cluster::promise::{Promise, Verdict};
 use crate::cluster::random::{Random, seconds};
 use crate::cluster::scenario::{Overload, Speeds};
 use crate::cluster::simulation::Simulation;
 use crate::cluster::world::FOR_GOOD;
+
+/// The ledger's bound applies to what waits for a machine's disk, and again to what it sends.
+const QUEUES_PER_MACHINE: u64 = 2;
 
 /// Sends a backfill to a healthy cluster whose machines all have the same caps.
 pub fn backfill_under_shared_caps(sim: &mut Simulation, plan: &Overload) -> Verdict {
@@ -80,7 +83,7 @@ fn take_reading(
 ) -> Reading {
     let Simulation { world, history, .. } = sim;
     let busy = last.busy + world.resources().take_busiest_time();
-    let (usage, queued) = (world.resources().usage(), world.resources().queued_bytes());
+    let (usage, queued) = (world.resources().usage(), world.resources().queued_bytes().sum());
     let count = |what| world.coverage.times(what) - before.times(what);
     Reading {
         elapsed: world.now() - *began,
@@ -102,14 +105,31 @@ fn is_backfill_announced(sim: &Simulation) -> bool {
         && sim.history.backfill().all(|sent| sent.epoch().is_some_and(|it| it < unannounced))
 }
 
-/// Lets `time` pass while each machine's caps change in their own way.
+/// Lets `time` pass while each machine's caps change in their own way. Faults may waste any amount
+/// of work, but they must not let a machine's queues outgrow the bound in its configuration.
 pub fn run_under_uneven_caps(sim: &mut Simulation, plan: &Overload, time: Duration) -> Verdict {
-    let (mut random, end) = (Random::new(sim.world.scenario.seed, "uneven caps"), sim.now() + time);
+    let (seed, end) = (sim.world.scenario.seed, sim.now() + time);
+    let bound = QUEUES_PER_MACHINE * sim.world.scenario.config.ledger.max_pending_bytes as u64;
+    let (mut random, mut period_ends, mut most_queued) =
+        (Random::new(seed, "uneven caps"), sim.now(), 0);
     sim.clients.backfill.backlog_bytes += plan.backfill_bytes;
     while sim.now() < end {
-        set_speeds(sim, || plan.uneven_speeds(&mut random));
-        sim.run_for(plan.period(&mut random).min(end - sim.now()))?;
+        if sim.now() >= period_ends {
+            set_speeds(sim, || plan.uneven_speeds(&mut random));
+            period_ends = end.min(sim.now() + plan.period(&mut random));
+        }
+        sim.run_for(seconds(1).min(period_ends - sim.now()))?;
+        most_queued = sim.world.resources().queued_bytes().fold(most_queued, u64::max);
+        Promise::Overload.require(most_queued <= bound, || {
+            format!("memory: a machine has {most_queued} bytes queued, and its bound is {bound}")
+        })?;
     }
+    sim.world.coverage.measure(
+        "bytes queued during faults",
+        "percent of bound",
+        100 * most_queued / bound,
+        seed,
+    );
     Ok(())
 }
 

@@ -249,12 +249,12 @@ impl<Packet, Input> Resources<Packet, Input> {
         self.usage
     }
 
-    /// The bytes that wait in all machines' lanes and for their disks, apart from records.
-    pub fn queued_bytes(&self) -> u64 {
-        let disk_threads = self.machines.iter().flat_map(|machine| &machine.disk_threads);
-        let in_lanes =
-            self.machines.iter().map(|machine| machine.connections.queued_message_bytes());
-        in_lanes.chain(disk_threads.map(DiskThread::queued_bytes)).sum()
+    /// For each machine, the bytes that wait in its lanes and for its disk, apart from records.
+    pub fn queued_bytes(&self) -> impl Iterator<Item = u64> {
+        self.machines.iter().map(|machine| {
+            let for_disk: u64 = machine.disk_threads.iter().map(DiskThread::queued_bytes).sum();
+            machine.connections.queued_message_bytes() + for_disk
+        })
     }
 
     /// For how long the busiest device of any machine has worked since this was last called.
