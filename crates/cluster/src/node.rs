@@ -105,8 +105,8 @@ impl Node {
         let wrong_build = self.cx.wrong_build().map(Failure::WrongBuild);
         match wrong_build.map_or_else(|| self.admission().map_err(Failure::Backpressure), Err) {
             Ok(()) => {
-                self.cx
-                    .request(Waiter::Submit(ticket, now), |ledger, now| ledger.submit(batch, now));
+                let waiter = Waiter::Submit { client: ticket, bytes: batch.payload.len(), at: now };
+                self.cx.request(waiter, |ledger, now| ledger.submit(batch, now));
             }
             Err(failure) => self.cx.answer(ticket, Err(failure)),
         }
@@ -389,7 +389,7 @@ impl Node {
     fn on_ledger_answer(&mut self, ticket: Ticket, result: Result<ledger::Reply, ledger::Failure>) {
         let cx = &mut self.cx;
         match cx.waiters.remove(&ticket).expect("the ledger answers each request once") {
-            Waiter::Submit(client, _) => {
+            Waiter::Submit { client, .. } => {
                 if let Err(ledger::Failure::NotStored { .. }) = result {
                     self.monitor.failed_to_store(cx);
                 }

@@ -13,7 +13,7 @@ use crate::context::{Context, Waiter};
 use crate::execution::Runtime;
 use crate::overlay::Aggregator;
 use crate::placement::{Cause, Plan};
-use crate::protocol::{Backpressure, Body, Heartbeat, HeartbeatReply, Resource};
+use crate::protocol::{Backpressure, Body, Heartbeat, HeartbeatReply, Resource, Signals};
 use crate::timing::SIGNALS_REMEMBERED;
 
 /// So much input that is waiting to be stored can fill a link's queue.
@@ -30,7 +30,7 @@ pub(crate) struct Monitor {
     news_until: Duration,
     /// Until when this node's last failure to store a batch counts as recent.
     failing_until: Duration,
-    /// The bytes of late uploads that have come since this time.
+    /// The bytes of late uploads that have come without a break, and when the last did.
     late_uploads: (usize, Duration),
     /// Both are kept in case this node comes to lead. `refusals` says when each node last refused a
     /// connection.
@@ -53,10 +53,9 @@ impl Monitor {
     }
 
     pub fn upload_is_late(&mut self, bytes: usize, now: Duration) {
-        if now >= self.late_uploads.1 + SIGNALS_REMEMBERED {
-            self.late_uploads = (0, now);
-        }
-        self.late_uploads.0 += bytes;
+        let (before, last_at) = self.late_uploads;
+        self.late_uploads =
+            (if now < last_at + SIGNALS_REMEMBERED { before + bytes } else { bytes }, now);
     }
 
     pub fn failed_to_store(&mut self, cx: &Context) {
@@ -120,8 +119,8 @@ impl Monitor {
                 unreachable: self.prober.unreachable(),
                 wants_another_leader: self.cannot_store(cx.now)
                     && self.prober.hears_more_than_the_leader,
-                signals: self.meter.signals(),
-                is_flooded: self.is_flooded(cx),
+                signals: self.signals(cx.now),
+                is_flooded: is_flooded(cx),
                 free_disk: self.free_disk.unwrap_or(u64::MAX),
                 memory: cx.memory_status(),
                 has_quarantine: self.has_quarantine,
@@ -153,17 +152,26 @@ impl Monitor {
         }
     }
 
-    /// Whether producers are offering this node more than its link can carry, or the cluster can
-    /// store, in good time.
-    fn is_flooded(&self, cx: &Context) -> bool {
-        let is_late = |waiter: &Waiter| matches!(*waiter, Waiter::Submit(_, at) if cx.now > at + cx.config.latency_target);
-        let (uploaded, since) = self.late_uploads;
-        (uploaded >= FLOOD_BYTES && cx.now < since + SIGNALS_REMEMBERED)
-            || (cx.ledger.pending_bytes() >= FLOOD_BYTES && cx.waiters.values().any(is_late))
+    /// While clients' uploads fill this node's link, its round trips say nothing of the link itself.
+    fn signals(&self, now: Duration) -> Signals {
+        let (uploaded, last_at) = self.late_uploads;
+        let is_receiving = uploaded >= FLOOD_BYTES && now < last_at + SIGNALS_REMEMBERED;
+        let signals = self.meter.signals();
+        if is_receiving { Signals { round_trip_micros: 0, ..signals } } else { signals }
     }
 
     /// Whether input is being refused for want of disks to put it on.
     fn cannot_store(&self, now: Duration) -> bool {
         self.news.backpressure == Some(Backpressure::Disk) || now < self.failing_until
     }
+}
+
+/// Whether producers are offering this node more than the disks can take in good time, so that older
+/// batches than the latency target have yet to be stored. Waiting for a slow leader does not count.
+fn is_flooded(cx: &Context) -> bool {
+    let recent = cx.waiters.values().map(|waiter| match *waiter {
+        Waiter::Submit { bytes, at, .. } if cx.now <= at + cx.config.latency_target => bytes,
+        _ => 0,
+    });
+    cx.ledger.pending_bytes() >= recent.sum::<usize>() + FLOOD_BYTES
 }

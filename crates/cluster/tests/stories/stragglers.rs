@@ -5,7 +5,7 @@ use std::time::Duration;
 use tidewater_cluster::{Config, NodeStatus};
 
 use crate::world::World;
-use crate::{members_after_a_minute, seconds};
+use crate::{job, members_after_a_minute, seconds};
 
 fn tight_target(config: &mut Config) {
     config.latency_target = Duration::from_millis(50);
@@ -52,4 +52,28 @@ fn the_only_replica_that_keeps_up_is_not_restarted_for_a_straggler() {
     (0..8).filter(|node| node % 2 != leader % 2).for_each(|node| world.slow_down(node, 1500, 1));
     world.slow_down((leader + 2) % 8, 1, 47);
     assert_eq!(members_after_a_minute(&mut world, leader).len(), 8);
+}
+
+#[test]
+fn heavy_input_that_is_steady_and_a_slow_client_shield_no_straggler() {
+    for is_leader in [false, true] {
+        let mut world = World::new(9, |_| {});
+        let leader = world.leader(0);
+        let (gateway, slow) = ((leader + 1) % 9, if is_leader { leader } else { (leader + 2) % 9 });
+        (0..9).for_each(|node| world.cap_link(node, 200));
+        let mut ballast = (0..).map(job::ballast);
+        let mut run_until = |world: &mut World, end: Duration| {
+            while world.now < end {
+                let next = world.now + seconds(1);
+                world.trickle_upload(gateway, 100 << 10);
+                world.request(gateway, |node, now| node.submit(ballast.next().unwrap(), now)).ok();
+                world.send_epoch(gateway);
+                world.run_until(|world| world.now >= next);
+            }
+        };
+        run_until(&mut world, seconds(20));
+        world.slow_down(slow, 1, 197);
+        run_until(&mut world, seconds(35));
+        assert!(world.leader(gateway) != slow && !world.members(gateway).contains(&slow));
+    }
 }

@@ -168,6 +168,11 @@ impl World {
         self.machines[node as usize].uplink = Some(Uplink { bytes_per_second, idle_at: self.now });
     }
 
+    /// Tells a node that so many more bytes have come from a client whose upload is slow.
+    pub fn trickle_upload(&mut self, node: u32, bytes: usize) {
+        self.machines[node as usize].node.as_mut().unwrap().upload_is_late(bytes, self.now);
+    }
+
     /// Has a node's machine say that it loses this much of its processor time.
     pub fn steal_from(&mut self, node: u32, percent: u8) {
         self.machines[node as usize].node.as_mut().unwrap().set_stolen_time(percent);
