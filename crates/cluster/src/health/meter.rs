@@ -3,6 +3,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use tidewater_ledger::NodeId;
+
 use crate::context::Context;
 use crate::overlay::Neighbourhood;
 use crate::protocol::{Body, Signals};
@@ -15,7 +17,8 @@ const QUEUES_REMEMBERED: f64 = 0.95;
 
 #[derive(Default)]
 pub(super) struct Meter {
-    round_trips: VecDeque<Duration>,
+    /// The latest round trips, oldest first, and to whom each was.
+    round_trips: VecDeque<(NodeId, Duration)>,
     queued: Duration,
     turn: usize,
     load: f64,
@@ -36,11 +39,16 @@ impl Meter {
         }
     }
 
-    pub fn answered(&mut self, cx: &Context, sent_micros: u64) {
-        if self.round_trips.len() == ROUND_TRIPS_KEPT {
+    /// A slow peer's answers come in bunches, but may never be more than half of the samples.
+    pub fn answered(&mut self, cx: &Context, from: NodeId, sent_micros: u64) {
+        let mut theirs = (0..self.round_trips.len()).filter(|&at| self.round_trips[at].0 == from);
+        if let Some(oldest) = theirs.next().filter(|_| 1 + theirs.count() >= ROUND_TRIPS_KEPT / 2) {
+            self.round_trips.remove(oldest);
+        } else if self.round_trips.len() == ROUND_TRIPS_KEPT {
             self.round_trips.pop_front();
         }
-        self.round_trips.push_back(cx.now.saturating_sub(Duration::from_micros(sent_micros)));
+        self.round_trips
+            .push_back((from, cx.now.saturating_sub(Duration::from_micros(sent_micros))));
     }
 
     pub fn sample_load(&mut self, busy_workers: usize, workers: usize) {
@@ -61,7 +69,7 @@ impl Meter {
 
     /// Samples that have yet to be taken count as zero.
     fn ranked(&self, rank: usize) -> Duration {
-        let mut round_trips = Vec::from(self.round_trips.clone());
+        let mut round_trips = Vec::from_iter(self.round_trips.iter().map(|&(_, time)| time));
         round_trips.resize(ROUND_TRIPS_KEPT, Duration::ZERO);
         round_trips.sort_unstable();
         round_trips[rank]

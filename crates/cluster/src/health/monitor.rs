@@ -75,7 +75,7 @@ impl Monitor {
         match body {
             Body::Ping { sent_micros } => cx.send(from, Body::Pong { sent_micros }),
             Body::Pong { sent_micros: None } => self.prober.answered(from),
-            Body::Pong { sent_micros: Some(sent) } => self.meter.answered(cx, sent),
+            Body::Pong { sent_micros: Some(sent) } => self.meter.answered(cx, from, sent),
             // A node that has not caught up takes no part in anything else.
             other if cx.ledger.incarnation().is_none() => return Some(other),
             Body::HeartbeatToRelay(heartbeat) => self.aggregator.gather(from, *heartbeat),
