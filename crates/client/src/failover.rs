@@ -219,10 +219,10 @@ impl Failover<'_> {
     }
 
     /// Returns when `node` ignores a probe. Probes share the network with the batches, so they are
-    /// given as long as a batch usually takes, or as this one has taken.
+    /// given twice as long as a batch usually takes, or as long as this one has taken.
     async fn silence(&self, node: usize, unanswered: usize) {
-        let untimed = self.call.is_large_batch().then_some(UNTIMED_WAIT);
-        let usual = self.nodes.budget.usual_wait().or(untimed).unwrap_or_default();
+        let untimed = self.call.slot().map(|_| UNTIMED_WAIT);
+        let usual = self.nodes.budget.usual_wait().map(|it| 2 * it).or(untimed).unwrap_or_default();
         // When many nodes are silent, the whole cluster may be. Do not flood it with copies.
         let restraint = unanswered.min(6).pow(2) as u32;
         let mut pause = (self.nodes.quiet / 2 * restraint).max(usual.min(LONGEST_PROBE_PAUSE));

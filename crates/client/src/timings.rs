@@ -17,7 +17,8 @@ pub const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 /// A node that holds a request is probed at least this often.
 pub const LONGEST_PROBE_PAUSE: Duration = Duration::from_secs(1);
-/// What a large batch is taken to need before any has been timed, as TCP's first timeout is.
+/// What a batch is allowed before any has been timed, as TCP's first timeout is. With less, producers
+/// that start together take each other's handshakes for failures, and move from node to node.
 pub const UNTIMED_WAIT: Duration = Duration::from_secs(1);
 /// How long a request is left with a node that shows no sign of working on it.
 pub const LONGEST_WAIT: Duration = Duration::from_secs(10);

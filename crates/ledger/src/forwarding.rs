@@ -17,7 +17,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use crate::message::{BatchHash, Body};
 use crate::outbox::Outbox;
-use crate::timing::{FORWARD_LATE_HEARTBEATS, STORE_FORWARDED_EVERY};
+use crate::timing::{FORWARD_LATE_TIMEOUTS, FORWARDED_LINGER, STORE_FORWARDED_EVERY};
 use crate::{Config, Effect, Failure, NewBatch, NodeId, Reply, State, Ticket};
 
 /// A larger batch is worth a blob of its own.
@@ -60,7 +60,7 @@ impl Forwarder {
     /// Whether `batch` should go to the leader. One that the state may turn down does not, since its
     /// client must be told why, and that it was a refusal.
     pub fn suits(&self, batch: &NewBatch, state: &State, config: &Config, now: Duration) -> bool {
-        let late = config.heartbeat * FORWARD_LATE_HEARTBEATS;
+        let late = config.election_timeout * FORWARD_LATE_TIMEOUTS;
         batch.payload.len() <= SMALL_BYTES
             && state.recent_producers(RECENT_BATCHES) >= config.forward_from
             && self.sent_bytes < ALLOWANCE_BYTES / config.nodes as usize
@@ -142,7 +142,10 @@ impl Collector {
         self.senders.insert(ticket, (from, hash_of(batch)));
     }
 
-    pub fn push(&mut self, ticket: Ticket, batch: NewBatch) {
+    pub fn push(&mut self, ticket: Ticket, batch: NewBatch, now: Duration) {
+        if self.waiting.is_empty() {
+            self.next_group_at = self.next_group_at.max(now + FORWARDED_LINGER);
+        }
         self.waiting.push((ticket, batch));
     }
 

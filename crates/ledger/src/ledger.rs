@@ -188,7 +188,7 @@ impl Ledger {
             Body::Forward { batch, build } => {
                 let ticket =
                     self.admit(self.now, |ledger, ticket| match build == ledger.config.build {
-                        true => ledger.collector.push(ticket, *batch.clone()),
+                        true => ledger.collector.push(ticket, *batch.clone(), ledger.now),
                         false => ledger.out.answer(ticket, Err(Failure::Superseded)),
                     });
                 self.collector.expect(ticket, from, &batch);

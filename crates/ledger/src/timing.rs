@@ -99,12 +99,16 @@ pub const LOST_DISK_BELIEVED_TIMEOUTS: u32 = 4 * LOST_DISK_NOTICE_TIMEOUTS;
 
 // Forwarding.
 
-/// The least time between two blobs of forwarded batches. It is small beside an epoch's latency, and
-/// holds them to a hundred a second however many producers there are.
-pub const STORE_FORWARDED_EVERY: Duration = Duration::from_millis(10);
+/// The least time between two blobs of forwarded batches. It is under a tenth of the latency target,
+/// and makes any number of producers cost as many blobs as four that each send ten batches a second.
+pub const STORE_FORWARDED_EVERY: Duration = Duration::from_millis(25);
 
-/// A node forwards no more batches while one has waited this long, since the leader may be the limit.
-pub const FORWARD_LATE_HEARTBEATS: u32 = 3;
+/// How long the first of a group waits for those that were sent along with it.
+pub const FORWARDED_LINGER: Duration = Duration::from_millis(5);
+
+/// A node forwards no more batches while one has waited this long, since the leader's link may be the
+/// limit. If it gave up sooner, a busy moment would turn into a flood of blobs.
+pub const FORWARD_LATE_TIMEOUTS: u32 = 2;
 
 // Blobs.
 
