@@ -25,6 +25,9 @@ pub(super) struct Holders {
     pub known_slow: Vec<NodeId>,
     /// The hedged bytes that arrivals have yet to pay for.
     debt: u64,
+    /// The bytes that each holder has yet to send for reads that finished without them, and when
+    /// they will be taken for lost. They wait in its memory, and no read's window counts them.
+    surplus: BTreeMap<NodeId, (usize, Duration)>,
 }
 
 impl Holders {
@@ -50,6 +53,26 @@ impl Holders {
 
     pub fn note_slow(&mut self, holder: NodeId, now: Duration) {
         self.slow_until.insert(holder, now + SLOW_HOLDER_MEMORY);
+    }
+
+    pub fn note_surplus(&mut self, holder: NodeId, bytes: usize, now: Duration) {
+        let total = self.surplus_of(holder, now) + bytes;
+        self.surplus.insert(holder, (total, now + SLOW_HOLDER_MEMORY));
+    }
+
+    pub fn note_surplus_arrived(&mut self, holder: NodeId, bytes: usize, now: Duration) {
+        let left = self.surplus_of(holder, now).saturating_sub(bytes);
+        self.surplus.insert(holder, (left, now + SLOW_HOLDER_MEMORY));
+    }
+
+    /// Whether a holder's surplus is over this node's share of a window.
+    pub fn is_behind(&self, holder: NodeId, context: &Context) -> bool {
+        self.surplus_of(holder, context.now)
+            > context.window_bytes() / context.config.nodes as usize
+    }
+
+    fn surplus_of(&self, holder: NodeId, now: Duration) -> usize {
+        self.surplus.get(&holder).filter(|&&(_, until)| now < until).map_or(0, |&(bytes, _)| bytes)
     }
 
     pub fn note_arrival(&mut self, bytes: u64) {

@@ -105,7 +105,7 @@ impl Read {
     }
 
     /// Decodes if enough fragments are in, and otherwise asks for as many as are lacking.
-    fn advance(&mut self, blob: BlobId, context: &mut Context) {
+    fn advance(&mut self, blob: BlobId, holders: &Holders, context: &mut Context) {
         let (coding, urgency, needed) = (self.coding, self.urgency, self.coding.needed as usize);
         if self.stage != Stage::Fetching {
             return;
@@ -120,7 +120,7 @@ impl Read {
         let spare = if urgency == Urgency::Urgent && needed > 1 { needed.div_ceil(8) } else { 0 };
         let mut expected = self.expected();
         while expected < needed + spare
-            && let Some(node) = self.next_candidate(context)
+            && let Some(node) = self.next_candidate(expected >= needed, holders, context)
         {
             if !self.fragments.contains_key(&node) && !self.fetches.contains_key(&node) {
                 (expected, self.fetches_sent) = (expected + 1, self.fetches_sent + 1);
@@ -134,10 +134,20 @@ impl Read {
         }
     }
 
-    /// A read can outlast the ranking that it began with, so a holder that has failed since waits.
-    fn next_candidate(&mut self, context: &Context) -> Option<NodeId> {
-        let first_up = self.candidates.iter().position(|&node| context.reachable.contains(node));
-        self.candidates.remove(first_up.unwrap_or(0))
+    /// A read can outlast the ranking that it began with, so a holder that has failed or fallen
+    /// behind since is asked last, and not at all for a spare fragment.
+    fn next_candidate(
+        &mut self,
+        is_spare: bool,
+        holders: &Holders,
+        context: &Context,
+    ) -> Option<NodeId> {
+        let is_up = |&node: &NodeId| context.reachable.contains(node);
+        let keeps_up = |node: &NodeId| is_up(node) && !holders.is_behind(*node, context);
+        let last_resort =
+            || (!is_spare).then(|| self.candidates.iter().position(is_up).unwrap_or(0));
+        let index = self.candidates.iter().position(keeps_up).or_else(last_resort)?;
+        self.candidates.remove(index)
     }
 
     /// Asks after the fetches that have taken over the `usual` time, and passes over the holders
@@ -240,7 +250,7 @@ impl Reader {
                 in_flight[read.urgency as usize] += read.coding.len as usize;
                 read.stage = Stage::Fetching;
                 read.candidates = self.holders.rank(blob, read.coding, peers, context);
-                read.advance(blob, context);
+                read.advance(blob, &self.holders, context);
             }
             !has_room
         });
@@ -258,7 +268,10 @@ impl Reader {
         found: Option<Bytes>,
         context: &mut Context,
     ) {
-        let Some(read) = self.reads.get_mut(&blob) else { return };
+        let Some(read) = self.reads.get_mut(&blob) else {
+            let bytes = found.map_or(0, |fragment| fragment.len());
+            return self.holders.note_surplus_arrived(from, bytes, context.now);
+        };
         if let Some((fetch, fragment)) = read.fetches.remove(&from).zip(found.as_ref()) {
             self.holders.note_arrival(fragment.len() as u64);
             let took = context.now - fetch.asked_at;
@@ -273,7 +286,7 @@ impl Reader {
             Some(fragment) => _ = read.fragments.insert(from, fragment),
             None => read.note_lacking(from),
         }
-        read.advance(blob, context);
+        read.advance(blob, &self.holders, context);
     }
 
     /// Takes a holder's word that nothing more is coming for a fetch.
@@ -282,7 +295,7 @@ impl Reader {
             && read.fetches.get(&from).is_some_and(|fetch| fetch.serial == serial)
         {
             read.fetches.remove(&from);
-            read.advance(blob, context);
+            read.advance(blob, &self.holders, context);
         }
     }
 
@@ -294,6 +307,10 @@ impl Reader {
         context: &mut Context,
     ) -> Option<Urgency> {
         let read = self.reads.remove(&blob)?;
+        let bytes = (read.coding.len / u64::from(read.coding.needed)) as usize;
+        read.fetches
+            .keys()
+            .for_each(|&holder| self.holders.note_surplus(holder, bytes, context.now));
         read.waiters.into_iter().for_each(|waiter| waiter.answer(payload, context));
         Some(read.urgency)
     }
@@ -307,7 +324,7 @@ impl Reader {
             context.out.send(node, FragmentMessage::Corrupt { blob });
         }
         read.stage = Stage::Fetching;
-        read.advance(blob, context);
+        read.advance(blob, &self.holders, context);
     }
 
     /// Whether a read of `blob` is under way, and will succeed if its holders go on as they are.
@@ -346,11 +363,11 @@ impl Reader {
         for (&blob, read) in self.reads.iter_mut().filter(|(_, it)| it.stage == Stage::Fetching) {
             let usual = self.arrival[read.urgency as usize].outlier();
             read.chase(blob, usual, (&mut self.holders, peers), &mut probes, context);
-            read.advance(blob, context);
+            read.advance(blob, &self.holders, context);
             if read.expected() < read.coding.needed as usize && context.now >= read.next_round_at {
                 read.next_round_at = context.next_probe_at(context.now - read.asked_at);
                 read.candidates = self.holders.rank(blob, read.coding, peers, context);
-                read.advance(blob, context);
+                read.advance(blob, &self.holders, context);
             }
         }
         for ((holder, urgency), fetches) in probes {

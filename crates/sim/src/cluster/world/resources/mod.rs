@@ -252,7 +252,9 @@ impl<Packet, Input> Resources<Packet, Input> {
     /// For each machine, the bytes that wait in its lanes and for its disk, apart from records.
     pub fn queued_bytes(&self) -> impl Iterator<Item = u64> {
         self.machines.iter().map(|machine| {
-            let for_disk: u64 = machine.disk_threads.iter().map(DiskThread::queued_bytes).sum();
+            // A read holds no memory until it is done.
+            let writers = &machine.disk_threads[..Role::Reads as usize];
+            let for_disk: u64 = writers.iter().map(DiskThread::queued_bytes).sum();
             machine.connections.queued_message_bytes() + for_disk
         })
     }
