@@ -42,6 +42,8 @@ pub(crate) struct Announcer {
     clocks: BTreeMap<Epoch, (Duration, Option<Duration>)>,
     /// What each epoch since the checkpoint took, not counting its wait for the one before.
     costs: BTreeMap<Epoch, Duration>,
+    /// What the last epoch that was on time took.
+    timely_cost: Option<Duration>,
     last_announced_at: Duration,
     /// When to ask another node for the next announcement, and how many have been asked.
     ask_around_at: Duration,
@@ -168,8 +170,9 @@ impl Announcer {
         }
         if let (Some((closed_at, _)), Some(record)) = (clock, cx.state().epoch(announcement.epoch))
         {
-            self.usual_input
-                .announced(record.bytes, cx.now <= closed_at + cx.config.latency_target);
+            let is_on_time = cx.now <= closed_at + cx.config.latency_target;
+            self.usual_input.announced(record.bytes, is_on_time);
+            self.timely_cost = is_on_time.then(|| cx.now - closed_at).or(self.timely_cost);
         }
         if announcement.epoch.next() >= cx.state().open_epoch() {
             self.idle.all_announced(cx.now);
@@ -241,5 +244,12 @@ impl Announcer {
     /// What the epochs since the last checkpoint took, and so about what a replay would.
     pub fn cost_since_checkpoint(&self) -> Duration {
         self.costs.values().sum()
+    }
+
+    /// The same without a straggler: each late epoch counts as much as the last that was on time.
+    pub fn timely_cost_since_checkpoint(&self, cx: &Context) -> Duration {
+        let timely =
+            |cost| self.timely_cost.filter(|_| cost > cx.config.latency_target).unwrap_or(cost);
+        self.costs.values().copied().map(timely).sum()
     }
 }

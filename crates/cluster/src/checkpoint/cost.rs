@@ -76,8 +76,8 @@ pub(crate) fn recovery_time(
 ) -> Duration {
     let restore =
         transfer_time(saved_bytes(cx) as f64 / record.members.len() as f64, bytes_per_second);
-    // The epochs since the checkpoint may be just the slow ones, which a replay would do faster.
-    let timed = announcer.cost_since_checkpoint().min(LONG_REPLAY);
+    // If no epoch was ever on time, the estimate has the straggler in it, and must not grow for ever.
+    let timed = announcer.timely_cost_since_checkpoint(cx).min(LONG_REPLAY);
     restore + timed.max(untimed_replay_time(cx))
 }
 
