@@ -97,7 +97,7 @@ pub enum BuildStep {
     Request(NewBuild),
     /// From an operator: call off any handover, and let the old build try every epoch again.
     Resume,
-    /// From a seat: its generation cannot go on.
+    /// From a member: its generation cannot go on.
     Failed(Generation, JobFailure),
     /// From the leader: the result of a [`Poll`].
     Polled {
@@ -108,7 +108,7 @@ pub enum BuildStep {
     },
     /// From the leader: the digest of every epoch from the last checkpoint to the fence.
     Digests(BTreeMap<Epoch, u64>),
-    /// From a seat: its generation, on trial, has given all those digests.
+    /// From a member: its generation, on trial, has given all those digests.
     Passed(Generation),
 }
 

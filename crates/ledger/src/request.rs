@@ -33,7 +33,7 @@ pub struct NewGeneration {
     pub replica: u32,
     /// The generation that the proposer believes to be current.
     pub replaces: Option<Generation>,
-    /// Who takes part, by seat.
+    /// Who takes part, by rank.
     pub members: Vec<Member>,
     /// Anything small that the members must agree on.
     pub plan: Bytes,

@@ -22,7 +22,7 @@ pub(super) struct Probes {
     majority_since: Option<Duration>,
     next_round: Duration,
     /// Those that have got in touch lately, and when to probe them.
-    newcomers: Option<(Duration, BTreeSet<NodeId>)>,
+    callers: Option<(Duration, BTreeSet<NodeId>)>,
 }
 
 impl Probes {
@@ -36,7 +36,7 @@ impl Probes {
             foreign: BTreeSet::new(),
             majority_since: None,
             next_round: Duration::MAX,
-            newcomers: None,
+            callers: None,
         }
     }
 
@@ -104,14 +104,14 @@ impl Probes {
     pub fn probe_soon(&mut self, peer: NodeId, config: &Config, now: Duration) {
         if !self.has_replied(peer) && !self.foreign.contains(&peer) && !self.lost.contains(&peer) {
             let due = now + config.heartbeat / PROBES_BACK_PER_HEARTBEAT;
-            self.newcomers.get_or_insert((due, BTreeSet::new())).1.insert(peer);
+            self.callers.get_or_insert((due, BTreeSet::new())).1.insert(peer);
         }
     }
 
     /// The peers to probe now.
     pub fn take_due(&mut self, config: &Config, now: Duration) -> Vec<NodeId> {
-        let newcomers = self.newcomers.take_if(|(due, _)| now >= *due);
-        let mut peers = Vec::from_iter(newcomers.into_iter().flat_map(|(_, peers)| peers));
+        let callers = self.callers.take_if(|(due, _)| now >= *due);
+        let mut peers = Vec::from_iter(callers.into_iter().flat_map(|(_, peers)| peers));
         if now >= self.next_round {
             let ids = config.nodes.max(self.membership.ids());
             self.next_round =
@@ -126,6 +126,6 @@ impl Probes {
     }
 
     pub fn wake_at(&self) -> Duration {
-        self.newcomers.as_ref().map_or(self.next_round, |(due, _)| self.next_round.min(*due))
+        self.callers.as_ref().map_or(self.next_round, |(due, _)| self.next_round.min(*due))
     }
 }

@@ -13,7 +13,7 @@ fn take(world: &mut World, step: BuildStep) -> Answer {
     world.call(0, |ledger, now| ledger.take_build_step(step, now))
 }
 
-/// No seat would ever save it, and no other checkpoint could be planned.
+/// No node would ever save it, and no other checkpoint could be planned.
 #[test]
 fn no_checkpoint_is_planned_for_a_generation_that_has_just_been_stopped() {
     let mut world = World::new(3);

@@ -47,6 +47,26 @@ fn a_disk_that_went_back_is_exposed_by_any_node_that_saw_it_confirm_more() {
     }
 }
 
+/// The laggard has the record of the victim's start, and none of anything that it synced since.
+#[test]
+fn a_disk_from_before_a_start_is_exposed_by_the_record_of_that_start_alone() {
+    for seed in 0..10 {
+        let mut world = World::with(3, seed, |_| {});
+        let nodes @ [keeper, victim, laggard] = roles(&world);
+        world.run_for(millis(300));
+        let (old, run) = (world.machines[victim].disk.clone(), world.ledger(victim).incarnation());
+        world.start(victim);
+        let recorded =
+            |world: &World| world.ledger(laggard).state().incarnation(NodeId(victim as u32));
+        world.run_until("the start to be recorded", |world| recorded(world) != run);
+        commit_without_the_laggard(&mut world, nodes);
+        world.kill(keeper);
+        world.replace_disk(victim, old);
+        world.start(victim);
+        nothing_moves_without_the_keeper(world, nodes);
+    }
+}
+
 #[test]
 fn a_few_commits_are_enough_to_expose_it() {
     let mut world = World::new(3);
