@@ -40,8 +40,10 @@ own moment; for how things work now, see [docs/](../docs/README.md).
 | [overlay](overlay.md) | Above 128 nodes, bundle all control traffic over one grid, and go round a relay that gives no receipt. |
 | [old-disks](old-disks.md) | Record each start and each confirmation in the ledger, so that an empty or old disk cannot vote as its former self. |
 | [chain](chain.md) | Hash each announcement onto the last, and have clients hand it back, since only they can tell a restored cluster from a restarted one. |
+| [one-handshake](one-handshake.md) | Let the ledger decide when a connection opens, on the proof of a ping and not of a sleep, so that a resumed machine can be simulated. |
+| [ledger-layout](ledger-layout.md) | Make rejoining one state machine, and keep each of its rules, since taking any out loses data or stalls. |
 | [restarted-leader](restarted-leader.md) | Store the last term led, so that a resumed leader is exposed even after a restart. |
-| [finding-damage](finding-damage.md) | Echo each write to the log, watch the files' stamps, and doubt every fragment at the first sign of damage. |
+| [finding-damage](finding-damage.md) | Keep a copy of the log's latest write, watch the files' fingerprints, and doubt every fragment at the first sign of damage. |
 | [readiness](readiness.md) | A node is ready only when its disk is whole, and data that cannot be read is listed in the ledger. |
 | [quarantine](quarantine.md) | A log that is given up is kept with its fragments, and raises an alarm. |
 | [membership](membership.md) | Copy every blob for a new set of nodes before that set has any say. |
@@ -66,7 +68,8 @@ own moment; for how things work now, see [docs/](../docs/README.md).
 | Entry | Decision |
 |---|---|
 | [transport](transport.md) | One connection for each pair, with four lanes, given up after two seconds of silence. |
-| [disk](disk.md) | The log goes in `fjall`, and fragments in plain append-only files. |
+| [disk](disk.md) | Fragments go in plain append-only files, apart from the log. |
+| [log-file](log-file.md) | The log goes in one checksummed file with two slots, in place of an LSM tree and what watched over it. |
 | [threads](threads.md) | Threads that pass messages on ask for short time slices. |
 | [crowded-machines](crowded-machines.md) | Copy a late batch to a second node, and keep checkpoints out of queues and caches. Keeping cores awake was much slower. |
 | [node-memory](node-memory.md) | Stop the allocator rounding up and hoarding, and give memory back after a load, not during it. |

@@ -3,6 +3,8 @@
 Keeping fragments in the same kind of store as the log doubled the bytes written and stalled the log's syncs for 15 to
 28 ms at p99, so they go in append-only files that are deleted whole.
 
+The log has since left `fjall` for [a file of its own](log-file.md). What is said here of fragments still holds.
+
 ## The problem
 
 A node writes three things. The ledger's log is tiny, and every acknowledgement and close waits for its sync. Fragments

@@ -3,6 +3,8 @@
 A node that is wrong about being whole invites the one failure too many, so each write to the log has a durable echo,
 each file has a stamp, and the first bad fragment puts all the others in doubt.
 
+The log has since left `fjall` for [a file of its own](log-file.md). What is said here of fragments still holds.
+
 ## A damaged tail looks like a torn one
 
 After a power cut, a log that ends in nonsense is normal, and `fjall` cuts the nonsense off. It does the same to synced

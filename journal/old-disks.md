@@ -3,6 +3,9 @@
 So it calls the roll, stays out of Raft while the others record its start, and presumes itself sound only when there is
 no other way on.
 
+This entry keeps the words and file names of its time. A *roll call* is now a round of probes, a *witness* a peer ahead, a *loan* a fetched log and a *lineage* a log's hash.
+[one-handshake](one-handshake.md) tells how the defences in the transport moved into the ledger.
+
 ## The problem
 
 Raft is safe only if nodes remember. In an early trial, one wiped node voting as its former self erased every committed
@@ -106,7 +109,7 @@ one missing.
 | Count messages, and compare counts on reconnecting | The restored process writes into its dead connections until its count has caught up. |
 | **Stamp writes with the time, and have each peer recall the last stamp on reconnecting** | A restored machine's TCP state is stale, so it must reconnect before anyone can hear it. It is exposed before its first message. |
 
-We built the last ([`recall.rs`](../crates/server/src/transport/recall.rs)). It costs 29 bytes on a write with a control
+We built the last (`recall.rs`). It costs 29 bytes on a write with a control
 message, and one more exchange for each connection. The exposed process gives up its log, so that a supervisor's restart
 cannot bring the false entries back. It is tested over real sockets, by giving a new transport an old copy of another's
 memory. The simulator, which has no connections, does not cover it. [The checker](black-box-checker.md) has since put
@@ -123,7 +126,7 @@ millisecond away.
 | Send nothing until every former peer has answered, or for longer than a leader lasts | Our first plan. But a peer that has restarted answers and recalls nothing, a starved leader outlasts any timer, and what it queued meanwhile would still leave. |
 | Only the running hash that we had turned down | The laggard has nothing to compare the false entry with, so the two still commit it. |
 | Leave office at every new connection | An election whenever a follower restarts. |
-| **Open a new connection only when an older one is seen to work. If none does, leave office first, and drop the queue** | Chosen ([`continuity.rs`](../crates/server/src/transport/continuity.rs)). It needs no peer to remember anything. |
+| **Open a new connection only when an older one is seen to work. If none does, leave office first, and drop the queue** | Chosen (`continuity.rs`). It needs no peer to remember anything. |
 
 A follower is held too, until all have answered or for the 2 s that a starting node waits, lest it vote for the laggard
 first. A reconnection now takes 20 ms and up to a heartbeat longer. A node that was wholly cut off takes 2 s longer to
@@ -131,14 +134,14 @@ return if some other machine is silent. A failover uses connections that are alr
 
 Working that through showed two ways round *any* cure in the transport. The leader's false entry stays in its own log if
 it is restarted before it is exposed. And a peer that was frozen all that time still has a good connection. So we built
-the running hash after all ([`lineage.rs`](../crates/ledger/src/consensus/lineage.rs)). We had overrated its cost: it is
+the running hash after all (`lineage.rs`). We had overrated its cost: it is
 8 bytes in a message, and nothing in an entry, since each node works it out for itself. The node that has a false entry
 stops, and does not just drop it: true entries that it has confirmed may lie before it in the same term, so it is a lost
 disk.
 
 One more: a whole site loses power, one machine is resumed and the rest boot. Nobody recalls anything, so the resumed
 follower is not accused, and it may elect a laggard that cannot reach the witness. So the start of each connection now
-also carries the latest commit that each end knows of ([`testimony.rs`](../crates/ledger/src/ledger/testimony.rs)). Sent
+also carries the latest commit that each end knows of (`testimony.rs`). Sent
 as a message, it would race the request for a vote. At first we did not also insist on the best *log*, as the roll call
 does, lest a dying leader's last entries hold up a failover for 8 s.
 
@@ -151,7 +154,7 @@ That was a mistake. A and B commit a batch, the power fails before either stores
 it. A names no such commit, so B elects C. We had listed this as a limit, but only one node has failed. The fear was
 wrong too: a log's end is named only when a connection is made, and a failover makes none.
 
-Writing it as a test ([`witnesses.rs`](../crates/ledger/tests/ledger/witnesses.rs)) showed four more ways to lose such
+Writing it as a test (`witnesses.rs`) showed four more ways to lose such
 an entry. All five tests failed before the change.
 
 - **The 8 s ran out on a witness that was still answering,** if a partition kept it from winning.
@@ -168,7 +171,7 @@ an entry. All five tests failed before the change.
 | Insist on the best log for 8 s, as the roll call did | Leaves the four above. |
 | Insist on it for ever | Its owner may die with an entry that never left it. Breaks promise 5. |
 | Copy the witness's entries, and then stand | It alone would also carry on through the partition. But it is a second way to replicate, with snapshots, and false entries could spread by it. [We came back to it.](#waiting-broke-promise-5) |
-| **Insist on each witness's log for as long as it answers** | Chosen ([`witnesses.rs`](../crates/ledger/src/admission/witnesses.rs)), for starts and connections alike. |
+| **Insist on each witness's log for as long as it answers** | Chosen (`witnesses.rs`), for starts and connections alike. |
 
 A leader also compares the hash at the end of each peer's log with its own, and gives up its disk if the entry is of its
 own term and it does not have it. A request for a vote carries the hashes of the last two entries, which is as far as a
@@ -193,7 +196,7 @@ gone back at all. **It was a bug and no trade-off,** since any majority must do.
 | Cure | Verdict |
 |---|---|
 | Give up on a witness 8 s after a majority without it has answered | Keeps promise 5. But it loses an acknowledged entry that a live node still has and can send, so a test would have had to go. |
-| **Borrow the witness's log** ([`loan.rs`](../crates/ledger/src/consensus/loan.rs)) | Keeps both, and no test changed. |
+| **Borrow the witness's log** (`loan.rs`) | Keeps both, and no test changed. |
 
 A loan is an ordinary append or snapshot, taken only if it leaves the log better, and confirmed to nobody. It comes
 after 4 s without a leader, by when a false log has usually been disputed, and is not lent.
