@@ -24,10 +24,20 @@ const AT_WORK_WITHIN: Duration = seconds(450);
 const SWEPT_WITHIN: Duration = seconds(90);
 
 pub fn repair_everything(sim: &mut Simulation) -> Verdict {
+    let epoch = sim.history.open;
+    bring_everything_back(sim)?;
+    let due = epoch.0 + 2 * sim.world.scenario.config.checkpoints.every_epochs + 10;
+    let is_trimmed = sim.history.open.0 < due || sim.audit.first_epoch() > epoch;
+    sim.world.coverage.count("clusters made whole again");
+    Promise::Completion.require(is_trimmed, || format!("epoch {epoch} was never trimmed"))
+}
+
+/// The same, without asking for a checkpoint meanwhile.
+pub fn bring_everything_back(sim: &mut Simulation) -> Verdict {
     sim.nemesis.heal_everything(&mut sim.world);
     (sim.clients.healed, sim.clients.is_winding_down) = (None, false);
     let old_garbage = garbage(sim);
-    let (began, epoch) = (sim.now(), sim.history.open);
+    let began = sim.now();
     sim.wait_until(began + REBUILT_WITHIN, "the resizing to end", |sim| {
         !sim.world.members.is_changing()
     })?;
@@ -41,10 +51,6 @@ pub fn repair_everything(sim: &mut Simulation) -> Verdict {
     sim.wait_until(sim.now() + SWEPT_WITHIN, "old fragments to be deleted", |sim| {
         garbage(sim).is_disjoint(&old_garbage)
     })?;
-    let due = epoch.0 + 2 * sim.world.scenario.config.checkpoints.every_epochs + 10;
-    let is_trimmed = sim.history.open.0 < due || sim.audit.first_epoch() > epoch;
-    sim.world.coverage.count("clusters made whole again");
-    Promise::Completion.require(is_trimmed, || format!("epoch {epoch} was never trimmed"))?;
     sim.check_disks()
 }
 

@@ -13,7 +13,7 @@ use std::time::Duration;
 use tidewater_cluster::NodeId;
 
 use super::completion::finish_everything;
-use super::repair::repair_everything;
+use super::repair::bring_everything_back;
 use super::script::play;
 use crate::cluster::history::check_outputs;
 use crate::cluster::promise::{Verdict, Violation};
@@ -72,7 +72,7 @@ pub fn resume_a_machine(sim: &mut Simulation) -> Verdict {
 
 /// Makes the cluster whole, and chooses the machine and the laggards, if it can spare any.
 fn prepare(sim: &mut Simulation) -> Result<Option<(NodeId, Vec<NodeId>)>, Violation> {
-    repair_everything(sim)?;
+    bring_everything_back(sim)?;
     let mut random = Random::new(sim.world.scenario.seed, "snapshot");
     sim.run_for(random.up_to(seconds(2)))?;
     let (mut nodes, minority) = (sim.world.members.all(), sim.world.members.minority());
