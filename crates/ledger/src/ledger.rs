@@ -293,7 +293,9 @@ impl Ledger {
             self.log_write = Some(self.out.disk(write));
         }
         let (leads, membership) = (self.leads_others(), self.state.membership());
-        self.handshakes.advance(leads, membership, &self.config, self.now, &mut self.out);
+        if self.handshakes.advance(leads, membership, &self.config, self.now, &mut self.out) {
+            self.consensus.doubt_own_entries();
+        }
         for effect in &mut self.out.effects {
             if let Effect::Send { to, message, .. } = effect {
                 message.stamp = self.handshakes.stamp(*to, self.now);

@@ -128,11 +128,13 @@ fn a_machine_that_is_resumed_from_a_snapshot_stops_and_harms_no_other() {
     );
 }
 
-/// An idle leader's timers fired at the very same instants again, and so gave the same stamps.
+/// In two, a laggard fetched false entries. In the last, an idle leader gave the same stamps again.
 #[test]
-fn the_seed_whose_resumed_leader_once_went_unnoticed_passes() {
+fn seeds_that_once_failed_with_a_resumed_machine_pass() {
     let arguments = Arguments { resume: true, edition: Some(8), ..Arguments::default() };
-    assert_eq!(run(arguments.scenario(195, None)).violation, None);
+    [16, 116, 195].par_iter().for_each(|&seed| {
+        assert_eq!(run(arguments.scenario(seed, None)).violation, None, "seed {seed}");
+    });
 }
 
 #[test]

@@ -38,7 +38,7 @@ pub(super) enum Fork {
 pub(super) struct Forks {
     /// The latest term of any node that has told this one of a commit.
     pub latest_commit_term: u64,
-    /// The end of this node's log when a voter last refused it for its hash.
+    /// The end of this node's log when it was last suspected of ending in false entries.
     pub disputed: Option<Position>,
     /// Where each peer last said that its log ended.
     pub ends: BTreeMap<NodeId, HashedPosition>,

@@ -76,6 +76,8 @@ pub(crate) struct Consensus {
     /// While this node is a candidate: those who have answered its last pre-vote by granting it.
     would_start_again: NodeSet,
     leading: Option<Leader>,
+    /// By this run. After a restart, an entry may have committed with no record of that on the disk.
+    last_term_led: Option<u64>,
     heard: Heard,
     forks: Forks,
     fetches: LogFetches,
@@ -97,6 +99,7 @@ impl Consensus {
             backoff: Backoff::new(config.election_timeout),
             would_start_again: NodeSet::default(),
             leading: None,
+            last_term_led: None,
             heard: Heard::default(),
             forks: Forks::default(),
             fetches: LogFetches::default(),
@@ -166,7 +169,16 @@ impl Consensus {
         self.forks.ends.insert(peer, end);
     }
 
-    /// Whether a voter has refused this log for its hash, so that it may never win.
+    /// For a process that may have been resumed from a snapshot. Whatever it has written as leader
+    /// and not committed may be false, and was acknowledged to no client, so no peer should wait for
+    /// that or fetch it.
+    pub fn doubt_own_entries(&mut self) {
+        if self.last_term_led == Some(self.last().term) && self.last() > self.commit() {
+            self.forks.disputed = Some(self.last());
+        }
+    }
+
+    /// Whether this log may end in false entries, as when a voter has refused it for its hash.
     pub fn is_disputed(&self) -> bool {
         self.forks.disputed == Some(self.last())
     }
@@ -436,7 +448,7 @@ impl Consensus {
             let mut leader =
                 Leader::new(self.term(), &presumed.collect(), self.heard.slack, &self.config, now);
             leader.heartbeat(&mut self.driver, &self.membership, &self.config, now, out);
-            self.leading = Some(leader);
+            (self.leading, self.last_term_led) = (Some(leader), Some(self.term()));
         }
     }
 

@@ -12,7 +12,7 @@
 //!   been no break.
 //! - **If none is answered,** a leader holds it until it has left office, and then has its queued
 //!   messages dropped. Any other node waits for all its peers' hellos, as a starting node waits for
-//!   their replies, and for as long.
+//!   their replies, and for as long. If it has led, it then keeps its uncommitted entries to itself.
 //!
 //! So, however long anything takes, what a resumed leader says in office never crosses a connection
 //! that was made after it was resumed, unless one from before still works.
@@ -175,7 +175,7 @@ impl Handshakes {
         out.effects.extend(proven.into_iter().map(|(_, held)| Effect::Open(held.connection)));
     }
 
-    /// Must come after all else that a poll sends.
+    /// Must come after all else that a poll sends. Returns whether it opened any without a proof.
     pub fn advance(
         &mut self,
         leads: bool,
@@ -183,7 +183,7 @@ impl Handshakes {
         config: &Config,
         now: Duration,
         out: &mut Outbox,
-    ) {
+    ) -> bool {
         if mem::replace(&mut self.was_leading, leads)
             && !leads
             && !planted!(config, QueueOutlivesOffice)
@@ -193,10 +193,12 @@ impl Handshakes {
         let have_all_answered =
             || membership.nodes().all(|it| it == config.node || self.answered.contains(&it));
         let has_waited = |until| now >= until || have_all_answered();
-        if self.waits_until(config).is_some_and(has_waited) || planted!(config, OpenWithoutProof) {
+        let gives_up = self.waits_until(config).is_some_and(has_waited);
+        if gives_up || planted!(config, OpenWithoutProof) {
             let held = mem::take(&mut self.held).into_values();
             out.effects.extend(held.map(|held| Effect::Open(held.connection)));
         }
+        gives_up
     }
 
     /// When the held connections open without a proof. For a leader they never do.

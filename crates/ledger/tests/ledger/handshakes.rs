@@ -75,6 +75,33 @@ fn a_follower_is_exposed_by_a_slow_witness_before_a_quick_laggard_hears_it() {
     assert!(machine.stopped.as_ref().unwrap().contains("gone back in time"));
 }
 
+/// The two are a minority, and alone together for long enough that the laggard asks for its log.
+#[test]
+fn a_leader_that_opens_a_connection_without_proof_does_not_hand_out_its_uncommitted_entries() {
+    let (mut world, mut snapshot) = (World::new(5), World::new(5));
+    let [victim, laggard, keeper, ..] = world.leader_first()[..] else { unreachable!() };
+    world.isolate(&[laggard]);
+    assert_eq!(world.submit(keeper, batch(1, None)), acknowledged(0));
+    world.run_for(millis(300));
+
+    world.restore_machine(victim, snapshot.machines.swap_remove(victim));
+    world.isolate(&[victim]);
+    world.ask(victim, Ledger::catch_up);
+    world.run_for(millis(10));
+    reconnect(&mut world, victim, laggard);
+    world.connect(laggard, victim, world.hello(victim, laggard), false);
+    world.run_until("it to open", |world| world.machines[victim].opened.contains(&Some(laggard)));
+    world.cuts.clear();
+    world.isolate(&[victim, laggard]);
+    world.run_for(seconds(20));
+
+    world.kill(victim);
+    world.cuts.clear();
+    world.run_for(seconds(5));
+    assert_eq!(world.machines[laggard].stopped, None);
+    assert_eq!(world.read_everything(laggard), [(1, 0)].into());
+}
+
 #[test]
 fn a_peer_that_has_restarted_exposes_a_follower_from_its_disk() {
     let ((mut world, [_, victim, peer]), (mut snapshot, _)) = (connected(), connected());

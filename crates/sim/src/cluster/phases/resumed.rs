@@ -26,8 +26,8 @@ use crate::cluster::world::{FOR_GOOD, World};
 const SLOWEST_WITNESS: Duration = millis(1500);
 
 /// The same where the machine and the laggards are no majority, and so can decide nothing. It then
-/// stops waiting, but they do not yet fetch its log.
-const SLOWEST_WITNESS_OF_A_MINORITY: Duration = millis(3500);
+/// stops waiting, and they have time to ask for its log.
+const SLOWEST_WITNESS_OF_A_MINORITY: Duration = seconds(12);
 
 /// Takes a run that has ended well through a snapshot, the time that is forgotten, and the restore.
 pub fn resume_a_machine(sim: &mut Simulation) -> Verdict {
@@ -45,9 +45,7 @@ pub fn resume_a_machine(sim: &mut Simulation) -> Verdict {
     sim.world.coverage.count(if was_leading { "leaders resumed" } else { "followers resumed" });
 
     let mut random = Random::new(sim.world.scenario.seed, "forgotten time");
-    let others = sim.world.members.all().into_iter().filter(|node| !laggards.contains(node));
-    let others = Vec::from_iter(others);
-    others.iter().for_each(|&node| cut(&mut sim.world, node, &laggards, FOR_GOOD));
+    let others = others_than(&sim.world, &laggards);
     // A follower that hears no leader says nothing, and then it has nothing to forget.
     sim.wait("a leader among the others", |sim| {
         sim.world.leader().is_some_and(|it| others.contains(&it))
@@ -70,7 +68,7 @@ pub fn resume_a_machine(sim: &mut Simulation) -> Verdict {
     check_outputs(&sim.history, sim.world.scenario.load.cells)
 }
 
-/// Makes the cluster whole, and chooses the machine and the laggards, if it can spare any.
+/// Makes the cluster whole, chooses the machine and cuts off the laggards, if it can spare any.
 fn prepare(sim: &mut Simulation) -> Result<Option<(NodeId, Vec<NodeId>)>, Violation> {
     bring_everything_back(sim)?;
     let mut random = Random::new(sim.world.scenario.seed, "snapshot");
@@ -80,7 +78,17 @@ fn prepare(sim: &mut Simulation) -> Result<Option<(NodeId, Vec<NodeId>)>, Violat
     let leader = sim.world.leader().filter(|_| !random.one_in(3));
     nodes.sort_by_key(|&node| Some(node) != leader);
     let laggards = if random.one_in(3) { random.usize(..=minority) } else { minority };
-    Ok((minority > 0).then(|| (nodes[0], nodes[1..][..laggards].to_vec())))
+    let laggards = nodes[1..][..laggards].to_vec();
+    for node in others_than(&sim.world, &laggards) {
+        cut(&mut sim.world, node, &laggards, FOR_GOOD);
+    }
+    // In half of the runs they are behind the machine already.
+    sim.run_for(if random.bool() { random.up_to(seconds(3)) } else { Duration::ZERO })?;
+    Ok((minority > 0).then_some((nodes[0], laggards)))
+}
+
+fn others_than(world: &World, laggards: &[NodeId]) -> Vec<NodeId> {
+    world.members.all().into_iter().filter(|node| !laggards.contains(node)).collect()
 }
 
 fn cut(world: &mut World, node: NodeId, peers: &[NodeId], until: Duration) {
