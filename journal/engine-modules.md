@@ -14,8 +14,8 @@ module that defines the item. There were three possible rules.
 | No cycle between siblings, where a folder stands for all that is in it | One struct in `mod.rs` with its methods in twenty files, which was our commonest fault |
 | The same, with the parent's own code as one more sibling | Calls of methods, as below |
 
-We chose the third. It found 25 cycles in eleven crates, the largest of 22 files. We had thought `dataflow` clean, and it
-had two.
+We chose the third. It found 25 cycles in eleven crates, the largest of 22 files. We had thought `dataflow` clean, and
+it had two.
 
 The check knows names and not types. So it does not see that a module calls a method which another module added to a
 type, as `operators` does to `Stream`. Code that only tests compile is left out.

@@ -76,14 +76,16 @@ this change and [the engine's reorganisation](engine-modules.md).
 RAYON_NUM_THREADS=1 valgrind --tool=cachegrind --cache-sim=no target/release/examples/hops payments 0.001 10 16 20 1 64   # with its `cpu_ms` made to return 0, since valgrind cannot run that clock
 ```
 
-We also ran three node processes at scale 0.04, in nine alternating pairs for each graph, on a machine that was busy with other work. These are the medians.
+We also ran three node processes at scale 0.04, in nine alternating pairs for each graph, on a machine that was busy
+with other work. These are the medians.
 
 | | Load, s: before | After | An epoch's latency, ms: before | After | Peak memory, GiB: before | After |
 |---|--:|--:|--:|--:|--:|--:|
 | `payments` | 19.6 | 23.5 | 14 | 10 | 3.39 | 3.50 |
 | `identity` | 10.6 | 10.3 | 23 | 23 | 3.21 | 3.22 |
 
-One program's loads ranged from 12 to 32 s, and the later program was slower in 11 pairs of 18. That machine was too noisy to show a difference of a fifth either way.
+One program's loads ranged from 12 to 32 s, and the later program was slower in 11 pairs of 18. That machine was too
+noisy to show a difference of a fifth either way.
 
 ## What is not bounded
 

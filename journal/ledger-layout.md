@@ -1,10 +1,14 @@
 # Rejoining is one state machine, and every rule in it stays
 
-The ledger's modules now own their state and import one way. That made the crate easier to read and 6% longer, where we had aimed for a sixth shorter.
+The ledger's modules now own their state and import one way. That made the crate easier to read and 6% longer, where we
+had aimed for a sixth shorter.
 
 ## The problem
 
-A newcomer got lost in the crate. It had an import cycle of 21 files. The replicated state's methods lay in nine files and the ledger's in five. Rejoining was a struct of 19 fields with no enum, so its state had to be worked out afresh from them. Its words were our own: roll call, witness, loan, testimony, lineage. The reader also guessed that several mechanisms were one.
+A newcomer got lost in the crate. It had an import cycle of 21 files. The replicated state's methods lay in nine files
+and the ledger's in five. Rejoining was a struct of 19 fields with no enum, so its state had to be worked out afresh
+from them. Its words were our own: roll call, witness, loan, testimony, lineage. The reader also guessed that several
+mechanisms were one.
 
 ## What changed
 
@@ -21,7 +25,9 @@ A newcomer got lost in the crate. It had an import cycle of 21 files. The replic
 
 ## Which rules could go
 
-The suggestion was to have "adopt the best log" as one step, in place of the records, the waiting for peers ahead, and the fetching. We switched each rule off in turn, and ran the 73 stories about disks, forming, majorities, rollbacks and connections. All pass with every rule on.
+The suggestion was to have "adopt the best log" as one step, in place of the records, the waiting for peers ahead, and
+the fetching. We switched each rule off in turn, and ran the 73 stories about disks, forming, majorities, rollbacks and
+connections. All pass with every rule on.
 
 | Switched off | Stories that fail | What goes wrong |
 |---|--:|---|
@@ -37,15 +43,21 @@ The suggestion was to have "adopt the best log" as one step, in place of the rec
 | The hash on each place in the log | 5 | False entries are applied. |
 | Refusing a candidate for its hash | 3 | False entries are elected. |
 
-For a moment the check of start records looked as if it could go, since sync records came later and usually say more. But they trail, and a disk from just before a restart is exposed only by that restart's record. It was the tests that had a gap. A new story fails without the rule.
+For a moment the check of start records looked as if it could go, since sync records came later and usually say more.
+But they trail, and a disk from just before a restart is exposed only by that restart's record. It was the tests that
+had a gap. A new story fails without the rule.
 
 ## What `form` had left behind
 
-Nothing that we could delete. The four files for forming by itself, later nodes, growth and newcomers went [with that change](forming.md). What remains is the operator's command, a folder's random id, without which a late `form` could start a second history, and the probing of a node that gets in touch, which a node added later needs. The ledger checks a peer's configuration although the transport has already, but the simulator has no transport.
+Nothing that we could delete. The four files for forming by itself, later nodes, growth and newcomers went
+[with that change](forming.md). What remains is the operator's command, a folder's random id, without which a late
+`form` could start a second history, and the probing of a node that gets in touch, which a node added later needs. The
+ledger checks a peer's configuration although the transport has already, but the simulator has no transport.
 
 ## Lines
 
-These leave out tests, the payloads' code and the relays. They cover the ledger, the server's log storage, and the transport's part in the handshake.
+These leave out tests, the payloads' code and the relays. They cover the ledger, the server's log storage, and the
+transport's part in the handshake.
 
 | Step | Lines |
 |---|--:|
@@ -57,6 +69,9 @@ These leave out tests, the payloads' code and the relays. They cover the ledger,
 | The log's file, less the tree's | −145 |
 | **After, without the 300 that flow control added meanwhile** | **9,185** |
 
-We had guessed that the crate was long because it said things twice. It is long because it has many rules, and the table above shows that each has a case that only it covers. A struct that every file can reach into is also the shortest way to write them: a part that hides its data needs accessors, and arguments for what it used to take for itself.
+We had guessed that the crate was long because it said things twice. It is long because it has many rules, and the table
+above shows that each has a case that only it covers. A struct that every file can reach into is also the shortest way
+to write them: a part that hides its data needs accessors, and arguments for what it used to take for itself.
 
-We kept `rand` beside `fastrand`. The cluster's public id and its secret come from one generator, so that has to be a cryptographic one.
+We kept `rand` beside `fastrand`. The cluster's public id and its secret come from one generator, so that has to be a
+cryptographic one.

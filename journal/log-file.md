@@ -1,16 +1,22 @@
 # The log is one file with two slots
 
-An LSM tree and four mechanisms that watched over it became one append-only file. It has the same guarantees, one sync for a write in place of two, and no dependency.
+An LSM tree and four mechanisms that watched over it became one append-only file. It has the same guarantees, one sync
+for a write in place of two, and no dependency.
 
 ## The problem
 
-The ledger's log was kept in `fjall`, which [we chose](disk.md) because it recovered a torn tail. But it also took a *damaged* tail for a torn one, could lose a write from the middle, and changed its files in the background. So [we added](finding-damage.md) a copy of the latest write in two more files with a thread to sync them, a checksum over all the contents, a watch on its journal, and a survey of its other files twice a second. One hole remained, and was listed as a limit: damage within a second of the tree's own work went unseen.
+The ledger's log was kept in `fjall`, which [we chose](disk.md) because it recovered a torn tail. But it also took a
+*damaged* tail for a torn one, could lose a write from the middle, and changed its files in the background. So
+[we added](finding-damage.md) a copy of the latest write in two more files with a thread to sync them, a checksum over
+all the contents, a watch on its journal, and a survey of its other files twice a second. One hole remained, and was
+listed as a limit: damage within a second of the tree's own work went unseen.
 
 The log is read once, at a start, and is otherwise only appended to and trimmed. It needs nothing that a tree is for.
 
 ## Options
 
-The first three were argued, not built. The hard part is to tell a torn last write, which is normal, from a damaged one, which the node has acknowledged.
+The first three were argued, not built. The hard part is to tell a torn last write, which is normal, from a damaged one,
+which the node has acknowledged.
 
 | Option | Verdict |
 |---|---|
@@ -19,13 +25,18 @@ The first three were argued, not built. The hard part is to tell a torn last wri
 | Two whole copies of the file | Repairs any damage to one. It keeps two syncs and the second thread, and cannot see the same cut made in both. |
 | **Two slots at the head of the same file, which take turns to hold a copy of the latest write** | Chosen. One sync covers the record and the slot. If either arrives, the write is whole; if neither does, it was never reported. |
 
-A slot has a fixed size, 256 KiB, and a snapshot of the state can be far larger. We first meant to leave such a write without a copy, which is safe, but would have turned damage that used to be repaired into a lost disk. It is appended twice instead, and costs a second sync.
+A slot has a fixed size, 256 KiB, and a snapshot of the state can be far larger. We first meant to leave such a write
+without a copy, which is safe, but would have turned damage that used to be repaired into a lost disk. It is appended
+twice instead, and costs a second sync.
 
-The file is replaced only by a write that deletes something, which in practice is the ledger's snapshot. A rule that went by size alone would fire on every node at the same entry, and stall a commit. Snapshots are staggered already.
+The file is replaced only by a write that deletes something, which in practice is the ledger's snapshot. A rule that
+went by size alone would fire on every node at the same entry, and stall a commit. Snapshots are staggered already.
 
 ## What we measured
 
-One node on a 32-core virtual machine with ext4, closing empty epochs one after another. The machine was busy with other work (load average 49), so the times show only that nothing got much worse. The builds took turns, three times each, with 1,000 closes a run.
+One node on a 32-core virtual machine with ext4, closing empty epochs one after another. The machine was busy with other
+work (load average 49), so the times show only that nothing got much worse. The builds took turns, three times each,
+with 1,000 closes a run.
 
 | | The tree | The file |
 |---|--:|--:|
@@ -37,12 +48,18 @@ One node on a 32-core virtual machine with ext4, closing empty epochs one after 
 | Power cut, then 40 bytes zeroed at the end | Starts with all 20 closes | The same |
 | Power cut, then 1,024 bytes zeroed | A lost disk | The same |
 
-The last two rows are `experiments/log-tail/power-cut.sh`. Half the syncs should matter on a volume that rations them, which we have not measured. Nor have we timed the replacing of a file that holds a large state.
+The last two rows are `experiments/log-tail/power-cut.sh`. Half the syncs should matter on a volume that rations them,
+which we have not measured. Nor have we timed the replacing of a file that holds a large state.
 
 ## What changed in the tests
 
-Five tests knew the tree's files. Since the file can be read without being opened for writing, their successors flip every byte of the records and slots in turn, and cut and zero the file from every place, where the old ones tried 24 places. A new one tears the record and the slot in all nine ways, three times over on one file. The black-box checker used to excuse a node that carried on after harm to an outdated list of tables. It now excuses none. Three rounds of its `damage-log`, `corrupt`, `roll-back` and `roll-back-barely-seen` faults passed.
+Five tests knew the tree's files. Since the file can be read without being opened for writing, their successors flip
+every byte of the records and slots in turn, and cut and zero the file from every place, where the old ones tried 24
+places. A new one tears the record and the slot in all nine ways, three times over on one file. The black-box checker
+used to excuse a node that carried on after harm to an outdated list of tables. It now excuses none. Three rounds of its
+`damage-log`, `corrupt`, `roll-back` and `roll-back-barely-seen` faults passed.
 
 ## What it taught us
 
-A library is worth having when its promises are the ones that you need. This one's were nearly so, and the code that closed the gap grew longer than the thing itself would have been.
+A library is worth having when its promises are the ones that you need. This one's were nearly so, and the code that
+closed the gap grew longer than the thing itself would have been.

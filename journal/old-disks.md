@@ -3,8 +3,9 @@
 So it calls the roll, stays out of Raft while the others record its start, and presumes itself sound only when there is
 no other way on.
 
-This entry keeps the words and file names of its time. A *roll call* is now a round of probes, a *witness* a peer ahead, a *loan* a fetched log and a *lineage* a log's hash.
-[one-handshake](one-handshake.md) tells how the defences in the transport moved into the ledger.
+This entry keeps the words and file names of its time. A *roll call* is now a round of probes, a *witness* a peer ahead,
+a *loan* a fetched log and a *lineage* a log's hash. [one-handshake](one-handshake.md) tells how the defences in the
+transport moved into the ledger.
 
 ## The problem
 

@@ -1,12 +1,17 @@
 # One handshake, inside the ledger
 
-The defences against a machine that is resumed from a snapshot moved from the transport into the ledger. A ping replaced a sleep, and the simulator now resumes machines.
+The defences against a machine that is resumed from a snapshot moved from the transport into the ledger. A ping replaced
+a sleep, and the simulator now resumes machines.
 
 ## The problem
 
-[Three reviews](old-disks.md) had each added a defence: stamps on the transport's writes, a hold on new connections, and a summary of the log at the start of each. The first two were in the server, with their own clocks, atomics and locks, where the simulator could not reach them.
+[Three reviews](old-disks.md) had each added a defence: stamps on the transport's writes, a hold on new connections, and
+a summary of the log at the start of each. The first two were in the server, with their own clocks, atomics and locks,
+where the simulator could not reach them.
 
-The hold also rested on a guess. A new connection opened once *any* bytes came over an older one. But bytes that lay in a socket when the snapshot was taken are read after every restore, and prove nothing, so it first slept for 20 ms to let those drain. A machine that has just been restored is at its slowest. We never saw that fail, and had no way to look.
+The hold also rested on a guess. A new connection opened once *any* bytes came over an older one. But bytes that lay in
+a socket when the snapshot was taken are read after every restore, and prove nothing, so it first slept for 20 ms to let
+those drain. A machine that has just been restored is at its slowest. We never saw that fail, and had no way to look.
 
 ## Options
 
@@ -21,27 +26,60 @@ These were argued, and only the last was built.
 
 ## What we chose
 
-Each end sends one *hello*: the last stamp that it had from the other, and the same summary of the log that a probe's reply has. One function reads that summary for both. A held connection opens when a ping that was sent *after* the connection came is answered. No answer to such a ping can have been lying in a socket, so the rule holds however slow the machine is.
+Each end sends one *hello*: the last stamp that it had from the other, and the same summary of the log that a probe's
+reply has. One function reads that summary for both. A held connection opens when a ping that was sent *after* the
+connection came is answered. No answer to such a ping can have been lying in a socket, so the rule holds however slow
+the machine is.
 
-One wait is left. A node that does not lead gives its silent peers 2 s, as a starting node does. No safety rule can replace it: without it one dead peer would stop a majority, and [the case that it leaves](../docs/durability.md#what-cannot-be-detected) cannot be told from a crash. The two waits are now one constant. The sleep of 20 ms and a poll every 5 ms went.
+One wait is left. A node that does not lead gives its silent peers 2 s, as a starting node does. No safety rule can
+replace it: without it one dead peer would stop a majority, and
+[the case that it leaves](../docs/durability.md#what-cannot-be-detected) cannot be told from a crash. The two waits are
+now one constant. The sleep of 20 ms and a poll every 5 ms went.
 
-The hello now also has the receiver's sync record, so a peer that has restarted can expose a resumed follower, which it could not before. We needed that, because stamps are now only on the ledger's messages, at 21 bytes each, and two idle followers exchange none.
+The hello now also has the receiver's sync record, so a peer that has restarted can expose a resumed follower, which it
+could not before. We needed that, because stamps are now only on the ledger's messages, at 21 bytes each, and two idle
+followers exchange none.
 
-The hash on each place in the log stays in Raft. It is for false entries that have got past the handshake, by way of a restart or of a frozen peer.
+The hash on each place in the log stays in Raft. It is for false entries that have got past the handshake, by way of a
+restart or of a frozen peer.
 
 ## In the simulator
 
-`cargo xtask sim cluster --resume` runs the usual faults over connections that are made, held, opened and broken. It then takes a snapshot of one machine, by playing the seed a second time, and puts it back in the worst way that the promises allow: the peers that cannot tell are the first that it reaches.
+`cargo xtask sim cluster --resume` runs the usual faults over connections that are made, held, opened and broken. It
+then takes a snapshot of one machine, by playing the seed a second time, and puts it back in the worst way that the
+promises allow: the peers that cannot tell are the first that it reaches.
 
-| Build | Seeds | Failed |
-|---|--:|--:|
-RESULTS
+The first runs found three things.
 
-The first runs found two things.
+- **An idle leader was resumed and never noticed** (seed 195). A stamp was the time of sending. The simulator's timers
+  are exact, so the leader sent its heartbeats at the very same nanoseconds again. We first made the stamp a hash of all
+  the times so far, which did not help, since all were the same. It would have been easy to call this a fault of the
+  model, but a machine with a coarse clock can do it too. The hash now also covers what the sender had last heard from
+  the peer, which a resumed process has not.
+- **Our new check was wrong once** (seeds 53 and 101). It demanded that a resumed follower stop, though the leader had
+  been cut off from it for the whole of the forgotten time. We traced the second: it had said nothing, and so had
+  nothing to forget. The run now waits until the machine's side has a leader.
 
-- **An idle leader was resumed and never noticed** (seed 195). A stamp was the time of sending. The simulator's timers are exact, so the leader sent its heartbeats at the very same nanoseconds again. We first made the stamp a hash of all the times so far, which did not help, since all were the same. It would have been easy to call this a fault of the model, but a machine with a coarse clock can do it too. The hash now also covers what the sender had last heard from the peer, which a resumed process has not.
-- **Our new check was wrong once** (seeds 53 and 101). It demanded that a resumed follower stop, though the leader had been cut off from it for the whole of the forgotten time. We traced the second: it had said nothing, and so had nothing to forget. The run now waits until the machine's side has a leader.
+- **So was a check that we had borrowed** (6 of 1,500 seeds). It gives a repaired cluster a few epochs to seal a
+  checkpoint, and other runs never put it to a large state, or straight after every disk has been replaced. The step
+  before the snapshot now leaves it out.
 
-The planted queue was not caught at first, because a peer that could tell always came within 1.5 s, before the leader had opened anything. Where the machine and the uninformed peers are no majority, those that can tell may now take 3.5 s.
+The planted queue was not caught at first, because a peer that could tell always came within 1.5 s, before the leader
+had opened anything. Where the machine and the uninformed peers are no majority, those that can tell may now take
+longer.
 
-QEMU
+## On real virtual machines
+
+The black-box checker's `resume-snapshot` puts back emulated machines. We ran it on the builds from before and after the
+move, side by side with one seed. **Both failed in the same way:** a second node stopped, and asked to be quarantined.
+
+It was the one peer that could not tell. It had been alone with the resumed leader for 5.5 s. That leader had rightly
+left office and dropped its queue, but its false entries were still in its own log, which now looked the better one. So
+after 4 s the peer fetched it. Our simulated runs had missed this twice over: their uninformed peers were never behind
+the snapshot, and never alone with it for more than 3.5 s. With both changed, seeds 16 and 116 of 200 failed, as did a
+new story.
+
+The cure uses a rule that we had. A log that a voter has refused for its hash is neither fetched nor waited for. A
+process that opens a connection without proof now treats its own log so, if that ends in entries which it wrote in this
+run and has not committed. No client was told of those. After a restart it cannot know that, so there the rule does not
+apply.
