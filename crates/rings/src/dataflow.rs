@@ -33,6 +33,7 @@ use crate::history::answers::Answers;
 use crate::limits::Limits;
 use crate::link::Keys;
 use crate::phase::{Context, Phase, Routed};
+use crate::settle::SavedDefaultRing;
 use crate::solve::Solve;
 
 /// The phases, as iterations of the outermost loop.
@@ -86,8 +87,10 @@ pub fn dataflow_within(scope: &Scope, limits: Limits) {
     let blocks =
         SavedBlocks::new(scope, Settings { keys, degree: limits.degree, cached: limits.cached });
     let (directory, archive) = (SavedDirectory::new(scope), SavedArchive::new(scope));
-    Answers { blocks: blocks.clone(), directory: directory.clone(), archive: archive.clone() }
-        .register(scope);
+    let default_ring = SavedDefaultRing::new(scope);
+    let answers = Answers { blocks, directory, default_ring, archive };
+    answers.register(scope);
+    let Answers { blocks, directory, default_ring, archive } = answers;
 
     let phases = scope.new_loop("phases", Limit::Unlimited);
     let rounds = phases.new_loop("rounds", Limit::Unlimited);
@@ -120,9 +123,20 @@ pub fn dataflow_within(scope: &Scope, limits: Limits) {
         let Some((turn, capability)) = agenda.take_due(&applying.input.frontier()) else { return };
 
         let (epoch, random) = (turn.epoch, &mut random);
-        let (blocks, directory) = (blocks.lock(), directory.lock());
-        let cx =
-            &mut Context { id, router, limits, keys, epoch, random, blocks, directory, digest: 0 };
+        let (blocks, directory, default_ring) =
+            (blocks.lock(), directory.lock(), default_ring.lock());
+        let cx = &mut Context {
+            id,
+            router,
+            limits,
+            keys,
+            epoch,
+            random,
+            blocks,
+            directory,
+            default_ring,
+            digest: 0,
+        };
         let last = agenda.begun.replace(turn);
         if last.is_none_or(|last| last.epoch != epoch) {
             begin_epoch(cx, &archive);
@@ -163,8 +177,11 @@ pub fn dataflow_within(scope: &Scope, limits: Limits) {
     });
 }
 
-/// Files the last epoch's journals, and forgets what has become too old.
+/// Finishes and files the last epoch's journals, and forgets what has become too old.
 fn begin_epoch(cx: &mut Context, archive: &SavedArchive) {
+    if let Some(last) = cx.epoch.0.checked_sub(1) {
+        cx.default_ring.settle_the_rest(Epoch(last), &mut cx.blocks);
+    }
     let mut archive = archive.lock();
     for id in cx.blocks.ids() {
         archive.add(id, cx.blocks[id].begin_epoch(cx.epoch));

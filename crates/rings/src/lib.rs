@@ -11,7 +11,7 @@
 //! |---|---|
 //! | The vocabulary | `change`, `ids`, `link`, `limits` |
 //! | A worker's state | `block`, `blocks`, `directory` |
-//! | An epoch's phases, each with its own messages | `compact`, `apply`, `solve`, and `phase` for their outline |
+//! | An epoch's phases, each with its own messages | `compact`, `apply`, `solve`, `settle`, and `phase` for their outline |
 //! | Frontiers and capabilities | `dataflow`, which alone knows of them |
 //! | Look-ups and the feed | `look_up`, `history`, and `routes` for their HTTP |
 //! | The command line | `commands` |
@@ -32,6 +32,7 @@ mod look_up;
 mod map;
 mod phase;
 mod routes;
+mod settle;
 mod sketch;
 mod solve;
 

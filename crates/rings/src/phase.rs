@@ -13,6 +13,7 @@ use crate::directory::Directory;
 use crate::ids::BlockId;
 use crate::limits::Limits;
 use crate::link::Keys;
+use crate::settle::DefaultRing;
 
 /// How many messages have their state fetched from memory side by side.
 const PREFETCHED: usize = 32;
@@ -27,6 +28,7 @@ pub struct Context<'a> {
     pub random: &'a mut Rng,
     pub blocks: Blocks<'a>,
     pub directory: Directory<'a>,
+    pub default_ring: DefaultRing<'a>,
     /// What this step adds to the digest.
     pub digest: u64,
 }

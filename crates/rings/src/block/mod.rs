@@ -45,6 +45,7 @@ pub use self::summary::{Members, Summary};
 use crate::ids::{Address, Label, Range, Slot};
 use crate::link::{Keys, Link};
 use crate::look_up::Ring;
+use crate::map::Map;
 use crate::sketch::Sketch;
 
 /// Reading a whole block in order costs about as much as fetching one in so many of its vertices.
@@ -282,21 +283,26 @@ impl Block {
         self.cache.add_to_sketch(&mut self.graph, label, &self.segments[label], sum);
     }
 
-    /// The last epoch's ring of which this segment is the anchor, if any.
-    pub fn anchored_ring(&self, label: Label, members: Members) -> Option<Ring> {
-        let old = self.segments.origin(label).membership(members);
-        old.filter(|old| old.is_anchor).map(|old| old.ring)
+    /// The last epoch's ring of a segment with these members, unless they are new.
+    pub fn old_membership(&self, label: Label, members: Members) -> Option<Membership> {
+        self.segments.origin(label).membership(members)
     }
 
-    /// Puts a segment in its ring, and returns what that adds to the digest. If its accounts change
-    /// ring, they are listed in the feed provided that `may_list` agrees to so many.
+    /// The segments that solving has begun on, and that have yet to be [settled](Self::settle).
+    pub fn unsettled(&mut self) -> Vec<Label> {
+        let settled: Map<Label, Ring> = self.journal.rings.iter().copied().collect();
+        self.unsolved().into_iter().filter(|label| !settled.contains_key(label)).collect()
+    }
+
+    /// Puts a segment in its ring. If its accounts change ring, they are listed in the feed provided
+    /// that `may_list` agrees to so many.
     pub fn settle(
         &mut self,
         (label, members): (Label, Members),
         Answer { ring, continues, is_anchor }: Answer,
         may_list: impl FnOnce(u64) -> bool,
-    ) -> u64 {
-        let old = self.segments.origin(label).membership(members).map(|old| old.ring.id);
+    ) {
+        let old = self.old_membership(label, members).map(|old| old.ring.id);
         if let Some(old) = continues.filter(|&old| is_anchor && old != ring.id) {
             self.journal.feed.renames.push((old, ring.id));
         }
@@ -319,7 +325,6 @@ impl Block {
             self.segments.set_origin(label, Origin::PartOf(Membership { ring, is_anchor }));
             self.journal.rings.push((label, ring));
         }
-        members.digest_term(ring.id).wrapping_sub(old.map_or(0, |old| members.digest_term(old)))
     }
 
     /// Takes a segment out of the block.

@@ -26,7 +26,7 @@ pub struct Membership {
 }
 
 /// What two segments must have in common to be merged.
-#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Provenance {
     New,
     Ring(u64),
@@ -39,6 +39,13 @@ pub struct Answer {
     /// The name of the last epoch's ring that this one continues.
     pub continues: Option<u64>,
     pub is_anchor: bool,
+}
+
+impl Answer {
+    /// The same ring, for any segment but its anchor.
+    pub fn for_the_rest(self) -> Self {
+        Self { is_anchor: false, ..self }
+    }
 }
 
 impl Origin {

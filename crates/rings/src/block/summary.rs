@@ -1,12 +1,16 @@
 //! What is known of a segment as a whole.
 
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater::varint;
+
 use super::graph::Graph;
 use crate::change::mix;
 use crate::ids::Slot;
 
 /// All that the digest and a ring's name and size need to know of some accounts.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Members {
+    #[borsh(serialize_with = "varint::write", deserialize_with = "varint::read")]
     pub count: u64,
     /// The smallest, or `u64::MAX` if there is none.
     pub least: u64,
@@ -22,8 +26,10 @@ pub struct Summary {
 }
 
 impl Members {
+    pub const NONE: Self = Self { count: 0, least: u64::MAX, mixed: 0 };
+
     pub(super) fn of(graph: &Graph, slots: &[Slot]) -> Self {
-        let mut members = Self { count: 0, least: u64::MAX, mixed: 0 };
+        let mut members = Self::NONE;
         for account in slots.iter().filter_map(|&slot| graph.member(slot)) {
             members.count += 1;
             members.least = members.least.min(account);
@@ -32,7 +38,7 @@ impl Members {
         members
     }
 
-    pub(super) fn add(&mut self, other: Self) {
+    pub fn add(&mut self, other: Self) {
         self.count += other.count;
         self.least = self.least.min(other.least);
         self.mixed = self.mixed.wrapping_add(other.mixed);

@@ -13,6 +13,7 @@ use crate::directory::SavedDirectory;
 use crate::ids::{BlockId, Label};
 use crate::look_up::Ring;
 use crate::map::Map;
+use crate::settle::SavedDefaultRing;
 
 pub(super) const BLOCK_OF: &str = "block of";
 pub(super) const RING_OF: &str = "ring of";
@@ -72,6 +73,7 @@ pub(super) struct Moves {
 pub struct Answers {
     pub blocks: SavedBlocks,
     pub directory: SavedDirectory,
+    pub default_ring: SavedDefaultRing,
     pub archive: SavedArchive,
 }
 
@@ -201,7 +203,9 @@ impl Answers {
         reads: Reads,
         reader: impl FnOnce(&Journal, &dyn Fn() -> View) -> R,
     ) -> Option<Option<R>> {
-        let (blocks, archive) = (self.blocks.lock(), self.archive.lock());
+        let mut blocks = self.blocks.lock();
+        self.default_ring.lock().settle_the_rest(epoch, &mut blocks);
+        let archive = self.archive.lock();
         let view = || archive.view(id, &blocks[id], epoch);
         let journal = archive.journal(id, &blocks[id], epoch);
         archive.keeps(reads, epoch).then(|| journal.map(|it| reader(it, &view)))

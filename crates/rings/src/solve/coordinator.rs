@@ -1,11 +1,13 @@
 //! The one worker that unites the heavy sets, by an ordinary union-find, and gives their verdicts.
 //!
 //! Every worker reports once after each round of uniting, and the last report sets it to work. Its
-//! input is bounded by the number of heavy sets, whatever the graph's shape.
+//! input is bounded by the number of heavy sets, whatever the graph's shape. To keep that input small,
+//! a worker adds up the totals of sets that it expects to be in one ring. If the edges do not bear
+//! that out, it is asked to report again, set by set.
 
 use tidewater::WorkerId;
 
-use super::message::{Message, Report, Verdict};
+use super::message::{Group, Message, Report, Verdict};
 use super::search::Salts;
 use super::totals::Totals;
 use crate::block::Answer;
@@ -22,6 +24,7 @@ pub struct Coordinator {
     /// The sets that are not yet known to be in a whole ring.
     unsolved: Vec<u32>,
     salts: Salts,
+    has_default: bool,
 }
 
 struct Set {
@@ -31,47 +34,66 @@ struct Set {
     totals: Totals,
 }
 
+/// What came of one round's reports.
+#[derive(Default)]
+pub struct Judgement {
+    pub messages: Vec<Message>,
+    /// What the rings that were found add to the digest.
+    pub digest: u64,
+}
+
 impl Coordinator {
-    pub fn receive(&mut self, report: Report, round: u32, workers: u32, out: &mut Vec<Message>) {
+    pub fn receive(&mut self, report: Report, round: u32, workers: u32) -> Judgement {
+        report.groups.iter().flat_map(|group| &group.sets).for_each(|&set| self.add(set));
         self.reports.push(report);
         if self.reports.len() < workers as usize {
-            return;
+            return Judgement::default();
         }
-        let reports = std::mem::take(&mut self.reports);
-        reports.iter().flat_map(|report| &report.sets).for_each(|(id, it)| self.add(*id, it));
-        reports.iter().flat_map(|report| &report.edges).for_each(|&(a, b)| self.unite(a, b));
+        let mut reports = std::mem::take(&mut self.reports);
+        let edges = reports.iter_mut().flat_map(|report| std::mem::take(&mut report.edges));
+        edges.for_each(|(own, others)| self.unite(own, &others));
 
-        let mut verdicts = vec![Vec::new(); workers as usize];
-        self.judge(round, |id, verdict| {
-            verdicts[id.block.home(workers).index()].push((id, verdict))
-        });
-        let is_searching = reports.iter().any(|report| report.is_searching);
-        let again = is_searching || !self.unsolved.is_empty();
-        let replies = (0..).map(WorkerId).zip(verdicts).filter(|(_, it)| again || !it.is_empty());
-        out.extend(replies.map(|(to, verdicts)| Message::Verdicts { to, verdicts, again }));
+        let is_wrong = |report: &mut Report| !report.groups.iter().all(|it| self.is_united(it));
+        let wrong = reports.extract_if(.., is_wrong).map(|report| Message::Itemise(report.from));
+        let messages: Vec<_> = wrong.collect();
+        if !messages.is_empty() {
+            self.reports = reports;
+            return Judgement { messages, digest: 0 };
+        }
+        for Group { sets, totals } in reports.iter().flat_map(|report| &report.groups) {
+            let root = self.root(self.numbers[&sets[0].0]);
+            self.sets[root].totals.add(totals);
+        }
+        self.judge(reports.iter().any(|report| report.is_searching), round, workers)
     }
 
-    fn add(&mut self, id: SegmentId, totals: &Totals) {
-        let number = *self.numbers.entry(id).or_insert_with(|| {
+    fn add(&mut self, (id, weight): (SegmentId, u32)) {
+        self.numbers.entry(id).or_insert_with(|| {
             let number = self.sets.len() as u32;
-            self.sets.push(Set { id, weight: totals.weight, totals: Totals::NONE });
+            self.sets.push(Set { id, weight: weight.into(), totals: Totals::NONE });
             self.parents.push(number);
             self.unsolved.push(number);
             number
         });
-        let root = self.root(number);
-        self.sets[root].totals.add(totals);
     }
 
-    fn unite(&mut self, a: SegmentId, b: SegmentId) {
-        let (a, b) = (self.root(self.numbers[&a]), self.root(self.numbers[&b]));
-        if a != b {
-            let (light, heavy) =
-                if self.sets[a].weight < self.sets[b].weight { (a, b) } else { (b, a) };
-            self.parents[light] = heavy as u32;
-            let totals = self.sets[light].totals;
-            self.sets[heavy].totals.add(&totals);
+    fn unite(&mut self, own: SegmentId, others: &[SegmentId]) {
+        let own = self.numbers[&own];
+        for other in others {
+            let (a, b) = (self.root(own), self.root(self.numbers[other]));
+            if a != b {
+                let (light, heavy) =
+                    if self.sets[a].weight < self.sets[b].weight { (a, b) } else { (b, a) };
+                self.parents[light] = heavy as u32;
+                let totals = self.sets[light].totals;
+                self.sets[heavy].totals.add(&totals);
+            }
         }
+    }
+
+    fn is_united(&mut self, group: &Group) -> bool {
+        let first = self.root(self.numbers[&group.sets[0].0]);
+        group.sets.iter().all(|(id, _)| self.root(self.numbers[id]) == first)
     }
 
     fn root(&mut self, number: u32) -> usize {
@@ -83,24 +105,46 @@ impl Coordinator {
         at
     }
 
-    /// Every set with links out searches but the heaviest, which the others will find.
-    fn judge(&mut self, round: u32, mut tell: impl FnMut(SegmentId, Verdict)) {
+    /// Every set with links out searches but the heaviest, which the others will find. If the heaviest
+    /// of all is a ring, it is the default, and only its anchor is told so.
+    fn judge(&mut self, is_searching: bool, round: u32, workers: u32) -> Judgement {
         let unsolved = std::mem::take(&mut self.unsolved);
         let roots: Vec<usize> = unsolved.iter().map(|&number| self.root(number)).collect();
-        let open = roots.iter().copied().filter(|&root| self.sets[root].totals.boundary != 0);
-        let heaviest = open.max_by_key(|&root| self.sets[root].totals.weight);
+        let totals = |root: usize| &self.sets[root].totals;
+        let open = roots.iter().copied().filter(|&root| totals(root).boundary != 0);
+        let heaviest_open = open.max_by_key(|&root| totals(root).weight);
+        let heaviest = roots.iter().copied().max_by_key(|&root| totals(root).weight);
+        let heaviest = heaviest.filter(|_| !self.has_default);
+        let default = heaviest.and_then(|root| totals(root).answer());
+        self.has_default |= default.is_some();
+
+        let (mut verdicts, mut digest) = (vec![Vec::new(); workers as usize], 0u64);
         for (number, root) in unsolved.into_iter().zip(roots) {
             let (id, Set { id: collector, totals, .. }) =
                 (self.sets[number as usize].id, &self.sets[root]);
-            if let Some(answer) = totals.answer() {
-                tell(id, Verdict::Ring(Answer { is_anchor: id == *collector, ..answer }));
-                continue;
-            }
-            self.unsolved.push(number);
-            if Some(root) != heaviest {
-                let salt = self.salts.choose(totals.boundary, round);
-                tell(id, Verdict::Search { collector: *collector, salt });
-            }
+            let verdict = match totals.answer() {
+                Some(answer) if id == *collector => {
+                    digest = digest.wrapping_add(totals.digest_term());
+                    Verdict::Ring(answer)
+                }
+                Some(_) if Some(root) == heaviest => continue,
+                Some(answer) => Verdict::Ring(answer.for_the_rest()),
+                None => {
+                    self.unsolved.push(number);
+                    if Some(root) == heaviest_open {
+                        continue;
+                    }
+                    let salt = self.salts.choose(totals.boundary, round);
+                    Verdict::Search { collector: *collector, salt }
+                }
+            };
+            verdicts[id.block.home(workers).index()].push((id, verdict));
         }
+        let (again, default) =
+            (is_searching || !self.unsolved.is_empty(), default.map(Answer::for_the_rest));
+        let replies = (0..).map(WorkerId).zip(verdicts);
+        let replies = replies.filter(|(_, it)| again || default.is_some() || !it.is_empty());
+        let reply = |(to, verdicts)| Message::Verdicts { to, verdicts, default, again };
+        Judgement { messages: replies.map(reply).collect(), digest }
     }
 }

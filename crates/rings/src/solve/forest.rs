@@ -43,7 +43,7 @@ pub struct Forest {
 
 impl Forest {
     pub fn begin_epoch(&mut self, heavy: u32, salt: u64) {
-        debug_assert!(self.nodes.is_empty());
+        self.nodes.clear();
         self.nodes.shrink_to(2 * std::mem::take(&mut self.added));
         (self.heavy, self.salt) = (heavy.into(), salt);
     }
@@ -133,11 +133,8 @@ impl Forest {
     }
 
     /// The links between heavy sets that this round has found.
-    pub fn take_edges(&mut self) -> Vec<(SegmentId, SegmentId)> {
-        let adjacent = self.adjacent.drain();
-        adjacent
-            .flat_map(|(own, others)| others.into_iter().map(move |other| (own, other)))
-            .collect()
+    pub fn take_edges(&mut self) -> Vec<(SegmentId, Vec<SegmentId>)> {
+        self.adjacent.drain().collect()
     }
 
     /// Follows parents for as long as they are local. Also says whether that ended at a root.

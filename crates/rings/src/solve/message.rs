@@ -31,14 +31,24 @@ pub enum Verdict {
 }
 
 /// What one worker tells the coordinator after a round of uniting.
-#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Report {
-    /// Its heavy sets, with what has joined each since the last report.
-    pub sets: Vec<(SegmentId, Totals)>,
-    /// Pairs of heavy sets that are known to be linked.
-    pub edges: Vec<(SegmentId, SegmentId)>,
+    pub from: WorkerId,
+    /// Its heavy sets that are new, or have grown since the last report.
+    pub groups: Vec<Group>,
+    /// For some of its heavy sets, others that they are known to be linked to.
+    pub edges: Vec<(SegmentId, Vec<SegmentId>)>,
     /// Whether any of its light sets has links out.
     pub is_searching: bool,
+}
+
+/// Heavy sets that are expected to be in one ring.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct Group {
+    /// Each with its weight. There is at least one.
+    pub sets: Vec<(SegmentId, u32)>,
+    /// All that has joined them since the last report.
+    pub totals: Totals,
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -60,10 +70,13 @@ pub enum Message {
         totals: Totals,
     },
     Report(Box<Report>),
+    /// The sets in one of this worker's groups are not known to be linked, so it is to report each alone.
+    Itemise(WorkerId),
     /// The coordinator's reply, and whether there will be another round of uniting.
     Verdicts {
         to: WorkerId,
         verdicts: Vec<(SegmentId, Verdict)>,
+        default: Option<Answer>,
         again: bool,
     },
     Verdict(SegmentId, Verdict),
@@ -105,7 +118,7 @@ impl Routed for Message {
         let block = match *self {
             Self::Find(_, address) => return router.worker_for(&address.account),
             Self::Report(_) => return COORDINATOR,
-            Self::Verdicts { to, .. } => return to,
+            Self::Itemise(to) | Self::Verdicts { to, .. } => return to,
             Self::Probe(_, _, block) => block,
             Self::Unite(Name { id, .. }, _)
             | Self::Climb(_, id)

@@ -3,8 +3,10 @@
 //! It starts from nothing in each epoch, and moves no vertex. Rounds come in pairs:
 //!
 //! 1. **Unite.** Open segments probe a few of their links out, and the [`forest`] unites what they find.
-//! 2. **Judge.** A set with no link out is a ring, and its segments are told so. Any other sums its
-//!    segments' sketches, and probes the links that this [`search`] finds in the next pair of rounds.
+//! 2. **Judge.** A set with no link out is a ring, and its segments are [settled](crate::settle). Any other
+//!    sums its segments' sketches, and probes the links that this [`search`] finds in the next pair of rounds.
+//!
+//! Each segment takes its old term out of the digest as it starts, and each ring's root adds the new one.
 //!
 //! Probes are only guesses at what is connected. It is the boundary that proves a set to be whole.
 
@@ -12,35 +14,37 @@ mod coordinator;
 mod forest;
 mod message;
 mod probes;
+mod reporter;
 mod search;
 mod totals;
 
 use self::coordinator::Coordinator;
 use self::forest::Forest;
 pub use self::message::Message;
-use self::message::{Name, Report, Verdict};
+use self::message::{Name, Verdict};
 use self::probes::Probes;
+use self::reporter::Reporter;
 use self::search::{Salts, Search};
 use self::totals::Totals;
-use crate::block::{Answer, Members, probes_for};
+use crate::block::probes_for;
 use crate::ids::{BlockId, SegmentId};
 use crate::phase::{Context, Phase, handle_by_block};
+use crate::settle::Listing;
 
 #[derive(Default)]
 pub struct Solve {
     round: u32,
     /// The blocks whose segments have yet to probe.
     blocks: Vec<BlockId>,
-    /// The roots that have yet to be judged, and the report that waits for that.
-    roots: Vec<Name>,
-    report: Option<Report>,
+    /// The roots that have yet to be judged, until the report that follows that has been sent.
+    roots: Option<Vec<Name>>,
+    reporter: Reporter,
     probes: Probes,
     forest: Forest,
     search: Search,
     salts: Salts,
     coordinator: Coordinator,
-    /// How many more accounts this epoch's feed may list.
-    listable: u64,
+    listing: Listing,
     goes_on: bool,
 }
 
@@ -56,10 +60,14 @@ impl Solve {
         for &label in &labels {
             let (block, id) = (&mut cx.blocks[id], SegmentId { block: id, label });
             let (summary, segment) = (block.summary(label), *block.segment(label));
-            let anchored = block.anchored_ring(label, summary.members);
+            let old = block.old_membership(label, summary.members);
+            let old_term = old.map_or(0, |old| summary.members.digest_term(old.ring.id));
+            cx.digest = cx.digest.wrapping_sub(old_term);
+            let anchored = old.filter(|old| old.is_anchor).map(|old| old.ring);
             let totals = Totals::of(summary, segment.weight, anchored);
             if let Some(answer) = totals.answer() {
-                self.settle(id, summary.members, answer, cx);
+                cx.digest = cx.digest.wrapping_add(totals.digest_term());
+                self.listing.settle(id, summary.members, answer, &mut cx.blocks);
                 continue;
             }
             let name = self.forest.add(id, summary.members, totals);
@@ -72,18 +80,19 @@ impl Solve {
     }
 
     fn judge(&mut self, root: Name, cx: &mut Context, out: &mut Vec<Message>) {
-        let report = self.report.as_mut().expect("it is sent after the last root is judged");
         let totals = &mut self.forest.node(root.id).expect("it is local").totals;
         if root.is_heavy() {
-            return report.sets.push((root.id, std::mem::replace(totals, Totals::NONE)));
+            let provenance = cx.blocks[root.id.block].provenance(root.id.label);
+            return self.reporter.add(root.id, std::mem::replace(totals, Totals::NONE), provenance);
         }
-        let verdict = totals.answer().map(Verdict::Ring).unwrap_or_else(|| {
-            report.is_searching = true;
-            Verdict::Search {
-                collector: root.id,
-                salt: self.salts.choose(totals.boundary, self.round),
-            }
-        });
+        let verdict = if let Some(answer) = totals.answer() {
+            cx.digest = cx.digest.wrapping_add(totals.digest_term());
+            Verdict::Ring(answer)
+        } else {
+            self.reporter.is_searching = true;
+            let salt = self.salts.choose(totals.boundary, self.round);
+            Verdict::Search { collector: root.id, salt }
+        };
         self.pass_down(root.id, verdict, cx, out);
     }
 
@@ -98,8 +107,8 @@ impl Solve {
         let (children, verdict) = match verdict {
             Verdict::Ring(answer) => {
                 let node = self.forest.remove(id);
-                self.settle(id, node.members, answer, cx);
-                (node.children, Verdict::Ring(Answer { is_anchor: false, ..answer }))
+                self.listing.settle(id, node.members, answer, &mut cx.blocks);
+                (node.children, Verdict::Ring(answer.for_the_rest()))
             }
             Verdict::Search { collector, salt } => {
                 self.search.include(id, collector, salt);
@@ -113,17 +122,6 @@ impl Solve {
                 out.push(Message::Verdict(child, verdict));
             }
         }
-    }
-
-    fn settle(&mut self, id: SegmentId, members: Members, answer: Answer, cx: &mut Context) {
-        let block = &mut cx.blocks[id.block];
-        // To find epoch 0's accounts when its feed is read would mean keeping every move since.
-        let is_worth_listing = cx.epoch.0 == 0 || block.segment(id.label).weight < cx.limits.heavy;
-        let may_list = |accounts| {
-            let left = self.listable.checked_sub(accounts).filter(|_| is_worth_listing);
-            left.map(|left| self.listable = left).is_some()
-        };
-        cx.digest = cx.digest.wrapping_add(block.settle((id.label, members), answer, may_list));
     }
 
     fn handle_one(&mut self, message: Message, cx: &mut Context, out: &mut Vec<Message>) {
@@ -141,10 +139,16 @@ impl Solve {
             Message::Adjacent(own, other) => self.forest.note_adjacent(own, other),
             Message::Join { into, child, totals } => self.forest.join(into, child, &totals, out),
             Message::Report(report) => {
-                self.coordinator.receive(*report, self.round, cx.router.workers(), out);
+                let judgement = self.coordinator.receive(*report, self.round, cx.router.workers());
+                cx.digest = cx.digest.wrapping_add(judgement.digest);
+                out.extend(judgement.messages);
             }
-            Message::Verdicts { verdicts, again, .. } => {
+            Message::Itemise(_) => out.push(self.reporter.itemised(cx.id)),
+            Message::Verdicts { verdicts, default, again, .. } => {
                 self.goes_on = again;
+                if let Some(answer) = default {
+                    cx.default_ring.set(cx.epoch, answer, self.listing);
+                }
                 verdicts.into_iter().for_each(|(id, it)| self.pass_down(id, it, cx, out));
             }
             Message::Verdict(id, verdict) => self.pass_down(id, verdict, cx, out),
@@ -162,15 +166,14 @@ impl Phase for Solve {
             self.blocks = cx.blocks.ids().collect();
             self.forest.begin_epoch(cx.limits.heavy, cx.keys.tables ^ cx.epoch.0 << 32);
             (self.probes, self.salts, self.coordinator) = Default::default();
-            let share = cx.blocks.vertices().max(cx.limits.block.into()) / cx.limits.listed_one_in;
-            self.listable = if cx.epoch.0 == 0 { u64::MAX } else { share };
+            self.listing = Listing::new(cx.epoch, &cx.blocks, cx.limits);
         } else if self.is_uniting() {
             // A sketch does not say which end of a link is outside the set, so both are probed.
             self.search.decode(&cx.keys, |collector, link| {
                 out.extend(link.ends().map(|end| Message::Find(self.forest.name(collector), end)));
             });
         } else {
-            (self.roots, self.report) = (self.forest.roots(), Some(Report::default()));
+            (self.roots, self.reporter) = (Some(self.forest.roots()), Reporter::default());
         }
     }
 
@@ -178,13 +181,12 @@ impl Phase for Solve {
         if let Some(block) = self.blocks.pop() {
             return Some(self.start_block(block, cx, out));
         }
-        if let Some(root) = self.roots.pop() {
+        if let Some(root) = self.roots.as_mut()?.pop() {
             self.judge(root, cx, out);
             return Some(1);
         }
-        let mut report = self.report.take()?;
-        report.edges = self.forest.take_edges();
-        out.push(Message::Report(Box::new(report)));
+        self.roots = None;
+        out.push(self.reporter.report(cx.id, self.forest.take_edges()));
         self.search.send_sketches(cx, out);
         Some(1)
     }

@@ -3,13 +3,12 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater::varint;
 
-use crate::block::{Answer, Summary};
+use crate::block::{Answer, Members, Summary};
 use crate::look_up::Ring;
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Totals {
-    /// The smallest account and the number of accounts.
-    ring: Ring,
+    members: Members,
     #[borsh(serialize_with = "varint::write", deserialize_with = "varint::read")]
     pub weight: u64,
     /// The XOR of the hashes of the links out.
@@ -19,25 +18,28 @@ pub struct Totals {
 }
 
 impl Totals {
-    pub const NONE: Self =
-        Self { ring: Ring { id: u64::MAX, size: 0 }, weight: 0, boundary: 0, anchored: None };
+    pub const NONE: Self = Self { members: Members::NONE, weight: 0, boundary: 0, anchored: None };
 
     pub fn of(Summary { members, boundary }: Summary, weight: u32, anchored: Option<Ring>) -> Self {
-        let ring = Ring { id: members.least, size: members.count };
-        Self { ring, weight: weight.into(), boundary, anchored }
+        Self { members, weight: weight.into(), boundary, anchored }
     }
 
     pub fn add(&mut self, other: &Self) {
-        self.ring =
-            Ring { id: self.ring.id.min(other.ring.id), size: self.ring.size + other.ring.size };
+        self.members.add(other.members);
         self.weight += other.weight;
         self.boundary ^= other.boundary;
         self.anchored = self.anchored.into_iter().chain(other.anchored).max_by_key(|it| it.size);
     }
 
+    /// What a whole ring with these totals adds to the digest.
+    pub fn digest_term(&self) -> u64 {
+        self.members.digest_term(self.members.least)
+    }
+
     /// If no link leads out, the answer for the segment that is to be the ring's anchor.
     pub fn answer(&self) -> Option<Answer> {
-        let (ring, continues) = (self.ring, self.anchored.map(|old| old.id));
+        let ring = Ring { id: self.members.least, size: self.members.count };
+        let continues = self.anchored.map(|old| old.id);
         (self.boundary == 0).then_some(Answer { ring, continues, is_anchor: true })
     }
 }
