@@ -105,8 +105,7 @@ machines and on 120 seeds of 128. None failed, and the slowest took 16.1 s.
 
 - The server: sockets, TLS, HTTP, threads and the real stores. The [black-box checker](black-box-checker.md) tests
   those, and found bugs there that no seed could have.
-- Cost. Packets take no CPU and links have no bandwidth, so a run shows that recovery ends, not how long it takes on a
-  large state.
+- Cost, unless `--overload` is given. Packets then take CPU and links have bandwidth: see [finite resources](finite-resources.md).
 - Races between threads inside an engine. Steps are interleaved, but each is whole.
 - A process that dies, leaving writes unsynced, on a machine that loses power later. Here every crash is a loss of
   power.
@@ -118,6 +117,7 @@ machines and on 120 seeds of 128. None failed, and the slowest took 16.1 s.
 ```sh
 cargo xtask sim cluster --seeds 10000             # prints each failure with the command that repeats it
 cargo xtask sim cluster --seed 25 --trace         # its story; or --trace clients, or --trace everything
+cargo xtask sim cluster --overload --seeds 100    # short of network, disk or CPU
 cargo xtask sim cluster --plant list
 cargo xtask sim cluster --machines 52 --workers 20 --ending lingering --seeds 600
 ```
