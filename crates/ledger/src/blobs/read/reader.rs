@@ -18,6 +18,7 @@ use crate::blobs::message::{FetchId, FragmentMessage};
 use crate::blobs::peers::Peers;
 use crate::blobs::task::{Task, Work};
 use crate::code::Coding;
+use crate::node_set::NodeSet;
 use crate::timing::STALLED_READ_TIMEOUTS;
 use crate::{BlobId, NodeId, Reply, State, Ticket, Urgency};
 
@@ -88,6 +89,12 @@ impl Read {
         };
         let likely = self.fragments.len() + self.fetches.iter().filter(is_likely).count();
         self.stage != Stage::Fetching || likely >= self.coding.needed as usize
+    }
+
+    /// Whether fragments are likely on their way for it. A holder that was passed over still sends.
+    fn expects_bytes(&self, answering: &NodeSet) -> bool {
+        let may_send = |&node: &NodeId| answering.contains(node) && !self.lacking.contains(&node);
+        self.is_progressing() || self.fetches.keys().any(may_send)
     }
 
     fn note_lacking(&mut self, holder: NodeId) {
@@ -231,23 +238,34 @@ impl Reader {
         read.waiters.extend(waiter);
     }
 
-    /// Begins the reads that have room. One that gets nowhere takes none, so it blocks no other.
+    /// Begins the reads that have room. One that gets nowhere lends its room to any that could, so
+    /// it blocks none. But a node that is cut off must not ask for everything, to be sent it at once.
     pub fn advance(&mut self, peers: &Peers, context: &mut Context) {
         if self.queue.is_empty() {
             return;
         }
-        let mut in_flight = [0; 2];
-        for read in
-            self.reads.values().filter(|it| it.stage != Stage::Queued && it.is_progressing())
-        {
-            in_flight[read.urgency as usize] += read.coding.len as usize;
+        let (own, timeout) = (context.config.node, context.config.request_timeout);
+        let may_answer = |&node: &NodeId| {
+            node != own
+                && !peers.is_silent(node, timeout, context)
+                && peers.read_wait(node) < timeout
+        };
+        let answering: NodeSet = context.reachable.iter().filter(may_answer).collect();
+        let (mut begun, mut expected) = ([0; 2], [0; 2]);
+        for read in self.reads.values().filter(|read| read.stage != Stage::Queued) {
+            let (lane, len) = (read.urgency as usize, read.coding.len as usize);
+            begun[lane] += len;
+            expected[lane] += if read.expects_bytes(&answering) { len } else { 0 };
         }
         self.queue.retain(|&blob| {
             let read = self.reads.get_mut(&blob).filter(|read| read.stage == Stage::Queued);
             let Some(read) = read else { return false };
-            let has_room = in_flight[read.urgency as usize] <= context.window_bytes();
+            let (lane, len) = (read.urgency as usize, read.coding.len as usize);
+            let taken = if answering.len() >= read.coding.needed { expected } else { begun };
+            let has_room = taken[lane] <= context.window_bytes();
             if has_room {
-                in_flight[read.urgency as usize] += read.coding.len as usize;
+                begun[lane] += len;
+                expected[lane] += len;
                 read.stage = Stage::Fetching;
                 read.candidates = self.holders.rank(blob, read.coding, peers, context);
                 read.advance(blob, &self.holders, context);
