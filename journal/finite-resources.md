@@ -1,14 +1,21 @@
 # A simulator that can be overloaded
 
-The cluster simulator's machines now have links, disks and processors of finite speed, and a run fails if the cluster wastes them or leaves them idle. The model predicts the collapse that real machines showed, and it then found nine more bugs.
+The cluster simulator's machines now have links, disks and processors of finite speed, and a run fails if the cluster
+wastes them or leaves them idle. The model predicts the collapse that real machines showed, and it then found nine more
+bugs.
 
 ## The problem
 
-On 16 real machines with links of 100 Mbit/s, a load of 19M rows had no row acknowledged in 170 s. The nodes queued 93 GB of fragments where 1.8 GB is usual. [The simulator](simulating-the-cluster.md) had passed tens of thousands of seeds on that code. It could not have failed: a packet cost nothing, so sending a fragment fifty times was as good as sending it once.
+On 16 real machines with links of 100 Mbit/s, a load of 19M rows had no row acknowledged in 170 s. The nodes queued 93
+GB of fragments where 1.8 GB is usual. [The simulator](simulating-the-cluster.md) had passed tens of thousands of seeds
+on that code. It could not have failed: a packet cost nothing, so sending a fragment fifty times was as good as sending
+it once.
 
 ## The model
 
-Each machine has four *devices*: an uplink, a downlink, a disk and one processor. A device shares its time fairly between *flows*, which are connections or threads, in slices of 5 ms. In front of the devices are the server's own queues.
+Each machine has four *devices*: an uplink, a downlink, a disk and one processor. A device shares its time fairly
+between *flows*, which are connections or threads, in slices of 5 ms. In front of the devices are the server's own
+queues.
 
 | What | Goes through | As in the server |
 |---|---|---|
@@ -17,12 +24,16 @@ Each machine has four *devices*: an uplink, a downlink, a disk and one processor
 | A disk request | Its thread's queue, then the disk | Groups of 4 MiB, written in slices. A sync of the log waits for the slices that the disk already has. |
 | Coding, and the job's records | The processor | Background threads have a third of the weight. |
 
-A seed makes one, two or all three resources short. Links get 200 to 800 kB/s for each peer, the least of which is what 16 machines have at 25 Mbit/s. Disks get 1 to 5 MiB/s, and processors 2 to 10% of a core. In two runs of three the caps change every few seconds.
+A seed makes one, two or all three resources short. Links get 200 to 800 kB/s for each peer, the least of which is what
+16 machines have at 25 Mbit/s. Disks get 1 to 5 MiB/s, and processors 2 to 10% of a core. In two runs of three the caps
+change every few seconds.
 
-The load is a *backfill*: 2 to 64 streams, each of which sends a batch of 64 KiB to 16 MiB as soon as its last is answered, beside the usual small producers. A run has three phases.
+The load is a *backfill*: 2 to 64 streams, each of which sends a batch of 64 KiB to 16 MiB as soon as its last is
+answered, beside the usual small producers. A run has three phases.
 
 1. Every machine has the same caps, and there is no fault. In one run of four, a minority is lost halfway.
-2. The usual faults are injected during a second backfill. Each machine now has caps of its own, from a quarter of the first to none.
+2. The usual faults are injected during a second backfill. Each machine now has caps of its own, from a quarter of the
+   first to none.
 3. The faults and the caps end, and only a bare majority is healed, while the backfill goes on.
 
 ## The checks
@@ -39,17 +50,30 @@ Every older check runs too, so every answer is compared with the model's.
 
 ## Decisions
 
-**Check that the devices are busy and that their work is needed, not how long the load takes.** We wanted "within twice the time that the limiting resource needs". That takes a formula for the limit, which depends on which nodes the producers talk to and changes with the caps. A second run without caps would give the bytes, at twice the cost, but it has fewer checkpoints and heartbeats, being shorter. The two checks above need neither, and no speed appears in them. Each is blind alone: a collapse keeps every link busy, and a deadlock wastes nothing. Together they allow three times the ideal, where we wanted two. To calibrate the formula for bytes we ran 30 seeds with no cap: the median sent 97% of it, and the worst 126%.
+**Check that the devices are busy and that their work is needed, not how long the load takes.** We wanted "within twice
+the time that the limiting resource needs". That takes a formula for the limit, which depends on which nodes the
+producers talk to and changes with the caps. A second run without caps would give the bytes, at twice the cost, but it
+has fewer checkpoints and heartbeats, being shorter. The two checks above need neither, and no speed appears in them.
+Each is blind alone: a collapse keeps every link busy, and a deadlock wastes nothing. Together they allow three times
+the ideal, where we wanted two. To calibrate the formula for bytes we ran 30 seeds with no cap: the median sent 97% of
+it, and the worst 126%.
 
-**Real bytes, not small ones that count as large.** With tiny batches and tiny speeds a seed would cost a tenth as much. But the product's windows, groups and chunks are sizes in bytes, and none would ever be reached. So records carry 4 KiB of padding, which is really coded, hashed and copied. A backfill is at most 64 MiB, and a seed takes about 1.5 s of CPU. Half of the seeds also shrink the limits, so that such a backfill meets them.
+**Real bytes, not small ones that count as large.** With tiny batches and tiny speeds a seed would cost a tenth as much.
+But the product's windows, groups and chunks are sizes in bytes, and none would ever be reached. So records carry 4 KiB
+of padding, which is really coded, hashed and copied. A backfill is at most 64 MiB, and a seed takes about 1.5 s of CPU.
+Half of the seeds also shrink the limits, so that such a backfill meets them.
 
-**A family of its own.** `--overload` draws from its own random streams, so every saved seed keeps its meaning. All the counts of 100 seeds were the same before and after.
+**A family of its own.** `--overload` draws from its own random streams, so every saved seed keeps its meaning. All the
+counts of 100 seeds were the same before and after.
 
-**Model the server's queues; do not run them.** They are written for sockets and threads. The price is that the model must follow the server by hand, which it did three times while this was written.
+**Model the server's queues; do not run them.** They are written for sockets and threads. The price is that the model
+must follow the server by hand, which it did three times while this was written.
 
 ## Does it predict real machines?
 
-Sixteen machines of one core, with two replicas, load 19M rows from four producers that each keep eight batches in flight. We chose the simulated job's hops so that an uncapped run sends about what the real one did, 7.8 GB against 7.9. Nothing else was fitted. These are single runs, on the code from before flow control.
+Sixteen machines of one core, with two replicas, load 19M rows from four producers that each keep eight batches in
+flight. We chose the simulated job's hops so that an uncapped run sends about what the real one did, 7.8 GB against 7.9.
+Nothing else was fitted. These are single runs, on the code from before flow control.
 
 | Caps | Real: load | Fragments | Elections | Simulated: load | Messages | Elections |
 |---|--:|--:|--:|--:|--:|--:|
@@ -59,7 +83,11 @@ Sixteen machines of one core, with two replicas, load 19M rows from four produce
 | 25 Mbit/s | Not run | | | No row in 170 s | 15 GB | 1 |
 | Disks of 5 MiB/s | 10% of the rows, then the producers gave up | 57 GB | 0 | 73% of the rows in 170 s | 23 GB | 0 |
 
-It gets the shape right: which caps collapse, and that slow links cause elections while slow disks do not. **It understates the harm three to five times.** The likely reasons are that its links never drop a packet, where a real shaper's full queue does, and that its producers wait for an answer, where the real ones sent their batches again to other nodes. With 16 batches in flight in place of 32, the slow disks did not collapse at all. So a clean run here is needed, and is not enough.
+It gets the shape right: which caps collapse, and that slow links cause elections while slow disks do not. **It
+understates the harm three to five times.** The likely reasons are that its links never drop a packet, where a real
+shaper's full queue does, and that its producers wait for an answer, where the real ones sent their batches again to
+other nodes. With 16 batches in flight in place of 32, the slow disks did not collapse at all. So a clean run here is
+needed, and is not enough.
 
 The same load on today's code:
 
@@ -100,31 +128,46 @@ Once fragments were paced, 46 seeds of 100 still failed. The seeds below are kep
 | 1255 | A disk that took over a second for one large read counted as hung. Readers fetched eight fragments where three decode. | Such a read is only hedged, from the budget, until 10 s have passed. |
 | 10344 | Reads ask for a spare fragment, and end without it. A holder on a slow link was asked for one after another, and queued 40 MB. | A holder that still owes spare fragments is asked for no more. |
 
-We first meant to sync after each slice of a fragment, and to size the slices by how long that took. On a disk whose syncs are slow, that would have shrunk them until it crawled. `sync_file_range` waits for the data without a flush, so one size suits every disk. Writing and syncing 4 MiB took 8.0 ms either way (medians of 64, twice, on a busy machine).
+We first meant to sync after each slice of a fragment, and to size the slices by how long that took. On a disk whose
+syncs are slow, that would have shrunk them until it crawled. `sync_file_range` waits for the data without a flush, so
+one size suits every disk. Writing and syncing 4 MiB took 8.0 ms either way (medians of 64, twice, on a busy machine).
 
-For 10344 our first guess was a reader that had been cut off and had asked for everything meanwhile. A fix for that changed nothing, and was dropped.
+For 10344 our first guess was a reader that had been cut off and had asked for everything meanwhile. A fix for that
+changed nothing, and was dropped.
 
-The same work turned up one stall without finite resources, in seed 27. After an outage many pings were answered late at once, which taught a reader that 13 s was a usual round trip. It then waited that long for each dead holder in turn. The estimate now fades, and a holder that has failed is asked last.
+The same work turned up one stall without finite resources, in seed 27. After an outage many pings were answered late at
+once, which taught a reader that 13 s was a usual round trip. It then waited that long for each dead holder in turn. The
+estimate now fades, and a holder that has failed is asked last.
 
 ## Where the test was wrong
 
 Four times the fault was in the new checks. No limit was raised.
 
-- **Queued bytes** left out each node's own fragment and the reads of a recovery from what is needed. They also counted reads that wait for the disk, which hold no memory.
-- **The scrub** kept a slow disk busy, which would have hidden a stall. Its time no longer counts. Reads also no longer join the writes' queue, since a real disk interleaves them.
-- **The small producers repeat old batches** to test deduplication, and sometimes picked one of 16 MiB from the backfill. That is real work that the budget did not count. They now do so only once faults have begun.
-- **The shrunken limit** was 4 MiB whatever the batches' size, so one fragment could swamp a holder, which drops what it has no room for. It is now at least 16 batches, as with the default of 256 MiB. **The behaviour is still there:** the limit is a sixteenth of a node's memory budget, so with a budget well under 4 GiB, batches near 16 MiB and slow disks, fragments are sent more than once. Seed 40 sent 1.55 times what was needed.
+- **Queued bytes** left out each node's own fragment and the reads of a recovery from what is needed. They also counted
+  reads that wait for the disk, which hold no memory.
+- **The scrub** kept a slow disk busy, which would have hidden a stall. Its time no longer counts. Reads also no longer
+  join the writes' queue, since a real disk interleaves them.
+- **The small producers repeat old batches** to test deduplication, and sometimes picked one of 16 MiB from the
+  backfill. That is real work that the budget did not count. They now do so only once faults have begun.
+- **The shrunken limit** was 4 MiB whatever the batches' size, so one fragment could swamp a holder, which drops what it
+  has no room for. It is now at least 16 batches, as with the default of 256 MiB. **The behaviour is still there:** the
+  limit is a sixteenth of a node's memory budget, so with a budget well under 4 GiB, batches near 16 MiB and slow disks,
+  fragments are sent more than once. Seed 40 sent 1.55 times what was needed.
 
-RESULTS
+
 
 ## What it leaves out
 
 - Loss in the network's queues, and TCP's back-off. Real links under a shaper show gaps of seconds that this never does.
 - The server's admission window and the clients' own pacing. Batches go straight to the node, which is harsher.
 - The page cache. Every read costs the disk its bytes, which is harsher too.
-- The engine's queues, in the checks on memory. This job emits a whole epoch in one step, which no queue can refuse. `cargo xtask sim progress` tests those.
+- The engine's queues, in the checks on memory. This job emits a whole epoch in one step, which no queue can refuse.
+  `cargo xtask sim progress` tests those.
 - Clusters of over 16 machines, unless asked for, and resizing and releases under caps.
 
 ## The simulator's own modules
 
-One struct, `World`, had its methods in 16 files, and 14 modules imported each other. Now the world is only hardware. The clients, the operator, the nemesis and the audit each own their state and are lent the world, and each phase is a function. The progress simulator had a cycle of seven, because its operators knew the world that ran them; they now know a trait. Both changes left every count of 465 seeds as it was.
+One struct, `World`, had its methods in 16 files, and 14 modules imported each other. Now the world is only hardware.
+The clients, the operator, the nemesis and the audit each own their state and are lent the world, and each phase is a
+function. The progress simulator had a cycle of seven, because its operators knew the world that ran them; they now know
+a trait. Both changes left every count of 465 seeds as it was.

@@ -105,7 +105,8 @@ machines and on 120 seeds of 128. None failed, and the slowest took 16.1 s.
 
 - The server: sockets, TLS, HTTP, threads and the real stores. The [black-box checker](black-box-checker.md) tests
   those, and found bugs there that no seed could have.
-- Cost, unless `--overload` is given. Packets then take CPU and links have bandwidth: see [finite resources](finite-resources.md).
+- Cost, unless `--overload` is given. Packets then take CPU and links have bandwidth: see
+  [finite resources](finite-resources.md).
 - Races between threads inside an engine. Steps are interleaved, but each is whole.
 - A process that dies, leaving writes unsynced, on a machine that loses power later. Here every crash is a loss of
   power.
