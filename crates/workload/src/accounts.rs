@@ -6,7 +6,7 @@
 //!
 //! The awkward shapes have no founder and no island, and use the numbers from 0 as they please.
 
-use crate::dice::{Dice, mix};
+use crate::rng::{Rng, mix};
 use crate::{Recipe, Shape};
 
 /// The account with the smallest id of all.
@@ -32,7 +32,7 @@ impl Accounts {
             population: (400e6 * recipe.scale) as u64,
             islanders: ((100e3 * recipe.scale) as u64).max(10),
             shape: recipe.shape,
-            salt: Dice::new(recipe.seed).named("ids").roll(),
+            salt: Rng::new(recipe.seed).named("ids").roll(),
         }
     }
 

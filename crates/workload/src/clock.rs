@@ -5,7 +5,7 @@
 
 use std::f64::consts::TAU;
 
-use crate::dice::Dice;
+use crate::rng::Rng;
 use crate::{Hot, Recipe};
 
 /// The hot account's share of the changes in a quiet epoch.
@@ -45,11 +45,11 @@ impl Clock {
 
 /// How far ahead of its mean all traffic is.
 fn wobble(seed: u64, epoch: u64) -> f64 {
-    let mut dice = Dice::new(seed).named("wobble");
+    let mut rng = Rng::new(seed).named("wobble");
     let swells = SWELLS.map(|(period, height)| {
-        height * period / TAU * libm::sin(TAU * (epoch as f64 / period + dice.fraction()))
+        height * period / TAU * libm::sin(TAU * (epoch as f64 / period + rng.fraction()))
     });
-    swells.iter().sum::<f64>() + JITTER * dice.numbered(epoch as i64).fraction()
+    swells.iter().sum::<f64>() + JITTER * rng.numbered(epoch as i64).fraction()
 }
 
 /// The sum of the hot account's shares of epochs `1..=epoch`.

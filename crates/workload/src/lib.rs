@@ -19,10 +19,10 @@
 mod accounts;
 mod awkward;
 mod clock;
-mod dice;
 pub mod oracle;
 mod part;
 mod recipe;
+mod rng;
 mod shape;
 mod traffic;
 mod window;

@@ -11,18 +11,18 @@ pub use upheavals::Upheaval;
 
 use self::base::Base;
 use crate::accounts::Accounts;
-use crate::dice::Dice;
+use crate::rng::Rng;
 use crate::window::Traffic;
 use crate::{Recipe, Shape};
 
 pub(crate) fn ordinary(recipe: Recipe, accounts: Accounts) -> Traffic {
-    let dice = Dice::new(recipe.seed);
+    let rng = Rng::new(recipe.seed);
     let Base { mut windows, mainland, capital, newcomers } = match recipe.shape {
-        Shape::Payments => payments::base(recipe, accounts, dice.named("payments")),
-        Shape::Identity => identity::base(recipe, accounts, dice.named("identity")),
+        Shape::Payments => payments::base(recipe, accounts, rng.named("payments")),
+        Shape::Identity => identity::base(recipe, accounts, rng.named("identity")),
         shape => unreachable!("{shape} is not ordinary"),
     };
-    windows.extend(hot::windows(recipe, accounts, mainland, dice.named("hot")));
-    windows.extend(upheavals::windows(recipe, accounts, capital, dice.named("upheavals")));
+    windows.extend(hot::windows(recipe, accounts, mainland, rng.named("hot")));
+    windows.extend(upheavals::windows(recipe, accounts, capital, rng.named("upheavals")));
     Traffic { windows, newcomers: Box::new(move |epoch| newcomers(recipe, epoch)) }
 }

@@ -1,7 +1,7 @@
 //! A recipe, ready to make changes.
 
 use crate::accounts::Accounts;
-use crate::dice::Dice;
+use crate::rng::Rng;
 use crate::window::{Traffic, Window};
 use crate::{BadRecipe, Part, Recipe, Upheaval, awkward, traffic};
 
@@ -43,7 +43,7 @@ impl Workload {
     /// Later epochs are shuffled, so that the hardest changes are as likely as any to come last.
     pub fn changes(&self, epoch: u64, part: Part) -> Vec<Change> {
         let mut changes = Vec::with_capacity(self.rough_size(epoch, part) as usize);
-        let mut roundings = Dice::new(epoch);
+        let mut roundings = Rng::new(epoch);
         for window in &self.traffic.windows {
             let (added, removed) = window.changed(epoch);
             for (items, delta) in [(added, window.sign()), (removed, -window.sign())] {
@@ -56,8 +56,8 @@ impl Workload {
             }
         }
         if epoch > 0 {
-            let dice = Dice::new(self.recipe.seed).named("order");
-            dice.numbered(epoch as i64).numbered(part.index() as i64).shuffle(&mut changes);
+            let rng = Rng::new(self.recipe.seed).named("order");
+            rng.numbered(epoch as i64).numbered(part.index() as i64).shuffle(&mut changes);
         }
         changes
     }

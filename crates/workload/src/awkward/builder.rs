@@ -1,13 +1,13 @@
 //! The parts from which awkward shapes are put together. Each adds windows to a graph.
 //!
-//! A part is given a function from an item's number, and that item's own dice, to its links. The
+//! A part is given a function from an item's number, and that item's own generator, to its links. The
 //! function keeps no state, so a removed link is always the one that was added.
 
 use std::ops::Range;
 
 use crate::Recipe;
 use crate::accounts::Accounts;
-use crate::dice::Dice;
+use crate::rng::Rng;
 use crate::window::{Traffic, Window};
 
 /// Two accounts, by their numbers.
@@ -27,20 +27,20 @@ pub(super) struct Builder {
     pub hot_links: u64,
     /// How many more accounts, numbered from `accounts`, each epoch brings into use.
     pub opened_per_epoch: u64,
-    dice: Dice,
+    rng: Rng,
     windows: Vec<Window>,
 }
 
 /// A random order of some numbers, repeated for ever.
 #[derive(Clone, Copy)]
 pub(super) struct Order {
-    dice: Dice,
+    rng: Rng,
     count: u64,
 }
 
 impl Order {
     pub fn at(self, place: u64) -> u64 {
-        self.dice.permute(place % self.count, self.count)
+        self.rng.permute(place % self.count, self.count)
     }
 }
 
@@ -53,7 +53,7 @@ impl Builder {
             hot: numbering.hot(),
             hot_links: (((accounts / 80) as f64 * recipe.hot_size) as u64).min(accounts / 2),
             opened_per_epoch: 0,
-            dice: Dice::new(recipe.seed).named(recipe.shape.name()),
+            rng: Rng::new(recipe.seed).named(recipe.shape.name()),
             windows: Vec::new(),
         }
     }
@@ -63,29 +63,29 @@ impl Builder {
         Traffic { windows, newcomers: Box::new(move |epoch| opened_per_epoch * epoch) }
     }
 
-    /// Dice that nothing else uses.
-    pub fn dice(&mut self) -> Dice {
-        Dice::new(self.dice.roll())
+    /// Rng that nothing else uses.
+    pub fn rng(&mut self) -> Rng {
+        Rng::new(self.rng.roll())
     }
 
     /// A new random order of `0..count`.
     pub fn order(&mut self, count: u64) -> Order {
-        Order { dice: self.dice(), count }
+        Order { rng: self.rng(), count }
     }
 
     /// Items that exist while `live(epoch)` holds them. Neither of its ends may ever move back.
     pub fn window<Links: IntoIterator<Item = Link>>(
         &mut self,
         live: impl Fn(u64) -> Range<u64> + Send + Sync + 'static,
-        links: impl Fn(u64, Dice) -> Links + Send + Sync + 'static,
+        links: impl Fn(u64, Rng) -> Links + Send + Sync + 'static,
     ) -> &mut Window {
-        let dice = self.dice();
+        let rng = self.rng();
         let live = move |epoch| {
             let Range { start, end } = live(epoch);
             start as i64..end as i64
         };
         self.windows.push_mut(Window::over(live, move |item, emit| {
-            let links = links(item as u64, dice.numbered(item));
+            let links = links(item as u64, rng.numbered(item));
             links.into_iter().for_each(|(from, to)| emit(from, to));
         }))
     }
@@ -95,7 +95,7 @@ impl Builder {
         &mut self,
         live: u64,
         rate: u64,
-        links: impl Fn(u64, Dice) -> Links + Send + Sync + 'static,
+        links: impl Fn(u64, Rng) -> Links + Send + Sync + 'static,
     ) {
         self.window(move |epoch| epoch * rate..epoch * rate + live, links);
     }
@@ -104,7 +104,7 @@ impl Builder {
     pub fn fixed<Links: IntoIterator<Item = Link>>(
         &mut self,
         count: u64,
-        links: impl Fn(u64, Dice) -> Links + Send + Sync + 'static,
+        links: impl Fn(u64, Rng) -> Links + Send + Sync + 'static,
     ) {
         self.sliding(count, 0, links);
     }
@@ -113,7 +113,7 @@ impl Builder {
     pub fn fleeting<Links: IntoIterator<Item = Link>>(
         &mut self,
         count: u64,
-        links: impl Fn(u64, Dice) -> Links + Send + Sync + 'static,
+        links: impl Fn(u64, Rng) -> Links + Send + Sync + 'static,
     ) {
         self.sliding(count, count, links);
     }
@@ -138,7 +138,7 @@ impl Builder {
         count: u64,
         period: u64,
         present: Range<u64>,
-        links: impl Fn(u64, Dice) -> Links + Send + Sync + 'static,
+        links: impl Fn(u64, Rng) -> Links + Send + Sync + 'static,
     ) {
         let passed = move |epoch, phase| (epoch + 2 * period - phase) / period * count;
         self.window(move |epoch| passed(epoch, present.end)..passed(epoch, present.start), links);
@@ -154,17 +154,17 @@ impl Builder {
     /// `live` links between any two accounts, of which each epoch replaces `rate`.
     pub fn random(&mut self, live: u64, rate: u64) {
         let accounts = self.accounts;
-        self.sliding(live, rate, move |_, mut dice| [(dice.below(accounts), dice.below(accounts))]);
+        self.sliding(live, rate, move |_, mut rng| [(rng.below(accounts), rng.below(accounts))]);
     }
 
     /// Divides the accounts into random trees of `size`. In each epoch `rate` accounts take a new
     /// parent as they lose the old one, so a tree is never in pieces.
     pub fn trees(&mut self, size: u64, rate: u64) {
         let order = self.order(self.accounts);
-        self.sliding(self.accounts, rate, move |item, mut dice| {
+        self.sliding(self.accounts, rate, move |item, mut rng| {
             let account = order.at(item);
             let earlier = account % size;
-            (earlier > 0).then(|| (account, account - 1 - dice.below(earlier)))
+            (earlier > 0).then(|| (account, account - 1 - rng.below(earlier)))
         });
     }
 
@@ -173,10 +173,10 @@ impl Builder {
     pub fn groups(&mut self, size: u64, rate: u64) {
         let accounts = self.accounts;
         self.trees(size, rate / 2);
-        self.sliding(accounts, rate.div_ceil(2), move |_, mut dice| {
-            let account = dice.below(accounts);
+        self.sliding(accounts, rate.div_ceil(2), move |_, mut rng| {
+            let account = rng.below(accounts);
             let first = account - account % size;
-            [(account, first + dice.below(size.min(accounts - first)))]
+            [(account, first + rng.below(size.min(accounts - first)))]
         });
     }
 }

@@ -6,12 +6,12 @@ use super::builder::Builder;
 pub(super) fn twins(graph: &mut Builder) {
     let half = graph.accounts / 2;
     for first in [0, half] {
-        graph.sliding(2 * half, graph.rate.div_ceil(2), move |_, mut dice| {
-            [(first + dice.below(half), first + dice.zipf(half))]
+        graph.sliding(2 * half, graph.rate.div_ceil(2), move |_, mut rng| {
+            [(first + rng.below(half), first + rng.zipf(half))]
         });
     }
     // The first few accounts of each half are hubs, so they are sure to be in its giant ring.
-    graph.periodic(1, 2, 1..2, move |_, mut dice| [(dice.below(10), half + dice.below(10))]);
+    graph.periodic(1, 2, 1..2, move |_, mut rng| [(rng.below(10), half + rng.below(10))]);
 }
 
 /// The link that keeps a ring whole is one among hundreds of millions, and no recent change points
@@ -24,9 +24,9 @@ pub(super) fn old_bridges(graph: &mut Builder) {
     // The pairs take turns. Of the three links that a pair gains together, two go `AGE` epochs
     // later, along with the last turn's survivor. The third survives until the next turn.
     for life in [AGE, AGE, AGE + PAIRS] {
-        graph.sliding(life, 1, move |item, mut dice| {
+        graph.sliding(life, 1, move |item, mut rng| {
             let first = item % PAIRS * size;
-            [(first + dice.below(size), first + size + dice.below(size))]
+            [(first + rng.below(size), first + size + rng.below(size))]
         });
     }
 }
@@ -42,9 +42,9 @@ pub(super) fn nested(graph: &mut Builder) {
         let power = f64::from(LEVELS - 1 - level) / f64::from(LEVELS - 1);
         let live = pairs * libm::pow(size as f64 / 2.0, power) as u64;
         let rate = (live * graph.rate).div_ceil(graph.accounts);
-        graph.sliding(live, rate, move |item, mut dice| {
+        graph.sliding(live, rate, move |item, mut rng| {
             let first = item % pairs * 2 * side;
-            [(first + dice.below(side), first + side + dice.below(side))]
+            [(first + rng.below(side), first + side + rng.below(side))]
         });
     }
 }
@@ -67,7 +67,7 @@ pub(super) fn cliques(graph: &mut Builder) {
         [(first + pair % size, first + (pair + 1 + pair / size) % size)]
     });
     let members = cliques * size;
-    graph.fleeting(cliques / 2, move |_, mut dice| [(dice.below(members), dice.below(members))]);
+    graph.fleeting(cliques / 2, move |_, mut rng| [(rng.below(members), rng.below(members))]);
 }
 
 /// There are no hubs, and most links are bridges.

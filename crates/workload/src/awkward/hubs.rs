@@ -35,7 +35,7 @@ pub(super) fn pop_up_hubs(graph: &mut Builder) {
     let (accounts, links, hubs) = (graph.accounts, 2 * graph.rate, graph.order(graph.accounts));
     let each = links.min(500);
     graph.paths(accounts, 100);
-    graph.fleeting(links, move |item, mut dice| [(dice.below(accounts), hubs.at(item / each))]);
+    graph.fleeting(links, move |item, mut rng| [(rng.below(accounts), hubs.at(item / each))]);
 }
 
 /// Every link of the graph, and every change, has the same account at one end.

@@ -1,12 +1,12 @@
 //! Graphs that are easy in themselves, but that arrive in an awkward way.
 
 use super::builder::{Builder, Link};
-use crate::dice::Dice;
+use crate::rng::Rng;
 
 /// Whatever is special about loading epoch 0 is of no use.
 pub(super) fn late_graph(graph: &mut Builder) {
     let accounts = graph.accounts;
-    graph.periodic(accounts / 2 * 3, 20, 3..13, move |_, dice| [to_hub(accounts, dice)]);
+    graph.periodic(accounts / 2 * 3, 20, 3..13, move |_, rng| [to_hub(accounts, rng)]);
 }
 
 /// Every change has the same key, in one direction or the other, and only the last one matters.
@@ -35,10 +35,10 @@ pub(super) fn negative(graph: &mut Builder) {
 /// A hash that trusts an id's low bits puts every account in one place. `Accounts` makes the ids.
 pub(super) fn colliding_ids(graph: &mut Builder) {
     let accounts = graph.accounts;
-    graph.sliding(accounts / 2 * 3, graph.rate, move |_, dice| [to_hub(accounts, dice)]);
+    graph.sliding(accounts / 2 * 3, graph.rate, move |_, rng| [to_hub(accounts, rng)]);
 }
 
 /// A link from any account to one that is likely to have many.
-fn to_hub(accounts: u64, mut dice: Dice) -> Link {
-    (dice.below(accounts), dice.early(accounts))
+fn to_hub(accounts: u64, mut rng: Rng) -> Link {
+    (rng.below(accounts), rng.early(accounts))
 }

@@ -41,9 +41,9 @@ pub(super) fn chords(graph: &mut Builder) {
     const LONGEST: u64 = 2000;
     let accounts = graph.accounts;
     graph.paths(accounts, accounts);
-    graph.fleeting(2 * graph.rate, move |_, mut dice| {
-        let start = dice.below(accounts - LONGEST);
-        [(start, start + 2 + dice.below(LONGEST - 1))]
+    graph.fleeting(2 * graph.rate, move |_, mut rng| {
+        let start = rng.below(accounts - LONGEST);
+        [(start, start + 2 + rng.below(LONGEST - 1))]
     });
 }
 
@@ -52,8 +52,8 @@ pub(super) fn hot_spot(graph: &mut Builder) {
     const WIDTH: u64 = 1000;
     let (links, spots) = (2 * graph.rate, graph.order(graph.accounts - WIDTH));
     graph.paths(graph.accounts, graph.accounts);
-    graph.fleeting(links, move |item, mut dice| {
+    graph.fleeting(links, move |item, mut rng| {
         let first = spots.at(item / links);
-        [(first + dice.below(WIDTH), first + dice.below(WIDTH))]
+        [(first + rng.below(WIDTH), first + rng.below(WIDTH))]
     });
 }

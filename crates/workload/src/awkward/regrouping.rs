@@ -6,12 +6,12 @@ use super::builder::Builder;
 pub(super) fn shuffle(graph: &mut Builder) {
     let cuts = 2 * graph.rate;
     let accounts = graph.accounts / cuts * cuts;
-    let (order, dice) = (graph.order(accounts), graph.dice());
+    let (order, rng) = (graph.order(accounts), graph.rng());
     // Each account has one link out and one link in. The `cuts` accounts whose turn it is share
     // out the accounts that follow them by number, in a new way at each turn.
     graph.sliding(accounts, cuts, move |item, _| {
         let (turn, place) = (item / cuts, item % cuts);
-        let other = turn * cuts + dice.numbered(turn as i64).permute(place, cuts);
+        let other = turn * cuts + rng.numbered(turn as i64).permute(place, cuts);
         [(order.at(item), (order.at(other) + 1) % accounts)]
     });
 }
@@ -21,9 +21,8 @@ pub(super) fn join(graph: &mut Builder) {
     let paths = 2 * graph.rate;
     let length = graph.accounts / paths;
     graph.paths(paths * length, length);
-    graph.fleeting(paths, move |item, mut dice| {
-        [(item % paths * length, dice.below(paths * length))]
-    });
+    graph
+        .fleeting(paths, move |item, mut rng| [(item % paths * length, rng.below(paths * length))]);
 }
 
 /// If each ring joins its largest neighbour, the choices form a chain that is 300 long.
@@ -47,7 +46,7 @@ pub(super) fn ageing(graph: &mut Builder) {
     let reach = graph.accounts / 10;
     graph.opened_per_epoch = graph.rate.div_ceil(2);
     // An account's links are to younger accounts, so the oldest has no others when they go.
-    graph.sliding(graph.accounts - reach, graph.opened_per_epoch, move |account, mut dice| {
-        [(); 2].map(|()| (account, account + 1 + dice.below(reach)))
+    graph.sliding(graph.accounts - reach, graph.opened_per_epoch, move |account, mut rng| {
+        [(); 2].map(|()| (account, account + 1 + rng.below(reach)))
     });
 }

@@ -1,7 +1,7 @@
 //! Trees, in which every removed link splits a ring unless another change mends it.
 
 use super::builder::Builder;
-use crate::dice::Dice;
+use crate::rng::Rng;
 
 /// A removed link can have any share of the graph below it.
 pub(super) fn tree(graph: &mut Builder) {
@@ -17,16 +17,16 @@ pub(super) fn deep_tree(graph: &mut Builder) {
 fn rewired(graph: &mut Builder, reach: u64) {
     let (children, tenth) = (graph.accounts - 1, graph.rate.div_ceil(10));
     let order = graph.order(children);
-    let to_parent = move |place, mut dice: Dice| {
+    let to_parent = move |place, mut rng: Rng| {
         let child = 1 + order.at(place);
-        (child, child - 1 - dice.below(child.min(reach)))
+        (child, child - 1 - rng.below(child.min(reach)))
     };
     // A few children draw a parent in every epoch, and may get none. The rest take turns to move.
-    graph.fleeting(tenth, move |item, mut dice| {
-        dice.chance(0.75).then(|| to_parent(item % tenth, dice))
+    graph.fleeting(tenth, move |item, mut rng| {
+        rng.chance(0.75).then(|| to_parent(item % tenth, rng))
     });
     let rest = children - tenth;
-    graph.sliding(rest, 8 * tenth, move |item, dice| [to_parent(tenth + item % rest, dice)]);
+    graph.sliding(rest, 8 * tenth, move |item, rng| [to_parent(tenth + item % rest, rng)]);
     graph.random(tenth, tenth);
 }
 
@@ -36,8 +36,8 @@ pub(super) fn broom(graph: &mut Builder) {
     let parents = graph.accounts / CHILDREN;
     let leaves = graph.accounts - parents;
     graph.fixed(parents - 1, |item, _| [(item + 1, item / CHILDREN)]);
-    graph.sliding(leaves, 2 * graph.rate, move |item, mut dice| {
-        [(parents + item % leaves, dice.below(parents))]
+    graph.sliding(leaves, 2 * graph.rate, move |item, mut rng| {
+        [(parents + item % leaves, rng.below(parents))]
     });
 }
 
@@ -50,6 +50,6 @@ pub(super) fn caterpillar(graph: &mut Builder) {
     graph.fixed(legs - 1, move |item, _| [(spine + item, spine + item + 1)]);
     graph.window(
         move |epoch| (epoch * rate).saturating_sub(legs)..epoch * rate,
-        move |item, mut dice| [(item % legs * LEG, spine + dice.below(legs))],
+        move |item, mut rng| [(item % legs * LEG, spine + rng.below(legs))],
     );
 }

@@ -12,7 +12,7 @@ use rayon::prelude::*;
 
 use super::forest::Forest;
 use super::spans::{self, Span};
-use crate::dice::mix;
+use crate::rng::mix;
 use crate::{Part, Workload};
 
 /// Epochs in a block that is made from the seed. Longer blocks trade memory for time.

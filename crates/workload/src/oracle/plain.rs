@@ -3,7 +3,7 @@
 use hashbrown::HashMap;
 
 use crate::Change;
-use crate::dice::mix;
+use crate::rng::mix;
 
 /// The sum of the deltas of every link.
 #[derive(Clone, Debug, Default)]

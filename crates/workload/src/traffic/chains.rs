@@ -6,7 +6,7 @@
 use crate::Recipe;
 use crate::accounts::Accounts;
 use crate::clock::Clock;
-use crate::dice::Dice;
+use crate::rng::Rng;
 use crate::window::{Cohort, Emit, Window};
 
 const CHAINS_A_SECOND: f64 = 2000.0;
@@ -21,7 +21,7 @@ enum Stage {
     Vanish = 60,
 }
 
-pub(super) fn windows(recipe: Recipe, accounts: Accounts, dice: Dice) -> [Window; 3] {
+pub(super) fn windows(recipe: Recipe, accounts: Accounts, rng: Rng) -> [Window; 3] {
     let per_epoch = per_epoch(recipe);
     [Stage::Snap, Stage::Crumble, Stage::Vanish].map(|stage| {
         let cohort = Cohort { rate: per_epoch as f64, life: f64::from(stage as u8) };
@@ -29,7 +29,7 @@ pub(super) fn windows(recipe: Recipe, accounts: Accounts, dice: Dice) -> [Window
             let chain = (item + Stage::Vanish as i64 * per_epoch as i64) as u64;
             // However small the scale, every epoch has a chain of the full depth.
             let longest = chain.is_multiple_of(per_epoch);
-            links(accounts, chain, longest, stage, dice.numbered(item), emit);
+            links(accounts, chain, longest, stage, rng.numbered(item), emit);
         })
     })
 }
@@ -43,15 +43,15 @@ fn per_epoch(recipe: Recipe) -> u64 {
 }
 
 /// The links of one chain that go at `stage`.
-fn links(accounts: Accounts, chain: u64, longest: bool, stage: Stage, mut dice: Dice, emit: Emit) {
+fn links(accounts: Accounts, chain: u64, longest: bool, stage: Stage, mut rng: Rng, emit: Emit) {
     let hops =
-        if longest { MOST_HOPS } else { FEWEST_HOPS + dice.below(MOST_HOPS - FEWEST_HOPS + 1) };
-    let weakest = dice.below(hops);
+        if longest { MOST_HOPS } else { FEWEST_HOPS + rng.below(MOST_HOPS - FEWEST_HOPS + 1) };
+    let weakest = rng.below(hops);
     let first = accounts.newcomer(chain * (MOST_HOPS + 1));
     let mut previous =
-        if dice.chance(0.5) { accounts.resident(dice.below(accounts.population)) } else { first };
+        if rng.chance(0.5) { accounts.resident(rng.below(accounts.population)) } else { first };
     for hop in 0..hops {
-        let goes = match dice.chance(0.125) {
+        let goes = match rng.chance(0.125) {
             _ if hop == weakest => Stage::Snap,
             true => Stage::Crumble,
             false => Stage::Vanish,

@@ -2,7 +2,7 @@
 
 use crate::accounts::Accounts;
 use crate::clock::{Clock, QUIET_SHARE};
-use crate::dice::Dice;
+use crate::rng::Rng;
 use crate::window::{Window, cohorts};
 use crate::{Hot, Recipe};
 
@@ -10,12 +10,7 @@ const LINKS: f64 = 5e6;
 const ADDS_A_SECOND: f64 = 1e6 * QUIET_SHARE;
 const LONGEST_LIFE: f64 = 5400.0;
 
-pub(super) fn windows(
-    recipe: Recipe,
-    accounts: Accounts,
-    mainland: u64,
-    dice: Dice,
-) -> Vec<Window> {
+pub(super) fn windows(recipe: Recipe, accounts: Accounts, mainland: u64, rng: Rng) -> Vec<Window> {
     if recipe.hot == Hot::None {
         return Vec::new();
     }
@@ -24,9 +19,9 @@ pub(super) fn windows(
     let links = (LINKS * recipe.hot_size).min(among / 2.0);
     let draws = -among * libm::log(1.0 - links / among);
     let window = |(cohort, index)| {
-        let dice = dice.numbered(index);
+        let rng = rng.numbered(index);
         Window::new(Clock::Hot(recipe), cohort, move |item, emit| {
-            emit(accounts.resident(dice.numbered(item).below(mainland)), accounts.hot());
+            emit(accounts.resident(rng.numbered(item).below(mainland)), accounts.hot());
         })
     };
     let longest = LONGEST_LIFE * recipe.hot_size;

@@ -12,7 +12,7 @@ use super::chains;
 use crate::Recipe;
 use crate::accounts::Accounts;
 use crate::clock::Clock;
-use crate::dice::Dice;
+use crate::rng::Rng;
 use crate::window::{Emit, Window, cohorts};
 
 /// The share of residents in the one large group.
@@ -45,11 +45,11 @@ struct Groups {
     bands: Vec<Band>,
 }
 
-pub(super) fn base(recipe: Recipe, accounts: Accounts, dice: Dice) -> Base {
+pub(super) fn base(recipe: Recipe, accounts: Accounts, rng: Rng) -> Base {
     let groups = Arc::new(Groups::new(accounts));
-    let mut windows = ties(recipe, &groups, dice.named("ties"));
-    windows.extend(sightings(recipe, &groups, dice.named("sightings")));
-    windows.extend(chains::windows(recipe, accounts, dice.named("chains")));
+    let mut windows = ties(recipe, &groups, rng.named("ties"));
+    windows.extend(sightings(recipe, &groups, rng.named("sightings")));
+    windows.extend(chains::windows(recipe, accounts, rng.named("chains")));
     Base {
         windows,
         mainland: groups.bands[0].size,
@@ -59,7 +59,7 @@ pub(super) fn base(recipe: Recipe, accounts: Accounts, dice: Dice) -> Base {
 }
 
 /// Each cohort owns a random set of residents, and gives them new ties in rotation.
-fn ties(recipe: Recipe, groups: &Arc<Groups>, dice: Dice) -> Vec<Window> {
+fn ties(recipe: Recipe, groups: &Arc<Groups>, rng: Rng) -> Vec<Window> {
     let population = groups.accounts.population;
     let rate = population as f64 * TIED / TIE_MEAN_LIFE;
     let mut windows = Vec::new();
@@ -72,19 +72,19 @@ fn ties(recipe: Recipe, groups: &Arc<Groups>, dice: Dice) -> Vec<Window> {
         let (groups, first) = (groups.clone(), taken);
         taken += owned;
         windows.push(Window::new(Clock::Uneven(recipe), cohort, move |item, emit| {
-            let member = dice.permute(first + item.rem_euclid(owned as i64) as u64, population);
-            groups.tie(member, dice.numbered(first as i64).numbered(item), emit);
+            let member = rng.permute(first + item.rem_euclid(owned as i64) as u64, population);
+            groups.tie(member, rng.numbered(first as i64).numbered(item), emit);
         }));
     }
     windows
 }
 
-fn sightings(recipe: Recipe, groups: &Arc<Groups>, dice: Dice) -> Vec<Window> {
+fn sightings(recipe: Recipe, groups: &Arc<Groups>, rng: Rng) -> Vec<Window> {
     let rate = SIGHTINGS_A_SECOND * recipe.scale;
     let window = |(cohort, index)| {
-        let (groups, dice) = (groups.clone(), dice.numbered(index));
+        let (groups, rng) = (groups.clone(), rng.numbered(index));
         Window::new(Clock::Uneven(recipe), cohort, move |item, emit| {
-            groups.sighting(dice.numbered(item), emit);
+            groups.sighting(rng.numbered(item), emit);
         })
     };
     cohorts(rate, SIGHTING_MEAN_LIFE, SIGHTING_LONGEST_LIFE)
@@ -123,24 +123,24 @@ impl Groups {
         (first, band.size.min(self.accounts.population - first))
     }
 
-    fn tie(&self, member: u64, mut dice: Dice, emit: Emit) {
+    fn tie(&self, member: u64, mut rng: Rng, emit: Emit) {
         let (first, _) = self.group_of(member);
         if member == first {
             return;
         }
         // Strangers come from the half with the smallest groups, or the large groups would fuse.
-        let other = if dice.chance(TO_STRANGERS) {
-            self.accounts.population - 1 - dice.below(self.accounts.population / 2)
+        let other = if rng.chance(TO_STRANGERS) {
+            self.accounts.population - 1 - rng.below(self.accounts.population / 2)
         } else {
-            first + dice.early(member - first)
+            first + rng.early(member - first)
         };
         emit(self.accounts.resident(member), self.accounts.resident(other));
     }
 
-    fn sighting(&self, mut dice: Dice, emit: Emit) {
-        let member = dice.below(self.accounts.population);
+    fn sighting(&self, mut rng: Rng, emit: Emit) {
+        let member = rng.below(self.accounts.population);
         let (first, size) = self.group_of(member);
-        let other = first + (member - first + 1 + dice.below(size - 1)) % size;
+        let other = first + (member - first + 1 + rng.below(size - 1)) % size;
         emit(self.accounts.resident(member), self.accounts.resident(other));
     }
 }

@@ -9,7 +9,7 @@ use super::base::Base;
 use crate::Recipe;
 use crate::accounts::Accounts;
 use crate::clock::Clock;
-use crate::dice::Dice;
+use crate::rng::Rng;
 use crate::window::{Cohort, Window, cohorts};
 
 const PAYMENTS_A_SECOND: f64 = 985e3;
@@ -29,14 +29,14 @@ struct Payments {
     cohorts: Vec<Cohort>,
     /// The logarithm of the ratio between the last merchant's rank and the first's.
     rank_spread: f64,
-    dice: Dice,
+    rng: Rng,
 }
 
-pub(super) fn base(recipe: Recipe, accounts: Accounts, dice: Dice) -> Base {
+pub(super) fn base(recipe: Recipe, accounts: Accounts, rng: Rng) -> Base {
     let cohorts = cohorts(PAYMENTS_A_SECOND * recipe.scale, MEAN_LIFE, LONGEST_LIFE);
     let merchants = (accounts.population / RESIDENTS_PER_MERCHANT) as f64;
     let rank_spread = libm::log(1.0 + merchants / TOP_RANK);
-    let payments = Arc::new(Payments { accounts, cohorts, rank_spread, dice });
+    let payments = Arc::new(Payments { accounts, cohorts, rank_spread, rng });
 
     let mut windows = Vec::new();
     for (index, &cohort) in payments.cohorts.iter().enumerate() {
@@ -49,7 +49,7 @@ pub(super) fn base(recipe: Recipe, accounts: Accounts, dice: Dice) -> Base {
     let capital = payments.merchant(TOP_RANK as i64);
     let (cohort, oldest) = one_offs(recipe);
     windows.push(Window::new(Clock::Steady { zero: 0 }, cohort, move |item, emit| {
-        let merchant = payments.any_merchant(&mut dice.numbered(-1).numbered(item));
+        let merchant = payments.any_merchant(&mut rng.numbered(-1).numbered(item));
         emit(accounts.newcomer((item - oldest) as u64), merchant);
     }));
     Base { windows, mainland: accounts.population, capital, newcomers }
@@ -69,36 +69,36 @@ fn one_offs(recipe: Recipe) -> (Cohort, i64) {
 
 impl Payments {
     fn payment(&self, cohort: usize, item: i64) -> (u64, u64) {
-        let mut dice = self.dice.numbered(cohort as i64).numbered(item).numbered(0);
-        if !dice.chance(REPEATS) {
+        let mut rng = self.rng.numbered(cohort as i64).numbered(item).numbered(0);
+        if !rng.chance(REPEATS) {
             return self.pair(cohort, item);
         }
         let now = item as f64 / self.cohorts[cohort].rate;
-        let other = dice.below(self.cohorts.len() as u64) as usize;
+        let other = rng.below(self.cohorts.len() as u64) as usize;
         let Cohort { rate, life } = self.cohorts[other];
-        self.pair(other, ((now - life * dice.fraction()) * rate) as i64)
+        self.pair(other, ((now - life * rng.fraction()) * rate) as i64)
     }
 
     fn pair(&self, cohort: usize, item: i64) -> (u64, u64) {
-        let mut dice = self.dice.numbered(cohort as i64).numbered(item).numbered(1);
-        let payer = self.anyone(&mut dice);
-        if dice.chance(BETWEEN_PEERS) {
-            (payer, self.anyone(&mut dice))
+        let mut rng = self.rng.numbered(cohort as i64).numbered(item).numbered(1);
+        let payer = self.anyone(&mut rng);
+        if rng.chance(BETWEEN_PEERS) {
+            (payer, self.anyone(&mut rng))
         } else {
-            (payer, self.any_merchant(&mut dice))
+            (payer, self.any_merchant(&mut rng))
         }
     }
 
-    fn anyone(&self, dice: &mut Dice) -> u64 {
-        self.accounts.resident(dice.below(self.accounts.population))
+    fn anyone(&self, rng: &mut Rng) -> u64 {
+        self.accounts.resident(rng.below(self.accounts.population))
     }
 
-    fn any_merchant(&self, dice: &mut Dice) -> u64 {
-        self.merchant((TOP_RANK * libm::exp(self.rank_spread * dice.fraction())) as i64)
+    fn any_merchant(&self, rng: &mut Rng) -> u64 {
+        self.merchant((TOP_RANK * libm::exp(self.rank_spread * rng.fraction())) as i64)
     }
 
     /// Merchants are of any age, so the smallest id is no more likely to be a hub than any other.
     fn merchant(&self, rank: i64) -> u64 {
-        self.anyone(&mut self.dice.numbered(-2).numbered(rank))
+        self.anyone(&mut self.rng.numbered(-2).numbered(rank))
     }
 }

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::accounts::{Accounts, FOUNDER};
 use crate::clock::Clock;
-use crate::dice::Dice;
+use crate::rng::Rng;
 use crate::window::{Cohort, Window};
 use crate::{Hot, Recipe};
 
@@ -43,8 +43,8 @@ impl Upheaval {
     }
 }
 
-pub(super) fn windows(recipe: Recipe, accounts: Accounts, capital: u64, dice: Dice) -> Vec<Window> {
-    let mut windows = vec![island(accounts, dice)];
+pub(super) fn windows(recipe: Recipe, accounts: Accounts, capital: u64, rng: Rng) -> Vec<Window> {
+    let mut windows = vec![island(accounts, rng)];
     if recipe.upheavals {
         windows.push(visits(SMALLEST_ARRIVES, FOUNDER, capital));
         if recipe.hot != Hot::None {
@@ -66,11 +66,11 @@ fn visits(first: u64, from: u64, to: u64) -> Window {
 }
 
 /// A tree that stands apart. A member's link is replaced in the very epoch in which it expires.
-fn island(accounts: Accounts, dice: Dice) -> Window {
+fn island(accounts: Accounts, rng: Rng) -> Window {
     let cohort =
         Cohort { rate: accounts.islanders as f64 / ISLAND_TURNOVER, life: ISLAND_TURNOVER };
     Window::new(Clock::Steady { zero: 0 }, cohort, move |item, emit| {
         let member = 1 + item.rem_euclid(accounts.islanders as i64) as u64;
-        emit(accounts.islander(member), accounts.islander(dice.numbered(item).early(member)));
+        emit(accounts.islander(member), accounts.islander(rng.numbered(item).early(member)));
     })
 }

@@ -13,19 +13,19 @@ pub(crate) fn mix(mut x: u64) -> u64 {
 
 /// A sequence of random draws.
 #[derive(Clone, Copy)]
-pub(crate) struct Dice(u64);
+pub(crate) struct Rng(u64);
 
-impl Dice {
+impl Rng {
     pub fn new(seed: u64) -> Self {
         Self(mix(seed))
     }
 
-    /// Independent dice for one purpose.
+    /// An independent generator for one purpose.
     pub fn named(self, purpose: &str) -> Self {
-        purpose.bytes().fold(self, |dice, byte| dice.numbered(byte.into()))
+        purpose.bytes().fold(self, |rng, byte| rng.numbered(byte.into()))
     }
 
-    /// Independent dice for one item among many.
+    /// An independent generator for one item among many.
     pub fn numbered(self, item: i64) -> Self {
         Self(mix(self.0 ^ item as u64))
     }
@@ -91,7 +91,7 @@ mod tests {
     #[test]
     fn a_permutation_reaches_every_place_once() {
         for count in [1, 2, 3, 64, 1000, 4097] {
-            let mut places: Vec<_> = (0..count).map(|i| Dice::new(5).permute(i, count)).collect();
+            let mut places: Vec<_> = (0..count).map(|i| Rng::new(5).permute(i, count)).collect();
             places.sort_unstable();
             assert!(places.into_iter().eq(0..count));
         }
