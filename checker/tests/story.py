@@ -11,9 +11,9 @@ EPOCHS = 6
 
 
 def rows_of(number: int) -> list[Row]:
-    """Batch N is sent in epoch N, and takes away the witness links of batch N - 2."""
-    first, last = accounts.witness_rows(number, 1)
-    retired = accounts.witness_rows(number - 2, -1) if number >= 2 else ()
+    """Batch N is sent in epoch N, and takes away the marker links of batch N - 2."""
+    first, last = accounts.marker_rows(number, 1)
+    retired = accounts.marker_rows(number - 2, -1) if number >= 2 else ()
     return [first, *retired, (accounts.POOL[number], accounts.POOL[number + 1], 1), last]
 
 

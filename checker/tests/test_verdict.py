@@ -37,7 +37,7 @@ class Verdicts(unittest.TestCase):
         self.assert_finds(Story({1: rows_of(1) * 2}), "doubly-applied-batch", "wrong-digest")
 
     def test_a_refused_batch_that_is_applied_fails(self) -> None:
-        rows = list(accounts.witness_rows(9, 1))
+        rows = list(accounts.marker_rows(9, 1))
         story = Story({2: rows_of(2) + rows})
         story.events.append(Batch(9, "p", 9, None, rows))
         story.exchange("put", 2, {"batch": 9}, {"outcome": "refused"}, 503)

@@ -46,7 +46,7 @@ class Closer:
         self._close_plainly(epoch, after=f"links/{AWAITED}/2")
         for _ in range(2):
             number = next(self._session.numbers)
-            batch = Batch(number, AWAITED, number, epoch, list(accounts.witness_rows(number, 1)))
+            batch = Batch(number, AWAITED, number, epoch, list(accounts.marker_rows(number, 1)))
             self._session.recorder.note(batch)
             self._insist(lambda node: put(self._caller, node, batch))
 

@@ -50,8 +50,8 @@ def _tls_complaints(address: str) -> Iterator[str]:
         ("TLS 1.2", int(port), ssl.TLSVersion.TLSv1_2),
         ("a peer without a certificate", int(port) + 1, ssl.TLSVersion.TLSv1_3),
     ]
-    for what, door, version in knocks:
-        if not _draws_an_alert(host, door, version):
+    for what, target, version in knocks:
+        if not _draws_an_alert(host, target, version):
             yield f"{what} was not turned away"
 
 

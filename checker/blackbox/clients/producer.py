@@ -8,7 +8,7 @@ from dataclasses import replace
 from .. import accounts
 from ..record import Batch, Exchange, Row, now
 from .connection import Caller, Request
-from .session import PATIENCE, Session
+from .session import TIMEOUT, Session
 
 _POOL_LINKS = 900
 
@@ -24,8 +24,8 @@ class Producer:
         self._sent = 0
         self._links: list[tuple[int, int]] = []
         self._settled: list[Batch] = []
-        #: Acknowledged batches, with their epochs, whose witness links are still there.
-        self._witnessed: deque[tuple[int, int]] = deque()
+        #: Acknowledged batches, with their epochs, whose marker links are still there.
+        self._marked: deque[tuple[int, int]] = deque()
 
     def run(self) -> None:
         actions = [self._send_new, self._resend, self._send_flawed]
@@ -33,8 +33,8 @@ class Producer:
             self._random.choices(actions, [16, 3, 1])[0]()
 
     def _send_new(self) -> None:
-        retired = self._retire_witnesses()
-        rows = [row for _, old in retired for row in accounts.witness_rows(old, -1)]
+        retired = self._retire_markers()
+        rows = [row for _, old in retired for row in accounts.marker_rows(old, -1)]
         batch = self._new_batch(rows + self._churn(), self._pin())
         self._session.recorder.note(batch)
         sent, last = now(), self._settle(batch)
@@ -42,9 +42,9 @@ class Producer:
             if batch.pin is None:
                 self._session.input_worked = sent
             self._session.use(last.reply["epoch"])
-            self._witnessed.append((last.reply["epoch"], batch.number))
+            self._marked.append((last.reply["epoch"], batch.number))
         else:
-            self._witnessed.extend(retired)
+            self._marked.extend(retired)
         if last.status == 200 or last.field("code") == "epoch-closed":
             self._settled.append(batch)
 
@@ -59,7 +59,7 @@ class Producer:
             race.join()
         elif last.field("outcome") == "refused":
             return last
-        deadline = now() + 3 * PATIENCE
+        deadline = now() + 3 * TIMEOUT
         while last.status != 200 and last.field("code") != "epoch-closed" and now() < deadline:
             time.sleep(0.1)
             last = put(self._caller, self._any_node(), batch)
@@ -87,7 +87,7 @@ class Producer:
 
     def _new_batch(self, rows: list[Row], pin: int | None) -> Batch:
         number = next(self._session.numbers)
-        first, last = accounts.witness_rows(number, 1)
+        first, last = accounts.marker_rows(number, 1)
         self._sent += 1
         sequence = 3 * (self._sent ^ 1)  # Sequences may skip, and arrive out of order.
         return Batch(number, self._name, sequence, pin, [first, *rows, last])
@@ -100,11 +100,11 @@ class Producer:
         self._session.use(pin)
         return pin
 
-    def _retire_witnesses(self) -> list[tuple[int, int]]:
+    def _retire_markers(self) -> list[tuple[int, int]]:
         """Only once their epoch is announced, so that they were in at least one output."""
-        old = [entry for entry in self._witnessed if entry[0] < self._session.announced][:8]
+        old = [entry for entry in self._marked if entry[0] < self._session.announced][:8]
         for entry in old:
-            self._witnessed.remove(entry)
+            self._marked.remove(entry)
         return old
 
     def _churn(self) -> list[Row]:

@@ -11,7 +11,7 @@ from .connection import Caller, Target
 
 #: Promise 5's limit, in seconds. The clients wait longer, so that the record shows by how much.
 PROMISED = 30
-PATIENCE = 2 * PROMISED
+TIMEOUT = 2 * PROMISED
 
 
 class Session:
@@ -57,8 +57,8 @@ class Session:
         return wait_until(lambda: self.announced >= epoch and self.input_worked > since)
 
 
-def wait_until(done: Callable[[], object], patience: float = PATIENCE) -> bool:
-    deadline = now() + patience
+def wait_until(done: Callable[[], object], timeout: float = TIMEOUT) -> bool:
+    deadline = now() + timeout
     while not done():
         if now() > deadline:
             return False

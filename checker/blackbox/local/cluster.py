@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterable
 from pathlib import Path
 
 from ..clients.connection import Target
-from ..clients.session import PATIENCE
+from ..clients.session import TIMEOUT
 from .firewall import Firewall
 from .ports import Ports
 from .proxy import Proxy
@@ -93,7 +93,7 @@ class Cluster:
     def _operate(self, command: str, *arguments: str) -> None:
         line = [str(self._program), command, str(self._folder), *arguments]
         with (self._folder / "operator.log").open("a") as log:
-            subprocess.run(line, stdout=log, stderr=log, check=True, timeout=PATIENCE)
+            subprocess.run(line, stdout=log, stderr=log, check=True, timeout=TIMEOUT)
 
     def _write_configuration(self, node: int) -> None:
         peers = iter(range(self._ids))
@@ -142,12 +142,12 @@ class Cluster:
             self._processes[node].send_signal(number)
 
     def kill(self, nodes: Iterable[int]) -> None:
-        doomed = {node: self._processes.pop(node) for node in nodes if node in self._processes}
-        for node, process in doomed.items():
+        victims = {node: self._processes.pop(node) for node in nodes if node in self._processes}
+        for node, process in victims.items():
             if process.poll() is not None:
                 self.crashes.append(f"node {node} exited by itself with {process.returncode}")
             process.kill()
-        for process in doomed.values():
+        for process in victims.values():
             process.wait()
 
     def restart(self, nodes: list[int], after: float = 0) -> None:

@@ -34,15 +34,15 @@ class Proxy:
         """The address for `listener`, which is really on `port`, in `dialler`'s configuration."""
         if dialler == listener:
             return f"127.0.0.1:{port}"
-        door = socket.create_server(("127.0.0.1", 0))
+        server = socket.create_server(("127.0.0.1", 0))
         threading.Thread(
-            target=self._accept, args=(door, dialler, listener, port), daemon=True
+            target=self._accept, args=(server, dialler, listener, port), daemon=True
         ).start()
-        return f"127.0.0.1:{door.getsockname()[1]}"
+        return f"127.0.0.1:{server.getsockname()[1]}"
 
-    def _accept(self, door: socket.socket, dialler: int, listener: int, port: int) -> None:
+    def _accept(self, server: socket.socket, dialler: int, listener: int, port: int) -> None:
         while True:
-            arguments = (door.accept()[0], dialler, listener, port)
+            arguments = (server.accept()[0], dialler, listener, port)
             threading.Thread(target=self._join, args=arguments, daemon=True).start()
 
     def _join(self, near: socket.socket, dialler: int, listener: int, port: int) -> None:

@@ -1,4 +1,4 @@
-"""Every reply from the feed leads to the right output. If not, witnesses name the batch."""
+"""Every reply from the feed leads to the right output. If not, markers name the batch."""
 
 from collections.abc import Iterator
 
@@ -34,10 +34,10 @@ def the_feed_leads_to_each_output(history: History) -> Iterator[Violation]:
 def _blame(
     history: History, epoch: int, found: rings.Output, wrong: list[int]
 ) -> Iterator[Violation]:
-    for number in {accounts.witnessed_batch(account) for account in wrong}:
+    for number in {accounts.marked_batch(account) for account in wrong}:
         if number in history.batches:
             batch = history.batches[number]
-            present = [found.get(b) == a for a, b, _ in accounts.witness_rows(number, 1)]
+            present = [found.get(b) == a for a, b, _ in accounts.marker_rows(number, 1)]
             yield Violation(
                 _fate(history, batch, epoch, present), f"{name(batch)} in epoch {epoch}"
             )

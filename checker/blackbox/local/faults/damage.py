@@ -8,7 +8,7 @@ from math import inf
 from pathlib import Path
 from signal import SIGCONT, SIGSTOP
 
-from ...clients.session import PATIENCE, wait_until
+from ...clients.session import TIMEOUT, wait_until
 from ...record import now
 from . import disks, files
 from .nemesis import Nemesis
@@ -38,7 +38,7 @@ def rot(nemesis: Nemesis) -> None:
 
     _harm_fragments(nemesis, quietly)
     since = now()
-    if not wait_until(lambda: all(map(scanned, nemesis.damaged)), _SCAN + PATIENCE):
+    if not wait_until(lambda: all(map(scanned, nemesis.damaged)), _SCAN + TIMEOUT):
         nemesis.complain("the scan did not finish")
     _rely_on_the_repair(nemesis)
 

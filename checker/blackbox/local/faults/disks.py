@@ -50,7 +50,7 @@ def roll_back(nemesis: Nemesis) -> None:
 def roll_back_barely_seen(nemesis: Nemesis) -> None:
     """A bare majority commits. Then as many of it as may fail forget that, or go down.
 
-    Those who forgot and those who never knew make a majority. Only the witnesses that are left,
+    Those who forgot and those who never knew make a majority. Only the up-to-date nodes left,
     just one if the nodes are odd in number, can keep them from making up another history.
     """
     cluster, chance = nemesis.cluster, nemesis.random

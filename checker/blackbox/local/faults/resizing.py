@@ -19,7 +19,7 @@ def resize(nemesis: Nemesis) -> None:
         nemesis.complain(f"{error}; see operator.log")
 
 
-def outgrow_founders(nemesis: Nemesis) -> None:
+def outgrow_originals(nemesis: Nemesis) -> None:
     """The cluster grows until its initial nodes are a minority, and they then lose their disks."""
     cluster = nemesis.cluster
     count, first_configurations = len(cluster.nodes) + 1, cluster.configurations()
@@ -33,24 +33,24 @@ def outgrow_founders(nemesis: Nemesis) -> None:
 
 def _tempt_to_found_again(nemesis: Nemesis, guests: list[int], first: dict[int, str]) -> None:
     """All is as at their first start, and someone even runs `form` again."""
-    cluster, founders = nemesis.cluster, nemesis.cluster.nodes
-    cluster.kill(founders)
-    cluster.network.cut(founders, guests)
-    cluster.network.cut(guests, founders)
-    nemesis.fault.cut_off = list(founders)
+    cluster, originals = nemesis.cluster, nemesis.cluster.nodes
+    cluster.kill(originals)
+    cluster.network.cut(originals, guests)
+    cluster.network.cut(guests, originals)
+    nemesis.fault.cut_off = list(originals)
     latest = cluster.configurations()
-    for node in founders:
+    for node in originals:
         shutil.rmtree(cluster.data(node))
         cluster.configuration(node).write_text(first[node])
-    cluster.start(founders)
+    cluster.start(originals)
     forming = cluster.begin_forming()
     time.sleep(2 * HOLD)
     forming.kill()
     forming.wait()
-    for node in founders:
+    for node in originals:
         cluster.configuration(node).write_text(latest[node])
     cluster.network.heal()
-    cluster.restart(founders)
+    cluster.restart(originals)
     nemesis.damaged = []
 
 
