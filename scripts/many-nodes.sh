@@ -27,13 +27,13 @@ for ((id = 0; id < nodes; id++)); do
 done
 echo "all $nodes nodes were ready within $((SECONDS + 1)) s" >&2
 
-mapfile -t doomed < <(shuf -i "0-$((nodes - 1))" -n $(((nodes - 1) / 2)) --random-source=<(yes "$seed"))
+mapfile -t victims < <(shuf -i "0-$((nodes - 1))" -n $(((nodes - 1) / 2)) --random-source=<(yes "$seed"))
 "$tidewater" bench --to "$(seq -s, -f 127.0.0.1:%g "$port" $((port + nodes - 1)))" \
     --scale 0.001 --epochs 40 --seed "$seed" --json |
     while read -r line; do
         echo "$line"
         if [[ $line == '{"epoch":10,'* ]]; then
-            for id in "${doomed[@]}"; do kill -KILL "${pids[id]}"; done
-            echo "killed ${#doomed[@]} nodes" >&2
+            for id in "${victims[@]}"; do kill -KILL "${pids[id]}"; done
+            echo "killed ${#victims[@]} nodes" >&2
         fi
     done

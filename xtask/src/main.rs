@@ -1,4 +1,4 @@
-//! The project's chores, run as `cargo xtask CHORE`.
+//! The project's tasks, run as `cargo xtask TASK`.
 
 mod command;
 mod cycles;
@@ -22,11 +22,11 @@ usage: cargo xtask test [STEP...]    check formatting and lints, and run every t
 fn main() -> ExitCode {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
     let outcome = match arguments.split_first() {
-        Some((chore, rest)) if chore == "test" => test::run_steps(rest),
-        Some((chore, rest)) if chore == "sim" => simulate(rest),
-        Some((chore, rest)) if chore == "cycles" => cycles::check(rest),
-        Some((chore, [])) if chore == "wrap" => documents::wrap(),
-        Some((chore, [])) if chore == "audit" => dependencies::audit(),
+        Some((task, rest)) if task == "test" => test::run_steps(rest),
+        Some((task, rest)) if task == "sim" => simulate(rest),
+        Some((task, rest)) if task == "cycles" => cycles::check(rest),
+        Some((task, [])) if task == "wrap" => documents::wrap(),
+        Some((task, [])) if task == "audit" => dependencies::audit(),
         _ => Err(USAGE.to_owned()),
     };
     match outcome {

@@ -6,7 +6,7 @@ use parking_lot::Mutex;
 use tidewater_dataflow::*;
 
 /// Clusters from one node up to one large enough to relay, including a node with no worker.
-fn rehearsals(dataflow: fn(&Scope)) -> impl Iterator<Item = TestCluster> {
+fn clusters(dataflow: fn(&Scope)) -> impl Iterator<Item = TestCluster> {
     let sizes = [(1, 1), (1, 4), (3, 7), (4, 3), (23, 30)].into_iter().cycle();
     (0..30).zip(sizes).map(move |(seed, (ranks, workers))| {
         TestCluster::new(dataflow, ranks, workers, seed).expect("a sound dataflow")
@@ -36,7 +36,7 @@ fn totals(scope: &Scope) {
 
 #[test]
 fn keyed_state_and_the_feed_survive_a_restart() {
-    for mut run in rehearsals(totals) {
+    for mut run in clusters(totals) {
         run.feed("amounts", &[(1u8, 10u64), (2, 20), (1, 5)]);
         run.finish_epoch_and_restart();
         run.feed("amounts", &[(1u8, 1u64)]);
@@ -48,7 +48,7 @@ fn keyed_state_and_the_feed_survive_a_restart() {
 
 #[test]
 fn the_digest_depends_on_the_output_alone() {
-    let digests = rehearsals(totals).enumerate().map(|(variant, mut run)| {
+    let digests = clusters(totals).enumerate().map(|(variant, mut run)| {
         for amount in 0..20 {
             run.feed("amounts", &[(amount as u8 % 3, amount as u64)]);
             if amount % (variant + 1) == 0 {
@@ -90,7 +90,7 @@ fn an_operator_that_waits_sees_all_of_an_iteration_with_twenty_epochs_in_flight(
     let tokens: Vec<_> = (0..3u32).flat_map(|a| (0..4u32).map(move |b| (a, b))).collect();
     let expected = tokens.iter().map(|&(a, b)| ((vec![a, b], u64::from((3 - a) * (4 - b))), 1));
     let expected: Vec<_> = expected.collect();
-    for mut run in rehearsals(census) {
+    for mut run in clusters(census) {
         for _ in 0..20 {
             run.feed("tokens", &tokens);
             run.close();
@@ -104,12 +104,12 @@ fn an_operator_that_waits_sees_all_of_an_iteration_with_twenty_epochs_in_flight(
 
 #[test]
 fn a_broadcast_and_each_close_reach_every_worker() {
-    fn roll_call(scope: &Scope) {
+    fn every_worker(scope: &Scope) {
         let worker = scope.worker().0;
         let calls = scope.input::<u8>("calls").broadcast().concat(&scope.epochs().map(|()| 0));
         calls.flat_map(move |call| [((call, worker), 1)]).output();
     }
-    for mut run in rehearsals(roll_call) {
+    for mut run in clusters(every_worker) {
         run.feed("calls", &[7u8]);
         let epoch = run.finish_epoch().epoch;
         let heard = [0, 7].map(|call| run.workers().map(move |worker| ((call, worker.0), 1)));
@@ -159,12 +159,12 @@ fn run_one_record(dataflow: fn(&Scope)) {
 #[should_panic(expected = "operator `thief` used a capability at (0) that it does not hold")]
 fn sending_with_anothers_capability_fails_at_once() {
     run_one_record(|scope| {
-        let shelf = Arc::new(Mutex::new(None));
-        let (taken, bytes) = (shelf.clone(), scope.input::<u8>("bytes"));
+        let stash = Arc::new(Mutex::new(None));
+        let (taken, bytes) = (stash.clone(), scope.input::<u8>("bytes"));
         let lent = bytes.unary("lender", Watch::Nothing, move |input, output, _| {
             for (capability, batch) in input {
                 output.send(&capability, batch);
-                *shelf.lock() = Some(capability);
+                *stash.lock() = Some(capability);
             }
         });
         lent.unary("thief", Watch::Nothing, move |_, output, _| {

@@ -5,7 +5,7 @@
 //! can overtake its creation, and a creation can be alone in a report.
 //!
 //! ```text
-//!   input ──enter──▶ keeper ──▶ records ──┐
+//!   input ──enter──▶ holder ──▶ records ──┐
 //!                                  ▲──+1──┘
 //! ```
 //!
@@ -23,7 +23,7 @@ use tidewater_progress::{
 };
 
 const INPUT: Location = Location(0);
-const KEEPER: Location = Location(1);
+const HOLDER: Location = Location(1);
 const RECORDS: Location = Location(2);
 
 /// A location, an epoch and, inside the loop, an iteration.
@@ -42,9 +42,9 @@ const NEXT: Work = (INPUT, 1, 0);
 const STEPS: [Step; 7] = [
     Step { rank: 0, after: None, retires: OPEN, creates: &[NEXT] },
     Step { rank: 1, after: None, retires: OPEN, creates: &[NEXT] },
-    Step { rank: 2, after: None, retires: OPEN, creates: &[NEXT, (KEEPER, 0, 0)] },
+    Step { rank: 2, after: None, retires: OPEN, creates: &[NEXT, (HOLDER, 0, 0)] },
     Step { rank: 2, after: Some(2), retires: None, creates: &[(RECORDS, 0, 0)] },
-    Step { rank: 2, after: Some(3), retires: Some((KEEPER, 0, 0)), creates: &[] },
+    Step { rank: 2, after: Some(3), retires: Some((HOLDER, 0, 0)), creates: &[] },
     Step { rank: 1, after: Some(3), retires: Some((RECORDS, 0, 0)), creates: &[(RECORDS, 0, 1)] },
     Step { rank: 2, after: Some(5), retires: Some((RECORDS, 0, 1)), creates: &[] },
 ];
@@ -73,7 +73,7 @@ struct Cluster {
 }
 
 /// A sender, a receiver, and an encoded [`Message`].
-type Letter = (usize, usize, Vec<u8>);
+type Envelope = (usize, usize, Vec<u8>);
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct State {
@@ -81,7 +81,7 @@ struct State {
     frontiers: Vec<Antichain>,
     completions: Vec<Vec<(Epoch, Sum)>>,
     taken: [bool; STEPS.len()],
-    network: BTreeSet<Letter>,
+    network: BTreeSet<Envelope>,
     mishaps: u8,
     went_back: bool,
     /// With the planted bug, how many payloads have arrived on each link.
@@ -92,9 +92,9 @@ struct State {
 enum Action {
     Take(usize),
     SendUp(usize),
-    Deliver(Letter),
-    Drop(Letter),
-    Repeat(Letter),
+    Deliver(Envelope),
+    Drop(Envelope),
+    Repeat(Envelope),
     Stall(usize),
 }
 
@@ -109,12 +109,12 @@ impl State {
         match action {
             Action::Take(step) => self.take(step),
             Action::SendUp(rank) => self.on(rank, Protocol::send_up),
-            Action::Deliver(letter) => {
-                self.network.remove(&letter);
-                self.receive(letter);
+            Action::Deliver(envelope) => {
+                self.network.remove(&envelope);
+                self.receive(envelope);
             }
-            Action::Drop(letter) => _ = self.network.remove(&letter),
-            Action::Repeat(letter) => self.receive(letter),
+            Action::Drop(envelope) => _ = self.network.remove(&envelope),
+            Action::Repeat(envelope) => self.receive(envelope),
             Action::Stall(rank) => self.stall(rank),
         }
     }
@@ -128,7 +128,7 @@ impl State {
         self.on(step.rank, |protocol| protocol.report(report));
     }
 
-    fn receive(&mut self, (from, to, bytes): Letter) {
+    fn receive(&mut self, (from, to, bytes): Envelope) {
         let mut message: Message<Sum> = borsh::from_slice(&bytes).unwrap();
         if let Some(arrivals) = &mut self.arrivals
             && let Content::Payload(number, _) = &mut message.packet.content
@@ -179,8 +179,8 @@ impl State {
         for _ in 0..8 {
             for rank in (0..self.ranks.len()).rev() {
                 self.on(rank, Protocol::send_up);
-                while let Some(letter) = self.network.pop_first() {
-                    self.receive(letter);
+                while let Some(envelope) = self.network.pop_first() {
+                    self.receive(envelope);
                 }
             }
             if self.completions.iter().all(|completions| completions == &[COMPLETE]) {
@@ -212,8 +212,8 @@ impl Model for Cluster {
         // The root closes first, and its opening advance is delivered. Both would only multiply
         // the states: the one can hold nothing else up, and the other says nothing new.
         state.take(0);
-        while let Some(letter) = state.network.pop_first() {
-            state.receive(letter);
+        while let Some(envelope) = state.network.pop_first() {
+            state.receive(envelope);
         }
         vec![state]
     }
@@ -250,10 +250,10 @@ fn paths() -> Paths {
     let mut graph = Graph::default();
     let body = graph.add_loop(Graph::TOP, "loop");
     assert_eq!(graph.add_location(Graph::TOP, "input", Holds::Input), INPUT);
-    assert_eq!(graph.add_location(body, "keeper", Holds::Capabilities), KEEPER);
+    assert_eq!(graph.add_location(body, "holder", Holds::Capabilities), HOLDER);
     assert_eq!(graph.add_location(body, "records", Holds::Records), RECORDS);
-    graph.enter(INPUT, KEEPER);
-    graph.connect(KEEPER, RECORDS, Summary::SAME);
+    graph.enter(INPUT, HOLDER);
+    graph.connect(HOLDER, RECORDS, Summary::SAME);
     graph.connect(RECORDS, RECORDS, Summary(1));
     graph.watch(RECORDS, 1);
     Paths::new(graph).unwrap()

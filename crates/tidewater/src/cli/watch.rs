@@ -29,7 +29,7 @@ pub struct Watch {
 impl Watch {
     pub(super) async fn run(self) -> Result<()> {
         let client = self.target.client()?;
-        // Following is patient, which would hide a mistyped address for minutes.
+        // Following retries for a long time, which would hide a mistyped address for minutes.
         client.clone().with_patience(FIRST_CONTACT_TIMEOUT).get("/healthz").await?;
         if let Some(chain) = self.after {
             let epoch = self.from.and_then(|from| from.checked_sub(1));
