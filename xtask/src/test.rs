@@ -9,6 +9,7 @@ type Step = (&'static str, fn() -> Outcome);
 /// Quickest first, so that a slip is reported early.
 const STEPS: &[Step] = &[
     ("format", format),
+    ("cycles", || crate::cycles::check(&[])),
     ("no-planted-bugs", product_has_no_planted_bugs),
     ("lints", lints),
     ("tests", tests),
