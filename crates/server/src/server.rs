@@ -10,7 +10,6 @@ use anyhow::{Context, Result, anyhow, ensure};
 use tidewater_cluster::{Backpressure, Node, NodeId, Shortage, Stored};
 use tidewater_dataflow::Engine;
 use tidewater_dataflow::Reads;
-use tidewater_progress::Epoch;
 use tokio::net::TcpListener;
 use tokio::runtime::{self, Runtime};
 use tokio::sync::watch;
@@ -52,6 +51,7 @@ pub struct Options {
 pub struct Server {
     stopper: Stopper,
     view: watch::Receiver<View>,
+    memory_budget: u64,
     thread: Option<JoinHandle<Result<()>>>,
 }
 
@@ -73,11 +73,13 @@ impl Server {
         let handles = stopper.clone();
         let thread = threads::spawn("control", Priority::Prompt, move || {
             let mut parts = Parts::assemble(job, config, &options, handles)?;
-            started.send(parts.control.view.subscribe()).ok();
+            started.send((parts.control.view.subscribe(), parts.memory_budget)).ok();
             parts.control.run(&queue)
         });
         match outcome.recv() {
-            Ok(view) => Ok(Server { stopper, view, thread: Some(thread) }),
+            Ok((view, memory_budget)) => {
+                Ok(Server { stopper, view, memory_budget, thread: Some(thread) })
+            }
             Err(_) => Err(join(thread).err().unwrap_or_else(|| anyhow!("the node did not start"))),
         }
     }
@@ -87,10 +89,9 @@ impl Server {
         self.stopper.clone()
     }
 
-    /// A function that tells any thread the last epoch that the node has announced.
-    pub fn last_announced(&self) -> impl Fn() -> Option<Epoch> + Send + use<> {
-        let view = self.view.clone();
-        move || view.borrow().latest()
+    /// The most memory that the process may take, in bytes.
+    pub fn memory_budget(&self) -> u64 {
+        self.memory_budget
     }
 
     /// A function that tells any thread whether input is being refused for want of memory, and why.
@@ -136,6 +137,7 @@ struct Parts {
     _clients: Runtime,
     _peers: Runtime,
     control: Control,
+    memory_budget: u64,
 }
 
 impl Parts {
@@ -224,7 +226,7 @@ impl Parts {
             http::serve(listener, tls, api).await;
             events.send(Event::Stop);
         });
-        Ok(Parts { _clients: clients, _peers: peers, control })
+        Ok(Parts { _clients: clients, _peers: peers, control, memory_budget: memory })
     }
 }
 

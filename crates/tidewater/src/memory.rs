@@ -2,43 +2,33 @@
 //!
 //! Left alone, mimalloc gives back whatever has been free for a second, from whichever thread next
 //! calls it. An epoch's buffers are free for about that long, so workers would give them back and
-//! fault them in again all the time. But a node that never gives any back keeps all that loading
-//! left over. So it is done apart from the workers: when the process has grown, when a load is
-//! over, and now and then. It is also done while input is refused for want of memory, because free
-//! memory that the process has kept counts against its budget.
+//! fault them in again all the time. What comes back is in small pages instead of huge ones, which on
+//! a virtual machine can halve the job's speed for good. So a node keeps its free memory until that
+//! matters: when the process is large for its budget, or input is being refused for want of memory.
 
 use std::ffi::c_long;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use std::{env, fs, thread};
 
 use libmimalloc_sys::{mi_collect, mi_option_set, mi_option_t};
-use tidewater_dataflow::Epoch;
 use tidewater_server::Shortage;
+
+use crate::timing::{LASTING_SHORTAGE, MEMORY_POLL};
 
 /// `mi_option_purge_delay`, for which the bindings have no name.
 const PURGE_DELAY: mi_option_t = 15;
 /// A day. With "never", mimalloc would not even note what could be given back.
 const LONG_DELAY_MS: c_long = 86_400_000;
 
-const LOOK_EVERY: Duration = Duration::from_millis(250);
-const AT_LEAST_EVERY: Duration = Duration::from_secs(600);
-/// A shorter one, in a process that has room, is only a load that has got ahead of the workers.
-const LASTING_SHORTAGE: Duration = Duration::from_secs(1);
-/// The growth that is tolerated: this much, or this part of the whole, whichever is more.
-const LEAST_GROWTH_KIB: u64 = 64 << 10;
+/// A process is large once it is over this part of its budget.
+const LARGE_DIVISOR: u64 = 3;
+/// A large process gives memory back each time that it has grown by this part.
 const GROWTH_DIVISOR: u64 = 16;
-/// A load would soon take back what it gave, but in small pages, which cost the job a tenth of its
-/// speed for good.
-const LEAST_GROWTH_IN_A_LOAD_KIB: u64 = 1 << 20;
-/// Growth by this part of the whole is taken for a load or a restore, which leave much behind.
-const LOAD_DIVISOR: u64 = 4;
 
 /// The right to decide when free memory is given back.
 pub(crate) struct FreeMemory {
-    /// The process's size when that was last done, and when it was last done after a load.
-    kept_kib: u64,
-    settled_kib: u64,
-    given_at: Instant,
+    /// The process's size when that was last done.
+    kept: u64,
     /// For how long input has been refused for want of memory.
     short_for: Duration,
 }
@@ -48,49 +38,42 @@ impl FreeMemory {
     /// Takes the decision over from mimalloc, unless an operator has set `MIMALLOC_PURGE_DELAY`, or
     /// this system does not say how large a process is.
     pub(crate) fn take_over() -> Option<FreeMemory> {
-        let size = resident_kib().filter(|_| env::var_os("MIMALLOC_PURGE_DELAY").is_none())?;
+        let kept = resident().filter(|_| env::var_os("MIMALLOC_PURGE_DELAY").is_none())?;
         // SAFETY: it only stores a number, and a node calls this before it starts any other thread.
         unsafe { mi_option_set(PURGE_DELAY, LONG_DELAY_MS) };
-        let (given_at, short_for) = (Instant::now(), Duration::ZERO);
-        Some(FreeMemory { kept_kib: size, settled_kib: size, given_at, short_for })
+        Some(FreeMemory { kept, short_for: Duration::ZERO })
     }
 
-    /// Starts the thread that does it. An announcement tells it that a load is over.
+    /// Starts the thread that does it.
     pub(crate) fn give_back_seldom(
         mut self,
-        last_announced: impl Fn() -> Option<Epoch> + Send + 'static,
+        budget: u64,
         shortage: impl Fn() -> Option<Shortage> + Send + 'static,
     ) {
         thread::spawn(move || {
             loop {
-                let before = last_announced();
-                thread::sleep(LOOK_EVERY);
-                self.look(last_announced() != before, shortage());
+                thread::sleep(MEMORY_POLL);
+                self.look(budget, shortage().is_some());
             }
         });
     }
 
-    fn look(&mut self, has_announced: bool, shortage: Option<Shortage>) {
-        let Some(resident) = resident_kib() else { return };
-        let least = if has_announced { LEAST_GROWTH_KIB } else { LEAST_GROWTH_IN_A_LOAD_KIB };
-        let has_grown = |from: u64, divisor| resident > from + least.max(from / divisor);
-        let has_loaded = has_announced && has_grown(self.settled_kib, LOAD_DIVISOR);
-        self.short_for = shortage.map_or(Duration::ZERO, |_| self.short_for + LOOK_EVERY);
-        let is_short = self.short_for >= LASTING_SHORTAGE
-            || shortage.is_some_and(|shortage| resident << 10 > shortage.budget / 2);
-        let is_due = is_short || self.given_at.elapsed() > AT_LEAST_EVERY;
-        if has_loaded || is_due || has_grown(self.kept_kib, GROWTH_DIVISOR) {
+    fn look(&mut self, budget: u64, is_short: bool) {
+        let Some(size) = resident() else { return };
+        self.short_for = if is_short { self.short_for + MEMORY_POLL } else { Duration::ZERO };
+        let has_grown = size > self.kept + self.kept / GROWTH_DIVISOR;
+        let is_large = size > budget / LARGE_DIVISOR;
+        if self.short_for >= LASTING_SHORTAGE || is_large && (is_short || has_grown) {
             // SAFETY: any thread may call it at any time, and it touches only free memory.
             unsafe { mi_collect(true) };
-            (self.kept_kib, self.given_at) = (resident_kib().unwrap_or(resident), Instant::now());
-        }
-        if has_loaded {
-            self.settled_kib = self.kept_kib;
+            self.kept = resident().unwrap_or(size);
         }
     }
 }
 
-fn resident_kib() -> Option<u64> {
+/// The process's size in bytes.
+fn resident() -> Option<u64> {
     let status = fs::read_to_string("/proc/self/status").ok()?;
-    status.split_once("VmRSS:")?.1.split_whitespace().next()?.parse().ok()
+    let kib: u64 = status.split_once("VmRSS:")?.1.split_whitespace().next()?.parse().ok()?;
+    Some(kib << 10)
 }

@@ -1,5 +1,4 @@
-//! How long the commands wait, and how often they ask. None of this affects safety, or a running
-//! cluster's speed.
+//! How long the commands wait, and how often they ask. None of this affects safety.
 
 use std::time::Duration;
 
@@ -39,3 +38,10 @@ pub(crate) const READY_WITHIN: Duration = Duration::from_secs(90);
 
 /// How long a local cluster's nodes have to stop. A node gives its requests three seconds to finish.
 pub(crate) const STOP_WITHIN: Duration = Duration::from_secs(8);
+
+/// How often a node looks at its own size. A load can grow it by a tenth in that time.
+pub(crate) const MEMORY_POLL: Duration = Duration::from_millis(250);
+
+/// A shorter shortage of memory, in a process that has room, is only a load that has got ahead of the
+/// workers.
+pub(crate) const LASTING_SHORTAGE: Duration = Duration::from_secs(1);

@@ -58,7 +58,7 @@ impl Node {
         let options = Options { id: self.id, data: self.data, threads, memory: self.memory };
         let server = Server::start(job, &config, &options)?;
         if let Some(free_memory) = free_memory {
-            free_memory.give_back_seldom(server.last_announced(), server.memory_shortage());
+            free_memory.give_back_seldom(server.memory_budget(), server.memory_shortage());
         }
         let stopper = server.stopper();
         super::signals::on_stop_signal(move || stopper.stop())?;
