@@ -169,7 +169,7 @@ pub fn dataflow_within(scope: &Scope, limits: Limits) {
                     agenda.if_time = Some(later(&capability, COMPACT_EARLY - APPLY_EARLY, 0));
                 }
             }
-            COMPACT_EARLY => run.of(compact.on(Occasion::LastCall), &mut compacting, cx),
+            COMPACT_EARLY => run.of(compact.on(Occasion::CutOff), &mut compacting, cx),
             COMPACT_BULK_LOAD => run.of(compact.on(Occasion::BulkLoad), &mut compacting, cx),
             _ => run.of(&mut solve, &mut solving, cx),
         }

@@ -29,8 +29,8 @@ pub struct Coordinator {
 
 struct Set {
     id: SegmentId,
-    /// Its weight when it was first reported. The heaviest of a ring is its root, and so its anchor.
-    weight: u64,
+    /// At a root, the heaviest of its sets with its weight. That is the anchor, or the collector.
+    heaviest: (u32, SegmentId),
     totals: Totals,
 }
 
@@ -43,16 +43,20 @@ pub struct Judgement {
 }
 
 impl Coordinator {
-    pub fn receive(&mut self, report: Report, round: u32, workers: u32) -> Judgement {
-        report.groups.iter().flat_map(|group| &group.sets).for_each(|&set| self.add(set));
+    pub fn receive(&mut self, mut report: Report, round: u32, workers: u32) -> Judgement {
+        // As much as can be is done while other reports are still on their way.
+        for &(id, weight) in report.groups.iter().flat_map(|group| &group.sets) {
+            let root = self.root_of(id);
+            self.sets[root].heaviest = self.sets[root].heaviest.max((weight, id));
+        }
+        for (own, others) in std::mem::take(&mut report.edges) {
+            others.into_iter().for_each(|other| self.unite(own, other));
+        }
         self.reports.push(report);
         if self.reports.len() < workers as usize {
             return Judgement::default();
         }
         let mut reports = std::mem::take(&mut self.reports);
-        let edges = reports.iter_mut().flat_map(|report| std::mem::take(&mut report.edges));
-        edges.for_each(|(own, others)| self.unite(own, &others));
-
         let is_wrong = |report: &mut Report| !report.groups.iter().all(|it| self.is_united(it));
         let wrong = reports.extract_if(.., is_wrong).map(|report| Message::Itemise(report.from));
         let messages: Vec<_> = wrong.collect();
@@ -61,39 +65,38 @@ impl Coordinator {
             return Judgement { messages, digest: 0 };
         }
         for Group { sets, totals } in reports.iter().flat_map(|report| &report.groups) {
-            let root = self.root(self.numbers[&sets[0].0]);
+            let root = self.root_of(sets[0].0);
             self.sets[root].totals.add(totals);
         }
         self.judge(reports.iter().any(|report| report.is_searching), round, workers)
     }
 
-    fn add(&mut self, (id, weight): (SegmentId, u32)) {
-        self.numbers.entry(id).or_insert_with(|| {
-            let number = self.sets.len() as u32;
-            self.sets.push(Set { id, weight: weight.into(), totals: Totals::NONE });
-            self.parents.push(number);
-            self.unsolved.push(number);
-            number
-        });
-    }
-
-    fn unite(&mut self, own: SegmentId, others: &[SegmentId]) {
-        let own = self.numbers[&own];
-        for other in others {
-            let (a, b) = (self.root(own), self.root(self.numbers[other]));
-            if a != b {
-                let (light, heavy) =
-                    if self.sets[a].weight < self.sets[b].weight { (a, b) } else { (b, a) };
-                self.parents[light] = heavy as u32;
-                let totals = self.sets[light].totals;
-                self.sets[heavy].totals.add(&totals);
-            }
+    fn unite(&mut self, a: SegmentId, b: SegmentId) {
+        let (a, b) = (self.root_of(a), self.root_of(b));
+        if a != b {
+            // Numbers follow the order of reports, so the older root is likely to have the larger tree.
+            let (root, child) = (a.min(b), a.max(b));
+            self.parents[child] = root as u32;
+            let Set { heaviest, totals, .. } = self.sets[child];
+            self.sets[root].heaviest = self.sets[root].heaviest.max(heaviest);
+            self.sets[root].totals.add(&totals);
         }
     }
 
     fn is_united(&mut self, group: &Group) -> bool {
-        let first = self.root(self.numbers[&group.sets[0].0]);
-        group.sets.iter().all(|(id, _)| self.root(self.numbers[id]) == first)
+        let first = self.root_of(group.sets[0].0);
+        group.sets.iter().all(|&(id, _)| self.root_of(id) == first)
+    }
+
+    fn root_of(&mut self, id: SegmentId) -> usize {
+        let number = *self.numbers.entry(id).or_insert_with(|| {
+            let number = self.sets.len() as u32;
+            self.sets.push(Set { id, heaviest: (0, id), totals: Totals::NONE });
+            self.parents.push(number);
+            self.unsolved.push(number);
+            number
+        });
+        self.root(number)
     }
 
     fn root(&mut self, number: u32) -> usize {
@@ -120,7 +123,7 @@ impl Coordinator {
 
         let (mut verdicts, mut digest) = (vec![Vec::new(); workers as usize], 0u64);
         for (number, root) in unsolved.into_iter().zip(roots) {
-            let (id, Set { id: collector, totals, .. }) =
+            let (id, Set { heaviest: (_, collector), totals, .. }) =
                 (self.sets[number as usize].id, &self.sets[root]);
             let verdict = match totals.answer() {
                 Some(answer) if id == *collector => {

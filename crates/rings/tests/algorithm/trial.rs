@@ -32,7 +32,7 @@ pub struct Trial {
 pub struct Forgotten;
 
 #[derive(Clone)]
-struct Rehearsed<'a>(&'a TestCluster, Epoch);
+struct AsOfEpoch<'a>(&'a TestCluster, Epoch);
 
 impl Trial {
     pub fn new(ranks: u32, workers: u32, seed: u64) -> Self {
@@ -92,7 +92,7 @@ impl Trial {
 
     /// Panics if the feed is wrong.
     pub fn feed_is_right(&self, epoch: u64) -> Result<(), Forgotten> {
-        let parts = rings::feed(Rehearsed(&self.run, Epoch(epoch)));
+        let parts = rings::feed(AsOfEpoch(&self.run, Epoch(epoch)));
         let parts: Vec<_> = ready(parts.try_collect())?;
         let before = epoch.checked_sub(1).into_iter().flat_map(|last| self.rings(last).iter());
         let mut folded: BTreeMap<u64, u64> = before.collect();
@@ -111,7 +111,7 @@ impl Trial {
 
     /// Panics if a look-up is wrong.
     pub fn look_ups_are_right(&self, epoch: u64) -> Result<(), Forgotten> {
-        let job = Rehearsed(&self.run, Epoch(epoch));
+        let job = AsOfEpoch(&self.run, Epoch(epoch));
         // Accounts that change next are the likeliest to be shown too soon.
         let touched = self.expected[epoch as usize..].iter().take(2).flat_map(|it| &it.1);
         for &account in touched {
@@ -157,7 +157,7 @@ fn ready<T>(look_up: impl Future<Output = T>) -> T {
     look_up.now_or_never().expect("a test cluster answers at once")
 }
 
-impl AsOf for Rehearsed<'_> {
+impl AsOf for AsOfEpoch<'_> {
     type Error = Forgotten;
 
     fn router(&self) -> Router {
