@@ -1,6 +1,6 @@
 //! Awkward graphs, with the job's thresholds drawn so low that they take every path through it.
 //!
-//! `RINGS_SEEDS=100000 cargo test --test rehearsed` searches for longer.
+//! `RINGS_SEEDS=100000 cargo test --test algorithm` searches for longer.
 
 use fastrand::Rng;
 use tidewater_rings::Limits;
