@@ -53,15 +53,18 @@ own moment; for how things work now, see [docs/](../docs/README.md).
 | [builds](builds.md) | Let one build run at a time, named by its file's hash, and hand over behind a fence past which nothing was announced. |
 | [job-failures](job-failures.md) | Catch a job's panic, try again one epoch at a time, and then halt just before the epoch that fails. |
 | [checkpoints](checkpoints.md) | Save the whole state after every 1.5 s of work, in the quiet part of each second. |
-| [checkpoint-age](checkpoint-age.md) | Let a seat that is behind with a checkpoint stop being courteous, since the slowest seat sets the length of the next recovery. |
+| [checkpoint-age](checkpoint-age.md) | Let a node that is behind with a checkpoint stop yielding to epochs, since the slowest node sets the length of the next recovery. |
 | [smaller-checkpoints](smaller-checkpoints.md) | Let the job pack its own tables, and go on saving them whole. |
 | [replicas](replicas.md) | Two replicas hide a lost machine, at twice the state. They are the default from 16 hosts up. |
 | [slow-recoveries](slow-recoveries.md) | Seal a checkpoint before announcing a bulk load, keep queues short, and let catching up come first. |
 | [bulk-loads](bulk-loads.md) | Mark a bulk load in the ledger as it closes, so that no restart can cost it its checkpoint. |
 | [retention](retention.md) | Let an epoch age only by the epochs that close after its announcement, and have the engine tell jobs what to forget. |
-| [last-stalls](last-stalls.md) | Count only news as a leader's sign of life, unseat a node that cannot save, and take no steady input for a bulk load. |
+| [last-stalls](last-stalls.md) | Count only news as a leader's sign of life, move the workers off a node that cannot save, and take no steady input for a bulk load. |
 | [slow-disks](slow-disks.md) | Give an election no deadline, and back off every other wait for the disks. |
 | [stragglers](stragglers.md) | Relieve a slow machine by measures that a hot key cannot fake. |
+| [straggler-rule](straggler-rule.md) | Relieve a node once the lateness that it has caused exceeds the cost of moving, and charge nobody under shared load. |
+| [background-budget](background-budget.md) | Start only the checkpoint bytes that will be finished before the next close, by measured speed. |
+| [cluster-modules](cluster-modules.md) | Sort the cluster crate by responsibility, and keep three kinds of relay. |
 
 ## The real machine
 

@@ -6,3 +6,7 @@ work.
 
 - [engine-modules](engine-modules.md): the check for import cycles, and the engine's parts.
 - [exchange-flow-control](exchange-flow-control.md): pacing the records between workers.
+- [cluster-modules](cluster-modules.md): the cluster crate's layout, its lines and timers, and why three kinds of relay
+  stay.
+- [straggler-rule](straggler-rule.md): one rule for relieving a slow node, which shared load does not set off.
+- [background-budget](background-budget.md): pacing checkpoints by what has been finished.

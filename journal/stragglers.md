@@ -83,11 +83,11 @@ is a poor bargain: the worst epoch took 5 s, where bearing the slow link had cos
 
 ## On 128 machines, relief feeds on itself
 
-This is not fixed. In [five runs](runs.md#on-128-machines) on busy hosts, in which no node failed, the
-leader started 9 to 40 generations. Most left out one more node than the last, at times three in a second, until a
-replica was down from 64 nodes to as few as 48. The bursts came as a load began, and while a replica was being restored.
-Where `status` still had the reason, it was that a node "is much slower than the rest". The nodes differed from burst to
-burst, though a few came up often.
+This was [fixed later](straggler-rule.md). In [five runs](runs.md#on-128-machines) on busy hosts, in which no node
+failed, the leader started 9 to 40 generations. Most left out one more node than the last, at times three in a second,
+until a replica was down from 64 nodes to as few as 48. The bursts came as a load began, and while a replica was being
+restored. Where `status` still had the reason, it was that a node "is much slower than the rest". The nodes differed
+from burst to burst, though a few came up often.
 
 We think that a restore or a load lengthens some nodes' round trips, which the leader takes for a slow network, and that
 each relief then causes another restore. We did not log which of the three rules fired, so that is a guess. In four runs

@@ -45,7 +45,7 @@ pub(crate) struct Runtime {
     /// Every announcement starts at a member, and a member has always seen the close that marked the
     /// load, so this is the one place where they need to be held back.
     withheld: Vec<Announcement>,
-    /// The output's digest before that epoch, and the chain.
+    /// The output's digest before the first unfinished epoch, and the chain.
     digest: u64,
     chain: Chain,
     /// The last time that this member had nothing to wait for, or completed an epoch.
@@ -71,7 +71,6 @@ impl Runtime {
         build: &mut BuildEngine,
     ) -> Result<Runtime, String> {
         let nodes: Arc<[NodeId]> = record.members.iter().map(|member| member.node).collect();
-
         let first_epoch = first_epoch(record);
         let placement = placement(record, cx.config.workers);
         let dealt = (0..).map(WorkerId).zip(&placement);

@@ -1,8 +1,8 @@
 //! Tells an operator whether this node is sound, so that another may be taken down.
 //!
-//! A node is *serving* while it knows that its answers are up to date, which is all that a client cares about. It
-//! is *ready* when it serves and its own log and fragments are whole. Replacing disks one at a time,
-//! each once every node is ready, therefore never leaves more than one node failed.
+//! A node is *serving* while it knows that its answers are up to date, which is all that a client cares
+//! about. It is *ready* when it serves and its own log and fragments are whole. Replacing disks one at a
+//! time, each once every node is ready, therefore never leaves more than one node failed.
 //!
 //! A minority of the other nodes failing must not make this one unready, or one fault would look like
 //! many. But if the leader is among them, nobody serves until the next is elected. So a node that was
