@@ -57,7 +57,7 @@ def test_refused_and_unknown_are_told_apart(start_cluster):
     with pytest.raises(tidewater.Unavailable, match="epoch 1|in time"):
         client.wait_for(1, timeout=0.5)
 
-    hasty = cluster.client(patience=3)
+    hasty = cluster.client(stall_timeout=3)
     hasty.send([])
     for node in range(3):
         cluster.pause(node)
@@ -65,7 +65,7 @@ def test_refused_and_unknown_are_told_apart(start_cluster):
         hasty.send([(1, 2, 1)])
     # A client that cannot begin its session has sent nothing.
     with pytest.raises(tidewater.Refused):
-        cluster.client(patience=1).send([(3, 4, 1)])
+        cluster.client(stall_timeout=1).send([(3, 4, 1)])
     for node in range(3):
         cluster.kill(node)
         cluster.start(node)
@@ -116,7 +116,7 @@ def test_a_silent_half_of_the_list_is_not_tried_one_by_one(start_cluster):
     with socket.create_server(("127.0.0.1", 0), backlog=128) as silent:
         lost = [f"127.0.0.1:{silent.getsockname()[1]}"] * 63
         # Far too little to wait for each of them.
-        assert tidewater.Client(lost + living, patience=30, quiet=1).send([(1, 2, 1)]) == 0
+        assert tidewater.Client(lost + living, stall_timeout=30, quiet=1).send([(1, 2, 1)]) == 0
 
 
 def test_a_new_cluster_at_the_same_addresses_is_refused(start_cluster):
@@ -131,7 +131,7 @@ def test_a_new_cluster_at_the_same_addresses_is_refused(start_cluster):
 
 def test_a_subscriber_is_told_of_a_new_cluster_that_has_yet_to_reach_its_epoch(start_cluster):
     old = start_cluster()
-    client = old.client(patience=5)
+    client = old.client(stall_timeout=5)
     client.close(0)
     client.wait_for(0)
     old.stop()
@@ -150,7 +150,7 @@ def test_a_cluster_restored_from_a_copy_is_refused(start_cluster):
 
     cluster.restore_disks()
     with pytest.raises(tidewater.HistoryChanged):
-        next(cluster.client(patience=1).announcements(1, after=lost.chain))
+        next(cluster.client(stall_timeout=1).announcements(1, after=lost.chain))
     for epoch in range(3):
         client.close(epoch)
     with pytest.raises(tidewater.HistoryChanged):

@@ -8,7 +8,7 @@ import pytest
 import tidewater
 
 LARGE = [(account, account + 1, 1) for account in range(20_000)]
-PATIENCE = 2
+STALL_TIMEOUT = 2
 
 
 @pytest.fixture
@@ -34,7 +34,8 @@ def send_to_nodes():
         for server in servers:
             threading.Thread(target=server.serve_forever).start()
         addresses = [f"127.0.0.1:{server.server_port}" for server in servers]
-        assert tidewater.Client(addresses, patience=PATIENCE).send(LARGE, batch_id=("p", 0)) == 4
+        client = tidewater.Client(addresses, stall_timeout=STALL_TIMEOUT)
+        assert client.send(LARGE, batch_id=("p", 0)) == 4
         return len(uploads)
 
     yield send
@@ -43,11 +44,11 @@ def send_to_nodes():
 
 
 def test_a_batch_that_a_node_is_working_on_is_waited_for_and_sent_once(send_to_nodes):
-    assert send_to_nodes(lambda _: time.sleep(2 * PATIENCE) or 200) == 1
+    assert send_to_nodes(lambda _: time.sleep(2 * STALL_TIMEOUT) or 200) == 1
 
 
-def test_refusals_by_a_busy_cluster_use_up_no_patience_and_cost_one_upload(send_to_nodes):
-    opens_at = time.monotonic() + 2 * PATIENCE
+def test_refusals_by_a_busy_cluster_are_no_stall_and_cost_one_upload(send_to_nodes):
+    opens_at = time.monotonic() + 2 * STALL_TIMEOUT
     assert send_to_nodes(lambda _: 429 if time.monotonic() < opens_at else 200) == 2
 
 

@@ -155,7 +155,7 @@ That was a mistake. A and B commit a batch, the power fails before either stores
 it. A names no such commit, so B elects C. We had listed this as a limit, but only one node has failed. The fear was
 wrong too: a log's end is named only when a connection is made, and a failover makes none.
 
-Writing it as a test (`witnesses.rs`) showed four more ways to lose such
+Writing it as a test (`peers_ahead.rs`) showed four more ways to lose such
 an entry. All five tests failed before the change.
 
 - **The 8 s ran out on a witness that was still answering,** if a partition kept it from winning.
@@ -172,7 +172,7 @@ an entry. All five tests failed before the change.
 | Insist on the best log for 8 s, as the roll call did | Leaves the four above. |
 | Insist on it for ever | Its owner may die with an entry that never left it. Breaks promise 5. |
 | Copy the witness's entries, and then stand | It alone would also carry on through the partition. But it is a second way to replicate, with snapshots, and false entries could spread by it. [We came back to it.](#waiting-broke-promise-5) |
-| **Insist on each witness's log for as long as it answers** | Chosen (`witnesses.rs`), for starts and connections alike. |
+| **Insist on each witness's log for as long as it answers** | Chosen (`peers_ahead.rs`), for starts and connections alike. |
 
 A leader also compares the hash at the end of each peer's log with its own, and gives up its disk if the entry is of its
 own term and it does not have it. A request for a vote carries the hashes of the last two entries, which is as far as a

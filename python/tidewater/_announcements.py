@@ -98,7 +98,7 @@ class History:
                 raise HistoryChanged(epoch) from error
             raise
         except Unavailable as error:
-            # Only the whole of our patience rules out a node that is merely behind.
+            # Only the whole stall timeout rules out a node that is merely behind.
             if time.monotonic() < until and self._has_reopened(epoch):
                 raise HistoryChanged(epoch) from error
             raise

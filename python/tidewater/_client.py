@@ -35,7 +35,8 @@ class Client:
     """A connection to a cluster through any of its nodes. Threads may share it; processes not.
 
     A request moves to another node when one fails or is silent for `quiet` seconds, and gives up
-    after `patience` seconds without progress. Batches go at the rate that the cluster can take.
+    after `stall_timeout` seconds without progress. Batches go at the rate that the cluster can
+    take.
     With `ca`, the path of the cluster's ``ca.pem``, it uses TLS.
     """
 
@@ -45,11 +46,11 @@ class Client:
         *,
         ca: str | os.PathLike[str] | None = None,
         token: str | None = None,
-        patience: float = 120.0,
+        stall_timeout: float = 120.0,
         quiet: float = 2.0,
     ) -> None:
         addresses = addresses.split(",") if isinstance(addresses, str) else addresses
-        self._nodes = Nodes(addresses, ca, token, patience, quiet)
+        self._nodes = Nodes(addresses, ca, token, stall_timeout, quiet)
         self._history = History(self._nodes)
         self._sessions: dict[str, Session] = {}
 

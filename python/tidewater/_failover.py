@@ -1,7 +1,7 @@
 """One request, tried on node after node until one gives a final answer.
 
 A batch is left with a node for as long as that node says that it is working on input, since a copy
-elsewhere would only add to the load. Patience runs out only while nothing makes progress.
+elsewhere would only add to the load. The stall timeout runs only while nothing makes progress.
 """
 
 import json
@@ -58,7 +58,7 @@ class Nodes:
         addresses: Sequence[str],
         ca: str | os.PathLike[str] | None,
         token: str | None,
-        patience: float,
+        stall_timeout: float,
         quiet: float,
     ) -> None:
         if not addresses:
@@ -72,7 +72,7 @@ class Nodes:
             socket_options=[*HTTPConnection.default_socket_options, keep_alive],
         )
         self._headers = {"authorization": f"Bearer {token.strip()}"} if token else {}
-        self._patience = patience
+        self._stall_timeout = stall_timeout
         self._quiet = quiet
         self._preferred = 0
         self._stride = _stride(len(addresses))
@@ -108,10 +108,10 @@ class Nodes:
 
         def time_left() -> float:
             since = began if method == "GET" else max(began, self._progress_at)
-            return min(until, since + self._patience) - time.monotonic()
+            return min(until, since + self._stall_timeout) - time.monotonic()
 
         try:
-            while (left := time_left()) > 0 and wasted <= self._patience:
+            while (left := time_left()) > 0 and wasted <= self._stall_timeout:
                 if upload and not self._window.wait(upload.slot, min(left, self._quiet)):
                     continue
                 # Each time round the nodes allows longer, in case the request is simply slow.

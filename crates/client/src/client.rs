@@ -53,10 +53,10 @@ impl Client {
         Self { nodes: self.nodes.shifted(steps), history: self.history.clone() }
     }
 
-    /// The same client, but giving up on a request after `patience` without progress.
+    /// The same client, but giving up on a request after `stall_timeout` without progress.
     #[must_use]
-    pub fn with_patience(mut self, patience: Duration) -> Self {
-        self.nodes.patience = patience;
+    pub fn with_stall_timeout(mut self, stall_timeout: Duration) -> Self {
+        self.nodes.stall_timeout = stall_timeout;
         self
     }
 

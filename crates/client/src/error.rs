@@ -28,11 +28,11 @@ pub enum Error {
     Rejected(#[from] Problem),
     /// No node gave an answer in time.
     #[error(
-        "no node answered within {patience:?}; check the addresses, and that a majority of nodes is up (last: {last})"
+        "no node answered within {stall_timeout:?}; check the addresses, and that a majority of nodes is up (last: {last})"
     )]
     Unavailable {
         /// How long the client kept trying.
-        patience: Duration,
+        stall_timeout: Duration,
         /// The most recent failure.
         last: String,
     },

@@ -63,7 +63,7 @@ pub(crate) async fn fetch(nodes: &Nodes, call: Call<'_>) -> Result<Bytes, Error>
     persist(nodes, &call).await.map(|answer| answer.body).map_err(|failure| failure.error)
 }
 
-/// Makes a call, until it is answered or has made no progress for all the client's patience.
+/// Makes a call, until it is answered or has made no progress for the stall timeout.
 pub(crate) async fn persist(nodes: &Nodes, call: &Call<'_>) -> Result<Answer, Failure> {
     let failover = Failover { nodes, call, attempts: Mutex::default() };
     let is_input = matches!(call.kind, Kind::Put { .. } | Kind::Close);
@@ -73,7 +73,7 @@ pub(crate) async fn persist(nodes: &Nodes, call: &Call<'_>) -> Result<Answer, Fa
     };
     let result = tokio::select! {
         result = failover.try_nodes() => result,
-        () = stall(nodes.patience, progress_at) => Err(failover.out_of_patience()),
+        () = stall(nodes.stall_timeout, progress_at) => Err(failover.timed_out()),
     };
     result.map_err(|error| Failure { error, harmless: failover.attempts().in_doubt == 0 })
 }
@@ -97,9 +97,9 @@ impl Failover<'_> {
         self.attempts.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    fn out_of_patience(&self) -> Error {
+    fn timed_out(&self) -> Error {
         let last = self.attempts().last_failure.take().unwrap_or("no reply".into());
-        Error::Unavailable { patience: self.nodes.patience, last }
+        Error::Unavailable { stall_timeout: self.nodes.stall_timeout, last }
     }
 
     async fn try_nodes(&self) -> Result<Answer, Error> {
@@ -119,8 +119,8 @@ impl Failover<'_> {
                     Ok(answer) => return Ok(self.answered(replied, sent_at, answer)),
                     Err(miss) => {
                         pause = Some(self.missed(replied, sent_at, miss)?.max(backoff));
-                        if self.attempts().wasted > self.nodes.patience {
-                            return Err(self.out_of_patience());
+                        if self.attempts().wasted > self.nodes.stall_timeout {
+                            return Err(self.timed_out());
                         }
                         backoff = (backoff * 3 / 2).min(LONGEST_BACKOFF);
                         node = if replied == node { self.nodes.pass_over(node) } else { node };

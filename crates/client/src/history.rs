@@ -83,7 +83,7 @@ async fn subscribe(nodes: &Nodes, query: String) -> Result<Response, Error> {
 }
 
 /// A node does not reply until it has announced the epoch to compare. If it has been silent for
-/// all our patience because that epoch is not even closed, the cluster has gone back in time.
+/// the whole stall timeout because that epoch is not even closed, the cluster has gone back in time.
 /// If it is another cluster altogether, that is the error.
 async fn has_reopened(nodes: &Nodes, epoch: u64) -> Result<bool, Error> {
     #[derive(Deserialize)]
@@ -91,7 +91,7 @@ async fn has_reopened(nodes: &Nodes, epoch: u64) -> Result<bool, Error> {
         open_epoch: u64,
     }
     let mut nodes = nodes.clone();
-    nodes.patience = DIAGNOSIS_TIMEOUT;
+    nodes.stall_timeout = DIAGNOSIS_TIMEOUT;
     let reply = fetch(&nodes, Call::read("/v1/status")).await;
     match reply.and_then(|json| parse::<Status>(&json)) {
         Err(error @ Error::ClusterChanged { .. }) => Err(error),

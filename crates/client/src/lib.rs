@@ -1,7 +1,7 @@
 //! Sends batches to a Tidewater cluster and follows its announcements, safely through faults.
 //!
 //! Every request is safe to repeat, so the client repeats it, on one node after another, until it
-//! has an answer or runs out of patience. An overloaded cluster uses up no patience: a [`Producer`]
+//! has an answer or has stalled for too long. An overloaded cluster has not stalled: a [`Producer`]
 //! slows to the rate that it can take.
 //!
 //! ```no_run

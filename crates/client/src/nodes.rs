@@ -11,7 +11,7 @@ use tokio::time::Instant;
 
 use crate::budget::Budget;
 use crate::error::Error;
-use crate::timings::{PATIENCE, QUIET};
+use crate::timings::{QUIET, STALL_TIMEOUT};
 
 pub(crate) const CLUSTER_HEADER: &str = "tidewater-cluster";
 /// On a probe's reply or a `429`: the node is working through input.
@@ -28,7 +28,7 @@ pub struct Options {
     pub token: Option<String>,
     /// How long one request may go without progress, over all its attempts. A batch is making
     /// progress while a node is working on it, or on the input ahead of it.
-    pub patience: Duration,
+    pub stall_timeout: Duration,
     /// A node that is slow to reply, and then ignores a probe for this long, is passed over.
     /// Keep it above twice the round trip to the cluster. It stretches while batches are slow.
     pub quiet: Duration,
@@ -36,7 +36,7 @@ pub struct Options {
 
 impl Default for Options {
     fn default() -> Self {
-        Self { ca: None, token: None, patience: PATIENCE, quiet: QUIET }
+        Self { ca: None, token: None, stall_timeout: STALL_TIMEOUT, quiet: QUIET }
     }
 }
 
@@ -45,7 +45,7 @@ impl Default for Options {
 pub(crate) struct Nodes {
     http: reqwest::Client,
     urls: Arc<[Url]>,
-    pub patience: Duration,
+    pub stall_timeout: Duration,
     pub quiet: Duration,
     /// The node that the next request tries first.
     preferred: Arc<AtomicUsize>,
@@ -74,11 +74,11 @@ impl Nodes {
         if urls.is_empty() {
             return Err(Error::BadOptions("give the address of at least one node".into()));
         }
-        let Options { patience, quiet, .. } = options;
+        let Options { stall_timeout, quiet, .. } = options;
         let http = http_client(options)?;
         let (preferred, budget, cluster) = Default::default();
         let busy_at = urls.iter().map(|_| Mutex::default()).collect();
-        Ok(Self { http, urls, busy_at, patience, quiet, preferred, budget, cluster })
+        Ok(Self { http, urls, busy_at, stall_timeout, quiet, preferred, budget, cluster })
     }
 
     /// The same nodes, but preferring one that is `steps` further down the list.

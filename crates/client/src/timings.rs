@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-/// The default for [`Options::patience`](crate::Options::patience). A cluster may take 30 seconds to
+/// The default [stall timeout](crate::Options::stall_timeout). A cluster may take 30 seconds to
 /// recover, after a fault that itself lasts a while.
-pub const PATIENCE: Duration = Duration::from_secs(120);
+pub const STALL_TIMEOUT: Duration = Duration::from_secs(120);
 /// The default for [`Options::quiet`](crate::Options::quiet): a third of an epoch's latency target.
 pub const QUIET: Duration = Duration::from_millis(100);
 

@@ -78,7 +78,8 @@ async fn an_epoch_that_closed_without_the_batch_settles_every_attempt() {
 
 #[tokio::test]
 async fn silence_is_unknown() {
-    let client = Client::new([paused().await]).unwrap().with_patience(Duration::from_millis(500));
+    let client =
+        Client::new([paused().await]).unwrap().with_stall_timeout(Duration::from_millis(500));
     assert!(matches!(send(&client).await, Err(SendError::Unknown(Error::Unavailable { .. }))));
 }
 
@@ -112,7 +113,7 @@ async fn a_batch_that_is_far_later_than_usual_goes_to_a_second_node() {
     let options = Options { quiet: Duration::from_secs(60), ..Options::default() };
     // Less than a node that answers its probes may keep a batch.
     let client =
-        Client::with_options(nodes, options).unwrap().with_patience(Duration::from_secs(8));
+        Client::with_options(nodes, options).unwrap().with_stall_timeout(Duration::from_secs(8));
     for _ in 0..40 {
         send(&client).await.unwrap();
     }
@@ -124,7 +125,7 @@ async fn a_close_does_not_wait_for_a_busy_node() {
     let busy =
         Router::new().route("/servingz", get(async || ())).fallback(std::future::pending::<()>);
     let client = Client::new([serve(busy).await, acknowledging().await]).unwrap();
-    client.with_patience(Duration::from_secs(8)).close(4).await.unwrap();
+    client.with_stall_timeout(Duration::from_secs(8)).close(4).await.unwrap();
 }
 
 #[tokio::test]
@@ -135,7 +136,7 @@ async fn a_node_that_answers_late_is_preferred_to_those_that_never_did() {
         nodes.push(paused().await);
     }
     // Far too little to come round to the first node again.
-    let client = Client::new(nodes).unwrap().with_patience(Duration::from_secs(8));
+    let client = Client::new(nodes).unwrap().with_stall_timeout(Duration::from_secs(8));
     for epoch in 0..3 {
         client.close(epoch).await.unwrap();
     }

@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep};
 const BUSY: [(&str, &str); 1] = [("tidewater-busy", "true")];
 const ACKNOWLEDGED: &str = r#"{"epoch": 4}"#;
 const REFUSED: &str = r#"{"code": "overloaded", "outcome": "refused"}"#;
-const PATIENCE: Duration = Duration::from_secs(3);
+const STALL_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// A client of two nodes that both behave like `router`.
 async fn client_of(router: Router) -> Client {
@@ -26,7 +26,7 @@ async fn client_of(router: Router) -> Client {
         addresses.push(listener.local_addr().unwrap().to_string());
         tokio::spawn(async { axum::serve(listener, router).await });
     }
-    Client::new(addresses).unwrap().with_patience(PATIENCE)
+    Client::new(addresses).unwrap().with_stall_timeout(STALL_TIMEOUT)
 }
 
 async fn send_large_batch(router: Router) -> Result<u64, SendError> {
@@ -49,9 +49,9 @@ async fn a_batch_that_a_node_is_working_on_outlasts_every_timeout_and_is_sent_on
 }
 
 #[tokio::test]
-async fn refusals_by_a_busy_cluster_use_up_no_patience_and_cost_one_upload() {
+async fn refusals_by_a_busy_cluster_are_no_stall_and_cost_one_upload() {
     static PUTS: AtomicUsize = AtomicUsize::new(0);
-    let opens_at = Instant::now() + 2 * PATIENCE;
+    let opens_at = Instant::now() + 2 * STALL_TIMEOUT;
     let admit = async move || match Instant::now() < opens_at {
         true => (StatusCode::TOO_MANY_REQUESTS, BUSY, REFUSED).into_response(),
         false => ACKNOWLEDGED.into_response(),
@@ -76,7 +76,8 @@ async fn a_cluster_that_is_full_or_that_fails_every_batch_is_given_up_on() {
     let busy = Router::new().route("/servingz", get(async || BUSY));
     let failing = busy.route("/v1/admission", get(async || ())).fallback(fail);
     for node in [Router::new().fallback(full), failing] {
-        let outcome = tokio::time::timeout(10 * PATIENCE, send_large_batch(node)).await.unwrap();
+        let outcome =
+            tokio::time::timeout(10 * STALL_TIMEOUT, send_large_batch(node)).await.unwrap();
         let Err(SendError::Refused(error) | SendError::Unknown(error)) = outcome else { panic!() };
         assert!(matches!(error, Error::Unavailable { .. }), "{error}");
     }
@@ -94,7 +95,8 @@ async fn a_producer_with_a_backlog_finds_how_many_batches_the_cluster_takes_at_o
         sleep(Duration::from_millis(50)).await;
         ACKNOWLEDGED.into_response()
     };
-    let client = client_of(Router::new().fallback(store)).await.with_patience(10 * PATIENCE);
+    let client =
+        client_of(Router::new().fallback(store)).await.with_stall_timeout(10 * STALL_TIMEOUT);
     let (producer, batch) = (client.producer("links", "test"), Batch::csv("from,to,delta\n"));
     let sends = (0..500).map(|sequence| producer.send(sequence, None, &batch));
     futures_util::future::try_join_all(sends).await.unwrap();

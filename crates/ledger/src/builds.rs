@@ -47,7 +47,7 @@ pub struct Poll {
     pub is_forced: bool,
 }
 
-/// A passage from one build to another that is under way.
+/// A handover from one build to another that is under way.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Handover {
     /// This build takes over at the fence, from a checkpoint that the old one is yet to seal.

@@ -74,7 +74,7 @@ fn weigh(chunks: &[impl AsRef<[u8]>]) -> std::io::Result<()> {
         while !chunk.is_empty() {
             let (name, length) = <(String, u64)>::deserialize(&mut chunk)?;
             chunk = &chunk[length as usize..];
-            // If a state has two sections, the first is what was set aside.
+            // If a state has two sections, the first has its pre-images.
             let changed = earlier.insert(name.clone(), length).unwrap_or(0);
             for sums in [name, "~ in all".into()] {
                 let sums = states.entry(sums).or_default();

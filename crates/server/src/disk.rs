@@ -44,7 +44,7 @@ const GROUP_BYTES: usize = 4 << 20;
 const READERS: usize = 4;
 const CHECKERS: usize = 2;
 
-type Report = Arc<dyn Fn(DiskId, DiskResult) + Send + Sync>;
+type OnResult = Arc<dyn Fn(DiskId, DiskResult) + Send + Sync>;
 type LogWrite = (DiskId, Vec<(LogKey, Option<Bytes>)>);
 /// The last field is the room that must be free for the write to begin.
 type FragmentWrite = (DiskId, BlobId, Bytes, u64);
@@ -70,7 +70,7 @@ struct Store {
     fragments: Fragments,
     /// How many quarantined copies the last patrol found.
     quarantined: AtomicU64,
-    report: Report,
+    report: OnResult,
 }
 
 impl Disk {
@@ -196,7 +196,7 @@ impl Disk {
     }
 }
 
-fn write_log(mut log: Log, writes: &Receiver<LogWrite>, report: &Report, timer: &SyncTimer) {
+fn write_log(mut log: Log, writes: &Receiver<LogWrite>, report: &OnResult, timer: &SyncTimer) {
     for (id, changes) in writes {
         report(id, timed(timer, || log.write(changes)).map(|()| None));
     }

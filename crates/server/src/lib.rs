@@ -9,7 +9,7 @@
 //!            disk ◀──▶ control (the Node) ◀──▶ transport ◀──▶ other nodes
 //!                          │                       ▲
 //!                          ▼                       │
-//!                  seat (the Engine) ◀─────────────┘
+//!           engine_runner (the Engine) ◀───────────┘
 //! ```
 //!
 //! Start reading at `control.rs`. Job authors use all this through the `tidewater` crate.

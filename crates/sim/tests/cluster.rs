@@ -128,7 +128,7 @@ fn a_machine_that_is_resumed_from_a_snapshot_stops_and_harms_no_other() {
     );
 }
 
-/// In two, a laggard fetched false entries. In the last, an idle leader gave the same stamps again.
+/// In two, a stale node fetched false entries. In the last, an idle leader gave the same stamps again.
 #[test]
 fn seeds_that_once_failed_with_a_resumed_machine_pass() {
     let arguments = Arguments { resume: true, edition: Some(8), ..Arguments::default() };
@@ -217,7 +217,7 @@ fn seeds_that_once_failed_with_releases_pass() {
 }
 
 #[test]
-fn the_seed_that_once_seated_nodes_of_a_replaced_build_passes() {
+fn the_seed_that_once_gave_workers_to_nodes_of_a_replaced_build_passes() {
     let arguments = Arguments { slow_disks: true, edition: Some(8), ..Arguments::default() };
     assert_eq!(run(arguments.scenario(320_473, None)).violation, None);
 }

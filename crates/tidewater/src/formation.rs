@@ -81,7 +81,7 @@ impl Formation {
         }
         let request = json!({ "folders": self.empty_folders(&answers)? });
         self.has_asked = true;
-        let first = self.nodes[0].1.clone().with_patience(self.timeout);
+        let first = self.nodes[0].1.clone().with_stall_timeout(self.timeout);
         // Whether or not that arrives, the next attempt will see what came of it.
         Ok(Attempt::Waiting(match first.post(PATH, &request).await {
             Ok(_) => "every node is up and empty, so they are forming a cluster".to_owned(),
@@ -93,7 +93,7 @@ impl Formation {
     /// The answers of the nodes that gave one, and what is known of those that did not.
     async fn survey(&mut self) -> Result<(Vec<Holdings>, Option<String>)> {
         let ask = async |(id, client): &(usize, Client)| {
-            (*id, client.clone().with_patience(self.timeout).get_json::<Holdings>(PATH).await)
+            (*id, client.clone().with_stall_timeout(self.timeout).get_json::<Holdings>(PATH).await)
         };
         let (mut answers, mut silent) = (Vec::new(), Vec::new());
         for (id, reply) in join_all(self.nodes.iter().map(ask)).await {

@@ -181,7 +181,7 @@ impl LocalCluster {
             for address in running {
                 let client =
                     Target { to: vec![address], ca: ca.clone(), token_file: None }.client()?;
-                client.with_patience(PROBE_TIMEOUT).get(probe_path).await?;
+                client.with_stall_timeout(PROBE_TIMEOUT).get(probe_path).await?;
             }
             Ok(())
         };

@@ -198,7 +198,7 @@ impl Leader {
             && now >= due
         {
             self.waiting.add(Command::CloseOpenEpoch, config, now);
-            // Keep to the beat, but do not make up for a pause with a burst of empty epochs.
+            // Keep to the period, but do not make up for a pause with a burst of empty epochs.
             self.next_close = Some(if now < due + every { due + every } else { now + every });
         }
         let audience = mem::take(&mut self.audience);

@@ -185,8 +185,8 @@ impl Rejoin {
             CatchingUp => (true, None),
             PresumedSound | Syncing { .. } | Joined(_) => (true, Some(self.peers_ahead.best())),
         };
-        let patience = STALLED_DISK_TIMEOUTS * self.config.election_timeout + backoff;
-        Participation { follows, votes_from, is_stalled: writer.stalled_for(now) > patience }
+        let timeout = STALLED_DISK_TIMEOUTS * self.config.election_timeout + backoff;
+        Participation { follows, votes_from, is_stalled: writer.stalled_for(now) > timeout }
     }
 
     /// Whether a record that this node has `synced` the log so far is beyond what this run remembers.

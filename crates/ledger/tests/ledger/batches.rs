@@ -157,8 +157,8 @@ fn a_vote_that_names_batches_closes_nothing_until_they_are_in() {
     world.submit(0, batch(1, Some(0))).unwrap();
     let part = Some(Part { index: 0, of: 1, after: Some(After::new("links", "test", 2)) });
     world.call(1, |ledger, now| ledger.close(Epoch(0), part, now)).unwrap();
-    let stranger = NewBatch { producer: "other".into(), ..batch(2, Some(0)) };
-    for does_not_count in [batch(1, Some(0)), batch(3, Some(1)), stranger] {
+    let unrelated = NewBatch { producer: "other".into(), ..batch(2, Some(0)) };
+    for does_not_count in [batch(1, Some(0)), batch(3, Some(1)), unrelated] {
         world.submit(2, does_not_count).unwrap();
         assert_eq!(world.ledger(2).state().open_epoch(), Epoch(0));
     }

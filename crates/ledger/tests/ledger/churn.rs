@@ -14,14 +14,14 @@ pub struct Churn {
     /// Every set that has had the vote since the membership was last stable.
     electorates: BTreeSet<Vec<usize>>,
     /// Nodes that were named for removal, whether or not that took effect.
-    doomed: BTreeSet<usize>,
+    leaving: BTreeSet<usize>,
     pub finished: u64,
 }
 
 impl Churn {
     pub fn new(world: &World) -> Self {
         let latest = (0, world.ledger(0).state().membership().clone());
-        Self { latest, electorates: BTreeSet::new(), doomed: BTreeSet::new(), finished: 0 }
+        Self { latest, electorates: BTreeSet::new(), leaving: BTreeSet::new(), finished: 0 }
     }
 
     fn nodes_where(&self, is_wanted: impl Fn(NodeId) -> bool) -> Vec<usize> {
@@ -54,7 +54,7 @@ impl Churn {
         self.electorates.insert(self.voters());
         // A node that has stopped may have seen its own removal before anyone else did.
         for (node, machine) in world.machines.iter_mut().enumerate() {
-            let was_expected = self.doomed.contains(&node) || self.has_left(node);
+            let was_expected = self.leaving.contains(&node) || self.has_left(node);
             machine.stopped.take_if(|why| was_expected && why.contains("removed"));
         }
     }
@@ -68,19 +68,19 @@ impl Churn {
             return;
         }
         let mut staying = self.target();
-        staying.retain(|node| !self.doomed.contains(node));
+        staying.retain(|node| !self.leaving.contains(node));
         let count = world.rng.gen_range(0..=staying.len().saturating_sub(3));
         let remove = staying.iter().copied().choose_multiple(&mut world.rng, count);
         let count = if staying.len() < 8 { world.rng.gen_range(0..4) } else { 0 };
         let add: Vec<_> = (0..count).map(|_| world.add_machine()).collect();
-        self.doomed.extend(&remove);
+        self.leaving.extend(&remove);
         world.ask(via, |ledger, now| ledger.resize(resize(&add, &remove), now));
     }
 
     /// A bare majority of each set that matters, preferring those early in `sound`. The first is
     /// a node that will stay.
     pub fn survivors(&self, sound: &[usize]) -> Vec<usize> {
-        let stays = |node: &&usize| self.target().contains(node) && !self.doomed.contains(node);
+        let stays = |node: &&usize| self.target().contains(node) && !self.leaving.contains(node);
         let mut survivors = vec![*sound.iter().find(stays).expect("three nodes always stay")];
         for set in self.electorates.iter().chain([&self.target()]) {
             for &node in sound.iter().filter(|node| set.contains(node)) {

@@ -16,11 +16,11 @@ fn lose_a_copy(damage: impl FnOnce(&mut World, MemoryDisk, MemoryDisk) -> Memory
     world.run_for(seconds(1));
     let mut others = world.leader_first();
     others.retain(|&node| node != victim);
-    let (keeper, laggard) = (others[0], others[1]);
-    world.isolate(&[laggard]);
-    assert_eq!(world.submit(keeper, batch(1, None)), acknowledged(0));
+    let (holder, stale) = (others[0], others[1]);
+    world.isolate(&[stale]);
+    assert_eq!(world.submit(holder, batch(1, None)), acknowledged(0));
 
-    world.kill(keeper);
+    world.kill(holder);
     let current = world.machines[victim].disk.clone();
     let damaged = damage(&mut world, old, current);
     world.replace_disk(victim, damaged);
@@ -28,13 +28,13 @@ fn lose_a_copy(damage: impl FnOnce(&mut World, MemoryDisk, MemoryDisk) -> Memory
     for _ in 0..2 {
         world.start(victim);
         world.run_for(seconds(60));
-        assert_eq!(world.ledger(laggard).leader(), None);
+        assert_eq!(world.ledger(stale).leader(), None);
     }
-    world.start(keeper);
+    world.start(holder);
     world.settle();
     world.run_until("repair", |world| world.ledger(victim).statistics().missing_fragments == 0);
-    world.kill(keeper);
-    assert_eq!(world.read_everything(laggard), [(1, 0)].into());
+    world.kill(holder);
+    assert_eq!(world.read_everything(stale), [(1, 0)].into());
 }
 
 #[test]
@@ -247,10 +247,10 @@ fn no_new_cluster_forms_over_the_fragments_of_an_old_one() {
 #[test]
 fn a_node_that_restarts_with_damaged_fragments_does_not_look_whole_until_it_is() {
     let mut world = World::new(3);
-    let [keeper, victim, laggard] = world.leader_first()[..] else { unreachable!() };
-    world.kill(laggard);
+    let [holder, victim, stale] = world.leader_first()[..] else { unreachable!() };
+    world.kill(stale);
     for sequence in 0..200 {
-        assert_eq!(world.submit(keeper, batch(sequence, None)), acknowledged(0));
+        assert_eq!(world.submit(holder, batch(sequence, None)), acknowledged(0));
     }
     world.kill(victim);
     let mut disk = world.machines[victim].disk.clone();
@@ -262,7 +262,7 @@ fn a_node_that_restarts_with_damaged_fragments_does_not_look_whole_until_it_is()
         ledger.incarnation().is_some() && ledger.statistics().missing_fragments == 0
     });
 
-    world.kill(keeper);
-    world.start(laggard);
-    assert_eq!(world.read_everything(laggard).len(), 200);
+    world.kill(holder);
+    world.start(stale);
+    assert_eq!(world.read_everything(stale).len(), 200);
 }

@@ -60,46 +60,46 @@ fn what_was_on_its_way_before_a_connection_came_does_not_open_it() {
 }
 
 #[test]
-fn a_follower_is_exposed_by_a_slow_witness_before_a_quick_laggard_hears_it() {
-    let ((mut world, [witness, victim, laggard]), (mut snapshot, _)) = (connected(), connected());
+fn a_follower_is_exposed_by_a_slow_peer_ahead_before_a_quick_stale_node_hears_it() {
+    let ((mut world, [informed, victim, stale]), (mut snapshot, _)) = (connected(), connected());
     // It answers a heartbeat, and that is all that there is to forget.
     world.run_for(millis(110));
     world.restore_machine(victim, snapshot.machines.swap_remove(victim));
     world.isolate(&[victim]);
-    let hello = world.hello(witness, victim);
-    reconnect(&mut world, victim, laggard);
+    let hello = world.hello(informed, victim);
+    reconnect(&mut world, victim, stale);
     world.run_for(millis(1900));
-    world.connect(victim, witness, hello, true);
+    world.connect(victim, informed, hello, true);
     let machine = &world.machines[victim];
     assert!(machine.is_quarantined && machine.opened.is_empty());
     assert!(machine.stopped.as_ref().unwrap().contains("gone back in time"));
 }
 
-/// The two are a minority, and alone together for long enough that the laggard asks for its log.
+/// The two are a minority, and alone together for long enough that the stale node asks for its log.
 #[test]
 fn a_leader_that_opens_a_connection_without_proof_does_not_hand_out_its_uncommitted_entries() {
     let (mut world, mut snapshot) = (World::new(5), World::new(5));
-    let [victim, laggard, keeper, ..] = world.leader_first()[..] else { unreachable!() };
-    world.isolate(&[laggard]);
-    assert_eq!(world.submit(keeper, batch(1, None)), acknowledged(0));
+    let [victim, stale, holder, ..] = world.leader_first()[..] else { unreachable!() };
+    world.isolate(&[stale]);
+    assert_eq!(world.submit(holder, batch(1, None)), acknowledged(0));
     world.run_for(millis(300));
 
     world.restore_machine(victim, snapshot.machines.swap_remove(victim));
     world.isolate(&[victim]);
     world.ask(victim, Ledger::catch_up);
     world.run_for(millis(10));
-    reconnect(&mut world, victim, laggard);
-    world.connect(laggard, victim, world.hello(victim, laggard), false);
-    world.run_until("it to open", |world| world.machines[victim].opened.contains(&Some(laggard)));
+    reconnect(&mut world, victim, stale);
+    world.connect(stale, victim, world.hello(victim, stale), false);
+    world.run_until("it to open", |world| world.machines[victim].opened.contains(&Some(stale)));
     world.cuts.clear();
-    world.isolate(&[victim, laggard]);
+    world.isolate(&[victim, stale]);
     world.run_for(seconds(20));
 
     world.kill(victim);
     world.cuts.clear();
     world.run_for(seconds(5));
-    assert_eq!(world.machines[laggard].stopped, None);
-    assert_eq!(world.read_everything(laggard), [(1, 0)].into());
+    assert_eq!(world.machines[stale].stopped, None);
+    assert_eq!(world.read_everything(stale), [(1, 0)].into());
 }
 
 #[test]
@@ -124,17 +124,17 @@ fn a_follower_that_was_only_paused_is_not_accused_and_opens_once_all_have_answer
 }
 
 #[test]
-fn a_follower_does_not_wait_for_ever_for_a_witness_nor_at_all_for_one_that_is_not_running() {
+fn a_follower_does_not_wait_for_ever_for_a_peer_ahead_nor_at_all_for_one_that_is_not_running() {
     for is_refused in [false, true] {
-        let (mut world, [witness, node, laggard]) = connected();
+        let (mut world, [informed, node, stale]) = connected();
         world.isolate(&[node]);
         world.run_for(millis(10));
         if is_refused {
-            world.machines[node].ledger.as_mut().unwrap().refused(NodeId(witness as u32));
+            world.machines[node].ledger.as_mut().unwrap().refused(NodeId(informed as u32));
         }
         let since = world.now;
-        reconnect(&mut world, node, laggard);
-        world.run_until("it to open", |world| world.machines[node].opened == [Some(laggard)]);
+        reconnect(&mut world, node, stale);
+        world.run_until("it to open", |world| world.machines[node].opened == [Some(stale)]);
         assert_eq!(world.now - since, seconds(if is_refused { 0 } else { 2 }));
     }
 }

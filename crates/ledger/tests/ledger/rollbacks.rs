@@ -7,60 +7,60 @@ use tidewater_progress::Epoch;
 
 use crate::world::*;
 
-/// The laggard misses a batch that the keeper and the victim commit.
-fn commit_without_the_laggard(world: &mut World, [keeper, _, laggard]: [usize; 3]) {
-    world.isolate(&[laggard]);
-    assert_eq!(world.submit(keeper, batch(1, None)), acknowledged(0));
+/// The stale node misses a batch that the holder and the victim commit.
+fn commit_without_the_stale_node(world: &mut World, [holder, _, stale]: [usize; 3]) {
+    world.isolate(&[stale]);
+    assert_eq!(world.submit(holder, batch(1, None)), acknowledged(0));
 }
 
 fn roles(world: &World) -> [usize; 3] {
     world.leader_first().try_into().unwrap()
 }
 
-/// The victim and the laggard are a majority, but must wait for the keeper.
-fn nothing_moves_without_the_keeper(mut world: World, [keeper, victim, laggard]: [usize; 3]) {
-    world.kill(keeper);
+/// The victim and the stale node are a majority, but must wait for the holder.
+fn nothing_moves_without_the_keeper(mut world: World, [holder, victim, stale]: [usize; 3]) {
+    world.kill(holder);
     world.cuts.clear();
     world.run_for(seconds(60));
-    assert_eq!((world.ledger(victim).leader(), world.ledger(laggard).leader()), (None, None));
-    world.start(keeper);
+    assert_eq!((world.ledger(victim).leader(), world.ledger(stale).leader()), (None, None));
+    world.start(holder);
     world.settle();
-    assert_eq!(world.read_everything(laggard).get(&1), Some(&0));
+    assert_eq!(world.read_everything(stale).get(&1), Some(&0));
 }
 
 #[test]
 fn a_disk_that_went_back_is_exposed_by_any_node_that_saw_it_confirm_more() {
-    for (seed, laggard_restarts) in (0..10).zip([false, true].into_iter().cycle()) {
+    for (seed, stale_restarts) in (0..10).zip([false, true].into_iter().cycle()) {
         let mut world = World::with(3, seed, |_| {});
-        let nodes @ [keeper, victim, laggard] = roles(&world);
+        let nodes @ [holder, victim, stale] = roles(&world);
         world.run_for(millis(100));
         let old = world.machines[victim].disk.clone();
         world.run_for(seconds(4));
-        commit_without_the_laggard(&mut world, nodes);
-        world.kill(keeper);
+        commit_without_the_stale_node(&mut world, nodes);
+        world.kill(holder);
         world.replace_disk(victim, old);
         world.start(victim);
-        if laggard_restarts {
-            world.start(laggard);
+        if stale_restarts {
+            world.start(stale);
         }
         nothing_moves_without_the_keeper(world, nodes);
     }
 }
 
-/// The laggard has the record of the victim's start, and none of anything that it synced since.
+/// The stale node has the record of the victim's start, and none of anything that it synced since.
 #[test]
 fn a_disk_from_before_a_start_is_exposed_by_the_record_of_that_start_alone() {
     for seed in 0..10 {
         let mut world = World::with(3, seed, |_| {});
-        let nodes @ [keeper, victim, laggard] = roles(&world);
+        let nodes @ [holder, victim, stale] = roles(&world);
         world.run_for(millis(300));
         let (old, run) = (world.machines[victim].disk.clone(), world.ledger(victim).incarnation());
         world.start(victim);
         let recorded =
-            |world: &World| world.ledger(laggard).state().incarnation(NodeId(victim as u32));
+            |world: &World| world.ledger(stale).state().incarnation(NodeId(victim as u32));
         world.run_until("the start to be recorded", |world| recorded(world) != run);
-        commit_without_the_laggard(&mut world, nodes);
-        world.kill(keeper);
+        commit_without_the_stale_node(&mut world, nodes);
+        world.kill(holder);
         world.replace_disk(victim, old);
         world.start(victim);
         nothing_moves_without_the_keeper(world, nodes);
@@ -70,26 +70,26 @@ fn a_disk_from_before_a_start_is_exposed_by_the_record_of_that_start_alone() {
 #[test]
 fn a_few_commits_are_enough_to_expose_it() {
     let mut world = World::new(3);
-    let nodes @ [keeper, victim, _] = roles(&world);
+    let nodes @ [holder, victim, _] = roles(&world);
     let old = world.machines[victim].disk.clone();
     for sequence in 10..14 {
-        world.submit(keeper, batch(sequence, None)).unwrap();
+        world.submit(holder, batch(sequence, None)).unwrap();
         world.run_for(millis(5));
     }
-    commit_without_the_laggard(&mut world, nodes);
-    world.kill(keeper);
+    commit_without_the_stale_node(&mut world, nodes);
+    world.kill(holder);
     world.replace_disk(victim, old);
     world.start(victim);
     nothing_moves_without_the_keeper(world, nodes);
 }
 
 #[test]
-fn a_commit_that_was_heard_of_is_never_voted_away_though_its_witness_dies() {
+fn a_commit_that_was_heard_of_is_never_voted_away_though_its_peer_ahead_dies() {
     let mut world = World::new(3);
     let nodes @ [_, victim, _] = roles(&world);
     world.run_for(millis(100));
     let old = world.machines[victim].disk.clone();
-    commit_without_the_laggard(&mut world, nodes);
+    commit_without_the_stale_node(&mut world, nodes);
     world.replace_disk(victim, old);
     world.start(victim);
     world.run_for(millis(20));
@@ -101,21 +101,21 @@ fn a_commit_that_was_heard_of_is_never_voted_away_though_its_witness_dies() {
 fn a_node_that_remembers_what_a_failed_majority_forgot_stops_and_says_so() {
     for closes in [0, 3, 10] {
         let mut world = World::new(3);
-        let nodes @ [keeper, victim, laggard] = roles(&world);
+        let nodes @ [holder, victim, stale] = roles(&world);
         world.run_for(millis(100));
         let old = world.machines[victim].disk.clone();
-        commit_without_the_laggard(&mut world, nodes);
+        commit_without_the_stale_node(&mut world, nodes);
         world.cuts.clear();
-        world.isolate(&[keeper]);
+        world.isolate(&[holder]);
         world.replace_disk(victim, old);
         world.start(victim);
         let is_ready =
             |world: &World, node| world.ledger(node).availability() == Availability::Ready;
-        world.run_until("a leader", |world| is_ready(world, victim) && is_ready(world, laggard));
-        (0..closes).for_each(|epoch| assert_eq!(world.close(laggard, epoch), Ok(Reply::Done)));
+        world.run_until("a leader", |world| is_ready(world, victim) && is_ready(world, stale));
+        (0..closes).for_each(|epoch| assert_eq!(world.close(stale, epoch), Ok(Reply::Done)));
         world.cuts.clear();
         world.run_for(seconds(5));
-        assert!(world.machines[keeper].stopped.as_ref().unwrap().contains("another history"));
+        assert!(world.machines[holder].stopped.as_ref().unwrap().contains("another history"));
     }
 }
 
@@ -123,21 +123,21 @@ fn a_node_that_remembers_what_a_failed_majority_forgot_stops_and_says_so() {
 #[test]
 fn a_last_copy_is_quarantined_even_if_the_others_have_trimmed_their_logs() {
     let mut world = World::new(3);
-    let nodes @ [keeper, victim, laggard] = roles(&world);
+    let nodes @ [holder, victim, stale] = roles(&world);
     world.run_for(millis(100));
     let old = world.machines[victim].disk.clone();
-    commit_without_the_laggard(&mut world, nodes);
+    commit_without_the_stale_node(&mut world, nodes);
     world.cuts.clear();
-    world.isolate(&[keeper]);
+    world.isolate(&[holder]);
     world.replace_disk(victim, old);
     world.start(victim);
     let is_ready = |world: &World, node| world.ledger(node).availability() == Availability::Ready;
-    world.run_until("a leader", |world| is_ready(world, victim) && is_ready(world, laggard));
-    (0..200).for_each(|epoch| assert_eq!(world.close(laggard, epoch), Ok(Reply::Done)));
-    let last_copy = world.machines[keeper].disk.clone();
+    world.run_until("a leader", |world| is_ready(world, victim) && is_ready(world, stale));
+    (0..200).for_each(|epoch| assert_eq!(world.close(stale, epoch), Ok(Reply::Done)));
+    let last_copy = world.machines[holder].disk.clone();
     world.cuts.clear();
     world.run_for(seconds(90));
-    let machine = &world.machines[keeper];
+    let machine = &world.machines[holder];
     assert!(machine.disk.fragments == last_copy.fragments, "the last copy was deleted");
     assert!(last_copy.log.keys().eq(machine.disk.log.keys()));
     assert!(
@@ -145,31 +145,31 @@ fn a_last_copy_is_quarantined_even_if_the_others_have_trimmed_their_logs() {
     );
 }
 
-/// The old disk has also forgotten its vote, so the keeper's term gets a second leader.
+/// The old disk has also forgotten its vote, so the holder's term gets a second leader.
 #[test]
 fn a_last_copy_is_quarantined_even_if_the_other_history_has_the_same_term() {
     let mut same_terms = 0;
     for (seed, closes) in (0..12).zip([0, 10, 200].into_iter().cycle()) {
         let mut world = World::with(3, seed, |_| {});
-        let laggard = roles(&world)[0];
+        let stale = roles(&world)[0];
         world.run_for(millis(100));
-        world.kill(laggard);
+        world.kill(stale);
         let mut old: Vec<_> = world.machines.iter().map(|it| it.disk.clone()).collect();
         world.settle();
-        let [keeper, victim] = world.leader_first()[..] else { unreachable!() };
-        assert_eq!(world.submit(keeper, batch(1, None)), acknowledged(0));
+        let [holder, victim] = world.leader_first()[..] else { unreachable!() };
+        assert_eq!(world.submit(holder, batch(1, None)), acknowledged(0));
         world.run_for(seconds(2));
-        let term = world.ledger(keeper).statistics().term;
-        world.kill(keeper);
+        let term = world.ledger(holder).statistics().term;
+        world.kill(holder);
         world.replace_disk(victim, old.swap_remove(victim));
-        [victim, laggard].into_iter().for_each(|node| world.start(node));
+        [victim, stale].into_iter().for_each(|node| world.start(node));
         world.settle();
-        same_terms += u32::from(world.ledger(laggard).statistics().term == term);
-        (0..closes).for_each(|epoch| assert_eq!(world.close(laggard, epoch), Ok(Reply::Done)));
-        world.start(keeper);
+        same_terms += u32::from(world.ledger(stale).statistics().term == term);
+        (0..closes).for_each(|epoch| assert_eq!(world.close(stale, epoch), Ok(Reply::Done)));
+        world.start(holder);
         world.run_for(seconds(10));
-        assert!(world.machines[keeper].is_quarantined, "seed {seed}");
-        assert!(world.machines[keeper].stopped.as_ref().unwrap().contains("last copy"));
+        assert!(world.machines[holder].is_quarantined, "seed {seed}");
+        assert!(world.machines[holder].stopped.as_ref().unwrap().contains("last copy"));
         assert_eq!(world.running().len(), 2);
     }
     assert!(same_terms > 6);
@@ -179,14 +179,14 @@ fn a_last_copy_is_quarantined_even_if_the_other_history_has_the_same_term() {
 #[test]
 fn a_machine_restored_with_its_memory_never_takes_an_old_answer_for_a_new_request() {
     let (mut world, mut snapshot) = (World::new(3), World::new(3));
-    let [keeper, victim, _] = roles(&world);
+    let [holder, victim, _] = roles(&world);
     assert_eq!(world.close(victim, 0), Ok(Reply::Done));
     world.run_for(millis(300));
 
     world.restore_machine(victim, snapshot.machines.swap_remove(victim));
     let asked = world.ask(victim, |ledger, now| ledger.close(Epoch(1), None, now));
     world.run_for(seconds(5));
-    let has_closed = world.ledger(keeper).state().open_epoch() == Epoch(2);
+    let has_closed = world.ledger(holder).state().open_epoch() == Epoch(2);
     assert!(has_closed || world.answers.get(&asked) != Some(&Ok(Reply::Done)));
     assert!(world.machines[victim].stopped.take().unwrap().contains("gone back in time"));
 
@@ -255,8 +255,8 @@ fn is_cured_by_the_quarantine_that_it_asks_for(world: &mut World, node: usize) {
 #[test]
 fn a_restored_leader_that_stops_asks_for_quarantine_and_is_cured_by_it() {
     let (mut world, mut snapshot) = (World::new(3), World::new(3));
-    let [victim, keeper, _] = roles(&world);
-    (1..=5).for_each(|it| assert_eq!(world.submit(keeper, batch(it, None)), acknowledged(0)));
+    let [victim, holder, _] = roles(&world);
+    (1..=5).for_each(|it| assert_eq!(world.submit(holder, batch(it, None)), acknowledged(0)));
     world.run_for(millis(300));
 
     world.restore_machine(victim, snapshot.machines.swap_remove(victim));
@@ -272,8 +272,8 @@ fn a_restored_leader_that_stops_asks_for_quarantine_and_is_cured_by_it() {
 fn a_restored_leader_is_stopped_by_any_node_that_has_what_it_forgot() {
     for batches in [1, 5] {
         let (mut world, mut snapshot) = (World::new(3), World::new(3));
-        let [victim, keeper, _] = roles(&world);
-        (1..=batches).for_each(|it| _ = world.submit(keeper, batch(it, None)).unwrap());
+        let [victim, holder, _] = roles(&world);
+        (1..=batches).for_each(|it| _ = world.submit(holder, batch(it, None)).unwrap());
         world.run_for(millis(300));
 
         world.restore_machine(victim, snapshot.machines.swap_remove(victim));
@@ -281,7 +281,7 @@ fn a_restored_leader_is_stopped_by_any_node_that_has_what_it_forgot() {
         world.run_for(seconds(8));
         assert_ne!(world.answers.get(&asked), Some(&Ok(Reply::Done)), "nobody else has that close");
         assert!(world.machines[victim].stopped.take().unwrap().contains("gone back in time"));
-        assert_eq!(world.read_everything(keeper), (1..=batches).map(|it| (it, 0)).collect());
+        assert_eq!(world.read_everything(holder), (1..=batches).map(|it| (it, 0)).collect());
     }
 }
 
@@ -290,14 +290,14 @@ fn a_restored_leader_is_stopped_by_any_node_that_has_what_it_forgot() {
 #[test]
 fn a_false_entry_from_a_restored_leader_is_never_applied() {
     let (mut world, mut snapshot) = (World::new(5), World::new(5));
-    let [victim, laggard, keeper, ..] = world.leader_first()[..] else { unreachable!() };
-    world.isolate(&[laggard]);
-    (1..=5).for_each(|it| assert_eq!(world.submit(keeper, batch(it, None)), acknowledged(0)));
+    let [victim, stale, holder, ..] = world.leader_first()[..] else { unreachable!() };
+    world.isolate(&[stale]);
+    (1..=5).for_each(|it| assert_eq!(world.submit(holder, batch(it, None)), acknowledged(0)));
     world.run_for(millis(300));
 
     world.restore_machine(victim, snapshot.machines.swap_remove(victim));
     world.cuts.clear();
-    world.isolate(&[victim, laggard]);
+    world.isolate(&[victim, stale]);
     world.ask(victim, |ledger, now| ledger.close(Epoch(0), None, now));
     world.run_for(millis(500));
     world.start(victim);
@@ -306,29 +306,29 @@ fn a_false_entry_from_a_restored_leader_is_never_applied() {
     for node in world.running() {
         assert_eq!(world.ledger(node).state().open_epoch(), Epoch(0), "nobody closed it");
     }
-    for node in [victim, laggard] {
+    for node in [victim, stale] {
         is_cured_by_the_quarantine_that_it_asks_for(&mut world, node);
     }
 }
 
-/// The keeper has restarted, so it recalls nothing of the victim, and is heard just once.
+/// The holder has restarted, so it recalls nothing of the victim, and is heard just once.
 #[test]
-fn a_restored_follower_that_has_reached_a_witness_does_not_vote_its_commits_away() {
+fn a_restored_follower_that_has_reached_a_peer_ahead_does_not_vote_its_commits_away() {
     let (mut world, mut snapshot) = (World::new(3), World::new(3));
-    let nodes @ [keeper, victim, _] = roles(&world);
-    commit_without_the_laggard(&mut world, nodes);
+    let nodes @ [holder, victim, _] = roles(&world);
+    commit_without_the_stale_node(&mut world, nodes);
     world.run_for(seconds(2));
-    world.start(keeper);
-    let hello = world.hello(keeper, victim);
-    world.kill(keeper);
+    world.start(holder);
+    let hello = world.hello(holder, victim);
+    world.kill(holder);
     world.run_for(millis(10));
 
     world.restore_machine(victim, snapshot.machines.swap_remove(victim));
-    world.connect(victim, keeper, hello, false);
+    world.connect(victim, holder, hello, false);
     world.cuts.clear();
     world.run_for(seconds(60));
     assert!(world.running().into_iter().all(|node| world.ledger(node).leader().is_none()));
-    world.start(keeper);
+    world.start(holder);
     world.start(victim);
-    assert_eq!(world.read_everything(keeper).get(&1), Some(&0));
+    assert_eq!(world.read_everything(holder).get(&1), Some(&0));
 }

@@ -9,22 +9,22 @@ use tidewater::client::Client;
 use tidewater::local::LocalCluster;
 use tidewater_workload::{Change, Part, Recipe, Shape, Workload};
 
+use crate::auditor::Auditor;
 use crate::cluster::{self, block_on, csv};
-use crate::witness::Witness;
 
 const SIZES: [u16; 4] = [1, 2, 3, 5];
 
 struct Run {
     cluster: LocalCluster,
     client: Client,
-    witness: Witness,
+    auditor: Auditor,
     open: u64,
 }
 
 impl Run {
     fn on(nodes: u16) -> Self {
         let (cluster, client) = cluster::start(nodes);
-        Self { cluster, witness: Witness::new(&client), client, open: 0 }
+        Self { cluster, auditor: Auditor::new(&client), client, open: 0 }
     }
 
     /// Sends them all before checking any, so that look-ups are of epochs that others have followed.
@@ -38,9 +38,9 @@ impl Run {
             self.open += 1;
         }
         for (changes, next) in epochs.iter().zip(epochs.iter().cycle().skip(1)) {
-            self.witness.check_epoch(changes);
+            self.auditor.check_epoch(changes);
             let touched = changes.first().into_iter().chain(next.last());
-            touched.for_each(|change| self.witness.check_account(change.from));
+            touched.for_each(|change| self.auditor.check_account(change.from));
         }
     }
 }
@@ -52,7 +52,7 @@ fn check_shape(shape: Shape) {
         let epochs: Vec<_> = (0..30).map(|epoch| workload.changes(epoch, Part::WHOLE)).collect();
         let mut run = Run::on(nodes);
         epochs.chunks(5).for_each(|epochs| run.epochs(epochs));
-        run.witness.check_account(workload.hot_account());
+        run.auditor.check_account(workload.hot_account());
     }
 }
 

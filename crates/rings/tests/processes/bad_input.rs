@@ -9,8 +9,8 @@ use serde_json::Value;
 use tidewater::local::LocalCluster;
 use tidewater_workload::Change;
 
+use crate::auditor::Auditor;
 use crate::cluster::{self, block_on, csv};
-use crate::witness::Witness;
 
 const GOOD: Change = Change { from: 1, to: 2, delta: 1 };
 /// A header and a good row, which must not be applied if what follows is bad.
@@ -67,8 +67,8 @@ fn a_bad_batch_is_refused_whole_and_told_where_it_is_wrong() {
     // The id of a refused batch is still free.
     block_on(client.producer("links", "p").send(1, Some(1), &csv(&[GOOD]))).unwrap();
     block_on(client.close(1)).unwrap();
-    let mut witness = Witness::new(&client);
-    assert_eq!([(); 2].map(|()| witness.check_epoch(&[GOOD]).batches), [1, 1]);
+    let mut auditor = Auditor::new(&client);
+    assert_eq!([(); 2].map(|()| auditor.check_epoch(&[GOOD]).batches), [1, 1]);
 }
 
 #[test]
@@ -76,13 +76,13 @@ fn a_look_up_that_cannot_be_answered_says_why() {
     let (cluster, client) = cluster::start(1);
     let get = |path| http().get(format!("http://{}{path}", cluster.addresses()[0])).send().unwrap();
     assert_problem(get("/v1/accounts/1"), 404, &["announced"]);
-    let mut witness = Witness::new(&client);
+    let mut auditor = Auditor::new(&client);
     for epoch in 0..100 {
         block_on(client.close(epoch)).unwrap();
-        witness.check_epoch(&[]);
+        auditor.check_epoch(&[]);
     }
     block_on(client.producer("links", "p").send(0, None, &csv(&[GOOD]))).unwrap();
-    witness.check_account(GOOD.to);
+    auditor.check_account(GOOD.to);
     assert_eq!(get("/v1/accounts/2?epoch=79").status(), 200);
     assert_problem(get("/v1/accounts/2?epoch=100"), 404, &[]);
     assert_problem(get("/v1/accounts/2?epoch=0"), 410, &[]);
@@ -151,7 +151,7 @@ fn a_flood_of_uploads_is_turned_away_in_bounded_memory() {
     drop(uploads);
     block_on(client.producer("links", "p").send(0, None, &csv(&[GOOD]))).unwrap();
     block_on(client.close(0)).unwrap();
-    Witness::new(&client).check_epoch(&[GOOD]);
+    Auditor::new(&client).check_epoch(&[GOOD]);
 }
 
 fn resident_mebibytes(pid: u32) -> u64 {

@@ -8,8 +8,8 @@ use std::process::{Command, Stdio};
 use tidewater::client::Client;
 use tidewater_workload::Change;
 
+use crate::auditor::Auditor;
 use crate::cluster::{self, PROGRAM, block_on, csv};
-use crate::witness::Witness;
 
 #[track_caller]
 fn assert_stops(config: &Path, id: u16, data: &Path, saying: &str) {
@@ -66,7 +66,7 @@ fn a_folder_of_another_node_or_cluster_stops_the_node_and_is_left_as_it_was() {
 
     (0..2).for_each(|node| ours.start(node).unwrap());
     block_on(client.close(0)).unwrap();
-    Witness::new(&client).check_epoch(&changes);
+    Auditor::new(&client).check_epoch(&changes);
 }
 
 #[test]
@@ -96,5 +96,5 @@ fn a_cluster_takes_no_write_that_was_meant_for_the_one_that_it_replaced() {
     block_on(client.close(0)).unwrap_err();
     assert_eq!(block_on(newcomer.status()).unwrap().open_epoch, 0);
     block_on(newcomer.close(0)).unwrap();
-    Witness::new(&newcomer).check_epoch(&[]);
+    Auditor::new(&newcomer).check_epoch(&[]);
 }

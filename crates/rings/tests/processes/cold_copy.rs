@@ -84,7 +84,7 @@ fn a_client_notices_a_restored_copy_in_any_later_subscription_even_if_the_digest
     let newcomer = Client::new(cluster.addresses()).unwrap();
     assert_eq!(hear(&newcomer, 0).unwrap().chain, shared.chain);
     block_on(newcomer.status()).unwrap();
-    let impatient = client.clone().with_patience(Duration::from_secs(1));
+    let impatient = client.clone().with_stall_timeout(Duration::from_secs(1));
     assert!(matches!(hear(&impatient, 3), Err(Error::HistoryChanged { epoch: 2 })));
 
     (1..5).for_each(|epoch| block_on(newcomer.close(epoch)).unwrap());
@@ -106,6 +106,6 @@ fn a_subscriber_is_told_of_a_new_cluster_that_has_yet_to_reach_its_epoch() {
     let config = cluster.data_dir(0).parent().unwrap().to_owned();
     assert!(Command::new(PROGRAM).arg("form").arg(config).output().unwrap().status.success());
     block_on(Client::new(addresses).unwrap().status()).unwrap();
-    let heard = hear(&client.with_patience(Duration::from_secs(1)), 1);
+    let heard = hear(&client.with_stall_timeout(Duration::from_secs(1)), 1);
     assert!(matches!(heard, Err(Error::ClusterChanged { .. })), "{heard:?}");
 }

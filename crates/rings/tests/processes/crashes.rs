@@ -9,8 +9,8 @@ use tidewater::client::{Announcement, Client};
 use tidewater::local::LocalCluster;
 use tidewater_workload::Change;
 
+use crate::auditor::Auditor;
 use crate::cluster::{self, block_on, csv};
-use crate::witness::Witness;
 
 const PRODUCERS: u64 = 4;
 const EPOCHS: u64 = 160;
@@ -48,17 +48,17 @@ fn survive_kills(nodes: u16) {
     // The last acknowledgements face a crash too, and all that follows is told by new processes.
     restart_all(&mut cluster);
 
-    let mut witness = Witness::new(&client);
+    let mut auditor = Auditor::new(&client);
     for epoch in 0..=EPOCHS {
         let batches = acknowledged.iter().filter(|batch| batch.0 == epoch);
         let changes: Vec<_> = batches.clone().flat_map(|batch| batch.1.clone()).collect();
-        let again = witness.check_epoch(&changes);
+        let again = auditor.check_epoch(&changes);
         assert_eq!(again.batches, batches.count() as u64);
         if let Some(first) = heard.get(epoch as usize) {
             assert_eq!((first.epoch, &first.digest), (epoch, &again.digest));
         }
         if let Some(change) = changes.last().filter(|_| epoch + 20 >= EPOCHS) {
-            witness.check_account(change.from);
+            auditor.check_account(change.from);
         }
     }
     cluster.check_alive().unwrap();

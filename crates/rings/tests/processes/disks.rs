@@ -10,8 +10,8 @@ use tidewater::client::Client;
 use tidewater::local::LocalCluster;
 use tidewater_workload::Change;
 
+use crate::auditor::Auditor;
 use crate::cluster::{self, block_on, csv};
-use crate::witness::Witness;
 
 /// Sends one link to a batch, and returns the links.
 pub fn send(client: &Client, sequences: std::ops::Range<u64>) -> Vec<Change> {
@@ -56,7 +56,7 @@ pub fn restore(cluster: &LocalCluster, node: u16, copy: &Path) {
 }
 
 #[test]
-fn a_folder_restored_from_a_live_snapshot_does_not_help_a_laggard_to_lose_a_batch() {
+fn a_folder_restored_from_a_live_snapshot_does_not_help_a_stale_node_to_lose_a_batch() {
     let (mut cluster, client) = cluster::start(3);
     let copy = snapshot(&cluster, 1);
     let mut changes = send(&client, 0..20);
@@ -75,7 +75,7 @@ fn a_folder_restored_from_a_live_snapshot_does_not_help_a_laggard_to_lose_a_batc
     assert_eq!(metric(&cluster, 2, "nodes_up"), 0, "a leader was elected without the last batch");
     cluster.start(0).unwrap();
     block_on(client.close(0)).unwrap();
-    Witness::new(&client).check_epoch(&changes);
+    Auditor::new(&client).check_epoch(&changes);
 }
 
 #[test]
@@ -89,7 +89,7 @@ fn a_node_whose_folder_is_replaced_under_it_stops() {
     cluster.start(1).unwrap();
     cluster.wait_until_ready().unwrap();
     block_on(client.close(0)).unwrap();
-    Witness::new(&client).check_epoch(&changes);
+    Auditor::new(&client).check_epoch(&changes);
 }
 
 /// With node 2 down, only the victim and node 0 hold the batches. Node 0 is destroyed as soon as
@@ -110,7 +110,7 @@ fn survive_damage_to_a_running_node(damage: impl Fn(&Path)) {
     (0..2).for_each(|node| cluster.kill(node));
     (1..3).for_each(|node| cluster.start(node).unwrap());
     block_on(client.close(0)).unwrap();
-    Witness::new(&client).check_epoch(&changes);
+    Auditor::new(&client).check_epoch(&changes);
 }
 
 fn for_writing(path: &Path) -> File {

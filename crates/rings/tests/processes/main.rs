@@ -1,6 +1,7 @@
 //! The `tidewater` binary as real processes, with real sockets and disks, against the oracle.
 
 mod answers;
+mod auditor;
 mod backlog;
 mod bad_input;
 mod bad_starts;
@@ -14,4 +15,3 @@ mod readiness;
 mod slow_disks;
 #[cfg(target_os = "linux")]
 mod slow_network;
-mod witness;

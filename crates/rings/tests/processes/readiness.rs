@@ -5,9 +5,9 @@ use std::fs;
 use tidewater::client::Client;
 use tidewater::local::LocalCluster;
 
+use crate::auditor::Auditor;
 use crate::cluster::{self, block_on, csv};
 use crate::disks::{metric, send, wait_for};
-use crate::witness::Witness;
 
 /// One attempt on one node. The status is 0 if nothing is listening.
 pub fn get(cluster: &LocalCluster, node: usize, path: &str) -> (u16, String) {
@@ -31,7 +31,7 @@ fn replacing_each_disk_as_soon_as_all_nodes_are_ready_loses_nothing() {
         assert_eq!(metric(&cluster, node.into(), "missing_fragments"), 0, "node {node} is ready");
     }
     block_on(client.close(0)).unwrap();
-    Witness::new(&client).check_epoch(&changes);
+    Auditor::new(&client).check_epoch(&changes);
 }
 
 #[test]
@@ -54,7 +54,7 @@ fn a_cluster_that_cannot_read_its_data_says_so_and_refuses_input_until_it_can() 
         let log = || fs::read_to_string(cluster.dir().join(format!("node-{node}.log"))).unwrap();
         wait_for("the loss to be logged", || log().contains("cannot read"));
         let client = Client::new([&cluster.addresses()[node]]).unwrap();
-        let client = client.with_patience(std::time::Duration::from_secs(1));
+        let client = client.with_stall_timeout(std::time::Duration::from_secs(1));
         assert!(block_on(client.producer("links", "late").send(0, None, &csv(&changes))).is_err());
     }
 
@@ -68,5 +68,5 @@ fn a_cluster_that_cannot_read_its_data_says_so_and_refuses_input_until_it_can() 
     wait_until_all_are_ready(&cluster);
     changes.extend(send(&client, 5..6));
     block_on(client.close(0)).unwrap();
-    Witness::new(&client).check_epoch(&changes);
+    Auditor::new(&client).check_epoch(&changes);
 }

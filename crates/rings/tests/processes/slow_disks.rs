@@ -9,8 +9,8 @@ use tidewater::client::Client;
 use tidewater::local::{LocalCluster, Plan};
 use tidewater_workload::Change;
 
+use crate::auditor::Auditor;
 use crate::cluster::{PROGRAM, block_on, csv};
-use crate::witness::Witness;
 
 const SYNC: Duration = Duration::from_millis(1200);
 
@@ -35,12 +35,12 @@ fn epochs_are_announced_again_after_the_leader_restarts_on_slow_disks() {
     let plan = Plan { workers: Some(7), ..Plan::nodes(3) };
     let mut cluster = LocalCluster::processes(&dir.path().join("program"), &plan).unwrap();
     let client = Client::new(cluster.addresses()).unwrap();
-    let mut witness = Witness::new(&client);
+    let mut auditor = Auditor::new(&client);
     let mut run_epoch = |epoch| {
         let changes = [Change { from: epoch, to: epoch + 1, delta: 1 }];
         block_on(client.producer("links", "test").send(epoch, None, &csv(&changes))).unwrap();
         block_on(client.close(epoch)).unwrap();
-        witness.check_epoch(&changes);
+        auditor.check_epoch(&changes);
     };
     run_epoch(0);
 

@@ -63,25 +63,25 @@ async fn a_held_connection_carries_nothing_and_what_a_leader_queued_for_it_is_ne
     let node = |id| Transport::new(plain(id), addresses.clone(), Traffic::default());
     let ((heard, at_leader), (held, mut waiting)) =
         (mpsc::unbounded_channel(), mpsc::unbounded_channel());
-    let (leader, (laggard, mut at_laggard)) = (Arc::new(node(0)), run(node(1), second));
+    let (leader, (stale, mut at_stale)) = (Arc::new(node(0)), run(node(1), second));
     tokio::spawn(super::run(leader.clone(), first, Arc::new(Gate { heard, held })));
 
     let mut open = waiting.recv().await.unwrap();
     for lane in Lane::ALL.into_iter().cycle().take(30) {
         leader.send(NodeId(1), lane, "false".into());
-        laggard.send(NodeId(0), lane, "a vote".into());
+        stale.send(NodeId(0), lane, "a vote".into());
         sleep(MOMENT).await;
     }
-    assert!(at_leader.is_empty() && at_laggard.is_empty());
+    assert!(at_leader.is_empty() && at_stale.is_empty());
     leader.send(NodeId(1), Lane::Control, "false".into());
     leader.drop_queued();
     // The other end gives up on a connection that stays silent, and makes another.
-    while at_laggard.is_empty() {
+    while at_stale.is_empty() {
         leader.send(NodeId(1), Lane::Control, "as a follower".into());
         open.send(()).ok();
         open = timeout(MOMENT, waiting.recv()).await.ok().flatten().unwrap_or(oneshot::channel().0);
     }
-    assert!(std::iter::from_fn(|| at_laggard.try_recv().ok()).all(|it| it.2 == "as a follower"));
+    assert!(std::iter::from_fn(|| at_stale.try_recv().ok()).all(|it| it.2 == "as a follower"));
 }
 
 #[test]
@@ -180,7 +180,7 @@ async fn an_exposed_node_stops_and_its_next_start_is_as_a_lost_disk() {
 }
 
 #[tokio::test]
-async fn a_node_that_has_restarted_testifies_from_its_disk_at_its_first_connection() {
+async fn a_node_that_has_restarted_summarises_its_log_from_its_disk_at_its_first_connection() {
     let mut pair = Pair::new();
     pair.servers = [None, None];
     pair.start(1);

@@ -197,7 +197,7 @@ async fn a_node_without_its_own_certificate_is_turned_away() {
     let (dialled, accepted) = shake_hands(certified(ours, 0, 0), certified(ours, 1, 1)).await;
     assert!(dialled.is_ok() && accepted.is_ok());
 
-    // The stranger trusts our authority, so it is we who must refuse.
+    // The foreign node trusts our authority, so it is we who must refuse.
     std::fs::copy(ours.join("ca.pem"), theirs.join("ca.pem")).unwrap();
     for impostor in [plain(0), certified(theirs, 0, 0), certified(ours, 0, 2)] {
         assert!(shake_hands(impostor, certified(ours, 1, 1)).await.1.is_err());
@@ -208,7 +208,7 @@ async fn a_node_without_its_own_certificate_is_turned_away() {
 }
 
 #[tokio::test]
-async fn a_stranger_does_not_disturb_a_connection() {
+async fn a_foreign_node_does_not_disturb_a_connection() {
     let (listener, socket) = listen().await;
     let (first, _replies) = start(plain(0), listener, nowhere());
     let (_second, mut received) = start(plain(1), listen().await.0, socket);

@@ -79,7 +79,7 @@ struct Checkpoint {
 
 impl Status {
     pub(super) async fn run(self) -> Result<()> {
-        let client = self.target.client()?.with_patience(FIRST_CONTACT_TIMEOUT);
+        let client = self.target.client()?.with_stall_timeout(FIRST_CONTACT_TIMEOUT);
         let reply: serde_json::Value = client.get_json("/v1/status").await?;
         if self.json {
             return Ok(writeln!(io::stdout(), "{reply}")?);

@@ -30,7 +30,7 @@ impl Watch {
     pub(super) async fn run(self) -> Result<()> {
         let client = self.target.client()?;
         // Following retries for a long time, which would hide a mistyped address for minutes.
-        client.clone().with_patience(FIRST_CONTACT_TIMEOUT).get("/healthz").await?;
+        client.clone().with_stall_timeout(FIRST_CONTACT_TIMEOUT).get("/healthz").await?;
         if let Some(chain) = self.after {
             let epoch = self.from.and_then(|from| from.checked_sub(1));
             let epoch = epoch.context("epoch 0 comes after no chain; leave out --after")?;

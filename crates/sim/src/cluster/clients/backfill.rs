@@ -16,7 +16,7 @@ pub struct Backfill {
     pub backlog_bytes: u64,
     /// Whether each stream keeps to one node and waits for its answer, however long that takes, as
     /// the real clients do while their node is alive.
-    pub is_patient: bool,
+    pub waits_for_ever: bool,
 }
 
 impl Backfill {
@@ -51,7 +51,7 @@ impl Backfill {
         any_node: NodeId,
         random: &mut Random,
     ) -> (NodeId, Duration) {
-        match self.is_patient {
+        match self.waits_for_ever {
             true => (gateway.unwrap_or(any_node), FOR_GOOD),
             false => (any_node, random.spread(seconds(2), seconds(10))),
         }

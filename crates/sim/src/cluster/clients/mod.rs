@@ -242,7 +242,9 @@ impl Clients {
         let sequence = random.choice(0..history.batches.len()).filter(|_| random.one_in(10))?;
         let sent = &history.batches[sequence];
         // A backfill's budget has each of its batches sent once.
-        sent.outcome.filter(|_| sent.bytes() == 0 || !self.backfill.is_patient).map(|_| sequence)
+        sent.outcome
+            .filter(|_| sent.bytes() == 0 || !self.backfill.waits_for_ever)
+            .map(|_| sequence)
     }
 
     fn new_batch(&mut self, history: &mut History, producer: usize) -> usize {

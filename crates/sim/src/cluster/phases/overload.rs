@@ -37,7 +37,7 @@ pub fn backfill_under_shared_caps(sim: &mut Simulation, plan: &Overload) -> Verd
     let mut lost = None;
     sim.world.resources().reset_counts();
     sim.clients.backfill.backlog_bytes += plan.backfill_bytes;
-    sim.clients.backfill.is_patient = true;
+    sim.clients.backfill.waits_for_ever = true;
     while !is_backfill_announced(sim) && plan.observe.is_none_or(|time| reading.elapsed < time) {
         if sim.now() >= period_ends {
             let speeds = plan.shared_speeds(&mut random);
@@ -58,7 +58,7 @@ pub fn backfill_under_shared_caps(sim: &mut Simulation, plan: &Overload) -> Verd
         sim.world.log(format_args!("{reading}"));
         budget.check(&reading)?;
     }
-    sim.clients.backfill.is_patient = false;
+    sim.clients.backfill.waits_for_ever = false;
     lost.into_iter().flatten().for_each(|node| sim.world.restart(node));
     budget.measure(&reading, &mut sim.world.coverage, scenario.seed);
     budget.check_stability(&reading)

@@ -1,6 +1,6 @@
 //! The last phase, for some runs: a machine is put back to an earlier moment, memory and all.
 //!
-//! It is aimed at the worst case. Some nodes, the *laggards*, are out of touch for all of the time
+//! It is aimed at the worst case. Some nodes, the *stale* ones, are out of touch for all of the time
 //! that the machine forgets, so they can neither expose it nor tell a false entry from a true one.
 //! They are the first that it reaches afterwards, and may make a majority with it. The nodes that
 //! can tell are slower, but in time.
@@ -23,29 +23,29 @@ use crate::cluster::simulation::{DEADLINE, Simulation};
 use crate::cluster::world::{FOR_GOOD, World};
 
 /// The longest that a node which can tell takes to reach the machine: within the 2 s that it waits.
-const SLOWEST_WITNESS: Duration = millis(1500);
+const SLOWEST_INFORMED: Duration = millis(1500);
 
-/// The same where the machine and the laggards are no majority, and so can decide nothing. It then
+/// The same where the machine and the stale nodes are no majority, and so can decide nothing. It then
 /// stops waiting, and they have time to ask for its log.
-const SLOWEST_WITNESS_OF_A_MINORITY: Duration = seconds(12);
+const SLOWEST_INFORMED_OF_A_MINORITY: Duration = seconds(12);
 
 /// Takes a run that has ended well through a snapshot, the time that is forgotten, and the restore.
 pub fn resume_a_machine(sim: &mut Simulation) -> Verdict {
     let mut snapshot = Simulation::new(Scenario { trace: None, ..sim.world.scenario.clone() });
     play(&mut snapshot)?;
-    let Some((victim, laggards)) = prepare(sim)? else { return Ok(()) };
+    let Some((victim, stale_nodes)) = prepare(sim)? else { return Ok(()) };
     prepare(&mut snapshot)?;
     assert_eq!(
         snapshot.world.events.count(),
         sim.world.events.count(),
         "a seed gives the same run"
     );
-    sim.world.log(format_args!("SNAPSHOT of node {victim}, with the laggards {laggards:?}"));
+    sim.world.log(format_args!("SNAPSHOT of node {victim}, with the stale nodes {stale_nodes:?}"));
     let was_leading = sim.world.leader() == Some(victim);
     sim.world.coverage.count(if was_leading { "leaders resumed" } else { "followers resumed" });
 
     let mut random = Random::new(sim.world.scenario.seed, "forgotten time");
-    let others = others_than(&sim.world, &laggards);
+    let others = others_than(&sim.world, &stale_nodes);
     // A follower that hears no leader says nothing, and then it has nothing to forget.
     sim.wait("a leader among the others", |sim| {
         sim.world.leader().is_some_and(|it| others.contains(&it))
@@ -53,22 +53,22 @@ pub fn resume_a_machine(sim: &mut Simulation) -> Verdict {
     sim.run_for(random.spread(millis(500), seconds(6)))?;
 
     let back_at = sim.now();
-    cut(&mut sim.world, victim, &laggards, back_at);
+    cut(&mut sim.world, victim, &stale_nodes, back_at);
     sim.world.log(format_args!("RESUMED node {victim}"));
     sim.world.resume_from(victim, snapshot.world);
-    let is_minority = laggards.len() < sim.world.members.minority();
-    let slowest = if is_minority { SLOWEST_WITNESS_OF_A_MINORITY } else { SLOWEST_WITNESS };
-    for &witness in others.iter().filter(|&&node| node != victim) {
+    let is_minority = stale_nodes.len() < sim.world.members.minority();
+    let slowest = if is_minority { SLOWEST_INFORMED_OF_A_MINORITY } else { SLOWEST_INFORMED };
+    for &informed in others.iter().filter(|&&node| node != victim) {
         let until = back_at + slowest - random.spread(millis(1), slowest);
-        cut(&mut sim.world, witness, &[victim], until);
-        cut(&mut sim.world, witness, &laggards, until);
+        cut(&mut sim.world, informed, &[victim], until);
+        cut(&mut sim.world, informed, &stale_nodes, until);
     }
     sim.wait("the resumed machine to stop", |sim| !sim.world.machines[victim.index()].is_resumed)?;
     finish_everything(sim, back_at + slowest + DEADLINE)?;
     check_outputs(&sim.history, sim.world.scenario.load.cells)
 }
 
-/// Makes the cluster whole, chooses the machine and cuts off the laggards, if it can spare any.
+/// Makes the cluster whole, chooses the machine and cuts off the stale nodes, if it can spare any.
 fn prepare(sim: &mut Simulation) -> Result<Option<(NodeId, Vec<NodeId>)>, Violation> {
     bring_everything_back(sim)?;
     let mut random = Random::new(sim.world.scenario.seed, "snapshot");
@@ -77,18 +77,18 @@ fn prepare(sim: &mut Simulation) -> Result<Option<(NodeId, Vec<NodeId>)>, Violat
     random.shuffle(&mut nodes);
     let leader = sim.world.leader().filter(|_| !random.one_in(3));
     nodes.sort_by_key(|&node| Some(node) != leader);
-    let laggards = if random.one_in(3) { random.usize(..=minority) } else { minority };
-    let laggards = nodes[1..][..laggards].to_vec();
-    for node in others_than(&sim.world, &laggards) {
-        cut(&mut sim.world, node, &laggards, FOR_GOOD);
+    let stale_nodes = if random.one_in(3) { random.usize(..=minority) } else { minority };
+    let stale_nodes = nodes[1..][..stale_nodes].to_vec();
+    for node in others_than(&sim.world, &stale_nodes) {
+        cut(&mut sim.world, node, &stale_nodes, FOR_GOOD);
     }
     // In half of the runs they are behind the machine already.
     sim.run_for(if random.bool() { random.up_to(seconds(3)) } else { Duration::ZERO })?;
-    Ok((minority > 0).then_some((nodes[0], laggards)))
+    Ok((minority > 0).then_some((nodes[0], stale_nodes)))
 }
 
-fn others_than(world: &World, laggards: &[NodeId]) -> Vec<NodeId> {
-    world.members.all().into_iter().filter(|node| !laggards.contains(node)).collect()
+fn others_than(world: &World, stale_nodes: &[NodeId]) -> Vec<NodeId> {
+    world.members.all().into_iter().filter(|node| !stale_nodes.contains(node)).collect()
 }
 
 fn cut(world: &mut World, node: NodeId, peers: &[NodeId], until: Duration) {

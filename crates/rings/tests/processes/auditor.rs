@@ -9,7 +9,7 @@ use tidewater_workload::oracle::{Graph, Rings};
 
 use crate::cluster::block_on;
 
-pub struct Witness {
+pub struct Auditor {
     client: Client,
     announcements: Announcements,
     epoch: u64,
@@ -19,7 +19,7 @@ pub struct Witness {
     folded: BTreeMap<u64, u64>,
 }
 
-impl Witness {
+impl Auditor {
     pub fn new(client: &Client) -> Self {
         let announcements = block_on(async { client.announcements(Some(0)) });
         let (graph, rings, folded) = Default::default();

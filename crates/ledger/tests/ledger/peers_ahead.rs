@@ -1,5 +1,5 @@
 //! An entry commits just before a power cut, so that no disk says that it did. Then one of the nodes
-//! that had it goes back in time, and the others that have it are its only witnesses.
+//! that had it goes back in time, and the others that have it are its only peers ahead.
 
 use tidewater_ledger::*;
 use tidewater_progress::Epoch;
@@ -17,9 +17,9 @@ fn twins<const N: usize>(seed: u64) -> (World, World, [usize; N]) {
     (world, snapshot, nodes)
 }
 
-/// Commits a batch without the laggards, and cuts everyone's power at the acknowledgement.
-fn commit_and_cut_the_power(world: &mut World, leader: usize, laggards: &[usize]) {
-    world.isolate(laggards);
+/// Commits a batch without the stale nodes, and cuts everyone's power at the acknowledgement.
+fn commit_and_cut_the_power(world: &mut World, leader: usize, stale_nodes: &[usize]) {
+    world.isolate(stale_nodes);
     assert_eq!(world.submit(leader, batch(1, None)), acknowledged(0));
     cut_the_power(world);
 }
@@ -34,59 +34,65 @@ fn cut(world: &mut World, one: usize, others: &[usize]) {
     world.cuts.extend(others.iter().flat_map(|&other| [(one, other), (other, one)]));
 }
 
-/// Does what a server does when `witness` connects to `node`.
-fn testify(world: &mut World, witness: usize, node: usize) {
-    world.connect(node, witness, world.hello(witness, node), false);
+/// Does what a server does when `informed` connects to `node`.
+fn send_summary(world: &mut World, informed: usize, node: usize) {
+    world.connect(node, informed, world.hello(informed, node), false);
     if world.machines[node].stopped.take().is_some() {
         world.replace_disk(node, MemoryDisk::default());
     }
 }
 
 /// Brings the victim back as it was, either running or with just its disk.
-fn go_back(world: &mut World, mut snapshot: World, victim: usize, witnesses: &[usize], runs: bool) {
+fn go_back(
+    world: &mut World,
+    mut snapshot: World,
+    victim: usize,
+    informed_nodes: &[usize],
+    runs: bool,
+) {
     world.restore_machine(victim, snapshot.machines.swap_remove(victim));
     match runs {
-        true => witnesses.iter().for_each(|&witness| testify(world, witness, victim)),
+        true => informed_nodes.iter().for_each(|&informed| send_summary(world, informed, victim)),
         false => world.start(victim),
     }
     // That has it polled.
     world.ask(victim, Ledger::catch_up);
 }
 
-/// Heals the network, and gives the number of batches and the open epoch that `witness` ends with.
-fn what_is_kept(mut world: World, witness: usize) -> (usize, Epoch) {
+/// Heals the network, and gives the number of batches and the open epoch that `informed` ends with.
+fn what_is_kept(mut world: World, informed: usize) -> (usize, Epoch) {
     world.cuts.clear();
     world.run_for(seconds(10));
-    assert_eq!(world.machines[witness].stopped, None);
-    (world.read_everything(witness).len(), world.ledger(witness).state().open_epoch())
+    assert_eq!(world.machines[informed].stopped, None);
+    (world.read_everything(informed).len(), world.ledger(informed).state().open_epoch())
 }
 
 #[test]
 fn a_resumed_follower_does_not_vote_away_an_entry_that_nobody_knows_to_have_committed() {
     for seed in 0..20 {
-        let (mut world, snapshot, [keeper, victim, laggard]) = twins(seed);
-        commit_and_cut_the_power(&mut world, keeper, &[laggard]);
-        cut(&mut world, keeper, &[laggard]);
-        [keeper, laggard].into_iter().for_each(|node| world.start(node));
-        go_back(&mut world, snapshot, victim, &[keeper], true);
+        let (mut world, snapshot, [holder, victim, stale]) = twins(seed);
+        commit_and_cut_the_power(&mut world, holder, &[stale]);
+        cut(&mut world, holder, &[stale]);
+        [holder, stale].into_iter().for_each(|node| world.start(node));
+        go_back(&mut world, snapshot, victim, &[holder], true);
         world.run_for(seconds(20));
-        assert_eq!(what_is_kept(world, keeper), (1, Epoch(0)));
+        assert_eq!(what_is_kept(world, holder), (1, Epoch(0)));
     }
 }
 
-/// It fills the forgotten places again, so its log soon looks better than the witness's.
+/// It fills the forgotten places again, so its log soon looks better than the peer ahead's.
 #[test]
 fn a_resumed_leader_does_not_pass_off_its_new_entries_for_those_that_it_forgot() {
-    for (seed, witness_comes_at) in (0..21).zip([0, 1, 14].into_iter().cycle()) {
-        let (mut world, mut snapshot, [victim, keeper, laggard]) = twins(seed);
-        commit_and_cut_the_power(&mut world, victim, &[laggard]);
-        [keeper, laggard].into_iter().for_each(|node| world.start(node));
+    for (seed, informed_comes_at) in (0..21).zip([0, 1, 14].into_iter().cycle()) {
+        let (mut world, mut snapshot, [victim, holder, stale]) = twins(seed);
+        commit_and_cut_the_power(&mut world, victim, &[stale]);
+        [holder, stale].into_iter().for_each(|node| world.start(node));
         // The transport lets nothing out until it has left office.
         world.isolate(&[victim]);
         world.restore_machine(victim, snapshot.machines.swap_remove(victim));
         for moment in 0..15 {
-            if moment == witness_comes_at {
-                testify(&mut world, keeper, victim);
+            if moment == informed_comes_at {
+                send_summary(&mut world, holder, victim);
             }
             if world.machines[victim].ledger.is_some() {
                 world.ask(victim, |ledger, now| match moment {
@@ -96,48 +102,48 @@ fn a_resumed_leader_does_not_pass_off_its_new_entries_for_those_that_it_forgot()
             }
             world.run_for(millis(100));
         }
-        assert_eq!(what_is_kept(world, keeper), (1, Epoch(0)));
+        assert_eq!(what_is_kept(world, holder), (1, Epoch(0)));
     }
 }
 
 /// Only the leader has failed. After its restart nothing in its memory says that it ever led, and its
-/// log is no worse than any, so the laggard would elect it. A large cluster's roll call goes through relays,
-/// so the keeper may answer it without connecting.
+/// log is no worse than any, so the stale node would elect it. A large cluster's probing goes through relays,
+/// so the holder may answer it without connecting.
 #[test]
 fn a_resumed_leader_that_is_restarted_is_not_elected_for_its_false_entries() {
     for (seed, connects) in (0..20).zip([true, false].into_iter().cycle()) {
-        let (mut world, mut snapshot, nodes @ [victim, keeper, laggard]) = twins(seed);
-        commit_and_cut_the_power(&mut world, victim, &[laggard]);
+        let (mut world, mut snapshot, nodes @ [victim, holder, stale]) = twins(seed);
+        commit_and_cut_the_power(&mut world, victim, &[stale]);
         world.restore_machine(victim, snapshot.machines.swap_remove(victim));
         write_false_entries(&mut world, victim, 1 + seed / 2 % 2);
         cut_the_power(&mut world);
         nodes.into_iter().for_each(|node| world.start(node));
-        testify(&mut world, victim, laggard);
-        testify(&mut world, victim, keeper);
-        testify(&mut world, keeper, laggard);
+        send_summary(&mut world, victim, stale);
+        send_summary(&mut world, victim, holder);
+        send_summary(&mut world, holder, stale);
         if connects {
-            testify(&mut world, keeper, victim);
+            send_summary(&mut world, holder, victim);
         }
         world.run_for(seconds(10));
-        assert_eq!(what_is_kept(world, keeper), (1, Epoch(0)));
+        assert_eq!(what_is_kept(world, holder), (1, Epoch(0)));
     }
 }
 
-/// The keeper and the laggard are a sound majority, and only the laggard can tell the leader.
+/// The holder and the stale node are a sound majority, and only the stale node can tell the leader.
 #[test]
 fn a_restarted_leaders_false_entries_are_refused_by_a_voter_that_has_heard_the_keeper() {
     for (seed, false_entries) in (0..40).zip([1, 2].into_iter().cycle()) {
-        let (mut world, mut snapshot, nodes @ [victim, keeper, laggard]) = twins(seed);
-        commit_and_cut_the_power(&mut world, victim, &[laggard]);
+        let (mut world, mut snapshot, nodes @ [victim, holder, stale]) = twins(seed);
+        commit_and_cut_the_power(&mut world, victim, &[stale]);
         world.restore_machine(victim, snapshot.machines.swap_remove(victim));
         write_false_entries(&mut world, victim, false_entries);
         cut_the_power(&mut world);
-        cut(&mut world, victim, &[keeper]);
+        cut(&mut world, victim, &[holder]);
         nodes.into_iter().for_each(|node| world.start(node));
         world.run_until("a leader", |world| {
-            world.ledger(laggard).availability() == Availability::Ready
+            world.ledger(stale).availability() == Availability::Ready
         });
-        assert_eq!(what_is_kept(world, keeper), (1, Epoch(0)));
+        assert_eq!(what_is_kept(world, holder), (1, Epoch(0)));
     }
 }
 
@@ -145,17 +151,17 @@ fn a_restarted_leaders_false_entries_are_refused_by_a_voter_that_has_heard_the_k
 #[test]
 fn a_restarted_leaders_false_entries_are_not_borrowed_by_a_node_that_has_heard_a_keeper() {
     for seed in 0..10 {
-        let (mut world, mut snapshot, [victim, laggard, dead, keepers @ ..]) = twins::<5>(seed);
-        world.isolate(&[laggard, dead]);
+        let (mut world, mut snapshot, [victim, stale, dead, keepers @ ..]) = twins::<5>(seed);
+        world.isolate(&[stale, dead]);
         assert_eq!(world.close(victim, 0), Ok(Reply::Done));
         cut_the_power(&mut world);
         world.restore_machine(victim, snapshot.machines.swap_remove(victim));
         write_false_entries(&mut world, victim, 2);
         cut_the_power(&mut world);
         cut(&mut world, victim, &keepers);
-        keepers.into_iter().chain([victim, laggard]).for_each(|node| world.start(node));
+        keepers.into_iter().chain([victim, stale]).for_each(|node| world.start(node));
         world.run_until("a leader", |world| {
-            world.ledger(laggard).availability() == Availability::Ready
+            world.ledger(stale).availability() == Availability::Ready
         });
         assert_eq!(what_is_kept(world, keepers[0]).1, Epoch(1));
     }
@@ -165,8 +171,8 @@ fn a_restarted_leaders_false_entries_are_not_borrowed_by_a_node_that_has_heard_a
 #[test]
 fn a_node_that_took_false_entries_from_a_resumed_leader_is_not_elected_for_them() {
     for (seed, reconnects) in (0..20).zip([false, true].into_iter().cycle()) {
-        let (mut world, mut snapshot, [victim, frozen, laggard, keepers @ ..]) = twins::<5>(seed);
-        world.isolate(&[frozen, laggard]);
+        let (mut world, mut snapshot, [victim, frozen, stale, keepers @ ..]) = twins::<5>(seed);
+        world.isolate(&[frozen, stale]);
         assert_eq!(world.close(victim, 0), Ok(Reply::Done));
         world.run_for(millis(10));
         world.cuts.clear();
@@ -177,43 +183,43 @@ fn a_node_that_took_false_entries_from_a_resumed_leader_is_not_elected_for_them(
         world.ask(victim, |ledger, now| ledger.close(Epoch(0), None, now));
         world.run_for(millis(10));
         world.kill(victim);
-        for node in keepers.into_iter().chain([laggard]).filter(|_| reconnects) {
-            testify(&mut world, frozen, node);
+        for node in keepers.into_iter().chain([stale]).filter(|_| reconnects) {
+            send_summary(&mut world, frozen, node);
         }
         assert_eq!(what_is_kept(world, keepers[0]).1, Epoch(1));
     }
 }
 
 #[test]
-fn a_witness_that_cannot_win_is_waited_for_as_long_as_it_answers() {
+fn a_peer_ahead_that_cannot_win_is_waited_for_as_long_as_it_answers() {
     for (seed, runs) in (0..10).zip([false, true].into_iter().cycle()) {
-        let (mut world, snapshot, [leader, keeper, victim, laggards @ ..]) = twins::<5>(seed);
-        world.isolate(&laggards);
+        let (mut world, snapshot, [leader, holder, victim, stale_nodes @ ..]) = twins::<5>(seed);
+        world.isolate(&stale_nodes);
         assert_eq!(world.close(leader, 0), Ok(Reply::Done));
         cut_the_power(&mut world);
-        cut(&mut world, keeper, &laggards);
-        laggards.into_iter().chain([keeper]).for_each(|node| world.start(node));
-        go_back(&mut world, snapshot, victim, &[keeper], runs);
+        cut(&mut world, holder, &stale_nodes);
+        stale_nodes.into_iter().chain([holder]).for_each(|node| world.start(node));
+        go_back(&mut world, snapshot, victim, &[holder], runs);
         world.run_for(seconds(60));
-        assert_eq!(what_is_kept(world, keeper).1, Epoch(1));
+        assert_eq!(what_is_kept(world, holder).1, Epoch(1));
     }
 }
 
 /// It reaches just one node, whose vote the rest need. If its log is trimmed, it lends a snapshot first.
 #[test]
-fn a_witness_that_cannot_win_lends_its_log_and_a_sound_majority_carries_on() {
+fn a_peer_ahead_that_cannot_win_has_its_log_fetched_and_a_sound_majority_carries_on() {
     for (seed, snapshot_every) in (0..20).zip([4096, 4].into_iter().cycle()) {
         let mut world = World::with(5, seed, |config| config.snapshot_every = snapshot_every);
-        let [witness, _dead, holder, bridge, laggard] = world.leader_first().try_into().unwrap();
-        world.isolate(&[bridge, laggard]);
-        (0..40).for_each(|epoch| assert_eq!(world.close(witness, epoch), Ok(Reply::Done)));
-        write_alone(&mut world, witness);
+        let [informed, _dead, holder, bridge, stale] = world.leader_first().try_into().unwrap();
+        world.isolate(&[bridge, stale]);
+        (0..40).for_each(|epoch| assert_eq!(world.close(informed, epoch), Ok(Reply::Done)));
+        write_alone(&mut world, informed);
         cut_the_power(&mut world);
-        cut(&mut world, witness, &[holder, laggard]);
-        [witness, holder, bridge, laggard].into_iter().for_each(|node| world.start(node));
+        cut(&mut world, informed, &[holder, stale]);
+        [informed, holder, bridge, stale].into_iter().for_each(|node| world.start(node));
         world.run_for(seconds(15));
-        assert_eq!(world.ledger(laggard).state().open_epoch(), Epoch(40));
-        assert_eq!(world.close(laggard, 40), Ok(Reply::Done));
+        assert_eq!(world.ledger(stale).state().open_epoch(), Epoch(40));
+        assert_eq!(world.close(stale, 40), Ok(Reply::Done));
     }
 }
 
@@ -221,20 +227,20 @@ fn a_witness_that_cannot_win_lends_its_log_and_a_sound_majority_carries_on() {
 #[test]
 fn when_the_best_log_dies_the_next_best_is_still_insisted_on() {
     for (seed, runs) in (0..20).zip([false, true].into_iter().cycle()) {
-        let (mut world, snapshot, [leader, keeper, victim, laggards @ ..]) = twins::<5>(seed);
-        world.isolate(&laggards);
+        let (mut world, snapshot, [leader, holder, victim, stale_nodes @ ..]) = twins::<5>(seed);
+        world.isolate(&stale_nodes);
         let asked = world.ask(leader, |ledger, now| ledger.close(Epoch(0), None, now));
         // Another entry follows that one into the leader's log, and gets no further.
-        world.cuts.extend([(leader, keeper), (leader, victim)]);
+        world.cuts.extend([(leader, holder), (leader, victim)]);
         world.ask(leader, |ledger, now| ledger.close(Epoch(0), None, now));
         assert_eq!(world.await_answer(asked), Ok(Reply::Done));
         cut_the_power(&mut world);
-        laggards.into_iter().chain([leader, keeper]).for_each(|node| world.start(node));
-        go_back(&mut world, snapshot, victim, &[leader, keeper], runs);
+        stale_nodes.into_iter().chain([leader, holder]).for_each(|node| world.start(node));
+        go_back(&mut world, snapshot, victim, &[leader, holder], runs);
         world.run_for(millis(30));
         world.kill(leader);
         world.run_for(seconds(20));
-        assert_eq!(what_is_kept(world, keeper).1, Epoch(1));
+        assert_eq!(what_is_kept(world, holder).1, Epoch(1));
     }
 }
 
@@ -264,14 +270,14 @@ fn failover(mut world: World, fail: impl FnOnce(&mut World, usize)) -> std::time
 }
 
 #[test]
-fn a_witness_that_dies_or_whose_disk_hangs_holds_up_a_sound_majority_only_briefly() {
+fn a_peer_ahead_that_dies_or_whose_disk_hangs_holds_up_a_sound_majority_only_briefly() {
     for (seed, dies) in (0..10).zip([false, true].into_iter().cycle()) {
         let (world, _, [_, followers @ ..]) = twins::<3>(seed);
         let took = failover(world, |world, leader| {
             world.machines[leader].log_fails = Some(DiskError::Full);
             write_alone(world, leader);
             world.run_for(millis(500));
-            followers.into_iter().for_each(|node| testify(world, leader, node));
+            followers.into_iter().for_each(|node| send_summary(world, leader, node));
             match dies {
                 true => world.kill(leader),
                 // It hears and answers, but only once it has left office.
@@ -292,7 +298,7 @@ fn what_was_said_at_earlier_connections_does_not_slow_a_failover() {
         for world in [&mut told, &mut untold] {
             world.ask(leader, Ledger::catch_up);
         }
-        followers.into_iter().for_each(|node| testify(&mut told, leader, node));
+        followers.into_iter().for_each(|node| send_summary(&mut told, leader, node));
         let [told, untold] = [told, untold].map(|world| {
             failover(world, |world, leader| {
                 world.run_for(millis(5));
@@ -306,25 +312,25 @@ fn what_was_said_at_earlier_connections_does_not_slow_a_failover() {
 
 /// Its one link is up for a second, or half, in every four: enough to answer, but not to lend.
 #[test]
-fn a_witness_that_answers_now_and_then_does_not_stall_a_sound_majority() {
+fn a_peer_ahead_that_answers_now_and_then_does_not_stall_a_sound_majority() {
     let mut stalled = Vec::new();
     for (seed, up) in [4, 2].into_iter().flat_map(|up| (0..16).map(move |seed| (seed, up))) {
         let mut world = World::with(5, seed, |_| {});
-        let [witness, _dead, holder, bridge, laggard] = world.leader_first().try_into().unwrap();
-        write_alone(&mut world, witness);
+        let [informed, _dead, holder, bridge, stale] = world.leader_first().try_into().unwrap();
+        write_alone(&mut world, informed);
         cut_the_power(&mut world);
-        cut(&mut world, witness, &[holder, laggard]);
-        [witness, holder, bridge, laggard].into_iter().for_each(|node| world.start(node));
+        cut(&mut world, informed, &[holder, stale]);
+        [informed, holder, bridge, stale].into_iter().for_each(|node| world.start(node));
         world.run_for(millis(500));
         for tick in 0..240 {
             world.cuts.clear();
-            cut(&mut world, witness, &[holder, laggard]);
+            cut(&mut world, informed, &[holder, stale]);
             if (tick + seed) % 16 >= up {
-                cut(&mut world, witness, &[bridge]);
+                cut(&mut world, informed, &[bridge]);
             }
             world.run_for(millis(250));
         }
-        if world.ledger(laggard).leader().is_none() {
+        if world.ledger(stale).leader().is_none() {
             stalled.push((seed, up));
         }
     }
