@@ -8,7 +8,7 @@
 //! Relays carry only first attempts. Whatever is resent is addressed to the node itself and is
 //! answered likewise, so a dead or cut-off relay costs time and nothing else.
 //!
-//! On a sparse [`Grid`](crate::Grid) the groups are its columns, and the relays are the origin's
+//! On a sparse [`Grid`] the groups are its columns, and the relays are the origin's
 //! row. Otherwise nodes are grouped by their ids modulo a power of two. Two or four replicas divide
 //! the nodes in the same way, so a paused relay holds up only the replica that it is holding up
 //! already.
