@@ -49,6 +49,13 @@ restart or of a frozen peer.
 then takes a snapshot of one machine, by playing the seed a second time, and puts it back in the worst way that the
 promises allow: the peers that cannot tell are the first that it reaches.
 
+| Build | Seeds | Failed |
+|---|--:|--:|
+| As shipped, on fresh seeds | 1,000 | 0 |
+| `--plant open-without-proof` | 200 | 127 |
+| `--plant queue-outlives-office --machines 7 --workers 4` | 150 | 4 |
+| The same seeds without the bug | 150 | 0 |
+
 The first runs found three things.
 
 - **An idle leader was resumed and never noticed** (seed 195). A stamp was the time of sending. The simulator's timers
@@ -83,3 +90,18 @@ The cure uses a rule that we had. A log that a voter has refused for its hash is
 process that opens a connection without proof now treats its own log so, if that ends in entries which it wrote in this
 run and has not committed. No client was told of those. After a restart it cannot know that, so there the rule does not
 apply.
+
+We ran that fault five times in all, on a 32-core host that other work held at load averages of 40 to 400. The machines
+are emulated, so the times mean little.
+
+| Build | Restores | What the checker reported |
+|---|--:|---|
+| After the move, with debug assertions | 9 | Every resumed node stopped, and nothing was lost. But recoveries took over 30 s, and the last ones did not finish. We put that down to the host, and have not proved it. |
+| Before the move, seed 343992 | 6 | The second node that stopped, and one old answer (below) |
+| After the move, the same seed | 2 | The second node that stopped |
+| With the cure, the same seed | 0 | The machines took 45 s to boot, and `form` timed out before any fault. |
+| The same again | 10 | Only the resumed nodes stopped, and every backlog was announced within 10 s. One old answer. |
+
+**The old answer is not cured.** A resumed node was asked for its status in the tenth of a second before it was exposed,
+and named an earlier latest epoch than it had before. It cannot know better until it has heard from a peer, so only a
+round trip for every such read would prevent it. The documents now list it as a limit, and the checker still reports it.

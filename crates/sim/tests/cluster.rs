@@ -385,7 +385,9 @@ mod planted {
 
     #[test]
     fn a_resumed_leaders_queue_that_outlives_its_office_is_caught() {
-        let arguments = Arguments { resume: true, ..Arguments::default() };
+        // It shows only where the leader and its laggards are a minority, which takes room.
+        let options = Options { machines: Some(7), workers: Some(4), ..Options::default() };
+        let arguments = Arguments { options, resume: true, ..Arguments::default() };
         let misleads = |seed| {
             let violation = run(arguments.scenario(seed, Some(Bug::QueueOutlivesOffice))).violation;
             violation.is_some_and(|it| it.to_string().contains("has replaced an entry"))
