@@ -69,6 +69,8 @@ transport's part in the handshake.
 | The log's file, less the tree's | −145 |
 | **After, without the 300 that flow control added meanwhile** | **9,185** |
 
+A later [fix](one-handshake.md#on-real-virtual-machines) added about 20 more.
+
 We had guessed that the crate was long because it said things twice. It is long because it has many rules, and the table
 above shows that each has a case that only it covers. A struct that every file can reach into is also the shortest way
 to write them: a part that hides its data needs accessors, and arguments for what it used to take for itself.
