@@ -53,7 +53,7 @@ which we have not measured. Nor have we timed the replacing of a file that holds
 
 ## What changed in the tests
 
-Nine tests knew the tree's files. Since the file can be read without being opened for writing, their successors flip
+Eight tests knew the tree's files. Since the file can be read without being opened for writing, their successors flip
 every byte of the records and slots in turn, and cut and zero the file from every place, where the old ones tried 24
 places. A new one tears the record and the slot in all nine ways, three times over on one file. The black-box checker
 used to excuse a node that carried on after harm to an outdated list of tables. It now excuses none. Three rounds of its
