@@ -48,6 +48,18 @@ message waits behind at most 100 ms of bulk. Times are simulated, and an undistu
 At 25 Mbit/s with one replica, the old rules also started a needless generation. The "after" column includes the
 ledger's new flow control. With the budget alone, the worst epoch at 100 Mbit/s was already within 300 ms.
 
+With nothing capped, we timed the commit that brought the budget against the one before it, alternately, on one machine
+that was busy with other work. That was
+`scripts/shaped-load.py --nodes 8 --replicas 2 -- --shape identity --scale 0.02`, and every answer was checked. Only the
+load's own checkpoint fell in these runs, so they say nothing of background saves.
+
+| | Before | After |
+|---|--:|--:|
+| Loading and saving, median of six, s | 3.9 | 4.0 |
+| The same, in three earlier runs of 50 epochs, s | 10.6, 5.9, 6.2 | 8.4, 7.9, 7.7 |
+| Latency in those, p50, ms | 14, 15, 17 | 14, 14, 25 |
+| The worst epoch, ms | 38, 20, 56 | 26, 25, 49 |
+
 ## What we got wrong
 
 **We first kept the measured speed for a whole generation.** The first checkpoint after the links were capped then began

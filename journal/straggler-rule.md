@@ -92,6 +92,10 @@ over 300. With `--starved`, a machine that claims to lose 70% of its processor t
 delay one process's packets. Stopping one of eight real processes for 180 ms in every 200 left most epochs on time, and
 neither the old rules nor the new relieved it.
 
+On one overloaded machine, 32 real processes in two replicas loaded a graph and ran 40 epochs with no needless
+generation, twice, though one run had an epoch of 2.7 s that we did not explain. The old program had no needless
+generation either, so that shows nothing about the cascade.
+
 Under a load that never lets up, no straggler is relieved. A node whose link is too slow for its own producers' input
 passes for such a load.
 
