@@ -156,11 +156,14 @@ fn short_of_network_disk_or_processor_time_the_cluster_is_slower_and_nothing_wor
 #[test]
 fn seeds_that_once_failed_with_finite_resources_pass() {
     let arguments = Arguments { overload: true, edition: Some(8), ..Arguments::default() };
-    [0, 13, 65, 76, 209, 366, 482, 592, 704, 732, 790, 1255, 10_344, 20_491].par_iter().for_each(
-        |&seed| {
-            assert_eq!(run(arguments.scenario(seed, None)).violation, None, "seed {seed}");
-        },
-    );
+    [
+        0, 13, 40, 65, 76, 209, 366, 482, 592, 704, 732, 790, 1255, 1624, 1672, 10_344, 20_491,
+        50_302,
+    ]
+    .par_iter()
+    .for_each(|&seed| {
+        assert_eq!(run(arguments.scenario(seed, None)).violation, None, "seed {seed}");
+    });
 }
 
 #[test]

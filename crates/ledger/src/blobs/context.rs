@@ -30,6 +30,12 @@ impl Context<'_> {
         self.config.max_pending_bytes / 8
     }
 
+    /// Whether a holder could not take a fragment of this size from every node at once, beside
+    /// their windows.
+    pub(super) fn is_large(&self, fragment_bytes: usize) -> bool {
+        fragment_bytes > 2 * self.window_bytes() / self.config.nodes as usize
+    }
+
     /// The longest gap between two probes of one peer. All nodes may be probing all others.
     pub(super) fn longest_probe_interval(&self) -> Duration {
         self.config.election_timeout.max(PROBE_INTERVAL_PER_NODE * self.config.nodes)

@@ -12,6 +12,14 @@ pub(crate) enum FragmentMessage {
         urgency: Urgency,
         fragment: Bytes,
     },
+    /// "Have you room for a fragment of this size?" A large one is not sent until it is invited.
+    Offer {
+        blob: BlobId,
+        bytes: u64,
+    },
+    Invite {
+        blob: BlobId,
+    },
     /// The fragment is synced.
     Stored {
         blob: BlobId,
@@ -115,6 +123,7 @@ impl FragmentMessage {
         matches!(
             self,
             Stored { .. }
+                | Invite { .. }
                 | Refused { .. }
                 | StoreLost { .. }
                 | Fetched { .. }

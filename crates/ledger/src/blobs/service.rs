@@ -101,6 +101,8 @@ impl Blobs {
         }
         match message {
             Store { blob, urgency, fragment } => store.store(blob, fragment, urgency, context),
+            Offer { blob, bytes } => store.offered(blob, bytes as usize, context),
+            Invite { blob } => writer.invited(from, blob),
             Stored { blob, incarnation } => writer.stored(from, blob, incarnation, context),
             Refused { blob, why } => writer.refused((from, blob), why, peers, context),
             StoreProbe { serial, urgency, blobs } => {
@@ -226,6 +228,7 @@ impl Blobs {
         // Unread payloads borrow the room that batches which are being stored have left free.
         self.cache
             .trim(context.config.max_pending_bytes.saturating_sub(self.writer.pending_bytes()));
+        self.store.invite(context);
         self.store.sweep(context);
         self.store.check_doubted(context);
         self.scrub.advance(&mut self.store, context);

@@ -42,11 +42,13 @@ impl Cache {
         self.oldest_first.push_back(blob);
     }
 
-    /// Drops the oldest payloads that do not fit. One that is unread has `borrowed` more bytes.
+    /// Drops the oldest payloads that do not fit. One that is unread has `borrowed` more bytes, and
+    /// fits whatever its size, as it did while it was being stored.
     pub fn trim(&mut self, borrowed: usize) {
         while let Some(&oldest) = self.oldest_first.front() {
-            let is_unread = self.entries.get(&oldest).is_some_and(|entry| !entry.is_read);
-            let limit = self.max_bytes + if is_unread { borrowed } else { 0 };
+            let unread = self.entries.get(&oldest).filter(|entry| !entry.is_read);
+            let limit =
+                self.max_bytes + unread.map_or(0, |entry| borrowed.max(entry.payload.len()));
             if self.bytes <= limit && self.oldest_first.len() <= MAX_BLOBS {
                 break;
             }

@@ -10,6 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::checks::Checks;
+use super::invitations::Invitations;
 use crate::blobs::context::Context;
 use crate::blobs::message::{DiskWaits, FetchId, FragmentMessage, Refusal};
 use crate::blobs::task::{Task, Work};
@@ -73,6 +74,7 @@ pub(in crate::blobs) struct FragmentStore {
     requests: BTreeMap<DiskId, Vec<BlobId>>,
     /// The bytes of the fragments that are waiting to be written.
     unwritten_bytes: usize,
+    invitations: Invitations,
     writes: Outstanding,
     reads: Outstanding,
     swept_at: u64,
@@ -245,12 +247,25 @@ impl FragmentStore {
         urgency: Urgency,
         context: &mut Context,
     ) {
-        if self.should_take(blob, context) {
+        let is_invited = self.invitations.arrived(blob);
+        if self.should_take(blob, context) && (is_invited || self.has_room(fragment.len(), context))
+        {
             self.put(blob, fragment, urgency, false, context);
             if planted!(context.config, AckBeforeSync) {
                 confirm(blob, context);
             }
         }
+    }
+
+    pub fn offered(&mut self, blob: BlobId, bytes: usize, context: &mut Context) {
+        if self.should_take(blob, context) {
+            self.invitations.offered(blob, bytes, context);
+        }
+    }
+
+    /// Invites the large fragments that there is room for.
+    pub fn invite(&mut self, context: &mut Context) {
+        self.invitations.advance(context);
     }
 
     /// Answers a writer's probe with the fragments that this node lacks, and would take.
@@ -261,7 +276,7 @@ impl FragmentStore {
         (serial, urgency): (u64, Urgency),
         context: &mut Context,
     ) {
-        blobs.retain(|&blob| self.should_take(blob, context));
+        blobs.retain(|&blob| self.should_take(blob, context) && self.has_room(0, context));
         if !blobs.is_empty() {
             context.out.send(from, FragmentMessage::StoreLost { serial, urgency, blobs });
         }
@@ -284,19 +299,28 @@ impl FragmentStore {
                     .out
                     .send(blob.node, FragmentMessage::Refused { blob, why: Refusal::Unwanted });
             }
-            _ => return !self.is_swamped(context),
+            _ => return true,
         }
         false
     }
 
-    /// The writers' windows usually keep the disk's queue far shorter than this. But each may exceed
-    /// its window by one fragment, and there may be a thousand of them.
-    fn is_swamped(&self, context: &Context) -> bool {
-        self.unwritten_bytes >= context.config.max_pending_bytes
+    /// Whether a fragment that was not invited fits. The writers' windows leave room for all the
+    /// small ones, unless the writers have more memory than this node.
+    fn has_room(&self, bytes: usize, context: &Context) -> bool {
+        match context.is_large(bytes) {
+            true => self.invitations.has_room(context),
+            false => {
+                self.unwritten_bytes - self.invitations.unwritten_bytes()
+                    < context.config.max_pending_bytes
+            }
+        }
     }
 
     pub fn put_rebuilt(&mut self, blob: BlobId, fragment: Bytes, context: &mut Context) {
-        if self.missing.contains(&blob) && !self.is_busy_with(blob) && !self.is_swamped(context) {
+        if self.missing.contains(&blob)
+            && !self.is_busy_with(blob)
+            && self.has_room(fragment.len(), context)
+        {
             self.put(blob, fragment, Urgency::Bulk, true, context);
         }
     }
@@ -317,6 +341,9 @@ impl FragmentStore {
         let request = DiskRequest::PutFragment { blob, bytes: fragment.clone(), urgency, reserve };
         self.requests.insert(context.out.disk(request), vec![blob]);
         self.unwritten_bytes += fragment.len();
+        if context.is_large(fragment.len()) {
+            self.invitations.begin_write(fragment.len());
+        }
         self.writes.begin(context.now);
         self.jobs.insert(blob, Job::Put { fragment, is_repair });
     }
@@ -367,6 +394,9 @@ impl FragmentStore {
             match self.jobs.remove(&blob).expect("each request has its job") {
                 Job::Put { fragment, is_repair } => {
                     self.unwritten_bytes -= fragment.len();
+                    if context.is_large(fragment.len()) {
+                        self.invitations.end_write(fragment.len());
+                    }
                     self.writes.finish(context.now);
                     self.was_put(blob, is_repair, result, context);
                 }

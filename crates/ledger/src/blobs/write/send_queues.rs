@@ -4,6 +4,8 @@
 //! bounds the queues of the network and of the holder's disk, and paces this node by the slower of
 //! the two. A fragment goes a second time only when a probe that was sent behind it finds it missing.
 //!
+//! A large fragment also waits until the holder, which all writers share, has invited it.
+//!
 //! No write waits for the slowest holders, so some fragments *trail* a write that is over. They are
 //! still delivered, since rebuilding one costs its whole blob, but only so many bytes are kept.
 
@@ -36,6 +38,22 @@ struct Fragment {
     sent_at: Duration,
     /// The serial of the first probe that travels behind it.
     first_probe: u64,
+    permission: Permission,
+}
+
+/// Whether a fragment may be sent once the window has room.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Permission {
+    /// It is large, and must be offered first.
+    Needed,
+    Asked,
+    Given,
+}
+
+impl Permission {
+    fn for_size(bytes: usize, context: &Context) -> Permission {
+        if context.is_large(bytes) { Permission::Needed } else { Permission::Given }
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -52,6 +70,10 @@ impl Fragment {
     fn weight(&self) -> usize {
         self.bytes.len() + FRAGMENT_OVERHEAD
     }
+
+    fn offer(&self, blob: BlobId) -> FragmentMessage {
+        FragmentMessage::Offer { blob, bytes: self.bytes.len() as u64 }
+    }
 }
 
 /// The fragments of one urgency for one holder, oldest first.
@@ -65,7 +87,7 @@ struct Queue {
 }
 
 impl Queue {
-    /// Takes the next fragment to send, if the window has room. One fits an empty window always.
+    /// Takes the next fragment to send or offer, if the window has room. Any fits an empty window.
     fn next(
         &mut self,
         urgency: Urgency,
@@ -75,7 +97,15 @@ impl Queue {
         if self.in_flight_bytes > context.window_bytes() / context.config.nodes as usize {
             return None;
         }
-        let (blob, fragment) = self.waiting.pop_first()?;
+        let mut first = self.waiting.first_entry()?;
+        let (blob, fragment) = match first.get().permission {
+            Permission::Needed => {
+                first.get_mut().permission = Permission::Asked;
+                return Some(first.get().offer(*first.key()));
+            }
+            Permission::Asked => return None,
+            Permission::Given => first.remove_entry(),
+        };
         let message = FragmentMessage::Store { blob, urgency, fragment: fragment.bytes.clone() };
         self.in_flight_bytes += fragment.weight();
         let fragment = Fragment { sent_at: context.now, first_probe: probes + 1, ..fragment };
@@ -90,6 +120,14 @@ impl Queue {
     fn oldest(&self) -> Option<(&BlobId, &Fragment)> {
         let firsts = [self.in_flight.first_key_value(), self.waiting.first_key_value()];
         firsts.into_iter().flatten().min_by_key(|&(blob, _)| blob)
+    }
+
+    /// The offers to repeat, so that the holder keeps their place and their room.
+    fn offers(&self, context: &Context) -> Vec<FragmentMessage> {
+        let asked =
+            self.waiting.first_key_value().filter(|(_, it)| it.permission == Permission::Asked);
+        let sent = self.in_flight.iter().filter(|(_, it)| context.is_large(it.bytes.len()));
+        sent.chain(asked).map(|(&blob, fragment)| fragment.offer(blob)).collect()
     }
 
     fn trailing_bytes(&self) -> usize {
@@ -136,11 +174,17 @@ impl SendQueues {
         for (holder, bytes) in fragments {
             let is_small = urgency == Urgency::Urgent && bytes.len() <= MAX_RELAYED_BYTES;
             let (status, queued_at, sent_at) = (Status::Awaited, context.now, context.now);
+            let permission = Permission::for_size(bytes.len(), context);
             let queue = self.queues.entry((holder, urgency)).or_default();
-            queue
-                .waiting
-                .insert(blob, Fragment { bytes, status, queued_at, sent_at, first_probe: 0 });
-            if is_small && queue.waiting.len() == 1 && is_there(holder, peers, context) {
+            queue.waiting.insert(
+                blob,
+                Fragment { bytes, status, queued_at, sent_at, first_probe: 0, permission },
+            );
+            if is_small
+                && permission == Permission::Given
+                && queue.waiting.len() == 1
+                && is_there(holder, peers, context)
+            {
                 relayed.extend(queue.next(urgency, self.probes, context).map(|it| (holder, it)));
             } else {
                 self.send(holder, peers, context);
@@ -158,6 +202,13 @@ impl SendQueues {
             {
                 context.out.send(holder, message);
             }
+        }
+    }
+
+    pub fn invited(&mut self, holder: NodeId, blob: BlobId) {
+        let both = (holder, Urgency::Urgent)..=(holder, Urgency::Bulk);
+        for (_, queue) in self.queues.range_mut(both) {
+            queue.waiting.entry(blob).and_modify(|it| it.permission = Permission::Given);
         }
     }
 
@@ -235,7 +286,9 @@ impl SendQueues {
         let slow_holders = self.queues.values().filter(|queue| queue.trailing_bytes() > 0).count();
         let most_trailing = 2 * context.window_bytes() / slow_holders.max(1);
         for (&(holder, urgency), queue) in &mut self.queues {
-            queue.trim(most_trailing);
+            // The first may be waiting for its invitation, however large it is.
+            queue
+                .trim(most_trailing.max(queue.waiting.values().next().map_or(0, Fragment::weight)));
             if !is_there(holder, peers, context)
                 || peers.is_silent(holder, context.config.request_timeout, context)
                 || queue.losses >= MAX_LOSSES
@@ -255,6 +308,7 @@ impl SendQueues {
             }
             queue.next_probe_at = context.next_probe_at(waited.max(usual));
             peers.ping(holder);
+            queue.offers(context).into_iter().for_each(|offer| context.out.send(holder, offer));
             let overdue = queue.in_flight.iter().filter(|(_, it)| context.now >= it.sent_at + late);
             let blobs: Vec<_> = overdue.map(|(&blob, _)| blob).collect();
             if !blobs.is_empty() {

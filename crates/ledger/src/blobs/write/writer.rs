@@ -284,6 +284,10 @@ impl Writer {
         self.queues.lost(holder, urgency, serial, blobs);
     }
 
+    pub fn invited(&mut self, holder: NodeId, blob: BlobId) {
+        self.queues.invited(holder, blob);
+    }
+
     /// Sends a holder whatever its latest answer has made room for.
     pub fn send_more(&mut self, holder: NodeId, peers: &Peers, context: &mut Context) {
         self.queues.send(holder, peers, context);

@@ -14,6 +14,10 @@ use crate::cluster::world::FOR_GOOD;
 pub struct Backfill {
     /// What has yet to be put in batches.
     pub backlog_bytes: u64,
+    /// The bytes of its batches that other producers have sent again, to test deduplication, and how
+    /// many of those have been answered. The cluster stores each before it finds the repeat.
+    pub repeated_bytes: u64,
+    pub answered_repeats: u64,
     /// Whether each stream keeps to one node and waits for its answer, however long that takes, as
     /// the real clients do while their node is alive.
     pub waits_for_ever: bool,

@@ -241,10 +241,7 @@ impl Clients {
         let random = &mut self.random;
         let sequence = random.choice(0..history.batches.len()).filter(|_| random.one_in(10))?;
         let sent = &history.batches[sequence];
-        // A backfill's budget has each of its batches sent once.
-        sent.outcome
-            .filter(|_| sent.bytes() == 0 || !self.backfill.waits_for_ever)
-            .map(|_| sequence)
+        sent.outcome.inspect(|_| self.backfill.repeated_bytes += sent.bytes()).map(|_| sequence)
     }
 
     fn new_batch(&mut self, history: &mut History, producer: usize) -> usize {
@@ -328,6 +325,9 @@ impl Clients {
         let load = &self.load;
         let is_closer = matches!(self.each[call.client].0, Role::Closer(..));
         let is_backfill = matches!(self.each[call.client].0, Role::Backfill(_));
+        if let (Request::Submit(sequence), false) = (request, is_backfill) {
+            self.backfill.answered_repeats += history.batches[sequence].bytes();
+        }
         let (what, rest) = match &result {
             Ok(_) if is_backfill => ("batches of a backfill", Duration::ZERO),
             Ok(Reply::Acknowledged(_)) if is_closer => ("batches sent with a vote", millis(1)),

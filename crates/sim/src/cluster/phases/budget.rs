@@ -39,6 +39,9 @@ pub struct Reading {
     pub busy: Duration,
     /// The bytes of all the batches that have been offered, each counted once.
     pub offered: u64,
+    /// The bytes of acknowledged batches that were sent again, and of those still unanswered.
+    pub repeated: u64,
+    pub unanswered_repeats: u64,
     pub acknowledged: u64,
     pub checkpoints: u64,
     pub elections: u64,
@@ -109,6 +112,8 @@ impl Budget {
         // One checkpoint may be under way beyond those that are sealed.
         let saved = (reading.checkpoints + 1) * self.plan.state_bytes;
         let in_flight = offered.min(self.plan.batch_bytes * u64::from(self.plan.streams));
+        let (stored, in_flight) =
+            (offered + reading.repeated, in_flight + reading.unanswered_repeats);
         let item = |name, spent, needed, allowance| Item { name, spent, needed, allowance };
         let reads = self.reads(offered);
         let records = offered * u64::from(self.plan.hops) * self.replicas * (1 + self.recoveries());
@@ -116,11 +121,11 @@ impl Budget {
             item(
                 "bytes of messages",
                 usage.messages,
-                (machines - 1) * self.share(offered, saved) + reads,
+                (machines - 1) * self.share(stored, saved) + reads,
                 background,
             ),
             item("bytes of records", usage.records, records, background),
-            item("bytes written", usage.written, machines * self.share(offered, saved), background),
+            item("bytes written", usage.written, machines * self.share(stored, saved), background),
             item(
                 "bytes queued",
                 reading.most_queued,

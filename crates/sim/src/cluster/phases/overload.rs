@@ -23,6 +23,10 @@ use crate::cluster::world::FOR_GOOD;
 /// The ledger's bound applies to what waits for a machine's disk, and again to what it sends.
 const QUEUES_PER_MACHINE: u64 = 2;
 
+/// A fragment of any size fits an empty window, and 16 machines have a window each. So no limit
+/// holds a queue to fewer batches than this.
+const BATCHES_PER_QUEUE: u64 = 16;
+
 /// Sends a backfill to a healthy cluster whose machines all have the same caps.
 pub fn backfill_under_shared_caps(sim: &mut Simulation, plan: &Overload) -> Verdict {
     sim.clients.wake_all(&mut sim.world);
@@ -81,7 +85,7 @@ fn take_reading(
     (began, before): &(Duration, Coverage),
     last: &Reading,
 ) -> Reading {
-    let Simulation { world, history, .. } = sim;
+    let Simulation { world, history, clients, .. } = sim;
     let busy = last.busy + world.resources().take_busiest_time();
     let (usage, queued) = (world.resources().usage(), world.resources().queued_bytes().sum());
     let count = |what| world.coverage.times(what) - before.times(what);
@@ -89,6 +93,8 @@ fn take_reading(
         elapsed: world.now() - *began,
         busy,
         offered: history.backfill().map(Sent::bytes).sum(),
+        repeated: clients.backfill.repeated_bytes,
+        unanswered_repeats: clients.backfill.repeated_bytes - clients.backfill.answered_repeats,
         acknowledged: history.backfill().filter(|it| it.epoch().is_some()).map(Sent::bytes).sum(),
         checkpoints: count("checkpoints sealed"),
         elections: count("leaders"),
@@ -109,7 +115,8 @@ fn is_backfill_announced(sim: &Simulation) -> bool {
 /// of work, but they must not let a machine's queues outgrow the bound in its configuration.
 pub fn run_under_uneven_caps(sim: &mut Simulation, plan: &Overload, time: Duration) -> Verdict {
     let (seed, end) = (sim.world.scenario.seed, sim.now() + time);
-    let bound = QUEUES_PER_MACHINE * sim.world.scenario.config.ledger.max_pending_bytes as u64;
+    let limit = sim.world.scenario.config.ledger.max_pending_bytes as u64;
+    let bound = QUEUES_PER_MACHINE * limit.max(BATCHES_PER_QUEUE * plan.batch_bytes);
     let (mut random, mut period_ends, mut most_queued) =
         (Random::new(seed, "uneven caps"), sim.now(), 0);
     sim.clients.backfill.backlog_bytes += plan.backfill_bytes;

@@ -175,12 +175,10 @@ impl Scenario {
         config.ledger.epoch_every = scenario.config.ledger.epoch_every;
         let overload = Overload::draw(seed, machines, config.replicas, overrides);
         // Backfills are small here, so in some runs the limits that they should meet are small too.
-        // The ledger's keeps the proportion to the largest batch and chunk that it ships with.
         scenario.has_small_queues = random.bool();
         if scenario.has_small_queues {
             config.max_backlog_bytes = 2 << 20;
-            config.ledger.max_pending_bytes = (16 * overload.batch_bytes as usize).max(4 << 20);
-            config.checkpoints.chunk_bytes = config.ledger.max_pending_bytes / 64;
+            config.ledger.max_pending_bytes = 4 << 20;
             config.checkpoints.every_bytes_per_node = 1 << 20;
         }
         config.checkpoints.every_epochs = random.pick(&[10, 120]);
