@@ -24,7 +24,7 @@ own moment; for how things work now, see [docs/](../docs/README.md).
 | [workers-and-threads](workers-and-threads.md) | A worker is a shard that any thread may run, not a thread. |
 | [saving-state](saving-state.md) | Cut a checkpoint by changing one number, and copy a key only when it is about to change. |
 | [pacing](pacing.md) | Gather records by machine, relay them only when that saves packets, and rest after a burst. |
-| [last-call](last-call.md) | End the early part of an epoch's input before the close, so that most of its solving is done by then. |
+| [early-cut-off](early-cut-off.md) | End the early part of an epoch's input before the close, so that most of its solving is done by then. |
 | [engine-modules](engine-modules.md) | Fail on any import cycle between modules, and keep digests and epoch 0 out of the engine's core. |
 | [exchange-flow-control](exchange-flow-control.md) | Pace records by a window, pause long work while queues are full, and never refuse what has arrived. |
 | [own-jobs](own-jobs.md) | Give a job's author operators that cannot depend on order, and a kit that names the mistake. |

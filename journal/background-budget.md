@@ -85,7 +85,7 @@ the oldest epoch waits only for that.
 
 - **The schedule** decides *whether* to save, from the length of a replay and the room on the disks. A budget for bytes
   says nothing of either.
-- **The close predictor** also times the [early cut-off](last-call.md).
+- **The close predictor** also times the [early cut-off](early-cut-off.md).
 - **The pace** of 16 MiB/s stays, as a ceiling. A budget alone would save a small state in one burst on every core at
   once.
 - **Repair** is paced inside the ledger, where its bytes are.

@@ -127,7 +127,7 @@ rest shows a trend, and on 16 machines at scale 0.25 it pointed the same way (78
 to 64 machines. Leisure does what it was meant to, for the ledger, and gives the time back in the loop.
 
 We had expected some setting to be worth a third. None was: the time was in the job's bursts, which led to
-[the last call](last-call.md).
+[the last call](early-cut-off.md).
 
 ## Three grids, not one
 

@@ -27,7 +27,7 @@ spoil them.
    so it knows when to stop without asking. And each lost account had first made an offer to its lost parent, which
    doubled the facts.
 5. **A wait to name the rings,** and all the solving, came after the close. See
-   [rings-waiting](rings-waiting.md#three-waits-to-two) and [last-call](last-call.md).
+   [rings-waiting](rings-waiting.md#three-waits-to-two) and [early-cut-off](early-cut-off.md).
 
 ## Deep losses
 

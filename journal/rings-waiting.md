@@ -64,7 +64,7 @@ can begin. After loosening, an epoch went from 5 or 6 hops to 3.
 
 ## Two passes
 
-With [a last call](last-call.md) the job runs twice in an epoch. Two things needed care.
+With [a last call](early-cut-off.md) the job runs twice in an epoch. Two things needed care.
 
 - **A worker began the late pass of one epoch while the epoch before was still at work.** It had waited for the stage
   before, as always. But times are only partially ordered, and `(5, 9)` is not before `(6, 7)`. With one pass, stage 0

@@ -174,7 +174,7 @@ also generated the load. Each column is one run, and every digest was checked an
 ![Latency by epoch on 20 machines](plots/20-machines.svg)
 
 Most of what a machine sends is checkpoints, which at this size are saved without a break. In `identity`'s slow epochs
-the time is in mending, and in a tenth of all its epochs the [early pass](last-call.md) ran well past the
+the time is in mending, and in a tenth of all its epochs the [early pass](early-cut-off.md) ran well past the
 close. We did not trace how much of that is the one machine that had half its cores. Memory is 9 and 22 GiB above
 [one machine's](#on-one-machine), and over the aim of 64 for both.
 
@@ -253,7 +253,7 @@ The aims were a p99 of 300 ms at scale 0.25, and if possible at 1, in 64 GiB. Sc
 count on it**: on another seed, one commit earlier and with the machine often waiting for its host's cores, the worst of
 70 `identity` epochs took 368 ms, and of 50 `payments` epochs 351. At `47c518e`, 100 epochs at scale 0.25 had 13 / 21 /
 23 ms for `payments` and 20 / 32 / 34 for `identity` (seeds 441 and 442). The slowest epochs in the table are the first
-three, which have no [last call](last-call.md); after them the worst took 107 and 187 ms.
+three, which have no [last call](early-cut-off.md); after them the worst took 107 and 187 ms.
 
 **`payments` misses the aim for memory** while a checkpoint is being saved, which on one machine is nearly always, and
 it was still growing when the run ended ([why](rings-state.md#where-the-memory-goes)). Memory is the node's
