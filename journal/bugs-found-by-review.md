@@ -44,7 +44,7 @@ code, it no longer showed that the test command would catch the bug. It now want
   MB. Over three million writes shaped like the ledger's, journals never passed 68 MiB, nor tables 4 MiB.
 - A leak of memory: nodes held 300 MB and more for a state of a few dozen, and crept upwards. With the allocator's huge
   pages off and its purging immediate, a node rose to about 180 MB in 3,000 epochs and stayed there for 3,000 more. See
-  [the long run](../docs/recovery.md#a-long-run).
+  [the long run](runs.md#a-long-run).
 - The order of syncs and directory syncs, `refused` against `unknown`, the engine's lock order, the cut of a checkpoint
   against a running step, and the edges of retention, before and after a restart, all held.
 

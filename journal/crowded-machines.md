@@ -27,7 +27,7 @@ The logs showed four things.
 ## What we kept
 
 **A late batch is sent to a second node.** The client used to wait 150 ms or more, for a probe to fail. Now a batch or a
-close that has waited twice the usual time, plus 10 ms, is copied ([`hedge.rs`](../crates/client/src/hedge.rs)). There
+close that has waited twice the usual time, plus 10 ms, is copied. There
 is one copy for 16 batches at most, so an overloaded cluster gets little more. We did not time this by itself.
 
 **A checkpoint may queue for 8 ms in the network, not 40.** In two runs on the 60 machines, one replica's machines had

@@ -548,6 +548,29 @@ tidewater remove-node cluster $(seq 8 15)    # at epoch 58
 **Not done:** 64 machines and more with this code, which could not be had. There is one earlier run of the job on
 [64 machines](#on-64-machines-of-4-cores-earlier).
 
+## A long run
+
+Under steady load, memory and disk level off. This is three nodes on one 32-core machine that was busy with other work,
+with short epochs, and every digest checked:
+
+```sh
+scripts/long-run.py --shape payments --scale 0.0003 --epochs 20000 --epoch-every 18ms --seed 8 > long-run.svg
+```
+
+![Memory and disk over 20,000 epochs](plots/long-run.svg)
+
+| Peak on any node, in MB, by quarter of the run | Epochs | Memory | Disk | Checkpoint |
+|---|--:|---|---|--:|
+| `payments` at 0.0003, as above | 20,000 | 411, 432, 390, 409 | 101, 123, 142, 153 | 12 |
+| `payments` at 0.001, every 70 ms, seed 7 | 8,000 | 563, 344, 348, 371 | 140, 156, 170, 187 | 38 |
+| `identity` at 0.001, every 70 ms, seed 7 | 8,000 | 400, 302, 309, 338 | 123, 129, 140, 157 | 27 |
+| `payments` at 0.0003 again, seed 9, at `5d49bb3` | 8,000 | 475, 507, 513, 517 | 80, 90, 102, 107 | 7 |
+
+The disk rises and falls on three scales: with each checkpoint, with each 32 MiB file of fragments, and with the journal
+of the ledger's log, which starts afresh at 64 MB. That last is the slow rise in every row, and the drop near epoch
+19,500, back to where the disk was at the start. Memory takes several thousand epochs to settle, so the shorter runs are
+still creeping up. At these small scales much of it is the allocator's huge pages, and not the job's state.
+
 ## The first version
 
 The first version (`1f219e0d0728c6749278b538a6f4d28292578fe8`) floods the smallest id through each ring. Later
