@@ -90,6 +90,8 @@ pub fn dataflow_within(scope: &Scope, limits: Limits) {
     let default_ring = SavedDefaultRing::new(scope);
     let answers = Answers { blocks, directory, default_ring, archive };
     answers.register(scope);
+    #[cfg(test)]
+    crate::audit::register(scope, &answers);
     let Answers { blocks, directory, default_ring, archive } = answers;
 
     let phases = scope.new_loop("phases", Limit::Unlimited);

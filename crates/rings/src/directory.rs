@@ -63,6 +63,14 @@ impl Directory<'_> {
         }
     }
 
+    /// The ranges of `account` that are in `block`, which has some.
+    pub fn ranges_in(&self, account: u64, block: BlockId) -> Vec<Range> {
+        let Some(ranges) = self.ranges.get(&account) else { return vec![Range::ALL] };
+        let highs = ranges.keys().skip(1).map(|next| next - 1).chain([u64::MAX]);
+        let own = ranges.iter().zip(highs).filter(|((_, it), _)| **it == block);
+        own.map(|((&low, _), high)| Range { low, high }).collect()
+    }
+
     /// Brings these accounts' entries into the cache, quicker than looking them up would.
     pub fn prefetch(&self, accounts: &[u64]) {
         self.blocks.prefetch(&accounts.iter().copied().map(key).collect::<SmallVec<[_; 32]>>());

@@ -40,6 +40,10 @@ pub struct Range {
 impl Range {
     pub const ALL: Self = Self { low: 0, high: u64::MAX };
 
+    pub fn contains(self, key: u64) -> bool {
+        (self.low..=self.high).contains(&key)
+    }
+
     /// The range as it is sent and logged, since nearly all are [`Self::ALL`].
     #[inline]
     pub fn unless_all(self) -> Option<Self> {

@@ -17,6 +17,8 @@
 //! | The command line | `commands` |
 
 mod apply;
+#[cfg(test)]
+mod audit;
 mod block;
 mod blocks;
 mod change;

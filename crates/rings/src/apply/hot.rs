@@ -8,6 +8,7 @@ use fastrand::Rng;
 
 use super::end::End;
 use crate::compact::Spread;
+use crate::directory::Directory;
 use crate::ids::{BlockId, key};
 use crate::map::Map;
 
@@ -48,11 +49,12 @@ impl HotAccounts {
     }
 
     /// How to cut up each hot account so that the pieces will get about equal shares of its ends.
-    pub fn spreads(&self, most: u32, random: &mut Rng) -> Vec<Spread> {
+    pub fn spreads(&self, directory: &Directory, most: u32, random: &mut Rng) -> Vec<Spread> {
         let spread = |(&(account, block), ends): (_, &Vec<End>)| {
             let cuts = (PIECES * ends.len() / most as usize).min(ends.len());
             let any_key = |_| key(ends[random.usize(..ends.len())].far);
-            Spread { account, block, boundaries: (0..cuts).map(any_key).collect() }
+            let ranges = directory.ranges_in(account, block);
+            Spread { account, block, ranges, boundaries: (0..cuts).map(any_key).collect() }
         };
         self.held_back.iter().map(spread).filter(|it| !it.boundaries.is_empty()).collect()
     }

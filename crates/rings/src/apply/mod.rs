@@ -41,7 +41,7 @@ impl Apply {
 
     /// What must be spread before the ends that this worker has held back are applied.
     pub fn spreads(&self, cx: &mut Context) -> Vec<Spread> {
-        self.hot.spreads(cx.limits.hot, cx.random)
+        self.hot.spreads(&cx.directory, cx.limits.hot, cx.random)
     }
 
     fn add_account(&mut self, account: u64, cx: &mut Context) -> BlockId {

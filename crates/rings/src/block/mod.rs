@@ -366,9 +366,14 @@ impl Block {
         bundles
     }
 
-    /// Takes an account's vertices out, having first split them at `boundaries`. Each goes as a segment
-    /// of its own.
-    pub fn ship_account(&mut self, account: u64, boundaries: &[u64]) -> Vec<(Range, Shipment)> {
+    /// Takes out an account's vertices in `ranges`, having first split them at `boundaries`. Each goes
+    /// as a segment of its own.
+    pub fn ship_account(
+        &mut self,
+        account: u64,
+        ranges: &[Range],
+        boundaries: &[u64],
+    ) -> Vec<(Range, Shipment)> {
         self.verify();
         for &key in boundaries {
             let slot = self.graph.find(Address { account, key }).expect("the directory is right");
@@ -377,6 +382,7 @@ impl Block {
             }
         }
         let mut slots = self.graph.vertices_of(account);
+        slots.retain(|&slot| ranges.iter().any(|range| range.contains(self.graph.range(slot).low)));
         slots.sort_by_key(|&slot| self.graph.label(slot));
         let same_segment = |&a: &Slot, &b: &Slot| self.graph.label(a) == self.graph.label(b);
         let by_segment: Vec<&[Slot]> = slots.chunk_by(same_segment).collect();
@@ -494,6 +500,27 @@ impl Block {
         forgotten
     }
 
+    /// Checks that each segment is connected and counted right. Returns each vertex's account, range
+    /// and ends.
+    #[cfg(test)]
+    #[expect(clippy::type_complexity, reason = "only the audit sees it")]
+    pub fn audit(&mut self) -> Vec<(u64, Range, Vec<(u64, i64)>)> {
+        let mut all = Vec::new();
+        for label in self.segments.labels() {
+            let Segment { weight, links_out, .. } = self.segments[label];
+            let slots = if weight > 0 { self.vertices_of(label) } else { Vec::new() };
+            let size = self.graph.measure(&slots);
+            assert_eq!((size.weight, size.links_out), (weight as i32, links_out as i32));
+            assert!(slots.iter().all(|&slot| self.graph.label(slot) == label));
+            all.extend(slots);
+        }
+        assert_eq!(all.len(), self.graph.len());
+        let graph = &self.graph;
+        all.iter()
+            .map(|&it| (graph.account(it), graph.range(it), graph.sums(it).collect()))
+            .collect()
+    }
+
     fn vertices_of(&mut self, label: Label) -> Vec<Slot> {
         debug_assert!(!self.segments[label].is_unverified);
         search::reach(&mut self.graph, &[self.segments[label].root])
@@ -520,13 +547,29 @@ impl BorshDeserialize for Block {
 mod tests {
     use super::*;
 
-    #[test]
-    fn a_hub_that_loses_its_links_leaves_nothing_behind() {
+    fn block_with_a_hub() -> Block {
         let settings =
             Settings { keys: borsh::from_slice(&[7; 24]).unwrap(), degree: 8, cached: 4 };
         let mut block = Block::new(settings, Epoch(0));
         block.add_account(0);
         (1..1000).for_each(|far| block.apply(0, far, 1));
+        block
+    }
+
+    #[test]
+    fn a_part_that_has_just_arrived_is_not_spread_again() {
+        let mut block = block_with_a_hub();
+        let mut shipped = block.ship_account(0, &[Range::ALL], &[]);
+        let ((own, first), (_, second)) = (shipped.remove(0), shipped.remove(0));
+        [first, second].iter().for_each(|shipment| block.receive(shipment, None, |_, _| {}));
+        let shipped = block.ship_account(0, &[own], &[own.high]);
+        assert_eq!((shipped.len(), block.vertices()), (2, 1));
+        assert!(shipped.iter().all(|(range, _)| own.contains(range.low)));
+    }
+
+    #[test]
+    fn a_hub_that_loses_its_links_leaves_nothing_behind() {
+        let mut block = block_with_a_hub();
         assert!(block.vertices() > 1000 / 8, "it is split into parts");
         (1..1000).for_each(|far| block.apply(0, far, -1));
 

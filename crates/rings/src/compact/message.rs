@@ -22,6 +22,9 @@ pub struct Request {
 pub struct Spread {
     pub account: u64,
     pub block: BlockId,
+    /// What the block had of the account as the round began. Any more has just been sent there by
+    /// another, and must stay: the owner could hear of two moves in the wrong order.
+    pub ranges: Vec<Range>,
     pub boundaries: Vec<u64>,
 }
 

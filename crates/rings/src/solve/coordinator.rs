@@ -7,7 +7,7 @@
 
 use tidewater::WorkerId;
 
-use super::message::{Group, Message, Report, Verdict};
+use super::message::{Group, HeavySets, Message, Verdict};
 use super::search::Salts;
 use super::totals::Totals;
 use crate::block::Answer;
@@ -16,7 +16,7 @@ use crate::map::Map;
 
 #[derive(Default)]
 pub struct Coordinator {
-    reports: Vec<Report>,
+    reports: Vec<HeavySets>,
     numbers: Map<SegmentId, u32>,
     sets: Vec<Set>,
     /// By number, the parent of each set. A root is its own.
@@ -43,7 +43,7 @@ pub struct Judgement {
 }
 
 impl Coordinator {
-    pub fn receive(&mut self, mut report: Report, round: u32, workers: u32) -> Judgement {
+    pub fn receive(&mut self, mut report: HeavySets, round: u32, workers: u32) -> Judgement {
         // As much as can be is done while other reports are still on their way.
         for &(id, weight) in report.groups.iter().flat_map(|group| &group.sets) {
             let root = self.root_of(id);
@@ -57,7 +57,7 @@ impl Coordinator {
             return Judgement::default();
         }
         let mut reports = std::mem::take(&mut self.reports);
-        let is_wrong = |report: &mut Report| !report.groups.iter().all(|it| self.is_united(it));
+        let is_wrong = |report: &mut HeavySets| !report.groups.iter().all(|it| self.is_united(it));
         let wrong = reports.extract_if(.., is_wrong).map(|report| Message::Itemise(report.from));
         let messages: Vec<_> = wrong.collect();
         if !messages.is_empty() {

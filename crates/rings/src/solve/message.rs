@@ -32,7 +32,7 @@ pub enum Verdict {
 
 /// What one worker tells the coordinator after a round of uniting.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub struct Report {
+pub struct HeavySets {
     pub from: WorkerId,
     /// Its heavy sets that are new, or have grown since the last report.
     pub groups: Vec<Group>,
@@ -69,7 +69,7 @@ pub enum Message {
         child: SegmentId,
         totals: Totals,
     },
-    Report(Box<Report>),
+    Sets(Box<HeavySets>),
     /// The sets in one of this worker's groups are not known to be linked, so it is to report each alone.
     Itemise(WorkerId),
     /// The coordinator's reply, and whether there will be another round of uniting.
@@ -117,7 +117,7 @@ impl Routed for Message {
     fn worker(&self, router: &Router) -> WorkerId {
         let block = match *self {
             Self::Find(_, address) => return router.worker_for(&address.account),
-            Self::Report(_) => return COORDINATOR,
+            Self::Sets(_) => return COORDINATOR,
             Self::Itemise(to) | Self::Verdicts { to, .. } => return to,
             Self::Probe(_, _, block) => block,
             Self::Unite(Name { id, .. }, _)

@@ -138,7 +138,7 @@ impl Solve {
             Message::Unite(a, b) => self.forest.unite(a, b, out),
             Message::Adjacent(own, other) => self.forest.note_adjacent(own, other),
             Message::Join { into, child, totals } => self.forest.join(into, child, &totals, out),
-            Message::Report(report) => {
+            Message::Sets(report) => {
                 let judgement = self.coordinator.receive(*report, self.round, cx.router.workers());
                 cx.digest = cx.digest.wrapping_add(judgement.digest);
                 out.extend(judgement.messages);

@@ -5,7 +5,7 @@
 
 use tidewater::WorkerId;
 
-use super::message::{Group, Message, Report};
+use super::message::{Group, HeavySets, Message};
 use super::totals::Totals;
 use crate::block::Provenance;
 use crate::ids::SegmentId;
@@ -39,14 +39,14 @@ impl Reporter {
             group.totals.add(&totals);
         }
         groups.extend(by_ring.into_values());
-        Message::Report(Box::new(Report { from, groups, edges, is_searching: self.is_searching }))
+        Message::Sets(Box::new(HeavySets { from, groups, edges, is_searching: self.is_searching }))
     }
 
     /// The same report with a group for each set, and without the edges, which the coordinator has.
     pub fn itemised(&self, from: WorkerId) -> Message {
         let groups = self.sets.iter().map(|&(set, totals, _)| alone(set, totals)).collect();
         let is_searching = self.is_searching;
-        Message::Report(Box::new(Report { from, groups, edges: Vec::new(), is_searching }))
+        Message::Sets(Box::new(HeavySets { from, groups, edges: Vec::new(), is_searching }))
     }
 }
 

@@ -1,0 +1,106 @@
+//! Checks the invariants that `docs/rings.md` relies on, in the state itself.
+//!
+//! A broken invariant gives a wrong answer only if later changes happen to lean on it. Here it is
+//! caught in the epoch that broke it.
+
+use std::collections::BTreeMap;
+
+use fastrand::Rng;
+use tidewater::{Epoch, Scope, TestCluster};
+
+use crate::change::{Change, LINKS};
+use crate::dataflow::dataflow_within;
+use crate::history::answers::Answers;
+use crate::ids::{Address, BlockId, Range, key};
+use crate::limits::Limits;
+
+/// A vertex's account and range, its block, and the far account and sum of each of its ends.
+type Vertex = (u64, Range, BlockId, Vec<(u64, i64)>);
+
+/// By account and far account, the sums that are not zero.
+type Sums = BTreeMap<(u64, u64), i64>;
+
+pub fn register(scope: &Scope, state: &Answers) {
+    let Answers { blocks, directory, .. } = state.clone();
+    scope.answer("vertices", move |_, (): ()| -> Vec<Vertex> {
+        let mut blocks = blocks.lock();
+        let ids = blocks.ids();
+        let placed = |id| move |(account, range, ends)| (account, range, id, ends);
+        ids.flat_map(|id| blocks[id].audit().into_iter().map(placed(id))).collect()
+    });
+    scope.answer("block at", move |_, address: Address| directory.lock().block_of(address));
+}
+
+/// Returns how many vertices there are.
+fn audit(run: &TestCluster, epoch: Epoch, accounts: u64, expected: &Sums) -> usize {
+    let of_worker = |worker| run.ask::<Vec<Vertex>>(worker, "vertices", epoch, &());
+    let mut vertices: Vec<Vertex> = run.workers().flat_map(of_worker).collect();
+    vertices.sort_by_key(|(account, range, ..)| (*account, range.low));
+    let block_at = |account, key| -> Option<BlockId> {
+        run.ask(run.router().worker_for(&account), "block at", epoch, &Address { account, key })
+    };
+    let mut sums = Sums::new();
+    for account in 0..accounts {
+        let mut next = Some(0);
+        for (_, range, block, ends) in vertices.iter().filter(|vertex| vertex.0 == account) {
+            assert_eq!(Some(range.low), next, "the ranges of {account} have a gap or overlap");
+            next = range.high.checked_add(1);
+            let listed = [range.low, range.high].map(|key| block_at(account, key));
+            assert_eq!(listed, [Some(*block); 2], "the directory is wrong about {account}");
+            assert!(ends.iter().all(|end| range.contains(key(end.0))));
+            sums.extend(ends.iter().map(|&(far, sum)| ((account, far), sum)));
+        }
+        let is_absent = next == Some(0) && block_at(account, 0).is_none();
+        assert!(next.is_none() || is_absent, "some of {account} is missing");
+    }
+    assert_eq!(&sums, expected);
+    vertices.len()
+}
+
+/// Churns a small graph with a hub or two and then takes it away, with an audit after every epoch.
+fn churn(seed: u64) {
+    let mut random = Rng::with_seed(seed);
+    // Without merging, the parts of an account would stay apart.
+    let limits = Limits { effort: 10_000, ..Limits::tiny(&mut random) };
+    let job = move |scope: &Scope| dataflow_within(scope, limits);
+    let mut run = TestCluster::new(job, random.u32(1..5), random.u32(1..7), seed).unwrap();
+    let (accounts, mut sums) = (random.u64(4..80), Sums::new());
+    let mut epoch = |changes: &[Change]| {
+        for &Change { from, to, delta } in changes.iter().filter(|it| it.from != it.to) {
+            for end in [(from, to), (to, from)] {
+                *sums.entry(end).or_default() += i64::from(delta);
+            }
+        }
+        sums.retain(|_, sum| *sum != 0);
+        run.feed(LINKS, changes);
+        let epoch = run.finish_epoch().epoch;
+        audit(&run, epoch, accounts, &sums)
+    };
+
+    let (sources, reach) = random.choice([(accounts, 2), (accounts, 80), (2, 80)]).unwrap();
+    let (target, mut live) = (random.usize(1..2 * accounts as usize), Vec::new());
+    for _ in 0..20 {
+        let mut changes = Vec::new();
+        for _ in 0..random.usize(..=target) {
+            if live.len() >= target {
+                changes.push(Change { delta: -1, ..live.swap_remove(random.usize(..target)) });
+            }
+            let from = random.u64(..sources);
+            live.push(Change { from, to: (from + random.u64(..reach)) % accounts, delta: 1 });
+            changes.extend(live.last());
+        }
+        random.shuffle(&mut changes);
+        epoch(&changes);
+    }
+    epoch(&live.iter().map(|&link| Change { delta: -1, ..link }).collect::<Vec<_>>());
+    // A hub's parts must find each other and be rejoined, and blocks are swept only now and then.
+    assert!((0..1000).any(|_| epoch(&[]) == 0), "something is left behind under {limits:?}");
+}
+
+#[test]
+fn every_invariant_holds_after_every_epoch_and_nothing_is_left_behind() {
+    for seed in 0..std::env::var("RINGS_SEEDS").map_or(600, |seeds| seeds.parse().unwrap()) {
+        println!("seed {seed}");
+        churn(seed);
+    }
+}
