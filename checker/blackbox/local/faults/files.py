@@ -1,6 +1,7 @@
 """Ways to harm a file or a folder."""
 
 import random
+import re
 import shutil
 import subprocess
 from pathlib import Path
@@ -24,10 +25,20 @@ def used_length(path: Path) -> int:
     return len(path.read_bytes().rstrip(b"\0"))
 
 
+def _used_offsets(path: Path, chance: random.Random, count: int) -> list[int]:
+    """Random places in a file, leaving out long runs of zeros, which are padding."""
+    data, spans, start = path.read_bytes(), [], 0
+    for padding in re.finditer(rb"\0{512,}", data):
+        spans.append(range(start, padding.start()))
+        start = padding.end()
+    spans = [span for span in [*spans, range(start, len(data))] if span]
+    return [chance.choice(span) for span in chance.choices(spans, map(len, spans), k=count)] if spans else []
+
+
 def flip_bits(path: Path, chance: random.Random) -> None:
-    offsets = range(used_length(path))
+    offsets = _used_offsets(path, chance, 3)
     with path.open("r+b") as file:
-        for offset in chance.choices(offsets, k=3) if offsets else []:
+        for offset in offsets:
             file.seek(offset)
             byte = file.read(1)[0]
             file.seek(offset)
@@ -46,8 +57,9 @@ def delete(path: Path, _: random.Random) -> None:
 
 
 def cut_short(path: Path, chance: random.Random) -> None:
+    length = min(_used_offsets(path, chance, 1), default=0)
     with path.open("r+b") as file:
-        file.truncate(chance.randrange(max(1, used_length(path))))
+        file.truncate(length)
 
 
 def replace(path: Path, chance: random.Random) -> None:

@@ -106,6 +106,8 @@ impl LogFile {
             let mut log =
                 LogFile { path, file, left_as, end: FIRST_RECORD, older_slot: 0, repairs: None };
             log.append(contents.iter().map(|(key, value)| (key.0, Some(value.clone()))).collect())?;
+            // Otherwise the first slot could pass for the whole log once the second had been used and lost.
+            log.append(Changes::new())?;
             Ok(log)
         };
         let log = write().and_then(|log| fs::rename(&draft, path).map(|()| log));

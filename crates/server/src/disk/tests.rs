@@ -155,9 +155,10 @@ fn a_damaged_folder_opens_as_an_old_or_lost_disk_and_never_as_a_wrong_one() {
             write(&dir);
             let path = dir.path().join(&name);
             let mut bytes = fs::read(&path).unwrap();
-            let used = bytes.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1);
-            bytes.truncate(used);
-            match bytes.get_mut(used * eighth / 8) {
+            // Zeros are mostly padding, which no harm could show in.
+            let used = Vec::from_iter((0..bytes.len()).filter(|&at| bytes[at] != 0));
+            bytes.truncate(used.last().map_or(0, |last| last + 1));
+            match used.get(used.len() * eighth / 8).map(|&at| &mut bytes[at]) {
                 Some(byte) => (*byte ^= 0x10, fs::write(&path, bytes).unwrap()).1,
                 None => fs::remove_file(&path).unwrap(),
             }

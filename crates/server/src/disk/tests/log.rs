@@ -60,6 +60,17 @@ fn a_log_that_is_cut_short_or_zeroed_from_any_place_is_whole_or_a_lost_disk() {
     }
 }
 
+#[test]
+fn a_young_log_that_is_cut_short_after_its_first_slot_is_a_lost_disk() {
+    let dir = TempDir::new().unwrap();
+    let real = open(&dir);
+    for key in 0..4 {
+        real.apply(entry(key));
+        let bytes = fs::read(file(&dir)).unwrap();
+        assert_eq!(found_in(&bytes[..SLOT_BYTES as usize]), None, "with entry {key}");
+    }
+}
+
 /// The record and the slot share a sync, so each may reach the disk whole, in part or not at all.
 #[test]
 fn a_power_cut_in_the_middle_of_a_write_leaves_all_of_it_or_none_however_often_it_happens() {
