@@ -158,7 +158,7 @@ impl Leader {
         if cx.now >= self.next_chase_at && Neighbourhood::of(cx).has_relays() {
             self.next_chase_at = cx.now + cx.config.heartbeat_interval;
             for node in cx.ledger.reachable() {
-                if self.detector.is_late(cx, node) {
+                if self.detector.is_heartbeat_overdue(cx, node) {
                     cx.send(node, Body::BypassRelay);
                 }
             }

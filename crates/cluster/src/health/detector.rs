@@ -163,8 +163,8 @@ impl FailureDetector {
         nodes.find(|&node| self.member(node, record.generation).is_some_and(&test))
     }
 
-    pub fn is_late(&self, cx: &Context, node: NodeId) -> bool {
-        self.entries.get(node.index()).is_some_and(|entry| entry.is_late(cx))
+    pub fn is_heartbeat_overdue(&self, cx: &Context, node: NodeId) -> bool {
+        self.entries.get(node.index()).is_some_and(|entry| entry.is_heartbeat_overdue(cx))
     }
 
     pub fn is_gone(&self, cx: &Context, node: NodeId) -> bool {
@@ -284,10 +284,10 @@ impl Entry {
     }
 
     fn is_silent(&self, cx: &Context, timeout: Duration) -> bool {
-        cx.now - self.heard_at >= timeout || (self.has_refused && self.is_late(cx))
+        cx.now - self.heard_at >= timeout || (self.has_refused && self.is_heartbeat_overdue(cx))
     }
 
-    fn is_late(&self, cx: &Context) -> bool {
+    fn is_heartbeat_overdue(&self, cx: &Context) -> bool {
         cx.now - self.heard_at > cx.timings.heartbeat_overdue
     }
 
@@ -296,7 +296,7 @@ impl Entry {
             Presence::Gone
         } else if self.heartbeat.is_none() {
             Presence::Expected
-        } else if self.is_late(cx) {
+        } else if self.is_heartbeat_overdue(cx) {
             Presence::Quiet
         } else {
             Presence::Present

@@ -282,22 +282,22 @@ impl Survey {
 
     /// What decides each node's home. Its id will do, and moves nobody when others come and go,
     /// unless removals have left one replica too few: then the voters are dealt out afresh.
-    fn ranks(&self) -> Vec<usize> {
+    fn home_keys(&self) -> Vec<usize> {
         let replicas = self.replicas.len();
         let voters: Vec<usize> =
             self.ids().filter(|&it| self.health(it).is_voter).map(NodeId::index).collect();
         let size = |home| voters.iter().filter(|&id| id % replicas == home).count();
         let is_even = (0..replicas).all(|home| 4 * size(home) >= 3 * (voters.len() / replicas));
-        let rank = |id| if is_even { id } else { voters.partition_point(|&other| other < id) };
-        (0..self.nodes.len()).map(rank).collect()
+        let key = |id| if is_even { id } else { voters.partition_point(|&other| other < id) };
+        (0..self.nodes.len()).map(key).collect()
     }
 
     /// Each replica on its own home, if at least one has three quarters of it. A sound single
     /// replica on all nodes is split up again only when all of them have.
     fn homes(&self, trusted: &[NodeId], first_is_sound: bool) -> Option<Vec<BTreeSet<NodeId>>> {
         let replicas = self.replicas.len();
-        let ranks = self.ranks();
-        let home_of = |node: NodeId| ranks[node.index()] % replicas;
+        let keys = self.home_keys();
+        let home_of = |node: NodeId| keys[node.index()] % replicas;
         let mut homes = vec![BTreeSet::new(); replicas];
         for &node in trusted {
             homes[home_of(node)].insert(node);
