@@ -61,7 +61,7 @@ own moment; for how things work now, see [docs/](../docs/README.md).
 | [retention](retention.md) | Let an epoch age only by the epochs that close after its announcement, and have the engine tell jobs what to forget. |
 | [last-stalls](last-stalls.md) | Count only news as a leader's sign of life, move the workers off a node that cannot save, and take no steady input for a bulk load. |
 | [slow-disks](slow-disks.md) | Give an election no deadline, and back off every other wait for the disks. |
-| [stragglers](stragglers.md) | Relieve a slow machine by measures that a hot key cannot fake. |
+| [stragglers](stragglers.md) | Relieve a slow machine by measures that a hot key cannot fake. The next entry replaced its rules. |
 | [straggler-rule](straggler-rule.md) | Relieve a node once the lateness that it has caused exceeds the cost of moving, and charge nobody under shared load. |
 | [background-budget](background-budget.md) | Start only the checkpoint bytes that will be finished before the next close, by measured speed. |
 | [cluster-modules](cluster-modules.md) | Sort the cluster crate by responsibility, and keep three kinds of relay. |

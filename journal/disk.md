@@ -1,9 +1,10 @@
 # The log lives in fjall, and fragments in plain segments
 
+**Partly replaced:** the log has left `fjall` for [a file of its own](log-file.md), but what is said here of fragments
+still holds.
+
 Keeping fragments in the same kind of store as the log doubled the bytes written and stalled the log's syncs for 15 to
 28 ms at p99, so they go in append-only files that are deleted whole.
-
-The log has since left `fjall` for [a file of its own](log-file.md). What is said here of fragments still holds.
 
 ## The problem
 

@@ -1,9 +1,12 @@
 # The fast rings job
 
+**Replaced:** the rings job now uses [segments](segments.md), and the code that this page describes, with its `hops`
+example, is at commit `2154db2`.
+
 Small rings are kept whole in one place and large ones are ranked trees under a handle, so an epoch takes about twenty
 hops and work follows the change.
 
-[`docs/rings.md`](../docs/rings.md) describes the result. This is how we got there.
+`docs/rings.md` at that commit describes the result. This is how we got there.
 
 ## The problem
 

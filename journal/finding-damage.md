@@ -1,9 +1,10 @@
 # Damage is found when it happens, and not when the data is needed
 
+**Partly replaced:** the log has left `fjall` for [a file of its own](log-file.md), but what is said here of fragments
+still holds.
+
 A node that is wrong about being whole invites the one failure too many, so each write to the log has a durable echo,
 each file has a stamp, and the first bad fragment puts all the others in doubt.
-
-The log has since left `fjall` for [a file of its own](log-file.md). What is said here of fragments still holds.
 
 ## A damaged tail looks like a torn one
 

@@ -1,5 +1,8 @@
 # The hot account
 
+**Replaced:** the rings job now uses [segments](segments.md), and the code that this page describes, with its `hops`
+example, is at commit `2154db2`.
+
 A hot anchor's end of each link is kept on the worker of the other end, so its own worker never hears of the change.
 
 One account has 5M links, and at times takes a tenth of all changes.

@@ -1,5 +1,8 @@
 # Large pieces
 
+**Replaced:** the rings job now uses [segments](segments.md), and the code that this page describes, with its `hops`
+example, is at commit `2154db2`.
+
 We blamed the one worker that solves a large piece, but most of the time went in forwarding its facts and in losing it a
 hop at a time.
 

@@ -1,11 +1,13 @@
 # A node cannot know that its own disk is old
 
-So it calls the roll, stays out of Raft while the others record its start, and presumes itself sound only when there is
+**Partly replaced:** the defences that this page puts in the transport are now [one handshake](one-handshake.md) in the
+ledger, and the rest is [one state machine](ledger-layout.md).
+
+A node calls the roll, stays out of Raft while the others record its start, and presumes itself sound only when there is
 no other way on.
 
 This entry keeps the words and file names of its time. A *roll call* is now a round of probes, a *witness* a peer ahead,
-a *loan* a fetched log and a *lineage* a log's hash. [one-handshake](one-handshake.md) tells how the defences in the
-transport moved into the ledger.
+a *loan* a fetched log and a *lineage* a log's hash.
 
 ## The problem
 

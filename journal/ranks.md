@@ -1,5 +1,8 @@
 # Mending a tree when a link goes
 
+**Replaced:** the rings job now uses [segments](segments.md), and the code that this page describes, with its `hops`
+example, is at commit `2154db2`.
+
 An orphan picks a new parent from ranks noted on its links, hubs stand further down than they must, and a rank is
 lowered only when its account is orphaned.
 

@@ -1,5 +1,8 @@
 # The rings job's state: memory and cache misses
 
+**Replaced:** the rings job now uses [segments](segments.md), and the code that this page describes and measures is at
+commit `2154db2`.
+
 Entries are packed end to end behind a table of positions, links take ten bytes at each end, and state is fetched for 32
 messages at a time.
 

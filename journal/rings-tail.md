@@ -1,5 +1,8 @@
 # The rings job's slow epochs
 
+**Replaced:** the rings job now uses [segments](segments.md), and the code that this page describes, with its `hops`
+example, is at commit `2154db2`.
+
 The tail had five separate causes; with them gone, one machine of 32 cores holds the full load within 300 ms, and what
 is left is large pieces that come late.
 

@@ -1,5 +1,8 @@
 # When the rings job waits
 
+**Replaced:** the rings job now uses [segments](segments.md), and the code that this page describes, with its `hops`
+example, is at commit `2154db2`.
+
 It runs free within a stage, does the first stage as batches arrive, and after an ordinary epoch's close waits twice.
 
 On 64 machines [an empty wait takes 4 ms, a wait after an all-to-all hop 15 to 22, and a free hop about 3](pacing.md).

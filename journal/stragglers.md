@@ -1,5 +1,8 @@
 # A machine that is slow but never dead
 
+**Replaced:** the rules on this page gave way to [one rule for stragglers](straggler-rule.md), which keeps only their
+signals.
+
 Take its workers away when it is three times worse than the median and epochs are suffering, by measures that a hot key
 cannot fake.
 

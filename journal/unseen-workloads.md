@@ -1,5 +1,8 @@
 # Workloads that the job was not tuned on
 
+**Replaced:** the rings job now uses [segments](segments.md), and the code that this page measures is at commit
+`2154db2`.
+
 On 31 workloads written without a look at our generator we found no wrong digest; we fixed long chains, and losing the
 anchor, large rings without hubs and grids are still slow.
 

@@ -3,7 +3,7 @@
 //! A member that [stands out](crate::protocol::Signals::symptom) from the other nodes is charged for
 //! all the time in which its replica is [late](Announcer::is_late). **It is relieved once that
 //! lateness exceeds what moving the workers would cost,** as in renting skis until the rent would have
-//! bought them. So the cluster never loses more than about twice what hindsight would have.
+//! bought them. So the lateness that is charged, and the move, come to about twice the cost of moving.
 //!
 //! A relief causes a restore, whose traffic makes other nodes look slow. Three guards keep that from
 //! feeding on itself:
@@ -12,6 +12,10 @@
 //!   is shrinking;
 //! - the only one of several replicas that keeps up is never restarted;
 //! - no relief follows another until that one has been seen to help, or its back-off is over.
+//!
+//! Lateness that is not charged has no bound. A node that is slow in a way that no signal shows is
+//! never relieved, and nor is any node under a load that never lets up. `journal/straggler-rule.md`
+//! has the measurements.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -11,14 +11,20 @@
 //!
 //! ```text
 //!                  ┌──▶ AwaitingRest ──all reply, or 2 s──▶ PresumedSound ──┐
-//!       a majority │                                                        │ applies the record
+//!       a majority │                                          ▲             │ applies the record
+//!                  ├──all reply───────────────────────────────┤             │
+//!                  │                                          │ as above    │
 //!  Unformed ──▶ Probing ──the others commit its start──▶ CatchingUp ────────┴─▶ Syncing ──▶ Joined
 //!                  │                                        ▲
-//!                  └──the disk is empty, damaged or old──▶ Lost
+//!                  └──the disk is empty, damaged or old──▶ Lost ──of two nodes──▶ PresumedSound
 //! ```
 //!
+//! The five phases between `Unformed` and `Syncing` are no fixed sequence. [`Rejoin::phase_by_replies`]
+//! chooses among them afresh from what the node knows, so the diagram has only the usual paths.
+//!
 //! The invariant is that a disk which is known to be empty, damaged or old has no vote until it has
-//! applied the record of its start.
+//! applied the record of its start. Clusters of two are exempt, once the other node has replied from a
+//! sound disk: [`Rejoin::abstains`] says why that is safe.
 //!
 //! A machine that is put back with its memory makes no start. The [`handshake`] on each new
 //! connection deals with that. `docs/durability.md` tells the whole story.
