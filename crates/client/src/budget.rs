@@ -21,11 +21,9 @@ const MOST_SAVED: u32 = 4;
 #[derive(Default)]
 pub(crate) struct Budget(Mutex<Record>);
 
-#[derive(Default)]
 struct Record {
     waits: VecDeque<Duration>,
-    /// What has been spent, and not yet earned back.
-    debt: u32,
+    credit: u32,
     progress_at: Option<Instant>,
 }
 
@@ -37,7 +35,7 @@ impl Budget {
             record.waits.pop_front();
         }
         record.waits.push_back(wait);
-        record.debt = record.debt.saturating_sub(1);
+        record.credit = (record.credit + 1).min(PRICE * MOST_SAVED);
         record.progress_at = Some(Instant::now());
     }
 
@@ -67,13 +65,18 @@ impl Budget {
     /// Pays for one hedge or retry, if there is enough.
     pub fn spend(&self) -> bool {
         let mut record = self.record();
-        let can_pay = record.debt + PRICE <= PRICE * MOST_SAVED;
-        record.debt += if can_pay { PRICE } else { 0 };
-        can_pay
+        record.credit.checked_sub(PRICE).inspect(|&left| record.credit = left).is_some()
     }
 
     fn record(&self) -> MutexGuard<'_, Record> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Default for Record {
+    /// Enough for one. With more, a thousand new producers could double a cluster's load for seconds.
+    fn default() -> Self {
+        Self { waits: VecDeque::new(), credit: PRICE, progress_at: None }
     }
 }
 

@@ -17,7 +17,9 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use crate::message::{BatchHash, Body};
 use crate::outbox::Outbox;
-use crate::timing::{FORWARD_LATE_TIMEOUTS, FORWARDED_LINGER, STORE_FORWARDED_EVERY};
+use crate::timing::{
+    FORWARD_LATE_TIMEOUTS, FORWARDED_HOLD, FORWARDED_LINGER, STORE_FORWARDED_EVERY,
+};
 use crate::{Config, Effect, Failure, NewBatch, NodeId, Reply, State, Ticket};
 
 /// A larger batch is worth a blob of its own.
@@ -149,8 +151,11 @@ impl Collector {
         self.waiting.push((ticket, batch));
     }
 
+    /// A group also waits a while for the one before it, so a busy leader makes fewer and larger ones.
     pub fn wake_at(&self) -> Duration {
-        if self.waiting.is_empty() { Duration::MAX } else { self.next_group_at }
+        let is_storing = self.senders.len() > self.waiting.len();
+        let extra = if is_storing { FORWARDED_HOLD } else { Duration::ZERO };
+        if self.waiting.is_empty() { Duration::MAX } else { self.next_group_at + extra }
     }
 
     /// The batches to store now.

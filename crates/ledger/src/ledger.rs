@@ -282,7 +282,7 @@ impl Ledger {
             self.store(forwarded);
             self.propose();
             self.collector.report(&mut self.out);
-            if self.out.loopback.is_empty() {
+            if self.out.loopback.is_empty() && self.now < self.collector.wake_at() {
                 break;
             }
         }

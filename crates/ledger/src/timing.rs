@@ -103,6 +103,9 @@ pub const LOST_DISK_BELIEVED_TIMEOUTS: u32 = 4 * LOST_DISK_NOTICE_TIMEOUTS;
 /// and makes any number of producers cost as many blobs as four that each send ten batches a second.
 pub const STORE_FORWARDED_EVERY: Duration = Duration::from_millis(25);
 
+/// How much longer a group may wait for the one before it to be applied: a quarter of the latency target.
+pub const FORWARDED_HOLD: Duration = Duration::from_millis(75);
+
 /// How long the first of a group waits for those that were sent along with it.
 pub const FORWARDED_LINGER: Duration = Duration::from_millis(5);
 
