@@ -8,8 +8,11 @@ use tidewater_cluster::Resource;
 
 use crate::timings::SATURATION_MEMORY;
 
-/// The share of the time for which a resource must be busy.
-const SATURATED: f64 = 0.7;
+/// The share of the time for which a resource must be busy. Connections take turns on a link, so on a
+/// full one each is held back for only 20 to 70% of the time, against 1% on a healthy one.
+fn threshold(resource: Resource) -> f64 {
+    if resource == Resource::Network { 0.2 } else { 0.7 }
+}
 
 /// A running average for each of [`Resource::ALL`].
 #[derive(Default)]
@@ -36,7 +39,7 @@ impl Saturation {
 
     pub(crate) fn saturated(&self) -> Vec<Resource> {
         let shares = Resource::ALL.into_iter().zip(self.shares);
-        shares.filter(|&(_, share)| share >= SATURATED).map(|(resource, _)| resource).collect()
+        shares.filter(|&(it, share)| share >= threshold(it)).map(|(resource, _)| resource).collect()
     }
 }
 
@@ -50,10 +53,10 @@ mod tests {
         let mut run = |seconds: std::ops::Range<u64>| {
             for second in seconds {
                 saturation.sample(Duration::from_secs(second), |resource| match resource {
-                    Resource::Network => Duration::from_secs(second) / 2,
+                    Resource::Network => Duration::from_secs(second) / 10,
                     // Syncs of 3 s, back to back, for the first 30.
                     Resource::Disk => Duration::from_secs(second.min(30) / 3 * 3),
-                    Resource::Cpu => Duration::ZERO,
+                    Resource::Cpu => Duration::from_secs(second) / 2,
                 });
             }
             saturation.saturated()

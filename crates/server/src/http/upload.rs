@@ -19,9 +19,9 @@ use crate::problem::{Code, Problem};
 use crate::rows::{Format, Records};
 use crate::timings::{CLIENT_IDLE, LATE_UPLOAD};
 
-/// Parsing this much takes about as long as handing it to another thread would.
 /// A client that sends a byte at a time does not wake the control thread for each.
 const LATE_BYTES_PER_EVENT: usize = 8 << 10;
+/// Parsing this much takes about as long as handing it to another thread would.
 const PARSE_IN_PLACE_BYTES: usize = 16 << 10;
 
 pub(super) fn check_size(bytes: usize) -> Result<(), Problem> {
