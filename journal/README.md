@@ -81,6 +81,8 @@ own moment; for how things work now, see [docs/](../docs/README.md).
 | [security](security.md) | TLS between hosts by default, since it costs 1 to 4% of the CPU. |
 | [unknown-parameters](unknown-parameters.md) | Check every query against the API's description, so that a misspelt parameter is never ignored. |
 | [slow-clients](slow-clients.md) | When connections or buffers run out, evict a client that keeps the node waiting, but never from the older half. |
+| [admission](admission.md) | Size a node's window by how long batches take, share it fairly, and have producers halve theirs on `429`. |
+| [many-producers](many-producers.md) | Forward small batches to the leader, so that any number of producers make 40 blobs a second. |
 | [decoding-work](decoding-work.md) | Charge a body for the bytes that it points at, and stop decoding when its request is dropped. |
 | [producer-names](producer-names.md) | Ration names that are kept for good, and let a session's name carry its age so that it can be dropped. |
 | [kafka](kafka.md) | Write down a batch's offsets before sending it, to apply each record exactly once. |

@@ -207,6 +207,7 @@ def measure(options, machines, epochs):
         "busy": round(sum(busy) / len(busy) / seconds, 2),
         "busiest": round(max(busy) / seconds, 2),
         "p50_ms": sorted(epoch["latency_ms"] for epoch in announced)[len(announced) // 2] if announced else None,
+        "checkpoint_mb": growth('peer_sent_bytes_total{lane="bulk"}', sum, before) // 10**6,
         "refusals": sum(growth(name, sum) for name in refusals),
         "elections": growth("ledger_term", max),
         "generations": growth("generations_total", max),
