@@ -13,11 +13,13 @@ own moment; for how things work now, see [docs/](../docs/README.md).
 5. [first-version](first-version.md), then [fast-rings](fast-rings.md): the obvious algorithm for rings, and what
    replaced it.
 6. [bugs-found-by-the-simulator](bugs-found-by-the-simulator.md): what broke when we tried.
+7. [redesign](redesign.md): what became simpler, what did not, and the words that older entries use.
 
 ## Progress and the engine
 
 | Entry | Decision |
 |---|---|
+| [redesign](redesign.md) | Give the crates real modules and the field's words, and pace every sender. It left more lines, not fewer. |
 | [own-runtime](own-runtime.md) | Write our own runtime, and keep timely as an oracle and a yardstick. Its exchange within one machine is still faster. |
 | [times-and-scopes](times-and-scopes.md) | One type of time, and nothing but keyed state passes from one epoch to the next. |
 | [tree-of-sums](tree-of-sums.md) | Sum progress up a tree and send only frontiers down, instead of telling every worker. |
