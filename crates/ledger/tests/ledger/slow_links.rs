@@ -60,3 +60,16 @@ fn a_holder_does_not_rebuild_a_fragment_that_is_still_on_its_way() {
     assert_eq!(world.machines[4].disk.fragments.len(), 1);
     assert_eq!(fragments_sent(&world), 4);
 }
+
+#[test]
+fn large_fragments_from_many_writers_wait_for_room_and_are_sent_once() {
+    let mut world = World::with(9, 0, |config| config.max_pending_bytes = 100_000);
+    world.extra_sync = millis(300);
+    let asked = Vec::from_iter((0..9).map(|node| {
+        let large = NewBatch { payload: vec![7; 150_000].into(), ..batch(node as u64, None) };
+        world.ask(node, |ledger, now| ledger.submit(large, now))
+    }));
+    world.run_for(seconds(30));
+    assert!(asked.iter().all(|asked| world.answers[asked] == acknowledged(0)));
+    assert_eq!(fragments_sent(&world), 9 * 8);
+}
