@@ -1,12 +1,13 @@
 # Flow control from the writer to the disk
 
 Senders keep a window of unfinished bytes, send again only what a probe finds lost, and give up only what has stopped
-progressing. A load that never finished on links of 100 Mbit/s now takes about as long as its bytes need. [docs/flow-control.md](../docs/flow-control.md) has
-the rules as they stand.
+progressing. A load that never finished on links of 100 Mbit/s now takes about as long as its bytes need.
+[docs/flow-control.md](../docs/flow-control.md) has the rules as they stand.
 
 ## The problem
 
-These runs were on 16 virtual machines of 1 core and 4 GiB, with TLS, 4 workers each and two replicas, loading `payments`-like rows at scale 0.016 from four producers. No machine failed.
+These runs were on 16 virtual machines of 1 core and 4 GiB, with TLS, 4 workers each and two replicas, loading
+`payments`-like rows at scale 0.016 from four producers. No machine failed.
 
 | Conditions | The load | Fragments queued | Largest node | Raft terms |
 |---|---|--:|--:|--:|
@@ -15,19 +16,25 @@ These runs were on 16 virtual machines of 1 core and 4 GiB, with TLS, 4 workers 
 | Links of 100 Mbit/s | **No row acknowledged in 170 s** | 93 GB | 3.0 GiB | 41 |
 | Disks of 5 MiB/s | **2M rows, then the producers gave up** | 57 GB | 1.2 GiB | 1 |
 
-The same showed on one machine, with nine nodes sharing a loopback of 400 Mbit/s. Reading the code gave a chain in which each link was a remedy for loss, applied to lateness:
+The same showed on one machine, with nine nodes sharing a loopback of 400 Mbit/s. Reading the code gave a chain in which
+each link was a remedy for loss, applied to lateness:
 
 1. A fragment was given the time that it would take at 10 MB/s. The writer then asked whether it had arrived.
 2. That question was small, so it overtook the fragment. The answer was no, and the fragment was sent again.
-3. Holders that were late were doubted, and the blob was coded afresh for fewer. With too few left, it was sent *whole* to every node.
-4. At its deadline the write failed, but its bytes stayed in the transport's queues. The client sent the batch to another node.
-5. Each connection could have a megabyte in the network, ahead of its heartbeats, so leaders and connections were given up too.
+3. Holders that were late were doubted, and the blob was coded afresh for fewer. With too few left, it was sent *whole*
+   to every node.
+4. At its deadline the write failed, but its bytes stayed in the transport's queues. The client sent the batch to
+   another node.
+5. Each connection could have a megabyte in the network, ahead of its heartbeats, so leaders and connections were given
+   up too.
 
-We had [patched](slow-recoveries.md) parts of this [several times](slow-disks.md), each time with a longer or cleverer timer.
+We had [patched](slow-recoveries.md) parts of this [several times](slow-disks.md), each time with a longer or cleverer
+timer.
 
 ## The options
 
-The hard question is how a writer can tell a fragment that is queued from one that is lost. A fragment of 16 MiB can rightly take a minute. The first three options were argued, not built.
+The hard question is how a writer can tell a fragment that is queued from one that is lost. A fragment of 16 MiB can
+rightly take a minute. The first three options were argued, not built.
 
 | Option | Verdict |
 |---|---|
@@ -40,7 +47,8 @@ The records' exchange had always worked in the last way, and had never collapsed
 
 ## One machine, step by step
 
-Nine nodes and their producer share a loopback of 400 Mbit/s, and load 10M rows. Other work kept the machine's load average between 15 and 85, so trust the bytes more than the seconds. One run each.
+Nine nodes and their producer share a loopback of 400 Mbit/s, and load 10M rows. Other work kept the machine's load
+average between 15 and 85, so trust the bytes more than the seconds. One run each.
 
 ```sh
 scripts/shaped-load.py --nodes 9 --mbit 400 -- --scale 0.01 --epochs 3
@@ -56,23 +64,32 @@ scripts/shaped-load.py --nodes 9 --mbit 400 -- --scale 0.01 --epochs 3
 
 The last run moved 2.3 GB between nodes, which needs 46 s. All answers were checked.
 
-**We had expected the third row to be the cure.** The nodes' own queues were short, but the old client had a dozen or more uploads of 4 MB open, and kept repeating them. They held the shaper's
-queue full, and it dropped 27% of all packets. No window of ours helps against traffic that is not ours. That taught us two things: flow control has to begin at the producer, and a
-full queue *loses* packets as well as delaying them. TCP then backs off, and no byte at all arrives for seconds.
+**We had expected the third row to be the cure.** The nodes' own queues were short, but the old client had a dozen or
+more uploads of 4 MB open, and kept repeating them. They held the shaper's queue full, and it dropped 27% of all
+packets. No window of ours helps against traffic that is not ours. That taught us two things: flow control has to begin
+at the producer, and a full queue *loses* packets as well as delaying them. TCP then backs off, and no byte at all
+arrives for seconds.
 
 ## Busy is not dead
 
-The plan was to count any bytes received as a sign of life. The transport does so, but it is no use for elections. During TCP's back-off there are no bytes. And a leader that has
-restarted as a follower still sends bytes, which would put off the election for ever. So there are three rules.
+The plan was to count any bytes received as a sign of life. The transport does so, but it is no use for elections.
+During TCP's back-off there are no bytes. And a leader that has restarted as a follower still sends bytes, which would
+put off the election for ever. So there are three rules.
 
-- **Congestion windows share a floor.** Each lane of each connection used to be allowed 512 KiB whatever the delay: 15 MB for a node of 16, or 5 s at 25 Mbit/s. A small fixed
-  floor would cripple a lone distant peer, so the floor is now 256 KiB for each lane of the whole node. The [simulator](finite-resources.md) showed even that to be too much on links of 3 to 6 Mbit/s, so it too gives way when echoes take 200 ms.
-- **Slack.** The leader measures the gaps in its followers' answers, and what the median follower shows stretches every node's timeouts. A minority cannot move a median, so on a healthy cluster
-  failures are noticed as soon as before. The price is up to 4 s more for a failure during congestion.
-- **A connection gets 8 s, not 2, after another has come back from a gap.** We first gave the transport the leader's slack. On real links of 25 Mbit/s the nodes still lost 29 connections, while the uploads
-  were going on. Those overflowed the queues of a few nodes at a time, which a median does not see. So the transport judges by its own node, and uploads get a receive buffer of a fixed size.
+- **Congestion windows share a floor.** Each lane of each connection used to be allowed 512 KiB whatever the delay: 15
+  MB for a node of 16, or 5 s at 25 Mbit/s. A small fixed floor would cripple a lone distant peer, so the floor is now
+  256 KiB for each lane of the whole node. The [simulator](finite-resources.md) showed even that to be too much on links
+  of 3 to 6 Mbit/s, so it too gives way when echoes take 200 ms.
+- **Slack.** The leader measures the gaps in its followers' answers, and what the median follower shows stretches every
+  node's timeouts. A minority cannot move a median, so on a healthy cluster failures are noticed as soon as before. The
+  price is up to 4 s more for a failure during congestion.
+- **A connection gets 8 s, not 2, after another has come back from a gap.** We first gave the transport the leader's
+  slack. On real links of 25 Mbit/s the nodes still lost 29 connections, while the uploads were going on. Those
+  overflowed the queues of a few nodes at a time, which a median does not see. So the transport judges by its own node,
+  and uploads get a receive buffer of a fixed size.
 
-The second case on one machine is 128 nodes with two replicas on 7 cores, loading 20M rows from four producers. Other work shared those cores.
+The second case on one machine is 128 nodes with two replicas on 7 cores, loading 20M rows from four producers. Other
+work shared those cores.
 
 ```sh
 taskset -c 0-6 scripts/shaped-load.py --nodes 128 --workers 128 --replicas 2 --producers 4 -- --scale 0.02 --epochs 3
@@ -85,19 +102,22 @@ taskset -c 0-6 scripts/shaped-load.py --nodes 128 --workers 128 --replicas 2 --p
 | With [the new rule](straggler-rule.md), and the second algorithm | 223 s | 14 GiB | 3 | 1 |
 | A later build | **181 s** | 14 GiB | 2 | 1 |
 
-It finishes, with right answers and no lost connection, but **not without an election.** We did not find out whether those were timeouts or resignations.
+It finishes, with right answers and no lost connection, but **not without an election.** We did not find out whether
+those were timeouts or resignations.
 
 ## Real machines
 
-The same 16 machines as at the top, and a seventeenth of 4 cores with four producers. The load is 16.3M rows, and ends when its epoch is saved and announced. Every answer was checked and
-right. One run each. The machines' tunnels use their one core, and their speeds vary.
+The same 16 machines as at the top, and a seventeenth of 4 cores with four producers. The load is 16.3M rows, and ends
+when its epoch is saved and announced. Every answer was checked and right. One run each. The machines' tunnels use their
+one core, and their speeds vary.
 
 ```sh
 tidewater init cluster --hosts "$HOSTS" --workers 32 --replicas 2 --epoch-every manual
 scripts/machine-bench.py cluster --hosts "$HOSTS" --index I --parts 4 --epochs 100 --data DIR --out DIR -- --scale 0.016
 ```
 
-We aimed for a time within 31 s plus twice what the cap needs for the uncapped run's bytes (0.38 GB sent by the average node, and 92 MiB written), for at most 1.5 times its bytes and memory, and for no election or new generation.
+We aimed for a time within 31 s plus twice what the cap needs for the uncapped run's bytes (0.38 GB sent by the average
+node, and 92 MiB written), for at most 1.5 times its bytes and memory, and for no election or new generation.
 
 | Conditions | The load | Aim | Sent in all | Largest node | Elections | New generations | Connections lost |
 |---|--:|--:|--:|--:|--:|--:|--:|
@@ -108,13 +128,18 @@ We aimed for a time within 31 s plus twice what the cap needs for the uncapped r
 | Disks of 5 MiB/s | 41 s | 68 s | 6.09 GB | 0.37 GiB | 0 | 0 | 0 |
 | 100 Mbit/s, and 7 nodes killed after about 12 s, with the leader | 79 s | To finish | 5.06 GB | 0.37 GiB | 1 | | |
 
-**At 25 Mbit/s we missed.** In the first 40 s, while uploads were arriving, three connections were silent for long enough to be replaced. The leader also gave up one sound node, and took it back 7 s later, which restarted one of the two
-replicas twice. We take the cause to be TCP's back-off on single connections, which the slack's median cannot see, but did not capture the packets. Two things that might cure it are untried: having a node read only as many bodies at once as its link carries, and
-stretching the leader's timeout for a node that is taking uploads.
+**At 25 Mbit/s we missed.** In the first 40 s, while uploads were arriving, three connections were silent for long
+enough to be replaced. The leader also gave up one sound node, and took it back 7 s later, which restarted one of the
+two replicas twice. We take the cause to be TCP's back-off on single connections, which the slack's median cannot see,
+but did not capture the packets. Two things that might cure it are untried: having a node read only as many bodies at
+once as its link carries, and stretching the leader's timeout for a node that is taking uploads.
 
-After the load at 100 Mbit/s, and a pause of 3 s, 100 epochs with their checkpoints had a p50 of 260 ms, a **p99 of 294 ms** and a worst of 299. Before, the worst had been 546. That meets 300 ms with nothing to spare, and the five epochs with no cap had a p50 of 134.
+After the load at 100 Mbit/s, and a pause of 3 s, 100 epochs with their checkpoints had a p50 of 260 ms, a **p99 of 294
+ms** and a worst of 299. Before, the worst had been 546. That meets 300 ms with nothing to spare, and the five epochs
+with no cap had a p50 of 134.
 
-An earlier build, with the first algorithm for rings and before the last two changes for lost packets, ran on another 16 machines:
+An earlier build, with the first algorithm for rings and before the last two changes for lost packets, ran on another 16
+machines:
 
 | Conditions | The load | Sent in all | Largest node | Elections | New generations | Connections lost |
 |---|--:|--:|--:|--:|--:|--:|
@@ -125,7 +150,8 @@ An earlier build, with the first algorithm for rings and before the last two cha
 | Disks of 5 MiB/s | 37 s | 5.58 GB | 0.31 GiB | 0 | 0 | 0 |
 | 100 Mbit/s, and 7 nodes killed | 78 s | 5.51 GB | 0.48 GiB | 0 | | |
 
-Its 60 epochs at 100 Mbit/s had a p50 of 134 ms and a worst of 222. We have not separated how much of the rise to 260 is due to the algorithm, the machines and the later changes. Nothing here was run on 250 machines.
+Its 60 epochs at 100 Mbit/s had a p50 of 134 ms and a worst of 222. We have not separated how much of the rise to 260 is
+due to the algorithm, the machines and the later changes. Nothing here was run on 250 machines.
 
 ## The timers that went
 
@@ -142,11 +168,16 @@ Its 60 epochs at 100 Mbit/s had a p50 of 134 ms and a worst of 222. We have not 
 
 A fragment's lifetime stayed, as a safety rule. It can now be extended through the log.
 
-**This did not leave less code,** as we had hoped. `blobs/` grew from 2,000 lines to 3,200. The timers were a line or two each. Queues that can be withdrawn, and knowing why a holder is late, are state that the old code did not keep at all.
+**This did not leave less code,** as we had hoped. `blobs/` grew from 2,000 lines to 3,200. The timers were a line or
+two each. Queues that can be withdrawn, and knowing why a holder is late, are state that the old code did not keep at
+all.
 
 ## What else went wrong
 
-- Our first reader probed once for each late fetch, and an old test counted 963 packets where it allows 280. Probes are now one for each holder.
-- Repair put off a fragment while the disk was busy with it, meaning a write. The scrub's reads counted too, and came in step with repair's retries, so some fragments were never rebuilt. Old tests caught that.
+- Our first reader probed once for each late fetch, and an old test counted 963 packets where it allows 280. Probes are
+  now one for each holder.
+- Repair put off a fragment while the disk was busy with it, meaning a write. The scrub's reads counted too, and came in
+  step with repair's retries, so some fragments were never rebuilt. Old tests caught that.
 - A read that kept asking holders which had nothing looked like progress, and never gave up its place.
-- We let one fragment of any size exceed its window, and told ourselves that a holder would seldom have to drop any. The simulator found holders with small memory budgets doing so. A large fragment is now offered first.
+- We let one fragment of any size exceed its window, and told ourselves that a holder would seldom have to drop any. The
+  simulator found holders with small memory budgets doing so. A large fragment is now offered first.
