@@ -76,12 +76,9 @@ impl IdleWindow {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::timing::{FAILURE_TIMEOUT, HEARTBEAT_INTERVAL, LATENCY_TARGET};
-
+impl IdleWindow {
     /// After epochs that closed at these times, and were each announced 100 ms later.
-    fn after(closes: &[u64]) -> IdleWindow {
+    pub fn after(closes: &[u64]) -> IdleWindow {
         let mut window = IdleWindow::default();
         for close in closes.iter().copied().map(Duration::from_millis) {
             window.closed(close);
@@ -89,6 +86,12 @@ mod tests {
         }
         window
     }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::timing::{FAILURE_TIMEOUT, HEARTBEAT_INTERVAL, LATENCY_TARGET};
 
     fn millis_left(window: &IdleWindow, now: u64, avoids_early_part: bool) -> Option<u128> {
         let timings = Timings::new(LATENCY_TARGET, FAILURE_TIMEOUT, HEARTBEAT_INTERVAL);
@@ -98,7 +101,7 @@ mod tests {
 
     #[test]
     fn work_avoids_the_time_around_each_close_but_is_never_starved() {
-        let mut window = after(&[5000]);
+        let mut window = IdleWindow::after(&[5000]);
         window.closed(Duration::from_millis(6000));
         assert_eq!(millis_left(&window, 6200, false), None, "a client is waiting");
         assert_eq!(millis_left(&window, 6600, false), Some(150), "it has waited long already");
@@ -110,18 +113,18 @@ mod tests {
 
     #[test]
     fn one_late_close_does_not_let_work_run_into_the_next() {
-        assert_eq!(millis_left(&after(&[1000, 2000, 3000, 4100]), 4950, false), None);
+        assert_eq!(millis_left(&IdleWindow::after(&[1000, 2000, 3000, 4100]), 4950, false), None);
     }
 
     #[test]
     fn work_makes_way_for_the_early_part_but_is_never_starved() {
-        let steady = after(&[1000, 2000, 3000]);
+        let steady = IdleWindow::after(&[1000, 2000, 3000]);
         assert_eq!(millis_left(&steady, 3600, true), Some(360));
         assert_eq!(millis_left(&steady, 3800, true), None);
         assert_eq!(millis_left(&steady, 3800, false), Some(160));
         assert_eq!(millis_left(&steady, 4300, true), Some(150), "the close never came");
         assert_eq!(
-            millis_left(&after(&[300, 600, 900]), 1100, true),
+            millis_left(&IdleWindow::after(&[300, 600, 900]), 1100, true),
             Some(150),
             "closes are too near"
         );

@@ -11,4 +11,6 @@ mod predictor;
 
 pub(crate) use self::announcer::Announcer;
 pub(crate) use self::gossip::Gossip;
+#[cfg(test)]
+pub(crate) use self::idle::IdleWindow;
 pub(crate) use self::predictor::{Forecast, Recent};

@@ -42,6 +42,32 @@ enum Priority {
     Urgent,
 }
 
+/// What a save might get in the way of, in the replica that it belongs to.
+#[derive(Clone, Copy)]
+struct Replica {
+    is_catching_up: bool,
+    /// Whether another replica is serving the clients.
+    is_covered: bool,
+    has_early_inputs: bool,
+}
+
+impl Priority {
+    /// How long chunks that start now may take, unless none should start. `idle` gives what is left of
+    /// the idle window, and is told whether to avoid the early part of the input.
+    fn time_allowed(
+        self,
+        replica: Replica,
+        idle: impl Fn(bool) -> Option<Duration>,
+    ) -> Option<Duration> {
+        match self {
+            Priority::Urgent => Some(LONGEST_QUEUE),
+            _ if replica.is_catching_up => None,
+            Priority::Overdue => idle(false).or(replica.is_covered.then_some(SHORTEST_QUEUE)),
+            Priority::Background => idle(replica.has_early_inputs),
+        }
+    }
+}
+
 pub(crate) struct Saver {
     pub cut: Cut,
     plan: SavePlan,
@@ -166,13 +192,12 @@ impl Saver {
         self.is_giving_up |= self.timeout.is_some_and(|it| cx.now > self.progressed_at + it);
         let idle =
             |avoids_early_part| announcer.idle.time_left(cx.now, &cx.timings, avoids_early_part);
-        let is_covered = || announcer.is_covered(cx, self.cut.generation);
-        let time = match self.priority(cx.now) {
-            Priority::Urgent => Some(LONGEST_QUEUE),
-            _ if is_catching_up => None,
-            Priority::Overdue => idle(false).or(is_covered().then_some(SHORTEST_QUEUE)),
-            Priority::Background => idle(handle.engine.has_early_inputs()),
+        let replica = Replica {
+            is_catching_up,
+            is_covered: announcer.is_covered(cx, self.cut.generation),
+            has_early_inputs: handle.engine.has_early_inputs(),
         };
+        let time = self.priority(cx.now).time_allowed(replica, idle);
         let Some(time) = time.filter(|_| cx.now >= self.not_before) else { return };
         let (cut, time, full_bytes) =
             (self.cut, time + cx.ledger.backoff(), cx.config.checkpoints.chunk_bytes);
@@ -272,5 +297,32 @@ impl Saver {
                 ledger.summarize_checkpoint(cut, workers, summary, now)
             }));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::announce::IdleWindow;
+    use crate::timing::{FAILURE_TIMEOUT, HEARTBEAT_INTERVAL, LATENCY_TARGET, Timings};
+
+    /// Whether a chunk may start in the idle window, in the early part, and just before the close.
+    fn may_start(priority: Priority, is_covered: bool) -> [bool; 3] {
+        let timings = Timings::new(LATENCY_TARGET, FAILURE_TIMEOUT, HEARTBEAT_INTERVAL);
+        let window = IdleWindow::after(&[1000, 2000, 3000]);
+        let replica = Replica { is_catching_up: false, is_covered, has_early_inputs: true };
+        [3400, 3800, 3950].map(Duration::from_millis).map(|now| {
+            let idle = |avoids_early_part| window.time_left(now, &timings, avoids_early_part);
+            priority.time_allowed(replica, idle).is_some()
+        })
+    }
+
+    #[test]
+    fn an_overdue_checkpoint_delays_a_close_only_if_another_replica_is_serving() {
+        assert_eq!(may_start(Priority::Background, false), [true, false, false]);
+        assert_eq!(may_start(Priority::Background, true), [true, false, false]);
+        assert_eq!(may_start(Priority::Overdue, false), [true, true, false]);
+        assert_eq!(may_start(Priority::Overdue, true), [true, true, true]);
+        assert_eq!(may_start(Priority::Urgent, false), [true, true, true]);
     }
 }

@@ -77,7 +77,6 @@ impl Stragglers {
         // The time in which the leader itself was held up is nobody's.
         let elapsed = (cx.now - self.ticked_at).min(cx.config.heartbeat_interval);
         self.ticked_at = cx.now;
-        let mut before = std::mem::take(&mut self.scores);
         if detector.is_any_recovering(cx)
             || announcer.has_surge(cx)
             || cx.state().unsaved_bulk_load().is_some()
@@ -86,13 +85,17 @@ impl Stragglers {
             self.loaded_until = cx.now + SIGNALS_REMEMBERED;
         }
         if self.is_under_shared_load(cx.now) {
+            self.scores.clear();
             self.least_backlog.clear();
             self.troubled_at = cx.now;
             return;
         }
-        if self.is_any_catching_up(cx, announcer) {
-            before.clear();
+        for record in cx.generations() {
+            let backlog =
+                cx.state().open_epoch().0.saturating_sub(announcer.unfinished_in(record).0);
+            self.note_backlog(record.generation, backlog);
         }
+        let mut before = std::mem::take(&mut self.scores);
         for record in cx.generations() {
             let is_late = announcer.is_late(cx, record);
             self.troubled_at = if is_late { cx.now } else { self.troubled_at };
@@ -119,17 +122,13 @@ impl Stragglers {
         now < self.loaded_until
     }
 
-    /// Whether some generation has just gained on the backlog that its recovery left.
-    fn is_any_catching_up(&mut self, cx: &Context, announcer: &Announcer) -> bool {
-        let mut has_gained = false;
-        for record in cx.generations() {
-            let backlog =
-                cx.state().open_epoch().0.saturating_sub(announcer.unfinished_in(record).0);
-            let least = self.least_backlog.entry(record.generation).or_insert(backlog);
-            has_gained |= backlog < *least;
-            *least = backlog.min(*least);
+    /// Starts every score afresh if a generation has just gained on the backlog that its recovery left.
+    fn note_backlog(&mut self, generation: Generation, backlog: u64) {
+        let least = self.least_backlog.entry(generation).or_insert(backlog);
+        if backlog < *least {
+            *least = backlog;
+            self.scores.clear();
         }
-        has_gained
     }
 
     /// The node to relieve now, if there is one.
@@ -178,5 +177,37 @@ impl Score {
             Symptom::SlowNetwork(delay) if is_serving => self.lateness + delay,
             _ => self.lateness,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The greatest age, in milliseconds, that a node's score reaches in twenty seconds. Its generation
+    /// starts so many epochs `behind`, one more closes each second, and each takes `each_millis`.
+    fn oldest_score(behind: u64, each_millis: u64) -> u128 {
+        let mut stragglers = Stragglers::new(Duration::ZERO);
+        let (mut backlog, mut worked, mut oldest) = (behind, 0, Duration::ZERO);
+        for millis in 0..=20_000 {
+            let now = Duration::from_millis(millis);
+            stragglers.note_backlog(Generation(1), backlog);
+            let symptom = Symptom::StolenTime(70);
+            let new = Score { symptom, since: now, lateness: Duration::ZERO, late_at: now };
+            oldest = oldest.max(now - stragglers.scores.entry(NodeId(0)).or_insert(new).since);
+            backlog += u64::from(millis % 1000 == 999);
+            worked += u64::from(backlog > 0);
+            if worked == each_millis {
+                (backlog, worked) = (backlog - 1, 0);
+            }
+        }
+        oldest.as_millis()
+    }
+
+    #[test]
+    fn a_recovery_is_slow_only_if_it_loses_ground() {
+        assert!(oldest_score(40, 400) < 1000, "it gains in every period");
+        assert_eq!(oldest_score(40, 1100), 20_000, "it loses ground");
+        assert_eq!(oldest_score(0, 400), 20_000, "it is late, and has nothing to gain on");
     }
 }
