@@ -87,6 +87,11 @@ with other work. These are the medians.
 One program's loads ranged from 12 to 32 s, and the later program was slower in 11 pairs of 18. That machine was too
 noisy to show a difference of a fifth either way.
 
+## How it is tested
+
+The progress simulator runs each of its smaller seeds a second time, with queues and windows of 1 to 512 bytes, over a
+network that loses, repeats and reorders. Seeds 700,000 to 709,999 were clean.
+
 ## What is not bounded
 
 - **A node that only passes records on cannot slow their source,** as the table's last row shows. It must take what it

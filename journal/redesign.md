@@ -21,9 +21,9 @@ and blank lines.
 | Crate | All lines: before | After | Code: before | After |
 |---|--:|--:|--:|--:|
 | `ledger` | 10,265 | 12,958 | 7,542 | 9,402 |
-| `cluster` | 7,178 | 8,177 | 4,834 | 5,441 |
+| `cluster` | 7,178 | 8,265 | 4,834 | 5,472 |
 | `server` | 9,977 | 10,857 | 6,549 | 7,061 |
-| **Those three** | **27,420** | **31,992** | **18,925** | **21,904** |
+| **Those three** | **27,420** | **32,080** | **18,925** | **21,935** |
 | `progress` | 1,812 | 1,844 | 1,154 | 1,160 |
 | `dataflow` | 5,445 | 6,049 | 3,758 | 4,103 |
 | `client` | 1,111 | 1,520 | 795 | 1,070 |
