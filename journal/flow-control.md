@@ -181,3 +181,6 @@ all.
 - A read that kept asking holders which had nothing looked like progress, and never gave up its place.
 - We let one fragment of any size exceed its window, and told ourselves that a holder would seldom have to drop any. The
   simulator found holders with small memory budgets doing so. A large fragment is now offered first.
+- The small test over a slow network failed twice in its first 11 runs. The one failure whose logs we kept was the
+  test's own: it counted generations from when the nodes were ready, which can be before the first begins. It now allows
+  exactly one in all. It also counted bytes in the middle of the load's checkpoint, and now waits for that to end.

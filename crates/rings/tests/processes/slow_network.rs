@@ -8,7 +8,7 @@ use std::io::Write;
 use std::process::Command;
 
 use crate::cluster::{PROGRAM, start};
-use crate::disks::metric;
+use crate::disks::{metric, wait_for};
 
 const NAME: &str = "slow_network::a_load_over_a_slow_network_sends_no_more_and_causes_no_election";
 const IN_NAMESPACE: &str = "TIDEWATER_TEST_IN_NAMESPACE";
@@ -25,28 +25,29 @@ struct Cost {
     lost_connections: u64,
 }
 
-/// Loads a million rows, and checks the answer.
+/// Loads a million rows, checks the answer, and waits until they are in a checkpoint.
 fn load() -> Cost {
     let (cluster, _) = start(NODES as u16);
     let each = |name: &str| Vec::from_iter((0..NODES).map(|node| metric(&cluster, node, name)));
     let sum = |name: &str| each(name).into_iter().sum::<u64>();
     let most = |name: &str| each(name).into_iter().max().unwrap();
     let sent = |lane| sum(&format!("peer_sent_bytes_total{{lane=\"{lane}\"}}"));
-    let troubles =
-        || [most("ledger_term"), most("generations_total"), sum("peer_disconnections_total")];
+    let troubles = || [most("ledger_term"), sum("peer_disconnections_total")];
 
     let before = troubles();
     let bench =
         ["bench", "--scale", "0.001", "--epochs", "1", "--to", &cluster.addresses().join(",")];
     assert!(Command::new(PROGRAM).args(bench).status().unwrap().success());
+    wait_for("the load's checkpoint", || most("checkpointed_epochs") > 0);
     let after = troubles();
     let fragment_bytes = sent("payload") + sent("bulk");
     Cost {
         fragment_bytes,
         all_bytes: fragment_bytes + sent("dataflow") + sent("control"),
         elections: after[0] - before[0],
-        generations: after[1] - before[1],
-        lost_connections: after[2] - before[2],
+        // Nodes can be ready before the first has begun, so it is not counted from `before`.
+        generations: most("generations_total") - 1,
+        lost_connections: after[1] - before[1],
     }
 }
 
