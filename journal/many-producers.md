@@ -50,8 +50,9 @@ copy may yet apply, a later failure is reported as `unknown`. The ledger's rando
 ## Measured
 
 Sixteen virtual machines of 1 core, with TLS and two replicas of 32 workers, and the producers on one more of 8 cores.
-The load is 32,000 rows an epoch. Each row is one run, and each group had its own machines, which lost up to 15% of
-their time to other tenants.
+The load is 32,000 rows an epoch. Each row is one run, with every digest checked. The runs were on four sets of
+machines, some of which lost a fifth of their time to other tenants. The runs of 20 epochs had a graph a quarter of the
+size.
 
 | Build | Producers | Epochs | Acknowledged, p50 | Latency, p50 / p99 in ms |
 |---|---|--:|--:|--:|
@@ -63,13 +64,20 @@ their time to other tenants.
 | | 1,000, taking turns | 20 | 104 | 225 / 2,808 |
 | | 1,000, all at the due instant | 20 | 202 | 441 / 3,186 |
 | Every 25 ms, at scale 0.016 | 4 processes | 50 | 32 | 118 / 197 |
-| | 1,000, taking turns | 100 | 84 | **191 / 1,034** |
+| | 1,000, taking turns | 100 | 84 | 191 / 1,034 |
+| **As it is now,** at that scale | 64, taking turns | 100 | 37 | **104 / 185** |
+| | 64 processes, 11 batches each | 100 | 93 | **167 / 318** |
+| | 1,000, taking turns | 100 | 74 | **162 / 581** |
 
 ```sh
 tidewater bench --to "$NODES" --scale 0.016 --epochs 100 --producers 1000
 ```
 
-**That misses the aim of 300 ms at p99.** From the close on, an epoch now takes as long as with four producers. What is
-left is in the acknowledgements. We suspect the leader's single core, which takes a packet for every batch, and the
-clients' hedges, of which each began with four. So a busy leader now makes larger groups, and a client begins with one
-hedge.
+After the run with a p99 of 1,034 ms, we had a busy leader make larger groups, and a client begin with one hedge instead
+of four.
+
+**Sixty-four producers that take turns meet the aim of 300 ms at p99. Sixty-four that send eleven batches each just miss
+it, and a thousand miss it,** with 7 epochs of 100 over, two of them the first two. From the close on, an epoch takes
+about as long as with four producers, so what is left is in the acknowledgements. With a thousand, the leader's one core
+was 94% busy, of which 21 points went to other tenants, while two other nodes were 34% and 57% busy. The next things to
+try are to collect on a node other than the leader, and to have each node forward several batches in one packet.
