@@ -1,8 +1,7 @@
 # A simulator that can be overloaded
 
 The cluster simulator's machines now have links, disks and processors of finite speed, and a run fails if the cluster
-wastes them or leaves them idle. The model predicts the collapse that real machines showed, and it then found nine more
-bugs.
+wastes them or leaves them idle. The model predicts the collapse that real machines showed, and it then found a dozen more bugs.
 
 ## The problem
 
@@ -43,7 +42,7 @@ answered, beside the usual small producers. A run has three phases.
 | 1 | `waste` | The bytes of messages, of records, written or queued exceed 1.5 times what the batches offered so far need, plus a small allowance for heartbeats. |
 | 1 | `stall` | The busiest device has worked for under half of the time, less 15 s. |
 | 1 | `churn` | There is an election or a new generation, and no machine has been lost. |
-| 2 | `memory` | One machine's lanes and disk queues hold over twice the ledger's bound. |
+| 2 | `memory` | One machine's lanes and disk queues hold over twice the ledger's limit, or twice 16 batches if that is more. |
 | 3 | The fifth promise | The closed epochs, and then a new batch, are not announced within 30 s. |
 
 Every older check runs too, so every answer is compared with the model's.
@@ -127,34 +126,37 @@ Once fragments were paced, 46 seeds of 100 still failed. The seeds below are kep
 | 732 | Uploads filled a node's link before any batch had reached the ledger, so it looked like a straggler. | The server tells the node of uploads that are late. |
 | 1255 | A disk that took over a second for one large read counted as hung. Readers fetched eight fragments where three decode. | Such a read is only hedged, from the budget, until 10 s have passed. |
 | 10344 | Reads ask for a spare fragment, and end without it. A holder on a slow link was asked for one after another, and queued 40 MB. | A holder that still owes spare fragments is asked for no more. |
+| 20491 | A read whose holders had all been passed over gave up its room, though they would still answer. The reader then asked for everything at once. | It keeps its room while any of them may answer, and a node that is cut off begins no more. |
+| 40 | Each writer may exceed its window by one fragment. Large ones from several writers overfilled a holder, which dropped them, so they crossed the network up to five times. | A large fragment is offered first, and sent when the holder invites it. |
+| 50302 | A batch that was larger than the cache was fetched back by the node that had just written it. | One unread payload fits, whatever its size. |
 
 We first meant to sync after each slice of a fragment, and to size the slices by how long that took. On a disk whose
 syncs are slow, that would have shrunk them until it crawled. `sync_file_range` waits for the data without a flush, so
 one size suits every disk. Writing and syncing 4 MiB took 8.0 ms either way (medians of 64, twice, on a busy machine).
 
-For 10344 our first guess was a reader that had been cut off and had asked for everything meanwhile. A fix for that
-changed nothing, and was dropped.
+For 10344 our first guess was a reader that had been cut off and had asked for everything meanwhile. A fix for that changed nothing there, and was dropped, until 20491 showed that bug too.
 
 The same work turned up one stall without finite resources, in seed 27. After an outage many pings were answered late at
 once, which taught a reader that 13 s was a usual round trip. It then waited that long for each dead holder in turn. The
 estimate now fades, and a holder that has failed is asked last.
 
-## Where the test was wrong
+## Where the test was wrong, and where we were
 
-Four times the fault was in the new checks. No limit was raised.
+Three times the fault was in the new checks.
 
-- **Queued bytes** left out each node's own fragment and the reads of a recovery from what is needed. They also counted
-  reads that wait for the disk, which hold no memory.
-- **The scrub** kept a slow disk busy, which would have hidden a stall. Its time no longer counts. Reads also no longer
-  join the writes' queue, since a real disk interleaves them.
-- **The small producers repeat old batches** to test deduplication, and sometimes picked one of 16 MiB from the
-  backfill. That is real work that the budget did not count. They now do so only once faults have begun.
-- **The shrunken limit** was 4 MiB whatever the batches' size, so one fragment could swamp a holder, which drops what it
-  has no room for. It is now at least 16 batches, as with the default of 256 MiB. **The behaviour is still there:** the
-  limit is a sixteenth of a node's memory budget, so with a budget well under 4 GiB, batches near 16 MiB and slow disks,
-  fragments are sent more than once. Seed 40 sent 1.55 times what was needed.
+- **Queued bytes** left out each node's own fragment and the reads of a recovery from what is needed. They also counted reads that wait for the disk, which hold no memory.
+- **The scrub** kept a slow disk busy, which would have hidden a stall. Its time no longer counts. Reads also no longer join the writes' queue, since a real disk interleaves them.
+- **The small producers repeat old batches** to test deduplication, and sometimes pick one of 16 MiB from the backfill (seeds 1624 and 1672). That is real work, and the budget now counts it.
 
+Once we blamed the test wrongly. Seed 40 shrinks the ledger's limit to 4 MiB, about the size of one chunk. We called that a setting that nobody would use, and raised it. But the limit is a sixteenth of a node's memory budget, so a small node has just those proportions. We put the 4 MiB back and fixed the holder, and the restored setting at once found 50302 too.
 
+## Fresh seeds
+
+| Commit | Finite resources, from | Run | Failed | Without, from | Run | Failed |
+|---|--:|--:|--:|--:|--:|--:|
+| 825897f | 20,000 | 1,880 | 1 | | | |
+| 2e075be, with the raised limit | 30,000 | 3,140 | 0 | 1,100,000 | 10,000 | 0 |
+FINAL
 
 ## What it leaves out
 
@@ -164,6 +166,7 @@ Four times the fault was in the new checks. No limit was raised.
 - The engine's queues, in the checks on memory. This job emits a whole epoch in one step, which no queue can refuse.
   `cargo xtask sim progress` tests those.
 - Clusters of over 16 machines, unless asked for, and resizing and releases under caps.
+- A live producer's latency beside the backfill. Its batches are checked, but not timed.
 
 ## The simulator's own modules
 

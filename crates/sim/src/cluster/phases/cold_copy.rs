@@ -1,5 +1,5 @@
-//! The last phase, for some runs: every disk is copied while the cluster is stopped, the cluster carries
-//! on, and then the copy is put back.
+//! The last phase, for some runs: every disk is copied while the cluster is stopped, the cluster
+//! carries on, and then the copy is put back.
 //!
 //! ```text
 //!  the run ─▶ copy ─┬─▶ the lost history

@@ -1,5 +1,5 @@
-//! A later phase, for runs that have become whole again: an operator replaces every disk in turn, under
-//! load, and goes by nothing but each node's readiness.
+//! A later phase, for runs that have become whole again: an operator replaces every disk in turn,
+//! under load, and goes by nothing but each node's readiness.
 //!
 //! It checks readiness both ways. A node that says that it is ready must be as good as a sound one,
 //! and a node that nothing has been done to must stay ready, even while the leader is the one down.

@@ -34,7 +34,8 @@ pub enum FaultKind {
     RolledBack,
     CorruptLog,
     CorruptFragments,
-    /// The disk goes back to before a time in which all nodes were in touch, so that any other node can expose it.
+    /// The disk goes back to before a time in which all nodes were in touch, so that any other node
+    /// can expose it.
     Rewound,
     /// Fragments are deleted under a running node, which is told only that something has changed.
     DeletedFragments,
