@@ -1,7 +1,8 @@
 # A simulator that can be overloaded
 
 The cluster simulator's machines now have links, disks and processors of finite speed, and a run fails if the cluster
-wastes them or leaves them idle. The model predicts the collapse that real machines showed, and it then found a dozen more bugs.
+wastes them or leaves them idle. The model predicts the collapse that real machines showed, and it then found a dozen
+more bugs.
 
 ## The problem
 
@@ -83,12 +84,12 @@ Nothing else was fitted. These are single runs, on the code from before flow con
 | Disks of 5 MiB/s | 10% of the rows, then the producers gave up | 57 GB | 0 | 73% of the rows in 170 s | 23 GB | 0 |
 
 It gets the shape right: which caps collapse, and that slow links cause elections while slow disks do not. **It
-understates the harm three to five times.** The likely reasons are that its links never drop a packet, where a real
-shaper's full queue does, and that its producers wait for an answer, where the real ones sent their batches again to
-other nodes. With 16 batches in flight in place of 32, the slow disks did not collapse at all. So a clean run here is
+understates the wasted bytes two to five times.** The likely reasons are that its links never drop a packet, where a
+real shaper's full queue does, and that its producers wait for an answer, where the real ones sent their batches again
+to other nodes. With 16 batches in flight in place of 32, the slow disks did not collapse at all. So a clean run here is
 needed, and is not enough.
 
-The same load on today's code:
+The same load with flow control, and with the fixes below as far as seed 732:
 
 | Caps | Load | Messages | Most queued, all machines | Elections and generations | The busiest device worked for |
 |---|--:|--:|--:|--:|--:|
@@ -134,7 +135,8 @@ We first meant to sync after each slice of a fragment, and to size the slices by
 syncs are slow, that would have shrunk them until it crawled. `sync_file_range` waits for the data without a flush, so
 one size suits every disk. Writing and syncing 4 MiB took 8.0 ms either way (medians of 64, twice, on a busy machine).
 
-For 10344 our first guess was a reader that had been cut off and had asked for everything meanwhile. A fix for that changed nothing there, and was dropped, until 20491 showed that bug too.
+For 10344 our first guess was a reader that had been cut off and had asked for everything meanwhile. A fix for that
+changed nothing there, and was dropped, until 20491 showed that bug too.
 
 The same work turned up one stall without finite resources, in seed 27. After an outage many pings were answered late at
 once, which taught a reader that 13 s was a usual round trip. It then waited that long for each dead holder in turn. The
@@ -144,11 +146,17 @@ estimate now fades, and a holder that has failed is asked last.
 
 Three times the fault was in the new checks.
 
-- **Queued bytes** left out each node's own fragment and the reads of a recovery from what is needed. They also counted reads that wait for the disk, which hold no memory.
-- **The scrub** kept a slow disk busy, which would have hidden a stall. Its time no longer counts. Reads also no longer join the writes' queue, since a real disk interleaves them.
-- **The small producers repeat old batches** to test deduplication, and sometimes pick one of 16 MiB from the backfill (seeds 1624 and 1672). That is real work, and the budget now counts it.
+- **Queued bytes** left out each node's own fragment and the reads of a recovery from what is needed. They also counted
+  reads that wait for the disk, which hold no memory.
+- **The scrub** kept a slow disk busy, which would have hidden a stall. Its time no longer counts. Reads also no longer
+  join the writes' queue, since a real disk interleaves them.
+- **The small producers repeat old batches** to test deduplication, and sometimes pick one of 16 MiB from the backfill
+  (seeds 1624 and 1672). That is real work, and the budget now counts it.
 
-Once we blamed the test wrongly. Seed 40 shrinks the ledger's limit to 4 MiB, about the size of one chunk. We called that a setting that nobody would use, and raised it. But the limit is a sixteenth of a node's memory budget, so a small node has just those proportions. We put the 4 MiB back and fixed the holder, and the restored setting at once found 50302 too.
+Once we blamed the test wrongly. Seed 40 shrinks the ledger's limit to 4 MiB, about the size of one chunk. We called
+that a setting that nobody would use, and raised it. But the limit is a sixteenth of a node's memory budget, so a small
+node has just those proportions. We put the 4 MiB back and fixed the holder, and the restored setting at once found
+50302 too.
 
 ## Fresh seeds
 
@@ -156,7 +164,21 @@ Once we blamed the test wrongly. Seed 40 shrinks the ledger's limit to 4 MiB, ab
 |---|--:|--:|--:|--:|--:|--:|
 | 825897f | 20,000 | 1,880 | 1 | | | |
 | 2e075be, with the raised limit | 30,000 | 3,140 | 0 | 1,100,000 | 10,000 | 0 |
-FINAL
+| **d7fce0d** | 60,000 | 10,000 | **1** | | | |
+| **abb6d7a** | | | | 1,200,000 | 10,000 | **0** |
+
+No seed gave a wrong answer or lost data. The 10,000 with finite resources took 29 minutes on 10 threads, for 155
+simulated hours and 234,000 faults. The typical backfill sent 94% of the bytes that the formula calls needed, and left
+its busiest device idle for 5% of the time. The slowest recovery took 28.3 s, which is close to the 30.
+
+**Seed 69095 still fails,** with one election under shared load. Every link falls from 26 to 6.4 Mbit/s at once, the
+followers' replies come a second late, and the leader steps down and is elected again 1.5 s later. It looks as though
+the replies wait behind windows that were earned at the higher speed, before the slack has had a gap to learn from.
+Counting any bytes that arrive from a peer as a sign of life might cure it. We have not tried that.
+
+```sh
+cargo xtask sim cluster --overload --seed 69095 --trace --unmeasured
+```
 
 ## What it leaves out
 
