@@ -93,3 +93,22 @@ the oldest epoch waits only for that.
   the leader more patient during a bulk load.
 
 The "before" of 13 late epochs is from real machines, and the "after" on this page is not.
+
+## A save that outgrows its plan
+
+Six of the seeds from 1,000 to 2,499 of `cargo xtask sim cluster --resume` had not trimmed their input when a check
+expected it. We first blamed the check, and dropped it. Left to run on, all six did trim, 6 to 37 s later, so nothing
+was stuck. But some saves took 34 to 48 s against their deadline of 20 s, with nothing in their way.
+
+A save's pace is its guessed size over its deadline, and in five of the six the state was growing faster than the guess.
+In seed 1600 a member planned 1.1 MB at 55.5 kB/s, had 2.6 MB, and took 47.7 s, which is just the quotient. Being
+overdue let it run at more times, but never faster. A save that is both overdue and larger than planned now drops its
+pace, and only the budget limits it. That can happen only once it is 2 s past its deadline, so no other save changes.
+
+| Seed | 1594 | 1600 | 2154 | 2245 | 2438 |
+|---|--:|--:|--:|--:|--:|
+| Wait for the trim, before | 6.7 s | 28.2 s | Over 30 s | 26.2 s | Over 30 s |
+| After | 3.1 s | None | 26.5 s | 10.6 s | 24.4 s |
+
+In the sixth, 1577, every disk had just been replaced, and the trim was 8 s late. Other changes have since made that
+seed run differently, and it trims in time. The fix has run only in the simulator and the stories.

@@ -162,6 +162,16 @@ impl Saver {
         }
     }
 
+    /// The pace comes from a guess at its size. If that proves too small, the pace must not be what
+    /// keeps it overdue.
+    fn is_paced(&self, now: Duration) -> bool {
+        match self.priority(now) {
+            Priority::Background => true,
+            Priority::Overdue => self.taken_bytes <= self.plan.bytes,
+            Priority::Urgent => false,
+        }
+    }
+
     /// Whether its chunks have got nowhere for so long that another node should have its workers.
     pub fn is_stuck(&self, cx: &Context) -> bool {
         let timeout = cx.config.ledger.request_timeout + cx.ledger.backoff();
@@ -235,7 +245,7 @@ impl Saver {
                     self.unsaved.push_back((worker, index + 1));
                 }
                 self.taken_bytes += bytes.len() as u64;
-                let paced_bytes = if cx.now < self.urgent_until { 0 } else { bytes.len() };
+                let paced_bytes = if self.is_paced(cx.now) { bytes.len() } else { 0 };
                 self.not_before = self.not_before.max(cx.now.saturating_sub(MADE_UP_AT_MOST))
                     + Duration::from_secs_f64(paced_bytes as f64 / self.plan.bytes_per_second);
                 self.store(cx, NewChunk { cut: self.cut, worker, index, last, bytes });
