@@ -67,9 +67,10 @@ The first runs found three things.
   been cut off from it for the whole of the forgotten time. We traced the second: it had said nothing, and so had
   nothing to forget. The run now waits until the machine's side has a leader.
 
-- **So was a check that we had borrowed** (6 of 1,500 seeds). It gives a repaired cluster a few epochs to seal a
-  checkpoint, and other runs never put it to a large state, or straight after every disk has been replaced. The step
-  before the snapshot now leaves it out.
+- **We thought the same of a check that we had borrowed** (6 of 1,500 seeds), and dropped it. It gives a repaired
+  cluster a few epochs to trim its input, and other runs never put it to a large state, or straight after every disk has
+  been replaced. But it had found [a real bug](background-budget.md#a-save-that-outgrows-its-plan). Where it would fail,
+  a copy of the run now goes on, and must trim within 30 s.
 
 The planted queue was not caught at first, because a peer that could tell always came within 1.5 s, before the leader
 had opened anything. Where the machine and the uninformed peers are no majority, those that can tell may now take

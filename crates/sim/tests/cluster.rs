@@ -120,6 +120,15 @@ fn every_promise_holds_when_control_traffic_keeps_to_the_grid() {
 }
 
 #[test]
+fn every_promise_holds_when_small_batches_are_forwarded_to_the_leader() {
+    let forwarding = Arguments { forward: true, ..first_seeds(100) };
+    assert_eq!(explore(&forwarding, None).0, []);
+    // No client can tell that its batch was forwarded, but the run is another.
+    let fingerprint = |arguments: &Arguments| run(arguments.scenario(0, None)).fingerprint;
+    assert_ne!(fingerprint(&forwarding), fingerprint(&Arguments::default()));
+}
+
+#[test]
 fn a_machine_that_is_resumed_from_a_snapshot_stops_and_harms_no_other() {
     let (failures, coverage) = explore(&Arguments { resume: true, ..first_seeds(24) }, None);
     assert_eq!(failures, []);
@@ -135,6 +144,19 @@ fn seeds_that_once_failed_with_a_resumed_machine_pass() {
     [16, 116, 195].par_iter().for_each(|&seed| {
         assert_eq!(run(arguments.scenario(seed, None)).violation, None, "seed {seed}");
     });
+}
+
+/// In all but the first, the state outgrows the guess from which its checkpoint's pace is worked out.
+#[test]
+fn seeds_that_once_trimmed_their_input_late_trim_it_in_time() {
+    let arguments = Arguments { resume: true, edition: Some(8), ..Arguments::default() };
+    let late_trims = |&seed: &u64| {
+        let result = run(arguments.scenario(seed, None));
+        assert_eq!(result.violation, None, "seed {seed}");
+        result.coverage.runs_with("late trims")
+    };
+    let late: u64 = [1577, 1594, 1600, 2154, 2245, 2438].par_iter().map(late_trims).sum();
+    assert!(late > 0, "no run had to wait for its trim");
 }
 
 #[test]

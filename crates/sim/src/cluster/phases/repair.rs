@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use tidewater_cluster::NodeId;
 use tidewater_cluster::ledger::BlobId;
+use tidewater_dataflow::Epoch;
 
 use crate::cluster::promise::{Promise, Verdict};
 use crate::cluster::random::seconds;
@@ -26,13 +27,18 @@ const SWEPT_WITHIN: Duration = seconds(90);
 pub fn repair_everything(sim: &mut Simulation) -> Verdict {
     let epoch = sim.history.open;
     bring_everything_back(sim)?;
-    let due = epoch.0 + 2 * sim.world.scenario.config.checkpoints.every_epochs + 10;
-    let is_trimmed = sim.history.open.0 < due || sim.audit.first_epoch() > epoch;
     sim.world.coverage.count("clusters made whole again");
-    Promise::Completion.require(is_trimmed, || format!("epoch {epoch} was never trimmed"))
+    Promise::Completion
+        .require(!is_trim_overdue(sim, epoch), || format!("epoch {epoch} was never trimmed"))
 }
 
-/// The same, without asking for a checkpoint meanwhile.
+/// Whether the ledger still has `epoch`, though enough epochs for two checkpoints have followed it.
+pub fn is_trim_overdue(sim: &Simulation, epoch: Epoch) -> bool {
+    let due = epoch.0 + 2 * sim.world.scenario.config.checkpoints.every_epochs + 10;
+    sim.history.open.0 >= due && sim.audit.first_epoch() <= epoch
+}
+
+/// Makes the cluster whole, without asking for a checkpoint meanwhile.
 pub fn bring_everything_back(sim: &mut Simulation) -> Verdict {
     sim.nemesis.heal_everything(&mut sim.world);
     (sim.clients.healed, sim.clients.is_winding_down) = (None, false);

@@ -11,9 +11,10 @@
 use std::time::Duration;
 
 use tidewater_cluster::NodeId;
+use tidewater_dataflow::Epoch;
 
 use super::completion::finish_everything;
-use super::repair::bring_everything_back;
+use super::repair::{bring_everything_back, is_trim_overdue};
 use super::script::play;
 use crate::cluster::history::check_outputs;
 use crate::cluster::promise::{Verdict, Violation};
@@ -31,8 +32,12 @@ const SLOWEST_INFORMED_OF_A_MINORITY: Duration = seconds(12);
 
 /// Takes a run that has ended well through a snapshot, the time that is forgotten, and the restore.
 pub fn resume_a_machine(sim: &mut Simulation) -> Verdict {
-    let mut snapshot = Simulation::new(Scenario { trace: None, ..sim.world.scenario.clone() });
-    play(&mut snapshot)?;
+    let epoch = sim.history.open;
+    bring_everything_back(sim)?;
+    if is_trim_overdue(sim, epoch) {
+        check_late_trim(sim, epoch)?;
+    }
+    let mut snapshot = play_again(sim)?;
     let Some((victim, stale_nodes)) = prepare(sim)? else { return Ok(()) };
     prepare(&mut snapshot)?;
     assert_eq!(
@@ -68,9 +73,27 @@ pub fn resume_a_machine(sim: &mut Simulation) -> Verdict {
     check_outputs(&sim.history, sim.world.scenario.load.cells)
 }
 
-/// Makes the cluster whole, chooses the machine and cuts off the stale nodes, if it can spare any.
+/// A copy of the run, as it was when its cluster had just been made whole.
+fn play_again(sim: &Simulation) -> Result<Simulation, Violation> {
+    let mut copy = Simulation::new(Scenario { trace: None, ..sim.world.scenario.clone() });
+    play(&mut copy)?;
+    bring_everything_back(&mut copy)?;
+    Ok(copy)
+}
+
+/// A checkpoint of a large state outlasts many short epochs, but it must trim `epoch` within the
+/// [`DEADLINE`]. A copy of the run waits for that, so that the run itself goes on unchanged.
+fn check_late_trim(sim: &mut Simulation, epoch: Epoch) -> Verdict {
+    let mut copy = play_again(sim)?;
+    copy.wait(&format!("epoch {epoch} to be trimmed"), |it| it.audit.first_epoch() > epoch)?;
+    let (waited, seed) = (copy.now() - sim.now(), sim.world.scenario.seed);
+    sim.world.coverage.measure("late trims", "ms", waited.as_millis() as u64, seed);
+    sim.world.coverage.count("late trims");
+    Ok(())
+}
+
+/// Chooses the machine and cuts off the stale nodes, if the cluster can spare any.
 fn prepare(sim: &mut Simulation) -> Result<Option<(NodeId, Vec<NodeId>)>, Violation> {
-    bring_everything_back(sim)?;
     let mut random = Random::new(sim.world.scenario.seed, "snapshot");
     sim.run_for(random.up_to(seconds(2)))?;
     let (mut nodes, minority) = (sim.world.members.all(), sim.world.members.minority());
