@@ -79,7 +79,7 @@ own moment; for how things work now, see [docs/](../docs/README.md).
 | [log-file](log-file.md) | The log goes in one checksummed file with two slots, in place of an LSM tree and what watched over it. |
 | [threads](threads.md) | Threads that pass messages on ask for short time slices. |
 | [crowded-machines](crowded-machines.md) | Copy a late batch to a second node, and keep checkpoints out of queues and caches. Keeping cores awake was much slower. |
-| [node-memory](node-memory.md) | Stop the allocator rounding up and hoarding, and give memory back after a load, not during it. |
+| [node-memory](node-memory.md) | Stop the allocator rounding up and hoarding, and give memory back only when it is needed. |
 | [memory-budget](memory-budget.md) | Refuse input by a forecast of what the fewest nodes would need, made from the size of the process. |
 | [checkpoint-reserve](checkpoint-reserve.md) | Have each disk keep as much room free as the ledger holds, so that the checkpoint that frees it fits. |
 | [security](security.md) | TLS between hosts by default, since it costs 1 to 4% of the CPU. |
@@ -103,7 +103,7 @@ own moment; for how things work now, see [docs/](../docs/README.md).
 | [large-pieces](large-pieces.md) | Let the larger piece stay put, drop a remembered branch in one hop, and talk to a solver in lists. |
 | [rings-state](rings-state.md) | Pack the state, page the hubs, and fetch for many messages at once. |
 | [hot-account](hot-account.md) | Keep a hot anchor's links on its neighbours' workers. |
-| [segments](segments.md) | Solve a small graph of connected groups, so that an epoch's cost follows its changes. It is not yet the default, since ordinary days are slower. |
+| [segments](segments.md) | Solve a small graph of connected groups, so that an epoch's cost follows its changes. It replaced the ranked trees, though ordinary days are slower. |
 
 ## Measuring and testing
 

@@ -10,10 +10,67 @@ are on in every run.
 
 ## On many machines
 
-The target is scale 1 on 128 machines of 4 cores, at p99 ≤ 300 ms. **On 128 it was met at `e010b61`, in one run of each
-graph. On busier hosts neither that commit nor a later one met it,** because
-[replicas were restarted needlessly](#on-128-machines). On 30 machines of 8 cores both graphs met it over 1,000 epochs,
-twice each, and one epoch of the 4,000 took over 300 ms.
+The target is scale 1 on 128 machines of 4 cores, at p99 ≤ 300 ms. **[With segments](#with-segments) it is narrowly
+missed:** 4 epochs of 140 were late. All the later sections are of the ranked trees, which met it at `e010b61` and
+missed it on busier hosts, where [replicas were restarted needlessly](#on-128-machines).
+
+### With segments
+
+At `fdb098e`, on virtual machines of 4 cores and 16 GiB with TLS, and 512 workers at scale 1. Other machines made the
+load. Each row is one run, and every digest was checked and right. No run on 128 had a needless generation.
+
+| Machines, replicas | Graph, seed | Epochs | p50 / worst, ms | Over 300 ms | Until the close is acknowledged, p50 | Load, s | Peak of a replica, GiB |
+|---|---|--:|--:|--:|--:|--:|--:|
+| 128, two | `payments`, 711 | 70 | **211 / 411** | 3 | 57 | 78 | 112 |
+| 128, two | `identity`, 712 | 70 | **240 / 306** | 1 | 59 | 35 | 85 |
+| 64, one | `payments`, 701 | 30 | 161 / 230 | 0 | 47 | 80 | 105 |
+| 64, one | `payments` in bursts, 701 | 20 | 414 / 654 | 20 | 110 | 79 | 105 |
+| 64, one | `identity` in bursts, 712 | 20 | 378 / 448 | 20 | 71 | 35 | 84 |
+| 64, one | `ladder`, 715 | 22 | 146 / 178 | 0 | 17 | 69 | 83 |
+| 64, one | `twins`, 713 | 22 | 292 / 699 | 9 | 57 | 69 | 95 |
+| 64, one | `tree`, 714 | 22 | 387 / 704 | 17 | 53 | 56 | 80 |
+| 64, one | `hub-loss`, 716 | 22 | **2,131 / 4,635** | 18 | 59 | 59 | 98 |
+
+`hub-loss` takes 210 to 270 ms until the hub drops its 5M links in epoch 5. It is then about 2 s behind, and 4.5 s once
+they have returned in epoch 15.
+
+```text
+tidewater init cluster --hosts "$HOSTS" --workers 512 --replicas 2 --epoch-every manual
+scripts/machine-bench.py cluster --hosts "$HOSTS" --index "$I" --feeders 4 --epochs 70 --data "$DATA" --out "$OUT" -- --shape payments --scale 1 --seed 711
+tidewater check part-*.jsonl
+```
+
+Against the ranked trees at `2154db2`, on 16 such machines with two replicas of 64 workers, at scale 0.125 for 40
+epochs. Each pair ran on machines of its own, one after the other, in alternating order. Figures are p50 / worst in ms,
+and then the load in s.
+
+| Graph, seed | Ranked trees | Segments |
+|---|--:|--:|
+| `payments`, 720 | 44 / 73, 33 | 62 / 76, 46 |
+| `payments`, 721 | 47 / 79, 40 | 66 / 86, 44 |
+| `payments`, 722 | 64 / 83, 40 | 70 / 91, 53 |
+| `identity`, 723 | 60 / 94, 21 | 81 / 119, 24 |
+| `identity`, 724 | 71 / 89, 29 | 94 / 134, 22 |
+| `identity`, 725 | 57 / 74, 19 | 74 / 94, 19 |
+
+And on one quiet machine of 32 cores, as one node, at scale 0.1 for 40 epochs, alternately. The last figure is the peak
+of memory in GiB.
+
+| Graph, seed | Ranked trees | Segments |
+|---|--:|--:|
+| `payments`, 811 | 11 / 16, 27, 6.1 | 20 / 27, 33, 7.9 |
+| `payments`, 812 | 12 / 20, 32, 6.0 | 21 / 37, 43, 7.9 |
+| `payments`, 813 | 9 / 18, 26, 6.2 | 20 / 24, 32, 8.0 |
+| `identity`, 811 | 18 / 24, 17, 5.2 | 24 / 36, 13, 7.0 |
+| `identity`, 812 | 17 / 31, 18, 5.3 | 24 / 36, 15, 6.9 |
+| `identity`, 813 | 13 / 31, 15, 5.2 | 23 / 37, 14, 6.8 |
+
+Memory levels off. Over 2,000 epochs of `payments` at scale 0.004, all right, a node's resident size was 633 MiB after
+the load, 647 by epoch 1,000, and 653 from epoch 1,400 on. Its checkpoint stayed at 93 to 96 MB from epoch 400.
+
+```sh
+scripts/shapes.py new=target/release/tidewater --shapes payments identity --scale 0.1 --epochs 40 --seeds 811
+```
 
 ### On 128 machines
 

@@ -1,8 +1,10 @@
 # Rings from segments
 
-We built a second algorithm, which keeps 32 of 35 hostile graphs within 300 ms where the first keeps 5. It is not the
-default yet, because on 128 machines it takes 420 ms for an ordinary epoch, against 140 to 220.
-[rings.md](../docs/rings.md) explains it.
+The rings job now keeps accounts in connected groups, and solves the small graph of those. Hostile graphs that stalled
+it for minutes take well under a second. **The price is slower ordinary days:** on 128 machines p50 is 210 to 240 ms,
+where the [ranked trees](fast-rings.md) took 150 to 220, and 4 epochs of 140 missed the target.
+[rings.md](../docs/rings.md) explains the algorithm. The ranked trees are at commit `2154db2`, in
+`crates/rings/src/labels`.
 
 ## The problem
 
@@ -48,12 +50,12 @@ One machine of 32 cores at scale 0.1 or less, shared with other work, unless it 
 | Vertices of 32, 64 or 160 link ends | | No trend |
 | Arenas in chunks, to lower the peak while loading | 75 to 80 GB for each unit of scale | The same |
 
-## The race
+## The first race
 
-[benchmarks.md](runs.md#every-shape) has every shape. These are ordinary days, as p50 / worst in ms. Each
+[The record of runs](runs.md#every-shape) has every shape. These are ordinary days, as p50 / worst in ms. Each
 is one run, and not the three alternating ones that a close result would need. The digests at scale 1 were checked.
 
-| Machines | Scale | Graph | Default | Segments | Loading, s |
+| Machines | Scale | Graph | Ranked trees | Segments | Loading, s |
 |---|--:|---|--:|--:|--:|
 | One of 32 cores, shared | 0.1 | `payments` | 9 / 18 | 14 to 19 / 31 | 32 against 34 to 41 |
 | 16 of 4 cores, before segments compacted at the last call | 0.125 | `payments` | 52 / 113 | 102 / 191 | 32 against 41 |
@@ -66,28 +68,99 @@ frontier pass them, and 230 to solve. Solving is 10 or 11 hops and rounds over s
 20,000 sets reach the coordinator. On 60 machines we also varied the engine's rests between packets, the effort and the
 time of the last call, epoch by epoch. None got below 230 ms, and the noise hid any difference between them.
 
-**Why the default stays.** The target is the one thing that the first user asked for, and segments miss it in every
-epoch. They would be the better choice for anyone under attack, so both are built and tested, behind one trait. That is
-one path too many, and one of them should go.
+Segments missed the target in every epoch, so at that point the ranked trees stayed.
 
-## What we would try next
+## Shortening an ordinary epoch
 
-1. **Solve before the close.** The default is quick because most of its work is done by then. Segments could unite at
-   the last call and keep the resulting spanning forest of segments. After the close only the late changes would be
-   solved, among the parts that they cut off.
-2. **Remember the edges between heavy sets,** which seldom change, so that an ordinary epoch probes from few of them.
-3. **Load in slices,** compacting as the input arrives. That would take a third off the peak of memory.
-4. **Spread a hub as it arrives.** All the links that an account gains in one epoch go to one worker, so `star` did not
-   load in 90 s.
-5. **Log links,** so that they and paths can be read as of an epoch.
+We traced when each kind of message was last handled, on every node. This is `payments` at scale 1 on 64 machines of 4
+cores with one replica, in ms, with one run for each column. The third was on other machines than the first two.
+
+| After the close reaches the workers | Ranked trees | Segments | With a default ring and grouped reports | And huge pages |
+|---|--:|--:|--:|--:|
+| The late changes are applied | 31 | 30 | 28 | 27 |
+| Uniting, and its wait for the frontier | | 69 | 48 | |
+| Judging and naming, and the last wait | 17 for all the rest | 50 | 40 | 85 for both |
+| **Latency, p50 / worst** | **84 / 280** | **211 / 331** | **188 / 395** | **161 / 230** |
+
+Of a wait, 10 to 15 ms is the wait itself. A wave of 400,000 messages takes 20 ms to end, though each machine's share is
+5 ms of work, because it ends with the slowest of 4,000 paths.
+
+| Change | What it saved | Kept |
+|---|---|---|
+| **A default ring.** Workers hear once of the heaviest ring, and settle its segments after the announcement. | A wave of 190,000 messages, and 0.5 MB from the coordinator | Yes |
+| **Grouped reports.** A worker sums the sets that were in one ring, and itemises them only if the coordinator cannot connect them. | Two thirds of the 1.3 MB that went to one machine | Yes |
+| The coordinator unites sets as reports arrive | Part of an 11 ms step; not timed alone | Yes |
+| [Keeping free memory](node-memory.md#huge-pages), and so huge pages | Applying took 125 ms of CPU a node with them, and 230 without | Yes |
+| No congestion windows for records or batches | Nothing: 174 / 256 against 158 / 230, side by side | No |
+| 32 machines instead of 64 | 134 / 318 against 188 / 395, half of it from the smaller ledger | Not yet the layout for 128 |
+
+We argued against three more, and built none of them.
+
+- **Solving before the close,** and keeping the forest. The late part would still reach every machine in each wave, so
+  no wave would go.
+- **One probe that carries its segment's totals.** It cuts messages by two thirds, but 3% of probes land on a light
+  segment and must start again, so the longest chain grows.
+- **Naming after the announcement,** with reads that wait. The default ring gains nearly as much, and no read waits.
+
+No design that we found has fewer than three waits after the close, against the ranked trees' two. So none would come
+within a tenth of them.
+
+## Hubs and loading
+
+At scale 0.02 on six cores, one run each.
+
+| Change | Before | After |
+|---|--:|--:|
+| Hold back a hot account's changes, and spread it first: loading `star` | 22 s | 12 s |
+| Keep a repacked block's heaviest part in place, and tolerate more imbalance: vertices moved in a load of `payments` | 41M | 27M |
+| Sketch a small segment from its cached links, without a search: CPU of the round that `caterpillar` sketches in | 686 ms | 20 ms |
+
+Ranges are now of a hash of the far account. With ids that are given out in order, all of a hub's new links had gone to
+its last range. A review found that spreading could move one vertex twice in a round, and leave the directory wrong. A
+request now names the ranges that it is for.
+
+## The second race, and the decision
+
+[The runs](runs.md#with-segments) were alternate where the table says so, and every digest was right. Figures are p50 /
+p99 in ms.
+
+| | Ranked trees | Segments |
+|---|--:|--:|
+| `payments`, one machine, scale 0.1; median of three alternate runs | 11 / 18 | 20 / 27 |
+| `identity`, the same | 17 / 31 | 24 / 36 |
+| `payments`, 16 machines, scale 0.125; median of three pairs | 47 / 79 | 66 / 86 |
+| `identity`, the same | 60 / 89 | 81 / 119 |
+| `payments`, 128 machines, scale 1; on different days | 151 / 204, 218 / 357 | 211 / 411 |
+| `identity`, the same | 217 / 260 | 240 / 306 |
+| Awkward shapes that a machine finishes 20 epochs of, at scale 0.1 | 8 of 35 | [All](runs.md#every-shape) |
+| `twins`, scale 1 on 64 machines | 9 to 21 s further behind in each epoch, at an eighth of that | 292 / 699 |
+| Memory of a replica at scale 1, `payments`, GiB | 72 | 105 |
+
+**We kept segments.** The ranked trees are better on every ordinary day, by 7 to 80 ms. But whoever chooses the links
+could stop their announcements for minutes with two changes, and the users' adversaries do choose them. An epoch that is
+100 ms late is the smaller harm. Keeping both, one for each replica, would give the best of each, and double all that
+has to be maintained, saved and understood.
+
+## What is missed, and what we would try
+
+| Aim | Reached | Why, and what might cure it |
+|---|---|---|
+| Ordinary days within a tenth of the ranked trees | 35 to 80% slower at p50 | One more wait, and two more waves. Smaller replicas have cheaper ones. |
+| 300 ms at p99 on 128 machines | 411 and 306 | The three late epochs of `payments` came together, in what looks like the start of a checkpoint, when every block is copied at once. Checkpoints of changes only. |
+| An epoch sent in one burst within 300 ms | 414 / 654 and 378 / 448, on 64 machines | 110 ms until the close is acknowledged, 100 to apply and 140 to solve. Nothing can be compacted first. |
+| `hub-loss` at scale 1, no epoch over 1 s | 2.2 s, and then 4.6 | The hub's owner takes 1.4 to 2 s over 5M changes, and solving 3M segments 0.7 s. Catching up is then no quicker than the epochs come. Give a hub several owners. |
+| 48 GiB for a replica | 105 and 84 at their peaks | About 40 is live. The rest is a checkpoint's copy, and what loading leaves with the allocator. Load in slices. |
+| Loading no slower | `payments` takes a fifth to a third longer, and `identity` no longer | Merging moves each account about three times. |
 
 ## Wrong guesses
 
-- **We expected 1.3 µs of CPU a change, and got 5.5 to 8.5.** The default takes 4.7 to 6.2. Compact arrays make a pass
-  cheap, but an ordinary change still misses the cache at its owner, and several times at its home.
+- **We expected 1.3 µs of CPU a change, and got 5.5 to 8.5.** The ranked trees take 4.7 to 6.2. Compact arrays make a
+  pass cheap, but an ordinary change still misses the cache at its owner, and several times at its home.
 - **One machine told us little.** There segments were a few milliseconds behind. A hop is then microseconds; among 60
   busy machines it is about 10 ms, and segments make all their hops after the close.
 - **Work "while nobody is waiting" was not free.** The engine [paces](pacing.md) such work gently, so compaction crawled
   and ran into the close. The engine now hurries whenever a frontier is waiting for work from an epoch's start.
 - **Gathering messages to sort them by block livelocked** when a step was one message long. The tests that draw the
   limits at random found it.
+- **We blamed the hops for the first race's 420 ms.** With half the improvements or none, a quiet day gave 211. The rest
+  was the day's hosts, and [needless restarts](stragglers.md).
