@@ -67,10 +67,11 @@ ended at 62.6 GiB, and the nodes' peaks added up to 64.7. The run before, with n
 
 ## Huge pages
 
-[Segments](segments.md) leave more behind after a load, and miss the cache more, so giving memory back cost them half
-their speed. On 16 machines, applying an epoch's changes took 125 ms of CPU on each node that kept its free memory, and
-230 on each that had given it back and had 60% of its memory in huge pages. It did not even stay given back: the next
-checkpoint took it again, for 1.59 GiB a node against 1.49.
+[Segments](segments.md) leave more behind after a load, and miss the cache more, so giving memory back cost them up to
+half their speed. On 16 machines, applying an epoch's changes took 125 ms of CPU on each node that kept its free memory,
+and 230 on each that had given it back and had 60% of its memory in huge pages. The second build also logged links, and
+ran on other machines, so not all of that gap is from the pages. It did not even stay given back: the next checkpoint
+took it again, for 1.59 GiB a node against 1.49.
 
 Neither `MIMALLOC_MINIMAL_PURGE_SIZE=2MiB` nor `allow_thp=2` spared the huge pages: 40% remained either way, against 99%
 with no giving back. So there is now one rule in place of four. A node gives memory back only while it is over a third

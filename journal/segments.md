@@ -90,7 +90,7 @@ Of a wait, 10 to 15 ms is the wait itself. A wave of 400,000 messages takes 20 m
 | **A default ring.** Workers hear once of the heaviest ring, and settle its segments after the announcement. | A wave of 190,000 messages, and 0.5 MB from the coordinator | Yes |
 | **Grouped reports.** A worker sums the sets that were in one ring, and itemises them only if the coordinator cannot connect them. | Two thirds of the 1.3 MB that went to one machine | Yes |
 | The coordinator unites sets as reports arrive | Part of an 11 ms step; not timed alone | Yes |
-| [Keeping free memory](node-memory.md#huge-pages), and so huge pages | Applying took 125 ms of CPU a node with them, and 230 without | Yes |
+| [Keeping free memory](node-memory.md#huge-pages), and so huge pages | Applying took 125 ms of CPU a node with them, and 230 without, in a later build | Yes |
 | No congestion windows for records or batches | Nothing: 174 / 256 against 158 / 230, side by side | No |
 | 32 machines instead of 64 | 134 / 318 against 188 / 395, half of it from the smaller ledger | Not yet the layout for 128 |
 
@@ -113,7 +113,7 @@ At scale 0.02 on six cores, one run each.
 |---|--:|--:|
 | Hold back a hot account's changes, and spread it first: loading `star` | 22 s | 12 s |
 | Keep a repacked block's heaviest part in place, and tolerate more imbalance: vertices moved in a load of `payments` | 41M | 27M |
-| Sketch a small segment from its cached links, without a search: CPU of the round that `caterpillar` sketches in | 686 ms | 20 ms |
+| Sketch a small segment from its cached links, without a search: CPU of the round that `caterpillar` sketches in, in different epochs | 686 ms | 20 ms |
 
 Ranges are now of a hash of the far account. With ids that are given out in order, all of a hub's new links had gone to
 its last range. A review found that spreading could move one vertex twice in a round, and leave the directory wrong. A
