@@ -134,11 +134,11 @@ replacing every disk in turn, restoring a cold copy, starting empty nodes, chang
 
 | Algorithm | Runs | Faults | Acknowledged batches | Look-ups | Wrong answers or lost batches | Longest from a close to its announcement |
 |---|--:|--:|--:|--:|--:|--:|
-| The default | 53 | 509 | 43,022 | 165,953 | 0 | 13 s |
+| Ranked trees | 53 | 509 | 43,022 | 165,953 | 0 | 13 s |
 | [Segments](../docs/rings.md) | 58 | 696 | 78,515 | 129,659 | 0 | 12 s |
 
 Three runs reported a stall of 31 to 33 s. In each, the check's own client had kept retrying a paused node, and so had
-not closed the epoch. For the two with the default algorithm, a second reader confirmed that from the records, and their
+not closed the epoch. For the two with the ranked trees, a second reader confirmed that from the records, and their
 seeds pass with a client that moves on. One defect was found and fixed: a subscriber was not told that its cluster had
 been replaced.
 
