@@ -59,7 +59,7 @@ pub(crate) struct MemberStatus {
     pub cannot_save: bool,
     /// How fast it has been seen to move chunks over the network, once it has moved any.
     pub bytes_per_second: Option<u64>,
-    /// From the root alone, while an epoch is stalled.
+    /// From the root of the progress tree alone, while an epoch is stalled.
     pub blocker: Option<Blocker>,
 }
 
