@@ -65,6 +65,12 @@ of memory in GiB.
 | `identity`, 812 | 17 / 31, 18, 5.3 | 24 / 36, 15, 6.9 |
 | `identity`, 813 | 13 / 31, 15, 5.2 | 23 / 37, 14, 6.8 |
 
+At `651ce21`, three more such clusters of 16 ran `payments` (seeds 730 to 732), and had seven nodes frozen for good
+after 17, 42 and 51 epochs. The latest epoch then took 8.9, 15.7 and 14.9 s, and latency was back under 300 ms after 13,
+26 and 24 epochs. Every digest was right. Before the fault, p50 was 110 to 140 ms, twice the figure above. Acknowledging
+and computing were both slower, and no commit between had touched the records' path, so we think that the hosts were
+busier.
+
 Memory levels off. Over 2,000 epochs of `payments` at scale 0.004, all right, a node's resident size was 633 MiB after
 the load, 647 by epoch 1,000, and 653 from epoch 1,400 on. Its checkpoint stayed at 93 to 96 MB from epoch 400.
 
@@ -382,6 +388,9 @@ tidewater bench --nodes 3 --shape SHAPE --scale 0.01 --epochs 30 --seed SEED
 ```
 
 ## Every shape
+
+This is the first race, when the ranked trees were the default. [The current figures](../docs/benchmarks.md#every-shape)
+are better for `star` and `caterpillar`, and worse for `late-graph`.
 
 **Of the 35 [awkward shapes](../docs/benchmarking.md#awkward-shapes), the default keeps 5 within 300 ms, and
 [segments](segments.md) keep 32.** This is one node on an otherwise idle machine of 32 cores, at scale 0.1, for

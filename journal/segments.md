@@ -132,7 +132,7 @@ p99 in ms.
 | `identity`, the same | 60 / 89 | 81 / 119 |
 | `payments`, 128 machines, scale 1; on different days | 151 / 204, 218 / 357 | 211 / 411 |
 | `identity`, the same | 217 / 260 | 240 / 306 |
-| Awkward shapes that a machine finishes 20 epochs of, at scale 0.1 | 8 of 35 | [All](runs.md#every-shape) |
+| Awkward shapes that a machine finishes 20 epochs of, at scale 0.1 | 8 of 35 | [All, and 33 within 300 ms](../docs/benchmarks.md#every-shape) |
 | `twins`, scale 1 on 64 machines | 9 to 21 s further behind in each epoch, at an eighth of that | 292 / 699 |
 | Memory of a replica at scale 1, `payments`, GiB | 72 | 105 |
 
@@ -149,6 +149,7 @@ has to be maintained, saved and understood.
 | 300 ms at p99 on 128 machines | 411 and 306 | The three late epochs of `payments` came together, in what looks like the start of a checkpoint, when every block is copied at once. Checkpoints of changes only. |
 | An epoch sent in one burst within 300 ms | 414 / 654 and 378 / 448, on 64 machines | 110 ms until the close is acknowledged, 100 to apply and 140 to solve. Nothing can be compacted first. |
 | `hub-loss` at scale 1, no epoch over 1 s | 2.2 s, and then 4.6 | The hub's owner takes 1.4 to 2 s over 5M changes, and solving 3M segments 0.7 s. Catching up is then no quicker than the epochs come. Give a hub several owners. |
+| Every shape within 300 ms at scale 0.1 | `caterpillar` takes up to 725 | Nine tenths of its accounts move, and the early changes wait for that. The log of links keeps every move for 20 epochs or more, so it takes 27 GiB, and `late-graph` 52. |
 | 48 GiB for a replica | 105 and 84 at their peaks | About 40 is live. The rest is a checkpoint's copy, and what loading leaves with the allocator. Load in slices. |
 | Loading no slower | `payments` takes a fifth to a third longer, and `identity` no longer | Merging moves each account about three times. |
 
