@@ -145,6 +145,25 @@ been replaced.
 These checks left out partitions, power loss, damaged or full disks, TLS, resizing and `change-job`. Their scripts are
 not in this repository.
 
+## After the redesign
+
+One more check was made from the documents and the program alone, on 3 and 5 nodes of one machine, with one replica and
+two. Its graphs were ladders, paths, giant rings that merge and split, and a hub that gains and loses over 100,000 links
+in an epoch. Nodes were killed, paused, partitioned and given wiped, old and damaged disks. Thirteen doctored records
+all failed its checks.
+
+| Commit | Runs | Faults | Requests | Violations of the five promises | Longest recovery |
+|---|--:|--:|--:|--:|--:|
+| `9083f80` and `651ce21` | 20 | 265 | 480,275 | 0 | 24.9 s, at a load average of 45 |
+| **`9130bde`,** after the last change of behaviour | 12 | 188 | 257,319 | 0 | 14.9 s |
+
+It found two statements in the documents to be false, and we corrected them. A batch id's age is counted from the open
+epoch. And a busy node misses about a third of the changes that something else makes to its log in place, until it next
+starts.
+
+It left out power loss, full and slow disks, resumed machines, resizing, upgrades, TLS and Kafka. Its scripts are not in
+the repository.
+
 ## Short of CPU or network
 
 1. **Recovery can take over 30 s with far too little CPU.** Seed 63 (16 nodes on one machine, `payments` at 0.1) passed

@@ -180,6 +180,10 @@ Counting any bytes that arrive from a peer as a sign of life might cure it. We h
 cargo xtask sim cluster --overload --seed 69095 --trace --unmeasured
 ```
 
+At `9130bde`, after the last change of behaviour, 10,000 more seeds with unlimited resources were clean (from 910,000),
+and so were 1,000 with `--forward`. Of 1,000 with finite resources (from 940,000), **seed 940473 fails:** on three nodes
+with disks of 1 MiB/s, a backfill causes one replica to be dropped. We have not traced why.
+
 ## What it leaves out
 
 - Loss in the network's queues, and TCP's back-off. Real links under a shaper show gaps of seconds that this never does.

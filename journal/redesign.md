@@ -61,6 +61,28 @@ lines.
 The timers that went are listed in [flow-control](flow-control.md#the-timers-that-went),
 [admission](admission.md#the-timers-that-went) and [cluster-modules](cluster-modules.md#before-and-after).
 
+## What it cost in speed
+
+Nothing that we could see. This is `2154db2` against the redesign at `fdb098e` with the same algorithm for rings put
+back, alternately, on a quiet machine of 32 cores at scale 0.25, with seeds 831 to 833 and every digest right. Figures
+are p50 / worst of 30 epochs in ms, and then the load in s. The redesign took 2 to 6% more memory.
+
+| | Before | After |
+|---|---|---|
+| `payments` | 20 / 26, 76; 16 / 24, 72; 16 / 24, 71 | 17 / 25, 70; 17 / 27, 67; 17 / 26, 64 |
+| `identity` | 26 / 44, 44; 26 / 41, 41; 25 / 39, 36 | 23 / 40, 36; 25 / 35, 38; 23 / 50, 37 |
+
+```sh
+git checkout fdb098e && git rm -rq crates/rings/src && git checkout 50751b5 -- crates/rings/src && git checkout fdb098e -- crates/rings/src/commands
+scripts/shapes.py after=target/release/tidewater --shapes payments identity --scale 0.25 --epochs 30 --seeds 831
+```
+
+## Two new readers
+
+Each had only the repository, and was asked how a node with an old disk rejoins, how a straggler is relieved, and where
+a new health signal would go. Both answered all three rightly. The first was misled in eight places and the second in
+seven, mostly by a rule stated without its exception, or by a word that was not defined. We corrected those after each.
+
 ## What could not be simplified
 
 | We had hoped for | Why not |
