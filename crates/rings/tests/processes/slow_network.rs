@@ -7,7 +7,7 @@
 use std::io::Write;
 use std::process::Command;
 
-use crate::cluster::{PROGRAM, start};
+use crate::cluster::{PROGRAM, block_on, start};
 use crate::disks::{metric, wait_for};
 
 const NAME: &str = "slow_network::a_load_over_a_slow_network_sends_no_more_and_causes_no_election";
@@ -27,7 +27,7 @@ struct Cost {
 
 /// Loads a million rows, checks the answer, and waits until they are in a checkpoint.
 fn load() -> Cost {
-    let (cluster, _) = start(NODES as u16);
+    let (cluster, client) = start(NODES as u16);
     let each = |name: &str| Vec::from_iter((0..NODES).map(|node| metric(&cluster, node, name)));
     let sum = |name: &str| each(name).into_iter().sum::<u64>();
     let most = |name: &str| each(name).into_iter().max().unwrap();
@@ -38,7 +38,12 @@ fn load() -> Cost {
     let bench =
         ["bench", "--scale", "0.001", "--epochs", "1", "--to", &cluster.addresses().join(",")];
     assert!(Command::new(PROGRAM).args(bench).status().unwrap().success());
-    wait_for("the load's checkpoint", || most("checkpointed_epochs") > 0);
+    // So small a load is owed a checkpoint at once only if it was slow. Otherwise that takes 120 epochs.
+    let mut empty_epochs = 2..;
+    wait_for("the load's checkpoint", || {
+        block_on(client.close(empty_epochs.next().unwrap())).unwrap();
+        most("checkpointed_epochs") > 0
+    });
     let after = troubles();
     let fragment_bytes = sent("payload") + sent("bulk");
     Cost {
