@@ -26,7 +26,10 @@ struct Cost {
 }
 
 /// Loads a million rows, checks the answer, and waits until they are in a checkpoint.
-fn load() -> Cost {
+///
+/// So small a load is owed a checkpoint at once only if it was slow. One that `is_quick` is followed by
+/// empty epochs until a checkpoint has begun, and their traffic is not counted.
+fn load(is_quick: bool) -> Cost {
     let (cluster, client) = start(NODES as u16);
     let each = |name: &str| Vec::from_iter((0..NODES).map(|node| metric(&cluster, node, name)));
     let sum = |name: &str| each(name).into_iter().sum::<u64>();
@@ -38,17 +41,21 @@ fn load() -> Cost {
     let bench =
         ["bench", "--scale", "0.001", "--epochs", "1", "--to", &cluster.addresses().join(",")];
     assert!(Command::new(PROGRAM).args(bench).status().unwrap().success());
-    // So small a load is owed a checkpoint at once only if it was slow. Otherwise that takes 120 epochs.
-    let mut empty_epochs = 2..;
-    wait_for("the load's checkpoint", || {
-        block_on(client.close(empty_epochs.next().unwrap())).unwrap();
-        most("checkpointed_epochs") > 0
-    });
+    let other_lanes = || sent("dataflow") + sent("control");
+    let of_the_load = other_lanes();
+    if is_quick {
+        let mut empty_epochs = 2..;
+        wait_for("a checkpoint to begin", || {
+            block_on(client.close(empty_epochs.next().unwrap())).unwrap();
+            sent("bulk") > 1 << 20
+        });
+    }
+    wait_for("the load's checkpoint", || most("checkpointed_epochs") > 0);
     let after = troubles();
     let fragment_bytes = sent("payload") + sent("bulk");
     Cost {
         fragment_bytes,
-        all_bytes: fragment_bytes + sent("dataflow") + sent("control"),
+        all_bytes: fragment_bytes + if is_quick { of_the_load } else { other_lanes() },
         elections: after[0] - before[0],
         // Nodes can be ready before the first has begun, so it is not counted from `before`.
         generations: most("generations_total") - 1,
@@ -66,9 +73,9 @@ fn in_a_namespace(script: &str) -> Command {
 #[test]
 fn a_load_over_a_slow_network_sends_no_more_and_causes_no_election() {
     if std::env::var_os(IN_NAMESPACE).is_some() {
-        let quick = load();
+        let quick = load(true);
         assert!(Command::new("sh").args(["-c", SLOW_DOWN]).status().unwrap().success());
-        let slow = load();
+        let slow = load(false);
         let both = format!("{slow:?}, against {quick:?}");
         assert!(slow.fragment_bytes <= quick.fragment_bytes * 3 / 2, "{both}");
         assert!(slow.all_bytes <= quick.all_bytes * 3 / 2, "{both}");
