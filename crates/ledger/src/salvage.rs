@@ -80,10 +80,12 @@ pub struct SalvageReport {
     pub old_cluster: ClusterId,
     /// The new one.
     pub cluster: ClusterId,
-    /// The epoch that is open where the best surviving log ends. Whatever the old cluster
-    /// acknowledged or closed after that point is missing, and nothing says whether there was any.
+    /// The epoch that was open at the last entry that is known to have committed. Whatever the old
+    /// cluster acknowledged after that may be missing. The log may go on to close this epoch, but
+    /// if that close never committed, the old cluster went on adding to it.
     pub last_seen_open: Epoch,
-    /// The epochs before this one are known to hold just what they held in the old cluster.
+    /// The epochs before this one are known to hold just what they held in the old cluster. Every
+    /// batch that is missing was in this epoch or a later one.
     pub unchanged_before: Epoch,
     /// The epoch of the checkpoint that the new cluster starts from.
     pub checkpoint: Option<Epoch>,
@@ -194,7 +196,7 @@ impl Salvage {
         may_lose_checkpoint: bool,
         seed: u64,
     ) -> Result<(Vec<StoredLog>, SalvageReport), SalvageError> {
-        let (last_seen_open, lost_checkpoint) = (self.state.open_epoch(), self.lost_checkpoint());
+        let (last_seen_open, lost_checkpoint) = (self.committed_open, self.lost_checkpoint());
         let missing_batches = self.state.drop_batches(|blob| !self.recoded.contains_key(&blob));
         let kept_batches = self.state.epochs().map(|(_, record)| record.batches.len()).sum();
         let has_checkpoint = self.state.checkpoint().is_some() && lost_checkpoint.is_none();

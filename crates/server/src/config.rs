@@ -20,6 +20,7 @@ pub use self::epoch_every::EpochEvery;
 pub use self::timing::{Time, Timing};
 pub(crate) use self::tokens::Role;
 pub use self::tokens::TokenHashes;
+use crate::durable;
 
 /// The version of `cluster.toml` that this build reads and writes.
 pub const CONFIG_FORMAT: u32 = 2;
@@ -143,10 +144,7 @@ impl Config {
     /// Writes `cluster.toml`, whole or not at all.
     pub fn save(&self) -> Result<()> {
         let head = "# Give every node this same file. Edit only addresses, tokens and timings.\n";
-        let (draft, path) = (self.dir.join("cluster.toml.new"), self.path());
-        fs::write(&draft, format!("{head}{}", toml::to_string(self)?))
-            .and_then(|()| fs::rename(&draft, &path))
-            .with_context(|| format!("cannot write {}", path.display()))
+        durable::write(&self.path(), &format!("{head}{}", toml::to_string(self)?))
     }
 
     /// Whether no node can be reached from another machine.

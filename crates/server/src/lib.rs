@@ -19,6 +19,7 @@ mod capacity;
 mod config;
 mod control;
 mod disk;
+pub mod durable;
 mod engine_runner;
 mod events;
 mod gateway;

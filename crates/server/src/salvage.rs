@@ -18,11 +18,13 @@ const GROUP_BYTES: usize = 64 << 20;
 
 /// Writes a data folder for every node of `config`, at `node-I` beside it, from the `survivors` of a
 /// lost cluster. Those are only read. `may_lose_checkpoint` lets it go on without an unreadable one.
+/// No folder gets its name until `record` has kept the report, which alone says what is missing.
 pub fn salvage(
     job: &Job,
     config: &Config,
     survivors: &[PathBuf],
     may_lose_checkpoint: bool,
+    record: impl FnOnce(&SalvageReport) -> Result<()>,
 ) -> Result<SalvageReport> {
     let names = Vec::from_iter((0..config.nodes.len()).map(|id| format!("node-{id}")));
     for path in names.iter().map(|name| config.dir.join(name)) {
@@ -33,7 +35,8 @@ pub fn salvage(
         fs::remove_dir_all(&working)?;
     }
     let drafts = Vec::from_iter(names.iter().map(|name| working.join(name)));
-    let outcome = write(job, config, survivors, &working, &drafts, may_lose_checkpoint);
+    let outcome = write(job, config, survivors, &working, &drafts, may_lose_checkpoint)
+        .and_then(|report| record(&report).map(|()| report));
     if outcome.is_ok() {
         for (draft, name) in drafts.iter().zip(&names) {
             fs::rename(draft, config.dir.join(name))?;

@@ -10,7 +10,6 @@
 //! ```
 
 mod authority;
-mod private_file;
 mod tls;
 
 use std::path::Path;
@@ -18,9 +17,9 @@ use std::path::Path;
 use anyhow::Result;
 
 pub use self::authority::certify;
-use self::private_file::write_private;
 pub(crate) use self::tls::{Stream, Tls};
 use crate::config::{Config, Role, TokenHashes};
+use crate::durable::write_private;
 
 /// Makes a certificate authority, a certificate for each node and a token for each role, in the
 /// configuration's folder, and makes the configuration require them.

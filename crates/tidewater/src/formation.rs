@@ -4,7 +4,6 @@
 //! node 0 told to form a cluster of just those folders. Node 0 alone decides, so nothing here has
 //! to be remembered: an attempt may be cut short, repeated, or made by two processes at once.
 
-use std::fs::File;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -12,7 +11,7 @@ use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::join_all;
 use serde::Deserialize;
 use serde_json::json;
-use tidewater_server::Config;
+use tidewater_server::{Config, durable};
 
 use crate::Target;
 use crate::client::{Client, Error};
@@ -152,10 +151,6 @@ impl FormedNote {
     }
 
     pub(crate) fn leave(&self) -> Result<()> {
-        let write = || {
-            File::create(&self.0)?.sync_all()?;
-            self.0.canonicalize()?.parent().map_or(Ok(()), |dir| File::open(dir)?.sync_all())
-        };
-        write().with_context(|| format!("cannot write {}", self.0.display()))
+        durable::write(&self.0, "")
     }
 }

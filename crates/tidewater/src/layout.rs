@@ -1,10 +1,11 @@
 //! From a few flags to a whole configuration, for `init`, `up`, `add-node` and local clusters.
 
-use std::fs;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use tidewater_server::{Address, CONFIG_FORMAT, Config, EpochEvery, NodeAddresses, random_bytes};
+use tidewater_server::{
+    Address, CONFIG_FORMAT, Config, EpochEvery, NodeAddresses, durable, random_bytes,
+};
 
 pub(crate) const DEFAULT_PORT: u16 = 7400;
 /// `init` cannot see other machines, so it assumes a small one.
@@ -70,7 +71,7 @@ impl Layout {
         config.check()?;
         let path = config.path();
         ensure!(!path.exists(), "{} already exists; choose another folder", path.display());
-        fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
+        durable::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
         if !self.hosts.is_empty() && !self.insecure {
             tidewater_server::secure(&mut config)?;
         }

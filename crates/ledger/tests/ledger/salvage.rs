@@ -133,7 +133,28 @@ fn a_batch_that_a_survivor_has_is_kept_though_it_never_heard_of_the_commit() {
     old.close(leader, 0).unwrap();
     let (mut world, report) = salvage(&[old.machines[survivor].disk.clone()], 3, false).unwrap();
     assert_eq!(world.read_everything(0), [(1, 0)].into());
-    assert_eq!((report.last_seen_open, report.unchanged_before), (Epoch(1), Epoch(0)));
+    assert_eq!((report.last_seen_open, report.unchanged_before), (Epoch(0), Epoch(0)));
+}
+
+/// Leaves a leader dead with a close of `epoch` in its log alone. Returns it, and another node.
+fn with_a_close_that_never_commits(world: &mut World, epoch: u64) -> (usize, usize) {
+    let [leader, second, third] = world.leader_first()[..] else { unreachable!() };
+    [second, third].into_iter().for_each(|node| world.kill(node));
+    world.close(leader, epoch).unwrap_err();
+    world.kill(leader);
+    [second, third].into_iter().for_each(|node| world.start(node));
+    world.settle();
+    (leader, second)
+}
+
+#[test]
+fn a_close_that_never_committed_does_not_move_the_epoch_to_resend_from() {
+    let mut old = with_history(3);
+    let (survivor, other) = with_a_close_that_never_commits(&mut old, 3);
+    assert_eq!(old.submit(other, batch(4, None)), acknowledged(3));
+    let (world, report) = salvage(&disks_of(&mut old, [survivor]), 3, false).unwrap();
+    assert_eq!(world.ledger(0).state().open_epoch(), Epoch(4), "the survivor had the close");
+    assert_eq!((report.last_seen_open, report.unchanged_before), (Epoch(3), Epoch(3)));
 }
 
 #[test]

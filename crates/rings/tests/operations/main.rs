@@ -1,6 +1,7 @@
 //! The `tidewater` program as an operator meets it: starting, stopping, securing and monitoring.
 
 mod commands;
+mod durable_files;
 mod forming;
 mod hostile;
 mod idle_connections;

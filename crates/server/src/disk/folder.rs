@@ -9,6 +9,7 @@ use tidewater_ledger::NodeId;
 
 use super::files::{FRAGMENTS, LOG, LOG_FILE, sync_dir};
 use super::quarantine;
+use crate::durable;
 
 /// The version of every file in a data folder, and every record in them. Raise it when any changes.
 pub const DISK_FORMAT: u32 = 11;
@@ -37,7 +38,7 @@ impl Folder {
     /// Locks the folder, and claims it for `owner` unless it is somebody else's.
     pub(super) fn open(path: &Path, owner: &Owner) -> Result<Folder> {
         let shown = path.display();
-        let lock = fs::create_dir_all(path).and_then(|()| File::open(path));
+        let lock = durable::create_dir_all(path).and_then(|()| File::open(path));
         let lock = lock.with_context(|| format!("cannot open the data folder {shown}"))?;
         match lock.try_lock() {
             Err(TryLockError::WouldBlock) => bail!("another node is using the data folder {shown}"),

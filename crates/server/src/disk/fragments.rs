@@ -66,7 +66,7 @@ impl Tail {
 impl Fragments {
     /// Indexes the segments in `dir`.
     pub(super) fn open(dir: PathBuf) -> io::Result<Fragments> {
-        fs::create_dir_all(&dir)?;
+        crate::durable::create_dir_all(&dir)?;
         let (index, counter, stored_bytes, segments, is_suspect, has_progressed) =
             Default::default();
         let fragments =

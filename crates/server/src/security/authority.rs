@@ -10,9 +10,9 @@ use rcgen::{
 };
 use tidewater_ledger::NodeId;
 
-use super::private_file::write_private;
 use super::tls::node_name;
 use crate::config::Config;
+use crate::durable;
 
 const DAY: Duration = Duration::from_secs(24 * 3600);
 
@@ -45,9 +45,8 @@ pub fn certify(config: &Config, id: usize) -> Result<()> {
 }
 
 fn write(config: &Config, name: &str, certificate: String, key: &KeyPair) -> Result<()> {
-    write_private(&config.dir.join(format!("{name}.key")), &key.serialize_pem())?;
-    let path = config.dir.join(format!("{name}.pem"));
-    fs::write(&path, certificate).with_context(|| format!("cannot write {}", path.display()))
+    durable::write_private(&config.dir.join(format!("{name}.key")), &key.serialize_pem())?;
+    durable::write(&config.dir.join(format!("{name}.pem")), &certificate)
 }
 
 fn authority_template(config: &Config) -> Result<CertificateParams> {

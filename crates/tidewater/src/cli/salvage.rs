@@ -1,12 +1,11 @@
 //! `salvage`: makes a new cluster from the surviving folders of one that has lost a majority of them.
 
-use std::fs;
 use std::io::{self, Write};
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use serde_json::{Value, json};
-use tidewater_server::{Config, LostCheckpoint, MissingBatch, SalvageReport};
+use tidewater_server::{Config, LostCheckpoint, MissingBatch, SalvageReport, durable};
 
 use super::program::program;
 use crate::Job;
@@ -40,16 +39,21 @@ impl Salvage {
             self.dir.display()
         );
         tidewater_server::allow_many_connections();
-        let report =
-            tidewater_server::salvage(job, &config, &self.survivors, self.without_checkpoint)?;
+        let path = self.dir.join("salvage.json");
+        let record = |report: &_| durable::write(&path, &format!("{}\n", as_json(report)));
+        let report = tidewater_server::salvage(
+            job,
+            &config,
+            &self.survivors,
+            self.without_checkpoint,
+            record,
+        )?;
         note.leave()?;
-        let (record, path) = (as_json(&report), self.dir.join("salvage.json"));
-        let saved = fs::write(&path, format!("{record}\n"));
         match self.json {
-            true => println!("{record}"),
+            true => println!("{}", as_json(&report)),
             false => self.explain(&report, &config, &mut io::stdout().lock())?,
         }
-        saved.with_context(|| format!("cannot write {}", path.display()))
+        Ok(())
     }
 
     fn explain(
@@ -84,14 +88,18 @@ impl Salvage {
         }
         writeln!(
             out,
-            "MAY BE MISSING: whatever the old cluster acknowledged after the best surviving log ends, \
-             with epoch {last_seen_open} open. No survivor can tell whether there was any."
+            "MAY BE MISSING: whatever the old cluster acknowledged after the last point that the \
+             survivors can vouch for, with epoch {last_seen_open} open. No survivor can tell whether there was any."
         )?;
         if let Some(last) = report.unchanged_before.0.checked_sub(1) {
             writeln!(out, "Epochs up to {last} hold just what they did. Later ones may differ.")?;
         }
         if report.lost_checkpoint.is_none() {
-            writeln!(out, "Have producers send their recent batches again, under the same ids.")?;
+            let first = report.unchanged_before;
+            writeln!(
+                out,
+                "Have producers send every batch of epoch {first} or later again, under the same ids."
+            )?;
         }
         writeln!(
             out,
@@ -113,6 +121,7 @@ fn as_json(report: &SalvageReport) -> Value {
         "cluster": report.cluster.to_string(),
         "old_cluster": report.old_cluster.to_string(),
         "last_seen_open_epoch": report.last_seen_open.0,
+        "resend_from_epoch": report.unchanged_before.0,
         "unchanged_before_epoch": report.unchanged_before.0,
         "checkpoint_epoch": report.checkpoint.map(|epoch| epoch.0),
         "lost_checkpoint": report.lost_checkpoint.map(lost),

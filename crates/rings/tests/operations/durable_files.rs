@@ -1,0 +1,51 @@
+//! What a command has written is on disk by the time it reports success.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::process::Command;
+
+use crate::program::Site;
+
+/// Runs a command, noting in the file `synced` what it makes durable.
+fn run_watched(site: &Site, arguments: &str) {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_tidewater"));
+    command.args(arguments.split(' ')).current_dir(site.path(""));
+    command.env("LD_PRELOAD", site.path("watch.so")).env("SYNCED", site.path("synced"));
+    let output = command.output().unwrap();
+    assert!(output.status.success(), "{arguments}: {output:?}");
+}
+
+fn assert_durable(site: &Site, path: &Path) {
+    let synced = fs::read_to_string(site.path("synced")).unwrap_or_default();
+    let is_synced = |line: String| synced.lines().any(|it| it == line);
+    let (it, folder) = (path.metadata().unwrap(), path.parent().unwrap().metadata().unwrap());
+    let name = path.file_name().unwrap().display();
+    assert!(is_synced(format!("{}/{name} {}", folder.ino(), it.ino())), "the name of {path:?}");
+    assert!(it.is_dir() || is_synced(format!("{} {}", it.ino(), it.size())), "what {path:?} holds");
+}
+
+#[test]
+fn a_power_cut_takes_back_nothing_that_init_add_node_or_salvage_wrote() {
+    let site = Site::new();
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/operations/durable_files.c");
+    let mut compiler = Command::new("cc");
+    compiler.args(["-shared", "-fPIC", source, "-o"]).arg(site.path("watch.so"));
+    assert!(compiler.status().unwrap().success());
+
+    site.run("init c --nodes 1 --workers 1 --port PORT --epoch-every manual");
+    let node = site.node(0);
+    site.wait_until_ready(0);
+    site.load();
+    run_watched(&site, &format!("add-node c 127.0.0.1:{} --no-wait", site.port + 2));
+    assert_durable(&site, &site.path("c/cluster.toml"));
+    drop(node);
+
+    for command in ["init far/new --hosts 127.0.0.1 --workers 1", "salvage far/new data-0"] {
+        run_watched(&site, command);
+        let written = fs::read_dir(site.path("far/new")).unwrap().map(|it| it.unwrap().path());
+        for path in written.chain(["far", "far/new"].map(|it| site.path(it))) {
+            assert_durable(&site, &path);
+        }
+    }
+}
