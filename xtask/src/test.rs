@@ -19,6 +19,7 @@ const STEPS: &[Step] = &[
     // After `acceptance`, which installs the Python that this needs.
     ("dependencies", crate::dependencies::check),
     ("black-box", black_box),
+    ("reproductions", reproductions),
 ];
 
 /// Runs the named steps, or all of them if none is named, and stops at the first that fails.
@@ -68,6 +69,11 @@ fn acceptance() -> Outcome {
 /// Real processes under faults, judged by a checker that shares no code with them.
 fn black_box() -> Outcome {
     run_script("checker/test")
+}
+
+/// The known bugs still show, and those that only real processes can show stay fixed.
+fn reproductions() -> Outcome {
+    run(&mut command("python3", &["reproductions/run"]))
 }
 
 fn run_script(path: &str) -> Outcome {

@@ -42,7 +42,7 @@ fn check_pages() -> Outcome {
 /// The path and the text of each Markdown page.
 fn pages() -> Outcome<Vec<(PathBuf, String)>> {
     let mut pages = Vec::new();
-    for folder in [".", "checker", "deploy", "docs", "docs/plots", "journal"] {
+    for folder in [".", "checker", "deploy", "docs", "docs/plots", "journal", "reproductions"] {
         let files = fs::read_dir(root().join(folder)).into_iter().flatten().flatten();
         for path in files.map(|file| file.path()) {
             if path.extension().is_some_and(|extension| extension == "md") {

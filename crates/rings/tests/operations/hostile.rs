@@ -1,7 +1,8 @@
 //! Clients that send rubbish, or too much.
 
-use std::io::{Read, Write};
+use std::io::{ErrorKind, Read, Write};
 use std::net::{Shutdown, TcpStream};
+use std::time::Duration;
 
 use reqwest::Method;
 
@@ -15,7 +16,7 @@ fn one_node() -> (Site, Running) {
     (site, node)
 }
 
-/// Set `FUZZ_ROUNDS` to try more requests.
+/// Set `FUZZ_ROUNDS` to try more requests, and `FUZZ_SEED` to repeat a run.
 #[test]
 fn no_request_crashes_a_node_or_gets_a_server_error() {
     let (site, mut node) = one_node();
@@ -33,8 +34,9 @@ fn no_request_crashes_a_node_or_gets_a_server_error() {
     ];
     let words =
         ["18446744073709551615", "4294967296", "-1", "%00", "%ff", "\"", ",", "\n", "/", "é"];
-    let mut random = fastrand::Rng::new();
-    println!("seed {}", random.get_seed());
+    let seed = std::env::var("FUZZ_SEED").map_or(fastrand::u64(..), |it| it.parse().unwrap());
+    let mut random = fastrand::Rng::with_seed(seed);
+    println!("seed {seed}");
     for _ in 0..std::env::var("FUZZ_ROUNDS").map_or(3000, |it| it.parse().unwrap()) {
         let mut request = random
             .choice(&corpus)
@@ -62,27 +64,49 @@ fn no_request_crashes_a_node_or_gets_a_server_error() {
 /// The start of the reply. A request that seems unfinished is given up on.
 fn exchange(port: u16, request: &[u8]) -> String {
     let (mut socket, mut reply) = (TcpStream::connect(("127.0.0.1", port)).unwrap(), [0; 999]);
-    socket.set_read_timeout(Some(std::time::Duration::from_millis(20))).unwrap();
+    socket.set_read_timeout(Some(Duration::from_millis(20))).unwrap();
     let len = socket.write_all(request).and_then(|()| socket.read(&mut reply)).unwrap_or(0);
     socket.shutdown(Shutdown::Both).ok();
     String::from_utf8_lossy(&reply[..len]).into_owned()
 }
 
+/// An upload of the largest size, of which the last byte never comes. Eight fill a node's room.
+fn stall(site: &Site) -> TcpStream {
+    let size = 32 << 20;
+    let mut socket = TcpStream::connect(("127.0.0.1", site.port)).unwrap();
+    let head = format!("PUT {BATCH} HTTP/1.1\r\ncontent-type: text/csv\r\ncontent-length: {size}");
+    // The node may hang up on a body that it has refused.
+    _ = write!(socket, "{head}\r\n\r\n").and_then(|()| socket.write_all(&vec![b'\n'; size - 1]));
+    socket.set_nonblocking(true).unwrap();
+    socket
+}
+
+fn is_refused(upload: &TcpStream) -> bool {
+    let mut reply = [0; 12];
+    upload.peek(&mut reply).is_ok() && &reply == b"HTTP/1.1 429"
+}
+
+fn is_held(upload: &TcpStream) -> bool {
+    upload.peek(&mut [0]).is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
+}
+
 #[test]
 fn unfinished_uploads_are_bounded_and_their_room_is_given_back() {
-    let (site, _node) = one_node();
-    let (size, padding) = (32 << 20, vec![b'\n'; (32 << 20) - 1]);
-    let stall = || {
-        let mut socket = TcpStream::connect(("127.0.0.1", site.port)).unwrap();
-        let head =
-            format!("PUT {BATCH} HTTP/1.1\r\ncontent-type: text/csv\r\ncontent-length: {size}");
-        write!(socket, "{head}\r\n\r\n").and_then(|()| socket.write_all(&padding)).unwrap();
-        socket
-    };
-    let stalled: Vec<TcpStream> = std::iter::repeat_with(stall).take(8).collect();
-    let put = |body| status(site.request(0, Method::PUT, BATCH).body(body));
-    wait_until("uploads are refused", || put("not,the,header") == 429);
-    assert_eq!(status(site.request(0, Method::GET, "/v1/status")), 200);
-    drop(stalled);
-    wait_until("uploads are taken again", || put(LINKS) == 200);
+    // A ninth is refused while the eight are young, and evicts one that has stalled for a second.
+    for age in [Duration::ZERO, Duration::from_millis(1500)] {
+        let (site, _node) = one_node();
+        let put = |body| status(site.request(0, Method::PUT, BATCH).body(body));
+        let stalled = [(); 8].map(|()| stall(&site));
+        std::thread::sleep(age);
+        wait_until("one upload of nine is refused", || {
+            put("not,the,header") == 429 || stalled.iter().any(is_refused)
+        });
+        assert_eq!(status(site.request(0, Method::GET, "/v1/status")), 200);
+        drop(stalled);
+        // Eviction alone would let a small batch in, so this asks for nearly all the room.
+        wait_until("uploads are taken again", || {
+            let stalled = [(); 7].map(|()| stall(&site));
+            put(LINKS) == 200 && stalled.iter().all(is_held)
+        });
+    }
 }

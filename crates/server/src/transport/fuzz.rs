@@ -1,7 +1,8 @@
 //! Two real nodes talk through a relay that records their messages and damages their bytes.
 //!
 //! Damage on the wire must cost only a connection. Damage that somehow passed the checksums must
-//! not make the decoder panic. Set `FUZZ_ROUNDS` to try more than the usual million messages.
+//! not make the decoder panic. Set `FUZZ_ROUNDS` to try more than the usual million messages, and
+//! `FUZZ_SEED` to do the same damage to them again.
 
 use std::io::{Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
@@ -144,8 +145,9 @@ fn bad_bytes_between_nodes_cause_no_crash_and_no_wrong_answer() {
 fn fuzz_decoder(corpus: &[Bytes]) {
     assert!(corpus.iter().all(|message| borsh::from_slice::<Message>(message).is_ok()));
     let rounds = std::env::var("FUZZ_ROUNDS").map_or(1_000_000, |it| it.parse().unwrap());
-    let (mut random, mut refused) = (fastrand::Rng::new(), 0u64);
-    println!("{} messages in the corpus, seed {}", corpus.len(), random.get_seed());
+    let seed = std::env::var("FUZZ_SEED").map_or(fastrand::u64(..), |it| it.parse().unwrap());
+    let (mut random, mut refused) = (fastrand::Rng::with_seed(seed), 0u64);
+    println!("{} messages in the corpus, seed {seed}", corpus.len());
     for _ in 0..rounds {
         let mut bytes = random.choice(corpus).unwrap().to_vec();
         for _ in 0..random.u8(1..4) {
