@@ -54,6 +54,7 @@ class History:
             response = self._open(start, after, until)
             try:
                 for announcement in _read(response, until):
+                    self._nodes.check_cluster(announcement.cluster)
                     if start not in (None, announcement.epoch):
                         break
                     self._remember((announcement.epoch, announcement.chain))

@@ -130,7 +130,7 @@ class Nodes:
                         )
                     if response.status < 300:
                         return response
-                    problem = _problem(response)
+                    problem = _json_object(response)
                 except HTTPError as error:
                     # Without a connection, nothing was sent.
                     in_doubt |= is_sent and not isinstance(error, ConnectTimeoutError)
@@ -228,11 +228,21 @@ class Nodes:
             retries=False,
             preload_content=preload_content,
         )
+        if not _has_marked_end(response):
+            # It may have been cut off anywhere, even in a header. Events and JSON mark their own ends.
+            if not preload_content and response.status == 200:
+                return response
+            if not _json_object(response):
+                raise HTTPError(f"the reply of {self._urls[node]} may have been cut off")
         if found := response.headers.get(CLUSTER_HEADER):
-            expected = self._headers.setdefault(CLUSTER_HEADER, found)
-            if found != expected:
-                raise ClusterChanged(f"cluster {found} has replaced cluster {expected}")
+            self.check_cluster(found)
         return response
+
+    def check_cluster(self, found: str) -> None:
+        """Remember the first cluster id that is found, and refuse any other."""
+        expected = self._headers.setdefault(CLUSTER_HEADER, found)
+        if found != expected:
+            raise ClusterChanged(f"cluster {found} has replaced cluster {expected}")
 
 
 def _stride(nodes: int) -> int:
@@ -245,7 +255,13 @@ def _is_worth_retrying(response: Response) -> bool:
     return response.status >= 500 or response.status in (408, 429)
 
 
-def _problem(response: Response) -> dict[str, Any]:
+def _has_marked_end(response: Response) -> bool:
+    """Whether urllib3 would notice if this reply were cut off."""
+    length = response.headers.get("content-length", "")
+    return response.status == 204 or response.chunked or length.isdecimal()
+
+
+def _json_object(response: Response) -> dict[str, Any]:
     try:
         return dict(json.loads(response.data))
     except (TypeError, ValueError):

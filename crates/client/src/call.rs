@@ -3,7 +3,7 @@
 use std::error::Error as _;
 use std::time::Duration;
 
-use reqwest::header::CONTENT_TYPE;
+use reqwest::header::{CONTENT_TYPE, TRANSFER_ENCODING};
 use reqwest::{Method, RequestBuilder, Response, StatusCode};
 
 use crate::batch::Batch;
@@ -107,11 +107,31 @@ async fn exchange(nodes: &Nodes, request: RequestBuilder) -> Result<Response, Mi
     }
 }
 
+/// Whether HTTP itself would show that this reply was cut off.
+pub(crate) fn has_marked_end(response: &Response) -> bool {
+    response.content_length().is_some() || response.headers().contains_key(TRANSFER_ENCODING)
+}
+
+/// Such a body marks its own end.
+pub(crate) fn is_json_object(body: &[u8]) -> bool {
+    serde_json::from_slice::<serde_json::Map<_, _>>(body).is_ok()
+}
+
 impl Miss {
+    pub fn cut_off() -> Self {
+        let why = "the reply was cut off, or does not show where it ends".to_owned();
+        Self { next: Next::TryAnotherNode(why), harmless: false }
+    }
+
     async fn explained_by(response: Response) -> Self {
         let (status, is_busy) = (response.status(), response.headers().contains_key(BUSY_HEADER));
         let seconds = header(&response, "retry-after").and_then(|text| text.parse().ok());
-        let body = response.bytes().await.unwrap_or_default();
+        let has_marked_end = has_marked_end(&response);
+        // Without its code, a refusal could be mistaken for another. The next node will say it again.
+        let body = match response.bytes().await {
+            Ok(body) if has_marked_end || is_json_object(&body) => body,
+            _ => return Self::cut_off(),
+        };
         let unexplained = |_| Problem { detail: status.to_string(), ..Problem::default() };
         let problem = serde_json::from_slice(&body).unwrap_or_else(unexplained);
         let problem = Problem { status: status.as_u16(), ..problem };

@@ -18,7 +18,7 @@ use futures_util::stream::{FuturesUnordered, StreamExt};
 use reqwest::Response;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::call::{Call, Kind, Miss, Next};
+use crate::call::{Call, Kind, Miss, Next, has_marked_end, is_json_object};
 use crate::error::Error;
 use crate::nodes::{Nodes, Probed};
 use crate::timings::{
@@ -154,11 +154,15 @@ impl Failover<'_> {
         let exchange = async move {
             let mut response = self.call.send(self.nodes, node, is_retry).await?;
             let mut body = Vec::new();
-            while !matches!(self.call.kind, Kind::Subscribe)
-                && let Some(chunk) = response.chunk().await?
-            {
-                body.extend_from_slice(&chunk);
-                self.attempts().advanced_at = Some(Instant::now());
+            if !matches!(self.call.kind, Kind::Subscribe) {
+                let has_marked_end = has_marked_end(&response);
+                while let Some(chunk) = response.chunk().await? {
+                    body.extend_from_slice(&chunk);
+                    self.attempts().advanced_at = Some(Instant::now());
+                }
+                if !has_marked_end && !is_json_object(&body) {
+                    return Err(Miss::cut_off());
+                }
             }
             Ok(Answer { response, body: body.into() })
         };

@@ -1,6 +1,7 @@
 //! The client against scripted nodes that fail in each way a real one can.
 
 use std::collections::HashMap;
+use std::io::{BufRead, BufReader, Write};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
@@ -36,6 +37,19 @@ async fn failing(status: u16, code: &str, outcome: &str) -> String {
 
 async fn paused() -> String {
     serve(Router::new().fallback(std::future::pending::<()>)).await
+}
+
+/// A node that says these very bytes to any request, and hangs up.
+fn saying(reply: String) -> String {
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    std::thread::spawn(move || {
+        for mut socket in listener.incoming().flatten() {
+            BufReader::new(&socket).lines().map_while(Result::ok).find(String::is_empty);
+            socket.write_all(reply.as_bytes()).ok();
+        }
+    });
+    address
 }
 
 /// Nothing listens on this privileged port.
@@ -74,6 +88,28 @@ async fn a_refusal_is_final_only_if_no_other_attempt_is_in_doubt() {
 async fn an_epoch_that_closed_without_the_batch_settles_every_attempt() {
     let nodes = [paused().await, failing(409, "epoch-closed", "refused").await];
     assert!(matches!(send_to(nodes).await, Err(SendError::Refused(_))));
+}
+
+/// A client that leaves a node only if it fails.
+fn patient(nodes: [String; 2]) -> Client {
+    let options = Options { quiet: Duration::from_secs(60), ..Options::default() };
+    Client::with_options(nodes, options).unwrap()
+}
+
+#[tokio::test]
+async fn a_refusal_that_is_cut_off_is_asked_for_again() {
+    for length in ["content-length: 99\r\n", ""] {
+        let cut = saying(format!("HTTP/1.1 409 Conflict\r\n{length}\r\n{{\"code\":\"hist"));
+        let client = patient([cut, failing(409, "history-changed", "refused").await]);
+        assert_eq!(client.get("/").await.unwrap_err().code(), Some("history-changed"));
+    }
+}
+
+#[tokio::test]
+async fn a_feed_that_does_not_show_its_end_is_not_taken_for_whole() {
+    let cut = saying("HTTP/1.0 200 OK\r\n\r\nkind,subject,ring\n".into());
+    let whole = serve(Router::new().fallback(async || "kind,subject,ring\nmove,2,1\n")).await;
+    assert_eq!(patient([cut, whole]).changes(0).await.unwrap(), "kind,subject,ring\nmove,2,1\n");
 }
 
 #[tokio::test]

@@ -9,6 +9,7 @@ mod console;
 mod epochs;
 mod extract;
 mod formation;
+mod framing;
 mod guard;
 mod nodes;
 mod panics;
@@ -73,6 +74,7 @@ fn router(api: &Arc<Api>) -> Router {
         .method_not_allowed_fallback(async || {
             Problem::new(Code::WrongMethod, "this path takes another method; see /openapi.json")
         })
+        .layer(middleware::from_fn(framing::refuse_unframed))
         .layer(middleware::from_fn_with_state(api.clone(), guard::guard))
         .with_state(api.clone())
 }

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use axum::body::Body;
 use axum::extract::State;
-use axum::http::header;
-use axum::response::IntoResponse;
+use axum::http::{Version, header};
+use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -19,6 +19,7 @@ use utoipa::{IntoParams, ToSchema};
 use super::api::Api;
 use super::connections::Connection;
 use super::extract::{Path, Query};
+use super::framing::{self, has_chunks};
 use super::panics::catch_in_feed;
 use crate::capacity::Lease;
 use crate::job::Snapshot;
@@ -107,30 +108,38 @@ pub(super) async fn changes(
     State(api): State<Arc<Api>>,
     Extension(connection): Extension<Arc<Connection>>,
     Path(epoch): Path<u64>,
-) -> Result<impl IntoResponse, Problem> {
+    version: Version,
+) -> Result<Response, Problem> {
     let feed = api.job.feed.clone().ok_or_else(|| Problem::not_found("this job has no feed"))?;
     let snapshot = Snapshot::new(&api.gateway, Some(Epoch(epoch)), Reads::Feeds).await?;
     let (limits, reader) = (&api.gateway.limits, &connection.holder);
-    let _turn = limits.feed().await?;
-    let (mut pieces, mut csv) = (catch_in_feed(|| feed(snapshot))?, Vec::new());
+    let turn = limits.feed().await?;
+    let begin = || catch_in_feed(|| feed(snapshot.clone()));
+    let (mut pieces, mut csv) = (begin()?, Vec::new());
     let content_type = [(header::CONTENT_TYPE, "text/csv")];
     while csv.len() < WHOLE_FEED_BYTES {
         let Some(piece) = pieces.try_next().await? else {
             let download = Download { _room: limits.download(reader, csv.len()).await?, csv };
-            return Ok((content_type, Body::from(Bytes::from_owner(download))));
+            return Ok((content_type, Bytes::from_owner(download)).into_response());
         };
         csv.extend_from_slice(&piece);
     }
     let lease = limits.stream(reader).await?;
+    drop(turn);
+    let (mut pieces, mut length) = (stream::iter([Ok(csv)]).chain(pieces).boxed(), None);
+    if !has_chunks(version) {
+        let bytes = framing::measure(pieces).await?;
+        pieces = framing::exactly(bytes, begin()?).boxed();
+        length = Some([(header::CONTENT_LENGTH, bytes)]);
+    }
     // Too late for a status now: a failure breaks the reply off, so that it cannot pass for whole.
-    let mut pieces = stream::iter([Ok(csv)]).chain(pieces);
     let body = stream::poll_fn(move |context| {
         let piece = pieces.poll_next_unpin(context);
         // The next piece is asked for once the client has taken this one.
         lease.set_waiting(piece.is_ready());
         piece
     });
-    Ok((content_type, Body::from_stream(body)))
+    Ok((content_type, length, Body::from_stream(body)).into_response())
 }
 
 /// A reply, and its share of the node's room for them.
