@@ -17,16 +17,14 @@ use rand::{Rng, SeedableRng};
 use tidewater_progress::Epoch;
 
 use crate::code::Coding;
-use crate::disk::{LogWriter, encode, key, load};
+use crate::disk::{LogWriter, encode, key};
 use crate::membership::{FolderId, Formation};
 use crate::position::Position;
 use crate::raft::Log;
 use crate::rejoin::Identity;
-use crate::state::{Command, MissingBatch};
-use crate::{BlobId, ClusterId, Config, LogKey, NodeId, State, Urgency, fragments_needed};
-
-/// All that one node's log store holds.
-type StoredLog = BTreeMap<LogKey, Bytes>;
+use crate::state::MissingBatch;
+use crate::survivors::{StoredLog, Survivor};
+use crate::{BlobId, ClusterId, Config, NodeId, State, Urgency, fragments_needed};
 
 /// Why nothing was salvaged.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -37,6 +35,18 @@ pub enum SalvageError {
     /// The folders are not of one cluster.
     #[error("these folders belong to two clusters, {0} and {1}; name the folders of only one")]
     TwoClusters(ClusterId, ClusterId),
+    /// The logs have committed different things. Each is named by its place among those given.
+    #[error(
+        "these folders hold two histories of one cluster, which may differ from epoch {from} on"
+    )]
+    TwoHistories {
+        /// The logs that have one history.
+        these: Vec<usize>,
+        /// Those that contradict it.
+        those: Vec<usize>,
+        /// Whatever is lost by choosing either was in this epoch or a later one.
+        from: Epoch,
+    },
     /// A checkpoint is saved worker by worker.
     #[error("the checkpoint was saved by {0} workers; run `init` again with `--workers {0}`")]
     OtherWorkers(u32),
@@ -90,11 +100,12 @@ pub struct SalvageReport {
     /// The epoch of the checkpoint that the new cluster starts from.
     pub checkpoint: Option<Epoch>,
     /// The checkpoint that was given up. If there is one, the epochs are numbered afresh, and every
-    /// batch that was kept is in epoch 0.
+    /// batch that was kept is in epoch 0, under its old id.
     pub lost_checkpoint: Option<LostCheckpoint>,
     /// How many batches after the checkpoint were kept.
     pub kept_batches: usize,
-    /// Those that the log names and that cannot be decoded.
+    /// Those that the log names and that cannot be decoded. Without the checkpoint, also those
+    /// whose ids have been forgotten.
     pub missing_batches: Vec<MissingBatch>,
 }
 
@@ -107,7 +118,7 @@ pub struct Salvage {
     /// The state at `end`, which is where the best log ends.
     state: State,
     end: Position,
-    /// The open epoch at the last entry that is known to have committed.
+    /// The open epoch at the last entry that is known to have committed, and that no log disputes.
     committed_open: Epoch,
     /// By name, the new coding of each blob that has been decoded.
     recoded: BTreeMap<BlobId, Coding>,
@@ -121,20 +132,30 @@ impl Salvage {
     /// Entries that are not known to have committed are applied too. A follower learns of a commit
     /// only after the client has, so they may well have been acknowledged.
     pub fn begin(logs: &[StoredLog], config: Config, workers: u32) -> Result<Self, SalvageError> {
-        let usable = Vec::from_iter(logs.iter().filter_map(Survivor::read));
-        let best = usable.iter().max_by_key(|it| it.log.end()).ok_or(SalvageError::NoLog)?;
-        if let Some(other) = usable.iter().find(|it| it.cluster != best.cluster) {
-            return Err(SalvageError::TwoClusters(best.cluster, other.cluster));
+        let usable = Vec::from_iter(logs.iter().enumerate().filter_map(Survivor::read));
+        if let Some(other) = usable.iter().find(|it| it.cluster != usable[0].cluster) {
+            return Err(SalvageError::TwoClusters(usable[0].cluster, other.cluster));
         }
-        let committed = usable.iter().map(|it| it.log.stored_commit()).max().unwrap_or_default();
-        let mut state = best.snapshot.clone();
-        let mut committed_open = state.open_epoch();
-        for (at, data) in best.log.entries_after_snapshot() {
-            let commands = Command::all_in(data).expect("an entry has passed its checksum");
-            state.apply(at, data, commands);
-            if at.index <= committed {
+        let (best, committed) = Survivor::best(&usable).ok_or(SalvageError::NoLog)?;
+        let mut committed_open = Epoch(0);
+        let state = best.replay(|state, _| {
+            if state.applied() <= committed {
                 committed_open = state.open_epoch();
             }
+        });
+        let mut rivals = Vec::new();
+        for survivor in &usable {
+            let Some(divergence) = survivor.divergence_from(best) else { continue };
+            committed_open = committed_open.min(divergence.epoch);
+            rivals.extend(divergence.is_committed.then_some(survivor));
+        }
+        if let Some(&rival) = rivals.first() {
+            let (those, from) = (Vec::from_iter(rivals.iter().map(|it| it.number)), committed_open);
+            let sides_with_best = |it: &&Survivor| {
+                it.number == best.number || !those.contains(&it.number) && it.contradicts(rival)
+            };
+            let these = usable.iter().filter(sides_with_best).map(|it| it.number).collect();
+            return Err(SalvageError::TwoHistories { these, those, from });
         }
         if let Some(saved_by) = state.checkpoint().and_then(|it| it.workers())
             && saved_by != workers
@@ -142,7 +163,7 @@ impl Salvage {
             return Err(SalvageError::OtherWorkers(saved_by));
         }
         let (recoded, owners) = Default::default();
-        let (old_cluster, end) = (best.cluster, best.log.end());
+        let (old_cluster, end) = (best.cluster, best.end());
         Ok(Self { config, old_cluster, state, end, committed_open, recoded, owners })
     }
 
@@ -197,7 +218,11 @@ impl Salvage {
         seed: u64,
     ) -> Result<(Vec<StoredLog>, SalvageReport), SalvageError> {
         let (last_seen_open, lost_checkpoint) = (self.committed_open, self.lost_checkpoint());
-        let missing_batches = self.state.drop_batches(|blob| !self.recoded.contains_key(&blob));
+        // Without the checkpoint all forgotten ids are freed, so a batch with one would be doubled.
+        let first_with_ids = lost_checkpoint.map(|_| self.state.first_epoch_with_ids());
+        let missing_batches = self.state.drop_batches(|batch| {
+            !self.recoded.contains_key(&batch.blob) || Some(batch.epoch) < first_with_ids
+        });
         let kept_batches = self.state.epochs().map(|(_, record)| record.batches.len()).sum();
         let has_checkpoint = self.state.checkpoint().is_some() && lost_checkpoint.is_none();
         let has_lost_any = lost_checkpoint.is_some() || !missing_batches.is_empty();
@@ -250,26 +275,5 @@ impl Salvage {
             writer.queued_values()
         };
         (0..self.config.nodes).map(log_of).collect()
-    }
-}
-
-/// A log that is sound, and has something in it.
-struct Survivor {
-    cluster: ClusterId,
-    log: Log,
-    /// The state that its entries follow.
-    snapshot: State,
-}
-
-impl Survivor {
-    fn read(stored: &StoredLog) -> Option<Survivor> {
-        let identity: Identity = load(stored, key::IDENTITY).ok()??;
-        let (cluster, initial_nodes) = identity.origin()?;
-        let log = Log::load(NodeId(0), stored).ok().filter(|log| log.end().index > 0)?;
-        let snapshot = match log.snapshot_state() {
-            Some(state) => borsh::from_slice(&state).ok()?,
-            None => State::new(initial_nodes),
-        };
-        Some(Survivor { cluster, log, snapshot })
     }
 }

@@ -6,8 +6,8 @@
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
-use tidewater_ledger::{NodeId, Salvage, SalvageReport};
+use anyhow::{Context, Result, anyhow, ensure};
+use tidewater_ledger::{NodeId, Salvage, SalvageError, SalvageReport};
 
 use crate::disk::{NewFolder, OldFolder, Owner};
 use crate::security::random_bytes;
@@ -62,7 +62,8 @@ fn write(
     let fingerprint = config.fingerprint(&job.name);
     let mut settings = tidewater_ledger::Config::new(NodeId(0), drafts.len() as u32);
     settings.fingerprint = fingerprint;
-    let mut salvage = Salvage::begin(&logs, settings, config.workers)?;
+    let mut salvage = Salvage::begin(&logs, settings, config.workers)
+        .map_err(|error| with_folders(error, survivors))?;
 
     let create = |(id, path): (u32, &PathBuf)| {
         let owner = Owner { cluster: config.name.clone(), fingerprint, node: NodeId(id) };
@@ -90,4 +91,16 @@ fn write(
         folder.finish(log).with_context(cannot_write)?;
     }
     Ok(report)
+}
+
+/// The ledger knows the surviving folders only by their numbers.
+fn with_folders(error: SalvageError, survivors: &[PathBuf]) -> anyhow::Error {
+    let SalvageError::TwoHistories { these, those, from } = &error else { return error.into() };
+    let [these, those] = [these, those].map(|numbers| {
+        Vec::from_iter(numbers.iter().map(|&it| survivors[it].display().to_string())).join(", ")
+    });
+    anyhow!(
+        "{error}; leave out either {these} or else {those}, and then have producers send every \
+         batch of epoch {from} or later again, even if the report names a later epoch"
+    )
 }

@@ -109,7 +109,7 @@ impl Log {
     }
 
     /// The hash at `index`, unless that has been trimmed or is yet to come.
-    pub(super) fn hash(&self, index: u64) -> Option<LogHash> {
+    pub fn hash(&self, index: u64) -> Option<LogHash> {
         self.hashes.get(index.checked_sub(self.base.index)? as usize).copied()
     }
 

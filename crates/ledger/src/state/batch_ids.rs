@@ -8,8 +8,13 @@
 //! - A *session's* name holds the epoch in which the session began. When its last id is forgotten,
 //!   the session ends and its record is dropped. One number then stands for all ended sessions:
 //!   none of them began in `earliest_new_session` or later.
+//!
+//! A salvaged cluster never forgets an id that it inherits, be its batch kept or missing. Producers
+//! send those again whenever their operators get to it, and a highest forgotten sequence would not
+//! tell the batches that the cluster has from those that it lacks.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_progress::Epoch;
@@ -36,18 +41,61 @@ impl BatchId {
     }
 }
 
+/// What is known of one id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Record {
+    standing: Standing,
+    /// The epoch that the batch joined.
+    epoch: Epoch,
+    content_hash: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Standing {
+    /// Applied, and to be forgotten with its epoch.
+    Recent = 0,
+    /// Applied, and known from before a salvage.
+    Inherited = 1,
+    /// Known from before a salvage that lost the batch, and not yet sent again.
+    Missing = 2,
+}
+
+/// A record's standing is stored in the top bits of its epoch, so it takes no room in a snapshot.
+const EPOCH_BITS: u32 = 62;
+
+impl BorshSerialize for Record {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        ((self.standing as u64) << EPOCH_BITS | self.epoch.0, self.content_hash).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Record {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (packed, content_hash) = <(u64, u64)>::deserialize_reader(reader)?;
+        let standing = match packed >> EPOCH_BITS {
+            0 => Standing::Recent,
+            1 => Standing::Inherited,
+            2 => Standing::Missing,
+            _ => return Err(io::ErrorKind::InvalidData.into()),
+        };
+        Ok(Record { standing, epoch: Epoch(packed % (1 << EPOCH_BITS)), content_hash })
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 struct Producer {
     highest_forgotten: Option<u64>,
-    /// By sequence: the epoch that the batch joined, and the hash of its contents.
-    remembered: BTreeMap<u64, (Epoch, u64)>,
+    /// By sequence.
+    remembered: BTreeMap<u64, Record>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct BatchIds {
     /// By the hash of the name and, for a session, the epoch in which it began.
     producers: BTreeMap<(u128, Option<Epoch>), Producer>,
+    /// The ids of each recent epoch, in the order of its batches.
     by_epoch: BTreeMap<Epoch, Vec<BatchId>>,
+    /// How many those are.
     remembered: u64,
     /// A session that began before this epoch, and has no record, may be one that has ended.
     earliest_new_session: Epoch,
@@ -62,7 +110,8 @@ impl BatchIds {
             return if may_have_ended { Err(Failure::Forgotten) } else { Ok(None) };
         };
         match producer.remembered.get(&id.sequence) {
-            Some(&(epoch, hash)) if hash == content_hash => Ok(Some(epoch)),
+            Some(record) if record.standing == Standing::Missing => Ok(None),
+            Some(record) if record.content_hash == content_hash => Ok(Some(record.epoch)),
             Some(_) => Err(Failure::DifferentContents),
             None if Some(id.sequence) <= producer.highest_forgotten => Err(Failure::Forgotten),
             None => Ok(None),
@@ -84,16 +133,16 @@ impl BatchIds {
         }
         let key = (id.producer, id.session);
         match id.session {
+            _ if self.producers.contains_key(&key) => {}
             // When it ended, it would shut out the sessions that truly began before its epoch.
             Some(began) if began > open => return Err(Failure::SessionAhead { began, open }),
-            None if !self.producers.contains_key(&key) => self.names.take(limit, clock)?,
-            _ => {}
+            Some(_) => {}
+            None => self.names.take(limit, clock)?,
         }
-        self.producers
-            .entry(key)
-            .or_default()
-            .remembered
-            .insert(id.sequence, (epoch, content_hash));
+        let records = &mut self.producers.entry(key).or_default().remembered;
+        let was_missing = records.contains_key(&id.sequence);
+        let standing = if was_missing { Standing::Inherited } else { Standing::Recent };
+        records.insert(id.sequence, Record { standing, epoch, content_hash });
         self.by_epoch.entry(epoch).or_default().push(id);
         self.remembered += 1;
         // Only now, or this very session could end, and begin afresh without its highest forgotten.
@@ -120,14 +169,77 @@ impl BatchIds {
             as u32
     }
 
-    /// Treats the batch at `index` of `epoch` as never applied, and returns its id and its contents'
-    /// hash, unless that epoch has been forgotten.
+    /// The earliest epoch whose ids are still listed.
+    pub fn first_epoch(&self) -> Option<Epoch> {
+        self.by_epoch.keys().next().copied()
+    }
+
+    /// The earliest epoch with an id that `later` has neither in that epoch nor forgotten.
+    pub fn first_unknown_to(&self, later: &BatchIds) -> Option<Epoch> {
+        let is_known = |id: BatchId, epoch| {
+            let record = self.producers[&(id.producer, id.session)].remembered[&id.sequence];
+            let found = later.find(id, record.content_hash);
+            found == Ok(Some(epoch)) || found == Err(Failure::Forgotten)
+        };
+        let mut epochs = self.by_epoch.iter();
+        epochs.find(|(epoch, ids)| !ids.iter().all(|&id| is_known(id, **epoch))).map(|it| *it.0)
+    }
+
+    /// For a salvage: keeps every id that is remembered now for good.
+    pub fn inherit(&mut self) {
+        let recent = self.records_mut().filter(|it| it.standing == Standing::Recent);
+        recent.for_each(|record| record.standing = Standing::Inherited);
+    }
+
+    /// For a salvage: treats the batch at `index` of `epoch` as never applied, and returns its id and
+    /// its contents' hash, unless that epoch has been forgotten.
     pub fn withdraw(&mut self, epoch: Epoch, index: u32) -> Option<(BatchId, u64)> {
-        let id = self.by_epoch.get_mut(&epoch)?.remove(index as usize);
-        let producer = self.producers.get_mut(&(id.producer, id.session))?;
-        let (_, content_hash) = producer.remembered.remove(&id.sequence)?;
+        let Some(ids) = self.by_epoch.get_mut(&epoch) else {
+            self.disinherit(epoch);
+            return None;
+        };
+        let id = ids.remove(index as usize);
+        let record = self.record_mut(id);
+        record.standing = Standing::Missing;
+        let content_hash = record.content_hash;
         self.remembered -= 1;
         Some((id, content_hash))
+    }
+
+    /// Forgets what an earlier salvage kept of `epoch`. One of those batches is now lost, and nothing
+    /// says which, so none may be acknowledged again.
+    fn disinherit(&mut self, epoch: Epoch) {
+        for Producer { highest_forgotten, remembered } in self.producers.values_mut() {
+            let is_of_epoch =
+                |_: &u64, it: &mut Record| it.epoch == epoch && it.standing == Standing::Inherited;
+            let highest = remembered.extract_if(.., is_of_epoch).map(|it| it.0).max();
+            *highest_forgotten = highest.max(*highest_forgotten);
+        }
+    }
+
+    /// For a salvage without the checkpoint: moves the ids of the epochs that are kept to epoch 0,
+    /// and frees all others, even those that were forgotten.
+    pub fn into_one_epoch(mut self, is_kept: impl Fn(Epoch) -> bool) -> Self {
+        let by_epoch = std::mem::take(&mut self.by_epoch).into_iter();
+        let kept = Vec::from_iter(by_epoch.filter(|it| is_kept(it.0)).flat_map(|(_, ids)| ids));
+        for record in self.records_mut() {
+            (record.standing, record.epoch) = (Standing::Missing, Epoch(0));
+        }
+        kept.iter().for_each(|&id| self.record_mut(id).standing = Standing::Inherited);
+        self.producers.values_mut().for_each(|producer| producer.highest_forgotten = None);
+        self.producers.retain(|(_, session), it| session.is_none() || !it.remembered.is_empty());
+        let (remembered, by_epoch) = (kept.len() as u64, [(Epoch(0), kept)].into());
+        Self { by_epoch, remembered, earliest_new_session: Epoch(0), ..self }
+    }
+
+    fn records_mut(&mut self) -> impl Iterator<Item = &mut Record> {
+        self.producers.values_mut().flat_map(|producer| producer.remembered.values_mut())
+    }
+
+    fn record_mut(&mut self, id: BatchId) -> &mut Record {
+        let producer = self.producers.get_mut(&(id.producer, id.session));
+        let record = producer.and_then(|it| it.remembered.get_mut(&id.sequence));
+        record.expect("a listed id has a record")
     }
 
     pub fn forget_before(&mut self, epoch: Epoch) {
@@ -144,11 +256,14 @@ impl BatchIds {
     }
 
     fn forget(&mut self, id: BatchId) {
+        self.remembered -= 1;
+        if self.record_mut(id).standing == Standing::Inherited {
+            return;
+        }
         let key = (id.producer, id.session);
         let producer = self.producers.get_mut(&key).expect("a remembered id has a producer");
         producer.remembered.remove(&id.sequence);
         producer.highest_forgotten = producer.highest_forgotten.max(Some(id.sequence));
-        self.remembered -= 1;
         match id.session {
             _ if !producer.remembered.is_empty() => {}
             Some(began) => {

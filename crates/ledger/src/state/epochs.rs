@@ -213,15 +213,16 @@ impl Epochs {
         trimmed.values().flat_map(|record| &record.batches).map(|batch| batch.blob).collect()
     }
 
-    /// For a salvage: takes out the batches whose blobs are lost, and frees their ids to be sent
-    /// again. The old nodes' votes and cuts go too.
-    pub fn salvage(&mut self, is_lost: impl Fn(BlobId) -> bool) -> Vec<MissingBatch> {
+    /// For a salvage: takes out the batches that are lost, and frees their ids to be sent again.
+    /// The old nodes' votes and cuts go too.
+    pub fn salvage(&mut self, is_lost: impl Fn(&Batch) -> bool) -> Vec<MissingBatch> {
         let mut missing = Vec::new();
         self.votes = None;
+        self.ids.inherit();
         for record in self.records.values_mut() {
             record.cut_for = None;
             // From the last, so that each still has the place in its epoch that its id has.
-            let lost = Vec::from_iter(record.batches.extract_if(.., |batch| is_lost(batch.blob)));
+            let lost = Vec::from_iter(record.batches.extract_if(.., |batch| is_lost(batch)));
             for Batch { epoch, index, input, rows, len, .. } in lost.into_iter().rev() {
                 let id = self.ids.withdraw(epoch, index);
                 // Without the id, any other hash will do to keep the two histories' chains apart.
@@ -239,8 +240,9 @@ impl Epochs {
         missing
     }
 
-    /// For a salvage: all the batches in the open epoch 0, with no id counted as applied.
+    /// For a salvage: all the batches in the open epoch 0, and only their ids counted as applied.
     pub fn into_one_epoch(self) -> Self {
+        let ids = self.ids.into_one_epoch(|epoch| self.records.contains_key(&epoch));
         let mut all = EpochRecord::default();
         for record in self.records.into_values() {
             for batch in record.batches {
@@ -251,7 +253,7 @@ impl Epochs {
             all.bytes += record.bytes;
             all.batches_hash = all.batches_hash.wrapping_add(record.batches_hash);
         }
-        Self::starting_with(all)
+        Self { ids, ..Self::starting_with(all) }
     }
 }
 

@@ -621,8 +621,18 @@ impl State {
 /// The edits that turn a lost cluster's state into a new cluster's first. No command makes them:
 /// they happen once, offline, in a [`Salvage`](crate::Salvage).
 impl State {
-    /// Takes out the batches whose blobs are lost, and frees their ids to be sent again.
-    pub(crate) fn drop_batches(&mut self, is_lost: impl Fn(BlobId) -> bool) -> Vec<MissingBatch> {
+    /// The first epoch with a batch that `later` lacks, though it would not if it came after this state.
+    pub(crate) fn first_epoch_with_a_batch_unknown_to(&self, later: &State) -> Option<Epoch> {
+        self.epochs.ids().first_unknown_to(later.epochs.ids())
+    }
+
+    /// The ids of the batches before this epoch have been forgotten.
+    pub(crate) fn first_epoch_with_ids(&self) -> Epoch {
+        self.epochs.ids().first_epoch().unwrap_or(self.open_epoch())
+    }
+
+    /// Takes out the batches that are lost, and frees their ids to be sent again.
+    pub(crate) fn drop_batches(&mut self, is_lost: impl Fn(&Batch) -> bool) -> Vec<MissingBatch> {
         self.epochs.salvage(is_lost)
     }
 

@@ -48,7 +48,17 @@ fn salvage(
 /// Batch 0 is behind a checkpoint of epoch 0. Batches 1 to 3 are each in the epoch of that number,
 /// and the last of those is open.
 fn with_history(nodes: usize) -> World {
-    let mut world = with_batches(nodes, 1);
+    add_history(with_batches(nodes, 1))
+}
+
+/// The same, in a cluster that remembers a batch's id for only so many `epochs`.
+fn with_short_memory(nodes: usize, epochs: u64) -> World {
+    let mut world = World::with(nodes, 0, |config| config.retained_epochs = epochs);
+    world.submit(0, batch(0, None)).unwrap();
+    add_history(world)
+}
+
+fn add_history(mut world: World) -> World {
     start_generation(&mut world, None).unwrap();
     let cut = almost_checkpoint(&mut world, 0);
     save(&mut world, cut, 1, 0, false).unwrap();
@@ -233,4 +243,142 @@ fn the_build_and_its_handover_are_kept_but_no_new_node_can_say_what_was_announce
 
     request(&mut world, NewBuild { give_up: Some(Epoch(2)), ..new });
     assert!(world.ledger(0).state().builds().needs_force());
+}
+
+/// Leaves two nodes with a history each, which part in epoch 1. Only node 1's has batch 1.
+fn with_two_histories(configure: impl FnOnce(&mut Config), hears_of_the_commit: bool) -> World {
+    let mut world = World::with(3, 0, configure);
+    world.close(0, 0).unwrap();
+    let copy = disks_of(&mut world, [0]).remove(0);
+    world.kill(2);
+    world.settle();
+    assert_eq!(world.submit(0, batch(1, None)), acknowledged(1));
+    if hears_of_the_commit {
+        world.run_for(seconds(3));
+    }
+    world.kill(1);
+    world.replace_disk(0, copy);
+    [0, 2].into_iter().for_each(|node| world.start(node));
+    world.settle();
+    for epoch in 1..30 {
+        assert_eq!(world.submit(0, batch(100 + epoch, None)), acknowledged(epoch));
+        world.close(0, epoch).unwrap();
+    }
+    world
+}
+
+#[test]
+fn two_histories_are_refused_and_either_alone_is_salvaged() {
+    // The fork is among both logs' entries, or behind the snapshot of one or both.
+    for (snapshot_every, latest) in [(4096, 1..=1), (30, 1..=1), (1, 0..=1)] {
+        let mut old = with_two_histories(|config| config.snapshot_every = snapshot_every, true);
+        let disks = disks_of(&mut old, 0..3);
+        let Err(SalvageError::TwoHistories { these, those, from }) = salvage(&disks, 3, false)
+        else {
+            panic!("one history was dropped, with a snapshot every {snapshot_every} entries");
+        };
+        assert_eq!((these, those), (vec![0, 2], vec![1]));
+        assert!(latest.contains(&from.0), "{from}");
+        assert_eq!(salvage(&disks[1..2], 3, false).unwrap().0.read_everything(0), [(1, 1)].into());
+        assert_eq!(salvage(&disks[2..], 3, false).unwrap().0.read_everything(0).len(), 29);
+    }
+}
+
+#[test]
+fn a_batch_at_the_end_of_another_history_is_reported_though_its_commit_is_not_known() {
+    for snapshot_every in [4096, 30] {
+        let mut old = with_two_histories(|config| config.snapshot_every = snapshot_every, false);
+        let (_, report) = salvage(&disks_of(&mut old, 1..3), 3, false).unwrap();
+        assert_eq!((report.last_seen_open, report.unchanged_before), (Epoch(1), Epoch(1)));
+    }
+}
+
+#[test]
+fn the_log_of_a_deposed_leader_or_of_a_node_far_behind_is_no_second_history() {
+    for snapshot_every in [4096, 30, 1] {
+        let mut old = World::with(3, 0, |config| config.snapshot_every = snapshot_every);
+        old.submit(0, batch(0, None)).unwrap();
+        let mut disks = disks_of(&mut old, [0]);
+        let (deposed, other) = with_a_close_that_never_commits(&mut old, 0);
+        for epoch in 0..30 {
+            old.submit(other, batch(1 + epoch, None)).unwrap();
+            old.close(other, epoch).unwrap();
+        }
+        disks.extend(disks_of(&mut old, [other]));
+        assert_eq!(salvage(&disks, 3, false).unwrap().1.unchanged_before, Epoch(30));
+        disks.extend(disks_of(&mut old, [deposed]));
+        assert_eq!(salvage(&disks, 3, false).unwrap().0.read_everything(0).len(), 31);
+    }
+}
+
+#[test]
+fn without_the_checkpoint_sending_everything_again_applies_each_batch_once() {
+    // With the shortest memory, the old cluster has forgotten the id of a batch that can be read.
+    for (memory, kept) in [(300, 3), (2, 3), (1, 2)] {
+        let disks = disks_of(&mut with_short_memory(16, memory), 0..7);
+        let (mut world, report) = salvage(&disks, 3, true).unwrap();
+        for sequence in 0..=4 {
+            assert_eq!(world.submit(0, batch(sequence, None)), acknowledged(0));
+        }
+        assert_eq!(world.read_everything(0), BTreeMap::from_iter((0..=4).map(|it| (it, 0))));
+        assert_eq!((report.kept_batches, report.missing_batches.len()), (kept, 3 - kept));
+    }
+}
+
+#[test]
+fn without_the_checkpoint_an_old_session_goes_on_and_shuts_out_no_new_one() {
+    let of = |began, sequence| NewBatch {
+        producer: format!("session~{began}~a"),
+        ..batch(sequence, None)
+    };
+    let mut old = with_history(16);
+    (0..400).for_each(|epoch| _ = old.close(0, epoch).unwrap());
+    old.submit(0, of(400, 4)).unwrap();
+    let (mut world, _) = salvage(&disks_of(&mut old, 0..7), 3, true).unwrap();
+    (4..=5).for_each(|sequence| assert_eq!(world.submit(0, of(400, sequence)), acknowledged(0)));
+    (0..310).for_each(|epoch| _ = world.close(0, epoch).unwrap());
+    assert_eq!(world.submit(0, of(310, 6)), acknowledged(310));
+    assert_eq!(world.read_everything(0), [(4, 0), (5, 0), (6, 310)].into());
+}
+
+/// The disks of two nodes of five, from which the batch of `epoch` cannot be decoded.
+fn disks_without(world: &mut World, epoch: u64) -> Vec<MemoryDisk> {
+    let mut disks = disks_of(world, [1, 2]);
+    let blob = world.ledger(1).state().epoch(Epoch(epoch)).unwrap().batches[0].blob;
+    disks.iter_mut().for_each(|disk| _ = disk.fragments.remove(&blob));
+    disks
+}
+
+#[test]
+fn there_is_no_deadline_for_sending_batches_again() {
+    let mut old = with_short_memory(5, 5);
+    // Batch 4 is overtaken, and acknowledged only after the survivors' logs end.
+    old.submit(0, batch(5, None)).unwrap();
+    let (mut world, _) = salvage(&disks_without(&mut old, 2), 3, false).unwrap();
+    (3..20).for_each(|epoch| _ = world.close(0, epoch).unwrap());
+    assert_eq!(world.submit(0, batch(4, None)), acknowledged(20));
+    // A missing batch is taken even after a later one of the new cluster has been forgotten.
+    (20..30).for_each(|epoch| _ = world.close(0, epoch).unwrap());
+    for (sequence, epoch) in [(0, 0), (1, 1), (2, 30), (3, 3), (5, 3)] {
+        assert_eq!(world.submit(0, batch(sequence, None)), acknowledged(epoch));
+    }
+    (30..40).for_each(|epoch| _ = world.close(0, epoch).unwrap());
+    assert_eq!(world.submit(0, batch(2, None)), acknowledged(30));
+    assert_eq!(world.read_everything(0), [(1, 1), (2, 30), (3, 3), (4, 20), (5, 3)].into());
+}
+
+#[test]
+fn a_batch_that_a_second_salvage_loses_is_not_acknowledged_on_the_word_of_the_first() {
+    let (mut world, _) = salvage(&disks_of(&mut with_short_memory(3, 5), [1]), 5, false).unwrap();
+    (3..20).for_each(|epoch| _ = world.close(0, epoch).unwrap());
+    let (mut world, _) = salvage(&disks_without(&mut world, 2), 3, false).unwrap();
+    assert_ne!(world.submit(0, batch(2, None)), acknowledged(2));
+}
+
+#[test]
+#[should_panic(expected = "Forgotten")]
+fn known_bug_a_missing_batch_whose_id_the_old_cluster_had_forgotten_is_refused() {
+    let (mut world, _) =
+        salvage(&disks_without(&mut with_short_memory(5, 1), 1), 3, false).unwrap();
+    world.submit(0, batch(1, None)).unwrap();
 }

@@ -75,12 +75,12 @@ impl Salvage {
                 out,
                 "MISSING: everything up to and including epoch {epoch}, since {unreadable_chunks} of \
                  the {chunks} chunks of its checkpoint cannot be decoded.\n\
-                 Kept: {kept_batches} later batches, now all in the open epoch 0. Every batch id is \
-                 forgotten, so do not send these again."
+                 Kept: {kept_batches} later batches, now all in the open epoch 0. Their ids are kept, \
+                 and all others are free."
             )?,
         }
         if !missing.is_empty() {
-            writeln!(out, "MISSING: {} batches that cannot be decoded:", missing.len())?;
+            writeln!(out, "MISSING: {} batches that could not be kept:", missing.len())?;
         }
         for MissingBatch { epoch, input, sequence, rows } in missing.iter().take(MISSING_SHOWN) {
             let sequence = sequence.map_or("unknown".to_owned(), |it| it.to_string());
@@ -94,12 +94,13 @@ impl Salvage {
         if let Some(last) = report.unchanged_before.0.checked_sub(1) {
             writeln!(out, "Epochs up to {last} hold just what they did. Later ones may differ.")?;
         }
-        if report.lost_checkpoint.is_none() {
-            let first = report.unchanged_before;
-            writeln!(
-                out,
-                "Have producers send every batch of epoch {first} or later again, under the same ids."
-            )?;
+        writeln!(
+            out,
+            "Have producers send every batch of epoch {} or later again, under the same ids.",
+            report.unchanged_before
+        )?;
+        if report.lost_checkpoint.is_none() && missing.iter().any(|it| it.sequence.is_none()) {
+            writeln!(out, "A missing batch whose sequence is unknown needs a new id.")?;
         }
         writeln!(
             out,
