@@ -238,6 +238,7 @@ impl FailureDetector {
             nodes: cx.ids().zip(&self.entries).map(health).collect(),
             broken_links: self.broken_links(cx),
             straggler,
+            has_unreadable: cx.state().unreadable_blobs() > 0,
             replicas: (0..cx.config.replicas).map(running).collect(),
         }
     }

@@ -49,6 +49,9 @@ pub(crate) struct Survey {
     pub broken_links: BTreeSet<(NodeId, NodeId)>,
     /// A member that has made its replica late by more than moving its workers would.
     pub straggler: Option<NodeId>,
+    /// Whether some saved data cannot be read. A generation that works may then hold the last copy
+    /// of it, and no successor could be started, so it is not ended for any gain in speed or balance.
+    pub has_unreadable: bool,
     pub replicas: Vec<Running>,
 }
 
@@ -83,7 +86,7 @@ pub(crate) fn next_change(survey: &Survey) -> Option<Change> {
             wanted.iter().any(|&it| survey.replica_of(it).is_some_and(|r| r != replica));
         // When nodes change homes, replicas can each wait for another's. One must stop first, and
         // a broken one at once: it may have a checkpoint pending, which the others would wait for.
-        if is_blocked && is_divided {
+        if is_blocked && (is_divided || (survey.has_unreadable && !current.is_empty())) {
             let stop = Change {
                 replica: replica as u32,
                 members: Vec::new(),
@@ -109,6 +112,7 @@ pub(crate) fn next_change(survey: &Survey) -> Option<Change> {
     let running = survey.replicas.iter().filter(|running| !running.members.is_empty()).count();
     changes.append(&mut stops);
     changes.retain(|change| change.is_urgent || !change.members.is_empty() || running > 1);
+    changes.retain(|change| change.is_urgent || !survey.has_unreadable);
     changes.into_iter().min_by_key(|change| !change.is_urgent)
 }
 
@@ -206,7 +210,7 @@ impl Survey {
     /// The straggler, if it can be spared. When several nodes seem slow in turn, the fault is not
     /// theirs, so only about one in eight may be out.
     fn relieved(&self, partitioned: &BTreeSet<NodeId>) -> Option<NodeId> {
-        let straggler = self.straggler?;
+        let straggler = self.straggler.filter(|_| !self.has_unreadable)?;
         let fit = self.ids().filter(|&node| self.is_fit(node, partitioned));
         let (members, out): (Vec<_>, Vec<_>) = fit.partition(|&node| self.is_member(node));
         let can_spare =

@@ -17,6 +17,7 @@ fn settled(nodes: usize, replicas: usize) -> Survey {
         nodes: vec![health; nodes],
         broken_links: BTreeSet::new(),
         straggler: None,
+        has_unreadable: false,
         replicas: vec![Running::default(); replicas],
     };
     assert_eq!(settle(&mut survey).len(), replicas);
@@ -147,4 +148,15 @@ fn a_member_that_cannot_read_across_a_broken_link_gives_way_to_the_node_at_the_o
     assert_eq!(settle(&mut survey), [(0, vec![0, 1])]);
     survey.nodes[1].lacks_disks = true;
     assert_eq!(settle(&mut survey), [(0, vec![0, 2])]);
+}
+
+#[test]
+fn while_data_is_unreadable_only_a_generation_that_cannot_go_on_is_ended() {
+    let mut survey = settled(5, 1);
+    (survey.has_unreadable, survey.straggler) = (true, Some(NodeId(3)));
+    assert_eq!(settle(&mut survey), []);
+    set(&mut survey, &[4], Presence::Gone);
+    assert_eq!(settle(&mut survey), [(0, vec![0, 1, 2, 3])]);
+    set(&mut survey, &[4], Presence::Present);
+    assert_eq!(settle(&mut survey), []);
 }

@@ -50,3 +50,23 @@ fn a_job_change_does_not_wait_for_a_replica_that_it_is_about_to_stop() {
     world.request(0, |node, now| node.change_build(Some(new), now)).unwrap();
     world.run_until(|world| world.node(0).ledger().state().builds().current == new.build);
 }
+
+#[test]
+fn a_returning_node_does_not_end_the_generation_that_holds_the_last_copy() {
+    let mut world = World::new(3, |_| {});
+    world.kill(2);
+    world.run_for(crate::seconds(10));
+    world.finish_epochs(0, 1);
+    let epoch = world.send_rows(0);
+    world.run_for(crate::seconds(1));
+    (0..2).for_each(|node| world.delete_fragments(node));
+    let unreadable = |world: &World| world.node(0).status().unreadable_blobs;
+    world.run_until(|world| unreadable(world) > 0);
+
+    world.start(2);
+    world.run_for(crate::seconds(90));
+    assert_eq!(world.members(0), [0, 1]);
+    world.close(0, epoch);
+    world.run_until(|world| unreadable(world) == 0 && world.members(0) == [0, 1, 2]);
+    world.finish_epochs(2, 1);
+}

@@ -152,6 +152,13 @@ impl World {
         self.machines.iter_mut().for_each(|machine| machine.capacity = Some(bytes));
     }
 
+    /// Deletes a running node's fragments, which it notices.
+    pub fn delete_fragments(&mut self, node: u32) {
+        let machine = &mut self.machines[node as usize];
+        machine.disk.fragments.clear();
+        machine.node.as_mut().unwrap().suspect_disk();
+    }
+
     pub fn pause(&mut self, node: u32, paused: bool) {
         self.machines[node as usize].paused = paused;
     }
