@@ -269,8 +269,7 @@ impl State {
     fn may_advance(&self) -> bool {
         match self.membership().stage() {
             Stage::Stable => false,
-            Stage::Preparing => self.catalog.stale().is_empty(),
-            Stage::Joint => true,
+            Stage::Preparing | Stage::Joint => self.catalog.stale().is_empty(),
             Stage::Leaving => {
                 self.generations.members().all(|it| self.membership().is_voter(it.node))
             }
@@ -371,6 +370,14 @@ impl State {
             self.builds.current = settings.first_build;
         }
         let incarnation = Incarnation(self.applied);
+        // It may be back with another disk. The new set has no say yet, so nothing else would notice
+        // if a majority of that had lost the copies that were made for it.
+        let membership = self.membership();
+        let is_copied_to =
+            membership.stage() == Stage::Preparing && membership.target().contains(node);
+        if is_copied_to && self.incarnation(node).is_some() {
+            self.catalog.doubt_replacements(changes);
+        }
         if self.runs.start(node, Start { incarnation, nonce }) {
             self.builds.forgotten_before = self.open_epoch();
         }
@@ -416,7 +423,7 @@ impl State {
                 result
             }
             Action::ListUnreadable { add, remove } => {
-                self.catalog.list_unreadable(add, &remove);
+                self.catalog.list_unreadable(add, &remove, changes);
                 Ok(())
             }
             Action::Extend(blobs) => {

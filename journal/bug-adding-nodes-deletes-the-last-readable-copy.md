@@ -1,0 +1,21 @@
+# Adding nodes deleted the last readable copy
+
+**Fixed.**
+
+**How it showed.** Six nodes were being added to three, and were started again on empty folders during the copying. The
+change went on, and the three sound nodes deleted the only copies that could be read.
+
+**The cause.** A replacement was checked once, when it was recorded. Nodes that are being added have no vote, so any
+number of them can lose their disks without stopping the log.
+
+**The fix.** While a change is being prepared, a restart of any node of the new set has every blob copied afresh. That
+includes the nodes that stay, since a minority of the old set can be a majority of a smaller one. A replacement that is
+reported unreadable is made again too, even in the joint stage, which now waits for it. A replacement in doubt is kept
+for as long as the old copy is itself unreadable.
+
+**The tests.** `copies_that_new_nodes_lost_in_a_restart_are_made_again_before_the_old_ones_go` and
+`so_are_copies_that_are_found_to_be_unreadable`, in the ledger's `resizing.rs`.
+
+**The cost.** A harmless restart repeats the copying too, and a node that keeps restarting holds up the change until it
+is stopped or removed. The same log now means something else, so the disk format is raised, and an older folder is
+refused with one line and left untouched.
