@@ -2,88 +2,36 @@
 
 import contextlib
 import json
+import os
 import random
-import socket
+import shutil
 import subprocess
 import time
+import urllib.error
+import urllib.request
 
 import kafka
 import pytest
-from cluster import PROGRAM, TOOLS, eventually, free_ports
-
-SETTINGS = """
-process.roles=broker,controller
-node.id=1
-controller.quorum.voters=1@127.0.0.1:{controller}
-controller.listener.names=CONTROLLER
-listeners=PLAINTEXT://127.0.0.1:{port},CONTROLLER://127.0.0.1:{controller}
-log.dirs={folder}/data
-num.partitions=3
-offsets.topic.replication.factor=1
-transaction.state.log.replication.factor=1
-transaction.state.log.min.isr=1
-"""
+from broker import Broker, Topic
+from cluster import PROGRAM, Cluster, eventually
+from kafka.record.default_records import DefaultRecordBatchBuilder
 
 
 @pytest.fixture(scope="module")
 def broker(tmp_path_factory):
-    folder, port = tmp_path_factory.mktemp("kafka"), free_ports(2)
-    settings = folder / "server.properties"
-    settings.write_text(SETTINGS.format(folder=folder, port=port, controller=port + 1))
-    java = ["java", "-Xmx512m", "-cp", f"{TOOLS}/kafka/*"]
-    format_disk = ["kafka.tools.StorageTool", "format", "-t", "dGlkZXdhdGVyLXRlc3RzMA", "-c"]
-    subprocess.run([*java, *format_disk, settings], check=True)
-    process = subprocess.Popen([*java, "kafka.Kafka", settings])
-
-    def listening():
-        with socket.socket() as probe:
-            return probe.connect_ex(("127.0.0.1", port)) == 0
-
+    broker = Broker(tmp_path_factory.mktemp("kafka"))
     try:
-        eventually(listening)
-        yield f"127.0.0.1:{port}"
+        broker.start()
+        yield broker
     finally:
-        process.kill()
-        process.wait()
-
-
-class Topic:
-    """A topic of changes, and the connectors that read it."""
-
-    def __init__(self, broker, name):
-        self.broker, self.name, self.connectors = broker, name, []
-        self.producer = kafka.KafkaProducer(bootstrap_servers=broker, compression_type="gzip")
-        self.producer.partitions_for(name)
-
-    def write(self, values, suffix="", **where):
-        sent = [self.producer.send(self.name + suffix, value, **where) for value in values]
-        self.producer.flush()
-        assert all(future.succeeded() for future in sent)
-
-    def read(self, suffix):
-        consumer = kafka.KafkaConsumer(bootstrap_servers=self.broker)
-        partition = kafka.TopicPartition(self.name + suffix, 0)
-        consumer.assign([partition])
-        consumer.seek_to_beginning()
-        end = consumer.end_offsets([partition])[partition]
-        values = [json.loads(next(consumer).value) for _ in range(end)]
-        consumer.close()
-        return values
-
-    def connect(self, cluster, **options):
-        flags = ["--brokers", self.broker, "--topic", self.name, "--to", ",".join(cluster.addresses)]
-        self.connectors.append(subprocess.Popen([PROGRAM, "kafka", *flags], **options))
-        return self.connectors[-1]
+        broker.kill()
 
 
 @pytest.fixture
 def topic(broker, request):
-    topic = Topic(broker, request.node.name.replace("[", "-").rstrip("]"))
-    yield topic
-    for connector in topic.connectors:
-        connector.kill()
-        connector.wait()
-    topic.producer.close()
+    name = request.node.name.replace("[", "-").rstrip("]")
+    with contextlib.closing(Topic(broker, name[-90:])) as topic:
+        yield topic
 
 
 def star(first, count):
@@ -100,6 +48,78 @@ def wait_until_applied(cluster, size):
     last = client.status()["open_epoch"] + 2
     announcements = client.announcements(0)
     return [next(announcements) for _ in range(last + 1)]
+
+
+class Tally:
+    """Counts the changes that a cluster with manual epochs has applied."""
+
+    def __init__(self, cluster):
+        self.cluster, self.counted, self.changes = cluster, 0, 0
+
+    def count(self, closes=1):
+        client = self.cluster.client()
+        first = client.status()["open_epoch"]
+        announcements = client.announcements(self.counted)
+        for epoch in range(first, first + closes):
+            client.close(epoch)
+            while self.counted <= epoch:
+                self.changes += next(announcements).changes
+                self.counted += 1
+        return self.changes
+
+    def reaches(self, changes):
+        eventually(lambda: self.count() >= changes)
+        assert self.count() == changes
+
+    def outlive_ids(self):
+        """Closes epochs until the cluster has forgotten every batch id so far."""
+        spare = f"spare-{self.counted}"
+        while put(self.cluster, spare, 0, "") != 410:
+            self.count(closes=50)
+
+
+def put(cluster, producer, sequence, rows):
+    """Sends a batch by hand, and returns the reply's status."""
+    url = f"http://{cluster.addresses[0]}/v1/inputs/links/batches/{producer}/{sequence}"
+    body, headers = f"from,to,delta\n{rows}".encode(), {"Content-Type": "text/csv"}
+
+    def attempt():
+        try:
+            with urllib.request.urlopen(urllib.request.Request(url, body, headers, method="PUT")) as reply:
+                return reply.status
+        except urllib.error.HTTPError as error:
+            return error.code not in (429, 503) and error.code
+        except OSError:
+            return False
+
+    return eventually(attempt)
+
+
+def feed_in_rounds(topic, tally, accounts):
+    """Has a running connector apply one record at a time."""
+    for account in accounts:
+        before = tally.changes
+        topic.write(star(account, 1), partition=0)
+        tally.reaches(before + 1)
+
+
+def why_it_stops(connector):
+    """The one line with which a connector, whose standard error is a pipe, gives up."""
+    said = connector.communicate(timeout=120)[1].splitlines()
+    assert connector.returncode == 1 and said[-1].startswith("error: "), said
+    return said[-1]
+
+
+def refusal(topic, cluster):
+    return why_it_stops(topic.connect(cluster, stderr=subprocess.PIPE, text=True))
+
+
+def leave_a_round_unsent(topic, cluster, values):
+    """A connector writes down a round of `values`, and dies before sending it, at a failed report."""
+    topic.create(".rejected", **{"max.message.bytes": "1"})
+    topic.write([*values, b"malformed"], partition=0)
+    assert ".rejected" in refusal(topic, cluster)
+    topic.delete(".rejected")
 
 
 def test_each_record_counts_once_through_crashes_and_a_second_connector(start_cluster, topic):
@@ -129,12 +149,10 @@ def test_each_record_counts_once_through_crashes_and_a_second_connector(start_cl
 
 def test_a_round_that_was_written_down_but_never_sent_is_sent(start_cluster, topic):
     cluster = start_cluster(epoch_every="500ms")
-    topic.write(star(1, 10), partition=0)
-    offsets = [{"start": 0, "end": end} for end in (4, 0, 0)]
-    cluster_id = cluster.client().status()["cluster"]
-    counts = {"position": 0, "cluster": cluster_id, "topic": topic.name, "offsets": offsets}
-    misplaced = counts | {"offsets": [{"start": 7, "end": 9}]}
-    topic.write([json.dumps(it).encode() for it in (counts, misplaced)], ".progress", partition=0)
+    leave_a_round_unsent(topic, cluster, star(1, 4))
+    topic.write(star(5, 6), partition=0)
+    late = topic.read(".progress")[-1] | {"spans": [{"start": 7, "end": 9, "last": None}]}
+    topic.write([json.dumps(late).encode()], ".progress", partition=0)
 
     topic.connect(cluster)
     announced = wait_until_applied(cluster, 11)
@@ -209,7 +227,7 @@ def test_a_cluster_restored_from_a_copy_stops_the_connector_at_every_start(start
 @pytest.mark.parametrize("links", [10, 100_000])
 def test_nothing_of_an_aborted_transaction_is_applied(start_cluster, topic, links):
     cluster = start_cluster()
-    writer = kafka.KafkaProducer(bootstrap_servers=topic.broker, transactional_id=topic.name)
+    writer = kafka.KafkaProducer(bootstrap_servers=topic.broker.address, transactional_id=topic.name)
     writer.init_transactions()
     writer.begin_transaction()
     for value in star(1, links):
@@ -224,3 +242,232 @@ def test_nothing_of_an_aborted_transaction_is_applied(start_cluster, topic, link
     cluster.client().close(0)
     assert cluster.client().wait_for(0).changes == 0
     assert connector.returncode == 1 and "transactional" in connector.stderr.read()
+
+
+def test_a_batch_that_was_forgotten_before_its_reply_came_is_not_repeated(start_cluster, topic):
+    tally = Tally(cluster := start_cluster())
+    leave_a_round_unsent(topic, cluster, star(1, 1))
+    assert put(cluster, f"kafka-{topic.name}", 0, "0,1,1") == 200
+    tally.outlive_ids()
+    topic.write(star(2, 5))
+    topic.connect(cluster)
+    tally.reaches(6)
+
+
+def test_other_rows_under_its_id_stop_the_connector_even_once_they_are_forgotten(start_cluster, topic):
+    tally = Tally(cluster := start_cluster())
+    leave_a_round_unsent(topic, cluster, star(1, 1))
+    assert put(cluster, f"kafka-{topic.name}", 0, "7,8,1") == 200
+    assert "other records" in refusal(topic, cluster)
+    tally.outlive_ids()
+    assert "other records" in refusal(topic, cluster)
+
+
+def test_whatever_a_power_cut_takes_from_the_broker_stops_the_connector(start_cluster, broker):
+    """One cut for three connectors, since a broker is slow to start."""
+    tally = Tally(cluster := start_cluster())
+    with contextlib.ExitStack() as stack:
+        topics = [Topic(broker, name) for name in ("lost-rounds", "lost-records", "lost-rival")]
+        rounds, records, rival = [stack.enter_context(contextlib.closing(it)) for it in topics]
+        on_disk = {}
+        for topic, suffix in ((rounds, ".progress"), (records, "")):
+            topic.connect(cluster)
+            feed_in_rounds(topic, tally, [1, 2])
+            on_disk[topic.segment(suffix)] = topic.segment(suffix).stat().st_size
+            feed_in_rounds(topic, tally, [3, 4, 5])
+            topic.disconnect()
+        leave_a_round_unsent(rival, cluster, star(1, 1))
+        on_disk[rival.segment(".progress")] = 0
+
+        broker.kill()
+        for segment, size in on_disk.items():
+            os.truncate(segment, size)
+        broker.start()
+        for topic in topics:
+            topic.open()
+        # The lost round's batch arrives late, when another round has taken its id.
+        leave_a_round_unsent(rival, cluster, star(2, 1))
+        assert put(cluster, "kafka-lost-rival", 0, "0,1,1") == 200
+        assert "has lost records" in refusal(records, cluster)
+        for topic in (rounds, records):
+            topic.write(star(6, 10), partition=0)
+
+        def refuse():
+            assert "lost the end" in refusal(rounds, cluster)
+            assert "has lost records" in refusal(records, cluster)
+
+        refuse()
+        tally.outlive_ids()
+        refuse()
+        assert "other records" in refusal(rival, cluster)
+        assert tally.count() == 11
+
+
+def test_the_progress_log_is_synced_at_every_write(start_cluster, topic):
+    topic.write(star(1, 1))
+    topic.connect(cluster := start_cluster())
+    Tally(cluster).reaches(1)
+    log = kafka.admin.ConfigResource(kafka.admin.ConfigResourceType.TOPIC, topic.name + ".progress")
+    with topic.broker.admin() as admin:
+        settings = admin.describe_configs([log])["topic"][log.name]
+    assert settings["flush.messages"]["value"] == "1"
+
+
+def test_new_brokers_are_not_taken_for_the_old(start_cluster, topic, tmp_path):
+    tally = Tally(cluster := start_cluster())
+    topic.connect(cluster)
+    feed_in_rounds(topic, tally, [1, 2, 3])
+    topic.disconnect()
+    tally.outlive_ids()
+
+    with contextlib.ExitStack() as stack:
+        new = Broker(tmp_path)
+        stack.callback(new.kill)
+        new.start()
+        namesake = stack.enter_context(contextlib.closing(Topic(new, topic.name)))
+        namesake.write(star(4, 10))
+        for _ in range(2):
+            assert "other brokers" in refusal(namesake, cluster)
+        namesake.connect(cluster, "--name", "second")
+        tally.reaches(13)
+
+
+def test_a_topic_that_is_made_again_is_not_read_from_the_old_offset(start_cluster, topic):
+    tally = Tally(cluster := start_cluster())
+    topic.connect(cluster)
+    feed_in_rounds(topic, tally, [1, 2])
+    topic.disconnect()
+    topic.delete("")
+    topic.open()
+    topic.write(star(3, 10), partition=0)
+
+    for _ in range(2):
+        assert "was made again" in refusal(topic, cluster)
+    topic.connect(cluster, "--name", "made-again")
+    tally.reaches(12)
+
+
+def test_a_restore_that_loses_only_unannounced_batches_stops_the_connector(start_cluster, topic):
+    tally = Tally(cluster := start_cluster())
+    running = topic.connect(cluster, stderr=subprocess.PIPE, text=True)
+    feed_in_rounds(topic, tally, [1])
+    cluster.copy_disks()
+
+    def rounds():
+        return [max(span["end"] for span in it.get("spans") or it["offsets"]) for it in topic.read(".progress")]
+
+    for account in (2, 3, 4):
+        topic.write(star(account, 1), partition=0)
+        eventually(lambda: account in rounds())
+    cluster.restore_disks()
+    topic.write(star(5, 1), partition=0)
+
+    assert "restored from a copy" in why_it_stops(running)
+    tally.outlive_ids()
+    assert "restored from a copy" in refusal(topic, cluster)
+
+
+@pytest.mark.parametrize("expired", [0, 6])
+def test_a_new_partition_is_read_from_its_very_first_record(start_cluster, topic, expired):
+    tally = Tally(cluster := start_cluster())
+    topic.connect(cluster)
+    feed_in_rounds(topic, tally, [1])
+    topic.disconnect()
+    with topic.broker.admin() as admin:
+        admin.create_partitions({topic.name: kafka.admin.NewPartitions(4)})
+        eventually(lambda: topic.open() or len(topic.producer.partitions_for(topic.name)) == 4)
+        topic.write(star(2, 10), partition=3)
+        admin.delete_records({kafka.TopicPartition(topic.name, 3): expired})
+
+    if expired:
+        for _ in range(2):
+            assert "offsets 0 to 5" in refusal(topic, cluster)
+    else:
+        topic.connect(cluster)
+        tally.reaches(11)
+
+
+def test_a_salvaged_cluster_is_sent_what_it_lacks_and_nothing_twice(start_cluster, topic, tmp_path):
+    tally = Tally(old := start_cluster())
+    topic.connect(old)
+    feed_in_rounds(topic, tally, [1, 2, 3])
+    old.copy_disks()
+    feed_in_rounds(topic, tally, [4, 5, 6, 7])
+    topic.disconnect()
+    old.stop()
+
+    new = Cluster(tmp_path / "salvaged", "manual")
+    subprocess.run([PROGRAM, "salvage", new.folder, *old.folder.glob("copy-*")], check=True)
+    try:
+        for node in range(3):
+            shutil.move(new.folder / f"node-{node}", new.folder / f"data-{node}")
+            new.start(node)
+        topic.write(star(8, 1))
+        topic.connect(new)
+        tally = Tally(new)
+        tally.reaches(8)
+        client = new.client()
+        assert client.ring(0, client.wait_for(tally.counted - 1).epoch).size == 9
+        eventually(lambda: topic.read(".announcements")[-1]["cluster"] == client.status()["cluster"])
+    finally:
+        new.stop()
+
+
+def test_progress_of_an_earlier_version_is_refused_and_left_alone(start_cluster, topic):
+    tally = Tally(cluster := start_cluster())
+    topic.write(star(1, 4), partition=0)
+    offsets = [{"start": 0, "end": end} for end in (4, 0, 0)]
+    cluster_id = cluster.client().status()["cluster"]
+    earlier = {"position": 0, "cluster": cluster_id, "topic": topic.name, "offsets": offsets}
+    topic.write([json.dumps(earlier).encode()], ".progress", partition=0)
+
+    assert "an earlier version" in refusal(topic, cluster)
+    assert (topic.read(".progress"), tally.count()) == ([earlier], 0)
+
+
+def test_no_header_keeps_a_record_from_being_applied(start_cluster, topic, monkeypatch):
+    class NotText(str):
+        def encode(self, *_):
+            return b"\xff"
+
+    def append(self, offset, timestamp, key, value, headers):
+        return plain(self, offset, timestamp, key, value, [("trace", None), (NotText("x"), b"")])
+
+    topic.write(star(1, 10))
+    # The producer would refuse these headers, which Kafka and other clients allow.
+    plain = DefaultRecordBatchBuilder.append
+    monkeypatch.setattr(DefaultRecordBatchBuilder, "append", append)
+    topic.write(star(11, 3))
+    topic.connect(cluster := start_cluster())
+    Tally(cluster).reaches(13)
+
+
+def test_every_compression_is_read(start_cluster, topic):
+    with topic.broker.admin() as admin:
+        for index, codec in enumerate(["uncompressed", "gzip", "snappy", "lz4", "zstd"]):
+            settings = {"compression.type": codec}
+            admin.alter_configs([kafka.admin.ConfigResource("TOPIC", topic.name, settings)])
+            topic.write(star(1 + index * 3000, 3000), partition=0)
+    topic.connect(cluster := start_cluster())
+    Tally(cluster).reaches(15_000)
+
+
+def test_connections_that_fall_silent_are_replaced(start_cluster, topic):
+    tally = Tally(cluster := start_cluster())
+    topic.connect(cluster, through=topic.broker.relay)
+    feed_in_rounds(topic, tally, [1])
+    topic.broker.relay.silence()
+    feed_in_rounds(topic, tally, [2])
+
+
+def test_a_round_that_does_not_count_spoils_no_other(start_cluster, topic):
+    tally = Tally(cluster := start_cluster())
+    topic.connect(cluster)
+    feed_in_rounds(topic, tally, [1])
+    stale = json.dumps(topic.read(".progress")[0]).encode()
+    for account in range(2, 7):
+        topic.write([stale], ".progress", partition=0)
+        feed_in_rounds(topic, tally, [account])
+    # Each record took one round that holds it, and none had to be written again.
+    spans = [(it.get("spans") or it["offsets"])[0] for it in topic.read(".progress")]
+    assert [it["end"] for it in spans if it["start"] > 0 and it["start"] < it["end"]] == [2, 3, 4, 5, 6]

@@ -20,22 +20,38 @@ None of these was measured; they were decided by what can go wrong.
 | Keep the intention in a local file | Lost with the connector's machine, and no guard against two connectors. |
 | **Keep the intention in a Kafka topic** | Chosen. It costs one more write to Kafka for each round. |
 
-`rskafka` has no idempotent producer, so a write of ours can land twice, and an old connector may still be running.
-One rule handles both: a round names the offset at which it expects to land, and counts only if it does.
+A write of ours can land twice, and an old connector may still be running. One rule handles both: a round names the
+round that it follows, and counts only if it is the first to do so. The first rule, that a round counts only at the
+offset that it expected, [let connectors starve one another](bug-kafka-connectors-block-each-other.md).
 
-The cluster forgets batch ids after a few hundred epochs, and then answers `410` with outcome `unknown`. For most
-clients that is a dead end. Here it is an answer: the connector sends in order, one batch at a time, so a forgotten
-sequence at or above ours proves that ours was applied.
+## The cluster as the witness
 
-We chose `rskafka` over `rdkafka` so that building Tidewater needs no C++ compiler. The price is that it cannot filter
-aborted transactions, so the connector refuses topics whose offsets have gaps. It reads on to the end of a partition
-before it applies anything, because the gap that gives a transaction away comes only after its records.
+The first design trusted the log, took a batch's id from its round's offset, and read `410` as "applied". But Kafka can
+lose a log's end, brokers can be replaced, and a cluster can be restored. Only the cluster knows what it has applied, so
+the connector now asks it, by sending an id to an epoch that is never open: the ledger looks an id up before it looks at
+the epoch. Batches are numbered without gaps, so two questions place the log exactly.
+
+| Option | Why not |
+|---|---|
+| A random id for each log, in the producer's name | A log that was deleted would then apply the whole topic again, unnoticed. |
+| One producer name | The cluster keeps only the highest forgotten id, so a batch sent to a restored cluster would soon hide the hole before it. Two names take turns. |
+| Several batches to a round | The second would hide a hole in the same way. |
+| Stop at every `410` | Any kill under load, and five minutes down, would need a new cluster. |
+
+A `410` says that the id was used, and not for which rows. Other rows can have used it only if Kafka lost a rival round,
+which takes an election, or if two connectors share a name. So it counts as proof only if the log's leader epoch has not
+changed since the batch before, and no connector has written down a conflict.
+
+## The client
+
+We first used `rskafka`, so that building Tidewater needs no C++ compiler. It
+[could not decode a null header](bug-kafka-stops-for-good-at-null-header.md), had no time limits, and hid topic ids,
+leader epochs and topic settings. The connector now makes its six requests itself, with the messages of
+`kafka-protocol`.
 
 ## Tests
 
 `acceptance/test_kafka.py` runs a real broker. One test kills one of two competing connectors twenty times, and a node
 once, while 12,000 records arrive; the ring's size shows that none is missing, and the announcements' counts that none
-came twice. Others plant a round that was never sent, and restart after the cluster has forgotten the last batch.
-
-We checked that these tests can fail. Treating every write to the log as a success, trusting a misplaced round, and
-stopping at `410` were each caught by the test meant for it.
+came twice. Others leave a round unsent, cut the broker's power, salvage the cluster, and restart after the cluster has
+forgotten the last batch.

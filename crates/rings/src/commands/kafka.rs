@@ -6,12 +6,23 @@
 //!            │  └────▶ TOPIC.progress     which records make up each batch
 //!            └───────▶ TOPIC.rejected     records that are not changes
 //! ```
+//!
+//! The rule: skip nothing that is not proven to be applied, and send nothing under a new id that may
+//! have been. Three things must agree for that: the topic ([`source`]), the [`progress`] log and the
+//! cluster ([`batches`]). Any of them can lose data or be replaced, so each is checked against the
+//! others. Where they disagree the connector stops, and since it changes none of them, stops again.
 
+mod advice;
+mod batches;
 mod broker;
 mod change;
+mod connection;
 mod intake;
 mod progress;
 mod publisher;
+mod record;
+mod source;
+mod timings;
 
 use anyhow::{Context, Result};
 use tidewater::Target;
@@ -40,10 +51,11 @@ impl Kafka {
         let (client, name) = (self.target.client()?, self.name.as_ref().unwrap_or(&self.topic));
         client.status().await.context("cannot reach the Tidewater cluster")?;
         let brokers = Brokers::connect(self.brokers).await?;
-        let intake = Intake::open(&brokers, &client, &self.topic, name).await?;
+        let mut intake = Intake::open(&brokers, &client, &self.topic, name).await?;
         let announcements = brokers.own_topic(&format!("{name}.announcements")).await?;
-        // Before any record is sent: a restored cluster lacks some that the intake counts as applied.
+        // Before any record is sent: the cluster may have taken back what was published.
         let next = publisher::resume(&client, &announcements).await?;
+        intake.claim_cluster().await?;
         eprintln!(
             "reading changes from `{}`, and announcing to `{name}.announcements`",
             self.topic

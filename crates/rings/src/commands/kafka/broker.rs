@@ -1,133 +1,376 @@
-//! The few things that the connector asks of Kafka.
+//! The few things that the connector asks of Kafka. Every call waits out a broker that is down or
+//! silent, by asking again who leads the partition, on new connections.
 
-use std::cell::Cell;
+use std::cell::RefCell;
+use std::collections::{HashMap, VecDeque};
+use std::fmt;
 use std::ops::Range;
-use std::time::{Duration, SystemTime};
+use std::rc::Rc;
+use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
-use rskafka::BackoffConfig;
-use rskafka::client::error::{Error, ProtocolError};
-use rskafka::client::partition::{Compression, OffsetAt, PartitionClient, UnknownTopicHandling};
-use rskafka::client::{Client, ClientBuilder};
-use rskafka::record::{Record, RecordAndOffset};
-use tokio::time::timeout;
+use anyhow::{Context, Result, anyhow};
+use kafka_protocol::ResponseError;
+use kafka_protocol::messages::create_topics_request::{CreatableTopic, CreatableTopicConfig};
+use kafka_protocol::messages::fetch_request::{FetchPartition, FetchTopic};
+use kafka_protocol::messages::list_offsets_request::{ListOffsetsPartition, ListOffsetsTopic};
+use kafka_protocol::messages::metadata_request::MetadataRequestTopic;
+use kafka_protocol::messages::metadata_response::MetadataResponseTopic;
+use kafka_protocol::messages::produce_request::{PartitionProduceData, TopicProduceData};
+use kafka_protocol::messages::{
+    BrokerId, CreateTopicsRequest, FetchRequest, ListOffsetsRequest, MetadataRequest,
+    MetadataResponse, ProduceRequest, TopicName,
+};
+use kafka_protocol::protocol::Request;
+use tokio::time::{Instant, sleep, timeout};
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(30);
-/// Asks for the broker's own default.
-const DEFAULT_REPLICATION: i16 = -1;
+use super::connection::Connection;
+use super::record::{self, Record};
+use super::timings::{
+    BROKER_TIMEOUT, COMPLAIN_EVERY, CONNECT_TIMEOUT, FIRST_BACKOFF, FIRST_SILENCE, IDLE_PAUSE,
+    LONGEST_BACKOFF, LONGEST_SILENCE, UNKNOWN_TOPIC_TIMEOUT,
+};
+
 const FETCH_BYTES: i32 = 1 << 20;
+/// Of the connector's own topics, where there are that many brokers.
+const REPLICAS: usize = 3;
+/// The times that `ListOffsets` takes to mean a partition's two ends.
+const EARLIEST: i64 = -2;
+const LATEST: i64 = -1;
 
-pub struct Brokers(Client);
+pub struct Brokers {
+    /// Whom to ask for metadata: the first, and after a failure the next.
+    addresses: RefCell<VecDeque<String>>,
+    idle: RefCell<HashMap<String, Vec<Connection>>>,
+    /// By topic, the last metadata.
+    routes: RefCell<HashMap<TopicName, Rc<MetadataResponse>>>,
+}
 
-/// One partition of a topic. Its calls wait out a broker that is down.
-pub struct Partition {
-    client: PartitionClient,
-    /// How far [`Partition::fetch_new`] has read ahead.
-    gapless_until: Cell<i64>,
+/// What a topic is now.
+pub struct Topic {
+    /// Another whenever the topic is made again. Brokers before 2.8 give the same for all.
+    pub id: String,
+    pub partitions: usize,
+}
+
+/// One partition of a topic.
+pub struct Partition<'a> {
+    brokers: &'a Brokers,
+    topic: TopicName,
+    index: i32,
+}
+
+/// Why one attempt at a request failed.
+enum Miss {
+    Code(ResponseError),
+    Broken(anyhow::Error),
 }
 
 impl Brokers {
     pub async fn connect(addresses: Vec<String>) -> Result<Self> {
         let unreachable = format!("cannot reach a Kafka broker at {}", addresses.join(","));
-        let backoff =
-            BackoffConfig { max_backoff: Duration::from_secs(2), ..BackoffConfig::default() };
-        let connecting = ClientBuilder::new(addresses).backoff_config(backoff).build();
-        Ok(Self(timeout(CONNECT_TIMEOUT, connecting).await.context(unreachable)??))
+        let (idle, routes) = Default::default();
+        let brokers = Self { addresses: RefCell::new(addresses.into()), idle, routes };
+        let greeting = brokers.persist(async |silence| brokers.metadata(None, silence).await);
+        timeout(CONNECT_TIMEOUT, greeting).await.context(unreachable)??;
+        Ok(brokers)
     }
 
-    pub async fn partition_count(&self, topic: &str) -> Result<usize> {
-        let found = self.0.list_topics().await?.into_iter().find(|other| other.name == topic);
-        Ok(found
-            .with_context(|| format!("there is no topic `{topic}`; create it first"))?
-            .partitions
-            .len())
+    pub async fn topic(&self, topic: &str) -> Result<Topic> {
+        let name = topic_name(topic);
+        self.routes.borrow_mut().clear();
+        let describe = async |silence| {
+            let routes = self.routes(&name, silence).await?;
+            let found = topic_in(&routes)?;
+            Ok(Topic { id: found.topic_id.to_string(), partitions: found.partitions.len() })
+        };
+        self.persist(describe).await.with_context(|| format!("cannot find the topic `{topic}`"))
     }
 
-    pub async fn partition(&self, topic: &str, index: usize) -> Result<Partition> {
-        let client = self.0.partition_client(topic, index as i32, UnknownTopicHandling::Retry);
-        Ok(Partition { client: client.await?, gapless_until: Cell::new(0) })
+    pub fn partition(&self, topic: &str, index: usize) -> Partition<'_> {
+        Partition { brokers: self, topic: topic_name(topic), index: index as i32 }
     }
 
-    /// The first partition of a topic that the connector writes, which is made if need be.
-    pub async fn own_topic(&self, topic: &str) -> Result<Partition> {
-        match self.0.controller_client()?.create_topic(topic, 1, DEFAULT_REPLICATION, 30_000).await
-        {
-            Ok(())
-            | Err(Error::ServerError {
-                protocol_error: ProtocolError::TopicAlreadyExists, ..
-            }) => self.partition(topic, 0).await,
-            Err(error) => Err(error).with_context(|| format!("cannot create the topic `{topic}`")),
+    /// The first partition of a topic that the connector writes. If need be the topic is made, and
+    /// as hard to lose as these brokers allow: replicated, and synced at every write.
+    pub async fn own_topic(&self, topic: &str) -> Result<Partition<'_>> {
+        let name = topic_name(topic);
+        let create = async |silence| {
+            let metadata = self.metadata(Some(&name), silence).await?;
+            if topic_in(&metadata).is_ok() {
+                return Ok(());
+            }
+            let request = creation(name.clone(), metadata.brokers.len().min(REPLICAS));
+            let controller = address_of(&metadata, metadata.controller_id)?;
+            match only(&self.call(&controller, &request, silence).await?.topics)?.error_code {
+                code if code == ResponseError::TopicAlreadyExists.code() => Ok(()),
+                code => check(code),
+            }
+        };
+        self.persist(create).await.with_context(|| format!("cannot create the topic `{topic}`"))?;
+        Ok(self.partition(topic, 0))
+    }
+
+    /// Repeats `attempt` until it succeeds, or fails in a way that waiting cannot mend. It is told
+    /// how long a silence to bear.
+    async fn persist<T>(&self, attempt: impl AsyncFn(Duration) -> Result<T, Miss>) -> Result<T> {
+        let (mut silence, mut backoff) = (FIRST_SILENCE, FIRST_BACKOFF);
+        let (mut complained, mut unknown_since) = (Instant::now(), None);
+        loop {
+            let began = Instant::now();
+            let miss = match attempt(silence).await {
+                Ok(done) => return Ok(done),
+                Err(miss) => miss,
+            };
+            let is_unknown = matches!(miss, Miss::Code(ResponseError::UnknownTopicOrPartition));
+            unknown_since = unknown_since.or(Some(began)).filter(|_| is_unknown);
+            let why = match miss {
+                _ if unknown_since.is_some_and(|it| it.elapsed() > UNKNOWN_TOPIC_TIMEOUT) => {
+                    return Err(anyhow!("there is no such topic or partition"));
+                }
+                Miss::Code(code) if !code.is_retriable() => return Err(code.into()),
+                Miss::Code(code) => code.into(),
+                Miss::Broken(why) => why,
+            };
+            if complained.elapsed() >= COMPLAIN_EVERY {
+                eprintln!("still trying Kafka: {why:#}");
+                complained = Instant::now();
+            }
+            if began.elapsed() >= silence {
+                silence = (silence * 2).min(LONGEST_SILENCE);
+            }
+            self.idle.borrow_mut().clear();
+            self.routes.borrow_mut().clear();
+            sleep(backoff).await;
+            backoff = (backoff * 2).min(LONGEST_BACKOFF);
         }
+    }
+
+    async fn call<R: Request>(
+        &self,
+        address: &str,
+        request: &R,
+        silence: Duration,
+    ) -> Result<R::Response, Miss> {
+        let idle = self.idle.borrow_mut().get_mut(address).and_then(Vec::pop);
+        let exchange = async {
+            let mut connection = match idle {
+                Some(connection) => connection,
+                None => Connection::open(address, silence).await?,
+            };
+            let reply = connection.call(request, silence).await?;
+            self.idle.borrow_mut().entry(address.to_owned()).or_default().push(connection);
+            anyhow::Ok(reply)
+        };
+        exchange.await.map_err(|why| {
+            self.pass_over(address);
+            Miss::Broken(why.context(format!("the broker at {address}")))
+        })
+    }
+
+    fn pass_over(&self, address: &str) {
+        let mut addresses = self.addresses.borrow_mut();
+        addresses.retain(|other| other != address);
+        addresses.push_back(address.to_owned());
+    }
+
+    async fn metadata(
+        &self,
+        topic: Option<&TopicName>,
+        silence: Duration,
+    ) -> Result<MetadataResponse, Miss> {
+        let topic = topic.map(|it| MetadataRequestTopic::default().with_name(Some(it.clone())));
+        let request = MetadataRequest::default()
+            .with_topics(Some(Vec::from_iter(topic)))
+            .with_allow_auto_topic_creation(false);
+        let address = self.addresses.borrow()[0].clone();
+        let metadata = self.call(&address, &request, silence).await?;
+        // A broker that is cut off from the others would give the same stale answer for ever.
+        self.pass_over(&address);
+        for broker in &metadata.brokers {
+            let address = address_of(&metadata, broker.node_id)?;
+            if !self.addresses.borrow().contains(&address) {
+                self.addresses.borrow_mut().push_front(address);
+            }
+        }
+        Ok(metadata)
+    }
+
+    async fn routes(
+        &self,
+        topic: &TopicName,
+        silence: Duration,
+    ) -> Result<Rc<MetadataResponse>, Miss> {
+        if let Some(known) = self.routes.borrow().get(topic) {
+            return Ok(known.clone());
+        }
+        let routes = Rc::new(self.metadata(Some(topic), silence).await?);
+        self.routes.borrow_mut().insert(topic.clone(), routes.clone());
+        Ok(routes)
     }
 }
 
-impl Partition {
-    pub fn name(&self) -> String {
-        format!("`{}` partition {}", self.client.topic(), self.client.partition())
-    }
-
-    /// The offsets of the records that Kafka still holds.
+impl Partition<'_> {
+    /// The offsets of the records that Kafka holds.
     pub async fn offsets(&self) -> Result<Range<i64>> {
-        Ok(self.client.get_offset(OffsetAt::Earliest).await?
-            ..self.client.get_offset(OffsetAt::Latest).await?)
+        Ok(self.offset_at(EARLIEST).await?..self.end().await?)
     }
 
-    /// Consecutive records from `offset`, or none if there are none yet.
-    pub async fn fetch(&self, offset: i64) -> Result<Vec<RecordAndOffset>> {
-        Ok(self.fetch_with_end(offset).await?.0)
+    /// The offset that the next record will take.
+    pub async fn end(&self) -> Result<i64> {
+        self.offset_at(LATEST).await
     }
 
-    /// Like [`fetch`](Self::fetch), but fails rather than return a record of a transaction.
-    ///
-    /// Such a record looks like any other, even if it was aborted. But Kafka shows it only once
-    /// the transaction's marker is in the log, and a marker reads as a gap. So this reads on to
-    /// the log's end before it trusts what it has fetched.
-    pub async fn fetch_new(&self, offset: i64) -> Result<Vec<RecordAndOffset>> {
-        let records = self.fetch(offset).await?;
-        if let Some(last) = records.last() {
-            let mut next = self.gapless_until.get().max(last.offset + 1);
-            // The end must come from a later fetch: a broker notes it before it reads.
-            let (more, end) = self.fetch_with_end(next).await?;
-            next += more.len() as i64;
-            while next < end {
-                next += self.fetch(next).await?.len() as i64;
+    async fn offset_at(&self, time: i64) -> Result<i64> {
+        let partition =
+            ListOffsetsPartition::default().with_partition_index(self.index).with_timestamp(time);
+        let topic = ListOffsetsTopic::default()
+            .with_name(self.topic.clone())
+            .with_partitions(vec![partition]);
+        let request = ListOffsetsRequest::default()
+            .with_replica_id(BrokerId(-1))
+            .with_timeout_ms(BROKER_TIMEOUT.as_millis() as i32)
+            .with_topics(vec![topic]);
+        let offset = self.ask(&request, |reply| {
+            let partition = only(&only(&reply.topics)?.partitions)?;
+            check(partition.error_code).map(|()| partition.offset)
+        });
+        offset.await.with_context(|| format!("cannot read {self}"))
+    }
+
+    /// Consecutive records from `offset`, or an empty list if there are none yet. `None` if that
+    /// offset has expired, or is beyond the partition's end.
+    pub async fn fetch(&self, offset: i64) -> Result<Option<Vec<Record>>> {
+        self.fetch_at_most(FETCH_BYTES, offset).await
+    }
+
+    /// The record at `offset`, unless Kafka does not hold one.
+    pub async fn record_at(&self, offset: i64) -> Result<Option<Record>> {
+        Ok(self.read_by(1, offset..offset + 1).await?.and_then(|mut it| it.pop()))
+    }
+
+    /// Exactly the records at `offsets`, unless Kafka does not hold them all.
+    pub async fn read(&self, offsets: Range<i64>) -> Result<Option<Vec<Record>>> {
+        self.read_by(FETCH_BYTES, offsets).await
+    }
+
+    async fn read_by(&self, bytes: i32, offsets: Range<i64>) -> Result<Option<Vec<Record>>> {
+        let (mut records, wanted) = (Vec::new(), offsets.clone().count());
+        while records.len() < wanted {
+            match self.fetch_at_most(bytes, offsets.start + records.len() as i64).await? {
+                Some(more) if !more.is_empty() => records.extend(more),
+                // A new leader holds back its last records for a moment, but then gives no end.
+                Some(_) if self.end().await? >= offsets.end => sleep(IDLE_PAUSE).await,
+                _ => return Ok(None),
             }
-            self.gapless_until.set(next);
         }
-        Ok(records)
+        records.truncate(wanted);
+        Ok(Some(records))
     }
 
-    async fn fetch_with_end(&self, offset: i64) -> Result<(Vec<RecordAndOffset>, i64)> {
-        let (records, end) = match self.client.fetch_records(offset, 1..FETCH_BYTES, 0).await {
-            // The library cannot decode the markers that newer brokers write.
-            Err(error @ Error::Request(_)) => Err(error).with_context(|| {
-                format!("cannot decode {} at {offset}; is the topic transactional?", self.name())
-            }),
-            other => other.with_context(|| format!("cannot read {} at {offset}", self.name())),
-        }?;
-        // With gaps, the same offsets might read differently later, or hold an aborted transaction.
-        let is_gapless = records.iter().zip(offset..).all(|(it, expected)| it.offset == expected);
-        ensure!(
-            is_gapless && (!records.is_empty() || end <= offset),
-            "{} skips offsets after {offset}; compacted and transactional topics cannot be read",
-            self.name()
-        );
-        Ok((records, end))
+    /// A broker sends its first record batch whole, however few `bytes` were asked for.
+    async fn fetch_at_most(&self, bytes: i32, offset: i64) -> Result<Option<Vec<Record>>> {
+        let partition = FetchPartition::default()
+            .with_partition(self.index)
+            .with_fetch_offset(offset)
+            .with_partition_max_bytes(bytes);
+        let topic =
+            FetchTopic::default().with_topic(self.topic.clone()).with_partitions(vec![partition]);
+        let request = FetchRequest::default().with_topics(vec![topic]);
+        let fetched = self.ask(&request, |reply| {
+            check(reply.error_code)?;
+            let partition = only(&only(&reply.responses)?.partitions)?;
+            match partition.error_code {
+                code if code == ResponseError::OffsetOutOfRange.code() => Ok(None),
+                code => check(code).map(|()| Some(partition.records.clone().unwrap_or_default())),
+            }
+        });
+        let records =
+            fetched.await.and_then(|it| it.map(|it| record::decode(it, offset)).transpose());
+        records.with_context(|| format!("cannot read {self} from offset {offset}"))
     }
 
-    /// The value of the record at `offset`.
-    pub async fn value_at(&self, offset: i64) -> Result<Vec<u8>> {
-        let first = self.fetch(offset).await?.into_iter().next();
-        first
-            .and_then(|it| it.record.value)
-            .with_context(|| format!("{} has nothing at {offset}", self.name()))
+    /// Appends a record, perhaps more than once.
+    pub async fn append(&self, key: String, value: Vec<u8>) -> Result<()> {
+        let partition = PartitionProduceData::default()
+            .with_index(self.index)
+            .with_records(Some(record::encode(key, value)?));
+        let topic = TopicProduceData::default()
+            .with_name(self.topic.clone())
+            .with_partition_data(vec![partition]);
+        let every_replica_in_sync = -1;
+        let request = ProduceRequest::default()
+            .with_acks(every_replica_in_sync)
+            .with_timeout_ms(BROKER_TIMEOUT.as_millis() as i32)
+            .with_topic_data(vec![topic]);
+        let written = self.ask(&request, |reply| {
+            check(only(&only(&reply.responses)?.partition_responses)?.error_code)
+        });
+        written.await.with_context(|| format!("cannot write to {self}"))
     }
 
-    /// Appends a record, perhaps more than once, and returns the offset of its last copy.
-    pub async fn append(&self, key: String, value: Vec<u8>) -> Result<i64> {
-        let (key, value) = (Some(key.into_bytes()), Some(value));
-        let record = Record { key, value, headers: [].into(), timestamp: SystemTime::now().into() };
-        let offsets = self.client.produce(vec![record], Compression::NoCompression).await;
-        Ok(offsets.with_context(|| format!("cannot write to {}", self.name()))?[0])
+    /// Asks the partition's leader until `read` is content with the reply.
+    async fn ask<R: Request, T>(
+        &self,
+        request: &R,
+        read: impl Fn(R::Response) -> Result<T, Miss>,
+    ) -> Result<T> {
+        let attempt = async |silence| {
+            let routes = self.brokers.routes(&self.topic, silence).await?;
+            let found =
+                topic_in(&routes)?.partitions.iter().find(|it| it.partition_index == self.index);
+            let leader = found.ok_or(Miss::Code(ResponseError::UnknownTopicOrPartition))?.leader_id;
+            read(self.brokers.call(&address_of(&routes, leader)?, request, silence).await?)
+        };
+        self.brokers.persist(attempt).await
     }
+}
+
+impl fmt::Display for Partition<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "`{}` partition {}", self.topic.as_str(), self.index)
+    }
+}
+
+fn creation(name: TopicName, replicas: usize) -> CreateTopicsRequest {
+    let settings = [
+        ("cleanup.policy", "delete"),
+        ("flush.messages", "1"),
+        ("min.insync.replicas", if replicas < REPLICAS { "1" } else { "2" }),
+        ("unclean.leader.election.enable", "false"),
+    ];
+    let settings = settings.map(|(name, value)| {
+        CreatableTopicConfig::default().with_name(name.into()).with_value(Some(value.into()))
+    });
+    let topic = CreatableTopic::default()
+        .with_name(name)
+        .with_num_partitions(1)
+        .with_replication_factor(replicas as i16)
+        .with_configs(settings.into());
+    CreateTopicsRequest::default()
+        .with_timeout_ms(BROKER_TIMEOUT.as_millis() as i32)
+        .with_topics(vec![topic])
+}
+
+fn topic_name(name: &str) -> TopicName {
+    TopicName(name.to_owned().into())
+}
+
+fn topic_in(metadata: &MetadataResponse) -> Result<&MetadataResponseTopic, Miss> {
+    let topic = only(&metadata.topics)?;
+    check(topic.error_code).map(|()| topic)
+}
+
+fn address_of(metadata: &MetadataResponse, id: BrokerId) -> Result<String, Miss> {
+    let found = metadata.brokers.iter().find(|broker| broker.node_id == id);
+    let broker = found.ok_or(Miss::Code(ResponseError::LeaderNotAvailable))?;
+    Ok(format!("{}:{}", broker.host.as_str(), broker.port))
+}
+
+/// Each of our requests is about one thing. A broker that is throttling us may leave it out.
+fn only<T>(answers: &[T]) -> Result<&T, Miss> {
+    answers.first().ok_or_else(|| Miss::Broken(anyhow!("a broker's reply was empty")))
+}
+
+fn check(code: i16) -> Result<(), Miss> {
+    ResponseError::try_from_code(code).map_or(Ok(()), |error| Err(Miss::Code(error)))
 }

@@ -1,46 +1,37 @@
 //! From the topic to the cluster, one round at a time: fetch, write down the round, send it.
+//!
+//! A round is followed by another only once its batch, and the one before, are proven to be applied.
 
-use std::ops::Range;
-use std::time::Duration;
-
-use anyhow::{Context, Result, ensure};
-use futures_util::future::try_join_all;
-use rskafka::record::RecordAndOffset;
+use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
-use tidewater::client::{Client, Error, Producer, SendError};
+use tidewater::client::{Client, Error};
 use tidewater_workload::Change;
 use tokio::time::{Instant, sleep};
 
+use super::advice::START_AFRESH;
+use super::batches::{Batches, Verdict};
 use super::broker::{Brokers, Partition};
 use super::change;
-use super::progress::{Progress, Round};
-use crate::LINKS;
+use super::progress::{Entry, Link, Progress, Round};
+use super::record::Record;
+use super::source::{Records, Source};
+use super::timings::{IDLE_PAUSE, REFRESH_EVERY};
 use crate::commands::batch::encode;
 
-/// Part of what a batch id means: changing it would misread a round that is half sent.
-const BATCH_ROWS: usize = 200_000;
-/// A batch's sequence is its round's position, and then this many bits for its place in the round.
-const BATCH_BITS: u32 = 16;
-const IDLE_PAUSE: Duration = Duration::from_millis(20);
-/// How often to look for new partitions. An empty round is written as often, so that Kafka's
-/// retention never removes the last one.
-const REFRESH_EVERY: Duration = Duration::from_secs(30);
 /// How much of a malformed record is copied. The rest is still at its offset.
 const REJECTED_BYTES: usize = 16 << 10;
-
-/// A round's records, by partition.
-type Records = Vec<Vec<RecordAndOffset>>;
+/// A cluster remembers no more ids than this, so a salvage can have freed none further back.
+const REMEMBERED_BATCHES: u64 = 1_000_000;
 
 pub struct Intake<'a> {
-    brokers: &'a Brokers,
-    topic: &'a str,
     cluster: &'a str,
-    producer: Producer,
-    progress: Progress,
-    rejected: Partition,
-    partitions: Vec<Partition>,
-    /// For each partition, the first offset that no round holds.
-    unread: Vec<i64>,
+    source: Source<'a>,
+    progress: Progress<'a>,
+    batches: Batches<'a>,
+    rejected: Partition<'a>,
+    /// The last round that this process has proven to be applied.
+    settled: Option<Link>,
+    refreshed: Instant,
 }
 
 impl<'a> Intake<'a> {
@@ -48,104 +39,183 @@ impl<'a> Intake<'a> {
         brokers: &'a Brokers,
         client: &'a Client,
         topic: &'a str,
-        name: &str,
+        name: &'a str,
     ) -> Result<Self> {
-        brokers.partition_count(topic).await?;
         Ok(Self {
-            brokers,
-            topic,
             cluster: client.cluster().context("the cluster did not give its id")?,
-            producer: client.producer(LINKS, &format!("kafka-{name}")),
-            progress: Progress::new(brokers.own_topic(&format!("{name}.progress")).await?),
+            source: Source::open(brokers, topic).await?,
+            progress: Progress::open(brokers.own_topic(&format!("{name}.progress")).await?).await?,
+            batches: Batches::new(client, name),
             rejected: brokers.own_topic(&format!("{name}.rejected")).await?,
-            partitions: Vec::new(),
-            unread: Vec::new(),
+            settled: None,
+            refreshed: Instant::now(),
         })
     }
 
+    /// Returns once the progress log is about this cluster, which a new log or a salvage delays.
+    pub async fn claim_cluster(&mut self) -> Result<()> {
+        while self.progress.head().is_none_or(|head| head.round.cluster != self.cluster) {
+            self.step().await?;
+        }
+        Ok(())
+    }
+
     pub async fn run(mut self) -> Result<()> {
-        self.resume().await?;
-        let mut refreshed = Instant::now();
         loop {
-            let refresh = refreshed.elapsed() > REFRESH_EVERY;
-            if refresh {
-                self.find_partitions().await?;
-                refreshed = Instant::now();
-            }
-            let fetches =
-                self.partitions.iter().zip(&self.unread).map(|(it, &from)| it.fetch_new(from));
-            let records = try_join_all(fetches).await?;
-            if !refresh && records.iter().all(Vec::is_empty) {
-                sleep(IDLE_PAUSE).await;
-                continue;
-            }
-            let round = self.round_of(&records);
-            if self.progress.propose(&round).await? {
-                self.send(&round, records).await?;
-            } else {
-                self.resume().await?;
-            }
+            self.step().await?;
         }
     }
 
-    /// Sends the latest round again, since whoever wrote it may have died before sending it.
-    async fn resume(&mut self) -> Result<()> {
-        let latest = self.progress.latest().await?;
-        self.find_partitions().await?;
-        let Some(round) = latest else { return Ok(()) };
+    /// Goes on from the head. Another connector's progress can look like a fault, so a failure
+    /// counts only if the head has stayed where it was.
+    async fn step(&mut self) -> Result<()> {
+        let head = self.progress.head().cloned();
+        let result = match &head {
+            None => self.begin().await,
+            Some(head) if Some(head.link) == self.settled => self.advance(head).await,
+            Some(head) => self.resume(head).await,
+        };
+        if result.as_ref().is_err_and(|error| !error.is::<Error>()) {
+            self.progress.catch_up().await?;
+            if self.progress.head().map(|it| it.link) != head.map(|it| it.link) {
+                return Ok(());
+            }
+        }
+        result
+    }
+
+    async fn begin(&mut self) -> Result<()> {
+        let round = self.source.first_round(self.cluster).await?;
         ensure!(
-            round.cluster == self.cluster
-                && round.topic == self.topic
-                && round.offsets.len() <= self.partitions.len(),
-            "this connector has fed `{}` to cluster {}; to feed another from the start, give a new --name",
-            round.topic,
-            round.cluster
+            !self.batches.is_used(&round, 0).await?,
+            "the cluster has batches from a connector of this name, but {} has no record of them, so these are other brokers or that topic was lost; if no record now in `{}` was ever applied, give a new --name, and otherwise {START_AFRESH}",
+            self.progress.log(),
+            round.topic
         );
-        let reads =
-            self.partitions.iter().zip(&round.offsets).map(|(it, offsets)| read(it, offsets));
-        self.send(&round, try_join_all(reads).await?).await
+        self.progress.propose(&round).await
     }
 
-    async fn find_partitions(&mut self) -> Result<()> {
-        for index in self.partitions.len()..self.brokers.partition_count(self.topic).await? {
-            let partition = self.brokers.partition(self.topic, index).await?;
-            self.unread.push(partition.offsets().await?.start);
-            self.partitions.push(partition);
+    /// Writes the round after `head`, and sends it if it counts.
+    async fn advance(&mut self, head: &Entry) -> Result<()> {
+        let is_due = self.refreshed.elapsed() > REFRESH_EVERY;
+        if is_due {
+            self.source.refresh().await?;
+            self.refreshed = Instant::now();
         }
+        let (spans, records) = self.source.read_after(&head.round).await?;
+        let round = head.successor(self.cluster, spans);
+        // An empty round records that the batch before it is applied, so a restart need not ask.
+        let is_news = round.has_batch() || head.round.has_batch();
+        if !is_due && !is_news && head.round.cluster == self.cluster {
+            sleep(IDLE_PAUSE).await;
+            return Ok(());
+        }
+        self.progress.propose(&round).await?;
+        match self.progress.head().filter(|head| head.round == round).cloned() {
+            Some(ours) => self.settle(&ours, records).await,
+            None => Ok(()),
+        }
+    }
+
+    /// Takes up a round whose writer may have died before sending it, or long after.
+    async fn resume(&mut self, head: &Entry) -> Result<()> {
+        let round = &head.round;
+        self.source.recognize(round)?;
+        ensure!(
+            !self.batches.is_used(round, round.next_sequence()).await?,
+            "the cluster has batches that {} does not record, so Kafka has lost the end of that topic, and which records are applied is unknown; {START_AFRESH}",
+            self.progress.log()
+        );
+        if round.cluster != self.cluster {
+            self.fill_salvaged_cluster(head).await?;
+        }
+        ensure!(self.has_batch_before(round).await?, lacks_records());
+        let records = self.source.reread(round).await?;
+        self.settle(head, records).await
+    }
+
+    /// Sends the head's batch, and proves that the cluster then has everything up to it.
+    async fn settle(&mut self, head: &Entry, records: Records) -> Result<()> {
+        let round = &head.round;
+        let verdict = self.send(round, records).await?;
+        // Asked afterwards, since the cluster may have been restored while the batch was on its way.
+        if !self.has_batch_before(round).await? {
+            self.dispute(head).await?;
+            bail!(lacks_records());
+        }
+        if verdict == Verdict::OtherRows {
+            self.dispute(head).await?;
+        }
+        ensure!(
+            verdict == Verdict::Applied || verdict == Verdict::Forgotten && head.has_no_rival(),
+            "the cluster may hold other records under the id of the last round in {}, since Kafka may have lost part of that topic, or another connector has this name; {START_AFRESH}",
+            self.progress.log()
+        );
+        self.settled = Some(head.link);
         Ok(())
     }
 
-    fn round_of(&self, records: &Records) -> Round {
-        let offsets =
-            self.unread.iter().zip(records).map(|(&from, it)| from..from + it.len() as i64);
-        Round {
-            position: self.progress.next_position(),
-            cluster: self.cluster.to_owned(),
-            topic: self.topic.to_owned(),
-            offsets: offsets.collect(),
-        }
+    async fn has_batch_before(&self, round: &Round) -> Result<bool> {
+        Ok(round.sequence == 0 || self.batches.is_used(round, round.sequence - 1).await?)
     }
 
-    async fn send(&mut self, round: &Round, records: Records) -> Result<()> {
-        let changes = self.sift(records).await?;
-        for (rows, sequence) in
-            changes.chunks(BATCH_ROWS).zip((round.position as u64) << BATCH_BITS..)
-        {
-            self.send_batch(sequence, rows).await?;
+    /// Writes down that the id of the head's batch is not to be trusted once the cluster has
+    /// forgotten it.
+    async fn dispute(&mut self, head: &Entry) -> Result<()> {
+        if head.round.is_disputed || !head.round.has_batch() {
+            return Ok(());
         }
-        self.unread.iter_mut().zip(&round.offsets).for_each(|(unread, sent)| *unread = sent.end);
+        let again = Round { after: Some(head.link), is_disputed: true, ..head.round.clone() };
+        self.progress.propose(&again).await
+    }
+
+    /// Sends again, oldest first and under their old ids, the batches before `head` that a salvaged
+    /// cluster lacks. The log goes on naming the old cluster until this is done.
+    async fn fill_salvaged_cluster(&self, head: &Entry) -> Result<()> {
+        let (round, old) = (&head.round, &head.round.cluster);
+        let recent =
+            round.next_sequence().saturating_sub(REMEMBERED_BATCHES)..round.next_sequence();
+        let absent = self.batches.absent(round, recent.clone()).await?;
+        ensure!(
+            absent.len() < recent.clone().count() || self.batches.is_used(round, 0).await?,
+            "this connector has fed `{}` to cluster {old}, and this cluster has none of that; to feed it from the start, give a new --name",
+            round.topic
+        );
+        let cannot_tell = format!(
+            "this connector has fed `{}` to cluster {old}, and cannot tell how much of that this cluster has; {START_AFRESH}",
+            round.topic
+        );
+        let reaches_back = recent.start == 0 || absent.first() != Some(&recent.start);
+        ensure!(reaches_back && !round.is_disputed, cannot_tell);
+
+        // Only an odd batch shows that the cluster's ids are this log's. Without one, the rows must.
+        let is_heir = recent.clone().any(|it| it % 2 == 1 && absent.binary_search(&it).is_err());
+        let wanted = if is_heir { absent } else { recent.collect() };
+        for link in self.progress.find(head, &wanted).await? {
+            let entry = self.progress.entry(link).await?.with_context(|| cannot_tell.clone())?;
+            let verdict = self.send(&entry.round, self.source.reread(&entry.round).await?).await?;
+            ensure!(verdict == Verdict::Applied, cannot_tell);
+        }
+        eprintln!("this cluster was salvaged from {old}, and now has every batch that it lacked");
         Ok(())
+    }
+
+    async fn send(&self, round: &Round, records: Records) -> Result<Verdict> {
+        if !round.has_batch() {
+            return Ok(Verdict::Applied);
+        }
+        let batch = encode(&self.sift(&round.topic, records).await?)?;
+        self.batches.send(round, &batch).await
     }
 
     /// Keeps the changes, and sets everything else aside.
-    async fn sift(&self, records: Records) -> Result<Vec<Change>> {
+    async fn sift(&self, topic: &str, records: Records) -> Result<Vec<Change>> {
         let mut changes = Vec::new();
         for (partition, records) in records.into_iter().enumerate() {
-            for RecordAndOffset { record, offset } in records {
-                let value = record.value.unwrap_or_default();
-                match change::parse(&value) {
+            for record in records {
+                match change::parse(&record.value) {
                     Ok(change) => changes.push(change),
-                    Err(why) => self.reject(partition, offset, &value, why).await?,
+                    Err(why) => self.reject(topic, partition, record, why).await?,
                 }
             }
         }
@@ -154,53 +224,23 @@ impl<'a> Intake<'a> {
 
     async fn reject(
         &self,
+        topic: &str,
         partition: usize,
-        offset: i64,
-        value: &[u8],
+        Record { offset, value, .. }: Record,
         why: anyhow::Error,
     ) -> Result<()> {
         // A parser's complaint may quote the record, which may be huge.
         let why = format!("{:.200}", why.to_string());
-        eprintln!("set aside offset {offset} of {}: {why}", self.partitions[partition].name());
+        eprintln!("set aside offset {offset} of `{topic}` partition {partition}: {why}");
         let value = String::from_utf8_lossy(&value[..value.len().min(REJECTED_BYTES)]);
         let report =
             json!({"partition": partition, "offset": offset, "reason": why, "value": value});
-        self.rejected
-            .append(format!("{partition}/{offset}"), report.to_string().into())
-            .await
-            .map(drop)
-    }
-
-    async fn send_batch(&self, sequence: u64, rows: &[Change]) -> Result<()> {
-        let batch = encode(rows)?;
-        loop {
-            match self.producer.send(sequence, None, &batch).await {
-                Ok(_) => return Ok(()),
-                // The cluster has forgotten this sequence or a later one, so it had applied that
-                // one. We send a batch only once those before it are applied, so this one was too.
-                Err(SendError::Unknown(error)) if error.code() == Some("gone") => return Ok(()),
-                Err(SendError::Unknown(error) | SendError::Refused(error)) => match error {
-                    Error::Unavailable { .. } => eprintln!("still trying: {error}"),
-                    error => return Err(error.into()),
-                },
-            }
-        }
+        self.rejected.append(format!("{partition}/{offset}"), report.to_string().into()).await
     }
 }
 
-/// Exactly the records at `offsets`.
-async fn read(partition: &Partition, offsets: &Range<i64>) -> Result<Vec<RecordAndOffset>> {
-    let (mut records, wanted) = (Vec::new(), offsets.clone().count());
-    while records.len() < wanted {
-        let more = partition.fetch(offsets.start + records.len() as i64).await?;
-        ensure!(
-            !more.is_empty(),
-            "{} has lost records before offset {}",
-            partition.name(),
-            offsets.end
-        );
-        records.extend(more);
-    }
-    records.truncate(wanted);
-    Ok(records)
+fn lacks_records() -> String {
+    format!(
+        "the cluster lacks records that it has acknowledged, so it was restored from a copy; put its latest disks back, or {START_AFRESH}"
+    )
 }

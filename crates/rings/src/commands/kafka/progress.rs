@@ -4,69 +4,226 @@
 //! that an id means the same records after a crash as before it. So each round's offsets are
 //! written here *before* its rows are sent.
 //!
-//! A round names the offset at which its writer expected it to land, and counts only if it did
-//! land there. That is a compare-and-swap: a duplicated write, or a second connector, cannot fork
-//! the log. Whoever loses reads the winner's round and carries on from it.
+//! A round names the round that it follows, and counts only if it is the first to do so. A
+//! duplicated write, or a second connector, therefore cannot fork the log, and a round that does not
+//! count spoils no other. The last round that counts is the *head*.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use serde::{Deserialize, Serialize};
 
+use super::advice::START_AFRESH;
 use super::broker::Partition;
+use super::record::Record;
 
-/// Records that are sent together. Every earlier round was acknowledged before this was written.
-#[derive(Serialize, Deserialize)]
+/// Records that are sent as one batch. Every earlier batch was acknowledged before this was written.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Round {
-    /// Where in the log this round must be to count.
-    pub position: i64,
+    /// The round that this one follows.
+    pub after: Option<Link>,
+    /// The cluster that has acknowledged the earlier batches.
     pub cluster: String,
+    /// The one that was fed first. It differs after a salvage.
+    pub first_cluster: String,
     pub topic: String,
-    /// The records' offsets, by partition.
-    pub offsets: Vec<Range<i64>>,
+    pub topic_id: String,
+    /// How many batches came before. A round without records has none of its own.
+    pub sequence: u64,
+    /// This log's leader epoch when the last of those was written down.
+    pub leader_epoch: i32,
+    /// Whether the cluster has been seen to disagree with the log at this round.
+    pub is_disputed: bool,
+    /// By partition.
+    pub spans: Vec<Span>,
 }
 
-pub struct Progress {
-    log: Partition,
-    /// The length of the log, when it was last read or written.
-    end: i64,
+/// One partition's part of a round.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Span {
+    #[serde(flatten)]
+    pub offsets: Range<i64>,
+    /// The fingerprint of the record just before the end, if any round has held that record.
+    pub last: Option<u64>,
 }
 
-impl Progress {
-    pub fn new(log: Partition) -> Self {
-        Self { log, end: 0 }
+/// Names a record of the log. An offset would not, since Kafka reuses those that it has lost.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Link {
+    offset: i64,
+    fingerprint: u64,
+}
+
+/// A round as it was found in the log.
+#[derive(Clone)]
+pub struct Entry {
+    pub round: Round,
+    pub link: Link,
+    leader_epoch: i32,
+}
+
+pub struct Progress<'a> {
+    log: Partition<'a>,
+    head: Option<Entry>,
+}
+
+impl Round {
+    pub fn has_batch(&self) -> bool {
+        self.spans.iter().any(|span| !span.offsets.is_empty())
     }
 
-    /// The last round that counts, which may or may not have been sent.
-    pub async fn latest(&mut self) -> Result<Option<Round>> {
+    /// The sequence of the first batch after this round.
+    pub fn next_sequence(&self) -> u64 {
+        self.sequence + u64::from(self.has_batch())
+    }
+}
+
+impl Entry {
+    /// Whether no other records can have been sent under this round's id. A rival round would have
+    /// been written after the batch before, and then lost, which takes an election.
+    pub fn has_no_rival(&self) -> bool {
+        !self.round.is_disputed && self.round.leader_epoch == self.leader_epoch
+    }
+
+    /// The round that follows this one, once this one is known to be applied.
+    pub fn successor(&self, cluster: &str, spans: Vec<Span>) -> Round {
+        let round = &self.round;
+        let is_anchor = round.has_batch() && !round.is_disputed;
+        Round {
+            after: Some(self.link),
+            cluster: cluster.to_owned(),
+            sequence: round.next_sequence(),
+            leader_epoch: if is_anchor { self.leader_epoch } else { round.leader_epoch },
+            is_disputed: false,
+            spans,
+            ..round.clone()
+        }
+    }
+}
+
+impl<'a> Progress<'a> {
+    pub async fn open(log: Partition<'a>) -> Result<Self> {
+        let mut progress = Self { log, head: None };
+        progress.catch_up().await?;
+        Ok(progress)
+    }
+
+    pub fn log(&self) -> &Partition<'a> {
+        &self.log
+    }
+
+    /// As of the last look at the log. Its batch may or may not have been sent.
+    pub fn head(&self) -> Option<&Entry> {
+        self.head.as_ref()
+    }
+
+    /// Appends a round. It counts if it is then the [`head`](Self::head), or has been followed.
+    pub async fn propose(&mut self, round: &Round) -> Result<()> {
+        self.log.append(round.topic.clone(), serde_json::to_vec(round)?).await?;
+        self.catch_up().await
+    }
+
+    /// Finds the head. It is an earlier one than before if Kafka has lost the log's end.
+    pub async fn catch_up(&mut self) -> Result<()> {
+        if self.head.is_some() && self.follow().await? {
+            return Ok(());
+        }
+        loop {
+            self.head = self.some_recent_round().await?;
+            if self.follow().await? {
+                return Ok(());
+            }
+        }
+    }
+
+    /// A round that counts. Any round's writer had seen that the one which it follows does.
+    async fn some_recent_round(&self) -> Result<Option<Entry>> {
         let held = self.log.offsets().await?;
-        self.end = held.end;
         for offset in held.clone().rev() {
-            let round: Round = serde_json::from_slice(&self.log.value_at(offset).await?)
-                .with_context(|| {
-                    format!("{} was not written by this connector", self.log.name())
-                })?;
-            if round.position == offset {
-                return Ok(Some(round));
+            if let Some(record) = self.log.record_at(offset).await?
+                && let Some(after) = self.parse(&record)?.round.after
+                && let Some(entry) = self.entry(after).await?
+            {
+                return Ok(Some(entry));
             }
         }
         ensure!(
-            held.end == 0,
-            "{} has expired, so what was read is unknown; see docs/kafka.md",
-            self.log.name()
+            held.start == 0,
+            "{} has expired, so what was read is unknown; {START_AFRESH}",
+            self.log
         );
         Ok(None)
     }
 
-    /// The position that the next round must name.
-    pub fn next_position(&self) -> i64 {
-        self.end
+    /// Moves the head on to the log's end. Returns false if the log no longer holds it.
+    async fn follow(&mut self) -> Result<bool> {
+        let end = self.log.end().await?;
+        let mut next = self.head.as_ref().map_or(0, |head| head.link.offset);
+        if self.head.is_some() && next >= end {
+            return Ok(false);
+        }
+        while next < end {
+            let fetched = self.log.fetch(next).await?.filter(|it| !it.is_empty());
+            let Some(records) = fetched else { return Ok(false) };
+            for record in records {
+                let (entry, head) = (self.parse(&record)?, self.head.as_ref().map(|it| it.link));
+                if head.is_some_and(|it| it.offset == record.offset && it != entry.link) {
+                    return Ok(false);
+                }
+                if entry.round.after == head {
+                    self.head = Some(entry);
+                }
+                next = record.offset + 1;
+            }
+        }
+        Ok(true)
     }
 
-    /// Appends a round, and says whether it counts. If not, ask for the [`latest`](Self::latest).
-    pub async fn propose(&mut self, round: &Round) -> Result<bool> {
-        let landed = self.log.append(round.topic.clone(), serde_json::to_vec(round)?).await?;
-        self.end = landed + 1;
-        Ok(landed == round.position)
+    /// The rounds up to `head` whose batches have these ascending `sequences`, in that order.
+    pub async fn find(&self, head: &Entry, mut sequences: &[u64]) -> Result<Vec<Link>> {
+        let (mut entry, mut found) = (head.clone(), VecDeque::new());
+        while let Some((&wanted, earlier)) = sequences.split_last() {
+            if entry.round.has_batch() && entry.round.sequence == wanted {
+                found.push_front(entry.link);
+                sequences = earlier;
+            } else if let Some(link) = entry.round.after
+                && let Some(before) = self.entry(link).await?
+            {
+                entry = before;
+            } else {
+                bail!(
+                    "the cluster lacks batch {wanted}, whose round has expired from {}; {START_AFRESH}",
+                    self.log
+                );
+            }
+        }
+        Ok(found.into())
+    }
+
+    /// The round that `link` names, unless the log no longer holds it.
+    pub async fn entry(&self, link: Link) -> Result<Option<Entry>> {
+        let record = self.log.record_at(link.offset).await?;
+        record
+            .filter(|it| it.fingerprint() == link.fingerprint)
+            .map(|it| self.parse(&it))
+            .transpose()
+    }
+
+    fn parse(&self, record: &Record) -> Result<Entry> {
+        let round = serde_json::from_slice(&record.value).map_err(|_| self.unreadable(record))?;
+        let link = Link { offset: record.offset, fingerprint: record.fingerprint() };
+        Ok(Entry { round, link, leader_epoch: record.leader_epoch })
+    }
+
+    fn unreadable(&self, record: &Record) -> anyhow::Error {
+        let json = serde_json::from_slice::<serde_json::Value>(&record.value).unwrap_or_default();
+        match json.get("position") {
+            Some(_) => anyhow!(
+                "{} holds the progress of an earlier version, which cannot prove what it applied; let that version finish the topic, and give this one a new topic and a new --name (see docs/kafka.md)",
+                self.log
+            ),
+            None => anyhow!("{} was not written by this connector; give another --name", self.log),
+        }
     }
 }

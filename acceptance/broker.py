@@ -1,0 +1,140 @@
+"""A real Kafka broker for a test to start and kill, and a topic with the connectors that read it."""
+
+import contextlib
+import json
+import socket
+import subprocess
+import threading
+
+import kafka
+from cluster import PROGRAM, TOOLS, eventually, free_ports
+
+JAVA = ["java", "-Xmx512m", "-cp", f"{TOOLS}/kafka/*"]
+SETTINGS = """
+process.roles=broker,controller
+node.id=1
+controller.quorum.voters=1@127.0.0.1:{controller}
+controller.listener.names=CONTROLLER
+listeners=PLAINTEXT://127.0.0.1:{port},CONTROLLER://127.0.0.1:{controller},RELAYED://127.0.0.1:{relayed}
+advertised.listeners=PLAINTEXT://127.0.0.1:{port},RELAYED://127.0.0.1:{relay}
+listener.security.protocol.map=PLAINTEXT:PLAINTEXT,CONTROLLER:PLAINTEXT,RELAYED:PLAINTEXT
+log.dirs={folder}/data
+num.partitions=3
+offsets.topic.replication.factor=1
+transaction.state.log.replication.factor=1
+transaction.state.log.min.isr=1
+"""
+
+
+class Broker:
+    """A Kafka cluster of one. It can also be reached through `relay`."""
+
+    def __init__(self, folder):
+        self.folder, self.port, self.settings = folder, free_ports(4), folder / "server.properties"
+        self.address, self.relay = f"127.0.0.1:{self.port}", Relay(self.port + 3, to=self.port + 2)
+        ports = dict(port=self.port, controller=self.port + 1, relayed=self.port + 2, relay=self.port + 3)
+        self.settings.write_text(SETTINGS.format(folder=folder, **ports))
+        format_disk = ["kafka.tools.StorageTool", "format", "-t", "dGlkZXdhdGVyLXRlc3RzMA", "-c"]
+        subprocess.run([*JAVA, *format_disk, self.settings], check=True)
+
+    def start(self):
+        def listening():
+            with socket.socket() as probe:
+                return probe.connect_ex(("127.0.0.1", self.port)) == 0
+
+        self.process = subprocess.Popen([*JAVA, "kafka.Kafka", self.settings])
+        eventually(listening)
+
+    def kill(self):
+        self.process.kill()
+        self.process.wait()
+
+    def admin(self):
+        return contextlib.closing(kafka.KafkaAdminClient(bootstrap_servers=self.address))
+
+
+class Relay:
+    """Passes connections on to another port, and can make those that are open fall silent."""
+
+    def __init__(self, port, to):
+        self.address, self.silences = f"127.0.0.1:{port}", []
+        listener = socket.create_server(("127.0.0.1", port))
+        threading.Thread(target=self._accept, args=(listener, to), daemon=True).start()
+
+    def silence(self):
+        for is_silent in list(self.silences):
+            is_silent.set()
+
+    def _accept(self, listener, to):
+        while True:
+            near, is_silent = listener.accept()[0], threading.Event()
+            self.silences.append(is_silent)
+            far = socket.create_connection(("127.0.0.1", to))
+            for ends in ((near, far), (far, near)):
+                threading.Thread(target=self._pump, args=(*ends, is_silent), daemon=True).start()
+
+    @staticmethod
+    def _pump(source, sink, is_silent):
+        with contextlib.suppress(OSError):
+            while data := source.recv(1 << 16):
+                if not is_silent.is_set():
+                    sink.sendall(data)
+
+
+class Topic:
+    """A topic of changes, and the connectors that read it."""
+
+    def __init__(self, broker, name):
+        self.broker, self.name, self.connectors, self.producer = broker, name, [], None
+        self.open()
+
+    def open(self):
+        """Makes the topic if need be, with a producer that knows nothing of its past."""
+        if self.producer:
+            self.producer.close()
+        self.producer = kafka.KafkaProducer(bootstrap_servers=self.broker.address, compression_type="gzip")
+        self.producer.partitions_for(self.name)
+
+    def close(self):
+        self.disconnect()
+        self.producer.close()
+
+    def write(self, values, suffix="", **where):
+        sent = [self.producer.send(self.name + suffix, value, **where) for value in values]
+        self.producer.flush()
+        assert all(future.succeeded() for future in sent)
+
+    def read(self, suffix):
+        consumer = kafka.KafkaConsumer(bootstrap_servers=self.broker.address)
+        partition = kafka.TopicPartition(self.name + suffix, 0)
+        consumer.assign([partition])
+        consumer.seek_to_beginning()
+        end = consumer.end_offsets([partition])[partition]
+        values = [json.loads(next(consumer).value) for _ in range(end)]
+        consumer.close()
+        return values
+
+    def create(self, suffix, **settings):
+        with self.broker.admin() as admin:
+            admin.create_topics([kafka.admin.NewTopic(self.name + suffix, 1, 1, topic_configs=settings)])
+
+    def delete(self, *suffixes):
+        names = [self.name + suffix for suffix in suffixes]
+        with self.broker.admin() as admin:
+            admin.delete_topics(names)
+            eventually(lambda: not set(names) & set(admin.list_topics()))
+
+    def segment(self, suffix=""):
+        """The file in which the broker keeps partition 0."""
+        return self.broker.folder / "data" / f"{self.name}{suffix}-0" / f"{0:020}.log"
+
+    def connect(self, cluster, *flags, through=None, **options):
+        brokers, nodes = (through or self.broker).address, ",".join(cluster.addresses)
+        command = [PROGRAM, "kafka", "--brokers", brokers, "--topic", self.name, "--to", nodes, *flags]
+        self.connectors.append(subprocess.Popen(command, **options))
+        return self.connectors[-1]
+
+    def disconnect(self):
+        for connector in self.connectors:
+            connector.kill()
+            connector.wait()

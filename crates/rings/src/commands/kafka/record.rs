@@ -1,0 +1,133 @@
+//! Kafka's records, and the record batches that carry them.
+//!
+//! A record's headers are never parsed, so nothing that a producer puts there can stop the connector.
+
+use std::hash::Hasher;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use anyhow::{Context, Result, bail, ensure};
+use bytes::{Buf, Bytes, BytesMut};
+use kafka_protocol::compression::{Decompressor, Gzip, Lz4, Snappy, Zstd};
+use kafka_protocol::records::{
+    self, BatchDecodeInfo, Compression, RecordBatchDecoder, RecordBatchEncoder, RecordEncodeOptions,
+};
+use siphasher::sip::SipHasher13;
+
+/// A record batch begins with its first offset, and the length of the rest.
+const PREFIX_BYTES: usize = 12;
+/// Where a record batch's records begin.
+const HEADER_BYTES: usize = 61;
+
+#[derive(Clone)]
+pub struct Record {
+    pub offset: i64,
+    /// Counts the partition's elections. Kafka can lose a record only at one of those.
+    pub leader_epoch: i32,
+    timestamp: i64,
+    pub value: Bytes,
+}
+
+impl Record {
+    /// Tells this record from another that took its offset after Kafka had lost it.
+    pub fn fingerprint(&self) -> u64 {
+        let mut hasher = SipHasher13::new();
+        hasher.write(&self.leader_epoch.to_le_bytes());
+        hasher.write(&self.timestamp.to_le_bytes());
+        hasher.write(&self.value);
+        hasher.finish()
+    }
+}
+
+/// A record batch of one record.
+pub fn encode(key: String, value: Vec<u8>) -> Result<Bytes> {
+    let record = records::Record {
+        transactional: false,
+        control: false,
+        delete_horizon: false,
+        partition_leader_epoch: records::NO_PARTITION_LEADER_EPOCH,
+        producer_id: records::NO_PRODUCER_ID,
+        producer_epoch: records::NO_PRODUCER_EPOCH,
+        timestamp_type: records::TimestampType::Creation,
+        offset: 0,
+        sequence: records::NO_SEQUENCE,
+        timestamp: SystemTime::now().duration_since(UNIX_EPOCH)?.as_millis() as i64,
+        key: Some(key.into()),
+        value: Some(value.into()),
+        headers: Default::default(),
+    };
+    let options = RecordEncodeOptions { version: 2, compression: Compression::None };
+    let mut batch = BytesMut::new();
+    RecordBatchEncoder::encode(&mut batch, [&record], &options)?;
+    Ok(batch.freeze())
+}
+
+/// The consecutive records from offset `from`, out of what a fetch gave. Its first record batch may
+/// begin earlier, and its last may be cut short.
+pub fn decode(mut fetched: Bytes, from: i64) -> Result<Vec<Record>> {
+    let (mut records, mut batches) = (Vec::new(), 0);
+    while let Some(mut length) = fetched.get(PREFIX_BYTES - 4..PREFIX_BYTES)
+        && let Some(batch) = take(PREFIX_BYTES + length.get_u32() as usize, &mut fetched)
+    {
+        let (info, mut rest) = open(batch)?;
+        ensure!(!info.transactional, "it is transactional, and such topics cannot be read");
+        for _ in 0..info.record_count {
+            let record = next_record(&info, &mut rest).context("a record is malformed")?;
+            records.extend(Some(record).filter(|it| it.offset >= from));
+        }
+        batches += 1;
+    }
+    // With gaps, the same offsets might read differently later.
+    let is_gapless = records.iter().zip(from..).all(|(it, expected)| it.offset == expected);
+    ensure!(
+        is_gapless && (batches == 0 || !records.is_empty()),
+        "it skips offsets, and compacted topics cannot be read"
+    );
+    Ok(records)
+}
+
+/// A record batch's header, and its records decompressed.
+fn open(batch: Bytes) -> Result<(BatchDecodeInfo, Bytes)> {
+    let Some(info) = RecordBatchDecoder::decode_batch_info(&mut batch.clone())?.pop() else {
+        bail!("its records are in a format from before Kafka 0.11");
+    };
+    let (mut records, whole) = (batch.slice(HEADER_BYTES..), |it: &mut Bytes| Ok(it.clone()));
+    let records = match info.compression {
+        Compression::None => records,
+        Compression::Gzip => Gzip::decompress(&mut records, whole)?,
+        Compression::Snappy => Snappy::decompress(&mut records, whole)?,
+        Compression::Lz4 => Lz4::decompress(&mut records, whole)?,
+        Compression::Zstd => Zstd::decompress(&mut records, whole)?,
+    };
+    Ok((info, records))
+}
+
+fn next_record(info: &BatchDecodeInfo, records: &mut Bytes) -> Option<Record> {
+    let record = &mut field(records)?;
+    let _attributes = record.try_get_u8().ok()?;
+    let timestamp = info.min_timestamp.wrapping_add(varint(record)?);
+    let offset = info.min_offset.checked_add(varint(record)?)?;
+    let (_key, value) = (field(record)?, field(record)?);
+    Some(Record { offset, leader_epoch: info.partition_leader_epoch, timestamp, value })
+}
+
+/// Bytes that follow their length. A null, whose length is -1, reads as empty.
+fn field(bytes: &mut Bytes) -> Option<Bytes> {
+    take(varint(bytes)?.max(0) as usize, bytes)
+}
+
+/// Seven bits to a byte, lowest first, and the sign in the lowest bit of all.
+fn varint(bytes: &mut Bytes) -> Option<i64> {
+    let mut bits = 0;
+    for shift in (0..64).step_by(7) {
+        let byte = bytes.try_get_u8().ok()?;
+        bits |= u64::from(byte & 0x7f) << shift;
+        if byte < 0x80 {
+            return Some((bits >> 1) as i64 ^ -((bits & 1) as i64));
+        }
+    }
+    None
+}
+
+fn take(length: usize, bytes: &mut Bytes) -> Option<Bytes> {
+    (length <= bytes.len()).then(|| bytes.split_to(length))
+}

@@ -1,0 +1,17 @@
+# The Kafka connector carried on over a cluster that was restored from a copy
+
+**Fixed.**
+
+The records that the cluster had lost were never sent again, and nothing was said.
+
+**Cause.** Only the last published announcement was compared. That says nothing of later batches, and cannot be compared
+after 300 epochs.
+
+**Fix.** After each batch, and at each start, the connector asks whether the cluster has the batch before. It asks
+afterwards because a batch can be on its way during the restore. Odd and even batches have different producer names, so
+that the later one cannot hide the hole once the cluster forgets it.
+
+**Test.** In `acceptance/test_kafka.py`, `test_a_restore_that_loses_only_unannounced_batches_stops_the_connector`.
+
+**Cost.** One more commit in the ledger for each round, and a second producer name. One batch may reach the restored
+cluster before the connector stops.
