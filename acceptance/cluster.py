@@ -77,8 +77,13 @@ class Cluster:
         self._while_stopped(lambda data, copy: shutil.copytree(data, copy))
 
     def restore_disks(self):
-        """Puts back what `copy_disks` took."""
-        self._while_stopped(lambda data, copy: (shutil.rmtree(data), copy.rename(data)))
+        """Puts back what `copy_disks` took, and vouches for it."""
+
+        def restore(data, copy):
+            shutil.rmtree(data)
+            subprocess.run([PROGRAM, "vouch", copy.rename(data)], check=True)
+
+        self._while_stopped(restore)
 
     def _while_stopped(self, handle):
         self.stop()

@@ -26,6 +26,8 @@ from ._errors import ClusterChanged, Error, Rejected, Unavailable
 from ._window import Window
 
 CLUSTER_HEADER = "tidewater-cluster"
+# The version of the cluster's membership. A node that is behind the one it is sent does not serve.
+MEMBERSHIP_HEADER = "tidewater-membership"
 #: On a probe's reply or a 429: the node is working through input.
 BUSY_HEADER = "tidewater-busy"
 #: A smaller body costs little more to send than to ask about.
@@ -72,6 +74,7 @@ class Nodes:
             socket_options=[*HTTPConnection.default_socket_options, keep_alive],
         )
         self._headers = {"authorization": f"Bearer {token.strip()}"} if token else {}
+        self._membership_lock = threading.Lock()
         self._stall_timeout = stall_timeout
         self._quiet = quiet
         self._preferred = 0
@@ -236,6 +239,10 @@ class Nodes:
                 raise HTTPError(f"the reply of {self._urls[node]} may have been cut off")
         if found := response.headers.get(CLUSTER_HEADER):
             self.check_cluster(found)
+            if (version := response.headers.get(MEMBERSHIP_HEADER, "")).isdecimal():
+                with self._membership_lock:
+                    known = self._headers.get(MEMBERSHIP_HEADER, "0")
+                    self._headers[MEMBERSHIP_HEADER] = max(known, version, key=int)
         return response
 
     def check_cluster(self, found: str) -> None:

@@ -1,6 +1,7 @@
 //! A request that is safe to repeat, and one attempt at it on one node.
 
 use std::error::Error as _;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use reqwest::header::{CONTENT_TYPE, TRANSFER_ENCODING};
@@ -8,7 +9,7 @@ use reqwest::{Method, RequestBuilder, Response, StatusCode};
 
 use crate::batch::Batch;
 use crate::error::{Error, Problem};
-use crate::nodes::{BUSY_HEADER, CLUSTER_HEADER, Nodes};
+use crate::nodes::{BUSY_HEADER, CLUSTER_HEADER, MEMBERSHIP_HEADER, Nodes};
 use crate::timings::RETRY_AFTER;
 use crate::window::Slot;
 
@@ -99,6 +100,8 @@ async fn exchange(nodes: &Nodes, request: RequestBuilder) -> Result<Response, Mi
     if let Some(found) = header(&response, CLUSTER_HEADER) {
         let changed = |error| Miss { next: Next::GiveUp(error), harmless: false };
         nodes.check_cluster(found).map_err(changed)?;
+        let version = header(&response, MEMBERSHIP_HEADER).and_then(|text| text.parse().ok());
+        nodes.membership.fetch_max(version.unwrap_or(0), Relaxed);
     }
     if response.status().is_success() {
         Ok(response)

@@ -1,6 +1,6 @@
 //! The nodes that a client knows of, and how it reaches them.
 
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::time::Duration;
 
@@ -14,6 +14,8 @@ use crate::error::Error;
 use crate::timings::{QUIET, STALL_TIMEOUT};
 
 pub(crate) const CLUSTER_HEADER: &str = "tidewater-cluster";
+/// The version of the cluster's membership. A node that is behind the one it is sent does not serve.
+pub(crate) const MEMBERSHIP_HEADER: &str = "tidewater-membership";
 /// On a probe's reply or a `429`: the node is working through input.
 pub(crate) const BUSY_HEADER: &str = "tidewater-busy";
 /// How many nodes are probed together. With half of them gone, all these seldom are.
@@ -53,6 +55,8 @@ pub(crate) struct Nodes {
     busy_at: Arc<[Mutex<Option<Instant>>]>,
     pub budget: Arc<Budget>,
     cluster: Arc<OnceLock<String>>,
+    /// The latest version of its membership that any node has named.
+    pub membership: Arc<AtomicU64>,
 }
 
 /// What a node says to a probe.
@@ -76,9 +80,19 @@ impl Nodes {
         }
         let Options { stall_timeout, quiet, .. } = options;
         let http = http_client(options)?;
-        let (preferred, budget, cluster) = Default::default();
+        let (preferred, budget, cluster, membership) = Default::default();
         let busy_at = urls.iter().map(|_| Mutex::default()).collect();
-        Ok(Self { http, urls, busy_at, stall_timeout, quiet, preferred, budget, cluster })
+        Ok(Self {
+            http,
+            urls,
+            busy_at,
+            stall_timeout,
+            quiet,
+            preferred,
+            budget,
+            cluster,
+            membership,
+        })
     }
 
     /// The same nodes, but preferring one that is `steps` further down the list.
@@ -146,7 +160,9 @@ impl Nodes {
         let url = format!("{}{}", self.urls[node], path.trim_start_matches('/'));
         let request = self.http.request(method, url);
         match self.cluster() {
-            Some(cluster) => request.header(CLUSTER_HEADER, cluster),
+            Some(cluster) => request
+                .header(CLUSTER_HEADER, cluster)
+                .header(MEMBERSHIP_HEADER, self.membership.load(Relaxed)),
             None => request,
         }
     }

@@ -91,11 +91,19 @@ pub enum Availability {
     /// This node hears no leader.
     #[error("this node cannot reach a majority of the cluster; try another node")]
     NoMajority,
+    /// This node's disk is a copy, and it hears no leader that could bring it up to date.
+    #[error(
+        "this node's data folder is a copy, and may be old, so it waits for a majority of nodes that \
+         are on their own folders; bring those back; or, if the folder was moved and this node has \
+         run on no other since, stop the node and run `vouch` on the folder"
+    )]
+    Copied,
     /// There can be no leader, since the nodes that still have their disks are no majority.
     #[error(
         "{lost} of the {of} nodes have lost their disks or have old ones, so the rest are no majority \
-         and waiting will not help; delete no folder; put the lost disks back if they exist, or else \
-         stop every node and make a new cluster from the surviving folders with `salvage`"
+         and waiting will not help; delete no folder; put the lost disks back if they exist, and \
+         `vouch` for any that were only moved, or else stop every node and make a new cluster from \
+         the surviving folders with `salvage`"
     )]
     DisksLost {
         /// How many nodes say so of themselves.

@@ -269,6 +269,7 @@ impl Control {
         let backpressure = self.node.admission().err();
         let health = Health {
             cluster: ledger.cluster(),
+            membership: ledger.state().membership().version(),
             folder: ledger.folder(),
             secret: ledger.incarnation().map(|_| ledger.state().secret()),
             doubt: self.node.serving().err(),
@@ -296,6 +297,7 @@ impl Control {
             Some(why @ NotServing::Ledger(Availability::DisksLost { .. })) => {
                 error!(%why, "disks are lost")
             }
+            Some(why @ NotServing::Ledger(Availability::Copied)) => warn!(%why, "not serving"),
             Some(doubt) if before.doubt.is_none() => warn!(why = %doubt, "no longer serving"),
             Some(doubt) => info!(why = %doubt, "not serving"),
             None => info!(cluster = health.cluster.map(tracing::field::display), "serving"),

@@ -12,6 +12,7 @@ mod log_file;
 mod offline;
 mod quarantine;
 mod segment;
+mod stamp;
 #[cfg(test)]
 mod tests;
 
@@ -34,6 +35,7 @@ use self::folder::Folder;
 pub(crate) use self::folder::Owner;
 use self::fragments::{Fragments, Tail};
 use self::log::Log;
+pub use self::offline::vouch;
 pub(crate) use self::offline::{NewFolder, OldFolder};
 use crate::metrics::{SyncTimer, Syncs};
 use crate::os::Priority;

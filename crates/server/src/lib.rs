@@ -40,7 +40,7 @@ mod transport;
 pub use config::{
     Address, CONFIG_FORMAT, Committed, Config, EpochEvery, NodeAddresses, Time, Timing, TokenHashes,
 };
-pub use disk::DISK_FORMAT;
+pub use disk::{DISK_FORMAT, vouch};
 pub use http::{Path, Query};
 pub use job::{Job, Snapshot, Workers, compute};
 pub use os::allow_many_connections;

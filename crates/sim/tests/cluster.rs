@@ -40,6 +40,7 @@ fn every_promise_holds_through_storms_that_exercise_every_kind_of_recovery() {
         "epochs told apart by their chain alone",
         "fault blackout",
         "fault deleted fragments",
+        "fault restored machine",
         "fault rewound disk",
         "fault rolled-back disk",
         "fault slow disks",
@@ -59,6 +60,15 @@ fn every_promise_holds_through_storms_that_exercise_every_kind_of_recovery() {
     ] {
         assert!(coverage.runs_with(what) > 0, "no run had any {what}");
     }
+}
+
+#[test]
+fn every_promise_holds_when_a_cluster_of_one_grows_and_its_machines_are_restored_from_backups() {
+    let mut arguments = Arguments { resize: true, ..first_seeds(200) };
+    arguments.options.machines = Some(1);
+    let (failures, coverage) = explore(&arguments, None);
+    assert_eq!(failures, []);
+    assert!(coverage.runs_with("fault restored machine") > 0);
 }
 
 #[test]
@@ -377,14 +387,26 @@ mod planted {
         assert!(is_caught(Bug::ReadyBeforeRebuilt, Promise::Durability));
     }
 
-    #[test]
-    fn a_disk_from_before_the_cluster_grew_that_goes_its_own_way_is_caught() {
+    /// Whether a cluster of one that grows loses a batch, in some seed.
+    fn grown_cluster_loses_a_batch(bug: Bug) -> bool {
         let mut arguments = Arguments { resize: true, ..Arguments::default() };
         arguments.options.machines = Some(1);
-        let run = |seed| run(arguments.scenario(seed, Some(Bug::OldConfiguration)));
+        let run = |seed| run(arguments.scenario(seed, Some(bug)));
         let is_lost =
             |seed| run(seed).violation.is_some_and(|it| it.promise == Promise::Durability);
-        assert!((0..2000).par_bridge().any(is_lost));
+        (0..2000).par_bridge().any(is_lost)
+    }
+
+    #[test]
+    fn a_copy_from_before_the_cluster_grew_that_goes_its_own_way_is_caught() {
+        assert!(grown_cluster_loses_a_batch(Bug::CopyVotes));
+    }
+
+    /// `journal/bug-restored-founder-forks-the-cluster.md` shows that no node can prevent this.
+    #[test]
+    #[should_panic(expected = "a batch was lost")]
+    fn known_bug_a_founder_that_is_restored_without_a_trace_forks_the_cluster() {
+        assert!(!grown_cluster_loses_a_batch(Bug::TracelessRestore), "a batch was lost");
     }
 
     #[test]

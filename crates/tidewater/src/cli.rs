@@ -10,6 +10,7 @@ mod salvage;
 mod signals;
 mod status;
 mod up;
+mod vouch;
 mod watch;
 
 use std::io;
@@ -62,6 +63,8 @@ pub enum Command {
     Resume(handover::Resume),
     /// Make a new cluster from what is left of one that has lost a majority of its disks
     Salvage(salvage::Salvage),
+    /// Let stopped nodes vote on data folders that were moved by copying, and are not old
+    Vouch(vouch::Vouch),
     /// Show the cluster's state, and what holds back its oldest epoch
     Status(status::Status),
     /// Print each epoch's announcement as it is made
@@ -82,6 +85,7 @@ impl Command {
             Command::Upgrade(handover) => block_on(handover.run(job, true)),
             Command::Resume(resume) => block_on(resume.run()),
             Command::Salvage(salvage) => salvage.run(job),
+            Command::Vouch(vouch) => vouch.run(),
             Command::Status(status) => block_on(status.run()),
             Command::Watch(watch) => block_on(watch.run()),
         }

@@ -67,7 +67,7 @@ def roll_back_barely_seen(nemesis: Nemesis) -> None:
     cluster.kill(stopped)
     torn = chance.random() < 0.3
     for folder in map(cluster.data, forgetful):
-        _tear_log(folder, chance.choice([1, 100, 10_000])) if torn else files.restore(folder)
+        _tear_log(folder, chance.choice([1, 100, 10_000])) if torn else files.restore_in_place(folder)
     down = failed[len(forgetful) :]
     nemesis.fault.name += f", {'torn' if torn else 'old'} {forgetful}, down {down}"
     nemesis.damaged = forgetful

@@ -20,6 +20,14 @@ def restore(folder: Path) -> None:
     Path(f"{folder}.old").rename(folder)
 
 
+def restore_in_place(folder: Path) -> None:
+    """Overwrites the files that are still there, so that the node cannot tell that they are copies."""
+    backup = Path(f"{folder}.old")
+    shutil.rmtree(folder / "tidewater-fragments", ignore_errors=True)
+    shutil.copytree(backup, folder, dirs_exist_ok=True)
+    shutil.rmtree(backup)
+
+
 def used_length(path: Path) -> int:
     """Leaves out any zeros that pad the file's end."""
     return len(path.read_bytes().rstrip(b"\0"))

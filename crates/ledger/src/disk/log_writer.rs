@@ -22,6 +22,7 @@ pub(crate) mod key {
     pub const VOTE: LogKey = LogKey(1);
     pub const SNAPSHOT: LogKey = LogKey(2);
     pub const LED_IN: LogKey = LogKey(3);
+    // The next is `LogKey::COPIED`.
 
     pub fn entry(index: u64) -> LogKey {
         LogKey(16 + index)

@@ -17,6 +17,13 @@ pub struct DiskId(pub u64);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct LogKey(pub u64);
 
+impl LogKey {
+    /// The one key that a disk sets by itself, to any value: when it finds that its log is a copy,
+    /// and so of any age. The ledger deletes it once it has caught up, and an operator may, who
+    /// knows better.
+    pub const COPIED: LogKey = LogKey(4);
+}
+
 /// Work for the disk. Two requests in flight never concern the same blob.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum DiskRequest {
@@ -102,6 +109,13 @@ impl MemoryDisk {
             }
         }
         Ok(None)
+    }
+
+    /// A copy of this disk that can tell that it is one, as a clone cannot.
+    pub fn copied(&self) -> MemoryDisk {
+        let mut copy = self.clone();
+        copy.log.extend((!self.log.is_empty()).then_some((LogKey::COPIED, Bytes::new())));
+        copy
     }
 
     /// What a node starting on this disk would find.

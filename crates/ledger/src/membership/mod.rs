@@ -68,6 +68,11 @@ impl Membership {
         Self { version: 0, stage: Stage::Stable, voters, others, ids: count }
     }
 
+    /// Grows with every step of every change, from 0.
+    pub fn version(&self) -> u64 {
+        self.version
+    }
+
     /// How far any change has come.
     pub fn stage(&self) -> Stage {
         self.stage

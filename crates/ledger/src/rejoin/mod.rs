@@ -9,6 +9,9 @@
 //! have. So a node presumes that its disk is sound once a majority has replied and none knows of a
 //! start that the disk does not, or of an entry that the node synced and the disk lacks.
 //!
+//! A disk that knows itself for a copy is never presumed sound, though every node that it remembers
+//! may reply: those may be copies too, or have slept through a growth of the cluster.
+//!
 //! ```text
 //!                  ┌──▶ AwaitingRest ──all reply, or 2 s──▶ PresumedSound ──┐
 //!       a majority │                                          ▲             │ applies the record
@@ -16,15 +19,15 @@
 //!                  │                                          │ as above    │
 //!  Unformed ──▶ Probing ──the others commit its start──▶ CatchingUp ────────┴─▶ Syncing ──▶ Joined
 //!                  │                                        ▲
-//!                  └──the disk is empty, damaged or old──▶ Lost ──of two nodes──▶ PresumedSound
+//!                  └──empty, damaged, old or a copy─────▶ Lost ──of two nodes──▶ PresumedSound
 //! ```
 //!
 //! The five phases between `Unformed` and `Syncing` are no fixed sequence. [`Rejoin::phase_by_replies`]
 //! chooses among them afresh from what the node knows, so the diagram has only the usual paths.
 //!
-//! The invariant is that a disk which is known to be empty, damaged or old has no vote until it has
-//! applied the record of its start. Clusters of two are exempt, once the other node has replied from a
-//! sound disk: [`Rejoin::abstains`] says why that is safe.
+//! The invariant is that a disk which is known to be empty, damaged, old or a copy has no vote until
+//! it has applied the record of its start. Clusters of two are exempt, once the other node has replied
+//! from a sound disk: [`Rejoin::abstains`] says why that is safe.
 //!
 //! A machine that is put back with its memory makes no start. The [`handshake`] on each new
 //! connection deals with that. `docs/durability.md` tells the whole story.
@@ -55,7 +58,7 @@ use crate::position::Position;
 use crate::raft::{Consensus, GONE_BACK, Participation};
 use crate::state::{ClusterSettings, Command, Start};
 use crate::timing::{STALLED_DISK_TIMEOUTS, WAIT_FOR_ALL_TIMEOUTS};
-use crate::{Availability, ClusterId, Config, Incarnation, NodeId, State};
+use crate::{Availability, ClusterId, Config, Incarnation, LogKey, NodeId, State};
 
 const REMOVED: &str = "this node has been removed from the cluster; delete its service, and \
                          keep its folder until every remaining node is ready";
@@ -77,7 +80,7 @@ enum Phase {
     },
     /// It takes entries and votes. Later evidence against its disk still makes it `Lost`.
     PresumedSound,
-    /// Its disk lacks things that it once acknowledged, so only the others can let it back in.
+    /// Its disk may lack things that it once acknowledged, so only the others can let it back in.
     Lost,
     /// The record of its start has committed. It takes entries, and does not vote.
     CatchingUp,
@@ -103,6 +106,8 @@ pub(crate) struct Rejoin {
     config: Config,
     phase: Phase,
     identity: Identity,
+    /// Whether the log has [`LogKey::COPIED`].
+    is_copy: bool,
     /// Nothing is said to anyone until this start, and the cluster's id, are on disk.
     silent_until: Mark,
     /// Names this start, in probes and in the log.
@@ -122,6 +127,7 @@ impl Rejoin {
     pub fn new(
         config: &Config,
         mut identity: Identity,
+        is_copy: bool,
         rng: &mut StdRng,
         writer: &mut LogWriter,
     ) -> Self {
@@ -144,6 +150,7 @@ impl Rejoin {
             config: config.clone(),
             phase,
             identity,
+            is_copy: is_copy && !planted!(config, CopyVotes),
             silent_until: writer.mark(),
             nonce,
             proposed: (ClusterId(rng.r#gen()), settings),
@@ -175,6 +182,10 @@ impl Rejoin {
 
     /// Why this node cannot take requests, given that it hears no leader.
     pub fn availability_without_leader(&self) -> Availability {
+        // Vouching is no cure for a copy that has been shown to be old.
+        if self.is_copy && !self.identity.is_lost && self.abstains() {
+            return Availability::Copied;
+        }
         self.lost_disks.availability(self.probes.membership())
     }
 
@@ -205,7 +216,7 @@ impl Rejoin {
     /// Of two nodes, each has every committed entry, and neither can do a thing without the
     /// other's vote. There alone, a lost disk neither needs to abstain nor could recover if it did.
     fn abstains(&self) -> bool {
-        self.identity.is_lost && !self.probes.has_sound_partner()
+        (self.identity.is_lost || self.is_copy) && !self.probes.has_sound_partner()
     }
 
     fn is_start_committed(&self) -> bool {
@@ -222,6 +233,9 @@ impl Rejoin {
             (Phase::Unformed | Phase::Syncing { .. } | Phase::Joined(_), _) => self.phase,
             (_, Some(Start { incarnation, .. })) => {
                 self.identity.confirm(incarnation);
+                if std::mem::take(&mut self.is_copy) {
+                    context.writer.delete(LogKey::COPIED);
+                }
                 context.writer.put(key::IDENTITY, &self.identity);
                 Phase::Syncing { incarnation, mark: context.writer.mark() }
             }

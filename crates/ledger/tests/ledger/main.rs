@@ -3,6 +3,7 @@
 mod batches;
 mod checkpoints;
 mod churn;
+mod copies;
 mod disks;
 mod forming;
 mod handovers;

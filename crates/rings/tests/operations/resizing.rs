@@ -71,14 +71,33 @@ fn a_cluster_of_one_grows_and_its_first_node_alone_with_an_old_or_empty_disk_ser
     site.run(&format!("{add} --no-wait"));
     let added = [site.node(1), site.node(2)];
     assert!(site.run(&add).contains("has 3 nodes"));
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let client = tidewater::client::Client::new([host(0)]).unwrap();
+    runtime.block_on(client.status()).unwrap();
 
     // Its disk goes back to before the growth, when it was a majority by itself.
     drop((first, added));
     let readiness = || status(site.request(0, Method::GET, "/servingz"));
+    let restored = site.spawn("node --config image/cluster.toml --id 0 --data old-copy");
+    wait_until("it says why it waits", || restored.output().contains("is a copy"));
+    std::thread::sleep(std::time::Duration::from_secs(4));
+    assert_eq!(readiness(), 503, "{}", restored.output());
+
+    // If it cannot tell that it is a copy, the current configuration still holds it back.
+    drop(restored);
+    site.run("vouch old-copy");
     let restored = site.spawn("node --config c/cluster.toml --id 0 --data old-copy");
     wait_until("it is listening", || readiness() != 0);
     std::thread::sleep(std::time::Duration::from_secs(4));
     assert_eq!(readiness(), 503, "{}", restored.output());
+
+    // Without that too, it serves, but not a client that has heard of the growth.
+    drop(restored);
+    let restored = site.spawn("node --config image/cluster.toml --id 0 --data old-copy");
+    site.wait_until_ready(0);
+    let impatient = client.with_stall_timeout(std::time::Duration::from_secs(2));
+    let refusal = runtime.block_on(impatient.close(1)).unwrap_err().to_string();
+    assert!(refusal.contains("change of nodes"), "{refusal}");
 
     // Its machine is rebuilt from its first image, so all is as on its first day.
     drop(restored);

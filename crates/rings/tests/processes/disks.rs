@@ -55,6 +55,31 @@ pub fn restore(cluster: &LocalCluster, node: u16, copy: &Path) {
     fs::rename(copy, cluster.data_dir(node)).unwrap();
 }
 
+/// Overwrites the log's own file, so that the node cannot tell, as when a whole disk is put back.
+pub fn restore_in_place(cluster: &LocalCluster, node: u16, copy: &Path) {
+    let folder = cluster.data_dir(node);
+    fs::remove_dir_all(folder.join("tidewater-fragments")).unwrap();
+    assert!(Command::new("cp").arg("-aT").arg(copy).arg(folder).status().unwrap().success());
+}
+
+#[test]
+fn a_copied_folder_does_not_help_a_stale_node_to_lose_a_batch_though_nothing_else_gives_it_away() {
+    let (mut cluster, client) = cluster::start(3);
+    cluster.kill(2);
+    let mut changes = send(&client, 0..1);
+    let copy = snapshot(&cluster, 1);
+    changes.extend(send(&client, 1..2));
+    (0..2).for_each(|node| cluster.kill(node));
+    restore(&cluster, 1, &copy);
+
+    (1..3).for_each(|node| cluster.start(node).unwrap());
+    std::thread::sleep(Duration::from_secs(5));
+    assert_eq!(metric(&cluster, 2, "nodes_up"), 0, "a leader was elected without the last batch");
+    cluster.start(0).unwrap();
+    block_on(client.close(0)).unwrap();
+    Auditor::new(&client).check_epoch(&changes);
+}
+
 #[test]
 fn a_folder_restored_from_a_live_snapshot_does_not_help_a_stale_node_to_lose_a_batch() {
     let (mut cluster, client) = cluster::start(3);
@@ -68,7 +93,7 @@ fn a_folder_restored_from_a_live_snapshot_does_not_help_a_stale_node_to_lose_a_b
     changes.extend(send(&client, 20..21));
     cluster.kill(0);
     cluster.kill(1);
-    restore(&cluster, 1, &copy);
+    restore_in_place(&cluster, 1, &copy);
 
     (1..3).for_each(|node| cluster.start(node).unwrap());
     std::thread::sleep(Duration::from_secs(5));

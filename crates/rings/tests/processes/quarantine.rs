@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use crate::cluster;
-use crate::disks::{metric, restore, send, snapshot, wait_for};
+use crate::disks::{metric, restore_in_place, send, snapshot, wait_for};
 use crate::readiness::get;
 
 fn segments(folder: &Path) -> Vec<Vec<u8>> {
@@ -26,7 +26,7 @@ fn the_only_node_that_holds_a_lost_batch_keeps_it_and_raises_an_alarm() {
     send(&client, 1..4);
     (0..2).for_each(|node| cluster.kill(node));
     let last_copy = segments(&cluster.data_dir(0));
-    restore(&cluster, 1, &copy);
+    restore_in_place(&cluster, 1, &copy);
     (1..3).for_each(|node| cluster.start(node).unwrap());
     cluster.wait_until_ready().unwrap();
 

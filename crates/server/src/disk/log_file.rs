@@ -25,6 +25,7 @@ use tidewater_ledger::LogKey;
 
 use super::files::sync_dir;
 use super::fingerprint::Fingerprint;
+use super::stamp;
 
 /// Holds the entry of an epoch with a thousand batches. What a write does not fill is not written.
 pub(super) const SLOT_BYTES: u64 = 256 << 10;
@@ -50,6 +51,7 @@ struct Slot {
 /// What a file holds, and what must be done to it before it is appended to.
 pub(super) struct Scan {
     pub(super) contents: Contents,
+    stamp: Option<Bytes>,
     end: u64,
     older_slot: u64,
     /// The records that were taken from their copies, each with its place.
@@ -80,7 +82,8 @@ impl Scan {
         if end < durable {
             return Err(invalid(format!("it is sound for {end} of its {durable} bytes")));
         }
-        Ok(Scan { contents, end, older_slot, repairs })
+        let stamp = contents.remove(&LogKey(stamp::KEY));
+        Ok(Scan { contents, stamp, end, older_slot, repairs })
     }
 }
 
@@ -94,6 +97,8 @@ pub(super) struct LogFile {
     /// Present until the first write, and after one that failed, when rubbish may follow `end`. The
     /// work is left for the next write, since the disk may be full now.
     repairs: Option<Vec<(u64, Changes)>>,
+    /// What is to go with the next write, because the file was found without its own [stamp].
+    restamping: Changes,
 }
 
 impl LogFile {
@@ -103,8 +108,9 @@ impl LogFile {
         let write = || {
             let file = File::create(&draft)?;
             let (path, left_as) = (draft.clone(), Fingerprint::of(&draft));
-            let mut log =
-                LogFile { path, file, left_as, end: FIRST_RECORD, older_slot: 0, repairs: None };
+            let restamping = vec![(stamp::KEY, Some(stamp::of(&draft)?))];
+            let (end, older_slot, repairs) = (FIRST_RECORD, 0, None);
+            let mut log = LogFile { path, file, left_as, end, older_slot, repairs, restamping };
             log.append(contents.iter().map(|(key, value)| (key.0, Some(value.clone()))).collect())?;
             // Otherwise the first slot could pass for the whole log once the second had been used and lost.
             log.append(Changes::new())?;
@@ -127,9 +133,10 @@ impl LogFile {
         file.sync_data()?;
         #[cfg(target_os = "linux")]
         rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed).ok();
-        let Scan { contents, end, older_slot, repairs } = Scan::of(&mut file)?;
-        let (path, left_as) = (path.to_owned(), Fingerprint::of(path));
-        Ok((LogFile { path, file, left_as, end, older_slot, repairs: Some(repairs) }, contents))
+        let Scan { mut contents, stamp, end, older_slot, repairs } = Scan::of(&mut file)?;
+        let restamping = stamp::check(path, stamp, &mut contents)?;
+        let (path, left_as, repairs) = (path.to_owned(), Fingerprint::of(path), Some(repairs));
+        Ok((LogFile { path, file, left_as, end, older_slot, repairs, restamping }, contents))
     }
 
     /// The length of its records.
@@ -140,10 +147,13 @@ impl LogFile {
     /// Returns once the write is durable. After a failure it may be there, whole, or not at all.
     pub(super) fn append(&mut self, changes: Changes) -> io::Result<()> {
         self.check_is_intact()?;
+        let changes = self.restamping.iter().cloned().chain(changes).collect();
         let result = self.repair().and_then(|()| self.write(changes));
         self.left_as = self.left_as.after_own_write(Fingerprint::of(&self.path));
         if result.is_err() {
             self.repairs.get_or_insert_default();
+        } else {
+            self.restamping.clear();
         }
         result
     }
@@ -155,7 +165,8 @@ impl LogFile {
         if end < self.end {
             return Err(invalid("its last write cannot be read back"));
         }
-        apply(&mut contents, changes);
+        apply(&mut contents, self.restamping.iter().cloned().chain(changes).collect());
+        contents.remove(&LogKey(stamp::KEY));
         *self = LogFile::create(&self.path, &contents)?;
         Ok(())
     }

@@ -1,6 +1,7 @@
-//! Data folders that no node is running on: the ones that a salvage reads, and the ones that it writes.
+//! Data folders that no node is running on: the ones that a salvage reads, the ones that it writes,
+//! and those that an operator vouches for.
 //!
-//! An old folder may be the last copy of something, so **nothing here writes to one.** A node's own
+//! An old folder may be the last copy of something, so **a salvage never writes to one.** A node's own
 //! way of opening a folder would: it quarantines a damaged log, and deletes segments that it has no
 //! use for.
 
@@ -18,8 +19,29 @@ use super::files::{FRAGMENTS, LOG, LOG_FILE, names_in};
 use super::folder::{Folder, Owner};
 use super::fragments::{Fragments, Tail};
 use super::log::Log;
-use super::log_file::{Scan, is_corruption};
+use super::log_file::{LogFile, Scan, is_corruption};
 use super::segment::{HEADER_BYTES, Segment};
+use super::stamp;
+
+/// Keeps any node from starting on a data folder, until the file is dropped.
+fn lock(path: &Path) -> Result<File> {
+    let lock = File::open(path)?;
+    match lock.try_lock() {
+        Err(TryLockError::WouldBlock) => bail!("a node is using it; stop every node first"),
+        other => other?,
+    }
+    ensure!(path.join(LOG).exists() || path.join(FRAGMENTS).exists(), "it is no data folder");
+    Ok(lock)
+}
+
+/// Has the data folder at `path` count as the one that its node left, though it may be a copy of
+/// that. A copy that is later made of it is a copy again.
+pub fn vouch(path: &Path) -> Result<()> {
+    let _lock = lock(path)?;
+    let (mut log, _) =
+        LogFile::open(&path.join(LOG).join(LOG_FILE)).context("cannot read its log")?;
+    log.append(vec![(LogKey::COPIED.0, None)]).context("cannot write to its log")
+}
 
 /// A surviving folder, locked so that no node starts on it meanwhile.
 pub(crate) struct OldFolder {
@@ -31,12 +53,7 @@ pub(crate) struct OldFolder {
 impl OldFolder {
     /// Also returns its log, which is empty if it is missing or damaged.
     pub(crate) fn open(path: &Path) -> Result<(OldFolder, BTreeMap<LogKey, Bytes>)> {
-        let lock = File::open(path)?;
-        match lock.try_lock() {
-            Err(TryLockError::WouldBlock) => bail!("a node is using it; stop every node first"),
-            other => other?,
-        }
-        ensure!(path.join(LOG).exists() || path.join(FRAGMENTS).exists(), "it is no data folder");
+        let lock = lock(path)?;
         let mut fragments = BTreeMap::<_, Vec<_>>::new();
         for name in names_in(&path.join(FRAGMENTS))? {
             let segment = Segment::at(path.join(FRAGMENTS).join(name));
@@ -95,7 +112,9 @@ impl NewFolder {
     /// Returns once the fragments and this log are durable.
     pub(crate) fn finish(mut self, log: BTreeMap<LogKey, Bytes>) -> Result<()> {
         self.flush()?;
-        let changes = log.into_iter().map(|(key, value)| (key, Some(value))).collect();
+        let changes = log.into_iter().map(|(key, value)| (key, Some(value)));
+        // The folder has yet to be copied to its node, whose first start stamps it.
+        let changes = changes.chain([(LogKey(stamp::KEY), None)]).collect();
         Log::open(self.folder)?.0.write(changes).map_err(|error| anyhow!(error))
     }
 }

@@ -12,6 +12,7 @@ use tidewater_ledger::{Incarnation, MemoryDisk, NodeId};
 use super::*;
 use crate::metrics::Metrics;
 
+mod copies;
 mod log;
 
 struct Opened {

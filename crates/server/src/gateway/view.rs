@@ -28,6 +28,8 @@ pub(crate) struct View {
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) struct Health {
     pub(crate) cluster: Option<ClusterId>,
+    /// The version of the membership that the node has applied.
+    pub(crate) membership: u64,
     pub(crate) folder: Option<Folder>,
     /// Seeds the hashing of keys to workers.
     pub(crate) secret: Option<u64>,
@@ -44,6 +46,7 @@ impl Default for Health {
         let unready = doubt.map(Unready::NotServing);
         Health {
             cluster: None,
+            membership: 0,
             folder: None,
             secret: None,
             doubt,

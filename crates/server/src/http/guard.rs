@@ -22,6 +22,7 @@ const PUBLIC: [&str; 5] = ["/", "/healthz", "/servingz", "/readyz", "/openapi.js
 const WRITES: [&str; 2] =
     ["/v1/inputs/{input}/batches/{producer}/{sequence}", "/v1/epochs/{epoch}/close"];
 const CLUSTER_HEADER: &str = "tidewater-cluster";
+const MEMBERSHIP_HEADER: &str = "tidewater-membership";
 /// Tells a producer that the node is working through input, so that it should not give up.
 const BUSY_HEADER: &str = "tidewater-busy";
 
@@ -38,6 +39,7 @@ pub(super) async fn guard(State(api): State<Arc<Api>>, request: Request, next: N
         connection.note_authorized_request();
     }
     let admitted = authorized.and_then(|()| check_cluster(&api, &method, &head.headers));
+    let admitted = admitted.and_then(|()| check_membership(&api, &head.headers));
     let body = lingering(body, &head.headers);
     let mut response = match admitted {
         Ok(()) => next.run(Request::from_parts(head, body)).await,
@@ -52,6 +54,8 @@ pub(super) async fn guard(State(api): State<Arc<Api>>, request: Request, next: N
     }
     if let Some(cluster) = HeaderValue::try_from(api.cluster()).ok().filter(|it| !it.is_empty()) {
         response.headers_mut().insert(CLUSTER_HEADER, cluster);
+        let membership = api.gateway.view.borrow().health.membership;
+        response.headers_mut().insert(MEMBERSHIP_HEADER, membership.into());
     }
     if (route == "/servingz" || response.status() == StatusCode::TOO_MANY_REQUESTS) && api.is_busy()
     {
@@ -74,6 +78,23 @@ fn check_cluster(api: &Api, method: &Method, headers: &HeaderMap) -> Result<(), 
             "this is cluster {ours}, which knows nothing of what was sent before; start again"
         ))),
     }
+}
+
+/// A node that has gone back to before a change of nodes may take itself for a majority. It cannot
+/// tell that from lagging a moment, so it only sends a client that knows better to another node.
+fn check_membership(api: &Api, headers: &HeaderMap) -> Result<(), Problem> {
+    let Some(heard) = headers.get(MEMBERSHIP_HEADER) else { return Ok(()) };
+    let heard = heard.to_str().ok().and_then(|it| it.parse::<u64>().ok());
+    let heard = heard.ok_or_else(|| Problem::bad_request("Tidewater-Membership is no number"))?;
+    let is_behind = heard > api.gateway.view.borrow().health.membership;
+    // Another cluster's versions mean nothing here.
+    if is_behind && headers.get(CLUSTER_HEADER).is_none_or(|meant| meant == &api.cluster()) {
+        return Err(Problem::unavailable(
+            "this node has yet to hear of a change of nodes that you have heard of; try another \
+             node; if this lasts, its disk may have been restored from before that change",
+        ));
+    }
+    Ok(())
 }
 
 fn authorize(api: &Api, method: &Method, route: &str, headers: &HeaderMap) -> Result<(), Problem> {

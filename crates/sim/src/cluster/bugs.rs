@@ -31,8 +31,11 @@ pub enum Bug {
     UnsavedLoopState,
     /// A cluster is formed whenever the initial nodes are all empty, whatever other nodes hold.
     InitialNodesFormAgain,
-    /// The configuration is not handed out after a change of nodes.
-    OldConfiguration,
+    /// A disk that knows itself for a copy is presumed sound like any other.
+    CopyVotes,
+    /// No bug in the code, but a fault that it cannot survive: a disk goes back without a trace, and
+    /// the configuration with it.
+    TracelessRestore,
     /// An epoch's chain is a hash of that epoch alone.
     ChainForgetsThePast,
     /// Every build has the same name, as when a version is left for the job's author to raise.
@@ -69,6 +72,7 @@ impl Bug {
             Bug::AckBeforeSync => Some(PlantedBug::AckBeforeSync),
             Bug::TooFewFragments => Some(PlantedBug::TooFewFragments),
             Bug::WipedNodeVotes => Some(PlantedBug::WipedNodeVotes),
+            Bug::CopyVotes => Some(PlantedBug::CopyVotes),
             Bug::CommitAfterSweep => Some(PlantedBug::CommitAfterSweep),
             Bug::NoBackoff => Some(PlantedBug::NoBackoff),
             Bug::ElectionDeadline => Some(PlantedBug::ElectionDeadline),
@@ -83,7 +87,7 @@ impl Bug {
             Bug::StaleGeneration
             | Bug::UnsavedLoopState
             | Bug::InitialNodesFormAgain
-            | Bug::OldConfiguration
+            | Bug::TracelessRestore
             | Bug::StopReadingWhenFull
             | Bug::UnnamedBuild => None,
         };

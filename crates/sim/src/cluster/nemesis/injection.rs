@@ -41,6 +41,7 @@ fn break_machine(
         | FaultKind::Wiped
         | FaultKind::RolledBack
         | FaultKind::Rewound
+        | FaultKind::Restored
         | FaultKind::CorruptLog => world.crash(id, until),
         FaultKind::Blackout => {
             let back_at = now + random.up_to(until - now);
@@ -67,6 +68,7 @@ fn break_machine(
         (FaultKind::FailedSync, _) => extend(&mut disk.failing_until, until),
         (FaultKind::Wiped, _) => disk.wipe(random),
         (FaultKind::RolledBack, _) => disk.roll_back(),
+        (FaultKind::Restored, _) => disk.restore_copy(),
         (FaultKind::Rewound, _) => disk.rewind(),
         (FaultKind::DeletedFragments, process) => {
             disk.delete_fragments(random);

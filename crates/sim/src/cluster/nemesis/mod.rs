@@ -70,8 +70,9 @@ impl Nemesis {
 
     pub fn choose_fault(&mut self, world: &mut World) {
         self.choose_later(world);
+        let goes_back = |kind: &_| matches!(kind, FaultKind::RolledBack | FaultKind::Restored);
         for machine in &mut world.machines {
-            if self.random.one_in(3) && self.kinds.contains(&FaultKind::RolledBack) {
+            if self.random.one_in(3) && self.kinds.iter().any(goes_back) {
                 machine.disk.back_up();
             }
         }

@@ -31,6 +31,7 @@ pub enum FaultKind {
     DiskHung,
     FailedSync,
     Wiped,
+    /// The disk goes back in time, with no trace of that on it.
     RolledBack,
     CorruptLog,
     CorruptFragments,
@@ -39,6 +40,9 @@ pub enum FaultKind {
     Rewound,
     /// Fragments are deleted under a running node, which is told only that something has changed.
     DeletedFragments,
+    /// The machine is restored from a backup, with its configuration. Its files are made anew, so it
+    /// can tell that they are copies.
+    Restored,
 }
 
 impl FaultKind {
@@ -91,6 +95,7 @@ impl FaultKind {
             FaultKind::CorruptFragments => "fault corrupt fragments",
             FaultKind::Rewound => "fault rewound disk",
             FaultKind::DeletedFragments => "fault deleted fragments",
+            FaultKind::Restored => "fault restored machine",
         }
     }
 
@@ -101,6 +106,7 @@ impl FaultKind {
             | FaultKind::CorruptLog
             | FaultKind::CorruptFragments
             | FaultKind::Rewound
+            | FaultKind::Restored
             | FaultKind::DeletedFragments => Some(Damage::Evident),
             _ => None,
         }

@@ -99,7 +99,7 @@ pub(in crate::cluster) struct Hardware {
 
 impl Scenario {
     /// The edition with every fault that there is.
-    pub const LATEST_EDITION: u32 = 8;
+    pub const LATEST_EDITION: u32 = 9;
 
     pub(in crate::cluster) const SPARES: u32 = 6;
 
@@ -144,6 +144,8 @@ impl Scenario {
         let mut later = Random::new(seed, "later faults");
         let kinds = FaultKind::LATER.into_iter().filter(|_| edition >= 6 && later.one_in(4));
         scenario.faults.kinds.extend(kinds);
+        let has_restores = edition >= 9 && Random::new(seed, "restores").one_in(3);
+        scenario.faults.kinds.extend(has_restores.then_some(FaultKind::Restored));
         let mut bulk = Random::new(seed, "bulk loads");
         if edition >= 8 && is_small && bulk.one_in(5) {
             scenario.config.checkpoints.every_bytes_per_node = bulk.u64(1..=30);

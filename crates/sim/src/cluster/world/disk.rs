@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewater_cluster::ledger::BlobId;
+use tidewater_cluster::ledger::{BlobId, LogKey};
 use tidewater_cluster::{DiskError, DiskId, DiskRequest, DiskResult, MemoryDisk, Stored};
 
 use crate::cluster::random::Random;
@@ -49,6 +49,10 @@ impl Disk {
 
     pub fn has_log(&self) -> bool {
         !self.image.stores.log.is_empty()
+    }
+
+    pub fn is_copy(&self) -> bool {
+        self.image.stores.log.contains_key(&LogKey::COPIED)
     }
 
     pub fn fragments(&self) -> impl Iterator<Item = BlobId> {
@@ -159,6 +163,11 @@ impl Disk {
     pub fn roll_back(&mut self) {
         self.image = self.backup.clone();
         self.damage = Some(Damage::Hidden);
+    }
+
+    pub fn restore_copy(&mut self) {
+        self.image = Image { stores: self.backup.stores.copied(), ..self.backup.clone() };
+        self.note_damage();
     }
 
     pub fn back_up_early(&mut self) {

@@ -1,0 +1,88 @@
+//! A log knows whether it is the one that its node left.
+
+use super::*;
+
+/// It runs no `cp`, since a child process would hold the other tests' locks for a moment.
+fn back_up(dir: &TempDir, duplicate: impl Fn(&Path, &Path)) -> TempDir {
+    let backup = TempDir::new().unwrap();
+    for file in files(dir.path()) {
+        let to = backup.path().join(file.strip_prefix(dir).unwrap());
+        fs::create_dir_all(to.parent().unwrap()).unwrap();
+        duplicate(&file, &to);
+    }
+    backup
+}
+
+fn copy_of(dir: &TempDir) -> TempDir {
+    back_up(dir, |from, to| _ = fs::copy(from, to).unwrap())
+}
+
+fn is_copy(dir: &TempDir) -> bool {
+    open(dir).stored.log.contains_key(&LogKey::COPIED)
+}
+
+fn write(dir: &TempDir, key: LogKey, value: Option<Vec<u8>>) {
+    open(dir).apply(DiskRequest::WriteLog(vec![(key, value.map(Bytes::from))]));
+}
+
+fn used() -> TempDir {
+    let dir = TempDir::new().unwrap();
+    write(&dir, LogKey(0), Some(vec![1]));
+    dir
+}
+
+/// Has the log's file replaced by a shorter one.
+fn rewrite(dir: &TempDir) {
+    write(dir, LogKey(20), Some(vec![7; 2 << 20]));
+    write(dir, LogKey(20), None);
+    assert!(fs::metadata(dir.path().join("tidewater-log/log")).unwrap().len() < 1 << 20);
+}
+
+#[test]
+fn a_copy_stays_one_through_writes_and_restarts_until_the_ledger_has_caught_up() {
+    let copy = copy_of(&used());
+    assert!(is_copy(&copy) && is_copy(&copy));
+    write(&copy, LogKey(1), Some(vec![2]));
+    assert!(is_copy(&copy));
+    rewrite(&copy);
+    assert!(is_copy(&copy));
+    write(&copy, LogKey::COPIED, None);
+    assert!(!is_copy(&copy) && is_copy(&copy_of(&copy)));
+}
+
+#[test]
+fn a_log_that_is_rewritten_or_renamed_is_no_copy() {
+    let (dir, renamed) = (used(), TempDir::new().unwrap());
+    rewrite(&dir);
+    assert!(!is_copy(&dir) && is_copy(&copy_of(&dir)));
+    fs::rename(dir.path(), renamed.path()).unwrap();
+    assert!(!is_copy(&renamed));
+}
+
+#[test]
+fn a_backup_made_of_hard_links_is_a_copy() {
+    assert!(is_copy(&back_up(&used(), |from, to| fs::hard_link(from, to).unwrap())));
+}
+
+#[test]
+fn an_operator_vouches_for_one_copy_only_and_not_under_a_running_node() {
+    let [fresh, started] = [(); 2].map(|()| copy_of(&used()));
+    write(&started, LogKey(1), Some(vec![2]));
+    for copy in [fresh, started] {
+        let running = open(&copy);
+        assert!(vouch(copy.path()).unwrap_err().to_string().contains("a node is using it"));
+        drop(running);
+        vouch(copy.path()).unwrap();
+        assert!(!is_copy(&copy) && is_copy(&copy_of(&copy)));
+    }
+}
+
+#[test]
+fn a_salvaged_folder_may_be_copied_to_its_node_and_is_stamped_there() {
+    let made = TempDir::new().unwrap();
+    let log = [(LogKey(0), Bytes::from("identity"))].into();
+    NewFolder::create(made.path(), &owner()).unwrap().finish(log).unwrap();
+    let delivered = copy_of(&made);
+    write(&delivered, LogKey(1), Some(vec![2]));
+    assert!(!is_copy(&delivered) && is_copy(&copy_of(&delivered)));
+}
