@@ -10,7 +10,7 @@ use crate::config::Config;
 use crate::driver::{Effect, Task, Work};
 use crate::memory::Memory;
 use crate::placement::fewest_nodes;
-use crate::protocol::{Body, Failure, MemoryStatus, Position, Reply, WrongBuild};
+use crate::protocol::{Body, Content, Failure, MemoryStatus, Position, Reply, WrongBuild};
 use crate::timing::Timings;
 
 /// Who is waiting for the answer to a request made of the ledger.
@@ -133,7 +133,8 @@ impl Context {
             self.loopback.push_back(body);
         } else {
             let urgency = body.urgency();
-            self.effects.push(Effect::Send { to, message: body.into(), urgency });
+            let message = Content::Node(self.ledger.credentials(), body.into()).into();
+            self.effects.push(Effect::Send { to, message, urgency });
         }
     }
 

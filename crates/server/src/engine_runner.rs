@@ -113,8 +113,10 @@ impl Current {
         while self.signals.wait_for_flush(deadline) {
             deadline = self.handle().and_then(|handle| {
                 let flush = handle.engine.flush(started.elapsed());
+                let trailer = handle.trailer();
                 let queue = |(rank, packet)| {
-                    transport.queue(handle.node_of(rank), Lane::Dataflow, packet);
+                    let parts = [packet, trailer.clone()];
+                    transport.queue_parts(handle.node_of(rank), Lane::Dataflow, parts);
                     handle.node_of(rank)
                 };
                 let peers: Vec<NodeId> = flush.packets.into_iter().map(queue).collect();
@@ -138,9 +140,9 @@ impl Inbox for Current {
                 self.signals.events.send(Event::Message(from, borsh::from_slice(&message)?, room));
             }
         } else if let Some(handle) = self.handle()
-            && let Some(rank) = handle.rank_of(from)
+            && let Some((rank, packet)) = handle.accept(from, message)
         {
-            handle.engine.receive(rank, message);
+            handle.engine.receive(rank, packet);
         }
         Ok(())
     }

@@ -21,7 +21,7 @@ use tidewater_ledger::{Grid, Ledger, NodeId};
 
 use super::hop::Hop;
 use crate::driver::Effect;
-use crate::protocol::{Body, Bundle, Envelope, Lane, Message, Wire};
+use crate::protocol::{Bundle, Content, Envelope, Lane, Message, Wire};
 use crate::timing::{LATE_NEIGHBOUR_REMEMBERED, MOST_SLACK, SLACK_PER_LATE_NEIGHBOUR};
 
 /// So many neighbours that were given up on, and then answered, are a sign of overload.
@@ -74,11 +74,11 @@ impl Router {
             match effect {
                 Effect::Send { to, message, urgency } if is_sparse => {
                     match (message.lane(urgency), message.0) {
-                        (lane, Wire::Direct(body)) if !body.tests_a_link() => {
+                        (lane, Wire::Direct(content)) if !content.tests_a_link() => {
                             let mut corners = map.grid().corners(self.us, to);
                             let relay =
                                 corners.clone().find(|&it| map.seems_up(it)).or(corners.next());
-                            self.send(Envelope { from: self.us, to, body }, relay, lane);
+                            self.send(Envelope { from: self.us, to, content }, relay, lane);
                         }
                         (_, wire) => {
                             self.effects.push(Effect::Send { to, message: Message(wire), urgency })
@@ -102,7 +102,12 @@ impl Router {
     }
 
     /// Does a relay's part, and returns the messages that are for this node, with their senders.
-    pub fn receive(&mut self, from: NodeId, bundle: Bundle, now: Duration) -> Vec<(NodeId, Body)> {
+    pub fn receive(
+        &mut self,
+        from: NodeId,
+        bundle: Bundle,
+        now: Duration,
+    ) -> Vec<(NodeId, Content)> {
         let lane = bundle.lane;
         if self.hop(from).was_only_late(&bundle) {
             self.late_neighbours.insert(from, now + LATE_NEIGHBOUR_REMEMBERED);
@@ -111,8 +116,10 @@ impl Router {
         for envelope in self.hop(from).receive(bundle, now) {
             match (envelope.from == self.us, envelope.to == self.us) {
                 (true, true) => {}
-                (false, true) => ours.push((envelope.from, envelope.body)),
+                (false, true) => ours.push((envelope.from, envelope.content)),
                 (true, false) => self.send(envelope, None, lane),
+                // The receiver takes a relay's word for who sent it.
+                (false, false) if envelope.from != from => {}
                 (false, false) if self.hop(envelope.to).may_take() => {
                     self.hop(envelope.to).queue(envelope, lane);
                 }
@@ -137,10 +144,10 @@ impl Router {
         match relay.filter(|&relay| self.hop(relay).may_take()) {
             Some(relay) => self.hop(relay).queue(envelope, lane),
             None => {
-                let Envelope { to, body, .. } = envelope;
+                let Envelope { to, content, .. } = envelope;
                 self.effects.push(Effect::Send {
                     to,
-                    message: body.into(),
+                    message: content.into(),
                     urgency: lane.urgency(),
                 });
             }

@@ -3,9 +3,9 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use tidewater_ledger::Urgency;
-use tidewater_progress::Epoch;
 
 use super::*;
+use crate::protocol::Body;
 
 const STEP: Duration = Duration::from_millis(1);
 
@@ -56,7 +56,7 @@ impl Network {
     }
 
     fn send(&mut self, from: u32, to: u32, urgency: Urgency) {
-        let message = Body::Wanted(Epoch(0)).into();
+        let message = Content::Node(Default::default(), Body::BypassRelay.into()).into();
         self.unsent[from as usize].push(Effect::Send { to: NodeId(to), message, urgency });
     }
 
@@ -85,7 +85,7 @@ impl Network {
         self.packets.push((from.0, to.0));
         let messages = match message.0 {
             _ if self.cut.contains(&(from.0, to.0)) => Vec::new(),
-            Wire::Direct(body) => vec![(from, body)],
+            Wire::Direct(content) => vec![(from, content)],
             Wire::Bundle(bundle) => self.overlays[to.index()].receive(from, bundle, self.now),
         };
         self.delivered.extend(messages.iter().map(|(sender, _)| (sender.0, to.0)));

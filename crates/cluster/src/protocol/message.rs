@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use tidewater_ledger::{self as ledger, NodeId, Urgency};
+use tidewater_ledger::{self as ledger, Credentials, NodeId, Urgency};
 use tidewater_progress::{Epoch, Generation};
 
 use super::{Announcement, Answer, Heartbeat, HeartbeatReply, Lane, Question};
@@ -11,6 +11,7 @@ use super::{Announcement, Answer, Heartbeat, HeartbeatReply, Lane, Question};
 const CONTROL_BYTES: usize = 64 << 10;
 /// An answer of this size or more yields to the dataflow.
 const BULK_BYTES: usize = 256 << 10;
+const CREDENTIALS_BYTES: usize = 42;
 
 /// A message from one node to another.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -18,13 +19,19 @@ pub struct Message(pub(crate) Wire);
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Wire {
-    Direct(Body),
+    Direct(Content),
     Bundle(Bundle),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub(crate) enum Body {
+pub(crate) enum Content {
+    /// This has its sender's credentials within it.
     Ledger(ledger::Message),
+    Node(Credentials, Box<Body>),
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Body {
     /// To a relay, and from there or direct to the leader.
     HeartbeatToRelay(Box<Heartbeat>),
     Heartbeats(Vec<(NodeId, Heartbeat)>),
@@ -67,7 +74,7 @@ pub(crate) struct Completed {
 pub(crate) struct Envelope {
     pub from: NodeId,
     pub to: NodeId,
-    pub body: Body,
+    pub content: Content,
 }
 
 /// What one neighbour sends another.
@@ -85,7 +92,7 @@ impl Message {
     /// About how many bytes it takes, without encoding it.
     pub fn size(&self) -> usize {
         match &self.0 {
-            Wire::Direct(body) => body.size(),
+            Wire::Direct(content) => content.size(),
             Wire::Bundle(bundle) => bundle.size(),
         }
     }
@@ -123,13 +130,13 @@ impl Message {
     }
 
     fn for_ledger(&self) -> Option<&ledger::Message> {
-        if let Wire::Direct(Body::Ledger(message)) = &self.0 { Some(message) } else { None }
+        if let Wire::Direct(Content::Ledger(message)) = &self.0 { Some(message) } else { None }
     }
 }
 
 impl Envelope {
     pub fn size(&self) -> usize {
-        9 + self.body.size()
+        9 + self.content.size()
     }
 }
 
@@ -139,21 +146,29 @@ impl Bundle {
     }
 }
 
-impl From<Body> for Message {
-    fn from(body: Body) -> Message {
-        Message(Wire::Direct(body))
+impl From<Content> for Message {
+    fn from(content: Content) -> Message {
+        Message(Wire::Direct(content))
+    }
+}
+
+impl Content {
+    /// Whether it would be pointless to relay it.
+    pub(crate) fn tests_a_link(&self) -> bool {
+        matches!(self, Content::Node(_, body) if matches!(**body, Body::Ping { .. } | Body::Pong { .. }))
+    }
+
+    fn size(&self) -> usize {
+        match self {
+            Content::Ledger(message) => message.size(),
+            Content::Node(_, body) => CREDENTIALS_BYTES + body.size(),
+        }
     }
 }
 
 impl Body {
-    /// Whether it would be pointless to relay it.
-    pub(crate) fn tests_a_link(&self) -> bool {
-        matches!(self, Body::Ping { .. } | Body::Pong { .. })
-    }
-
     pub(crate) fn size(&self) -> usize {
         match self {
-            Body::Ledger(message) => message.size(),
             Body::Ping { .. } | Body::Pong { .. } | Body::BypassRelay | Body::Wanted(_) => 10,
             Body::HeartbeatToRelay(_) | Body::HeartbeatReply { .. } => 80,
             Body::Heartbeats(heartbeats) => 80 * heartbeats.len(),

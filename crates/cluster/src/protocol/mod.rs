@@ -22,7 +22,7 @@ pub use self::heartbeat::Blocker;
 pub(crate) use self::heartbeat::{Heartbeat, HeartbeatReply, MemberStatus, PollAnswer, Position};
 pub use self::lane::Lane;
 pub use self::message::Message;
-pub(crate) use self::message::{Body, Bundle, Completed, Envelope, Wire};
+pub(crate) use self::message::{Body, Bundle, Completed, Content, Envelope, Wire};
 pub(crate) use self::question::{Answer, Question, QuestionId};
 pub use self::refusal::{Backpressure, MemoryStatus, Shortage, WrongBuild};
 pub use self::request::{Ask, Failure, Reply};

@@ -8,6 +8,7 @@ mod memory;
 mod saving;
 mod space;
 mod stragglers;
+mod strangers;
 mod world;
 
 use std::time::Duration;

@@ -17,7 +17,8 @@ pub const WORKERS: u32 = 10;
 /// How much of a capped link's queue has left the process, so that urgent messages cannot overtake it.
 const SOCKET_BUFFER: Duration = Duration::from_millis(100);
 
-enum Packet {
+#[derive(Clone, Debug)]
+pub enum Packet {
     Control(Message, Urgency),
     Dataflow(Bytes),
 }
@@ -69,6 +70,8 @@ pub struct World {
     pub generations: BTreeSet<Generation>,
     /// The memory that a process is said to take for each worker that it holds.
     pub worker_bytes: u64,
+    /// While present, it gets every packet that is sent, with its sender and receiver.
+    pub overheard: Option<Vec<(u32, u32, Packet)>>,
     machines: Vec<Machine>,
     /// Packets with their senders and receivers, by when they arrive.
     in_flight: BTreeMap<Duration, Vec<(u32, u32, Packet)>>,
@@ -78,6 +81,8 @@ pub struct World {
     starts: u64,
     /// The digest that each closed epoch must have.
     expected: Vec<u64>,
+    /// Whether it is only there to mislead another, so that its digests do not matter.
+    is_rival: bool,
 }
 
 impl World {
@@ -86,7 +91,30 @@ impl World {
     }
 
     pub fn running(job: Dataflow, nodes: u32, tune: fn(&mut Config)) -> World {
-        let mut world = World {
+        World::switched_off(job, nodes, tune).formed()
+    }
+
+    /// Another cluster of as many nodes, whose job gives other digests.
+    pub fn rival(&self) -> World {
+        let world = World::switched_off(job::counting_by(2), self.initial_nodes, self.tune);
+        World { starts: 1 << 32, is_rival: true, ..world }.formed()
+    }
+
+    /// Another history of this cluster, which copies of these nodes' disks begin by themselves.
+    pub fn fork(&self, nodes: &[u32]) -> World {
+        let world = World::switched_off(job::counting_by(2), self.initial_nodes, self.tune);
+        let mut world = World { starts: 1 << 32, is_rival: true, ..world };
+        for &node in nodes {
+            world.machines[node as usize].disk = self.machines[node as usize].disk.clone();
+            world.start(node);
+        }
+        world
+    }
+
+    fn switched_off(job: Dataflow, nodes: u32, tune: fn(&mut Config)) -> World {
+        World {
+            overheard: None,
+            is_rival: false,
             now: Duration::ZERO,
             cuts: BTreeSet::new(),
             generations: BTreeSet::new(),
@@ -98,7 +126,11 @@ impl World {
             initial_nodes: nodes,
             starts: 0,
             expected: Vec::new(),
-        };
+        }
+    }
+
+    fn formed(self) -> World {
+        let (nodes, mut world) = (self.initial_nodes, self);
         (0..nodes).for_each(|node| world.start(node));
         let folder = |world: &World, node| world.node(node).ledger().folder()?.if_empty();
         world.run_until(|world| (0..nodes).all(|node| folder(world, node).is_some()));
@@ -146,6 +178,11 @@ impl World {
         self.step();
         let others = self.machines.iter_mut().flat_map(|machine| &mut machine.node);
         others.for_each(|other| other.refused(NodeId(node)));
+    }
+
+    /// Hands a packet to a node, as if over a connection from `from`.
+    pub fn deliver(&mut self, from: u32, to: u32, packet: Packet) {
+        self.machines[to as usize].inbox.push_back((NodeId(from), packet));
     }
 
     pub fn limit_disks(&mut self, bytes: usize) {
@@ -267,7 +304,9 @@ impl World {
         self.now += STEP;
         for (from, machine) in (0..).zip(&mut self.machines) {
             machine.measure_memory(self.worker_bytes);
-            for (to, packet) in machine.step(self.now, &self.expected) {
+            let expected = (!self.is_rival).then_some(&self.expected[..]);
+            for (to, packet) in machine.step(self.now, expected) {
+                self.overheard.iter_mut().for_each(|it| it.push((from, to.0, packet.clone())));
                 let at = machine.uplink.as_mut().map_or(self.now, |it| it.send(&packet, self.now));
                 self.in_flight.entry(at).or_default().push((from, to.0, packet));
             }
@@ -293,7 +332,7 @@ impl Machine {
         self.node.iter_mut().for_each(|node| node.set_used_memory(held as u64 * worker_bytes));
     }
 
-    fn step(&mut self, now: Duration, expected: &[u64]) -> Vec<(NodeId, Packet)> {
+    fn step(&mut self, now: Duration, expected: Option<&[u64]>) -> Vec<(NodeId, Packet)> {
         let mut sent = Vec::new();
         let Some(node) = self.node.as_mut().filter(|_| !self.paused) else { return sent };
         let is_turn =
@@ -303,9 +342,9 @@ impl Machine {
             match (packet, &self.handle) {
                 (Packet::Control(message, _), _) => node.receive(from, message, now),
                 (Packet::Dataflow(bytes), Some(handle)) => {
-                    handle.rank_of(from).into_iter().for_each(|rank| {
-                        handle.engine.receive(rank, bytes.clone());
-                    });
+                    if let Some((rank, bytes)) = handle.accept(from, bytes) {
+                        handle.engine.receive(rank, bytes);
+                    }
                 }
                 (Packet::Dataflow(_), None) => {}
             }
@@ -313,7 +352,8 @@ impl Machine {
         if let Some(handle) = &self.handle {
             while is_turn(self.computes_every) && handle.engine.work(&mut Scratch::default()) {}
             for (rank, bytes) in handle.engine.flush(now).packets {
-                sent.push((handle.node_of(rank), Packet::Dataflow(bytes)));
+                let packet = Packet::Dataflow([bytes, handle.trailer()].concat().into());
+                sent.push((handle.node_of(rank), packet));
             }
         }
         let used = || self.disk.fragments.values().map(Bytes::len).sum();
@@ -333,7 +373,8 @@ impl Machine {
                 Effect::Run(task) => node.task_done(task.run(), now),
                 Effect::Answer { ticket, result } => drop(self.answers.insert(ticket, result)),
                 Effect::Announce { announcement: Announcement { epoch, digest, .. }, .. } => {
-                    assert_eq!(digest, expected[epoch.index()], "the digest of epoch {epoch}");
+                    let expected = expected.map_or(digest, |it| it[epoch.index()]);
+                    assert_eq!(digest, expected, "the digest of epoch {epoch}");
                 }
                 Effect::Engine(handle) => self.handle = handle,
                 Effect::Stop(why) if why.contains("removed") => {

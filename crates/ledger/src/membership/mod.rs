@@ -13,12 +13,15 @@
 
 mod applied;
 mod formation;
+mod standing;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 pub(crate) use self::applied::{Applied, MISSED_A_CHANGE};
 pub(crate) use self::formation::Formation;
 pub use self::formation::{Folder, FolderId, FormError};
+pub use self::standing::Credentials;
+pub(crate) use self::standing::Standing;
 use crate::NodeId;
 use crate::node_set::NodeSet;
 
@@ -112,7 +115,8 @@ impl Membership {
         }
     }
 
-    pub(crate) fn has_left(&self, node: NodeId) -> bool {
+    /// Whether it was a node once, and has been removed.
+    pub fn has_left(&self, node: NodeId) -> bool {
         node.0 < self.ids && !self.contains(node)
     }
 

@@ -47,3 +47,10 @@ pub(crate) enum RelayMessage {
     },
     Gathered(Vec<(NodeId, Envelope)>),
 }
+
+impl RelayMessage {
+    /// Whether its envelopes are from others than its sender.
+    pub fn is_second_hand(&self) -> bool {
+        matches!(self, Self::Passed { .. } | Self::Gathered(_))
+    }
+}

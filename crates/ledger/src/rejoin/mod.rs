@@ -458,12 +458,8 @@ impl Rejoin {
         }
     }
 
-    /// Takes a peer's hello. Returns false if that is the end of this node's log.
+    /// Takes the hello of a peer that is believed. Returns false if that is the end of this node's log.
     pub fn hear_hello(&mut self, from: NodeId, hello: &Hello, context: &mut Context) -> bool {
-        let is_ours = hello.cluster.is_some() && hello.cluster == self.cluster();
-        if !is_ours || hello.applied.has_missed(context.state.members().latest_change()) {
-            return true;
-        }
         self.peers_ahead.note(from, hello.log.last.at);
         self.hear_summary(from, hello.log, context)
     }

@@ -135,6 +135,11 @@ impl State {
         self.start_of(node).map(|start| start.incarnation)
     }
 
+    /// The random number that a run of a node drew when it began, unless it has started again since.
+    pub fn nonce_of(&self, run: Member) -> Option<u64> {
+        self.start_of(run.node).filter(|it| it.incarnation == run.incarnation).map(|it| it.nonce)
+    }
+
     /// The latest sealed checkpoint.
     pub fn checkpoint(&self) -> Option<&Checkpoint> {
         self.checkpoints.sealed()

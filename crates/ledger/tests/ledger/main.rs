@@ -18,5 +18,6 @@ mod rot;
 mod salvage;
 mod slow_disks;
 mod slow_links;
+mod strangers;
 mod whole;
 mod world;

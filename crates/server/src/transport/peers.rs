@@ -91,12 +91,13 @@ impl Transport {
         }
     }
 
-    /// Queues a message, so that it can share a packet with others. Call [`Transport::flush`] next.
-    pub(crate) fn queue(&self, to: NodeId, lane: Lane, message: Bytes) {
+    #[cfg(test)]
+    pub(super) fn queue(&self, to: NodeId, lane: Lane, message: Bytes) {
         self.queue_parts(to, lane, [message, Bytes::new()]);
     }
 
-    /// The same for a message that is in two parts.
+    /// Queues a message that is in two parts, so that it can share a packet with others. Call
+    /// [`Transport::flush`] next.
     pub(crate) fn queue_parts(&self, to: NodeId, lane: Lane, message: [Bytes; 2]) {
         let (len, senders) = (message[0].len() + message[1].len(), &self.senders[lane as usize]);
         match self.peers.get(to.0 as usize).is_some_and(|peer| peer.queue(lane, message, senders)) {

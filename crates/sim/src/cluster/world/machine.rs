@@ -194,9 +194,9 @@ impl Process {
             }
             Packet::Dataflow(bytes) => {
                 if let Some(handle) = &self.engine
-                    && let Some(rank) = handle.rank_of(from)
+                    && let Some(accepted) = handle.accept(from, bytes)
                 {
-                    self.unread.push_back((rank, bytes));
+                    self.unread.push_back(accepted);
                     self.read_packets();
                 }
             }
@@ -228,8 +228,9 @@ impl Process {
         }
         let flush = handle.engine.flush(now);
         self.flush_at = flush.again;
-        let address =
-            |(rank, bytes): (Rank, Bytes)| (handle.node_of(rank), Packet::Dataflow(bytes));
+        let address = |(rank, bytes): (Rank, Bytes)| {
+            (handle.node_of(rank), Packet::Dataflow([bytes, handle.trailer()].concat().into()))
+        };
         flush.packets.into_iter().map(address).collect()
     }
 
