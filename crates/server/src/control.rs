@@ -89,6 +89,7 @@ impl Control {
             if self.disk.take_progress() {
                 self.node.disk_progressed(self.now());
             }
+            self.node.set_has_damaged_log(self.disk.has_damaged_log());
             self.step()?;
             inspections.drain(..).for_each(|inspection| self.answer(inspection));
 
@@ -137,13 +138,15 @@ impl Control {
         self.started.elapsed()
     }
 
+    /// Whoever waits for the `reply` is answered by its being dropped, once both looks have ended.
     fn patrol(&self, reply: Option<oneshot::Sender<()>>) {
-        let events = self.events.clone();
+        let (events, reply) = (self.events.clone(), reply.map(Arc::new));
+        reply.iter().for_each(|reply| self.disk.scrub_log(reply.clone()));
         self.disk.patrol(move |is_altered| {
             if is_altered {
                 events.send(Event::DiskAltered);
             }
-            reply.map(|reply| reply.send(()));
+            drop(reply);
         });
     }
 
@@ -306,6 +309,7 @@ impl Control {
             why if why == before.unready => {}
             Some(why @ Unready::Unreadable) => error!(%why, "data may be lost"),
             Some(why @ Unready::Rebuilding) => info!(%why, "not ready"),
+            Some(why @ Unready::DamagedLog) => warn!(%why, "not ready"),
             Some(Unready::NotServing(_)) => {}
             None => info!("ready"),
         }

@@ -9,6 +9,7 @@ mod folder;
 mod fragments;
 mod log;
 mod log_file;
+mod log_scrub;
 mod offline;
 mod quarantine;
 mod segment;
@@ -19,7 +20,7 @@ mod tests;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::mpsc::{self, Receiver, Sender};
+use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
 use std::thread::JoinHandle;
 use std::time::Instant;
 
@@ -35,6 +36,7 @@ use self::folder::Folder;
 pub(crate) use self::folder::Owner;
 use self::fragments::{Fragments, Tail};
 use self::log::Log;
+use self::log_scrub::{ScrubRequest, ScrubbedLog};
 pub use self::offline::vouch;
 pub(crate) use self::offline::{NewFolder, OldFolder};
 use crate::metrics::{SyncTimer, Syncs};
@@ -45,17 +47,19 @@ use crate::threads::{self, ThreadPool};
 const GROUP_BYTES: usize = 4 << 20;
 const READERS: usize = 4;
 const CHECKERS: usize = 2;
+const MAX_SCRUB_REQUESTS: usize = 16;
 
 type OnResult = Arc<dyn Fn(DiskId, DiskResult) + Send + Sync>;
 type LogWrite = (DiskId, Vec<(LogKey, Option<Bytes>)>);
 /// The last field is the room that must be free for the write to begin.
 type FragmentWrite = (DiskId, BlobId, Bytes, u64);
 
-/// Dropping it finishes the writes in hand and unlocks the folder.
+/// Dropping it finishes the writes in hand, checks the log's file, and unlocks the folder.
 pub(crate) struct Disk {
     log: Sender<LogWrite>,
     urgent: Sender<FragmentWrite>,
     bulk: Sender<FragmentWrite>,
+    scrub_requests: SyncSender<ScrubRequest>,
     /// After the senders, whose dropping is what ends these threads.
     _writers: Writers,
     readers: ThreadPool,
@@ -68,6 +72,7 @@ pub(crate) struct Disk {
 struct Writers(Vec<JoinHandle<()>>);
 
 struct Store {
+    log: ScrubbedLog,
     folder: Arc<Folder>,
     fragments: Fragments,
     /// How many quarantined copies the last patrol found.
@@ -106,6 +111,7 @@ impl Disk {
         let stored = Stored { log: entries, fragments: fragments.blobs() };
         let copies = quarantine::count(path);
         let store = Arc::new(Store {
+            log: ScrubbedLog::new(log),
             folder,
             fragments,
             quarantined: copies.into(),
@@ -113,9 +119,13 @@ impl Disk {
         });
 
         let (log_writes, writes) = mpsc::channel();
-        let (report, timer) = (store.report.clone(), syncs.log.clone());
-        let body = move || write_log(log, &writes, &report, &timer);
+        let (shared, timer) = (store.clone(), syncs.log.clone());
+        let body = move || shared.write_log(&writes, &timer);
         let mut writers = vec![threads::spawn("disk-log", Priority::Prompt, body)];
+        let ((scrub_requests, requests), shared) =
+            (mpsc::sync_channel(MAX_SCRUB_REQUESTS), store.clone());
+        let body = move || shared.log.scrub(&requests);
+        writers.push(threads::spawn("disk-log-scrub", Priority::Normal, body));
         let mut fragment_writer = |name, urgency, timer: &SyncTimer| {
             let priority = match urgency {
                 Urgency::Urgent => Priority::Prompt,
@@ -130,6 +140,7 @@ impl Disk {
             log: log_writes,
             urgent: fragment_writer("disk-urgent", Urgency::Urgent, &syncs.urgent),
             bulk: fragment_writer("disk-bulk", Urgency::Bulk, &syncs.bulk),
+            scrub_requests,
             _writers: Writers(writers),
             readers: ThreadPool::spawn("disk-read", READERS, Priority::Prompt),
             checkers: ThreadPool::spawn("disk-check", CHECKERS, Priority::Background),
@@ -173,6 +184,16 @@ impl Disk {
         });
     }
 
+    /// Has the log's file read back, unless it just has been, and drops `when_done` afterwards.
+    pub(crate) fn scrub_log(&self, when_done: impl Send + 'static) {
+        self.scrub_requests.try_send(Box::new(when_done)).ok();
+    }
+
+    /// Whether the log's file has been found damaged, and is yet to be replaced.
+    pub(crate) fn has_damaged_log(&self) -> bool {
+        self.store.log.is_damaged()
+    }
+
     /// Has the next start quarantine the log and the fragments, and rejoin as a lost disk.
     pub(crate) fn disown(&self, reason: &str) -> std::io::Result<()> {
         self.store.folder.disown(reason)
@@ -198,13 +219,13 @@ impl Disk {
     }
 }
 
-fn write_log(mut log: Log, writes: &Receiver<LogWrite>, report: &OnResult, timer: &SyncTimer) {
-    for (id, changes) in writes {
-        report(id, timed(timer, || log.write(changes)).map(|()| None));
-    }
-}
-
 impl Store {
+    fn write_log(&self, writes: &Receiver<LogWrite>, timer: &SyncTimer) {
+        for (id, changes) in writes {
+            (self.report)(id, timed(timer, || self.log.write(changes)).map(|()| None));
+        }
+    }
+
     /// Whatever arrives during one sync shares the next.
     fn write_all(&self, urgency: Urgency, writes: &Receiver<FragmentWrite>, timer: &SyncTimer) {
         let mut tail = Tail::default();

@@ -73,3 +73,9 @@ pub(crate) const MEASURE_MACHINE_EVERY: Duration = Duration::from_millis(500);
 pub(crate) const MEASURE_MEMORY_EVERY: Duration = Duration::from_millis(100);
 /// Saturation is averaged over about this long, so that one epoch's burst does not count.
 pub(crate) const SATURATION_MEMORY: Duration = Duration::from_secs(5);
+/// How often the log's file is read back if no probe asks for that. It is small beside the fragments.
+pub(crate) const LOG_SCRUB_EVERY: Duration = Duration::from_secs(10);
+/// For how long one such reading answers every probe.
+pub(crate) const SHORTEST_LOG_SCRUB_REST: Duration = Duration::from_millis(500);
+/// How far that file's time is put back after each write: more than any file system rounds it by.
+pub(crate) const LOG_BACKDATING: Duration = Duration::from_secs(3);

@@ -59,6 +59,12 @@ pub enum Unready {
          take no other node down meanwhile"
     )]
     Rebuilding,
+    /// Its log is whole only in its memory.
+    #[error(
+        "this node's log is damaged on its disk, and it counts as failed until it has written \
+         that afresh; stop no node meanwhile, and see that the disk has room"
+    )]
+    DamagedLog,
 }
 
 #[derive(Default)]
@@ -66,6 +72,7 @@ pub(crate) struct Readiness {
     /// Until when the lack of a leader is taken for an election.
     electing_until: Duration,
     observed_at: Duration,
+    pub has_damaged_log: bool,
 }
 
 impl Readiness {
@@ -91,6 +98,7 @@ impl Readiness {
         let is_electing = now < self.electing_until;
         match serving {
             _ if ledger.state().unreadable_blobs() > 0 => Err(Unready::Unreadable),
+            _ if self.has_damaged_log => Err(Unready::DamagedLog),
             _ if now > self.observed_at + PAUSE => Err(Unready::NotServing(
                 serving.err().unwrap_or(NotServing::Ledger(Availability::CatchingUp)),
             )),

@@ -70,3 +70,26 @@ fn a_cluster_that_cannot_read_its_data_says_so_and_refuses_input_until_it_can() 
     block_on(client.close(0)).unwrap();
     Auditor::new(&client).check_epoch(&changes);
 }
+
+#[test]
+fn the_only_node_replaces_a_log_that_has_rotted_and_so_outlives_a_kill() {
+    use std::os::unix::fs::{FileExt, MetadataExt};
+    let (mut cluster, client) = cluster::start(1);
+    let path = cluster.data_dir(0).join("tidewater-log/log");
+    let early = fs::metadata(&path).unwrap().len() - 4;
+    let changes = send(&client, 0..20);
+    let log = fs::File::options().write(true).open(&path).unwrap();
+    let before = log.metadata().unwrap();
+    log.write_all_at(b"rot!", early).unwrap();
+    log.set_modified(before.modified().unwrap()).unwrap();
+
+    // If this falls beside one of the node's own writes, it is seen, and mended as the node stops.
+    wait_for("a new file", || {
+        get(&cluster, 0, "/readyz");
+        fs::metadata(&path).unwrap().ino() != before.ino()
+    });
+    cluster.kill(0);
+    cluster.start(0).unwrap();
+    block_on(client.close(0)).unwrap();
+    Auditor::new(&client).check_epoch(&changes);
+}

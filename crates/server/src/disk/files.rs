@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 pub(super) const LOG: &str = "tidewater-log";
@@ -9,12 +10,44 @@ pub(super) const LOG: &str = "tidewater-log";
 pub(super) const LOG_FILE: &str = "log";
 pub(super) const FRAGMENTS: &str = "tidewater-fragments";
 
+/// The unit in which a device is read, and fails.
+pub(super) const BLOCK_BYTES: usize = 4096;
+
 /// Fragments are refused when they would leave less than this free, so that the log has room.
 pub(super) const RESERVE_BYTES: u64 = 128 << 20;
 
 pub(super) fn is_full(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
+
+/// Whether a read failed because the device, or the file system's checksum, has lost those bytes.
+pub(super) fn is_bad_block(error: &io::Error) -> bool {
+    matches!(error.raw_os_error(), Some(libc::EIO | libc::EBADMSG | libc::ENODATA | libc::EILSEQ))
+}
+
+pub(super) fn read(path: &Path, offset: u64, len: usize) -> io::Result<Vec<u8>> {
+    let mut bytes = vec![0; len];
+    File::open(path)?.read_exact_at(&mut bytes, offset).map(|()| bytes)
+}
+
+/// Reads what the device holds, and leaves the page cache as it is, if the file system can.
+#[cfg(target_os = "linux")]
+pub(super) fn read_past_cache(path: &Path, offset: u64, len: usize) -> io::Result<Vec<u8>> {
+    use std::os::unix::fs::OpenOptionsExt;
+    let skip = offset as usize % BLOCK_BYTES;
+    let span = (skip + len).next_multiple_of(BLOCK_BYTES);
+    let mut bytes = vec![0; span + BLOCK_BYTES];
+    let start = bytes.as_ptr().align_offset(BLOCK_BYTES);
+    let file = File::options().read(true).custom_flags(libc::O_DIRECT).open(path);
+    match file.and_then(|it| it.read_at(&mut bytes[start..][..span], offset - skip as u64)) {
+        Ok(count) if count >= skip + len => Ok(bytes[start + skip..][..len].to_vec()),
+        Err(error) if error.kind() != io::ErrorKind::InvalidInput => Err(error),
+        _ => read(path, offset, len),
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+pub(super) use self::read as read_past_cache;
 
 /// Makes the names in a folder durable.
 pub(super) fn sync_dir(path: &Path) -> io::Result<()> {

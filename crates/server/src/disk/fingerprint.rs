@@ -23,13 +23,14 @@ impl Fingerprint {
     /// What to expect from now on, having `found` this after writing. If the file was deleted or
     /// replaced meanwhile, that is still to be noticed.
     pub(super) fn after_own_write(self, found: Fingerprint) -> Fingerprint {
+        if found == Fingerprint::Absent || self.is_replaced_by(found) { self } else { found }
+    }
+
+    /// Whether `found` is of some other file.
+    pub(super) fn is_replaced_by(self, found: Fingerprint) -> bool {
         match (self, found) {
-            (Fingerprint::File { inode, .. }, Fingerprint::File { inode: now, .. })
-                if inode == now =>
-            {
-                found
-            }
-            _ => self,
+            (Fingerprint::File { inode, .. }, Fingerprint::File { inode: now, .. }) => inode != now,
+            (_, found) => found != Fingerprint::Absent,
         }
     }
 }

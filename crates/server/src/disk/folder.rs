@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use tidewater_ledger::NodeId;
 
-use super::files::{FRAGMENTS, LOG, LOG_FILE, sync_dir};
+use super::files::{FRAGMENTS, LOG, LOG_FILE, is_bad_block, sync_dir};
 use super::quarantine;
 use crate::durable;
 
@@ -46,7 +46,7 @@ impl Folder {
         }
         let folder = Folder { path: path.to_owned(), sealed_owner: seal(&owner.describe()), lock };
         let found = match fs::read(path.join("owner")) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+            Err(error) if error.kind() == io::ErrorKind::NotFound || is_bad_block(&error) => None,
             other => unseal(&other.with_context(|| format!("cannot read {shown}/owner"))?),
         };
         match found {

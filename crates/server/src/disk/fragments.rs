@@ -15,7 +15,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tidewater_ledger::BlobId;
 
-use super::files::sync_dir;
+use super::files::{read_past_cache, sync_dir};
 use super::segment::{HEADER_BYTES, Header, Segment};
 use crate::os::PacedWriter;
 
@@ -208,7 +208,7 @@ impl Fragments {
     /// The fragment as a start would find it after a power cut: on the device, behind its header.
     pub(super) fn check(&self, blob: BlobId) -> Option<Bytes> {
         let Place { segment, at, len, version } = self.index.lock().get(&blob)?.clone();
-        let read = segment.read_past_cache(at, HEADER_BYTES + len as usize);
+        let read = read_past_cache(&segment.path, at, HEADER_BYTES + len as usize);
         Segment::release(segment);
         let mut fragment = Bytes::from(read.ok()?);
         let header = Header::decode(&fragment.split_to(HEADER_BYTES), at)?;

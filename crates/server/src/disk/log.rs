@@ -2,8 +2,10 @@
 //!
 //! Writes are appended to [one file](super::log_file). The ledger deletes most of the map at each of
 //! its snapshots, and that write replaces the file.
+//!
+//! The map is also kept in memory, and a new file is always made from that. So damage to the file
+//! costs nothing if it is [found](super::log_scrub) while the node runs.
 
-use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::Path;
@@ -15,7 +17,7 @@ use tidewater_ledger::{DiskError, LogKey};
 
 use super::files::{LOG_FILE, RESERVE_BYTES, is_full, sync_dir};
 use super::folder::Folder;
-use super::log_file::{Contents, LogFile, is_corruption};
+use super::log_file::{Changes, Contents, LogFile, Records, apply, is_corruption};
 
 /// Space held back for the day when something else fills the disk. With it the node goes on
 /// voting, and so learns which fragments it may delete.
@@ -25,8 +27,8 @@ const MARGIN_BYTES: u64 = 1 << 20;
 
 pub(super) struct Log {
     file: LogFile,
-    /// The length of each value that it holds.
-    lengths: HashMap<LogKey, u64>,
+    /// What it should hold. A write that failed is included, since the disk may hold that too.
+    contents: Contents,
     has_ballast: bool,
     /// Last, so that the folder stays locked until the file has closed.
     folder: Arc<Folder>,
@@ -53,9 +55,8 @@ impl Log {
         let (file, contents) = opened.with_context(|| format!("cannot open {}", path.display()))?;
         // A killed process may have replaced the file, and not yet synced its name.
         sync_dir(&folder.log()).and_then(|()| sync_dir(&folder.path))?;
-        let lengths = contents.iter().map(|(&key, value)| (key, value.len() as u64)).collect();
         let has_ballast = folder.path.join("ballast").exists();
-        let mut log = Log { file, lengths, has_ballast, folder };
+        let mut log = Log { file, contents: contents.clone(), has_ballast, folder };
         log.make_room(0);
         Ok((log, contents))
     }
@@ -65,23 +66,23 @@ impl Log {
         if !self.folder.is_claimed() {
             return Err(DiskError::Failed("its folder has been deleted or damaged".into()));
         }
-        let mut bytes = 0;
-        for (key, value) in &changes {
-            bytes += value.as_ref().map_or(0, |value| value.len() as u64);
-            match value {
-                Some(value) => self.lengths.insert(*key, value.len() as u64),
-                None => self.lengths.remove(key),
-            };
-        }
+        let changes: Changes = changes.into_iter().map(|(key, value)| (key.0, value)).collect();
+        let bytes =
+            match self.file.is_damaged {
+                true => self.bytes_held(),
+                false => 0,
+            } + changes.iter().flat_map(|(_, value)| value).map(|it| it.len() as u64).sum::<u64>();
         // Everything is written twice.
         if !self.make_room(2 * bytes) {
             return Err(DiskError::Full);
         }
-        let should_rewrite =
-            changes.iter().any(|(_, value)| value.is_none()) && self.is_worth_rewriting();
-        let changes = changes.into_iter().map(|(LogKey(key), value)| (key, value)).collect();
-        let written =
-            if should_rewrite { self.file.rewrite(changes) } else { self.file.append(changes) };
+        apply(&mut self.contents, changes.clone());
+        let deletes = changes.iter().any(|(_, value)| value.is_none());
+        let written = if self.file.is_damaged || (deletes && self.is_worth_rewriting()) {
+            self.file.check_is_intact().and_then(|()| self.file.rewrite(&self.contents))
+        } else {
+            self.file.append(changes)
+        };
         // Another program can take the room between our looking and our writing.
         written.map_err(|error| {
             if !is_full(&error) {
@@ -93,9 +94,39 @@ impl Log {
         })
     }
 
+    pub(super) fn records(&self) -> Records {
+        self.file.records()
+    }
+
+    /// Whether the file is known to be damaged, and is yet to be replaced.
+    pub(super) fn is_damaged(&self) -> bool {
+        self.file.is_damaged
+    }
+
+    /// Reads the file back, and replaces it if it is damaged. If something else is seen to have
+    /// changed it, the node is to stop at its next write, and so that waits until it `is_stopping`.
+    pub(super) fn mend(&mut self, is_stopping: bool) {
+        let is_altered = self.file.check_is_intact().is_err();
+        self.file.is_damaged = self.file.is_damaged || is_altered || self.records().are_damaged();
+        if self.file.is_damaged
+            && (is_stopping || !is_altered)
+            && self.folder.is_claimed()
+            && self.make_room(2 * self.bytes_held())
+        {
+            match self.file.rewrite(&self.contents) {
+                Ok(()) => tracing::warn!("the log's file was damaged, and has been written afresh"),
+                Err(error) => tracing::error!(%error, "cannot replace the log's damaged file"),
+            }
+        }
+    }
+
+    fn bytes_held(&self) -> u64 {
+        self.contents.values().map(|value| value.len() as u64).sum()
+    }
+
     /// Whether a new file would be much smaller, and there is room for it beside the old one.
     fn is_worth_rewriting(&self) -> bool {
-        let needed = 2 * self.lengths.values().sum::<u64>() + MARGIN_BYTES;
+        let needed = 2 * self.bytes_held() + MARGIN_BYTES;
         needed < self.file.len() && needed + MARGIN_BYTES < self.folder.free_bytes()
     }
 

@@ -15,23 +15,27 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::{self, Read};
+use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tidewater_ledger::LogKey;
 
-use super::files::sync_dir;
+use super::files::{BLOCK_BYTES, is_bad_block, read_past_cache, sync_dir};
 use super::fingerprint::Fingerprint;
 use super::stamp;
+use crate::timings::LOG_BACKDATING;
 
 /// Holds the entry of an epoch with a thousand batches. What a write does not fill is not written.
 pub(super) const SLOT_BYTES: u64 = 256 << 10;
 pub(super) const FIRST_RECORD: u64 = 2 * SLOT_BYTES;
 /// A length and a checksum.
 const FRAME_BYTES: u64 = 12;
+/// How much is read back at a time.
+const READ_BYTES: usize = 1 << 20;
 
 pub(super) type Contents = BTreeMap<LogKey, Bytes>;
 
@@ -56,13 +60,23 @@ pub(super) struct Scan {
     older_slot: u64,
     /// The records that were taken from their copies, each with its place.
     repairs: Vec<(u64, Changes)>,
+    /// Of all the records, as they will be once repaired.
+    checksum: crc32fast::Hasher,
+    has_bad_blocks: bool,
 }
 
 impl Scan {
     /// Reads a file without changing it. `InvalidData` means that it has lost something.
     pub(super) fn of(file: &mut File) -> io::Result<Scan> {
-        let mut bytes = Vec::new();
-        file.read_to_end(&mut bytes)?;
+        Scan::reading(file.metadata()?.len(), |bytes, at| file.read_exact_at(bytes, at))
+    }
+
+    /// The same for a file of `len` bytes. A block that cannot be read is as one that was zeroed.
+    pub(super) fn reading(
+        len: u64,
+        read: impl Fn(&mut [u8], u64) -> io::Result<()>,
+    ) -> io::Result<Scan> {
+        let (bytes, bad_until) = read_around_bad_blocks(len, read)?;
         let slots = [0, SLOT_BYTES].map(|at| unframe::<Slot>(&bytes, at).map(|(slot, _)| slot));
         let [first, second] = slots.each_ref().map(|slot| slot.as_ref().map(|slot| slot.end));
         let durable =
@@ -73,17 +87,83 @@ impl Scan {
             Some((slot.copy.clone().or_else(|| Some(unframe(&bytes, slot.end)?.0))?, slot.end))
         };
         let (mut contents, mut end, mut repairs) = (Contents::new(), FIRST_RECORD, Vec::new());
+        let mut checksum = crc32fast::Hasher::new();
         loop {
-            let repaired = || copy_of(end).inspect(|(copy, _)| repairs.push((end, copy.clone())));
-            let Some((changes, next)) = unframe(&bytes, end).or_else(repaired) else { break };
+            let (changes, next) = if let Some((changes, next)) = unframe(&bytes, end) {
+                checksum.update(&bytes[end as usize..next as usize]);
+                (changes, next)
+            } else if let Some((copy, next)) = copy_of(end) {
+                checksum.update(&frame(&copy, end)?);
+                repairs.push((end, copy.clone()));
+                (copy, next)
+            } else {
+                break;
+            };
             apply(&mut contents, changes);
             end = next;
         }
         if end < durable {
             return Err(invalid(format!("it is sound for {end} of its {durable} bytes")));
         }
+        // No power cut leaves a bad block, so this is not a write that was torn in both its places.
+        if bad_until > end && end < len && slots.iter().any(Option::is_none) {
+            return Err(invalid("neither its end nor the slot for that can be read"));
+        }
         let stamp = contents.remove(&LogKey(stamp::KEY));
-        Ok(Scan { contents, stamp, end, older_slot, repairs })
+        Ok(Scan {
+            contents,
+            stamp,
+            end,
+            older_slot,
+            repairs,
+            checksum,
+            has_bad_blocks: bad_until > 0,
+        })
+    }
+}
+
+/// Also returns where the last block that could not be read ends, or 0.
+fn read_around_bad_blocks(
+    len: u64,
+    read: impl Fn(&mut [u8], u64) -> io::Result<()>,
+) -> io::Result<(Vec<u8>, u64)> {
+    let (mut bytes, mut bad_until) = (vec![0; len as usize], 0);
+    let is_read = |bytes: &mut [u8], at| match read(bytes, at) {
+        Err(error) if is_bad_block(&error) => Ok(false),
+        other => other.map(|()| true),
+    };
+    if !is_read(&mut bytes, 0)? {
+        for (at, block) in (0..).step_by(BLOCK_BYTES).zip(bytes.chunks_mut(BLOCK_BYTES)) {
+            if !is_read(block, at)? {
+                block.fill(0);
+                bad_until = at + block.len() as u64;
+            }
+        }
+    }
+    Ok((bytes, bad_until))
+}
+
+/// What a file's records were at some moment. Appending leaves those as they are, so any thread may
+/// check them at any later time.
+#[derive(Clone)]
+pub(super) struct Records {
+    path: PathBuf,
+    end: u64,
+    checksum: u32,
+}
+
+impl Records {
+    /// Whether the device is seen to hold something else. A lack of descriptors shows nothing.
+    pub(super) fn are_damaged(&self) -> bool {
+        let mut found = crc32fast::Hasher::new();
+        let read = (FIRST_RECORD..self.end).step_by(READ_BYTES).try_for_each(|at| {
+            let len = READ_BYTES.min((self.end - at) as usize);
+            read_past_cache(&self.path, at, len).map(|bytes| found.update(&bytes))
+        });
+        match read {
+            Ok(()) => found.finalize() != self.checksum,
+            Err(error) => is_bad_block(&error) || error.kind() == io::ErrorKind::UnexpectedEof,
+        }
     }
 }
 
@@ -99,6 +179,10 @@ pub(super) struct LogFile {
     repairs: Option<Vec<(u64, Changes)>>,
     /// What is to go with the next write, because the file was found without its own [stamp].
     restamping: Changes,
+    /// Of all the records up to `end`.
+    checksum: crc32fast::Hasher,
+    /// Whether a start may be unable to read it. It must then be replaced, and not appended to.
+    pub(super) is_damaged: bool,
 }
 
 impl LogFile {
@@ -109,8 +193,17 @@ impl LogFile {
             let file = File::create(&draft)?;
             let (path, left_as) = (draft.clone(), Fingerprint::of(&draft));
             let restamping = vec![(stamp::KEY, Some(stamp::of(&draft)?))];
-            let (end, older_slot, repairs) = (FIRST_RECORD, 0, None);
-            let mut log = LogFile { path, file, left_as, end, older_slot, repairs, restamping };
+            let mut log = LogFile {
+                path,
+                file,
+                left_as,
+                end: FIRST_RECORD,
+                older_slot: 0,
+                repairs: None,
+                restamping,
+                checksum: crc32fast::Hasher::new(),
+                is_damaged: false,
+            };
             log.append(contents.iter().map(|(key, value)| (key.0, Some(value.clone()))).collect())?;
             // Otherwise the first slot could pass for the whole log once the second had been used and lost.
             log.append(Changes::new())?;
@@ -133,10 +226,31 @@ impl LogFile {
         file.sync_data()?;
         #[cfg(target_os = "linux")]
         rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed).ok();
-        let Scan { mut contents, stamp, end, older_slot, repairs } = Scan::of(&mut file)?;
+        let Scan {
+            mut contents,
+            stamp,
+            end,
+            older_slot,
+            repairs,
+            checksum,
+            has_bad_blocks: is_damaged,
+        } = Scan::of(&mut file)?;
         let restamping = stamp::check(path, stamp, &mut contents)?;
         let (path, left_as, repairs) = (path.to_owned(), Fingerprint::of(path), Some(repairs));
-        Ok((LogFile { path, file, left_as, end, older_slot, repairs, restamping }, contents))
+        Ok((
+            LogFile {
+                path,
+                file,
+                left_as,
+                end,
+                older_slot,
+                repairs,
+                restamping,
+                checksum,
+                is_damaged,
+            },
+            contents,
+        ))
     }
 
     /// The length of its records.
@@ -144,39 +258,54 @@ impl LogFile {
         self.end - FIRST_RECORD
     }
 
+    pub(super) fn records(&self) -> Records {
+        let checksum = self.checksum.clone().finalize();
+        Records { path: self.path.clone(), end: self.end, checksum }
+    }
+
     /// Returns once the write is durable. After a failure it may be there, whole, or not at all.
     pub(super) fn append(&mut self, changes: Changes) -> io::Result<()> {
         self.check_is_intact()?;
         let changes = self.restamping.iter().cloned().chain(changes).collect();
         let result = self.repair().and_then(|()| self.write(changes));
-        self.left_as = self.left_as.after_own_write(Fingerprint::of(&self.path));
-        if result.is_err() {
+        if result.as_ref().is_err_and(|error| !is_corruption(error)) {
+            self.note_own_write();
             self.repairs.get_or_insert_default();
-        } else {
+        } else if result.is_ok() {
             self.restamping.clear();
         }
         result
     }
 
-    /// Makes the write by replacing the file with one that holds only what is then left.
-    pub(super) fn rewrite(&mut self, changes: Changes) -> io::Result<()> {
-        self.check_is_intact()?;
-        let Scan { mut contents, end, .. } = Scan::of(&mut File::open(&self.path)?)?;
-        if end < self.end {
-            return Err(invalid("its last write cannot be read back"));
+    /// Replaces the file with one that holds just `contents`. The old one is not read.
+    pub(super) fn rewrite(&mut self, contents: &Contents) -> io::Result<()> {
+        if self.left_as.is_replaced_by(Fingerprint::of(&self.path)) {
+            return Err(invalid("something else has replaced its file"));
         }
-        apply(&mut contents, self.restamping.iter().cloned().chain(changes).collect());
-        contents.remove(&LogKey(stamp::KEY));
-        *self = LogFile::create(&self.path, &contents)?;
+        *self = LogFile::create(&self.path, contents)?;
         Ok(())
     }
 
     /// Writes to a file that has been deleted would succeed, and be gone at the next start.
-    fn check_is_intact(&self) -> io::Result<()> {
+    pub(super) fn check_is_intact(&self) -> io::Result<()> {
         match Fingerprint::of(&self.path) == self.left_as {
             true => Ok(()),
             false => Err(invalid("something else has changed or replaced its file")),
         }
+    }
+
+    /// The file's time is put back, or a write by something else within the same tick of the kernel's
+    /// clock would leave it as it is. If that fails, the scrub still finds such a write.
+    fn note_own_write(&mut self) {
+        self.file.set_modified(SystemTime::now() - LOG_BACKDATING).ok();
+        self.left_as = self.left_as.after_own_write(Fingerprint::of(&self.path));
+    }
+
+    /// A busy node is nearly always in a sync, so a change during one must not pass for its own.
+    fn sync(&mut self) -> io::Result<()> {
+        self.note_own_write();
+        self.file.sync_data()?;
+        self.check_is_intact()
     }
 
     /// Has a sync of its own, because the next write may take the slot that a repair comes from.
@@ -186,7 +315,7 @@ impl LogFile {
             self.file.write_all_at(&frame(changes, *at)?, *at)?;
         }
         self.file.set_len(self.end)?;
-        self.file.sync_data()?;
+        self.sync()?;
         self.repairs = None;
         Ok(())
     }
@@ -195,21 +324,25 @@ impl LogFile {
         let (start, record) = (self.end, frame(&changes, self.end)?);
         let mut end = start + record.len() as u64;
         self.file.write_all_at(&record, start)?;
+        let mut checksum = self.checksum.clone();
+        checksum.update(&record);
         let mut slot = Slot { start, end, copy: Some(changes) };
         if FRAME_BYTES + borsh::object_length(&slot)? as u64 > SLOT_BYTES {
-            let changes = slot.copy.take().expect("it was set above");
-            self.file.write_all_at(&frame(&changes, end)?, end)?;
-            self.file.sync_data()?;
+            let copy = frame(&slot.copy.take().expect("it was set above"), end)?;
+            self.file.write_all_at(&copy, end)?;
+            self.sync()?;
+            checksum.update(&copy);
             end += record.len() as u64;
         }
         self.file.write_all_at(&frame(&slot, self.older_slot)?, self.older_slot)?;
-        self.file.sync_data()?;
+        self.sync()?;
+        self.checksum = checksum;
         (self.end, self.older_slot) = (end, SLOT_BYTES - self.older_slot);
         Ok(())
     }
 }
 
-fn apply(contents: &mut Contents, changes: Changes) {
+pub(super) fn apply(contents: &mut Contents, changes: Changes) {
     for (key, value) in changes {
         match value {
             Some(value) => contents.insert(LogKey(key), value),

@@ -14,6 +14,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 
+use super::files;
 use super::fingerprint::Fingerprint;
 
 pub(super) const HEADER_BYTES: usize = 48;
@@ -104,8 +105,7 @@ impl Segment {
     }
 
     pub(super) fn read(&self, offset: u64, len: usize) -> io::Result<Vec<u8>> {
-        let mut bytes = vec![0; len];
-        File::open(&self.path)?.read_exact_at(&mut bytes, offset).map(|()| bytes)
+        files::read(&self.path, offset, len)
     }
 
     /// Only a hint, so a failure does not matter.
@@ -114,28 +114,6 @@ impl Segment {
         if let Ok(file) = File::open(&self.path) {
             rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed).ok();
         }
-    }
-
-    /// Reads what the device holds, and leaves the page cache as it is, if the file system can.
-    #[cfg(target_os = "linux")]
-    pub(super) fn read_past_cache(&self, offset: u64, len: usize) -> io::Result<Vec<u8>> {
-        use std::os::unix::fs::OpenOptionsExt;
-        const BLOCK: usize = 4096;
-        let skip = offset as usize % BLOCK;
-        let span = (skip + len).next_multiple_of(BLOCK);
-        let mut bytes = vec![0; span + BLOCK];
-        let start = bytes.as_ptr().align_offset(BLOCK);
-        let file = File::options().read(true).custom_flags(libc::O_DIRECT).open(&self.path);
-        match file.and_then(|it| it.read_at(&mut bytes[start..][..span], offset - skip as u64)) {
-            Ok(count) if count >= skip + len => Ok(bytes[start + skip..][..len].to_vec()),
-            Err(error) if error.kind() != io::ErrorKind::InvalidInput => Err(error),
-            _ => self.read(offset, len),
-        }
-    }
-
-    #[cfg(not(target_os = "linux"))]
-    pub(super) fn read_past_cache(&self, offset: u64, len: usize) -> io::Result<Vec<u8>> {
-        self.read(offset, len)
     }
 }
 

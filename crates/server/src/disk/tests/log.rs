@@ -170,3 +170,114 @@ fn a_log_goes_on_through_the_replacing_of_its_file_and_stays_small() {
     let found = open(&dir).stored.log;
     assert!(found.keys().map(|key| key.0).eq([0, 1, 39]) && found[&LogKey(39)] == noise);
 }
+
+/// Damages the file, and leaves no other sign.
+fn rot(dir: &TempDir, at: u64) {
+    let log = fs::File::options().write(true).open(file(dir)).unwrap();
+    let modified = log.metadata().unwrap().modified().unwrap();
+    log.write_all_at(&[0xff; 4], at).unwrap();
+    log.set_modified(modified).unwrap();
+}
+
+/// A running node's log of four writes, the first of which has no copy on the disk and has rotted.
+fn rotten(dir: &TempDir) -> Opened {
+    let real = open(dir);
+    let first = len(dir);
+    (0..4).for_each(|key| _ = real.apply(entry(key)));
+    rot(dir, first);
+    real
+}
+
+/// What a start would find if the node were killed now.
+fn found_now(dir: &TempDir) -> Option<usize> {
+    found_in(&fs::read(file(dir)).unwrap())
+}
+
+#[test]
+fn a_log_that_has_rotted_is_replaced_from_memory_at_a_snapshot() {
+    let dir = TempDir::new().unwrap();
+    let real = rotten(&dir);
+    (0..4).for_each(|_| _ = real.apply(large_entry(9)));
+    real.apply(DiskRequest::WriteLog(vec![(LogKey(9), None)]));
+    assert_eq!(found_now(&dir), Some(4));
+}
+
+#[test]
+fn a_log_that_has_rotted_is_mended_when_it_is_scrubbed() {
+    let dir = TempDir::new().unwrap();
+    let real = rotten(&dir);
+    let (done, wait) = mpsc::channel::<()>();
+    real.disk.scrub_log(done);
+    wait.recv().unwrap_err();
+    assert_eq!((found_now(&dir), real.disk.has_damaged_log()), (Some(4), false));
+    real.apply(entry(4));
+    assert_eq!(found_now(&dir), Some(5));
+}
+
+#[test]
+fn a_log_that_has_rotted_is_mended_when_its_node_stops() {
+    let dir = TempDir::new().unwrap();
+    drop(rotten(&dir));
+    assert_eq!(open(&dir).stored.log.len(), 4);
+}
+
+#[test]
+fn a_sound_log_is_not_replaced_by_its_scrub() {
+    use std::os::unix::fs::MetadataExt;
+    let dir = TempDir::new().unwrap();
+    drop(open(&dir));
+    let first = fs::File::open(file(&dir)).unwrap();
+    (0..2).for_each(|_| _ = four_writes(&dir, large_entry(3)));
+    assert_eq!(fs::metadata(file(&dir)).unwrap().ino(), first.metadata().unwrap().ino());
+}
+
+#[test]
+fn a_write_by_something_else_at_any_moment_costs_a_busy_log_nothing() {
+    for _ in 0..10 {
+        let dir = TempDir::new().unwrap();
+        let real = open(&dir);
+        let first = len(&dir);
+        (0..20).for_each(|key| real.disk.submit(DiskId(0), entry(key)));
+        let mut results = real.results.iter().take(20);
+        assert!(results.by_ref().take(4).all(|result| result.is_ok()));
+        overwrite(&file(&dir), first, &[0xff; 4]);
+        let done = 4 + results.filter(Result::is_ok).count();
+        drop(real);
+        assert!(open(&dir).stored.log.len() >= done);
+    }
+}
+
+#[test]
+fn a_file_that_was_put_in_the_place_of_a_running_log_is_left_alone() {
+    let dir = TempDir::new().unwrap();
+    let real = open(&dir);
+    fs::write(dir.path().join("other"), "somebody's").unwrap();
+    fs::rename(dir.path().join("other"), file(&dir)).unwrap();
+    drop(real);
+    assert_eq!(fs::read(file(&dir)).unwrap(), b"somebody's");
+}
+
+#[test]
+fn a_block_that_cannot_be_read_is_damage_like_any_other() {
+    let dir = TempDir::new().unwrap();
+    let real = open(&dir);
+    let long_entry = |key| DiskRequest::WriteLog(vec![(LogKey(key), Some(vec![7; 9000].into()))]);
+    (0..4).for_each(|key| _ = real.apply(long_entry(key)));
+    let sound = fs::read(file(&dir)).unwrap();
+    let found_without = |bad: &[u64]| {
+        let scan = log_file::Scan::reading(len(&dir), |bytes, at| {
+            if bad.iter().any(|place| (at..at + bytes.len() as u64).contains(place)) {
+                return Err(std::io::Error::from_raw_os_error(libc::EIO));
+            }
+            bytes.copy_from_slice(&sound[at as usize..][..bytes.len()]);
+            Ok(())
+        });
+        let scan = scan.inspect_err(|error| assert!(log_file::is_corruption(error), "{error}"));
+        scan.ok().map(|scan| scan.contents.len())
+    };
+    let last = len(&dir) - 1;
+    assert_eq!(found_without(&[FIRST_RECORD]), None);
+    assert_eq!(found_without(&[last]), Some(4));
+    assert_eq!(SLOTS.map(|slot| found_without(&[slot])), [Some(4); 2]);
+    assert_eq!(SLOTS.map(|slot| found_without(&[slot, last])), [Some(4), None]);
+}
