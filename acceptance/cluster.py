@@ -85,6 +85,11 @@ class Cluster:
 
         self._while_stopped(restore)
 
+    def swap_disks(self):
+        """Exchanges each node's folder with what `copy_disks` took."""
+        spare = self.folder / "spare"
+        self._while_stopped(lambda data, copy: (data.rename(spare), copy.rename(data), spare.rename(copy)))
+
     def _while_stopped(self, handle):
         self.stop()
         for node in range(3):

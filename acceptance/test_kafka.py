@@ -103,6 +103,15 @@ def feed_in_rounds(topic, tally, accounts):
         tally.reaches(before + 1)
 
 
+def wait_for_round(topic, start, end):
+    """Waits until a round with these offsets of partition 0 is written down."""
+
+    def written():
+        return [(it["spans"][0]["start"], it["spans"][0]["end"]) for it in topic.read(".progress")]
+
+    eventually(lambda: (start, end) in written())
+
+
 def why_it_stops(connector):
     """The one line with which a connector, whose standard error is a pipe, gives up."""
     said = connector.communicate(timeout=120)[1].splitlines()
@@ -352,13 +361,9 @@ def test_a_restore_that_loses_only_unannounced_batches_stops_the_connector(start
     running = topic.connect(cluster, stderr=subprocess.PIPE, text=True)
     feed_in_rounds(topic, tally, [1])
     cluster.copy_disks()
-
-    def rounds():
-        return [max(span["end"] for span in it.get("spans") or it["offsets"]) for it in topic.read(".progress")]
-
     for account in (2, 3, 4):
         topic.write(star(account, 1), partition=0)
-        eventually(lambda: account in rounds())
+        wait_for_round(topic, start=account - 1, end=account)
     cluster.restore_disks()
     topic.write(star(5, 1), partition=0)
 
@@ -469,5 +474,46 @@ def test_a_round_that_does_not_count_spoils_no_other(start_cluster, topic):
         topic.write([stale], ".progress", partition=0)
         feed_in_rounds(topic, tally, [account])
     # Each record took one round that holds it, and none had to be written again.
-    spans = [(it.get("spans") or it["offsets"])[0] for it in topic.read(".progress")]
+    spans = [it["spans"][0] for it in topic.read(".progress")]
     assert [it["end"] for it in spans if it["start"] > 0 and it["start"] < it["end"]] == [2, 3, 4, 5, 6]
+
+
+def test_a_lagging_copy_cannot_hide_a_restore_by_sending_the_last_batch_again(start_cluster, topic):
+    tally = Tally(cluster := start_cluster())
+    topic.connect(cluster)
+    feed_in_rounds(topic, tally, [1])
+    cluster.copy_disks()
+    topic.write(star(2, 1), partition=0)
+    wait_for_round(topic, start=2, end=2)
+    topic.disconnect()
+
+    # This copy writes down the next round, and is then held up by its reports, which nobody reads.
+    topic.write([*star(3, 1), *[b"malformed"] * 100], partition=0)
+    lagging = topic.connect(cluster, stderr=subprocess.PIPE, text=True, pipesize=4096)
+    wait_for_round(topic, start=2, end=103)
+    ahead = topic.connect(cluster)
+    wait_for_round(topic, start=103, end=103)
+    ahead.kill()
+
+    cluster.restore_disks()
+    assert "restored from a copy" in why_it_stops(lagging)
+    assert "restored from a copy" in refusal(topic, cluster)
+    tally.outlive_ids()
+    assert "restored from a copy" in refusal(topic, cluster)
+
+
+def test_the_connector_goes_on_once_the_latest_disks_are_put_back(start_cluster, topic):
+    tally = Tally(cluster := start_cluster())
+    topic.connect(cluster)
+    feed_in_rounds(topic, tally, [1])
+    cluster.copy_disks()
+    topic.write(star(2, 1), partition=0)
+    wait_for_round(topic, start=2, end=2)
+    topic.disconnect()
+
+    cluster.swap_disks()
+    assert "restored from a copy" in refusal(topic, cluster)
+    cluster.swap_disks()
+    topic.write(star(3, 1))
+    topic.connect(cluster)
+    tally.reaches(3)

@@ -11,7 +11,12 @@ after 300 epochs.
 afterwards because a batch can be on its way during the restore. Odd and even batches have different producer names, so
 that the later one cannot hide the hole once the cluster forgets it.
 
-**Test.** In `acceptance/test_kafka.py`, `test_a_restore_that_loses_only_unannounced_batches_stops_the_connector`.
+That alone failed with two copies running: one that lagged sent the batch before again, and so filled the only place
+where the other looked. So a copy that finds a hole writes it into the progress log, and all of them then ask about
+that.
+
+**Test.** In `acceptance/test_kafka.py`, `test_a_restore_that_loses_only_unannounced_batches_stops_the_connector` and
+`test_a_lagging_copy_cannot_hide_a_restore_by_sending_the_last_batch_again`.
 
 **Cost.** One more commit in the ledger for each round, and a second producer name. One batch may reach the restored
 cluster before the connector stops.

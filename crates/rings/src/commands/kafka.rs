@@ -10,7 +10,7 @@
 //! The rule: skip nothing that is not proven to be applied, and send nothing under a new id that may
 //! have been. Three things must agree for that: the topic ([`source`]), the [`progress`] log and the
 //! cluster ([`batches`]). Any of them can lose data or be replaced, so each is checked against the
-//! others. Where they disagree the connector stops, and since it changes none of them, stops again.
+//! others. Where they disagree the connector stops, and does so again at every start.
 
 mod advice;
 mod batches;

@@ -45,10 +45,20 @@ impl<'a> Batches<'a> {
         self.put(round, round.sequence, None, batch).await
     }
 
-    /// Whether the cluster has applied batch `sequence` of the log that `round` is in. It asks by
-    /// sending that id to an epoch which is never open, so nothing can be applied.
+    /// Whether the cluster has applied batch `sequence` of the log that `round` is in.
     pub async fn is_used(&self, round: &Round, sequence: u64) -> Result<bool> {
-        Ok(self.put(round, sequence, Some(u64::MAX), &encode(&[])?).await? != Verdict::Absent)
+        Ok(self.ask(round, sequence).await? != Verdict::Absent)
+    }
+
+    /// Whether batch `sequence` itself is applied, in a cluster that may have holes and has been sent
+    /// nothing after `round`.
+    pub async fn is_surely_applied(&self, round: &Round, sequence: u64) -> Result<bool> {
+        let is_producers_last = sequence + 2 >= round.next_sequence();
+        Ok(match self.ask(round, sequence).await? {
+            Verdict::Applied | Verdict::OtherRows => true,
+            Verdict::Forgotten => is_producers_last,
+            Verdict::Absent => false,
+        })
     }
 
     /// Those of `sequences` that are not [used](Self::is_used), in their order.
@@ -60,6 +70,11 @@ impl<'a> Batches<'a> {
         let ask = async |it| anyhow::Ok((!self.is_used(round, it).await?).then_some(it));
         let answers = stream::iter(sequences.map(ask)).buffered(QUESTIONS_AT_ONCE);
         answers.try_filter_map(async |it| Ok(it)).try_collect().await
+    }
+
+    /// Sends the id, with no rows, to an epoch that is never open. So nothing can be applied.
+    async fn ask(&self, round: &Round, sequence: u64) -> Result<Verdict> {
+        self.put(round, sequence, Some(u64::MAX), &encode(&[])?).await
     }
 
     async fn put(

@@ -129,7 +129,7 @@ impl<'a> Intake<'a> {
         if round.cluster != self.cluster {
             self.fill_salvaged_cluster(head).await?;
         }
-        ensure!(self.has_batch_before(round).await?, lacks_records());
+        self.rule_out_restore(round).await?;
         let records = self.source.reread(round).await?;
         self.settle(head, records).await
     }
@@ -139,12 +139,10 @@ impl<'a> Intake<'a> {
         let round = &head.round;
         let verdict = self.send(round, records).await?;
         // Asked afterwards, since the cluster may have been restored while the batch was on its way.
-        if !self.has_batch_before(round).await? {
-            self.dispute(head).await?;
-            bail!(lacks_records());
-        }
-        if verdict == Verdict::OtherRows {
-            self.dispute(head).await?;
+        self.rule_out_restore(round).await?;
+        if verdict == Verdict::OtherRows && !round.is_disputed {
+            // Once the cluster has forgotten the id, nothing else would show this.
+            self.progress.propose(&Round { is_disputed: true, ..head.repeat() }).await?;
         }
         ensure!(
             verdict == Verdict::Applied || verdict == Verdict::Forgotten && head.has_no_rival(),
@@ -155,18 +153,29 @@ impl<'a> Intake<'a> {
         Ok(())
     }
 
-    async fn has_batch_before(&self, round: &Round) -> Result<bool> {
-        Ok(round.sequence == 0 || self.batches.is_used(round, round.sequence - 1).await?)
+    /// Fails if the cluster lacks the batch before `round`, or still lacks one that it was seen to.
+    async fn rule_out_restore(&mut self, round: &Round) -> Result<()> {
+        for sequence in round.lacking.into_iter().chain(round.sequence.checked_sub(1)) {
+            if !self.batches.is_surely_applied(round, sequence).await? {
+                self.record_lack(sequence).await?;
+                bail!(
+                    "the cluster lacks records that it has acknowledged, so it was restored from a copy; put its latest disks back, or {START_AFRESH}"
+                );
+            }
+        }
+        Ok(())
     }
 
-    /// Writes down that the id of the head's batch is not to be trusted once the cluster has
-    /// forgotten it.
-    async fn dispute(&mut self, head: &Entry) -> Result<()> {
-        if head.round.is_disputed || !head.round.has_batch() {
-            return Ok(());
+    /// Tells every copy of the connector, however far ahead. This one may just have sent the very
+    /// batch that they ask about, and so have hidden the hole from them.
+    async fn record_lack(&mut self, sequence: u64) -> Result<()> {
+        while let Some(head) = self.progress.head()
+            && head.round.cluster == self.cluster
+            && head.round.lacking.is_none_or(|known| known > sequence)
+        {
+            self.progress.propose(&Round { lacking: Some(sequence), ..head.repeat() }).await?;
         }
-        let again = Round { after: Some(head.link), is_disputed: true, ..head.round.clone() };
-        self.progress.propose(&again).await
+        Ok(())
     }
 
     /// Sends again, oldest first and under their old ids, the batches before `head` that a salvaged
@@ -186,7 +195,7 @@ impl<'a> Intake<'a> {
             round.topic
         );
         let reaches_back = recent.start == 0 || absent.first() != Some(&recent.start);
-        ensure!(reaches_back && !round.is_disputed, cannot_tell);
+        ensure!(reaches_back && !round.is_disputed && round.lacking.is_none(), cannot_tell);
 
         // Only an odd batch shows that the cluster's ids are this log's. Without one, the rows must.
         let is_heir = recent.clone().any(|it| it % 2 == 1 && absent.binary_search(&it).is_err());
@@ -237,10 +246,4 @@ impl<'a> Intake<'a> {
             json!({"partition": partition, "offset": offset, "reason": why, "value": value});
         self.rejected.append(format!("{partition}/{offset}"), report.to_string().into()).await
     }
-}
-
-fn lacks_records() -> String {
-    format!(
-        "the cluster lacks records that it has acknowledged, so it was restored from a copy; put its latest disks back, or {START_AFRESH}"
-    )
 }

@@ -33,8 +33,10 @@ pub struct Round {
     pub sequence: u64,
     /// This log's leader epoch when the last of those was written down.
     pub leader_epoch: i32,
-    /// Whether the cluster has been seen to disagree with the log at this round.
+    /// Whether the cluster has been seen to hold other rows under this round's id.
     pub is_disputed: bool,
+    /// The earliest batch that the cluster has been seen to lack, although it had acknowledged it.
+    pub lacking: Option<u64>,
     /// By partition.
     pub spans: Vec<Span>,
 }
@@ -86,16 +88,22 @@ impl Entry {
         !self.round.is_disputed && self.round.leader_epoch == self.leader_epoch
     }
 
+    /// This round again, to follow itself with some bad news added.
+    pub fn repeat(&self) -> Round {
+        Round { after: Some(self.link), ..self.round.clone() }
+    }
+
     /// The round that follows this one, once this one is known to be applied.
     pub fn successor(&self, cluster: &str, spans: Vec<Span>) -> Round {
         let round = &self.round;
-        let is_anchor = round.has_batch() && !round.is_disputed;
+        let is_anchor = round.has_batch() && !round.is_disputed && round.lacking.is_none();
         Round {
             after: Some(self.link),
             cluster: cluster.to_owned(),
             sequence: round.next_sequence(),
             leader_epoch: if is_anchor { self.leader_epoch } else { round.leader_epoch },
             is_disputed: false,
+            lacking: None,
             spans,
             ..round.clone()
         }

@@ -76,6 +76,7 @@ impl<'a> Source<'a> {
             sequence: 0,
             leader_epoch: 0,
             is_disputed: false,
+            lacking: None,
             spans,
         })
     }
