@@ -81,7 +81,7 @@ def test_clients_use_up_no_names_and_outlive_their_sessions(start_cluster):
     client.send([(1, 2, 1)], batch_id=("lasting", 0))
     for sender in [client] + [cluster.client() for _ in range(5)]:
         sender.send([(1, 2, 1)])
-    # So that it is the cluster that ends the session, however long the closes take.
+    # However long the closes take, it is their number that must be noticed.
     client._sessions["links"].may_have_ended = lambda: False
     for epoch in range(310):
         client.close(epoch)

@@ -7,7 +7,8 @@ print(client.ring(9, epoch))
 """
 
 from ._announcements import Announcement
-from ._client import BatchId, Client, Ring
+from ._client import Client, Receipt, Ring
+from ._doubts import BatchId
 from ._errors import ClusterChanged, Error, HistoryChanged, Refused, Rejected, Unavailable, Unknown
 
 __all__ = [
@@ -17,6 +18,7 @@ __all__ = [
     "ClusterChanged",
     "Error",
     "HistoryChanged",
+    "Receipt",
     "Refused",
     "Rejected",
     "Ring",

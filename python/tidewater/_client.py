@@ -1,24 +1,30 @@
 """The handle to a cluster."""
 
 import csv
+import json
 import os
 import time
 from collections.abc import Iterator, Sequence
-from contextlib import closing
+from contextlib import closing, suppress
 from dataclasses import dataclass
 from typing import Any
 from urllib.parse import quote
 
 from ._announcements import Announcement, History
+from ._doubts import BatchId, Doubt, Doubts, sent_id
 from ._errors import Error, Refused, Rejected, Unavailable, Unknown
 from ._failover import Nodes
-from ._rows import Rows, encode
+from ._rows import Content, Rows, encode
 from ._session import Session
 
-#: A producer's name, and a sequence that it has used for nothing else.
-BatchId = tuple[str, int]
-
 FOREVER = float("inf")
+
+
+class Receipt(int):
+    """The number of the epoch that holds a batch, with that batch's id."""
+
+    #: What to send the same rows under, if the cluster ever has to be salvaged.
+    batch_id: BatchId
 
 
 @dataclass(frozen=True)
@@ -52,6 +58,8 @@ class Client:
         addresses = addresses.split(",") if isinstance(addresses, str) else addresses
         self._nodes = Nodes(addresses, ca, token, stall_timeout, quiet)
         self._history = History(self._nodes)
+        self._quiet = quiet
+        self._doubts = Doubts()
         self._sessions: dict[str, Session] = {}
 
     def send(
@@ -62,55 +70,72 @@ class Client:
         batch_id: BatchId | None = None,
         input: str = "links",
         columns: Sequence[str] = ("from", "to", "delta"),
-    ) -> int:
+    ) -> Receipt:
         """Send one batch until it is acknowledged, and return the epoch that holds it.
 
         `rows` is tuples, dicts, or a pandas, polars or Arrow table. With `epoch`, they join that
         epoch or none. Give a `batch_id` of your own to make it safe to send them again after this
-        program has crashed. Raises `Refused` or `Unknown`.
+        program has crashed. Raises `Refused` or `Unknown`, or `ValueError` if the rows are plainly
+        not those that were first sent under `batch_id`.
         """
         content = encode(rows, columns)
         if batch_id:
-            return self._put(input, batch_id, epoch, content)
+            return self._put(input, batch_id, epoch, self._doubts.recall(input, batch_id, content))
+        session, sent_at = self._session(input), time.monotonic()
         try:
-            return self._put_in_session(input, epoch, content)
-        except Unknown as unknown:
-            cause = unknown.__cause__
-            if not isinstance(cause, Rejected) or cause.code != "gone" or cause.earlier_in_doubt:
-                raise
-        # The session had ended, and the only attempt that can have arrived was turned away. The id
-        # was new, so its rows have not been applied and are safe to send under another.
-        self._sessions.pop(input, None)
-        return self._put_in_session(input, epoch, content)
+            receipt = self._put(input, session.next_batch_id(), epoch, content)
+        except Unknown:
+            # The session may have ended. These rows still cannot be sent under another's id, since
+            # even a single attempt may have arrived twice, and been applied the first time.
+            self._sessions.pop(input, None)
+            raise
+        session.note_acknowledgement(sent_at, receipt)
+        return receipt
 
-    def _put_in_session(self, input: str, epoch: int | None, content: tuple[str, bytes]) -> int:
+    def _session(self, input: str) -> Session:
+        """A session that is far from its end."""
+        if (session := self._sessions.get(input)) and not session.is_fresh():
+            with suppress(Error):
+                until = time.monotonic() + self._quiet
+                status = self._nodes.request("GET", "/v1/status", until=until).json()
+                self._leave_old_sessions(status["open_epoch"])
         session = self._sessions.get(input)
         if session is None or session.may_have_ended():
             try:
                 session = self._sessions[input] = Session(began=self.status()["open_epoch"])
             except Error as error:
                 raise Refused(str(error)) from error
-        joined = self._put(input, session.next_batch_id(), epoch, content)
-        session.note_acknowledgement()
-        return joined
+        return session
 
-    def _put(
-        self, input: str, batch_id: BatchId, epoch: int | None, content: tuple[str, bytes]
-    ) -> int:
+    def _leave_old_sessions(self, epoch: int) -> None:
+        for input, session in self._sessions.copy().items():
+            if session.is_old_in(epoch):
+                self._sessions.pop(input, None)
+
+    def _put(self, input: str, batch_id: BatchId, epoch: int | None, content: Content) -> Receipt:
         producer, sequence = batch_id
         path = f"/v1/inputs/{quote(input, safe='')}/batches/{quote(producer, safe='')}/{sequence}"
+        doubt = self._doubts.begin(input, batch_id, epoch, content)
         try:
-            return int(self._nodes.put(path + _at(epoch), producer, content).json()["epoch"])
+            receipt = _receipt(self._nodes.put(path + _at(epoch), producer, content).data)
         except Error as error:
-            # Only the ledger's word that the epoch closed without it speaks for every attempt.
-            if not error.in_doubt or (isinstance(error, Rejected) and error.code == "epoch-closed"):
+            is_closed = isinstance(error, Rejected) and error.code == "epoch-closed"
+            if is_closed and epoch is not None:
+                is_refused = self._doubts.rule_out_epoch(input, batch_id, epoch)
+            else:
+                is_refused = not error.in_doubt and self._doubts.rule_out_call(input, batch_id)
+            if is_refused:
                 raise Refused(str(error)) from error
-            raise Unknown(error, (producer, sequence)) from error
+            raise Unknown(error, sent_id(input, batch_id, doubt, content)) from error
+        self._doubts.settle(input, batch_id)
+        receipt.batch_id = sent_id(input, batch_id, Doubt(content.has_rows), None)
+        return receipt
 
     def close(self, epoch: int, *, part: tuple[int, int] | None = None) -> None:
         """Fix an epoch's contents. With ``part=(i, k)``, it closes once all `k` have asked."""
         query = f"?part={part[0]}/{part[1]}" if part else ""
         self._nodes.request("POST", f"/v1/epochs/{epoch}/close{query}")
+        self._leave_old_sessions(epoch)
 
     def announcements(
         self, start: int | None = None, *, after: str | None = None
@@ -158,6 +183,13 @@ class Client:
     def get(self, path: str) -> Any:
         """The JSON at any path, such as a look-up of another job's."""
         return self._nodes.request("GET", path).json()
+
+
+def _receipt(acknowledgement: bytes) -> Receipt:
+    try:
+        return Receipt(json.loads(acknowledgement)["epoch"])
+    except (KeyError, TypeError, ValueError) as error:
+        raise Error("cannot read the reply; is this a Tidewater node?") from error
 
 
 def _at(epoch: int | None) -> str:

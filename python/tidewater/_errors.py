@@ -16,8 +16,6 @@ class Rejected(Error):
         self.status = status
         #: The kind of problem, such as ``epoch-closed`` or ``gone``.
         self.code = code
-        #: Whether an attempt before the rejected one may have taken effect.
-        self.earlier_in_doubt = True
 
 
 class Unavailable(Error):
@@ -42,7 +40,7 @@ class HistoryChanged(Error):
 
 
 class Refused(Error):
-    """Nothing that this call sent was applied, or ever will be."""
+    """Nothing that this call sent, or an earlier one left unknown, was applied or ever will be."""
 
     in_doubt = False
 

@@ -23,6 +23,7 @@ from urllib3.connection import HTTPConnection
 from urllib3.exceptions import ConnectTimeoutError, HTTPError
 
 from ._errors import ClusterChanged, Error, Rejected, Unavailable
+from ._rows import Content
 from ._window import Window
 
 CLUSTER_HEADER = "tidewater-cluster"
@@ -87,10 +88,11 @@ class Nodes:
         """Prefer another node from now on."""
         self._preferred = (self._preferred + self._stride) % len(self._urls)
 
-    def put(self, path: str, producer: str, content: tuple[str, bytes]) -> Response:
+    def put(self, path: str, producer: str, content: Content) -> Response:
         """Send a batch, at the rate that the cluster can take."""
         with self._window.join() as slot:
-            response = self.request("PUT", path, Upload(producer, *content, slot))
+            upload = Upload(producer, content.content_type, content.body, slot)
+            response = self.request("PUT", path, upload)
             self._window.acknowledged()
             self._progress_at = time.monotonic()
             return response
@@ -139,13 +141,10 @@ class Nodes:
                     in_doubt |= is_sent and not isinstance(error, ConnectTimeoutError)
                     failure = str(error)
                 else:
-                    earlier_in_doubt = in_doubt
                     in_doubt |= is_sent and problem.get("outcome") != "refused"
                     failure = str(problem.get("detail", response.reason))
                     if not _is_worth_retrying(response):
-                        rejection = Rejected(response.status, problem.get("code", ""), failure)
-                        rejection.earlier_in_doubt = earlier_in_doubt
-                        raise rejection
+                        raise Rejected(response.status, problem.get("code", ""), failure)
                 # If another thread has already moved on, its choice stands.
                 if self._preferred == node:
                     self.move_on()

@@ -4,6 +4,7 @@ import csv
 import io
 import sys
 from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass
 from typing import Any, Protocol
 
 
@@ -16,19 +17,29 @@ class Table(Protocol):
 Rows = Table | Iterable[Sequence[object] | Mapping[str, object]]
 
 
-def encode(rows: Rows, columns: Sequence[str]) -> tuple[str, bytes]:
-    """The content type and body of a batch that holds the named columns."""
+@dataclass(frozen=True)
+class Content:
+    """A batch, as it is sent."""
+
+    content_type: str
+    body: bytes
+    has_rows: bool
+
+
+def encode(rows: Rows, columns: Sequence[str]) -> Content:
+    """A batch that holds the named columns."""
     if hasattr(rows, "__arrow_c_stream__"):
-        return "application/vnd.apache.arrow.stream", _arrow(rows, list(columns))
+        return _arrow(rows, list(columns))
     text = io.StringIO()
     writer = csv.writer(text, lineterminator="\n")
     writer.writerow(columns)
+    header_ends = text.tell()
     for row in rows:
         writer.writerow([row[name] for name in columns] if isinstance(row, Mapping) else row)
-    return "text/csv", text.getvalue().encode()
+    return Content("text/csv", text.getvalue().encode(), text.tell() > header_ends)
 
 
-def _arrow(rows: Any, columns: list[str]) -> bytes:
+def _arrow(rows: Any, columns: list[str]) -> Content:
     try:
         import pyarrow
     except ImportError as missing:
@@ -41,4 +52,4 @@ def _arrow(rows: Any, columns: list[str]) -> bytes:
     body = io.BytesIO()
     with pyarrow.ipc.new_stream(body, table.schema) as writer:
         writer.write_table(table)
-    return body.getvalue()
+    return Content("application/vnd.apache.arrow.stream", body.getvalue(), table.num_rows > 0)

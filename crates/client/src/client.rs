@@ -9,6 +9,7 @@ use serde::de::DeserializeOwned;
 use crate::announcements::Announcements;
 use crate::batch::Batch;
 use crate::call::{Call, Kind};
+use crate::doubts::Doubts;
 use crate::error::{Error, parse};
 use crate::failover::fetch;
 use crate::history::{History, Position};
@@ -20,6 +21,7 @@ use crate::producer::Producer;
 pub struct Client {
     nodes: Nodes,
     history: History,
+    doubts: Doubts,
 }
 
 /// The part of `GET /v1/status` that programs act on. For the rest, use [`Client::get_json`].
@@ -44,13 +46,14 @@ impl Client {
         addresses: impl IntoIterator<Item: AsRef<str>>,
         options: Options,
     ) -> Result<Self, Error> {
-        Ok(Self { nodes: Nodes::new(addresses, options)?, history: History::default() })
+        let nodes = Nodes::new(addresses, options)?;
+        Ok(Self { nodes, history: History::default(), doubts: Doubts::default() })
     }
 
     /// A client that prefers a node `steps` further down the list. Use several to spread a load.
     #[must_use]
     pub fn shifted(&self, steps: usize) -> Self {
-        Self { nodes: self.nodes.shifted(steps), history: self.history.clone() }
+        Self { nodes: self.nodes.shifted(steps), ..self.clone() }
     }
 
     /// The same client, but giving up on a request after `stall_timeout` without progress.
@@ -75,7 +78,7 @@ impl Client {
     /// The cluster keeps each name for good, and rations them after the first million. If you would
     /// have to make one up, use [`Client::session`].
     pub fn producer(&self, input: &str, name: &str) -> Producer {
-        Producer::new(self.nodes.clone(), input, name)
+        Producer::new(self.nodes.clone(), self.doubts.clone(), input, name)
     }
 
     /// A sender of batches to `input` whose name is made up, and costs the cluster nothing once its

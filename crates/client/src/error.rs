@@ -65,7 +65,7 @@ pub enum Error {
 /// A batch that was not acknowledged.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum SendError {
-    /// Nothing that this call sent was applied, or ever will be.
+    /// Nothing that this call sent, or an earlier one left unknown, was applied or ever will be.
     #[error("the batch was refused: {0}")]
     Refused(Error),
     /// The batch may or may not be applied. To find out, send it again with the same sequence.

@@ -21,6 +21,7 @@ mod batch;
 mod budget;
 mod call;
 mod client;
+mod doubts;
 mod error;
 mod failover;
 mod history;

@@ -6,6 +6,7 @@ use serde::Deserialize;
 
 use crate::batch::Batch;
 use crate::call::{Call, Kind};
+use crate::doubts::Doubts;
 use crate::error::{Error, SendError, parse};
 use crate::failover::{Failure, fetch, persist};
 use crate::nodes::Nodes;
@@ -18,6 +19,7 @@ use crate::window::Window;
 #[derive(Clone)]
 pub struct Producer {
     nodes: Nodes,
+    doubts: Doubts,
     window: Arc<Window>,
     path: String,
     input: String,
@@ -30,13 +32,13 @@ struct Acknowledgement {
 }
 
 impl Producer {
-    pub(crate) fn new(nodes: Nodes, input: &str, name: &str) -> Self {
+    pub(crate) fn new(nodes: Nodes, doubts: Doubts, input: &str, name: &str) -> Self {
         let mut url = nodes.any_url();
         let mut segments = url.path_segments_mut().expect("an HTTP address has a path");
         segments.clear().extend(["v1", "inputs", input, "batches", name]);
         drop(segments);
         let (window, path) = (Arc::new(Window::new()), url.path().to_owned());
-        Self { nodes, window, path, input: input.to_owned(), name: name.to_owned() }
+        Self { nodes, doubts, window, path, input: input.to_owned(), name: name.to_owned() }
     }
 
     /// The same producer, but preferring a node `steps` further down the list. Use several to
@@ -68,6 +70,9 @@ impl Producer {
     ///
     /// `sequence` names the batch: give each its own, mostly rising. With an `epoch`, the batch
     /// joins that epoch or none; without, it joins whichever is open.
+    ///
+    /// Once a call's fate is unknown, or it has been dropped, this client's later calls with that
+    /// sequence are unknown too, until the cluster settles it.
     pub async fn send(
         &self,
         sequence: u64,
@@ -76,18 +81,21 @@ impl Producer {
     ) -> Result<u64, SendError> {
         let query = epoch.map_or(String::new(), |epoch| format!("?epoch={epoch}"));
         let kind = Kind::Put { batch, producer: &self.name, slot: &self.window.join() };
-        let call = Call { path: format!("{}/{sequence}{query}", self.path), kind };
-        match persist(&self.nodes, &call).await {
+        let id = format!("{}/{sequence}", self.path);
+        self.doubts.begin(&id, epoch);
+        match persist(&self.nodes, &Call { path: format!("{id}{query}"), kind }).await {
             Ok(reply) => {
-                Ok(parse::<Acknowledgement>(&reply.body).map_err(SendError::Unknown)?.epoch)
+                let Acknowledgement { epoch } = parse(&reply.body).map_err(SendError::Unknown)?;
+                self.doubts.settle(&id);
+                Ok(epoch)
             }
-            // Only the ledger's word that the epoch closed without it speaks for every attempt.
-            Err(Failure { error, harmless })
-                if harmless || error.code() == Some("epoch-closed") =>
-            {
-                Err(SendError::Refused(error))
+            Err(Failure { error, harmless }) => {
+                let is_refused = match epoch.filter(|_| error.code() == Some("epoch-closed")) {
+                    Some(closed) => self.doubts.rule_out_epoch(&id, closed),
+                    None => harmless && self.doubts.rule_out_call(&id),
+                };
+                Err(if is_refused { SendError::Refused(error) } else { SendError::Unknown(error) })
             }
-            Err(Failure { error, .. }) => Err(SendError::Unknown(error)),
         }
     }
 }

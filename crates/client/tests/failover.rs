@@ -90,6 +90,47 @@ async fn an_epoch_that_closed_without_the_batch_settles_every_attempt() {
     assert!(matches!(send_to(nodes).await, Err(SendError::Refused(_))));
 }
 
+/// A client of one node, which gives each batch the next of these replies.
+async fn scripted(replies: &'static [(u16, &str, &str)]) -> Client {
+    let puts = Arc::new(AtomicUsize::new(0));
+    let reply = async move || {
+        let (status, code, outcome) = replies[puts.fetch_add(1, SeqCst)];
+        let body = json!({"code": code, "outcome": outcome, "epoch": 4}).to_string();
+        (StatusCode::from_u16(status).unwrap(), body)
+    };
+    let node = serve(Router::new().route("/servingz", get(async || ())).fallback(reply)).await;
+    Client::new([node]).unwrap()
+}
+
+const FORGOTTEN: (u16, &str, &str) = (410, "gone", "unknown");
+const FORBIDDEN: (u16, &str, &str) = (403, "forbidden", "refused");
+const CLOSED: (u16, &str, &str) = (409, "epoch-closed", "refused");
+
+#[tokio::test]
+async fn a_batch_stays_unknown_over_later_calls_until_the_cluster_settles_it() {
+    let client = scripted(&[FORGOTTEN, FORBIDDEN, FORBIDDEN, CLOSED, FORBIDDEN]).await;
+    for _ in 0..3 {
+        assert!(matches!(send(&client.shifted(1)).await, Err(SendError::Unknown(_))));
+    }
+    for _ in 0..2 {
+        assert!(matches!(send(&client).await, Err(SendError::Refused(_))));
+    }
+}
+
+#[tokio::test]
+async fn a_closed_epoch_does_not_settle_a_call_that_could_join_a_later_one() {
+    let client = scripted(&[FORGOTTEN, CLOSED]).await;
+    client.producer("links", "test").send(0, None, &Batch::csv("")).await.unwrap_err();
+    assert!(matches!(send(&client).await, Err(SendError::Unknown(_))));
+}
+
+#[tokio::test]
+async fn a_call_that_was_dropped_leaves_its_batch_unknown() {
+    let client = patient([paused().await, failing(403, "forbidden", "refused").await]);
+    tokio::time::timeout(Duration::from_millis(100), send(&client)).await.unwrap_err();
+    assert!(matches!(send(&client.shifted(1)).await, Err(SendError::Unknown(_))));
+}
+
 /// A client that leaves a node only if it fails.
 fn patient(nodes: [String; 2]) -> Client {
     let options = Options { quiet: Duration::from_secs(60), ..Options::default() };
