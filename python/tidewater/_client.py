@@ -1,6 +1,7 @@
 """The handle to a cluster."""
 
 import csv
+import io
 import json
 import os
 import time
@@ -174,7 +175,7 @@ class Client:
     def changes(self, epoch: int) -> Iterator[dict[str, str]]:
         """The rows of an announced epoch's feed."""
         feed = self._nodes.request("GET", f"/v1/epochs/{epoch}/changes").data
-        return csv.DictReader(feed.decode().splitlines(keepends=True))
+        return csv.DictReader(io.StringIO(feed.decode(), newline=""))
 
     def status(self) -> dict[str, Any]:
         """The cluster's state, including ``open_epoch`` and ``announced_epoch``."""

@@ -31,7 +31,8 @@ def encode(rows: Rows, columns: Sequence[str]) -> Content:
     if hasattr(rows, "__arrow_c_stream__"):
         return _arrow(rows, list(columns))
     text = io.StringIO()
-    writer = csv.writer(text, lineterminator="\n")
+    # With any other ending of lines, some versions of Python leave a carriage return unquoted.
+    writer = csv.writer(text, lineterminator="\r\n")
     writer.writerow(columns)
     header_ends = text.tell()
     for row in rows:

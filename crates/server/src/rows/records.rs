@@ -83,9 +83,18 @@ impl<'a, F: Fn(usize) -> Value<'a>> Cursor<'a, F> {
         (self.value)(self.taken - 1)
     }
 
+    /// Spaces around a number mean nothing.
+    #[inline]
+    fn take_number(&mut self) -> Value<'a> {
+        match self.take() {
+            Value::Text(text) => Value::Text(text.trim_ascii()),
+            other => other,
+        }
+    }
+
     #[inline]
     fn integer<N: TryFrom<i128>>(&mut self, wanted: &str) -> Result<N, Invalid> {
-        let value = self.take();
+        let value = self.take_number();
         let number = match value {
             Value::Integer(number) => Some(number),
             Value::Text([b'-', digits @ ..]) => whole_number(digits).map(|it| -i128::from(it)),
@@ -106,7 +115,7 @@ impl<'a, F: Fn(usize) -> Value<'a>> Fields for Cursor<'a, F> {
     }
 
     fn f64(&mut self) -> Result<f64, Invalid> {
-        let value = self.take();
+        let value = self.take_number();
         let number = match value {
             Value::Float(number) => Some(number),
             Value::Integer(number) => Some(number as f64),
