@@ -64,7 +64,7 @@ impl Command {
             Self::Standard(standard) => standard.run(job),
             Self::Ring(ring) => block_on(ring.run()),
             Self::Kafka(kafka) => block_on(kafka.run()),
-            Self::Generate(generate) => generate.run(),
+            Self::Generate(generate) => tidewater::unless_reader_left(generate.run()),
             Self::Replay(replay) => block_on(replay.run()),
             Self::Bench(bench) => bench.run(),
             Self::Check(check) => check.run(),

@@ -24,9 +24,22 @@ impl Desk {
         Self { folder: tempfile::tempdir().unwrap(), cluster }
     }
 
-    fn run(&self, words: &str) -> Output {
+    fn command(&self, words: &str) -> Command {
         let words = words.replace("NODES", &self.cluster.addresses().join(","));
-        Command::new(PROGRAM).args(words.split(' ')).current_dir(&self.folder).output().unwrap()
+        let mut command = Command::new(PROGRAM);
+        command.args(words.split(' ')).current_dir(&self.folder);
+        command
+    }
+
+    fn run(&self, words: &str) -> Output {
+        self.command(words).output().unwrap()
+    }
+
+    /// Runs a command into a pipe whose reader has left.
+    fn run_unread(&self, words: &str) -> Output {
+        let (reader, writer) = std::io::pipe().unwrap();
+        drop(reader);
+        self.command(words).stdout(writer).output().unwrap()
     }
 
     fn write(&self, file: &str, contents: impl AsRef<[u8]>) {
@@ -157,10 +170,25 @@ fn check_verifies_what_bench_left_unchecked_and_catches_a_wrong_or_missing_epoch
     let wrong = desk.run("check wrong.jsonl --json");
     assert_fails(&wrong, "epoch 4 is the first that is wrong");
     assert_eq!(counts(&lines(&wrong)), [8, 8, 1]);
+    assert_fails(
+        &desk.run_unread("check wrong.jsonl --json"),
+        "epoch 4 is the first that is wrong",
+    );
 
     desk.write("short.jsonl", text(&record[..4]));
     assert_fails(&desk.run("check short.jsonl"), "stopped early");
     assert_fails(&desk.run("bench --to NODES"), "needs a new one");
+}
+
+#[test]
+fn a_command_whose_reader_has_left_succeeds_only_once_its_work_is_done() {
+    let desk = Desk::new();
+    desk.write("few.csv", "epoch,from,to,delta\n0,1,2,1\n3,2,3,1\n");
+    succeeded(&desk.run_unread("replay few.csv --to NODES"));
+    assert_eq!(succeeded(&desk.run("ring 3 --epoch 3 --to NODES --json"))[0]["size"], 3);
+    for only_prints in ["watch --to NODES", "status --to NODES", &format!("generate {TINY}")] {
+        succeeded(&desk.run_unread(only_prints));
+    }
 }
 
 #[test]

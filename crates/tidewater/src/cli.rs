@@ -13,7 +13,6 @@ mod up;
 mod vouch;
 mod watch;
 
-use std::io;
 use std::process::ExitCode;
 
 use anyhow::Result;
@@ -21,6 +20,7 @@ use clap::Parser;
 
 use crate::Job;
 use crate::blocking::block_on;
+use crate::output::unless_reader_left;
 
 /// The standard commands. To add others, flatten this into an enum of your own:
 ///
@@ -86,8 +86,8 @@ impl Command {
             Command::Resume(resume) => block_on(resume.run()),
             Command::Salvage(salvage) => salvage.run(job),
             Command::Vouch(vouch) => vouch.run(),
-            Command::Status(status) => block_on(status.run()),
-            Command::Watch(watch) => block_on(watch.run()),
+            Command::Status(status) => unless_reader_left(block_on(status.run())),
+            Command::Watch(watch) => unless_reader_left(block_on(watch.run())),
         }
     }
 }
@@ -104,17 +104,9 @@ pub fn main(job: Job) -> ExitCode {
     exit(Cli::parse().command.run(&job))
 }
 
-/// Prints an error on one line. A reader that closed our output, as `head` does, is not one.
+/// Prints an error on one line.
 pub fn exit(result: Result<()>) -> ExitCode {
-    let reader_left = |error: &anyhow::Error| {
-        let mut causes = error.chain().filter_map(|cause| cause.downcast_ref::<io::Error>());
-        causes.any(|cause| cause.kind() == io::ErrorKind::BrokenPipe)
-    };
-    match result {
-        Err(error) if !reader_left(&error) => {
-            eprintln!("error: {error:#}");
-            ExitCode::FAILURE
-        }
-        _ => ExitCode::SUCCESS,
-    }
+    let Err(error) = result else { return ExitCode::SUCCESS };
+    eprintln!("error: {error:#}");
+    ExitCode::FAILURE
 }

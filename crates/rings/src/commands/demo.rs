@@ -1,7 +1,6 @@
 //! `tidewater demo`: the whole job in one process, finding a fraud ring planted among honest traffic.
 
 use std::fmt::{self, Display};
-use std::io::Write;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -101,7 +100,7 @@ impl Demo {
     }
 
     fn say(&self, words: &str) -> Result<()> {
-        if self.json { Ok(()) } else { Ok(writeln!(std::io::stdout(), "{words}")?) }
+        if self.json { Ok(()) } else { record::print(&words, false) }
     }
 }
 

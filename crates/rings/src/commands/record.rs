@@ -50,9 +50,10 @@ pub struct Summary {
     pub load_s: f64,
 }
 
+/// If the reader has left, the command goes on without it, and its exit code still tells the truth.
 pub fn print(line: &(impl Serialize + Display), json: bool) -> Result<()> {
     let text = if json { serde_json::to_string(line)? } else { line.to_string() };
-    Ok(writeln!(std::io::stdout(), "{text}")?)
+    tidewater::unless_reader_left(writeln!(std::io::stdout(), "{text}").map_err(Into::into))
 }
 
 pub fn milliseconds(duration: Duration) -> f64 {

@@ -51,7 +51,10 @@ impl Salvage {
         note.leave()?;
         match self.json {
             true => println!("{}", as_json(&report)),
-            false => self.explain(&report, &config, &mut io::stdout().lock())?,
+            false => {
+                let explained = self.explain(&report, &config, &mut io::stdout().lock());
+                crate::output::unless_reader_left(explained.map_err(Into::into))?
+            }
         }
         Ok(())
     }
