@@ -16,7 +16,7 @@ def send_to_nodes():
     """Sends a batch to two nodes that answer by `status_of(path)`, and counts its uploads."""
     servers, uploads = [], []
 
-    def send(status_of, is_busy=True):
+    def send(status_of, is_busy=True, stall_timeout=STALL_TIMEOUT):
         class Node(BaseHTTPRequestHandler):
             def do_PUT(self):
                 uploads.append(self.rfile.read(int(self.headers["content-length"])))
@@ -34,7 +34,7 @@ def send_to_nodes():
         for server in servers:
             threading.Thread(target=server.serve_forever).start()
         addresses = [f"127.0.0.1:{server.server_port}" for server in servers]
-        client = tidewater.Client(addresses, stall_timeout=STALL_TIMEOUT)
+        client = tidewater.Client(addresses, stall_timeout=stall_timeout)
         assert client.send(LARGE, batch_id=("p", 0)) == 4
         return len(uploads)
 
@@ -55,3 +55,18 @@ def test_refusals_by_a_busy_cluster_are_no_stall_and_cost_one_upload(send_to_nod
 def test_a_cluster_that_is_full_is_given_up_on(send_to_nodes):
     with pytest.raises(tidewater.Refused):
         send_to_nodes(lambda _: 429, is_busy=False)
+
+
+@pytest.mark.timeout(90)
+def test_a_batch_on_a_dead_connection_is_sent_again_though_its_node_is_busy(send_to_nodes):
+    first, test_is_over = threading.Lock(), threading.Event()
+
+    def lose_the_first(_):
+        if first.acquire(blocking=False):
+            test_is_over.wait()
+        return 200
+
+    try:
+        assert send_to_nodes(lose_the_first, stall_timeout=20) == 2
+    finally:
+        test_is_over.set()

@@ -2,6 +2,8 @@
 
 A batch is left with a node for as long as that node says that it is working on input, since a copy
 elsewhere would only add to the load. The stall timeout runs only while nothing makes progress.
+But the input may be all other producers', and this batch's connection dead, so a batch that has had
+no reply for a whole stall timeout is sent again, and then after twice as long each time.
 """
 
 import json
@@ -38,6 +40,10 @@ FIRST_BACKOFF = 0.01
 LONGEST_BACKOFF = 1.0
 #: How long a batch is left with a node that shows no sign of working on it.
 LONGEST_WAIT = 10.0
+#: However short the stall timeout, a batch is left with a busy node for this long.
+LEAST_PATIENCE = 2 * LONGEST_WAIT
+#: The kernel ends a connection that has been dead for half a minute, where it has these options.
+KEEP_ALIVE = {"TCP_KEEPIDLE": 15, "TCP_KEEPINTVL": 5, "TCP_KEEPCNT": 3, "TCP_USER_TIMEOUT": 30_000}
 
 
 @dataclass
@@ -49,6 +55,8 @@ class Upload:
     body: bytes
     #: Its place in the window.
     slot: object
+    #: How long it is left with a node that is busy.
+    patience: float
     #: Attempts on nodes that fell silent. Such a node is waited for again, and not sent a copy.
     unanswered: dict[int, Future[Response]] = field(default_factory=dict)
 
@@ -68,11 +76,15 @@ class Nodes:
             raise ValueError("give the address of at least one node")
         self._urls = [f"{'https' if ca else 'http'}://{address.strip()}" for address in addresses]
         # An upload has no timeout, so only the kernel can end one whose machine has vanished.
-        keep_alive = (socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+        keep_alive = [(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)] + [
+            (socket.IPPROTO_TCP, getattr(socket, name), value)
+            for name, value in KEEP_ALIVE.items()
+            if hasattr(socket, name)
+        ]
         self._pool = urllib3.PoolManager(
             ca_certs=ca and os.fspath(ca),
             maxsize=8,
-            socket_options=[*HTTPConnection.default_socket_options, keep_alive],
+            socket_options=[*HTTPConnection.default_socket_options, *keep_alive],
         )
         self._headers = {"authorization": f"Bearer {token.strip()}"} if token else {}
         self._membership_lock = threading.Lock()
@@ -91,7 +103,8 @@ class Nodes:
     def put(self, path: str, producer: str, content: Content) -> Response:
         """Send a batch, at the rate that the cluster can take."""
         with self._window.join() as slot:
-            upload = Upload(producer, content.content_type, content.body, slot)
+            patience = max(self._stall_timeout, LEAST_PATIENCE)
+            upload = Upload(producer, content.content_type, content.body, slot, patience)
             response = self.request("PUT", path, upload)
             self._window.acknowledged()
             self._progress_at = time.monotonic()
@@ -207,7 +220,10 @@ class Nodes:
                 break
             if BUSY_HEADER in probe.headers:
                 self._progress_at = busy_at = time.monotonic()
-            elif time.monotonic() - busy_at > LONGEST_WAIT:
+            now = time.monotonic()
+            is_overdue = now - began > upload.patience
+            if not reply.done() and (is_overdue or now - busy_at > LONGEST_WAIT):
+                upload.patience *= 2 if is_overdue else 1
                 del upload.unanswered[node]
                 raise HTTPError(f"{self._urls[node]} has lost the batch")
         return upload.unanswered.pop(node).result()

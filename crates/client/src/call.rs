@@ -61,6 +61,10 @@ impl Call<'_> {
         if let Kind::Put { slot, .. } = self.kind { Some(slot) } else { None }
     }
 
+    pub fn is_input(&self) -> bool {
+        matches!(self.kind, Kind::Put { .. } | Kind::Close)
+    }
+
     pub fn is_large_batch(&self) -> bool {
         matches!(self.kind, Kind::Put { batch, .. } if batch.body.len() >= LARGE_BYTES)
     }

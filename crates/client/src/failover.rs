@@ -6,6 +6,10 @@
 //! as well, and the first answer wins. On a cluster that is usually quick, a late batch or close may
 //! also be hedged, out of the [budget](crate::budget).
 //!
+//! But the input that a node is working on may be all other producers', and this call's connection
+//! dead. So input that has had no reply for a whole stall timeout is sent again, on a new connection,
+//! and then after twice as long each time.
+//!
 //! Once two nodes are silent, nearly half may be. Waiting for each in turn would take seconds, so
 //! the next is whichever of several first answers a probe.
 
@@ -22,7 +26,7 @@ use crate::call::{Call, Kind, Miss, Next, has_marked_end, is_json_object};
 use crate::error::Error;
 use crate::nodes::{Nodes, Probed};
 use crate::timings::{
-    FIRST_BACKOFF, LONGEST_BACKOFF, LONGEST_PROBE_PAUSE, LONGEST_WAIT, UNTIMED_WAIT,
+    FIRST_BACKOFF, LEAST_PATIENCE, LONGEST_BACKOFF, LONGEST_PROBE_PAUSE, LONGEST_WAIT, UNTIMED_WAIT,
 };
 
 /// A good answer. Its body has been read, unless the call was a subscription.
@@ -66,10 +70,9 @@ pub(crate) async fn fetch(nodes: &Nodes, call: Call<'_>) -> Result<Bytes, Error>
 /// Makes a call, until it is answered or has made no progress for the stall timeout.
 pub(crate) async fn persist(nodes: &Nodes, call: &Call<'_>) -> Result<Answer, Failure> {
     let failover = Failover { nodes, call, attempts: Mutex::default() };
-    let is_input = matches!(call.kind, Kind::Put { .. } | Kind::Close);
     let progress_at = || {
         let advanced_at = failover.attempts().advanced_at;
-        advanced_at.max(nodes.budget.progress_at().filter(|_| is_input))
+        advanced_at.max(nodes.budget.progress_at().filter(|_| call.is_input()))
     };
     let result = tokio::select! {
         result = failover.try_nodes() => result,
@@ -108,7 +111,10 @@ impl Failover<'_> {
         let mut replies = FuturesUnordered::from_iter([self.attempt(node)]);
         // After a miss, the pause before `node` is tried. Otherwise `node` is being waited for.
         let mut pause = None;
+        let mut patience = self.nodes.stall_timeout.max(LEAST_PATIENCE);
+        let mut last_sent_at = Instant::now();
         loop {
+            let overdue = sleep(patience.saturating_sub(last_sent_at.elapsed()));
             let next = async {
                 let Some(pause) = pause else { return self.successor(node).await };
                 self.wait_for_turn(pause).await;
@@ -130,7 +136,13 @@ impl Failover<'_> {
                     (node, pause) = (next, None);
                     if !self.attempts().waiting_on.contains(&node) {
                         replies.push(self.attempt(node));
+                        last_sent_at = Instant::now();
                     }
+                }
+                () = overdue, if pause.is_none() && self.call.is_input() => {
+                    node = self.nodes.pass_over(node);
+                    replies.push(self.attempt(node));
+                    (last_sent_at, patience) = (Instant::now(), patience.saturating_mul(2));
                 }
             }
         }

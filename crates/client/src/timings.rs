@@ -22,6 +22,9 @@ pub const LONGEST_PROBE_PAUSE: Duration = Duration::from_secs(1);
 pub const UNTIMED_WAIT: Duration = Duration::from_secs(1);
 /// How long a request is left with a node that shows no sign of working on it.
 pub const LONGEST_WAIT: Duration = Duration::from_secs(10);
+/// However short the stall timeout, input is left with a busy node for this long: twice as long as
+/// with an idle one.
+pub const LEAST_PATIENCE: Duration = Duration::from_secs(20);
 /// Added to twice the usual wait before a hedge, so that a very quick cluster's jitter brings none.
 pub const HEDGE_MARGIN: Duration = Duration::from_millis(10);
 /// For this long after a `429`, a producer asks before it uploads a large batch.

@@ -198,6 +198,22 @@ async fn a_batch_that_is_far_later_than_usual_goes_to_a_second_node() {
 }
 
 #[tokio::test]
+async fn a_batch_on_a_dead_connection_is_sent_again_though_its_node_is_busy_for_others() {
+    let puts = Arc::new(AtomicUsize::new(0));
+    let losing_the_first = async move || {
+        if puts.fetch_add(1, SeqCst) == 0 {
+            std::future::pending::<()>().await;
+        }
+        r#"{"epoch": 4}"#
+    };
+    let busy = get(async || [("tidewater-busy", "true")]);
+    let node = serve(Router::new().route("/servingz", busy).fallback(any(losing_the_first))).await;
+    let client = Client::new([node]).unwrap().with_stall_timeout(Duration::from_secs(20));
+    let sent = tokio::time::timeout(Duration::from_secs(90), send(&client)).await;
+    assert_eq!(sent.expect("it is still waiting").unwrap(), 4);
+}
+
+#[tokio::test]
 async fn a_close_does_not_wait_for_a_busy_node() {
     let busy =
         Router::new().route("/servingz", get(async || ())).fallback(std::future::pending::<()>);
