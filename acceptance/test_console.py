@@ -3,6 +3,8 @@
 import re
 import shutil
 import subprocess
+import threading
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 from cluster import PROGRAM, TOOLS
@@ -11,12 +13,16 @@ from playwright.sync_api import expect, sync_playwright
 expect.set_options(timeout=60_000)
 
 
+def launch(playwright, *flags):
+    program = next(filter(None, map(shutil.which, ["chromium", "chromium-browser", "google-chrome"])))
+    return playwright.chromium.launch(executable_path=program, args=flags)
+
+
 @pytest.fixture
 def page():
     """A page that fails the test if a script throws, or anything is fetched from elsewhere."""
-    program = next(filter(None, map(shutil.which, ["chromium", "chromium-browser", "google-chrome"])))
     with sync_playwright() as playwright:
-        browser = playwright.chromium.launch(executable_path=program)
+        browser = launch(playwright)
         page = browser.new_page(viewport={"width": 1240, "height": 900}, ignore_https_errors=True)
         errors, urls = [], []
         page.on("pageerror", lambda error: errors.append(error))
@@ -107,3 +113,38 @@ def test_a_secure_cluster_shows_nothing_without_a_token(start_cluster, page):
     page.get_by_role("button", name="Sign in").click()
     expect(page.locator("#nodes .up")).to_have_count(3)
     expect(page.get_by_label("Token")).to_be_hidden()
+
+
+def test_another_sites_page_can_link_to_it_but_can_neither_read_nor_change(start_cluster):
+    cluster = start_cluster()
+    client, node = cluster.client(), f"http://localhost:{cluster.port}"
+    client.close(client.send([(1, 2, 1)]))
+    client.wait_for(0)
+
+    class Site(BaseHTTPRequestHandler):
+        def do_GET(self):
+            self.send_response(200)
+            self.send_header("content-type", "text/html")
+            self.end_headers()
+            self.wfile.write(f'<a href="{node}/">console</a>'.encode())
+
+    site = ThreadingHTTPServer(("127.0.0.1", 0), Site)
+    threading.Thread(target=site.serve_forever, daemon=True).start()
+    post = "([url, body]) => fetch(url, {method: 'POST', mode: 'no-cors', body}).then(() => 0)"
+    get = "path => fetch(path).then(reply => reply.status)"
+    with site, sync_playwright() as playwright:
+        page = launch(playwright, "--host-resolver-rules=MAP evil* 127.0.0.1").new_page()
+        # As after a rebinding: the page's own name leads to the node.
+        for name in ["evil.example", "evil"]:
+            page.goto(f"http://{name}:{cluster.port}/healthz")
+            assert page.evaluate(get, "/v1/rings/1/members?epoch=0") == 403
+        for name in ["evil.example", "localhost"]:
+            page.goto(f"http://{name}:{site.server_port}/")
+            page.evaluate(post, [f"{node}/v1/epochs/1/close", ""])
+            page.evaluate(post, [f"{node}/v1/nodes", '{"remove": [2]}'])
+        page.get_by_role("link").click()
+        expect(page.locator("#nodes .up")).to_have_count(3)
+        expect(search(page, "2")).to_contain_text("is in ring 1")
+        site.shutdown()
+    status = client.status()
+    assert (status["open_epoch"], len(status["nodes"]), status["resizing"]) == (1, 3, None)

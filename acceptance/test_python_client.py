@@ -165,6 +165,8 @@ def test_credentials_are_needed_and_work(start_cluster):
     cluster = start_cluster(secure=True)
     with pytest.raises(tidewater.Rejected, match="401"):
         cluster.client(token=None).status()
+    with pytest.raises(ValueError, match="only over TLS"):
+        cluster.client(ca=None)
     with pytest.raises(tidewater.Refused, match="403"):
         cluster.client("read").send([(1, 2, 1)])
     cluster.client().close(cluster.client().send([(1, 2, 1)]))

@@ -6,8 +6,12 @@
 
 **Cause.** Any error with a broken pipe among its causes ended any command as a success.
 
-**Fix.** `exit` forgives nothing. A closed pipe is forgiven only around work that does nothing but print (`unless_reader_left`). So `watch`, `status` and `generate` stop, and `check`, `bench`, `replay` and `demo` go on unread to their true verdict.
+**Fix.** `exit` forgives nothing. A closed pipe is forgiven only around work that does nothing but print
+(`unless_reader_left`). So `watch`, `status` and `generate` stop, and `check`, `bench`, `replay` and `demo` go on unread
+to their true verdict.
 
-**Tests.** `a_command_whose_reader_has_left_succeeds_only_once_its_work_is_done`, and a line in the test of `check`, in `rings/tests/commands.rs`.
+**Tests.** `a_command_whose_reader_has_left_succeeds_only_once_its_work_is_done`, and a line in the test of `check`, in
+`rings/tests/commands.rs`.
 
-**Cost.** `head` no longer cuts those four short. A job's own command that only prints must now call `unless_reader_left` itself.
+**Cost.** `head` no longer cuts those four short. A job's own command that only prints must now call
+`unless_reader_left` itself.

@@ -44,7 +44,7 @@ class Client:
     A request moves to another node when one fails or is silent for `quiet` seconds, and gives up
     after `stall_timeout` seconds without progress. Batches go at the rate that the cluster can
     take.
-    With `ca`, the path of the cluster's ``ca.pem``, it uses TLS.
+    With `ca`, the path of the cluster's ``ca.pem``, it uses TLS. A `token` needs that.
     """
 
     def __init__(

@@ -74,6 +74,8 @@ class Nodes:
     ) -> None:
         if not addresses:
             raise ValueError("give the address of at least one node")
+        if token and not ca:
+            raise ValueError("a token is sent only over TLS; give the cluster's ca.pem as `ca` too")
         self._urls = [f"{'https' if ca else 'http'}://{address.strip()}" for address in addresses]
         # An upload has no timeout, so only the kernel can end one whose machine has vanished.
         keep_alive = [(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)] + [

@@ -16,6 +16,7 @@ use crate::timings::{QUIET, STALL_TIMEOUT};
 pub(crate) const CLUSTER_HEADER: &str = "tidewater-cluster";
 /// The version of the cluster's membership. A node that is behind the one it is sent does not serve.
 pub(crate) const MEMBERSHIP_HEADER: &str = "tidewater-membership";
+const NAME_HEADER: &str = "tidewater-name";
 /// On a probe's reply or a `429`: the node is working through input.
 pub(crate) const BUSY_HEADER: &str = "tidewater-busy";
 /// How many nodes are probed together. With half of them gone, all these seldom are.
@@ -26,8 +27,10 @@ const SCOUTED: usize = 8;
 pub struct Options {
     /// The cluster's certificate authority, as PEM. With one, the client speaks TLS.
     pub ca: Option<Vec<u8>>,
-    /// A read, write or admin token.
+    /// A read, write or admin token. It is only ever sent over TLS, so it needs `ca`.
     pub token: Option<String>,
+    /// The `name` in the cluster's `cluster.toml`. With one, any other cluster refuses the client.
+    pub name: Option<String>,
     /// How long one request may go without progress, over all its attempts. A batch is making
     /// progress while a node is working on it, or on the input ahead of it.
     pub stall_timeout: Duration,
@@ -38,7 +41,7 @@ pub struct Options {
 
 impl Default for Options {
     fn default() -> Self {
-        Self { ca: None, token: None, stall_timeout: STALL_TIMEOUT, quiet: QUIET }
+        Self { ca: None, token: None, name: None, stall_timeout: STALL_TIMEOUT, quiet: QUIET }
     }
 }
 
@@ -202,7 +205,12 @@ fn node_url(scheme: &str, address: &str) -> Result<Url, Error> {
 
 fn http_client(options: Options) -> Result<reqwest::Client, Error> {
     let unusable = |what: &str| Error::BadOptions(format!("cannot use the {what}; check its file"));
-    let mut builder = reqwest::Client::builder().no_proxy();
+    if options.token.is_some() && options.ca.is_none() {
+        let why = "a token is sent only over TLS; give the cluster's ca.pem too, or no token";
+        return Err(Error::BadOptions(why.into()));
+    }
+    let (mut builder, mut headers) = (reqwest::Client::builder().no_proxy(), HeaderMap::new());
+    builder = builder.https_only(options.ca.is_some());
     if let Some(pem) = options.ca {
         let authorities = Certificate::from_pem_bundle(&pem).ok().filter(|found| !found.is_empty());
         for authority in authorities.ok_or_else(|| unusable("certificate authority"))? {
@@ -213,7 +221,10 @@ fn http_client(options: Options) -> Result<reqwest::Client, Error> {
         let mut value =
             HeaderValue::try_from(format!("Bearer {token}")).map_err(|_| unusable("token"))?;
         value.set_sensitive(true);
-        builder = builder.default_headers(HeaderMap::from_iter([(AUTHORIZATION, value)]));
+        headers.insert(AUTHORIZATION, value);
     }
-    builder.build().map_err(|_| unusable("certificate authority"))
+    if let Some(name) = options.name {
+        headers.insert(NAME_HEADER, name.try_into().map_err(|_| unusable("cluster's name"))?);
+    }
+    builder.default_headers(headers).build().map_err(|_| unusable("certificate authority"))
 }

@@ -12,6 +12,7 @@ mod formation;
 mod framing;
 mod guard;
 mod nodes;
+mod other_sites;
 mod panics;
 mod parameters;
 mod status;

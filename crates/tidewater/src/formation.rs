@@ -54,9 +54,8 @@ pub(crate) struct Formation {
 impl Formation {
     pub(crate) fn new(config: &Config) -> Result<Formation> {
         let listed = config.nodes.iter().enumerate().filter(|(_, node)| !node.removed);
-        let nodes = listed.map(|(id, node)| {
-            Ok((id, Target::admin_of(config, vec![node.http.to_string()]).client()?))
-        });
+        let nodes = listed
+            .map(|(id, node)| Ok((id, Target::admin_of(config, vec![node.http.to_string()])?)));
         let nodes = nodes.collect::<Result<_>>()?;
         Ok(Formation { config: config.clone(), nodes, timeout: PROBE_TIMEOUT, has_asked: false })
     }

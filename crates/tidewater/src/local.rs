@@ -174,13 +174,11 @@ impl LocalCluster {
     }
 
     fn all_pass(&self, probe_path: &str) -> bool {
-        let ca = self.config.tokens.as_ref().map(|_| self.config.dir.join("ca.pem"));
         let running = self.addresses().into_iter().zip(&self.nodes).filter(|it| it.1.is_some());
         let running: Vec<String> = running.map(|(address, _)| address).collect();
         let probe = async {
             for address in running {
-                let client =
-                    Target { to: vec![address], ca: ca.clone(), token_file: None }.client()?;
+                let client = Target::prober_of(&self.config, address)?;
                 client.with_stall_timeout(PROBE_TIMEOUT).get(probe_path).await?;
             }
             Ok(())

@@ -136,3 +136,50 @@ fn a_cluster_of_one_grows_and_its_first_node_alone_with_an_old_or_empty_disk_ser
     drop(returned);
     site.refuse("node --config image/cluster.toml --id 3 --data x", "--id must be from 0 to 0");
 }
+
+#[test]
+fn a_command_changes_no_other_cluster_than_its_folders() {
+    let site = Site::new();
+    site.run("init c --nodes 2 --workers 2 --port PORT --epoch-every manual");
+    site.run("init other --nodes 2 --workers 2 --port PORT --epoch-every manual");
+    let (_nodes, before) = ([site.node(0), site.node(1)], site.read("other/cluster.toml"));
+    for id in 0..2 {
+        wait_until("it answers", || status(site.request(id, Method::GET, "/v1/formation")) == 200);
+    }
+    site.refuse("form other", "another cluster.toml");
+    site.wait_until_ready(0);
+    let add = format!("add-node other 127.0.0.1:{} --no-wait", site.port + 4);
+    for command in [
+        "remove-node other 1",
+        &add,
+        "form other",
+        "change-job other",
+        "upgrade other",
+        "resume other",
+    ] {
+        site.refuse(command, "another cluster.toml");
+    }
+    let status: Value =
+        serde_json::from_str(&site.run("status --to 127.0.0.1:PORT --json")).unwrap();
+    assert!(status["nodes"].as_array().unwrap().len() == 2 && status["resizing"].is_null());
+    assert_eq!(site.read("other/cluster.toml"), before);
+}
+
+#[test]
+fn a_command_that_waits_keeps_what_was_written_to_the_configuration_meanwhile() {
+    let site = Site::new();
+    site.run("init c --nodes 1 --workers 2 --port PORT --epoch-every manual");
+    let mut nodes = vec![site.node(0)];
+    site.wait_until_ready(0);
+    let add = |id: u16| format!("add-node c 127.0.0.1:{}", site.port + 2 * id);
+    let mut first = site.spawn(&add(1));
+    wait_until("the change has begun", || first.output().contains("waiting for node 1 to start"));
+    site.run(&format!("{} --no-wait", add(2)));
+    let edited = site.read("c/cluster.toml") + "[timing]\nlatency_target = '400ms'\n";
+    std::fs::write(site.path("c/cluster.toml"), edited).unwrap();
+
+    nodes.extend([site.node(1), site.node(2)]);
+    assert!(first.wait().success(), "{}", first.output());
+    let config = site.read("c/cluster.toml");
+    assert!(config.matches("[[node]]").count() == 3 && config.contains("400ms"), "{config}");
+}

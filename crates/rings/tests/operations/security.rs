@@ -39,7 +39,7 @@ fn a_client_gets_only_what_its_token_allows() {
     let watch = "watch --to 127.0.0.1:PORT --count 1 --ca c/ca.pem";
     assert!(site.run(&format!("{watch} --token-file c/read.token")).contains(DIGEST));
     site.refuse(watch, "no valid token");
-    site.refuse("status --to 127.0.0.1:PORT --token-file c/read.token", "");
+    site.refuse("status --to 127.0.0.1:PORT --token-file c/read.token", "only over TLS");
 
     printed.extend(nodes.iter().map(|node| node.output()).chain([site.read("c/cluster.toml")]));
     for name in SECRETS.map(|name| format!("c/{name}")) {
@@ -77,4 +77,34 @@ fn listening_beyond_loopback_without_credentials_needs_the_flag() {
     site.refuse("node --config c/cluster.toml --id 0 --data x", "--insecure");
     let _node = site.spawn("node --config c/cluster.toml --id 0 --data x --insecure");
     site.wait_until_ready(0);
+}
+
+#[test]
+fn without_tokens_a_node_answers_programs_and_its_own_pages_but_no_other_site() {
+    let site = Site::new();
+    site.run("init c --nodes 1 --workers 1 --port PORT --epoch-every manual");
+    let _node = site.node(0);
+    site.wait_until_ready(0);
+    let ask = |method, path, headers: &str| {
+        let headers = headers.split(' ').filter_map(|header| header.split_once('='));
+        let request = site.request(0, method, path);
+        status(headers.fold(request, |request, (name, value)| request.header(name, value)))
+    };
+    for (headers, expected) in [
+        ("origin=http://evil.example", [403, 403]),
+        ("origin=null", [403, 403]),
+        ("host=localhost:1 origin=http://localhost:2", [403, 403]),
+        ("sec-fetch-site=same-site sec-fetch-dest=script", [403, 403]),
+        ("sec-fetch-site=cross-site sec-fetch-dest=document", [200, 403]),
+        ("host=evil.example:1 origin=http://evil.example:1", [403, 403]),
+        ("host=localhost.evil.example", [403, 403]),
+        ("host=one-word accept-language=en", [403, 403]),
+        ("host=one-word", [200, 200]),
+        ("host=[::1]:1 accept-language=en", [200, 200]),
+        ("host=localhost:1 origin=http://localhost:1 accept-language=en", [200, 200]),
+        ("origin=https://proxy.example sec-fetch-site=same-origin", [200, 200]),
+    ] {
+        let read = ask(Method::GET, "/healthz", headers);
+        assert_eq!([read, ask(Method::POST, "/v1/epochs/0/close", headers)], expected, "{headers}");
+    }
 }

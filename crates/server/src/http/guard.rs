@@ -12,6 +12,7 @@ use tokio::time::timeout;
 
 use super::api::Api;
 use super::connections::Connection;
+use super::other_sites;
 use crate::config::Role;
 use crate::gateway::MAX_BODY_BYTES;
 use crate::problem::{Code, Outcome, Problem};
@@ -23,6 +24,7 @@ const WRITES: [&str; 2] =
     ["/v1/inputs/{input}/batches/{producer}/{sequence}", "/v1/epochs/{epoch}/close"];
 const CLUSTER_HEADER: &str = "tidewater-cluster";
 const MEMBERSHIP_HEADER: &str = "tidewater-membership";
+const NAME_HEADER: &str = "tidewater-name";
 /// Tells a producer that the node is working through input, so that it should not give up.
 const BUSY_HEADER: &str = "tidewater-busy";
 
@@ -38,6 +40,7 @@ pub(super) async fn guard(State(api): State<Arc<Api>>, request: Request, next: N
     {
         connection.note_authorized_request();
     }
+    let authorized = authorized.and_then(|()| check_name(&api, &head.headers));
     let admitted = authorized.and_then(|()| check_cluster(&api, &method, &head.headers));
     let admitted = admitted.and_then(|()| check_membership(&api, &head.headers));
     let body = lingering(body, &head.headers);
@@ -63,6 +66,18 @@ pub(super) async fn guard(State(api): State<Arc<Api>>, request: Request, next: N
     }
     api.metrics.replied(route, response.status().as_u16());
     response
+}
+
+/// A command that was given one cluster's folder must not change another on the same ports.
+fn check_name(api: &Api, headers: &HeaderMap) -> Result<(), Problem> {
+    let ours = &api.config.name;
+    match headers.get(NAME_HEADER).map(|meant| String::from_utf8_lossy(meant.as_bytes())) {
+        Some(meant) if meant.trim() != ours.trim() => Err(Problem::conflict(format!(
+            "the node at this address has another cluster.toml, with the name `{ours}` and not \
+             `{meant}`; check the addresses, and which cluster is running"
+        ))),
+        _ => Ok(()),
+    }
 }
 
 /// A write that was meant for the cluster that this one has replaced must not land in this one.
@@ -98,7 +113,9 @@ fn check_membership(api: &Api, headers: &HeaderMap) -> Result<(), Problem> {
 }
 
 fn authorize(api: &Api, method: &Method, route: &str, headers: &HeaderMap) -> Result<(), Problem> {
-    let Some(tokens) = &api.config.tokens else { return Ok(()) };
+    let Some(tokens) = &api.config.tokens else {
+        return other_sites::refuse(&api.config, method, headers);
+    };
     let needed = match *method {
         Method::GET | Method::HEAD if PUBLIC.contains(&route) => return Ok(()),
         Method::GET | Method::HEAD => Role::Read,

@@ -124,7 +124,7 @@ impl Resume {
 }
 
 fn admin(dir: &Path) -> Result<Client> {
-    Target::admin_of_all(&Config::load(&dir.join("cluster.toml"))?).client()
+    Target::admin_of_all(&Config::load(&dir.join("cluster.toml"))?)
 }
 
 fn tell(in_json: bool, json: &serde_json::Value, words: &str) {

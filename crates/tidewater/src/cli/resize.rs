@@ -1,11 +1,13 @@
 //! `add-node` and `remove-node`: change a running cluster's size.
 //!
 //! The cluster is asked first and `cluster.toml` is changed after, so a command that is cut short
-//! can be run again.
+//! can be run again. It is changed only under a lock, and as it is then: a command may wait for
+//! hours, while others or the operator edit the file.
 
+use std::fs::File;
 use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 use serde_json::json;
 use tidewater_server::{Committed, Config};
@@ -68,6 +70,8 @@ struct Node {
 
 impl AddNode {
     pub(super) async fn run(self) -> Result<()> {
+        // The new nodes' ids are their places in the file.
+        let lock = self.resizing.lock()?;
         let (mut config, client) = self.resizing.open()?;
         let (listed, mut ids) = (config.nodes.len(), Vec::new());
         config.initial_nodes = Some(config.initial_nodes());
@@ -91,9 +95,10 @@ impl AddNode {
         let add = Vec::from_iter(ids.iter().map(describe));
         config.committed = Some(change(&client, &json!({ "add": add })).await?);
         config.save()?;
+        drop(lock);
         self.resizing.tell(&json!({ "adding": ids }), &instructions(&config, &ids));
         let added = Vec::from_iter(ids.iter().map(|&id| id as u32));
-        self.resizing.see_through(config, &client, &added, &[]).await
+        self.resizing.see_through(&client, &added, &[]).await
     }
 }
 
@@ -117,16 +122,23 @@ fn instructions(config: &Config, ids: &[usize]) -> String {
 
 impl RemoveNode {
     pub(super) async fn run(self) -> Result<()> {
-        let (config, client) = self.resizing.open()?;
+        let (_, client) = self.resizing.open()?;
         change(&client, &json!({ "remove": self.ids })).await?;
-        self.resizing.see_through(config, &client, &[], &self.ids).await
+        self.resizing.see_through(&client, &[], &self.ids).await
     }
 }
 
 impl Resizing {
+    /// Waits until no other command is changing `cluster.toml`, and keeps them out until dropped.
+    /// The file is replaced at each change, so it is its folder that is locked.
+    fn lock(&self) -> Result<File> {
+        let locked = File::open(&self.dir).and_then(|folder| folder.lock().map(|()| folder));
+        locked.with_context(|| format!("cannot lock {}, which `init` writes", self.dir.display()))
+    }
+
     fn open(&self) -> Result<(Config, Client)> {
         let config = Config::load(&self.dir.join("cluster.toml"))?;
-        let client = Target::admin_of_all(&config).client()?;
+        let client = Target::admin_of_all(&config)?;
         Ok((config, client))
     }
 
@@ -135,13 +147,7 @@ impl Resizing {
     }
 
     /// Follows a change that has begun to its end, and then records that in `cluster.toml`.
-    async fn see_through(
-        &self,
-        mut config: Config,
-        client: &Client,
-        added: &[u32],
-        removed: &[u32],
-    ) -> Result<()> {
+    async fn see_through(&self, client: &Client, added: &[u32], removed: &[u32]) -> Result<()> {
         if !removed.is_empty() {
             self.tell(&json!({ "removing": removed }), ADVICE_ON_REMOVING);
         }
@@ -153,7 +159,10 @@ impl Resizing {
                 && !removed.iter().any(|id| nodes.contains(id))
         };
         self.wait(client, is_done).await?;
-        config.committed = Some(change(client, &json!({})).await?);
+        let _lock = self.lock()?;
+        let committed = change(client, &json!({})).await?;
+        let mut config = Config::load(&self.dir.join("cluster.toml"))?;
+        config.committed = Some(committed);
         // Not sooner: until now, `up` had to start them.
         for (id, node) in (0..).zip(&mut config.nodes) {
             node.removed |= removed.contains(&id);
