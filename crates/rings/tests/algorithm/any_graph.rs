@@ -101,6 +101,35 @@ fn violent_churn_with_repeats_negative_sums_and_extreme_ids_matches_the_oracle()
     }
 }
 
+/// The history says little of an account in the epoch in which it appears, or appears again.
+#[test]
+fn accounts_that_come_in_bulk_and_are_forgotten_and_come_again_have_the_right_past() {
+    const ACCOUNTS: u64 = 30;
+    for seed in seeds(20) {
+        let mut gamble = Gamble::new(seed, Limits::tiny);
+        let mut random = gamble.random.fork();
+        gamble.trial.watched = (0..ACCOUNTS).collect();
+        let hubs = random.choice([2, ACCOUNTS]).unwrap();
+        for _ in 0..2 {
+            // Long enough for every block to be swept.
+            (0..17).for_each(|_| gamble.epoch([]));
+            let mut made = Vec::new();
+            for reach in [ACCOUNTS / 2, ACCOUNTS] {
+                let link = |_| (random.u64(..hubs), random.u64(..reach));
+                let links = Vec::from_iter((0..2 * ACCOUNTS).map(link));
+                let changes = links.into_iter().zip([1, 1, 1, -1].into_iter().cycle());
+                gamble.epoch(changes.inspect(|&change| made.push(change)));
+            }
+            gamble.epoch(made.into_iter().map(|(link, delta): (Link, i8)| (link, -delta)));
+        }
+        gamble.trial.epoch(&[], Ending::Finish);
+        for epoch in 16..=40 {
+            gamble.trial.look_ups_are_right(epoch).unwrap();
+            gamble.trial.feed_is_right(epoch).unwrap();
+        }
+    }
+}
+
 #[test]
 fn a_chain_thousands_deep_is_followed_to_its_end() {
     erode((0..3000).map(|id| (id, id + 1)));
