@@ -1,16 +1,21 @@
 //! Admission control, which is the only place where the cluster pushes back on clients: a batch that
 //! has been acknowledged is always computed.
 //!
-//! Each node decides by what it knows itself, and by the leader's verdict on the rest.
+//! Each node decides by what it knows itself, and by the leader's verdict on the rest. It then
+//! [reserves](reserve) room for the batch, which the ledger holds it to.
 
-use tidewater_ledger::{Availability, NodeId};
+use tidewater_ledger::{self as ledger, Availability, MAX_EPOCHS_AHEAD, NewBatch, NodeId, Room};
 
 use crate::announce::Announcer;
 use crate::checkpoint::DiskSpace;
 use crate::context::Context;
 use crate::execution::Runtime;
 use crate::health::FailureDetector;
-use crate::protocol::{Backpressure, HeartbeatReply, Shortage};
+use crate::protocol::{Backpressure, Failure, HeartbeatReply, Shortage, limit_of};
+
+/// The epochs after the open one may hold one part in this many of the room in memory, and on disk.
+/// The open epoch does not wait for them, so they come out of the margin that the limit leaves.
+const AHEAD_ONE_IN: u64 = 8;
 
 /// Whether this node takes input now.
 pub(crate) fn check(
@@ -20,8 +25,7 @@ pub(crate) fn check(
     news: &HeartbeatReply,
 ) -> Result<(), Backpressure> {
     let behind = cx.state().open_epoch().0.saturating_sub(announcer.retained().unannounced().0);
-    if cx.ledger.availability() != Availability::Ready || cx.state().unreadable_blobs() > 0 {
-        // The ledger will refuse, and with the better reason.
+    if ledger_will_refuse(cx) {
         Ok(())
     } else if let Some(shortage) = Shortage::among(&[(cx.node(), cx.memory_status())]) {
         Err(Backpressure::Memory(shortage))
@@ -32,6 +36,56 @@ pub(crate) fn check(
     } else {
         news.backpressure.map_or(Ok(()), Err)
     }
+}
+
+/// Gives `batch` the room that it must fit in when it commits, unless it does not fit even now.
+/// `free_disk` is this node's.
+pub(crate) fn reserve(
+    cx: &Context,
+    batch: &mut NewBatch,
+    news: &HeartbeatReply,
+    free_disk: Option<u64>,
+) -> Result<(), Failure> {
+    let (state, bytes) = (cx.state(), batch.payload.len() as u64);
+    let ahead = batch.epoch.map_or(Some(0), |epoch| epoch.0.checked_sub(state.open_epoch().0));
+    let room = news.room.filter(|_| !cx.memory.knows()).or_else(|| cx.room(news));
+    let room = room.unwrap_or_else(|| state.room(u64::MAX));
+    let spare_disk = free_disk.unwrap_or(u64::MAX).saturating_sub(state.checkpoint_reserve());
+    let share = state.left_of(room).min(spare_disk) / AHEAD_ONE_IN;
+    batch.room = (batch.rows > 0).then(|| room.with_ahead_at_most(share));
+    if ledger_will_refuse(cx) || ahead.is_none_or(|ahead| ahead > MAX_EPOCHS_AHEAD) {
+        return Ok(());
+    }
+    let Err(refusal) = state.check_room(batch) else { return Ok(()) };
+    let (forecast, (node, budget)) = (cx.forecast(), cx.smallest_budget(news));
+    let most = forecast.at_best().room(limit_of(budget));
+    Err(match refusal {
+        _ if bytes > most => Failure::TooLarge { bytes, most },
+        ledger::Failure::NoRoom if cx.memory.knows() => {
+            let shortage = Shortage { node, budget, needed: forecast.needed(bytes) };
+            Failure::Backpressure(Backpressure::Memory(shortage))
+        }
+        _ => Failure::Ledger(refusal),
+    })
+}
+
+/// If so, it has the better reason.
+fn ledger_will_refuse(cx: &Context) -> bool {
+    cx.ledger.availability() != Availability::Ready || cx.state().unreadable_blobs() > 0
+}
+
+/// The leader's news of the budget that decides, if they are not all the same.
+pub(crate) fn smallest_budget(cx: &Context, detector: &FailureDetector) -> Option<(NodeId, u64)> {
+    let budgets = || detector.heartbeats().map(|(node, it)| (node, it.memory.budget));
+    let voters = budgets().filter(|&(node, _)| cx.state().membership().is_voter(node));
+    voters.min_by_key(|it| it.1).filter(|smallest| budgets().any(|it| it.1 > smallest.1))
+}
+
+/// The leader's news of the room, if any node has no forecast of its own.
+pub(crate) fn least_room(cx: &Context, detector: &FailureDetector) -> Option<Room> {
+    let rooms = || detector.heartbeats().map(|(_, heartbeat)| heartbeat.room);
+    let least = rooms().flatten().min_by_key(|&room| cx.state().left_of(room));
+    least.filter(|_| rooms().any(|room| room.is_none()))
 }
 
 /// The leader's verdict. `congested` has one congested member of each generation that has any.

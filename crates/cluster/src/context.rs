@@ -3,14 +3,16 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use tidewater_ledger::{GenerationRecord, Ledger, NodeId, State, Ticket};
+use tidewater_ledger::{GenerationRecord, Ledger, NodeId, Room, State, Ticket};
 use tidewater_progress::{Epoch, Generation};
 
 use crate::config::Config;
 use crate::driver::{Effect, Task, Work};
-use crate::memory::Memory;
+use crate::memory::{Forecast, Memory};
 use crate::placement::fewest_nodes;
-use crate::protocol::{Body, Content, Failure, MemoryStatus, Position, Reply, WrongBuild};
+use crate::protocol::{
+    Body, Content, Failure, HeartbeatReply, MemoryStatus, Position, Reply, WrongBuild, limit_of,
+};
 use crate::timing::Timings;
 
 /// Who is waiting for the answer to a request made of the ledger.
@@ -90,8 +92,23 @@ impl Context {
     }
 
     pub fn memory_status(&self) -> MemoryStatus {
-        let fewest = fewest_nodes(self.voters(), self.config.replicas);
-        self.memory.status(self.state(), fewest, self.ledger.pending_bytes() as u64)
+        self.memory.status(self.state(), fewest_nodes(self.voters(), self.config.replicas))
+    }
+
+    pub fn forecast(&self) -> Forecast {
+        self.memory.forecast(self.state(), fewest_nodes(self.voters(), self.config.replicas))
+    }
+
+    /// The node with the smallest budget, and that budget, given the leader's `news`.
+    pub fn smallest_budget(&self, news: &HeartbeatReply) -> (NodeId, u64) {
+        let own = (self.node(), self.memory.budget());
+        news.smallest_budget.filter(|smallest| smallest.1 < own.1).unwrap_or(own)
+    }
+
+    /// The input that fits in memory by this node's forecast, unless there is no limit.
+    pub fn room(&self, news: &HeartbeatReply) -> Option<Room> {
+        let (_, budget) = self.smallest_budget(news);
+        (budget < u64::MAX).then(|| self.state().room(self.forecast().room(limit_of(budget))))
     }
 
     pub fn position(&self) -> Position {

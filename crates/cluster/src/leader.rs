@@ -183,6 +183,8 @@ impl Leader {
         let saturated = detector.heartbeats().map(|(node, it)| (node, it.saturated.as_slice()));
         HeartbeatReply {
             backpressure,
+            smallest_budget: admission::smallest_budget(cx, detector),
+            room: admission::least_room(cx, detector),
             cannot_checkpoint,
             // On full disks, it is input that waits for the seal.
             delays_sealing: backpressure != Some(Backpressure::Disk)

@@ -1,10 +1,10 @@
 //! A node's memory budget, and a forecast of how much of it the job may come to need.
 //!
 //! An acknowledged batch must be computed, however many nodes fail afterwards, so the only time to
-//! defend memory is before the acknowledgement. The invariant is that **input is taken only while
-//! the forecast is within every node's [limit](MemoryStatus::limit).** The forecast is what this node
-//! would hold once all acknowledged input has been computed, if it had as many workers as failures
-//! can leave it with:
+//! defend memory is before the acknowledgement. The invariant is that **a batch is taken only if the
+//! forecast, with that batch in it, is within every node's [limit](MemoryStatus::limit).** The forecast
+//! is what this node would hold once all acknowledged input up to the open epoch has been computed, if
+//! it had as many workers as failures can leave it with:
 //!
 //! ```text
 //!   needed = empty + peak(most_workers × settled, most_workers × growth)
@@ -13,7 +13,8 @@
 //! - `empty` is what the process takes with no workers.
 //! - `settled` is what one worker took when the latest epoch was complete.
 //! - `growth` is what the unfinished epochs add to one worker. For input that has been computed it is
-//!   measured. The rest is taken to cost as much for each byte as that did.
+//!   measured. The rest is taken to cost as much for each byte as that did, and no less than the
+//!   usual. Later epochs are left out, and [admission](crate::admission) keeps them small instead.
 //!
 //! All of this rests on the size of the whole process, as the driver measures it. So it covers any
 //! job's state and its operators' queues, and the node's own, with no help from them.
@@ -30,17 +31,19 @@ const CLOSE_PERCENT: u64 = 175;
 /// Closes and restores also fill buffers, which grow with the state only until they are full. They
 /// matter on small nodes, where a close was seen to multiply the growth by 3.2.
 const MAX_BUFFER_BYTES: u64 = 256 << 20;
-/// The *expansion* is the memory that a byte of input comes to take: from 4 to 49 bytes in the main
-/// job. A process assumes the most until it has caught up. Any more growth than that is taken to have
+/// The *expansion* is the memory that a byte of input comes to take: from 4 to 14 bytes in the main
+/// job, while its epoch is open. A process assumes the most until it has caught up. Any more growth than that is taken to have
 /// another cause, such as a checkpoint.
 const MAX_EXPANSION: f64 = 64.0;
 /// Each epoch begins with this guess, which counts for as much as a measurement of so many bytes of
-/// input to one worker.
+/// input to one worker. Cheap rows prove nothing of the next, so no row costs less until it is computed.
 const USUAL_EXPANSION: f64 = 16.0;
 const GUESS_WEIGHT_BYTES: f64 = 256.0 * 1024.0;
 /// Records that busy operators have taken in may not have reached their full size. So the expansion
 /// then falls only to this part of itself at each measurement, which halves it in about two seconds.
 const KEPT: f64 = 0.97;
+/// Room for more than a few terabytes is as good as any.
+const ROOM_BITS: u32 = 42;
 
 /// What a node's workers hold at the moment when its process is measured.
 pub(crate) struct Holding {
@@ -72,16 +75,30 @@ pub(crate) struct Memory {
     workers: u64,
     /// Absent while this node has nothing to go by.
     basis: Option<Basis>,
+    /// Whether other nodes hold the workers, and so know better.
+    defers: bool,
 }
 
+/// What a node would need, as a function of the input that it takes from now on.
+pub(crate) struct Forecast {
+    empty: u64,
+    workers: u64,
+    most_workers: u64,
+    basis: Basis,
+    /// The input that `settled` does not include, for one worker.
+    input: u64,
+}
+
+#[derive(Clone, Copy, Default)]
 struct Basis {
     settled: u64,
     /// The first epoch that `settled` does not include.
     unfinished: Epoch,
     /// As last measured.
     size: u64,
-    /// As last measured while that epoch was open.
+    /// As last measured while that epoch was open, with the input that had been computed by then.
     growth: u64,
+    computed: u64,
     expansion: f64,
 }
 
@@ -89,12 +106,12 @@ impl Basis {
     /// A process that has held no workers can only go by what the checkpoint's writer measured.
     fn of_checkpoint(state: &State, unfinished: Epoch) -> Basis {
         let settled = state.checkpoint().map_or(0, worker_memory_of);
-        Basis { settled, unfinished, size: 0, growth: 0, expansion: MAX_EXPANSION }
+        Basis { settled, unfinished, expansion: MAX_EXPANSION, ..Basis::default() }
     }
 
     /// Measures the open epoch, of which so many bytes have been `computed`.
     fn learn(&mut self, computed: u64, activity: Activity) {
-        self.growth = self.size - self.settled;
+        (self.growth, self.computed) = (self.size - self.settled, computed);
         let measured = (self.growth as f64 + USUAL_EXPANSION * GUESS_WEIGHT_BYTES)
             / (computed as f64 + GUESS_WEIGHT_BYTES);
         let at_least = if activity == Activity::Idle { 0.0 } else { KEPT * self.expansion };
@@ -104,7 +121,7 @@ impl Basis {
 
 impl Memory {
     pub fn new(budget: u64, workers: u32) -> Memory {
-        Memory { budget, used: 0, empty: None, workers: workers.into(), basis: None }
+        Memory { budget, used: 0, empty: None, workers: workers.into(), basis: None, defers: false }
     }
 
     pub fn set_used(&mut self, used: u64) {
@@ -120,9 +137,10 @@ impl Memory {
     pub fn follow_workers(&mut self, holding: &Holding, state: &State) {
         let size = (self.used - self.empty()) / u64::from(holding.workers);
         let Holding { unfinished, activity, .. } = *holding;
+        self.defers = false;
         let basis = self.basis.get_or_insert_with(|| Basis::of_checkpoint(state, unfinished));
         if std::mem::replace(&mut basis.unfinished, unfinished) < unfinished {
-            (basis.settled, basis.growth) = (basis.settled.max(size), 0);
+            (basis.settled, basis.growth, basis.computed) = (basis.settled.max(size), 0, 0);
             if activity != Activity::Recovering {
                 basis.expansion = USUAL_EXPANSION;
             }
@@ -138,33 +156,69 @@ impl Memory {
         }
     }
 
-    /// Bases it on the last checkpoint, while no generation is running, as after all nodes restart.
-    pub fn follow_checkpoint(&mut self, state: &State, unannounced: Epoch) {
-        self.basis = Some(Basis::of_checkpoint(state, unannounced));
+    /// Bases it on the last checkpoint, as after all nodes restart. If it `defers` to other nodes,
+    /// which hold the workers, that serves only while there is no news of theirs.
+    pub fn follow_checkpoint(&mut self, state: &State, unannounced: Epoch, defers: bool) {
+        (self.basis, self.defers) = (Some(Basis::of_checkpoint(state, unannounced)), defers);
     }
 
-    /// Makes no forecast, because other nodes hold the workers.
-    pub fn leave_to_others(&mut self) {
-        self.basis = None;
+    /// Whether this node has a forecast of its own to give.
+    pub fn knows(&self) -> bool {
+        self.basis.is_some() && !self.defers
+    }
+
+    pub fn budget(&self) -> u64 {
+        self.budget
     }
 
     /// What one worker takes, for a checkpoint to record.
     pub fn of_one_worker(&self) -> u64 {
-        self.basis.as_ref().map_or(0, |basis| basis.settled.max(basis.size))
+        self.basis.filter(|_| self.knows()).map_or(0, |basis| basis.settled.max(basis.size))
     }
 
-    /// The forecast, if the job may be left with only `fewest_nodes`, and this node has so many
-    /// `pending_bytes` of input that it may yet acknowledge. Input counts at once, without waiting
-    /// for the next measurement.
-    pub fn status(&self, state: &State, fewest_nodes: u32, pending_bytes: u64) -> MemoryStatus {
-        let needed = self.basis.as_ref().map_or(0, |basis| {
-            let input = (state.batch_bytes_from(basis.unfinished) + pending_bytes) / self.workers;
-            let growth = (input as f64 * basis.expansion).max(basis.growth as f64);
-            let most_workers = self.workers.div_ceil(fewest_nodes.into());
-            let forecast = peak(most_workers * basis.settled, most_workers * growth as u64);
-            self.empty() + forecast.max(most_workers * basis.size)
-        });
+    /// The forecast, if the job may be left with only `fewest_nodes`. Input counts at once, without
+    /// waiting for the next measurement.
+    pub fn forecast(&self, state: &State, fewest_nodes: u32) -> Forecast {
+        let basis = self.basis.unwrap_or_else(|| Basis::of_checkpoint(state, state.first_epoch()));
+        Forecast {
+            empty: self.empty(),
+            workers: self.workers,
+            most_workers: self.workers.div_ceil(fewest_nodes.into()),
+            input: state.computable_bytes_from(basis.unfinished) / self.workers,
+            basis,
+        }
+    }
+
+    pub fn status(&self, state: &State, fewest_nodes: u32) -> MemoryStatus {
+        let needed = if self.knows() { self.forecast(state, fewest_nodes).needed(0) } else { 0 };
         MemoryStatus { budget: self.budget, used: self.used, needed }
+    }
+}
+
+impl Forecast {
+    /// The same for a job that has no state and no input.
+    pub fn at_best(&self) -> Forecast {
+        Forecast { basis: Basis::default(), input: 0, ..*self }
+    }
+
+    /// What the node would need with so many `more` bytes of input.
+    pub fn needed(&self, more: u64) -> u64 {
+        let Basis { settled, size, growth, computed, expansion, .. } = self.basis;
+        let uncomputed = self.input.saturating_sub(computed) as f64;
+        let so_far =
+            (self.input as f64 * expansion).max(growth as f64 + uncomputed * USUAL_EXPANSION);
+        // To read a large batch makes the process grow, which is no measure of what its rows cost.
+        let more = more.div_ceil(self.workers) as f64;
+        let like_the_last = more.min(computed as f64 + GUESS_WEIGHT_BYTES) * expansion;
+        let growth = (so_far + like_the_last.max(more * USUAL_EXPANSION)) as u64;
+        let most = self.most_workers;
+        self.empty + peak(most * settled, most * growth).max(most * size)
+    }
+
+    /// The most bytes of further input with which the node needs no more than `limit`.
+    pub fn room(&self, limit: u64) -> u64 {
+        let bits = (0..ROOM_BITS).rev().map(|bit| 1 << bit);
+        bits.fold(0, |room, bit| if self.needed(room + bit) <= limit { room + bit } else { room })
     }
 }
 

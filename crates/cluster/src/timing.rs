@@ -91,6 +91,11 @@ pub(crate) fn share_of_period(period: Duration) -> Duration {
     period * 2 / 5
 }
 
+// Admission.
+
+/// A batch that did not fit shows in a node's status for so long. Its client tries the others first.
+pub(crate) const SHORTAGE_SHOWN: Duration = seconds(10);
+
 // Health.
 
 /// How long a recovery may take once faults have stopped. For this long it comes before checkpoints,

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tidewater_progress::{Epoch, Generation, WorkerId};
 
-use crate::{BuildObjection, Member, NodeId};
+use crate::{BuildObjection, Member, NodeId, Room};
 
 /// How far beyond the open epoch a batch may be pinned.
 pub const MAX_EPOCHS_AHEAD: u64 = 20;
@@ -24,6 +24,8 @@ pub struct NewBatch {
     pub rows: u64,
     /// The records, which the ledger does not look into.
     pub payload: Bytes,
+    /// What it must still fit in when it commits. The node that takes it fills this in.
+    pub room: Option<Room>,
 }
 
 /// A proposal to replace one replica's generation.
@@ -125,6 +127,21 @@ pub enum Failure {
     /// Too much is waiting already.
     #[error("too much input is waiting; slow down and send it again")]
     Overloaded,
+    /// The batch does not fit in what is left of its [`Room`].
+    #[error(
+        "the cluster has too little memory left for this batch; send it again, or in smaller \
+         parts, and if that does not help, see \"Short of memory\" in the runbook"
+    )]
+    NoRoom,
+    /// The same, for a batch that is pinned to a later epoch than the open one.
+    #[error(
+        "epochs after the open one, {open}, hold as much input as they may; send the batch again \
+         once its epoch has opened"
+    )]
+    NoRoomAhead {
+        /// The epoch that was open.
+        open: Epoch,
+    },
     /// Too few nodes stored their fragments.
     #[error("too few nodes could store the data; {}", match disks_full {
         true => "free some disk space, then send it again",

@@ -280,6 +280,7 @@ impl Control {
             backpressure,
             is_behind: backpressure.is_some_and(Backpressure::is_transient)
                 && ledger.state().builds().fence.is_none(),
+            refusal: self.node.refusal(),
         };
         let before = self.view.borrow().health;
         self.view.send_if_modified(|view| {
@@ -314,7 +315,7 @@ impl Control {
             None => info!("ready"),
         }
         // While the job is merely behind, this changes several times a second.
-        let lasting = |health: Health| health.backpressure.filter(|_| !health.is_behind);
+        let lasting = |health: Health| health.refusal.filter(|_| !health.is_behind);
         match (lasting(before), lasting(health)) {
             (None, Some(why)) => info!(%why, "refusing input"),
             (Some(_), None) => info!("taking input again"),

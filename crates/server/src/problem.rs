@@ -164,6 +164,8 @@ impl From<Failure> for Problem {
         use ledger::Failure as Ledger;
         let code = match &failure {
             Failure::Ledger(Ledger::Overloaded) | Failure::Backpressure(_) => Code::Overloaded,
+            Failure::Ledger(Ledger::NoRoom | Ledger::NoRoomAhead { .. }) => Code::Overloaded,
+            Failure::TooLarge { .. } => Code::TooLarge,
             Failure::Ledger(Ledger::EpochClosed { .. }) => Code::EpochClosed,
             Failure::Ledger(Ledger::TooManyProducers { .. }) => Code::Overloaded,
             Failure::Ledger(Ledger::EpochNotOpen { .. } | Ledger::SessionAhead { .. }) => {

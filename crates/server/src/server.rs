@@ -97,7 +97,7 @@ impl Server {
     /// A function that tells any thread whether input is being refused for want of memory, and why.
     pub fn memory_shortage(&self) -> impl Fn() -> Option<Shortage> + Send + use<> {
         let view = self.view.clone();
-        move || match view.borrow().health.backpressure {
+        move || match view.borrow().health.refusal {
             Some(Backpressure::Memory(shortage)) => Some(shortage),
             _ => None,
         }

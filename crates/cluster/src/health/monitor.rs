@@ -123,6 +123,7 @@ impl Monitor {
                 is_flooded: is_flooded(cx),
                 free_disk: self.free_disk.unwrap_or(u64::MAX),
                 memory: cx.memory_status(),
+                room: cx.room(&self.news).filter(|_| cx.memory.knows()),
                 has_quarantine: self.has_quarantine,
                 saturated: self.saturated.clone(),
                 mismatch: announcer.mismatch,

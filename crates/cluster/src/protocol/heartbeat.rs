@@ -4,7 +4,7 @@
 //! heartbeat proves that the path works both ways.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_ledger::{Build, Incarnation, NodeId, State};
+use tidewater_ledger::{Build, Incarnation, NodeId, Room, State};
 use tidewater_progress::{Epoch, Generation};
 
 use super::{Backpressure, Bottleneck, MemoryStatus, Resource, Signals};
@@ -27,6 +27,8 @@ pub(crate) struct Heartbeat {
     pub is_flooded: bool,
     pub free_disk: u64,
     pub memory: MemoryStatus,
+    /// The input that fits in memory, if it holds the workers to tell by.
+    pub room: Option<Room>,
     /// Its data folder has a quarantined copy that no operator has taken away.
     pub has_quarantine: bool,
     pub saturated: Vec<Resource>,
@@ -86,6 +88,10 @@ impl Position {
 pub(crate) struct HeartbeatReply {
     /// Refuse input.
     pub backpressure: Option<Backpressure>,
+    /// The voter with the smallest memory budget, and that budget, if they differ.
+    pub smallest_budget: Option<(NodeId, u64)>,
+    /// The least room that any node has, if some cannot tell for themselves.
+    pub room: Option<Room>,
     /// The disks have no room for a checkpoint.
     pub cannot_checkpoint: bool,
     /// A replica is making progress with what the pending checkpoint would trim.

@@ -24,6 +24,7 @@ pub use self::lane::Lane;
 pub use self::message::Message;
 pub(crate) use self::message::{Body, Bundle, Completed, Content, Envelope, Wire};
 pub(crate) use self::question::{Answer, Question, QuestionId};
+pub(crate) use self::refusal::limit_of;
 pub use self::refusal::{Backpressure, MemoryStatus, Shortage, WrongBuild};
 pub use self::request::{Ask, Failure, Reply};
 pub(crate) use self::signals::{Signals, Symptom};

@@ -57,16 +57,20 @@ pub struct MemoryStatus {
     pub budget: u64,
     /// What it takes now.
     pub used: u64,
-    /// What it would take on the fewest nodes, with all acknowledged input computed. This is 0 on a
-    /// node that holds too few workers to tell, and leaves it to the others.
+    /// What it would take on the fewest nodes, with all input up to the open epoch computed. This is
+    /// 0 on a node that holds too few workers to tell, and leaves it to the others.
     pub needed: u64,
 }
 
 impl MemoryStatus {
     /// The need above which input is refused.
     pub fn limit(&self) -> u64 {
-        self.budget / 100 * LIMIT_PERCENT
+        limit_of(self.budget)
     }
+}
+
+pub(crate) fn limit_of(budget: u64) -> u64 {
+    budget / 100 * LIMIT_PERCENT
 }
 
 /// The job may come to need more memory than a node can give it.
@@ -97,8 +101,8 @@ impl Display for Shortage {
             f,
             "memory is short: once all input is computed, and if a minority of nodes failed, node \
              {node} could need {needed} MiB, which is over {LIMIT_PERCENT}% of its budget of \
-             {budget} MiB; close the open epoch, and if that does not help, add nodes or raise \
-             their --memory"
+             {budget} MiB; send smaller batches or close the open epoch, and if that does not \
+             help, add nodes or raise their --memory"
         )
     }
 }

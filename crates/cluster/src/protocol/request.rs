@@ -52,6 +52,17 @@ pub enum Failure {
     /// The cluster is taking no more input for now.
     #[error("{0}")]
     Backpressure(Backpressure),
+    /// The batch would not fit in memory even if the job had no state.
+    #[error(
+        "this batch's rows take {bytes} bytes, and the nodes' memory allows a batch at most {most}; \
+         split it"
+    )]
+    TooLarge {
+        /// The size of its rows, once encoded.
+        bytes: u64,
+        /// The most that could fit.
+        most: u64,
+    },
     /// The look-up names an epoch that is not closed yet.
     #[error("epoch {} has not closed yet; wait for its announcement", .0)]
     NotAnnounced(Epoch),

@@ -63,6 +63,7 @@ pub fn cargo(sequence: u64) -> NewBatch {
         epoch: None,
         rows: rows.len() as u64,
         payload: encode_batch(&rows),
+        room: None,
     }
 }
 
@@ -79,12 +80,18 @@ pub fn batches(epoch: Epoch) -> impl Iterator<Item = NewBatch> {
         epoch: Some(epoch),
         rows: KEYS,
         payload: encode_batch(&(0..KEYS).collect::<Vec<_>>()),
+        room: None,
     })
 }
 
 /// Half a mebibyte that takes up disk, and changes no answer.
 pub fn ballast(sequence: u64) -> NewBatch {
-    let (rows, payload) = (1 << 16, encode_batch(&vec![sequence; 1 << 16]));
+    ballast_of(512, sequence)
+}
+
+pub fn ballast_of(kibibytes: u64, sequence: u64) -> NewBatch {
+    let rows = kibibytes << 7;
+    let payload = encode_batch(&vec![sequence; rows as usize]);
     NewBatch {
         input: "ballast".into(),
         producer: "story".into(),
@@ -92,6 +99,7 @@ pub fn ballast(sequence: u64) -> NewBatch {
         epoch: None,
         rows,
         payload,
+        room: None,
     }
 }
 

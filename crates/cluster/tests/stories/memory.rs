@@ -1,8 +1,8 @@
 //! A state that grows towards the nodes' memory budgets. Each story says how large the workers are,
 //! and a process measures as large as those that it holds.
 
-use tidewater_cluster::ledger::{Availability, Resize};
-use tidewater_cluster::{Backpressure, Config, NewBatch, NodeId, Shortage};
+use tidewater_cluster::ledger::{self, Availability, Resize};
+use tidewater_cluster::{Backpressure, Config, Failure, NewBatch, NodeId, Shortage};
 use tidewater_progress::Epoch;
 
 use crate::world::World;
@@ -70,16 +70,81 @@ fn a_second_replica_is_not_counted_twice_but_one_that_has_lost_nodes_must_fit() 
     assert!(shortage(&world, 0).is_some());
 }
 
-#[test]
-fn input_counts_before_it_is_computed() {
+/// Three nodes with room for a little over 3 MiB of input that has not been computed.
+fn small_cluster() -> World {
     let mut world = World::new(3, |config| config.memory_budget = 100 * MIB);
     world.finish_epochs(0, 1);
     world.run_for(seconds(1));
-    // No worker sees a batch for a later epoch until those before it have closed.
-    let early = |sequence| NewBatch { epoch: Some(Epoch(5)), ..job::ballast(sequence) };
-    let is_taken = |&it: &u64| world.request(0, |node, now| node.submit(early(it), now)).is_ok();
-    let taken = (0..100).take_while(is_taken).count();
-    assert!((2..20).contains(&taken) && shortage(&world, 0).is_some(), "{taken} batches");
+    world
+}
+
+fn submit(world: &mut World, node: u32, batch: NewBatch) -> Result<(), Failure> {
+    world.request(node, |node, now| node.submit(batch, now)).map(drop)
+}
+
+#[test]
+fn input_counts_before_it_is_computed() {
+    let mut world = small_cluster();
+    (0..3).for_each(|node| world.slow_down(node, u64::MAX, 1));
+    let taken = (0..100).take_while(|&it| submit(&mut world, 0, job::ballast(it)).is_ok()).count();
+    let is_short = matches!(world.node(0).status().backpressure, Some(Backpressure::Memory(_)));
+    assert!((2..20).contains(&taken) && is_short, "{taken} batches");
+}
+
+#[test]
+fn batches_that_fit_only_one_at_a_time_are_not_all_taken_by_different_nodes_at_once() {
+    let mut world = small_cluster();
+    let batch = |node: u32| job::ballast_of(2048, node.into());
+    let answers = world.submit_at_once((0..3).map(|node| (node, batch(node))).collect());
+    assert_eq!(answers.iter().flatten().count(), 1, "{answers:?}");
+    assert!(answers.iter().all(|it| it.as_ref().err().is_none_or(Failure::is_refusal)));
+
+    // They prove to take nothing, so the others fit in later epochs.
+    for node in 0..3 {
+        world.finish_epochs(0, 1);
+        world.run_for(seconds(2));
+        submit(&mut world, node, batch(node)).unwrap();
+    }
+}
+
+#[test]
+fn a_batch_that_could_never_fit_is_told_so_and_one_that_does_not_fit_now_stops_no_other() {
+    let mut world = small_cluster();
+    let refusal = submit(&mut world, 0, job::ballast_of(4096, 0));
+    assert!(matches!(refusal, Err(Failure::TooLarge { .. })), "{refusal:?}");
+    grow_to(&mut world, 8);
+    let refusal = submit(&mut world, 0, job::ballast_of(2048, 0));
+    assert!(matches!(refusal, Err(Failure::Backpressure(Backpressure::Memory(_)))), "{refusal:?}");
+    submit(&mut world, 0, job::ballast(0)).unwrap();
+    assert_eq!(world.node(0).status().backpressure, None);
+}
+
+#[test]
+fn a_node_without_workers_or_with_a_larger_budget_takes_only_what_the_others_can_finish() {
+    let mut world = World::new(12, |config| {
+        config.memory_budget = if config.ledger.node == NodeId(3) { 100 * MIB } else { 1000 * MIB };
+    });
+    grow_to(&mut world, 28);
+    assert!(world.node(0).status().nodes.iter().any(|it| it.workers == 0));
+    for node in 0..12 {
+        assert!(submit(&mut world, node, job::ballast_of(2048, 100)).is_err(), "node {node}");
+        submit(&mut world, node, job::ballast_of(1, node.into())).unwrap();
+    }
+}
+
+#[test]
+fn a_producer_that_runs_ahead_waits_and_leaves_the_open_epoch_its_room() {
+    let mut world = small_cluster();
+    let early = |it| NewBatch { epoch: Some(Epoch(3)), ..job::ballast_of(64, it) };
+    let refused = (0..).find(|&it| submit(&mut world, 0, early(it)).is_err()).unwrap();
+    assert!(refused > 0);
+    world.run_for(seconds(1));
+    submit(&mut world, 1, job::ballast_of(3072, 1000)).unwrap();
+    let refusal = ledger::Failure::NoRoomAhead { open: Epoch(1) };
+    assert_eq!(submit(&mut world, 0, early(refused)), Err(Failure::Ledger(refusal)));
+    world.finish_epochs(0, 2);
+    world.run_for(seconds(1));
+    submit(&mut world, 0, early(refused)).unwrap();
 }
 
 #[test]

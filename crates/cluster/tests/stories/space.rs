@@ -1,7 +1,8 @@
 //! Disks that fill because too few nodes are left for a checkpoint to fit.
 
 use tidewater_cluster::ledger::Resize;
-use tidewater_cluster::{Backpressure, NodeId};
+use tidewater_cluster::{Backpressure, NewBatch, NodeId};
+use tidewater_progress::Epoch;
 
 use crate::world::World;
 use crate::{job, look_up, seconds};
@@ -57,4 +58,15 @@ fn input_that_would_fill_the_disks_is_refused_only_until_its_epoch_closes() {
         world.run_until(|world| world.node(0).admission().is_ok());
         assert_eq!(world.node(0).status().checkpoint.unwrap().epoch, epoch);
     }
+}
+
+#[test]
+fn a_producer_that_runs_ahead_cannot_fill_the_disks_that_the_open_epoch_needs() {
+    let mut world = World::new(3, |_| {});
+    world.limit_disks(6 << 20);
+    world.run_for(seconds(1));
+    let mut early = (0..).map(|it| NewBatch { epoch: Some(Epoch(3)), ..job::ballast_of(64, it) });
+    while world.request(0, |node, now| node.submit(early.next().unwrap(), now)).is_ok() {}
+    world.run_for(seconds(1));
+    world.finish_epochs(0, 5);
 }

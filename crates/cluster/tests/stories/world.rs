@@ -248,6 +248,16 @@ impl World {
         self.machines[index].answers.remove(&ticket).unwrap()
     }
 
+    /// Offers each node its batch at the same moment, and waits for all the answers.
+    pub fn submit_at_once(&mut self, offers: Vec<(u32, NewBatch)>) -> Vec<Result<Reply, Failure>> {
+        let submit = |(node, batch)| {
+            let machine = &mut self.machines[node as usize];
+            (node, machine.node.as_mut().unwrap().submit(batch, self.now))
+        };
+        let tickets = Vec::from_iter(offers.into_iter().map(submit));
+        tickets.into_iter().map(|(node, ticket)| self.request(node, |_, _| ticket)).collect()
+    }
+
     /// Sends the next epoch's batches to `node`, and closes it.
     pub fn send_epoch(&mut self, node: u32) -> Epoch {
         let epoch = self.send_rows(node);

@@ -10,7 +10,7 @@ use super::votes::Part;
 use crate::code::Coding;
 use crate::node_set::NodeSet;
 use crate::position::Position;
-use crate::{BlobId, Build, BuildStep, Cut, Incarnation, Member, NewGeneration, NodeId};
+use crate::{BlobId, Build, BuildStep, Cut, Incarnation, Member, NewGeneration, NodeId, Room};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Command {
@@ -111,6 +111,7 @@ pub(crate) struct BatchHeader {
     pub rows: u64,
     pub len: u64,
     pub content_hash: u64,
+    pub room: Option<Room>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -18,7 +18,7 @@ use super::batch_ids::{BatchId, BatchIds};
 use super::changes::{Batch, Changes, StateEvent};
 use super::command::{BatchHeader, ClusterSettings};
 use super::votes::{Part, Votes};
-use crate::{BlobId, Failure, MAX_EPOCHS_AHEAD};
+use crate::{BlobId, Failure, MAX_EPOCHS_AHEAD, Room};
 
 /// Each close takes one part in this many off the largest epoch, which halves it in 710 epochs.
 const PEAK_FADES_BY: u64 = 1024;
@@ -113,7 +113,7 @@ impl Epochs {
         clock: u64,
         changes: &mut Changes,
     ) -> Result<Epoch, Failure> {
-        let BatchHeader { input, id, epoch, rows, len, content_hash } = header;
+        let BatchHeader { input, id, epoch, rows, len, content_hash, room } = header;
         let (open, epoch) = (self.open, epoch.unwrap_or(self.open));
         if epoch < open {
             return Err(Failure::EpochClosed { epoch });
@@ -122,6 +122,7 @@ impl Epochs {
             return Err(Failure::EpochNotOpen { epoch, open });
         }
         stored?;
+        room.map_or(Ok(()), |room| self.check_room(room, epoch, len))?;
         self.ids.remember(
             id,
             (epoch, content_hash),
@@ -143,6 +144,32 @@ impl Epochs {
         self.bytes += len;
         changes.events.push(StateEvent::Batch(batch));
         Ok(epoch)
+    }
+
+    /// The input from `first` through the open epoch, which can be computed without another close.
+    pub fn computable_bytes_from(&self, first: Epoch) -> u64 {
+        let computable = self.records.range(first..).take_while(|(epoch, _)| **epoch <= self.open);
+        computable.map(|(_, record)| record.bytes).sum()
+    }
+
+    /// What the open epoch may still take of `room`.
+    pub fn left_of(&self, Room { since: (first, held), bytes, .. }: Room) -> u64 {
+        let held = if self.records.contains_key(&first) { held } else { 0 };
+        bytes.saturating_sub(self.computable_bytes_from(first).saturating_sub(held))
+    }
+
+    /// Whether so many bytes for `epoch` fit in what is left of `room`.
+    pub fn check_room(&self, room: Room, epoch: Epoch, len: u64) -> Result<(), Failure> {
+        let (open, left) = (self.open, self.left_of(room));
+        if epoch <= open {
+            return if len <= left { Ok(()) } else { Err(Failure::NoRoom) };
+        }
+        let ahead: u64 = self.records.range(open.next()..).map(|(_, record)| record.bytes).sum();
+        if ahead + len <= left.min(room.ahead) {
+            Ok(())
+        } else {
+            Err(Failure::NoRoomAhead { open })
+        }
     }
 
     /// Takes a request to close `epoch`, or one vote for that. Returns whether it closes now.

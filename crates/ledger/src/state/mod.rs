@@ -57,7 +57,7 @@ use crate::placement::{fragments_needed, is_readable_by};
 use crate::position::Position;
 use crate::{
     BlobId, Cut, Failure, Incarnation, MAX_EPOCHS_AHEAD, Member, NewBatch, NewGeneration, NodeId,
-    Reply, Urgency,
+    Reply, Room, Urgency,
 };
 
 /// All that the cluster has agreed on, as far as one node has applied it.
@@ -158,6 +158,28 @@ impl State {
     /// How much of that is in `epoch` and those after it.
     pub fn batch_bytes_from(&self, epoch: Epoch) -> u64 {
         self.epochs.records().range(epoch..).map(|(_, record)| record.bytes).sum()
+    }
+
+    /// The same, less the epochs after the open one, which no worker sees until that has closed.
+    pub fn computable_bytes_from(&self, epoch: Epoch) -> u64 {
+        self.epochs.computable_bytes_from(epoch)
+    }
+
+    /// Room for so many `bytes` of input beyond what this state has.
+    pub fn room(&self, bytes: u64) -> Room {
+        let open = self.open_epoch();
+        Room { since: (open, self.computable_bytes_from(open)), bytes, ahead: bytes }
+    }
+
+    /// How many bytes the open epoch may still take of a room that an earlier state had.
+    pub fn left_of(&self, room: Room) -> u64 {
+        self.epochs.left_of(room)
+    }
+
+    /// Whether `batch` would fit in its room if it committed now.
+    pub fn check_room(&self, batch: &NewBatch) -> Result<(), Failure> {
+        let (epoch, len) = (batch.epoch.unwrap_or(self.open_epoch()), batch.payload.len() as u64);
+        batch.room.map_or(Ok(()), |room| self.epochs.check_room(room, epoch, len))
     }
 
     /// The bulk load that waits for its checkpoint. Neither it nor a later epoch may be announced.

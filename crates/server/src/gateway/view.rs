@@ -38,6 +38,8 @@ pub(crate) struct Health {
     pub(crate) backpressure: Option<Backpressure>,
     /// Whether that backpressure will end by itself, once the job has worked through its input.
     pub(crate) is_behind: bool,
+    /// The backpressure, or else why the latest batch did not fit.
+    pub(crate) refusal: Option<Backpressure>,
 }
 
 impl Default for Health {
@@ -53,6 +55,7 @@ impl Default for Health {
             unready,
             backpressure: None,
             is_behind: false,
+            refusal: None,
         }
     }
 }

@@ -62,7 +62,7 @@ impl Content {
 }
 
 fn header(batch: NewBatch, content_hash: u64) -> BatchHeader {
-    let NewBatch { input, producer, sequence, epoch, rows, payload } = batch;
+    let NewBatch { input, producer, sequence, epoch, rows, payload, room } = batch;
     let id = BatchId::new(&input, &producer, sequence);
-    BatchHeader { input, id, epoch, rows, len: payload.len() as u64, content_hash }
+    BatchHeader { input, id, epoch, rows, len: payload.len() as u64, content_hash, room }
 }

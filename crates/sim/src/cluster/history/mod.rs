@@ -97,6 +97,7 @@ impl History {
             epoch: sent.pinned,
             rows: sent.tokens.len() as u64,
             payload: encode_batch(&sent.tokens),
+            room: None,
         }
     }
 
