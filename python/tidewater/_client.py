@@ -118,7 +118,7 @@ class Client:
         path = f"/v1/inputs/{quote(input, safe='')}/batches/{quote(producer, safe='')}/{sequence}"
         doubt = self._doubts.begin(input, batch_id, epoch, content)
         try:
-            receipt = _receipt(self._nodes.put(path + _at(epoch), producer, content).data)
+            receipt = _receipt(self._nodes.put(path + _at(epoch), producer, epoch, content).data)
         except Error as error:
             is_closed = isinstance(error, Rejected) and error.code == "epoch-closed"
             if is_closed and epoch is not None:

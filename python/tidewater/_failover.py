@@ -102,9 +102,9 @@ class Nodes:
         """Prefer another node from now on."""
         self._preferred = (self._preferred + self._stride) % len(self._urls)
 
-    def put(self, path: str, producer: str, content: Content) -> Response:
+    def put(self, path: str, producer: str, epoch: int | None, content: Content) -> Response:
         """Send a batch, at the rate that the cluster can take."""
-        with self._window.join() as slot:
+        with self._window.join(epoch) as slot:
             patience = max(self._stall_timeout, LEAST_PATIENCE)
             upload = Upload(producer, content.content_type, content.body, slot, patience)
             response = self.request("PUT", path, upload)

@@ -1,5 +1,7 @@
 """How a client finds the rate that its cluster can take, by the same rule as the Rust client."""
 
+import bisect
+import itertools
 import threading
 import time
 from collections.abc import Iterator
@@ -14,21 +16,23 @@ ASK_FIRST_FOR = 30.0
 class Window:
     """Of the batches that threads are sending, only the oldest few may be on their way.
 
-    A 429 halves their number, and each window's worth of acknowledgements adds one.
+    A 429 halves their number, and each window's worth of acknowledgements adds one. A batch for an
+    earlier epoch counts as older, since the cluster may refuse later ones until it has that one.
     """
 
     def __init__(self) -> None:
         self._changed = threading.Condition()
         self._size = WIDEST
-        self._unfinished: list[object] = []
+        self._unfinished: list[tuple[int, int]] = []
+        self._numbers = itertools.count()
         self._narrowed_at = float("-inf")
 
     @contextmanager
-    def join(self) -> Iterator[object]:
+    def join(self, epoch: int | None) -> Iterator[object]:
         """One batch's place in the order."""
-        slot = object()
         with self._changed:
-            self._unfinished.append(slot)
+            slot = (-1 if epoch is None else epoch, next(self._numbers))
+            bisect.insort(self._unfinished, slot)
         try:
             yield slot
         finally:

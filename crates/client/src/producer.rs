@@ -80,7 +80,7 @@ impl Producer {
         batch: &Batch,
     ) -> Result<u64, SendError> {
         let query = epoch.map_or(String::new(), |epoch| format!("?epoch={epoch}"));
-        let kind = Kind::Put { batch, producer: &self.name, slot: &self.window.join() };
+        let kind = Kind::Put { batch, producer: &self.name, slot: &self.window.join(epoch) };
         let id = format!("{}/{sequence}", self.path);
         self.doubts.begin(&id, epoch);
         match persist(&self.nodes, &Call { path: format!("{id}{query}"), kind }).await {
