@@ -34,6 +34,9 @@ pub struct Problem {
     /// The column at fault.
     #[serde(skip_serializing_if = "Option::is_none")]
     column: Option<&'static str>,
+    /// Whether the batch only waits for its epoch, so that its producer should not give up.
+    #[serde(skip)]
+    pub(crate) is_early: bool,
 }
 
 /// The kind of problem, for a program.
@@ -95,7 +98,8 @@ impl Problem {
     pub(crate) fn new(code: Code, detail: impl Into<String>) -> Problem {
         let (status, detail) = (code.status(), detail.into());
         let (status, title) = (status.as_u16(), status.canonical_reason().unwrap_or(""));
-        Problem { status, title, code, detail, outcome: None, row: None, line: None, column: None }
+        let (outcome, row, line, column, is_early) = Default::default();
+        Problem { status, title, code, detail, outcome, row, line, column, is_early }
     }
 
     /// `400`: the request is wrong.
@@ -183,7 +187,8 @@ impl From<Failure> for Problem {
             | Failure::Superseded
             | Failure::WrongBuild(_) => Code::Unavailable,
         };
-        Problem::new(code, failure.to_string())
+        let is_early = matches!(failure, Failure::Ledger(Ledger::NoRoomAhead { .. }));
+        Problem { is_early, ..Problem::new(code, failure.to_string()) }
     }
 }
 

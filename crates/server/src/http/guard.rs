@@ -60,8 +60,9 @@ pub(super) async fn guard(State(api): State<Arc<Api>>, request: Request, next: N
         let membership = api.gateway.view.borrow().health.membership;
         response.headers_mut().insert(MEMBERSHIP_HEADER, membership.into());
     }
-    if (route == "/servingz" || response.status() == StatusCode::TOO_MANY_REQUESTS) && api.is_busy()
-    {
+    let is_early = response.extensions().get::<Problem>().is_some_and(|it| it.is_early);
+    let may_be_busy = route == "/servingz" || response.status() == StatusCode::TOO_MANY_REQUESTS;
+    if is_early || (may_be_busy && api.is_busy()) {
         response.headers_mut().insert(BUSY_HEADER, HeaderValue::from_static("true"));
     }
     api.metrics.replied(route, response.status().as_u16());
