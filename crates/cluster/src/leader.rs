@@ -117,6 +117,20 @@ impl Leader {
             let new = self.new_generation(cx, change, straggler.map(|it| it.evidence));
             return self.propose(cx, |ledger, now| ledger.start_generation(new, now));
         }
+        let input_waits = self.news.backpressure == Some(Backpressure::Disk);
+        if let Some(saver) = self.scheduler.stuck_saver(cx, input_waits)
+            && !survey.is_broken(saver.replica)
+        {
+            let change = Change {
+                replica: saver.replica,
+                members: saver.members.clone(),
+                is_urgent: true,
+                blamed: Vec::new(),
+                reason: "saving the closed epochs, to make room on the disks".to_owned(),
+            };
+            let new = self.new_generation(cx, change, None);
+            return self.propose(cx, |ledger, now| ledger.cut_earlier(new, now));
+        }
         let is_awaited = self
             .pending
             .as_ref()

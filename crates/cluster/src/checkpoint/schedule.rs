@@ -2,17 +2,20 @@
 //!
 //! A checkpoint rewrites the whole state, so it is taken as seldom as recovery allows: when
 //! replaying what came after the last one would take too long, or that input takes too much disk.
+//!
+//! It is planned at the open epoch, which costs no replay. But a producer may not close that epoch
+//! until its input is in. So if input waits for the checkpoint, and no close comes, it is cut earlier.
 
 use std::time::Duration;
 
-use tidewater_ledger::Cut;
-use tidewater_progress::Generation;
+use tidewater_ledger::{Cut, GenerationRecord};
+use tidewater_progress::{Epoch, Generation};
 
 use super::DiskSpace;
 use super::cost::{input_worth_trimming, saved_bytes, transfer_time};
 use crate::announce::Announcer;
 use crate::context::Context;
-use crate::timing::{LONGEST_RESTORE, RETRY_CHECKPOINT};
+use crate::timing::{LONGEST_RESTORE, RETRY_CHECKPOINT, RETRY_EARLIER_CUT, WAIT_FOR_CLOSE};
 
 const LEAST_LEFT_FOR_REPLAY: f64 = 0.25;
 
@@ -21,9 +24,29 @@ pub(crate) struct Scheduler {
     /// The checkpoint last seen under way, and when another may be tried if that one failed.
     pending: Option<Cut>,
     not_before: Duration,
+    /// The checkpoint that input is waiting for, while that waits for a close, and since when.
+    blocking: Option<(Cut, Duration)>,
 }
 
 impl Scheduler {
+    /// The generation that must give way to one that cuts earlier, because `input_waits` for its
+    /// checkpoint.
+    pub fn stuck_saver<'a>(
+        &mut self,
+        cx: &'a Context,
+        input_waits: bool,
+    ) -> Option<&'a GenerationRecord> {
+        let (state, before) = (cx.state(), self.blocking.take());
+        let saver = state.saver_awaiting_close().filter(|_| input_waits)?;
+        let cut = state.pending_checkpoint()?.cut();
+        let (_, since) =
+            *self.blocking.insert(before.filter(|it| it.0 == cut).unwrap_or((cut, cx.now)));
+        let last_closed = state.epoch(Epoch(cut.epoch.0 - 1));
+        let has_failed = last_closed.is_some_and(|record| record.cut_for == Some(cut.generation));
+        let wait = if has_failed { RETRY_EARLIER_CUT } else { WAIT_FOR_CLOSE };
+        (cx.now >= since + wait).then_some(saver)
+    }
+
     /// The generation that is to save a checkpoint now, if one is due. It `is_awaited` if a new
     /// generation waits for it, and `bytes_per_second` is how fast members have moved chunks.
     pub fn next(

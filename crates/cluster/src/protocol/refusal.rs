@@ -20,8 +20,8 @@ pub enum Backpressure {
     Unannounced(u64),
     /// Too few nodes have any room on their disks but what they keep for the next checkpoint.
     #[error(
-        "the cluster's disks are full until a checkpoint frees them, which needs the open epoch to \
-         close; if that does not help, free some space, or bring back or remove any dead nodes"
+        "the cluster's disks are full until a checkpoint frees them; if this lasts, close the open \
+         epoch, free some space, or bring back or remove any dead nodes"
     )]
     Disk,
     /// With more input, the job's state might not fit on the nodes that failures could leave.

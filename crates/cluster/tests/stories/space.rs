@@ -1,7 +1,7 @@
 //! Disks that fill because too few nodes are left for a checkpoint to fit.
 
 use tidewater_cluster::ledger::Resize;
-use tidewater_cluster::{Backpressure, NewBatch, NodeId};
+use tidewater_cluster::{Backpressure, Config, NewBatch, NodeId};
 use tidewater_progress::Epoch;
 
 use crate::world::World;
@@ -69,4 +69,26 @@ fn a_producer_that_runs_ahead_cannot_fill_the_disks_that_the_open_epoch_needs() 
     while world.request(0, |node, now| node.submit(early.next().unwrap(), now)).is_ok() {}
     world.run_for(seconds(1));
     world.finish_epochs(0, 5);
+}
+
+#[test]
+fn a_producer_that_closes_an_epoch_only_once_its_input_is_in_never_waits_for_ever() {
+    for replicas in [|_: &mut Config| {}, |config: &mut Config| config.replicas = 2] {
+        let mut world = World::new(4, replicas);
+        world.limit_disks(6 << 20);
+        let mut ballast = (0..).map(job::ballast);
+        for _ in 0..6 {
+            let epoch = world.send_rows(0);
+            for batch in ballast.by_ref().take(4) {
+                let began = world.now;
+                while world.request(0, |node, now| node.submit(batch.clone(), now)).is_err() {
+                    assert!(world.now < began + seconds(30), "epoch {epoch} is stalled");
+                    world.run_for(seconds(1));
+                }
+            }
+            world.close(0, epoch);
+            world.run_until(|world| world.node(0).announcements().get(epoch).is_some());
+            look_up(&mut world, 0, epoch);
+        }
+    }
 }

@@ -61,6 +61,8 @@ pub(crate) enum Action {
     },
     StartGeneration(NewGeneration),
     PlanCheckpoint(Generation),
+    /// Replaces the generation that is to cut at the open epoch with one that cuts at the last closed.
+    CutEarlier(NewGeneration),
     Chunk {
         descriptor: Descriptor,
         header: ChunkHeader,

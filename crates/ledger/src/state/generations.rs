@@ -26,6 +26,10 @@ impl Generations {
         self.0.values().filter(|record| !record.members.is_empty()).map(|record| record.generation)
     }
 
+    pub fn record_of(&self, generation: Generation) -> Option<&GenerationRecord> {
+        self.0.values().find(|record| record.generation == generation)
+    }
+
     pub fn is_running(&self, generation: Generation) -> bool {
         self.running().any(|it| it == generation)
     }

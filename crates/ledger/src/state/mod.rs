@@ -150,6 +150,16 @@ impl State {
         self.checkpoints.pending()
     }
 
+    /// The generation whose checkpoint waits for the open epoch to close, if closed epochs have input
+    /// that an earlier cut would trim.
+    pub fn saver_awaiting_close(&self) -> Option<&GenerationRecord> {
+        let (cut, open) = (self.pending_checkpoint()?.cut(), self.open_epoch());
+        let has_closed_input = self.retained_batch_bytes() > self.batch_bytes_from(open);
+        let could_cut_earlier =
+            cut.epoch == open && has_closed_input && self.builds.fence.is_none();
+        self.generations.record_of(cut.generation).filter(|_| could_cut_earlier)
+    }
+
     /// How much input has not been trimmed, before coding.
     pub fn retained_batch_bytes(&self) -> u64 {
         self.epochs.bytes()
@@ -422,6 +432,7 @@ impl State {
             Action::Close { epoch, part } => self.close(epoch, part, changes),
             Action::StartGeneration(new) => self.start_generation(new, changes),
             Action::PlanCheckpoint(generation) => self.plan_checkpoint(generation, changes),
+            Action::CutEarlier(new) => self.cut_earlier(new, changes),
             Action::Chunk { descriptor, header } => {
                 let result = self.add_chunk(&descriptor, header, changes);
                 self.catalog.release_if_unused(descriptor.blob, changes);
@@ -558,6 +569,20 @@ impl State {
         }
         let cut = Cut { generation, epoch: self.open_epoch() };
         self.checkpoints.plan(cut, &mut self.epochs, changes);
+        Ok(())
+    }
+
+    /// Workers that have begun the open epoch cannot go back, so new ones replay up to it.
+    fn cut_earlier(&mut self, new: NewGeneration, changes: &mut Changes) -> Result<(), Failure> {
+        let saver = self.saver_awaiting_close().filter(|it| Some(it.generation) == new.replaces);
+        let replica = saver.ok_or(Failure::Superseded)?.replica;
+        self.start_generation(new, changes)?;
+        if let Some(generation) = self.generation(replica).map(|record| record.generation)
+            && self.can_plan_checkpoint(generation)
+        {
+            let cut = Cut { generation, epoch: Epoch(self.open_epoch().0 - 1) };
+            self.checkpoints.plan(cut, &mut self.epochs, changes);
+        }
         Ok(())
     }
 
