@@ -17,7 +17,7 @@ use rand::{Rng, SeedableRng};
 use tidewater_progress::Epoch;
 
 use crate::code::Coding;
-use crate::disk::{LogWriter, encode, key};
+use crate::disk::{LogWriter, encode, key, load};
 use crate::membership::{FolderId, Formation};
 use crate::position::Position;
 use crate::raft::Log;
@@ -32,6 +32,9 @@ pub enum SalvageError {
     /// Fragments mean nothing without a log.
     #[error("none of these folders has a usable log, and fragments cannot be read without one")]
     NoLog,
+    /// A log was written by another version, and might be the best.
+    #[error("one of these folders has a log of format {0}; run the version that wrote it")]
+    AnotherFormat(u32),
     /// The folders are not of one cluster.
     #[error("these folders belong to two clusters, {0} and {1}; name the folders of only one")]
     TwoClusters(ClusterId, ClusterId),
@@ -104,8 +107,7 @@ pub struct SalvageReport {
     pub lost_checkpoint: Option<LostCheckpoint>,
     /// How many batches after the checkpoint were kept.
     pub kept_batches: usize,
-    /// Those that the log names and that cannot be decoded. Without the checkpoint, also those
-    /// whose ids have been forgotten.
+    /// Those that the log names and that cannot be decoded.
     pub missing_batches: Vec<MissingBatch>,
 }
 
@@ -132,6 +134,10 @@ impl Salvage {
     /// Entries that are not known to have committed are applied too. A follower learns of a commit
     /// only after the client has, so they may well have been acknowledged.
     pub fn begin(logs: &[StoredLog], config: Config, workers: u32) -> Result<Self, SalvageError> {
+        let identity = |log| load::<Identity>(log, key::IDENTITY).ok()?;
+        if let Some(format) = logs.iter().find_map(|log| identity(log)?.other_format()) {
+            return Err(SalvageError::AnotherFormat(format));
+        }
         let usable = Vec::from_iter(logs.iter().enumerate().filter_map(Survivor::read));
         if let Some(other) = usable.iter().find(|it| it.cluster != usable[0].cluster) {
             return Err(SalvageError::TwoClusters(usable[0].cluster, other.cluster));
@@ -218,11 +224,7 @@ impl Salvage {
         seed: u64,
     ) -> Result<(Vec<StoredLog>, SalvageReport), SalvageError> {
         let (last_seen_open, lost_checkpoint) = (self.committed_open, self.lost_checkpoint());
-        // Without the checkpoint all forgotten ids are freed, so a batch with one would be doubled.
-        let first_with_ids = lost_checkpoint.map(|_| self.state.first_epoch_with_ids());
-        let missing_batches = self.state.drop_batches(|batch| {
-            !self.recoded.contains_key(&batch.blob) || Some(batch.epoch) < first_with_ids
-        });
+        let missing_batches = self.state.drop_batches(|blob| !self.recoded.contains_key(&blob));
         let kept_batches = self.state.epochs().map(|(_, record)| record.batches.len()).sum();
         let has_checkpoint = self.state.checkpoint().is_some() && lost_checkpoint.is_none();
         let has_lost_any = lost_checkpoint.is_some() || !missing_batches.is_empty();

@@ -169,6 +169,13 @@ impl Config {
         ));
         u64::from_le_bytes(hash[..8].try_into().expect("a SHA-256 hash has 32 bytes"))
     }
+
+    /// A hash of everything that two nodes must agree on to connect. Whoever leads then has a
+    /// majority's settings. It adds those that may change, and so that no data folder records.
+    pub(crate) fn peer_fingerprint(&self, job: &str) -> u64 {
+        let period = self.epoch_every.0.map_or(0, |period| period.as_nanos() as u64);
+        self.fingerprint(job) ^ period
+    }
 }
 
 /// Lets serde keep a type as the text that `FromStr` and `Display` agree on.

@@ -166,7 +166,11 @@ impl Parts {
         let (for_clients, for_peers) = (os::bind(&addresses.http)?, os::bind(&addresses.peer)?);
         socket2::SockRef::from(&for_clients).set_recv_buffer_size(UPLOAD_WINDOW_BYTES)?;
 
-        let identity = Identity { node: id, fingerprint, tls: tls.clone() };
+        let identity = Identity {
+            node: id,
+            fingerprint: config.peer_fingerprint(&job.name),
+            tls: tls.clone(),
+        };
         let peer_addresses = config.nodes.iter().map(|node| node.peer.clone()).collect();
         let transport = Transport::new(identity, peer_addresses, metrics.traffic.clone());
         let transport = Arc::new(transport.with_initial_nodes(config.initial_nodes()));

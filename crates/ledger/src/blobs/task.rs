@@ -3,11 +3,15 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use siphasher::sip::SipHasher24;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::code::Coding;
 use crate::disk::encode;
 use crate::{BlobId, NodeId, Urgency};
+
+/// Half of the key of a batch's hash, which keeps this use of the secret apart from the job's.
+const CONTENTS_KEY: u64 = u64::from_le_bytes(*b"contents");
 
 /// Coding or checking to be run on any thread.
 #[derive(Debug)]
@@ -20,10 +24,23 @@ pub struct Task {
 
 #[derive(Debug)]
 pub(super) enum Work {
-    Encode { parts: Vec<Bytes> },
-    Decode { fragments: BTreeMap<NodeId, Bytes> },
-    Rebuild { payload: Bytes, node: NodeId },
-    Verify { fragment: Bytes, node: NodeId },
+    /// The `secret` is given for batches. Their hashes tell a resend from other rows under the same
+    /// id, so those who choose the rows must not be able to make two of them equal.
+    Encode {
+        parts: Vec<Bytes>,
+        secret: Option<u64>,
+    },
+    Decode {
+        fragments: BTreeMap<NodeId, Bytes>,
+    },
+    Rebuild {
+        payload: Bytes,
+        node: NodeId,
+    },
+    Verify {
+        fragment: Bytes,
+        node: NodeId,
+    },
 }
 
 /// What a [`Task`] came to.
@@ -59,8 +76,12 @@ impl Task {
     pub fn run(self) -> TaskDone {
         let Self { blob, coding, work, .. } = self;
         let product = match work {
-            Work::Encode { parts } => {
-                let part_hashes = parts.iter().map(|part| xxh3_64(part)).collect();
+            Work::Encode { parts, secret } => {
+                let hash = |part: &Bytes| match secret {
+                    Some(secret) => SipHasher24::new_with_keys(secret, CONTENTS_KEY).hash(part),
+                    None => xxh3_64(part),
+                };
+                let part_hashes = parts.iter().map(hash).collect();
                 let digest = xxh3_64(&encode(&part_hashes));
                 let coding = Coding { digest, ..coding };
                 let (payload, fragments) = coding.encode(coding.complete_id(blob), &parts);

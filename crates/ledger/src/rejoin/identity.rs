@@ -7,7 +7,7 @@ use crate::state::Start;
 use crate::{ClusterId, Config, Incarnation, NodeId};
 
 /// The version of all that the ledger stores.
-const FORMAT: u32 = 8;
+const FORMAT: u32 = 9;
 
 /// The most unrecorded starts to remember. One that is dropped can only make a disk look old.
 const MAX_STARTS: usize = 1024;
@@ -85,6 +85,11 @@ impl Identity {
     /// The folder's cluster and how many nodes that began with, if this version can read the folder.
     pub fn origin(&self) -> Option<(ClusterId, u32)> {
         Some((self.cluster().filter(|_| self.format == FORMAT)?, self.initial_nodes))
+    }
+
+    /// The format of the folder, if it is not one that this version can read.
+    pub fn other_format(&self) -> Option<u32> {
+        (self.format != FORMAT).then_some(self.format)
     }
 
     pub fn check(&self, config: &Config) -> Result<(), StartError> {

@@ -14,7 +14,6 @@
 //! tell the batches that the cluster has from those that it lacks.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_progress::Epoch;
@@ -42,7 +41,7 @@ impl BatchId {
 }
 
 /// What is known of one id.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 struct Record {
     standing: Standing,
     /// The epoch that the batch joined.
@@ -50,36 +49,14 @@ struct Record {
     content_hash: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 enum Standing {
     /// Applied, and to be forgotten with its epoch.
-    Recent = 0,
+    Recent,
     /// Applied, and known from before a salvage.
-    Inherited = 1,
+    Inherited,
     /// Known from before a salvage that lost the batch, and not yet sent again.
-    Missing = 2,
-}
-
-/// A record's standing is stored in the top bits of its epoch, so it takes no room in a snapshot.
-const EPOCH_BITS: u32 = 62;
-
-impl BorshSerialize for Record {
-    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        ((self.standing as u64) << EPOCH_BITS | self.epoch.0, self.content_hash).serialize(writer)
-    }
-}
-
-impl BorshDeserialize for Record {
-    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (packed, content_hash) = <(u64, u64)>::deserialize_reader(reader)?;
-        let standing = match packed >> EPOCH_BITS {
-            0 => Standing::Recent,
-            1 => Standing::Inherited,
-            2 => Standing::Missing,
-            _ => return Err(io::ErrorKind::InvalidData.into()),
-        };
-        Ok(Record { standing, epoch: Epoch(packed % (1 << EPOCH_BITS)), content_hash })
-    }
+    Missing,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -169,11 +146,6 @@ impl BatchIds {
             as u32
     }
 
-    /// The earliest epoch whose ids are still listed.
-    pub fn first_epoch(&self) -> Option<Epoch> {
-        self.by_epoch.keys().next().copied()
-    }
-
     /// The earliest epoch with an id that `later` has neither in that epoch nor forgotten.
     pub fn first_unknown_to(&self, later: &BatchIds) -> Option<Epoch> {
         let is_known = |id: BatchId, epoch| {
@@ -191,37 +163,27 @@ impl BatchIds {
         recent.for_each(|record| record.standing = Standing::Inherited);
     }
 
-    /// For a salvage: treats the batch at `index` of `epoch` as never applied, and returns its id and
-    /// its contents' hash, unless that epoch has been forgotten.
-    pub fn withdraw(&mut self, epoch: Epoch, index: u32) -> Option<(BatchId, u64)> {
-        let Some(ids) = self.by_epoch.get_mut(&epoch) else {
-            self.disinherit(epoch);
-            return None;
-        };
-        let id = ids.remove(index as usize);
-        let record = self.record_mut(id);
-        record.standing = Standing::Missing;
-        let content_hash = record.content_hash;
-        self.remembered -= 1;
-        Some((id, content_hash))
+    /// For a salvage: keeps for good the id of a batch that is not trimmed, even if it was forgotten.
+    pub fn recall(&mut self, id: BatchId, epoch: Epoch, content_hash: u64) {
+        // Only a session that has ended has no record, and any other id of it may have been applied.
+        let ended = || Producer { highest_forgotten: Some(u64::MAX), ..Producer::default() };
+        let producer = self.producers.entry((id.producer, id.session)).or_insert_with(ended);
+        let record = Record { standing: Standing::Inherited, epoch, content_hash };
+        producer.remembered.insert(id.sequence, record);
     }
 
-    /// Forgets what an earlier salvage kept of `epoch`. One of those batches is now lost, and nothing
-    /// says which, so none may be acknowledged again.
-    fn disinherit(&mut self, epoch: Epoch) {
-        for Producer { highest_forgotten, remembered } in self.producers.values_mut() {
-            let is_of_epoch =
-                |_: &u64, it: &mut Record| it.epoch == epoch && it.standing == Standing::Inherited;
-            let highest = remembered.extract_if(.., is_of_epoch).map(|it| it.0).max();
-            *highest_forgotten = highest.max(*highest_forgotten);
+    /// For a salvage: treats a recalled batch, the one at `index` of `epoch`, as never applied.
+    pub fn withdraw(&mut self, id: BatchId, epoch: Epoch, index: u32) {
+        self.record_mut(id).standing = Standing::Missing;
+        if let Some(ids) = self.by_epoch.get_mut(&epoch) {
+            ids.remove(index as usize);
+            self.remembered -= 1;
         }
     }
 
-    /// For a salvage without the checkpoint: moves the ids of the epochs that are kept to epoch 0,
-    /// and frees all others, even those that were forgotten.
-    pub fn into_one_epoch(mut self, is_kept: impl Fn(Epoch) -> bool) -> Self {
-        let by_epoch = std::mem::take(&mut self.by_epoch).into_iter();
-        let kept = Vec::from_iter(by_epoch.filter(|it| is_kept(it.0)).flat_map(|(_, ids)| ids));
+    /// For a salvage without the checkpoint: moves the recalled ids that are `kept` to epoch 0, and
+    /// frees all others, even those that were forgotten.
+    pub fn into_one_epoch(mut self, kept: Vec<BatchId>) -> Self {
         for record in self.records_mut() {
             (record.standing, record.epoch) = (Standing::Missing, Epoch(0));
         }

@@ -28,6 +28,8 @@ const PEAK_FADES_BY: u64 = 1024;
 pub struct EpochRecord {
     /// Its batches, in the order that they committed.
     pub batches: Vec<Batch>,
+    /// The id and the contents' hash of each. A salvage needs them however old the epoch is.
+    ids: Vec<(BatchId, u64)>,
     /// The sum of their rows.
     pub rows: u64,
     /// The sum of their lengths.
@@ -48,8 +50,8 @@ pub struct MissingBatch {
     pub epoch: Epoch,
     /// The input that it fed.
     pub input: String,
-    /// Its producer's number for it, if that is remembered. The ledger keeps no producer's name.
-    pub sequence: Option<u64>,
+    /// Its producer's number for it. The ledger keeps no producer's name.
+    pub sequence: u64,
     /// How many records it held.
     pub rows: u64,
 }
@@ -138,6 +140,7 @@ impl Epochs {
         let index = record.batches.len() as u32;
         let batch = Batch { epoch, index, input, rows, blob, offset, len };
         record.batches.push(batch.clone());
+        record.ids.push((id, content_hash));
         record.rows = record.rows.saturating_add(rows);
         record.bytes += len;
         record.batches_hash = record.batches_hash.wrapping_add(batch_hash(id, content_hash));
@@ -242,24 +245,23 @@ impl Epochs {
 
     /// For a salvage: takes out the batches that are lost, and frees their ids to be sent again.
     /// The old nodes' votes and cuts go too.
-    pub fn salvage(&mut self, is_lost: impl Fn(&Batch) -> bool) -> Vec<MissingBatch> {
+    pub fn salvage(&mut self, is_lost: impl Fn(BlobId) -> bool) -> Vec<MissingBatch> {
         let mut missing = Vec::new();
         self.votes = None;
         self.ids.inherit();
-        for record in self.records.values_mut() {
+        for (&epoch, record) in &mut self.records {
+            record.ids.iter().for_each(|&(id, contents)| self.ids.recall(id, epoch, contents));
             record.cut_for = None;
             // From the last, so that each still has the place in its epoch that its id has.
-            let lost = Vec::from_iter(record.batches.extract_if(.., |batch| is_lost(batch)));
+            let lost = Vec::from_iter(record.batches.extract_if(.., |batch| is_lost(batch.blob)));
             for Batch { epoch, index, input, rows, len, .. } in lost.into_iter().rev() {
-                let id = self.ids.withdraw(epoch, index);
-                // Without the id, any other hash will do to keep the two histories' chains apart.
-                let hash = id.map_or(1, |(id, contents)| batch_hash(id, contents));
-                record.batches_hash = record.batches_hash.wrapping_sub(hash);
+                let (id, contents) = record.ids.remove(index as usize);
+                self.ids.withdraw(id, epoch, index);
+                record.batches_hash = record.batches_hash.wrapping_sub(batch_hash(id, contents));
                 record.rows = record.rows.saturating_sub(rows);
                 record.bytes -= len;
                 self.bytes -= len;
-                let sequence = id.map(|(id, _)| id.sequence);
-                missing.push(MissingBatch { epoch, input, sequence, rows });
+                missing.push(MissingBatch { epoch, input, sequence: id.sequence, rows });
             }
             (0..).zip(&mut record.batches).for_each(|(index, batch)| batch.index = index);
         }
@@ -269,17 +271,18 @@ impl Epochs {
 
     /// For a salvage: all the batches in the open epoch 0, and only their ids counted as applied.
     pub fn into_one_epoch(self) -> Self {
-        let ids = self.ids.into_one_epoch(|epoch| self.records.contains_key(&epoch));
         let mut all = EpochRecord::default();
         for record in self.records.into_values() {
             for batch in record.batches {
                 let index = all.batches.len() as u32;
                 all.batches.push(Batch { epoch: Epoch(0), index, ..batch });
             }
+            all.ids.extend(record.ids);
             all.rows = all.rows.saturating_add(record.rows);
             all.bytes += record.bytes;
             all.batches_hash = all.batches_hash.wrapping_add(record.batches_hash);
         }
+        let ids = self.ids.into_one_epoch(all.ids.iter().map(|&(id, _)| id).collect());
         Self { ids, ..Self::starting_with(all) }
     }
 }

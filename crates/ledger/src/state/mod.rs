@@ -402,8 +402,11 @@ impl State {
         changes: &mut Changes,
     ) {
         // A salvaged cluster has its predecessor's, by which the checkpoint's keys were placed.
-        if self.settings == ClusterSettings::default() {
-            self.settings = settings;
+        // One without that checkpoint has only the secret, by which its batches were hashed.
+        let ClusterSettings { secret, .. } = self.settings;
+        if self.settings == (ClusterSettings { secret, ..Default::default() }) {
+            self.settings =
+                if secret == 0 { settings } else { ClusterSettings { secret, ..settings } };
             self.builds.current = settings.first_build;
         }
         let incarnation = Incarnation(self.applied);
@@ -685,13 +688,8 @@ impl State {
         self.epochs.ids().first_unknown_to(later.epochs.ids())
     }
 
-    /// The ids of the batches before this epoch have been forgotten.
-    pub(crate) fn first_epoch_with_ids(&self) -> Epoch {
-        self.epochs.ids().first_epoch().unwrap_or(self.open_epoch())
-    }
-
-    /// Takes out the batches that are lost, and frees their ids to be sent again.
-    pub(crate) fn drop_batches(&mut self, is_lost: impl Fn(&Batch) -> bool) -> Vec<MissingBatch> {
+    /// Takes out the batches whose blobs are lost, and frees their ids to be sent again.
+    pub(crate) fn drop_batches(&mut self, is_lost: impl Fn(BlobId) -> bool) -> Vec<MissingBatch> {
         self.epochs.salvage(is_lost)
     }
 
@@ -699,7 +697,8 @@ impl State {
     /// their epochs would mean nothing, and the ids of the batches behind it must not count as applied.
     pub(crate) fn into_one_epoch(self) -> State {
         let epochs = self.epochs.into_one_epoch();
-        State { applied: self.applied, clock: self.clock, epochs, ..State::new(1) }
+        let settings = ClusterSettings { secret: self.settings.secret, ..Default::default() };
+        State { applied: self.applied, clock: self.clock, settings, epochs, ..State::new(1) }
     }
 
     /// Forgets the old nodes and all that they were in the middle of. Every blob that is still

@@ -51,6 +51,22 @@ fn sending_an_id_again_gives_the_same_reply_and_applies_nothing() {
 }
 
 #[test]
+fn rows_that_are_crafted_to_hash_alike_are_still_other_rows() {
+    // After the first word of XXH3's public secret, the next word is multiplied by zero.
+    let crafted = |word: u64| {
+        let words = [0xBE4B_A423_396C_FEB8, word, 3, 4];
+        NewBatch { payload: words.map(u64::to_le_bytes).concat().into(), ..batch(1, None) }
+    };
+    let unkeyed = |word| xxhash_rust::xxh3::xxh3_64(&crafted(word).payload);
+    assert_eq!(unkeyed(1), unkeyed(2));
+
+    let mut world = World::new(3);
+    assert_eq!(world.submit(0, crafted(1)), acknowledged(0));
+    assert_eq!(world.submit(1, crafted(2)), Err(Failure::DifferentContents));
+    assert_eq!(world.submit(2, crafted(1)), acknowledged(0));
+}
+
+#[test]
 fn a_pinned_batch_joins_its_epoch_or_none() {
     let mut world = World::new(3);
     world.close(0, 0).unwrap();

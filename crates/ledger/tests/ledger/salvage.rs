@@ -203,7 +203,7 @@ fn a_batch_that_cannot_be_decoded_is_named_and_can_be_sent_again() {
 
     let (mut world, report) = salvage(&disks, 3, false).unwrap();
     let missing =
-        |it| MissingBatch { epoch: Epoch(it), input: "links".into(), sequence: Some(it), rows: it };
+        |it| MissingBatch { epoch: Epoch(it), input: "links".into(), sequence: it, rows: it };
     assert_eq!(
         (report.missing_batches, report.unchanged_before),
         (vec![missing(2), missing(3)], Epoch(2))
@@ -314,14 +314,14 @@ fn the_log_of_a_deposed_leader_or_of_a_node_far_behind_is_no_second_history() {
 #[test]
 fn without_the_checkpoint_sending_everything_again_applies_each_batch_once() {
     // With the shortest memory, the old cluster has forgotten the id of a batch that can be read.
-    for (memory, kept) in [(300, 3), (2, 3), (1, 2)] {
+    for memory in [300, 2, 1] {
         let disks = disks_of(&mut with_short_memory(16, memory), 0..7);
         let (mut world, report) = salvage(&disks, 3, true).unwrap();
         for sequence in 0..=4 {
             assert_eq!(world.submit(0, batch(sequence, None)), acknowledged(0));
         }
         assert_eq!(world.read_everything(0), BTreeMap::from_iter((0..=4).map(|it| (it, 0))));
-        assert_eq!((report.kept_batches, report.missing_batches.len()), (kept, 3 - kept));
+        assert_eq!((report.kept_batches, report.missing_batches.len()), (3, 0));
     }
 }
 
@@ -338,7 +338,7 @@ fn without_the_checkpoint_an_old_session_goes_on_and_shuts_out_no_new_one() {
     (4..=5).for_each(|sequence| assert_eq!(world.submit(0, of(400, sequence)), acknowledged(0)));
     (0..310).for_each(|epoch| _ = world.close(0, epoch).unwrap());
     assert_eq!(world.submit(0, of(310, 6)), acknowledged(310));
-    assert_eq!(world.read_everything(0), [(4, 0), (5, 0), (6, 310)].into());
+    assert_eq!(world.read_everything(0), [(1, 0), (2, 0), (3, 0), (4, 0), (5, 0), (6, 310)].into());
 }
 
 /// The disks of two nodes of five, from which the batch of `epoch` cannot be decoded.
@@ -372,13 +372,19 @@ fn a_batch_that_a_second_salvage_loses_is_not_acknowledged_on_the_word_of_the_fi
     let (mut world, _) = salvage(&disks_of(&mut with_short_memory(3, 5), [1]), 5, false).unwrap();
     (3..20).for_each(|epoch| _ = world.close(0, epoch).unwrap());
     let (mut world, _) = salvage(&disks_without(&mut world, 2), 3, false).unwrap();
-    assert_ne!(world.submit(0, batch(2, None)), acknowledged(2));
+    assert_eq!(world.submit(0, batch(2, None)), acknowledged(20));
 }
 
 #[test]
-#[should_panic(expected = "Forgotten")]
-fn known_bug_a_missing_batch_whose_id_the_old_cluster_had_forgotten_is_refused() {
-    let (mut world, _) =
-        salvage(&disks_without(&mut with_short_memory(5, 1), 1), 3, false).unwrap();
-    world.submit(0, batch(1, None)).unwrap();
+fn a_missing_batch_is_taken_though_the_old_cluster_had_forgotten_its_id() {
+    let of_session =
+        |sequence| NewBatch { producer: "session~0~a".into(), ..batch(sequence, None) };
+    let mut old = World::with(5, 0, |config| config.retained_epochs = 1);
+    old.submit(0, of_session(10)).unwrap();
+    old.submit(0, NewBatch { epoch: Some(Epoch(1)), ..of_session(11) }).unwrap();
+    let (mut world, _) = salvage(&disks_without(&mut add_history(old), 1), 3, false).unwrap();
+    assert_eq!(world.submit(0, of_session(11)), acknowledged(3));
+    assert_eq!(world.submit(0, batch(1, None)), acknowledged(1));
+    assert_eq!(world.submit(0, of_session(10)), Err(Failure::Forgotten), "it is in the checkpoint");
+    assert_eq!(world.read_everything(0), [(1, 1), (2, 2), (3, 3), (11, 3)].into());
 }

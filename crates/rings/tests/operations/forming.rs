@@ -93,3 +93,32 @@ fn form_refuses_nodes_that_disagree_or_that_hold_what_is_left_of_another_cluster
     let mut refused = site.spawn("form c");
     assert!(!refused.wait().success() && refused.output().contains("data of an earlier cluster"));
 }
+
+#[test]
+fn a_node_with_another_epoch_timer_is_kept_out_until_a_majority_has_that_timer() {
+    let site = Site::new();
+    site.run("init c --nodes 3 --workers 3 --port PORT --epoch-every manual");
+    let mut nodes = Vec::from_iter((0..3).map(|id| site.node(id)));
+    (0..3).for_each(|node| site.wait_until_ready(node));
+    let timed = site.read("c/cluster.toml").replace("manual", "100ms");
+    fs::write(site.path("timed.toml"), timed).unwrap();
+    let on_a_timer =
+        |id| site.spawn(&format!("node --config timed.toml --id {id} --data data-{id}"));
+
+    nodes.pop();
+    let misfit = on_a_timer(2);
+    let is_let_in = || status(site.request(2, Method::GET, "/servingz")) == 200;
+    wait_until("it is let in or not", || {
+        is_let_in() || misfit.output().contains("another cluster.toml")
+    });
+    assert!(!is_let_in(), "it would close epochs as soon as it led");
+    let batch = || site.request(0, Method::PUT, &format!("{BATCH}?epoch=0")).body(LINKS);
+    wait_until("the others take input for epoch 0", || status(batch()) == 200);
+
+    // No folder is tied to the setting.
+    nodes.pop();
+    let _second = on_a_timer(1);
+    wait_until("it is let in", is_let_in);
+    let announced = site.run(&format!("watch --to 127.0.0.1:{} --from 0 --count 1", site.port + 2));
+    assert!(announced.contains(DIGEST), "{announced}");
+}

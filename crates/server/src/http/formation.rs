@@ -47,7 +47,7 @@ pub(super) async fn read(State(api): State<Arc<Api>>) -> Result<Json<Holdings>, 
     let folder = health.folder.ok_or_else(|| Problem::unavailable("this node is starting"))?;
     Ok(Json(Holdings {
         node: api.node.0,
-        settings: format!("{:016x}", api.config.fingerprint(&api.job.name)),
+        settings: format!("{:016x}", api.config.peer_fingerprint(&api.job.name)),
         empty_folder: folder.if_empty().map(|id| format!("{:016x}", id.0)),
         cluster: if let Folder::Joined(id) = folder { Some(id.to_string()) } else { None },
         doubt: health.doubt.map(|doubt| doubt.to_string()),

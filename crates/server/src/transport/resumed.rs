@@ -123,7 +123,7 @@ impl Pair {
     /// Stops node `id`, and connects to the other in its name. Returns the other's hello.
     async fn impersonate(&mut self, id: u32, hello: Hello) -> (Hello, Connection) {
         self.servers[id as usize] = None;
-        let identity = Identity { fingerprint: self.config.fingerprint("idle"), ..plain(id) };
+        let identity = Identity { fingerprint: self.config.peer_fingerprint("idle"), ..plain(id) };
         let at = |id: u32| &self.config.nodes[id as usize].peer;
         let listener = TcpListener::bind(at(id).to_string()).await.unwrap();
         loop {
@@ -157,7 +157,7 @@ async fn an_exposed_node_stops_and_its_next_start_is_as_a_lost_disk() {
     let mut pair = Pair::new();
     // Node 1 stays up while its connection is taken over, to learn what node 0 last heard from it.
     let subject = pair.servers[1].take();
-    let identity = Identity { fingerprint: pair.config.fingerprint("idle"), ..plain(1) };
+    let identity = Identity { fingerprint: pair.config.peer_fingerprint("idle"), ..plain(1) };
     let mut it = identity.dial(NodeId(0), &pair.config.nodes[0].peer, MOMENT).await.unwrap();
     let truthful = swap_hellos(&mut it.reader, &mut it.writer, &Hello::default()).await.unwrap();
     pair.servers[1] = subject;

@@ -83,10 +83,9 @@ impl Salvage {
             )?,
         }
         if !missing.is_empty() {
-            writeln!(out, "MISSING: {} batches that could not be kept:", missing.len())?;
+            writeln!(out, "MISSING: {} batches that cannot be decoded:", missing.len())?;
         }
         for MissingBatch { epoch, input, sequence, rows } in missing.iter().take(MISSING_SHOWN) {
-            let sequence = sequence.map_or("unknown".to_owned(), |it| it.to_string());
             writeln!(out, "  epoch {epoch}, input {input}, sequence {sequence}, {rows} rows")?;
         }
         writeln!(
@@ -102,9 +101,6 @@ impl Salvage {
             "Have producers send every batch of epoch {} or later again, under the same ids.",
             report.unchanged_before
         )?;
-        if report.lost_checkpoint.is_none() && missing.iter().any(|it| it.sequence.is_none()) {
-            writeln!(out, "A missing batch whose sequence is unknown needs a new id.")?;
-        }
         writeln!(
             out,
             "The old folders are unchanged; keep them. This report is in {dir}/salvage.json."
