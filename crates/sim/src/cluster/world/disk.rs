@@ -199,7 +199,8 @@ impl Disk {
     }
 
     pub fn flip_bit_in_log(&mut self, random: &mut Random) {
-        if let Some(value) = random.choice(self.image.stores.log.values_mut()) {
+        let values = self.image.stores.log.values_mut().filter(|value| !value.is_empty());
+        if let Some(value) = random.choice(Vec::from_iter(values)) {
             flip_bit(value, random);
             self.note_damage();
         }
