@@ -230,9 +230,14 @@ impl Store {
     fn write_all(&self, urgency: Urgency, writes: &Receiver<FragmentWrite>, timer: &SyncTimer) {
         let mut tail = Tail::default();
         for first in writes {
-            let (mut ids, mut group, mut size, mut kept) = (Vec::new(), Vec::new(), 0, 0);
+            let (mut ids, mut group, mut size) = (Vec::new(), Vec::new(), 0);
+            let room = self.room_bytes();
             for (id, blob, bytes, reserve) in std::iter::once(first).chain(writes.try_iter()) {
-                kept = reserve.max(kept);
+                // Each is judged alone, or a chunk could be refused the room that is kept for it.
+                if reserve.max((size + bytes.len()) as u64) > room {
+                    (self.report)(id, Err(DiskError::Full));
+                    break;
+                }
                 size += bytes.len();
                 ids.push(id);
                 group.push((blob, bytes));
@@ -240,11 +245,10 @@ impl Store {
                     break;
                 }
             }
-            let result = if kept.max(size as u64) > self.room_bytes() {
-                Err(DiskError::Full)
-            } else {
-                timed(timer, || self.fragments.put(&mut tail, &group)).map_err(disk_error)
-            };
+            if group.is_empty() {
+                continue;
+            }
+            let result = timed(timer, || self.fragments.put(&mut tail, &group)).map_err(disk_error);
             ids.into_iter().for_each(|id| (self.report)(id, result.clone().map(|()| None)));
             // A batch is about to be read by another replica. Most checkpoints never are.
             if urgency == Urgency::Bulk {

@@ -76,8 +76,15 @@ impl DiskSpace {
 
     /// How much more data the cluster can store. With `k` fragments to decode, each holder stores
     /// one `k`th, and `k` more holders are needed than there are nodes in a minority.
+    ///
+    /// A writer leaves out the disks that refuse it, as it does the dead, and codes for the rest. So
+    /// this is the best of all the ways to leave out a minority.
     fn room(&self, cx: &Context) -> u64 {
-        let k = fragments_needed(cx.voters(), self.present, Urgency::Bulk).unwrap_or(1);
-        self.free_on(holders_required(cx.voters(), k) as usize).saturating_mul(k.into())
+        let room_among = |usable| {
+            let k = fragments_needed(cx.voters(), usable, Urgency::Bulk).unwrap_or(1);
+            self.free_on(holders_required(cx.voters(), k) as usize).saturating_mul(k.into())
+        };
+        let working = self.free.len() as u32;
+        (cx.majority() as u32..working).map(room_among).fold(room_among(working), u64::max)
     }
 }

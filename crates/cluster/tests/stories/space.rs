@@ -92,3 +92,36 @@ fn a_producer_that_closes_an_epoch_only_once_its_input_is_in_never_waits_for_eve
         }
     }
 }
+
+#[test]
+fn a_minority_of_full_disks_stops_no_checkpoint() {
+    for nodes in [5, 9] {
+        let mut world = World::new(nodes, crate::frequent_checkpoints);
+        world.finish_epochs(0, 4);
+        (nodes / 2 + 1..nodes).for_each(|node| world.limit_disk(node, 0));
+        world.run_for(seconds(5));
+        for _ in 0..10 {
+            world.finish_epochs(0, 1);
+            world.run_for(seconds(1));
+        }
+        let status = world.node(0).status();
+        assert!(status.checkpoint.unwrap().epoch.0 >= 10 && !status.cannot_checkpoint);
+        assert_eq!(world.generations.len(), 1);
+    }
+}
+
+#[test]
+fn batches_are_not_rebuilt_into_the_room_that_is_kept_for_a_checkpoint() {
+    let mut world = World::new(3, |_| {});
+    world.limit_disk(2, 4 << 20);
+    let epoch = world.send_rows(0);
+    for batch in (0..12).map(job::ballast) {
+        world.request(0, |node, now| node.submit(batch, now)).unwrap();
+    }
+    world.run_for(seconds(30));
+    world.kill(1);
+    world.run_for(seconds(10));
+    world.close(0, epoch);
+    world.run_until(|world| world.node(0).status().checkpoint.is_some());
+    world.run_until(|world| world.node(0).admission().is_ok());
+}

@@ -185,6 +185,10 @@ impl World {
         self.machines[to as usize].inbox.push_back((NodeId(from), packet));
     }
 
+    pub fn limit_disk(&mut self, node: u32, bytes: usize) {
+        self.machines[node as usize].capacity = Some(bytes);
+    }
+
     pub fn limit_disks(&mut self, bytes: usize) {
         self.machines.iter_mut().for_each(|machine| machine.capacity = Some(bytes));
     }

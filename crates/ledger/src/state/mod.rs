@@ -281,6 +281,12 @@ impl State {
         self.catalog.coding(copy)
     }
 
+    /// Whether `copy` is the one in use of a checkpoint's chunk.
+    pub(crate) fn is_chunk(&self, copy: BlobId) -> bool {
+        let checkpoints = self.checkpoint().into_iter().chain(self.pending_checkpoint());
+        checkpoints.flat_map(Checkpoint::blobs).any(|name| self.catalog.in_use(name) == copy)
+    }
+
     pub(crate) fn members(&self) -> &Members {
         &self.members
     }

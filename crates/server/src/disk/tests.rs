@@ -63,6 +63,18 @@ fn a_fragment_is_refused_if_the_room_kept_for_a_checkpoint_is_not_there() {
     opened.apply(request(1 << 20));
 }
 
+#[test]
+fn a_chunk_is_not_refused_for_sharing_a_sync_with_a_fragment_that_is() {
+    let dir = TempDir::new().unwrap();
+    let opened = open(&dir);
+    for serial in 0..100 {
+        let (blob, bytes, urgency) = (blob(serial), Bytes::from("rows"), Urgency::Bulk);
+        let reserve = serial % 2 * u64::MAX;
+        opened.disk.submit(DiskId(0), DiskRequest::PutFragment { blob, bytes, urgency, reserve });
+    }
+    assert_eq!(opened.results.iter().take(100).filter(Result::is_ok).count(), 50);
+}
+
 fn get(serial: u64, is_check: bool) -> DiskRequest {
     DiskRequest::GetFragment { blob: blob(serial), is_check }
 }
