@@ -118,9 +118,9 @@ pub const FORWARD_LATE_TIMEOUTS: u32 = 2;
 /// In a large cluster, each node stretches the longest gap between two probes of a holder by this
 /// much. All may be probing all others at once, and this holds each to 250 probes a second.
 pub const PROBE_INTERVAL_PER_NODE: Duration = Duration::from_millis(4);
-/// A disk that has finished no read for so many request timeouts has hung. That leaves a recovery
+/// A request that a disk has been on for so many request timeouts has hung. That leaves a recovery
 /// two thirds of its 30 s.
-pub const STALLED_READ_TIMEOUTS: u32 = 2;
+pub const HUNG_REQUEST_TIMEOUTS: u32 = 2;
 /// For how long a holder that a read passed over is asked last: a few epochs.
 pub const SLOW_HOLDER_MEMORY: Duration = Duration::from_secs(3);
 /// The longest that the scrub takes to read every fragment, if the disk can keep up.

@@ -86,8 +86,10 @@ impl Control {
                 self.measure_saturation();
                 self.patrol(None);
             }
-            if self.disk.take_progress() {
-                self.node.disk_progressed(self.now());
+            for urgency in [Urgency::Urgent, Urgency::Bulk] {
+                if self.disk.take_progress(urgency) {
+                    self.node.disk_progressed(urgency, self.now());
+                }
             }
             self.node.set_has_damaged_log(self.disk.has_damaged_log());
             self.step()?;
@@ -310,7 +312,7 @@ impl Control {
             why if why == before.unready => {}
             Some(why @ Unready::Unreadable) => error!(%why, "data may be lost"),
             Some(why @ Unready::Rebuilding) => info!(%why, "not ready"),
-            Some(why @ Unready::DamagedLog) => warn!(%why, "not ready"),
+            Some(why @ (Unready::DamagedLog | Unready::HungDisk)) => warn!(%why, "not ready"),
             Some(Unready::NotServing(_)) => {}
             None => info!("ready"),
         }

@@ -19,7 +19,7 @@ mod tests;
 
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
 use std::thread::JoinHandle;
 use std::time::Instant;
@@ -77,6 +77,8 @@ struct Store {
     fragments: Fragments,
     /// How many quarantined copies the last patrol found.
     quarantined: AtomicU64,
+    /// By urgency: whether the device has finished part of a long write, and that is not yet reported.
+    has_progressed: [AtomicBool; 2],
     report: OnResult,
 }
 
@@ -115,6 +117,7 @@ impl Disk {
             folder,
             fragments,
             quarantined: copies.into(),
+            has_progressed: Default::default(),
             report: Arc::new(report),
         });
 
@@ -210,8 +213,8 @@ impl Disk {
     }
 
     /// Whether part of a long write has been finished since this was last asked.
-    pub(crate) fn take_progress(&self) -> bool {
-        self.store.fragments.take_progress()
+    pub(crate) fn take_progress(&self, urgency: Urgency) -> bool {
+        self.store.has_progressed[urgency as usize].swap(false, Relaxed)
     }
 
     pub(crate) fn fragment_bytes(&self) -> u64 {
@@ -229,6 +232,7 @@ impl Store {
     /// Whatever arrives during one sync shares the next.
     fn write_all(&self, urgency: Urgency, writes: &Receiver<FragmentWrite>, timer: &SyncTimer) {
         let mut tail = Tail::default();
+        let progressed = || self.has_progressed[urgency as usize].store(true, Relaxed);
         for first in writes {
             let (mut ids, mut group, mut size) = (Vec::new(), Vec::new(), 0);
             let room = self.room_bytes();
@@ -248,7 +252,8 @@ impl Store {
             if group.is_empty() {
                 continue;
             }
-            let result = timed(timer, || self.fragments.put(&mut tail, &group)).map_err(disk_error);
+            let result = timed(timer, || self.fragments.put(&mut tail, &group, &progressed))
+                .map_err(disk_error);
             ids.into_iter().for_each(|id| (self.report)(id, result.clone().map(|()| None)));
             // A batch is about to be read by another replica. Most checkpoints never are.
             if urgency == Urgency::Bulk {

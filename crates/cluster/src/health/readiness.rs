@@ -65,6 +65,12 @@ pub enum Unready {
          that afresh; stop no node meanwhile, and see that the disk has room"
     )]
     DamagedLog,
+    /// A read or a write of fragments has not ended.
+    #[error(
+        "a request to this node's disk has hung, and it counts as failed until that ends; check \
+         the disk, and restart this node if it goes on"
+    )]
+    HungDisk,
 }
 
 #[derive(Default)]
@@ -103,6 +109,7 @@ impl Readiness {
                 serving.err().unwrap_or(NotServing::Ledger(Availability::CatchingUp)),
             )),
             Err(why) if !is_electing => Err(Unready::NotServing(why)),
+            _ if ledger.has_hung_request() => Err(Unready::HungDisk),
             _ if !ledger.is_whole() => Err(Unready::Rebuilding),
             _ => Ok(()),
         }

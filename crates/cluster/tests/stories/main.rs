@@ -3,6 +3,7 @@
 
 mod bulk_load;
 mod busy;
+mod hung_disks;
 mod job;
 mod memory;
 mod saving;

@@ -33,6 +33,8 @@ struct Machine {
     paused: bool,
     /// The most bytes of fragments that its disk holds.
     capacity: Option<usize>,
+    /// See [`World::hang`].
+    hangs_on: Option<fn(&DiskRequest) -> bool>,
     /// See [`World::slow_down`].
     computes_every: u64,
     listens_every: u64,
@@ -198,6 +200,11 @@ impl World {
         let machine = &mut self.machines[node as usize];
         machine.disk.fragments.clear();
         machine.node.as_mut().unwrap().suspect_disk();
+    }
+
+    /// Has the next such request to a node's disk never end. All others go on as before.
+    pub fn hang(&mut self, node: u32, which: fn(&DiskRequest) -> bool) {
+        self.machines[node as usize].hangs_on = Some(which);
     }
 
     pub fn pause(&mut self, node: u32, paused: bool) {
@@ -383,6 +390,8 @@ impl Machine {
                 {
                     node.disk_done(id, Err(DiskError::Full), now);
                 }
+                Effect::Disk { request, .. }
+                    if self.hangs_on.take_if(|it| it(&request)).is_some() => {}
                 Effect::Disk { id, request } => node.disk_done(id, self.disk.apply(request), now),
                 Effect::Run(task) => node.task_done(task.run(), now),
                 Effect::Answer { ticket, result } => drop(self.answers.insert(ticket, result)),

@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::message::FragmentMessage;
 use super::task::Task;
 use crate::node_set::NodeSet;
-use crate::timing::PROBE_INTERVAL_PER_NODE;
+use crate::timing::{HUNG_REQUEST_TIMEOUTS, PROBE_INTERVAL_PER_NODE};
 use crate::{Config, DiskId, DiskRequest, Failure, Incarnation, NodeId, Reply, State, Ticket};
 
 /// The parts of the ledger that blobs work with.
@@ -49,6 +49,11 @@ impl Context<'_> {
     /// How long work may go without any progress before it is given up.
     pub(super) fn stall_timeout(&self) -> Duration {
         self.config.request_timeout + self.backoff + self.slack
+    }
+
+    /// How long a disk may be on one request before that counts as hung.
+    pub(super) fn hang_timeout(&self) -> Duration {
+        HUNG_REQUEST_TIMEOUTS * self.stall_timeout()
     }
 }
 

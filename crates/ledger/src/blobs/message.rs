@@ -89,11 +89,15 @@ pub(crate) enum Refusal {
     Unwanted,
 }
 
-/// For how many milliseconds a holder's disk has had work of each kind, and finished none of it.
+/// How a holder's disk is getting on.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct DiskWaits {
+    /// For how many milliseconds it has had writes to do, and got on with none.
     pub writes: u64,
+    /// For how many its oldest read has been that.
     pub reads: u64,
+    /// Whether one write has hung, though others may be finishing.
+    pub has_hung_write: bool,
 }
 
 impl FragmentMessage {

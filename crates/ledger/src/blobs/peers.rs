@@ -46,7 +46,12 @@ impl Peers {
         match *message {
             FragmentMessage::Pong(disk) => peer.disk = disk,
             FragmentMessage::Stored { .. } => peer.disk.writes = 0,
-            FragmentMessage::Fetched { .. } => peer.disk.reads = 0,
+            // One read that finishes says nothing of another that has hung.
+            FragmentMessage::Fetched { .. }
+                if Duration::from_millis(peer.disk.reads) <= context.hang_timeout() =>
+            {
+                peer.disk.reads = 0;
+            }
             _ => {}
         }
         if let Some(pinged_at) = pinged_at {
@@ -73,7 +78,12 @@ impl Peers {
         Duration::from_millis(self.peers.get(&node).map_or(0, |peer| peer.disk.writes))
     }
 
-    /// The same for reads.
+    /// Whether it last said that a write has hung. Confirming others does not take that back.
+    pub fn has_hung_write(&self, node: NodeId) -> bool {
+        self.peers.get(&node).is_some_and(|peer| peer.disk.has_hung_write)
+    }
+
+    /// How long its disk had been on its oldest read, when it last said.
     pub fn read_wait(&self, node: NodeId) -> Duration {
         Duration::from_millis(self.peers.get(&node).map_or(0, |peer| peer.disk.reads))
     }

@@ -31,8 +31,6 @@ pub(super) struct Fragments {
     segments: Mutex<Vec<Weak<Segment>>>,
     /// Whether a change to a segment has been seen, and not yet reported.
     is_suspect: AtomicBool,
-    /// Whether the device has finished part of a long write, and that is not yet reported.
-    has_progressed: AtomicBool,
 }
 
 #[derive(Clone)]
@@ -67,10 +65,8 @@ impl Fragments {
     /// Indexes the segments in `dir`.
     pub(super) fn open(dir: PathBuf) -> io::Result<Fragments> {
         crate::durable::create_dir_all(&dir)?;
-        let (index, counter, stored_bytes, segments, is_suspect, has_progressed) =
-            Default::default();
-        let fragments =
-            Fragments { dir, index, counter, stored_bytes, segments, is_suspect, has_progressed };
+        let (index, counter, stored_bytes, segments, is_suspect) = Default::default();
+        let fragments = Fragments { dir, index, counter, stored_bytes, segments, is_suspect };
         for entry in fs::read_dir(&fragments.dir)? {
             let path = entry?.path();
             if let Some(number) = path.file_stem().and_then(|it| it.to_str()?.parse::<u64>().ok()) {
@@ -127,7 +123,13 @@ impl Fragments {
     }
 
     /// Appends a group of fragments, and returns once one sync has made them all durable.
-    pub(super) fn put(&self, tail: &mut Tail, group: &[(BlobId, Bytes)]) -> io::Result<()> {
+    /// Calls `progressed` whenever the device has finished part of a long write.
+    pub(super) fn put(
+        &self,
+        tail: &mut Tail,
+        group: &[(BlobId, Bytes)],
+        progressed: &dyn Fn(),
+    ) -> io::Result<()> {
         // Taken, so that a segment is never written again after a failure has left it in doubt.
         let Tail { segment, len } = std::mem::take(tail);
         let (segment, start) = match segment.upgrade() {
@@ -138,7 +140,7 @@ impl Fragments {
             }
             None => (self.create_segment()?, 0),
         };
-        let appended = self.append(&segment, start, group);
+        let appended = self.append(&segment, start, group, progressed);
         if let Ok(len) = appended {
             *tail = Tail { segment: Arc::downgrade(&segment), len };
         }
@@ -161,10 +163,10 @@ impl Fragments {
         segment: &Arc<Segment>,
         at: u64,
         group: &[(BlobId, Bytes)],
+        progressed: &dyn Fn(),
     ) -> io::Result<u64> {
         let file = OpenOptions::new().write(true).open(&segment.path)?;
         let (mut places, mut writer) = (Vec::new(), PacedWriter::new(&file, at));
-        let progressed = || self.has_progressed.store(true, Relaxed);
         segment.change(|| {
             group.iter().try_for_each(|(blob, bytes)| {
                 let (version, len) = (self.counter.fetch_add(1, Relaxed), bytes.len() as u64);
@@ -179,11 +181,6 @@ impl Fragments {
         file.sync_data()?;
         places.into_iter().for_each(|(blob, place)| self.insert(blob, place));
         Ok(writer.offset())
-    }
-
-    /// Whether the device has finished part of a long write since this was last asked.
-    pub(super) fn take_progress(&self) -> bool {
-        self.has_progressed.swap(false, Relaxed)
     }
 
     fn insert(&self, blob: BlobId, place: Place) {

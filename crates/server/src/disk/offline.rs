@@ -105,7 +105,7 @@ impl NewFolder {
     pub(crate) fn flush(&mut self) -> io::Result<()> {
         match std::mem::take(&mut self.unwritten) {
             group if group.is_empty() => Ok(()),
-            group => self.fragments.put(&mut self.tail, &group),
+            group => self.fragments.put(&mut self.tail, &group, &|| {}),
         }
     }
 

@@ -155,8 +155,8 @@ impl Simulation {
         let machine = &mut world.machines[id.index()];
         let is_current = only_for.is_none_or(|number| number == machine.starts);
         let Some(process) = machine.process.as_mut().filter(|_| is_current) else { return };
-        let is_hung =
-            matches!(input, Input::Disk(_) | Input::DiskProgress) && now < machine.disk.hung_until;
+        let is_hung = matches!(input, Input::Disk(_) | Input::DiskProgress(_))
+            && now < machine.disk.hung_until;
         if is_hung || now < machine.paused_until {
             process.deferred.push(input);
             return;
@@ -173,7 +173,7 @@ impl Simulation {
                 process.node.disk_done(request, result, local);
             }
             Input::Task(task) => process.node.task_done(task.run(), local),
-            Input::DiskProgress => process.node.disk_progressed(local),
+            Input::DiskProgress(urgency) => process.node.disk_progressed(urgency, local),
             Input::LateUpload(bytes) => process.node.upload_is_late(bytes, local),
             Input::WorkersFree => process.are_workers_busy = false,
             Input::Call(call) => {

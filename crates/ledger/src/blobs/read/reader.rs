@@ -19,7 +19,6 @@ use crate::blobs::peers::Peers;
 use crate::blobs::task::{Task, Work};
 use crate::code::Coding;
 use crate::node_set::NodeSet;
-use crate::timing::STALLED_READ_TIMEOUTS;
 use crate::{BlobId, NodeId, Reply, State, Ticket, Urgency};
 
 /// A request for a blob, by its name.
@@ -183,8 +182,7 @@ impl Read {
             let is_quiet = peers.is_silent(holder, moment, context);
             let has_stalled = peers.is_silent(holder, timeout, context)
                 || (is_quiet && !context.reachable.contains(holder))
-                || peers.read_wait(holder)
-                    > STALLED_READ_TIMEOUTS * context.stall_timeout() + usual;
+                || peers.read_wait(holder) > context.hang_timeout() + usual;
             // A large read of a slow disk looks like a hung one at first, so that is only hedged.
             let lags = is_quiet
                 || peers.read_wait(holder) > timeout + usual

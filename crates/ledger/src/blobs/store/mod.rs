@@ -4,6 +4,7 @@
 mod checks;
 mod fragments;
 mod invitations;
+mod queues;
 mod scrub;
 
 pub(super) use self::fragments::FragmentStore;

@@ -277,6 +277,7 @@ impl SendQueues {
     ) -> bool {
         let usual = self.confirmation.iter().map(|it| it.outlier()).max().unwrap_or_default();
         peers.is_silent(holder, timeout, context)
+            || peers.has_hung_write(holder)
             || peers.write_wait(holder) > timeout + context.backoff + usual
             || self.queues.get(&(holder, urgency)).is_some_and(|it| it.losses >= MAX_LOSSES)
     }

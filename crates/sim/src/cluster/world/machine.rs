@@ -59,7 +59,7 @@ pub enum Input {
     Connected(NewConnection, Box<Hello>),
     Disk(DiskId),
     /// The disk has finished part of a long write.
-    DiskProgress,
+    DiskProgress(tidewater_cluster::Urgency),
     /// So many bytes have come of a batch that is taking long to arrive.
     LateUpload(usize),
     Task(Box<Task>),

@@ -36,8 +36,12 @@ impl Role {
         }
     }
 
-    pub fn writes_fragments(self) -> bool {
-        matches!(self, Role::UrgentFragments | Role::BulkFragments)
+    pub fn fragments_written(self) -> Option<Urgency> {
+        match self {
+            Role::UrgentFragments => Some(Urgency::Urgent),
+            Role::BulkFragments => Some(Urgency::Bulk),
+            Role::Log | Role::Reads | Role::Checks => None,
+        }
     }
 }
 

@@ -76,7 +76,7 @@ pub enum Served<Packet, Input> {
     Packet(NodeId, NodeId, Packet),
     Input(NodeId, Input),
     Disk(NodeId, Vec<DiskId>),
-    PartOfAWrite(NodeId),
+    PartOfAWrite(NodeId, tidewater_cluster::Urgency),
     /// So many bytes of an upload that is late.
     LateUpload(NodeId, usize),
 }
@@ -175,7 +175,7 @@ impl<Packet, Input> Resources<Packet, Input> {
     /// Queues a request that reads or writes this many bytes.
     pub fn use_disk(&mut self, id: NodeId, (disk_id, request): (DiskId, &DiskRequest), bytes: u64) {
         let role = Role::of(request);
-        if role.writes_fragments() {
+        if role.fragments_written().is_some() {
             self.usage.written += bytes;
         }
         self.machines[id.index()].disk_threads[role as usize].push(disk_id, bytes);
@@ -233,7 +233,7 @@ impl<Packet, Input> Resources<Packet, Input> {
             (_, Job::DiskSlice(role)) => {
                 let done = self.machines[id.index()].disk_threads[role as usize].finish_slice();
                 self.start_disk_slice(id, role);
-                let progress = role.writes_fragments().then_some(Served::PartOfAWrite(id));
+                let progress = role.fragments_written().map(|it| Served::PartOfAWrite(id, it));
                 done.map(|requests| Served::Disk(id, requests)).or(progress)
             }
         }
