@@ -48,8 +48,9 @@ A node stores the news of a commit with its next write, within about a second. I
 looks like any that never committed, and is replaced in the ordinary way. Only a second sync in every commit would tell
 them apart, and it matters only once a majority has failed.
 
-If two histories share a term that the returning node did not lead, it cannot tell their leader from a resumed one, and
-has *that* node quarantined. Nothing is deleted, but the cluster may then stall until an operator stops one side.
+If two histories share a term that the returning node did not lead, it could not tell their leader from a resumed one,
+and had *that* node quarantined, after which the cluster stalled.
+[That has been fixed](bug-returning-node-quarantines-the-leader-and-stalls.md).
 
 ## What it taught us
 

@@ -27,7 +27,7 @@ use std::time::Instant;
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use tidewater_ledger::{
-    BlobId, DiskError, DiskId, DiskRequest, DiskResult, Ledger, LogKey, Stored, Urgency,
+    BlobId, DiskError, DiskId, DiskRequest, DiskResult, Ledger, LogKey, Stored, Urgency, YIELDED,
 };
 
 use self::files::{RESERVE_BYTES, is_full};
@@ -92,6 +92,11 @@ impl Disk {
     ) -> Result<(Disk, Stored)> {
         let (disk, stored) = Disk::open_as_it_is(path, owner, syncs, report.clone())?;
         if !Ledger::is_damaged(&stored) {
+            if Ledger::has_yielded(&stored) {
+                let kept = disk.store.folder.keep_copy(YIELDED);
+                kept.with_context(|| format!("cannot write to {}", path.display()))?;
+                disk.store.quarantined.fetch_add(1, Relaxed);
+            }
             return Ok((disk, stored));
         }
         disk.disown("the log's records are damaged, or do not fit together")?;

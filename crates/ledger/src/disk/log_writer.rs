@@ -23,6 +23,8 @@ pub(crate) mod key {
     pub const SNAPSHOT: LogKey = LogKey(2);
     pub const LED_IN: LogKey = LogKey(3);
     // The next is `LogKey::COPIED`.
+    pub const FOLLOWED: LogKey = LogKey(5);
+    pub const YIELDED: LogKey = LogKey(6);
 
     pub fn entry(index: u64) -> LogKey {
         LogKey(16 + index)
@@ -84,6 +86,12 @@ impl LogWriter {
     /// Removes a key with the next write.
     pub fn delete(&mut self, key: LogKey) {
         self.queued.insert(key, None);
+    }
+
+    /// Drops the changes that the disk has not been given, as a crash would. The node must stop before
+    /// it acts on their marks.
+    pub fn forget_queued(&mut self) {
+        self.queued.clear();
     }
 
     /// What an empty store would hold after the next write.

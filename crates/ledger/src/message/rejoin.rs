@@ -2,10 +2,10 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::ClusterId;
 use crate::membership::{Applied, Formation, Membership};
 use crate::position::{HashedPosition, Position};
 use crate::state::Start;
+use crate::{ClusterId, NodeId};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum RejoinMessage {
@@ -63,6 +63,8 @@ pub(crate) struct LogSummary {
     pub peer_synced: Position,
     /// The latest entry that the node knows to have committed.
     pub commit: Position,
+    /// The leader that wrote its last entry, if the node knows.
+    pub author: Option<NodeId>,
     pub last: HashedPosition,
 }
 

@@ -2,7 +2,8 @@
 //!
 //! An entry that a leader wrote after its machine went back in time is a *false entry*. No false
 //! entry is applied by a node that has the true one, and no node votes for a log that it can tell
-//! to have one.
+//! to have one. Where one of two such logs is known to have committed further, the other
+//! [yields](super::yielding).
 
 use std::collections::BTreeMap;
 
@@ -16,7 +17,7 @@ pub(crate) const GONE_BACK: &str = "the others know of things done in this node'
                                     a majority failed at once and went on with another history, and \
                                     this node may have the last copy of acknowledged data";
 
-pub(crate) const FORKED: &str = "the cluster has gone on with another history than this node's, \
+pub(super) const FORKED: &str = "the cluster has gone on with another history than this node's, \
                                  because a majority of its nodes failed at once; this node may \
                                  have the last copy of acknowledged data";
 
@@ -28,6 +29,8 @@ const MISLED: &str = "the cluster has replaced an entry of this node's log; eith
 pub(super) enum Fork {
     /// This node's log is to be quarantined, for that reason.
     Ours(&'static str),
+    /// This node is to yield, and from then on elect only logs that reach this far.
+    Yield(Position),
     /// The sender has filled one place twice in its term.
     Senders,
     /// Only a later leader can say.
@@ -40,29 +43,60 @@ pub(super) struct Forks {
     pub latest_commit_term: u64,
     /// The end of this node's log when it was last suspected of ending in false entries.
     pub disputed: Option<Position>,
+    /// A term that this node led, and another node too, elected by disks that forgot their votes.
+    pub shared_term: Option<u64>,
     /// Where each peer last said that its log ended.
     pub ends: BTreeMap<NodeId, HashedPosition>,
 }
 
 impl Forks {
+    /// Whether every entry of that term, in any log, must be this node's work.
+    pub fn is_sole_author(&self, term: u64, driver: &RaftDriver) -> bool {
+        driver.log().led_in() == Some(term) && self.shared_term != Some(term)
+    }
+
     /// Whether a leader's message shows that history has forked, and so must go no further.
-    pub fn examine(&self, message: &RaftMessage, driver: &RaftDriver) -> Option<Fork> {
+    pub fn examine(
+        &self,
+        from: NodeId,
+        message: &RaftMessage,
+        driver: &RaftDriver,
+    ) -> Option<Fork> {
         let (term, theirs, commit) = (message.term, message.positions(), driver.commit());
         let is_current = term >= driver.term().max(self.latest_commit_term);
         let replaces_a_commit =
             |it: &HashedPosition| it.at.index <= commit.index && it.at.term > commit.term;
         if is_current && !message.is_commit() && theirs.iter().any(replaces_a_commit) {
-            return Some(Fork::Ours(FORKED));
+            return Some(Fork::Yield(commit));
         }
         let place = theirs.iter().find(|it| driver.differs_from(it))?;
+        let (log, is_same_term) = (driver.log(), place.at.term == term);
         // A second leader of a term that this node led is a later one, elected by disks that forgot
         // their votes.
-        let is_same_leader = place.at.term == term && driver.log().led_in() != Some(term);
-        Some(match (is_same_leader, is_current) {
-            (true, _) => Fork::Senders,
-            (false, true) => Fork::Ours(MISLED),
-            (false, false) => Fork::Undecided,
+        let is_same_leader = is_same_term && log.led_in() != Some(term);
+        let ours = if is_current { Fork::Ours(MISLED) } else { Fork::Undecided };
+        Some(match message.commit_through(place.at) {
+            None if is_same_leader => Fork::Senders,
+            None => ours,
+            // This need not come from a leader. If there is one, it will say more.
+            Some(_) if message.is_commit() => Fork::Undecided,
+            // A majority has taken the sender's entry, and the history that is further on will stay.
+            Some(theirs) if theirs <= commit && is_same_term => Fork::Undecided,
+            // Any other leader was elected without this node, and can let it back in as a lost disk.
+            Some(theirs) if theirs > commit && (is_same_leader || log.voted_for(from, term)) => {
+                self.give_way(place.at, theirs, driver)
+            }
+            Some(_) => ours,
         })
+    }
+
+    /// For a log whose entry at `place` is contradicted by a further `commit` than its own. A node that
+    /// wrote both has gone back in time, and so has forgotten more than its log.
+    pub fn give_way(&self, place: Position, commit: Position, driver: &RaftDriver) -> Fork {
+        match self.is_sole_author(place.term, driver) {
+            true => Fork::Ours(MISLED),
+            false => Fork::Yield(commit),
+        }
     }
 
     /// Whether to refuse a log with these places. When two peers differ, a third cannot tell which has

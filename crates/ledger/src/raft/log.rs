@@ -9,7 +9,8 @@ use bytes::Bytes;
 use raft::eraftpb::{Entry, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 
-use super::wire::{placeholder_voters, snapshot_to_raft};
+use super::wire::{placeholder_voters, raft_id, snapshot_to_raft};
+use super::yielding::Yielded;
 use crate::disk::{Corrupt, LogWriter, key, load};
 use crate::message::StoredSnapshot;
 use crate::position::{HashedPosition, LogHash, Position};
@@ -20,6 +21,10 @@ pub(crate) struct Log {
     hard_state: HardState,
     /// The latest term in which this node has led, and so written every entry.
     led_in: Option<u64>,
+    /// The latest term in which it has taken entries from a leader, and that leader.
+    followed: Option<(u64, NodeId)>,
+    /// The commit that it last [yielded](super::yielding) to.
+    yielded_to: Position,
     snapshot: StoredSnapshot,
     /// The position just before `entries`. It trails the snapshot, so that a follower that is only
     /// a little behind can be sent entries.
@@ -32,15 +37,29 @@ pub(crate) struct Log {
 
 impl Log {
     pub fn empty(node: NodeId) -> Self {
-        let (hard_state, led_in, snapshot, base, entries) = Default::default();
+        let (hard_state, led_in, followed, yielded_to, snapshot, base, entries) =
+            Default::default();
         let hashes = [LogHash::default()].into();
-        Self { node, hard_state, led_in, snapshot, base, entries, hashes, bytes_since_snapshot: 0 }
+        Self {
+            node,
+            hard_state,
+            led_in,
+            followed,
+            yielded_to,
+            snapshot,
+            base,
+            entries,
+            hashes,
+            bytes_since_snapshot: 0,
+        }
     }
 
     pub fn load(node: NodeId, stored: &BTreeMap<LogKey, Bytes>) -> Result<Self, Corrupt> {
         let mut log = Self::empty(node);
         log.snapshot = load(stored, key::SNAPSHOT)?.unwrap_or_default();
         log.led_in = load(stored, key::LED_IN)?;
+        log.followed = load(stored, key::FOLLOWED)?;
+        log.yielded_to = load::<Yielded>(stored, key::YIELDED)?.map(|it| it.to).unwrap_or_default();
         log.base = log.snapshot.at;
         log.hashes = [log.snapshot.end().hash].into();
         let count = stored.range(key::entry(0)..).count();
@@ -139,6 +158,38 @@ impl Log {
         if self.led_in.replace(term) != Some(term) {
             writer.put_lazily(key::LED_IN, &term);
         }
+    }
+
+    /// The leader that wrote the last entry, unless this node fetched it from elsewhere.
+    pub(super) fn last_author(&self) -> Option<NodeId> {
+        let mut known = self.led_in.map(|term| (term, self.node)).into_iter().chain(self.followed);
+        known.find(|&(term, _)| term == self.end().term).map(|(_, leader)| leader)
+    }
+
+    /// Must come before that leader's entries, with which it then reaches the disk.
+    pub(super) fn note_following(&mut self, term: u64, leader: NodeId, writer: &mut LogWriter) {
+        if self.followed.replace((term, leader)) != Some((term, leader)) {
+            writer.put_lazily(key::FOLLOWED, &(term, leader));
+        }
+    }
+
+    pub(super) fn voted_for(&self, node: NodeId, term: u64) -> bool {
+        (self.hard_state.term, self.hard_state.vote) == (term, raft_id(node))
+    }
+
+    pub(super) fn yielded_to(&self) -> Position {
+        self.yielded_to
+    }
+
+    /// Gives up all but this node's term and vote, as it has yielded.
+    pub fn emptied(self, writer: &mut LogWriter) -> Self {
+        let entries = (self.snapshot.at.index + 1..=self.last()).map(key::entry);
+        let others = [key::SNAPSHOT, key::LED_IN, key::FOLLOWED];
+        entries.chain(others).for_each(|key| writer.delete(key));
+        let hard_state = HardState { commit: 0, ..self.hard_state };
+        writer.put(key::VOTE, &(hard_state.term, hard_state.vote, hard_state.commit));
+        writer.put(key::YIELDED, &Yielded { to: self.yielded_to, is_due: false });
+        Self { hard_state, yielded_to: self.yielded_to, ..Self::empty(self.node) }
     }
 
     /// Adds entries, in place of any from the first one's index on.

@@ -115,6 +115,7 @@ pub(super) fn to_raft(ours: RaftMessage, from: NodeId, to: NodeId) -> Option<Mes
         | Kind::Campaigning
         | Kind::Contradicted
         | Kind::Disputed(_)
+        | Kind::Rival { .. }
         | Kind::FetchLog(_)
         | Kind::FetchedLog { .. } => {
             return None;

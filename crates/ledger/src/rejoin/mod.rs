@@ -467,8 +467,9 @@ impl Rejoin {
     /// Takes what a peer's log proves, whether in a reply or in a hello. Returns false if that is
     /// the end of this node's log.
     fn hear_summary(&mut self, from: NodeId, log: LogSummary, context: &mut Context) -> bool {
-        let lacks_entries = log.peer_synced > context.consensus.last();
+        let lacks_entries = log.peer_synced > context.consensus.answers_for();
         let has_caught_up = matches!(self.phase, Phase::Syncing { .. } | Phase::Joined(_));
+        context.consensus.note_author(log.last.at.term, log.author);
         // A disk that lacks entries can be given them. A run that lacks them has lived twice.
         if (lacks_entries && has_caught_up) || context.consensus.has_forgotten_writing(log.last) {
             context.out.quarantine(GONE_BACK);
@@ -504,6 +505,7 @@ fn summarize(peer: NodeId, state: &State, consensus: &Consensus) -> LogSummary {
     LogSummary {
         peer_synced: state.synced_by(peer),
         commit: consensus.known_commit(),
+        author: consensus.last_author(),
         last: consensus.hashed_last(),
     }
 }

@@ -13,6 +13,7 @@ mod peers_ahead;
 mod producers;
 mod random_faults;
 mod resizing;
+mod rivals;
 mod rollbacks;
 mod rot;
 mod salvage;

@@ -94,6 +94,11 @@ impl Folder {
         quarantine::keep(&self.path, &self.sealed_owner, reason)
     }
 
+    /// Puts a copy of the log into [quarantine], and leaves the log itself to the node.
+    pub(super) fn keep_copy(&self, reason: &str) -> io::Result<()> {
+        quarantine::keep_copy(&self.path, &self.sealed_owner, reason)
+    }
+
     /// Has the next start quarantine the log, which is open now. That works even on a full disk,
     /// though the reason may then be lost.
     pub(super) fn disown(&self, reason: &str) -> io::Result<()> {

@@ -7,11 +7,11 @@
 //! The log is moved. The fragments are hard-linked, because the cluster may still need them where they
 //! are. A segment is never written after the run that made it, so the two names stay alike.
 
-use std::fs;
+use std::fs::{self, File};
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
-use super::files::{FRAGMENTS, LOG, names_in, sync_dir};
+use super::files::{FRAGMENTS, LOG, LOG_FILE, names_in, sync_dir};
 
 const QUARANTINE: &str = "quarantine";
 
@@ -23,10 +23,32 @@ pub(super) fn count(path: &Path) -> u64 {
 /// Makes a copy, unless there is nothing to keep. The log goes last, so a crash half way through
 /// leaves it where the next start will find the same fault in it.
 pub(super) fn keep(path: &Path, owner: &str, reason: &str) -> io::Result<()> {
-    let segments = names_in(&path.join(FRAGMENTS))?;
-    if segments.is_empty() && names_in(&path.join(LOG))?.is_empty() {
+    if names_in(&path.join(FRAGMENTS))?.is_empty() && names_in(&path.join(LOG))?.is_empty() {
         return Ok(());
     }
+    let copy = keep_all_but_the_log(path, owner, reason)?;
+    if path.join(LOG).exists() {
+        fs::rename(path.join(LOG), copy.join(LOG))?;
+    }
+    sync_dir(&copy).and_then(|()| sync_dir(path))
+}
+
+/// The same, for a log that the node is about to empty by itself.
+pub(super) fn keep_copy(path: &Path, owner: &str, reason: &str) -> io::Result<()> {
+    let copy = keep_all_but_the_log(path, owner, reason)?;
+    let (log, kept) = (path.join(LOG).join(LOG_FILE), copy.join(LOG).join(LOG_FILE));
+    let finish = || {
+        fs::create_dir(copy.join(LOG))?;
+        fs::copy(log, &kept)?;
+        File::open(&kept)?.sync_all()?;
+        sync_dir(&copy.join(LOG)).and_then(|()| sync_dir(&copy)).and_then(|()| sync_dir(path))
+    };
+    finish().inspect_err(|_| drop(fs::remove_dir_all(&copy)))
+}
+
+/// Returns the new copy's folder.
+fn keep_all_but_the_log(path: &Path, owner: &str, reason: &str) -> io::Result<PathBuf> {
+    let segments = names_in(&path.join(FRAGMENTS))?;
     let taken = names_in(&path.join(QUARANTINE))?;
     let last = taken.iter().filter_map(|name| name.to_str()?.parse::<u64>().ok()).max();
     let copy = path.join(QUARANTINE).join((last.unwrap_or(0) + 1).to_string());
@@ -41,8 +63,5 @@ pub(super) fn keep(path: &Path, owner: &str, reason: &str) -> io::Result<()> {
     };
     // So far it holds nothing of its own. A full disk must not leave another stub at every start.
     begin().inspect_err(|_| drop(fs::remove_dir_all(&copy)))?;
-    if path.join(LOG).exists() {
-        fs::rename(path.join(LOG), copy.join(LOG))?;
-    }
-    sync_dir(&copy).and_then(|()| sync_dir(path))
+    Ok(copy)
 }

@@ -1,0 +1,129 @@
+//! Two histories, mostly in one term, which takes a majority failed at once. The cluster goes on with one.
+
+use std::collections::BTreeMap;
+
+use tidewater_ledger::*;
+
+use crate::world::*;
+
+/// Starts whatever stops, as a supervisor would. Returns the nodes that gave up a log, and kept it.
+fn supervise(world: &mut World) -> Vec<usize> {
+    let mut kept = Vec::new();
+    for _ in 0..150 {
+        world.run_for(millis(200));
+        for node in 0..world.machines.len() {
+            let machine = &mut world.machines[node];
+            let Some(why) = machine.stopped.take() else { continue };
+            assert!(why.contains("last copy"), "{why}");
+            match machine.is_quarantined {
+                true => machine.disk.log.clear(),
+                false => assert!(Ledger::has_yielded(&machine.disk.stored())),
+            }
+            kept.push(node);
+            world.start(node);
+        }
+    }
+    kept
+}
+
+/// What every node holds, once all of them serve.
+fn agreed(world: &mut World) -> BTreeMap<u64, u64> {
+    let nodes = 0..world.machines.len();
+    assert!(nodes.clone().all(|node| world.ledger(node).availability() == Availability::Ready));
+    assert_eq!(world.submit(0, batch(9, None)), acknowledged(0));
+    let found = world.read_everything(0);
+    nodes.for_each(|node| assert_eq!(world.read_everything(node), found));
+    found
+}
+
+/// Nodes 0 and 1 go on for the `first` seconds. Node 0 then goes back without a trace, and goes on
+/// with node 2 for the `second`. Returns whether node 2 then leads in the term that node 0 had led.
+fn fork(world: &mut World, first: u64, second: u64) -> bool {
+    world.run_for(seconds(2));
+    (0..3).for_each(|node| world.kill(node));
+    let old = world.machines[0].disk.clone();
+    let go_on = |world: &mut World, nodes: [usize; 2], sequence, time| {
+        nodes.into_iter().for_each(|node| world.start(node));
+        world.settle();
+        assert_eq!(world.submit(nodes[0], batch(sequence, None)), acknowledged(0));
+        world.run_for(seconds(time));
+        let leader = world.leader_first()[0];
+        (leader, world.ledger(leader).statistics().term)
+    };
+    let (leader, term) = go_on(world, [0, 1], 1, first);
+    world.kill(1);
+    world.replace_disk(0, old);
+    go_on(world, [0, 2], 2, second) == (2, term) && leader == 0
+}
+
+#[test]
+fn a_node_that_returns_with_another_history_never_leaves_the_cluster_without_a_leader() {
+    // After the longest, a history has trimmed its log.
+    let times = [(2, 9), (9, 2), (3, 3), (3, 2), (2, 3), (99, 2), (2, 99)];
+    let mut sound_leaders = 0;
+    for (seed, (first, second)) in (0..350).zip(times.into_iter().cycle()) {
+        let mut world = World::with(3, seed, |_| {});
+        let (returning, has_sound_leader) = (1, fork(&mut world, first, second));
+        world.start(returning);
+        let pairs = [(returning, 0), (0, returning), (returning, 2), (2, returning)];
+        for (hello, (from, to)) in pairs.map(|it| (world.hello(it.0, it.1), it)) {
+            if world.running().contains(&to) {
+                world.connect(to, from, hello, true);
+            }
+        }
+        let kept = supervise(&mut world);
+        let found = agreed(&mut world);
+        let holder = if found.contains_key(&1) { 2 } else { returning };
+        assert!(found.len() == 2 && kept.contains(&holder), "seed {seed}: {found:?}, {kept:?}");
+        if has_sound_leader && second > first {
+            assert_eq!(kept, [returning], "seed {seed}");
+            sound_leaders += 1;
+        }
+    }
+    assert!(sound_leaders > 5);
+}
+
+/// The leader commits batch 1 with the holders, and is then put back with its memory. The others were
+/// frozen for all of the forgotten time, so their connections still work, and they take batch 2 before
+/// a holder's connection has been made again. Returns the batches that were acknowledged.
+fn resume_beside_thawed_followers(nodes: usize, seed: u64, millis_alone: u64) -> (World, Vec<u64>) {
+    let [mut world, mut snapshot] = [(); 2].map(|()| World::with(nodes, seed, |_| {}));
+    let roles = world.leader_first();
+    let (victim, (holders, frozen)) = (roles[0], roles[1..].split_at(nodes / 2));
+    world.isolate(frozen);
+    assert_eq!(world.submit(holders[0], batch(1, None)), acknowledged(0));
+
+    world.restore_machine(victim, snapshot.machines.swap_remove(victim));
+    world.cuts.clear();
+    world.isolate(holders);
+    let second = world.ask(victim, |ledger, now| ledger.submit(batch(2, None), now));
+    world.run_for(millis(millis_alone));
+    let is_acknowledged = world.answers.get(&second) == Some(&acknowledged(0));
+
+    world.cuts.clear();
+    world.connect(victim, holders[0], world.hello(holders[0], victim), true);
+    (world, [1].into_iter().chain(is_acknowledged.then_some(2)).collect())
+}
+
+#[test]
+fn followers_that_a_resumed_leader_has_left_with_two_histories_elect_a_leader() {
+    for (nodes, seed) in [3, 5].into_iter().cycle().zip(0..8) {
+        for millis_alone in (0..16).chain([50, 900]) {
+            let (mut world, acknowledged) =
+                resume_beside_thawed_followers(nodes, seed, millis_alone);
+            supervise(&mut world);
+            let found = agreed(&mut world);
+            assert!(acknowledged.iter().any(|it| found.contains_key(it)), "{found:?}");
+        }
+    }
+}
+
+/// `journal/bug-resumed-leader-acknowledges-two-histories.md` shows that no node can prevent this.
+#[test]
+#[should_panic(expected = "a batch is lost")]
+fn known_bug_a_resumed_leader_and_a_thawed_follower_acknowledge_a_second_history() {
+    let (mut world, acknowledged) = resume_beside_thawed_followers(3, 0, 50);
+    supervise(&mut world);
+    let found = agreed(&mut world);
+    assert!(acknowledged.iter().all(|it| found.contains_key(it)), "a batch is lost");
+}

@@ -1,0 +1,34 @@
+# A resumed leader and a thawed follower acknowledge two histories
+
+**Partly fixed.** The stall that followed is fixed. The loss cannot be.
+
+**How it showed,** in the ledger's simulated world only. A leader committed a batch with one follower while the other
+stood still, and was put back with its memory. It then committed another batch in the same place with the thawed
+follower. It was exposed, and the two followers refused each other's logs for ever.
+
+**The cause of the stall, its fix and its cost** are those of
+[the returning node](bug-returning-node-quarantines-the-leader-and-stalls.md): one follower yields. If only one of them
+knows its entry to have committed, that one stays. The other's batch is kept in quarantine, with an alarm.
+
+**The test** is `followers_that_a_resumed_leader_has_left_…` in the ledger's `rivals.rs`, which ends the false history
+after each millisecond in turn.
+
+## The loss cannot be fixed
+
+Assume that (1) a snapshot puts back all that the leader can read, its clocks included; (2) the follower's machine stood
+still from the snapshot on, or for less than a pause that must be tolerated; and (3) promise 5 holds for any majority.
+
+Take two runs from the instant of the snapshot. In the first, the third node dies at that instant, and a batch comes. In
+the second, the leader commits with the third node, is put back, and gets the same batch, while the third node is cut
+off. By (1) and (2), the leader and the follower see the same in both runs. By (3) they acknowledge the batch in the
+first, so they do in the second, in a place that an acknowledged batch already has. Two nodes of three have then failed
+at once. The test is `known_bug_a_resumed_leader_and_a_thawed_follower_acknowledge_a_second_history`.
+
+The ways round it:
+
+- **A jump between the wall clock and the monotonic one** denies (1). But a snapshot puts back both, and the wall clock
+  jumps only when something in the guest corrects it. Nothing orders that before the one round trip that does the harm.
+- **The follower's own clock** denies (2), and is used already: a node hangs up on a connection that has been silent for
+  a few seconds, and a new one has a handshake.
+- **Waiting for silent followers** helps only if the third node answers within the wait, which (3) bounds. The leader
+  sees nothing unusual, so *every* commit would have to wait for every follower.
