@@ -114,7 +114,7 @@ impl MemoryDisk {
     /// A copy of this disk that can tell that it is one, as a clone cannot.
     pub fn copied(&self) -> MemoryDisk {
         let mut copy = self.clone();
-        copy.log.extend((!self.log.is_empty()).then_some((LogKey::COPIED, Bytes::new())));
+        copy.log.extend((!self.log.is_empty()).then_some((LogKey::COPIED, Bytes::from("copied"))));
         copy
     }
 
