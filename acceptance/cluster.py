@@ -87,8 +87,13 @@ class Cluster:
 
     def swap_disks(self):
         """Exchanges each node's folder with what `copy_disks` took."""
-        spare = self.folder / "spare"
-        self._while_stopped(lambda data, copy: (data.rename(spare), copy.rename(data), spare.rename(copy)))
+
+        def swap(data, copy):
+            spare = data.rename(self.folder / "spare")
+            subprocess.run([PROGRAM, "vouch", copy.rename(data)], check=True)
+            spare.rename(copy)
+
+        self._while_stopped(swap)
 
     def _while_stopped(self, handle):
         self.stop()

@@ -297,17 +297,15 @@ def test_whatever_a_power_cut_takes_from_the_broker_stops_the_connector(start_cl
         # The lost round's batch arrives late, when another round has taken its id.
         leave_a_round_unsent(rival, cluster, star(2, 1))
         assert put(cluster, "kafka-lost-rival", 0, "0,1,1") == 200
-        assert "has lost records" in refusal(records, cluster)
+        said = [refusal(records, cluster)]
         for topic in (rounds, records):
             topic.write(star(6, 10), partition=0)
 
-        def refuse():
-            assert "lost the end" in refusal(rounds, cluster)
-            assert "has lost records" in refusal(records, cluster)
-
-        refuse()
+        said += [refusal(rounds, cluster), refusal(records, cluster)]
         tally.outlive_ids()
-        refuse()
+        said += [refusal(rounds, cluster), refusal(records, cluster)]
+        assert all("has lost records" in it for it in said[::2]), said
+        assert all("lost the end" in it for it in said[1::2]), said
         assert "other records" in refusal(rival, cluster)
         assert tally.count() == 11
 
@@ -346,6 +344,7 @@ def test_a_topic_that_is_made_again_is_not_read_from_the_old_offset(start_cluste
     topic.connect(cluster)
     feed_in_rounds(topic, tally, [1, 2])
     topic.disconnect()
+    tally.outlive_ids()
     topic.delete("")
     topic.open()
     topic.write(star(3, 10), partition=0)
@@ -396,8 +395,10 @@ def test_a_salvaged_cluster_is_sent_what_it_lacks_and_nothing_twice(start_cluste
     tally = Tally(old := start_cluster())
     topic.connect(old)
     feed_in_rounds(topic, tally, [1, 2, 3])
+    tally.outlive_ids()
+    feed_in_rounds(topic, tally, [4])
     old.copy_disks()
-    feed_in_rounds(topic, tally, [4, 5, 6, 7])
+    feed_in_rounds(topic, tally, [5, 6, 7])
     topic.disconnect()
     old.stop()
 
@@ -409,11 +410,16 @@ def test_a_salvaged_cluster_is_sent_what_it_lacks_and_nothing_twice(start_cluste
             new.start(node)
         topic.write(star(8, 1))
         topic.connect(new)
-        tally = Tally(new)
-        tally.reaches(8)
         client = new.client()
-        assert client.ring(0, client.wait_for(tally.counted - 1).epoch).size == 9
-        eventually(lambda: topic.read(".announcements")[-1]["cluster"] == client.status()["cluster"])
+
+        def sums():
+            client.close(epoch := client.status()["open_epoch"])
+            links = client.get(f"/v1/accounts/0/links?epoch={client.wait_for(epoch).epoch}")["links"]
+            return {int(link["to"]): link["sum"] for link in links}
+
+        eventually(lambda: 8 in sums())
+        assert sums() == dict.fromkeys(range(1, 9), 1)
+        eventually(lambda: sums() and topic.read(".announcements")[-1]["cluster"] == client.status()["cluster"])
     finally:
         new.stop()
 
