@@ -4,13 +4,18 @@
 //! Each node decides by what it knows itself, and by the leader's verdict on the rest. It then
 //! [reserves](reserve) room for the batch, which the ledger holds it to.
 
-use tidewater_ledger::{self as ledger, Availability, MAX_EPOCHS_AHEAD, NewBatch, NodeId, Room};
+use std::collections::BTreeSet;
+
+use tidewater_ledger::{
+    self as ledger, Availability, MAX_EPOCHS_AHEAD, NewBatch, NodeId, Objection, Resize, Room,
+};
 
 use crate::announce::Announcer;
 use crate::checkpoint::DiskSpace;
 use crate::context::Context;
 use crate::execution::Runtime;
 use crate::health::FailureDetector;
+use crate::placement::fewest_nodes;
 use crate::protocol::{Backpressure, Failure, HeartbeatReply, Shortage, limit_of};
 
 /// The epochs after the open one may hold one part in this many of the room in memory, and on disk.
@@ -67,6 +72,24 @@ pub(crate) fn reserve(
         }
         _ => Failure::Ledger(refusal),
     })
+}
+
+/// Refuses to give up nodes whose memory the job needs. Those that are down give none, and to remove
+/// them may be the only way to make room on the disks.
+pub(crate) fn vet(cx: &Context, resize: &Resize, news: &HeartbeatReply) -> Result<(), Objection> {
+    let (membership, reachable) = (cx.state().membership(), cx.ledger.reachable());
+    let added = resize.add.iter().map(|&(node, _)| node);
+    let mut remaining = BTreeSet::from_iter(membership.target_nodes().chain(added));
+    remaining.retain(|node| !resize.remove.contains(node));
+    let fewest = fewest_nodes(remaining.len() as u32, cx.config.replicas);
+    let needed = cx.memory.forecast(cx.state(), fewest).needed(0);
+    let limit = limit_of(cx.smallest_budget(news).1);
+    let gives_up_memory =
+        fewest < cx.fewest_nodes() && resize.remove.iter().any(|node| reachable.contains(node));
+    if gives_up_memory && needed > limit {
+        return Err(Objection::TooLittleMemory { needed, limit });
+    }
+    Ok(())
 }
 
 /// If so, it has the better reason.

@@ -91,12 +91,18 @@ impl Context {
         self.voters() as usize / 2 + 1
     }
 
+    /// The fewest nodes that may have to hold the job, now or once any change of nodes is over.
+    pub fn fewest_nodes(&self) -> u32 {
+        let voters = self.voters().min(self.state().membership().target_nodes().count() as u32);
+        fewest_nodes(voters, self.config.replicas)
+    }
+
     pub fn memory_status(&self) -> MemoryStatus {
-        self.memory.status(self.state(), fewest_nodes(self.voters(), self.config.replicas))
+        self.memory.status(self.state(), self.fewest_nodes())
     }
 
     pub fn forecast(&self) -> Forecast {
-        self.memory.forecast(self.state(), fewest_nodes(self.voters(), self.config.replicas))
+        self.memory.forecast(self.state(), self.fewest_nodes())
     }
 
     /// The node with the smallest budget, and that budget, given the leader's `news`.

@@ -248,6 +248,17 @@ pub enum Objection {
         /// How many would remain.
         of: u32,
     },
+    /// The job might not fit in the memory of a majority of the nodes that would remain.
+    #[error(
+        "a majority of the nodes that would remain could each need {} MiB of memory, and may use {}; \
+         raise their --memory or add nodes first", needed >> 20, limit >> 20
+    )]
+    TooLittleMemory {
+        /// The forecast, in bytes.
+        needed: u64,
+        /// What it may reach.
+        limit: u64,
+    },
     /// An earlier change is past the point of no return.
     #[error("another change of membership is finishing; ask again when it has")]
     Busy,

@@ -49,6 +49,21 @@ fn input_is_refused_while_the_state_still_fits_on_a_majority_and_more_nodes_clea
 }
 
 #[test]
+fn nodes_whose_memory_the_job_needs_cannot_be_removed_unless_they_are_dead() {
+    let mut world = World::new(5, budget);
+    grow_to(&mut world, 150);
+    let remove = |world: &mut World| {
+        let change = Resize { add: Vec::new(), remove: vec![NodeId(3), NodeId(4)] };
+        world.request(0, |node, now| node.resize(change, now))
+    };
+    let refusal = remove(&mut world).unwrap_err().to_string();
+    assert!(refusal.contains("could each need 900 MiB"), "{refusal}");
+    (3..5).for_each(|node| world.kill(node));
+    world.run_for(seconds(10));
+    remove(&mut world).unwrap();
+}
+
+#[test]
 fn the_smallest_budget_decides_for_every_node() {
     let mut world = World::new(5, |config| {
         config.memory_budget = if config.ledger.node == NodeId(3) { 500 * MIB } else { 1000 * MIB };

@@ -125,6 +125,11 @@ impl Membership {
     }
 
     /// The nodes that there will be when any change is over.
+    pub fn target_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.target().iter()
+    }
+
+    /// The same, as a set.
     pub(crate) fn target(&self) -> &NodeSet {
         match self.stage {
             Stage::Preparing | Stage::Joint => &self.others,
