@@ -74,12 +74,13 @@ fn a_producer_that_runs_ahead_cannot_fill_the_disks_that_the_open_epoch_needs() 
 #[test]
 fn a_producer_that_closes_an_epoch_only_once_its_input_is_in_never_waits_for_ever() {
     for replicas in [|_: &mut Config| {}, |config: &mut Config| config.replicas = 2] {
-        let mut world = World::new(4, replicas);
+        let mut world = World::new(3, replicas);
         world.limit_disks(6 << 20);
         let mut ballast = (0..).map(job::ballast);
-        for _ in 0..6 {
+        // Each epoch fits, but no two do.
+        for batches in [3, 5, 3, 5] {
             let epoch = world.send_rows(0);
-            for batch in ballast.by_ref().take(4) {
+            for batch in ballast.by_ref().take(batches) {
                 let began = world.now;
                 while world.request(0, |node, now| node.submit(batch.clone(), now)).is_err() {
                     assert!(world.now < began + seconds(30), "epoch {epoch} is stalled");
@@ -90,6 +91,8 @@ fn a_producer_that_closes_an_epoch_only_once_its_input_is_in_never_waits_for_eve
             world.run_until(|world| world.node(0).announcements().get(epoch).is_some());
             look_up(&mut world, 0, epoch);
         }
+        let reasons = world.node(0).status().generations;
+        assert!(reasons.iter().any(|it| it.reason.contains("to make room")), "{reasons:?}");
     }
 }
 
