@@ -35,6 +35,16 @@ pub struct Status {
     pub epoch_every_ms: Option<u64>,
 }
 
+/// What came of a vote to close an epoch.
+#[derive(Clone, Copy, Debug, Deserialize)]
+pub struct Closing {
+    /// Whether the epoch has closed.
+    pub closed: bool,
+    /// Whether every part has said that it has nothing more to send.
+    #[serde(default)]
+    pub all_idle: bool,
+}
+
 impl Client {
     /// A client for the nodes at these `HOST:PORT` addresses, without credentials.
     pub fn new(addresses: impl IntoIterator<Item: AsRef<str>>) -> Result<Self, Error> {
@@ -101,6 +111,13 @@ impl Client {
     pub async fn close_part(&self, epoch: u64, part: u64, parts: u64) -> Result<(), Error> {
         let path = format!("/v1/epochs/{epoch}/close?part={part}/{parts}");
         fetch(&self.nodes, Call { path, kind: Kind::Close }).await.map(drop)
+    }
+
+    /// Says that producer `part` of `parts` has nothing more to send, so `epoch` may close if another
+    /// asks. To hold no other up, say so of each open epoch until all are idle.
+    pub async fn idle_part(&self, epoch: u64, part: u64, parts: u64) -> Result<Closing, Error> {
+        let path = format!("/v1/epochs/{epoch}/close?part={part}/{parts}&idle=true");
+        parse(&fetch(&self.nodes, Call { path, kind: Kind::Close }).await?)
     }
 
     /// Every announcement from epoch `from`, or else from the latest. Needs a Tokio runtime.

@@ -104,6 +104,44 @@ fn generated_parts_replay_to_the_oracles_digests_and_a_second_replay_applies_not
     }
 }
 
+/// A file that links account 0 to one more in each of these epochs.
+fn star(part: u64, epochs: std::ops::Range<u64>) -> String {
+    let rows = epochs.map(|epoch| format!("{epoch},0,{},1\n", 1 + 2 * epoch + part));
+    format!("epoch,from,to,delta\n{}", String::from_iter(rows))
+}
+
+#[test]
+fn a_part_whose_rows_end_early_holds_no_other_up() {
+    for pace in ["", " --epoch-every 20ms"] {
+        let desk = Desk::new();
+        desk.write("0.csv", star(0, 0..3));
+        desk.write("1.csv", star(1, 0..8));
+        let replay = format!("replay PART.csv --to NODES --part PART/2 --json{pace}");
+        let printed = desk.run_both(&replay).map(|output| succeeded(&output).len());
+        assert_eq!(printed, [3, 8]);
+        assert_eq!(succeeded(&desk.run("ring 0 --epoch 7 --to NODES --json"))[0]["size"], 12);
+        assert_eq!(succeeded(&desk.run("status --to NODES --json"))[0]["open_epoch"], 8);
+    }
+}
+
+#[test]
+fn a_replay_carries_on_after_its_first_ids_are_forgotten_but_vouches_for_nothing_that_old() {
+    let desk = Desk::new();
+    desk.write("first.csv", star(0, 0..340));
+    desk.write("whole.csv", star(0, 0..342));
+    succeeded(&desk.run("replay first.csv --to NODES --epoch-every 1ms --json"));
+    // Were the old epochs paced again, this would take over five minutes.
+    let again = desk.run("replay whole.csv --to NODES --epoch-every 1s --json");
+    assert_eq!(succeeded(&again).last().unwrap()["epoch"], 341);
+    assert!(String::from_utf8_lossy(&again.stderr).contains("closed too long ago"));
+    assert_eq!(succeeded(&desk.run("ring 0 --epoch 341 --to NODES --json"))[0]["size"], 343);
+
+    desk.write("short.csv", star(1, 0..3));
+    assert_fails(&desk.run("replay short.csv --to NODES"), "nothing was applied");
+    desk.write("other.csv", star(1, 0..350));
+    assert_fails(&desk.run("replay other.csv --to NODES"), "HTTP 409");
+}
+
 #[test]
 fn replay_reports_empty_epochs_and_ring_finds_the_members() {
     let desk = Desk::new();

@@ -30,6 +30,8 @@ pub enum Reply {
     Acknowledged(Epoch),
     /// Whether the epoch is now closed. If not, the vote was recorded and others are awaited.
     Closed(bool),
+    /// The vote was recorded, and every part's is idle, so the epoch stays open.
+    AllIdle,
     /// The change of nodes has begun, or was made already. This entry is no earlier than that.
     Resizing(ledger::KnownCommit),
     /// The ledger has the operator's word about builds.

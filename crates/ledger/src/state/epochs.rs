@@ -181,6 +181,7 @@ impl Epochs {
             return Err(Failure::EpochNotOpen { epoch, open: self.open });
         }
         let Some(part) = part.filter(|_| epoch == self.open) else { return Ok(epoch == self.open) };
+        self.votes.take_if(|votes| votes.are_over_for(part));
         let of = self.votes.as_ref().map_or(part.of, Votes::parts);
         if part.of != of || part.index >= of {
             return Err(Failure::PartsDisagree { of });
@@ -188,6 +189,10 @@ impl Epochs {
         let votes = self.votes.get_or_insert_with(|| Votes::new(of));
         votes.cast(part, |producer| self.ids.count(epoch, producer));
         Ok(self.is_voted_closed())
+    }
+
+    pub fn are_all_parts_idle(&self) -> bool {
+        self.votes.as_ref().is_some_and(Votes::are_all_idle)
     }
 
     pub fn is_voted_closed(&self) -> bool {

@@ -49,7 +49,7 @@ pub use self::members::Resize;
 use self::runs::Runs;
 pub(crate) use self::runs::Start;
 use self::terms::Terms;
-pub use self::votes::{After, Part};
+pub use self::votes::{After, Part, Vote};
 use crate::code::Coding;
 use crate::membership::{Membership, Stage};
 use crate::node_set::NodeSet;
@@ -103,6 +103,11 @@ impl State {
     /// The first epoch that has not closed.
     pub fn open_epoch(&self) -> Epoch {
         self.epochs.open()
+    }
+
+    /// Whether every part has voted in the open epoch that it has nothing more to send.
+    pub fn are_all_parts_idle(&self) -> bool {
+        self.epochs.are_all_parts_idle()
     }
 
     /// The first epoch that has not been trimmed.

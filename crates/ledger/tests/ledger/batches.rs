@@ -110,7 +110,7 @@ fn remembered_ids_and_waiting_input_are_bounded() {
 fn an_epoch_closes_at_its_last_part() {
     let mut world = World::new(3);
     let mut vote = |epoch, index, of| {
-        let part = Some(Part { index, of, after: None });
+        let part = Some(Part { index, of, vote: Vote::Now });
         let answer = world.call(0, |ledger, now| ledger.close(Epoch(epoch), part, now));
         answer.map(|_| world.ledger(0).state().open_epoch().0)
     };
@@ -120,6 +120,26 @@ fn an_epoch_closes_at_its_last_part() {
     assert_eq!(vote(1, 0, 2), Err(Failure::EpochNotOpen { epoch: Epoch(1), open: Epoch(0) }));
     assert_eq!(vote(0, 0, 2), Ok(1));
     assert_eq!(vote(0, 1, 2), Ok(1));
+}
+
+#[test]
+fn idle_votes_let_others_close_an_epoch_but_close_none_themselves_and_bind_no_later_run() {
+    let mut world = World::new(3);
+    let mut vote = |epoch, index, of, vote| {
+        let part = Some(Part { index, of, vote });
+        world.call(0, |ledger, now| ledger.close(Epoch(epoch), part, now)).unwrap();
+        let state = world.ledger(0).state();
+        (state.open_epoch().0, state.are_all_parts_idle())
+    };
+    assert_eq!(vote(0, 0, 2, Vote::Idle), (0, false));
+    assert_eq!(vote(0, 1, 2, Vote::Now), (1, false));
+    assert_eq!(vote(1, 0, 2, Vote::Idle), (1, false));
+    assert_eq!(vote(1, 1, 2, Vote::Idle), (1, true));
+    assert_eq!(vote(1, 0, 2, Vote::Idle), (1, true));
+    assert_eq!(vote(1, 1, 2, Vote::Now), (1, false), "part 0 may have more too");
+    assert_eq!(vote(1, 0, 2, Vote::Idle), (2, false));
+    assert_eq!(vote(2, 0, 1, Vote::Idle), (2, true));
+    assert_eq!(vote(2, 0, 3, Vote::Idle), (2, false));
 }
 
 #[test]
@@ -171,7 +191,7 @@ fn a_burst_of_batches_shares_its_blobs_and_commits() {
 fn a_vote_that_names_batches_closes_nothing_until_they_are_in() {
     let mut world = World::new(3);
     world.submit(0, batch(1, Some(0))).unwrap();
-    let part = Some(Part { index: 0, of: 1, after: Some(After::new("links", "test", 2)) });
+    let part = Some(Part { index: 0, of: 1, vote: Vote::After(After::new("links", "test", 2)) });
     world.call(1, |ledger, now| ledger.close(Epoch(0), part, now)).unwrap();
     let unrelated = NewBatch { producer: "other".into(), ..batch(2, Some(0)) };
     for does_not_count in [batch(1, Some(0)), batch(3, Some(1)), unrelated] {

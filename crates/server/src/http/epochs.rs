@@ -10,7 +10,7 @@ use axum::{Extension, Json};
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use tidewater_cluster::ledger::After;
+use tidewater_cluster::ledger::{self, After};
 use tidewater_cluster::{Part, Reply};
 use tidewater_dataflow::Reads;
 use tidewater_progress::Epoch;
@@ -37,6 +37,10 @@ pub(super) struct Vote {
     /// `INPUT/PRODUCER/N`: the request counts only once the epoch holds `N` of that producer's
     /// batches. So it may be sent along with the last of them, not after its acknowledgement.
     after: Option<String>,
+    /// This part has nothing more to send. The epoch closes if another part asks, but not if all are
+    /// idle.
+    #[serde(default)]
+    idle: bool,
 }
 
 /// The close, or the vote for it, is saved.
@@ -45,6 +49,10 @@ pub(super) struct Closing {
     epoch: u64,
     /// False while other votes, or the batches named by `after`, are missing.
     closed: bool,
+    /// Present if every part is idle, so that none is waiting for another.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    #[schema(required = false)]
+    all_idle: bool,
 }
 
 /// Close an epoch
@@ -61,15 +69,22 @@ pub(super) struct Closing {
 pub(super) async fn close(
     State(api): State<Arc<Api>>,
     Path(epoch): Path<u64>,
-    Query(Vote { part, after }): Query<Vote>,
+    Query(Vote { part, after, idle }): Query<Vote>,
 ) -> Result<Json<Closing>, Problem> {
     let part = part.as_deref().map(parse_part).transpose()?;
-    let part = match after.as_deref().map(parse_after).transpose()? {
+    let vote = match (after.as_deref().map(parse_after).transpose()?, idle) {
+        (None, false) => None,
+        (None, true) => Some(ledger::Vote::Idle),
+        (Some(after), false) => Some(ledger::Vote::After(after)),
+        (Some(_), true) => return Err(Problem::bad_request("give `after` or `idle`, not both")),
+    };
+    let part = match vote {
         None => part,
-        after => Some(Part { after, ..part.unwrap_or(Part { index: 0, of: 1, after }) }),
+        Some(vote) => Some(Part { vote, ..part.unwrap_or(Part { index: 0, of: 1, vote }) }),
     };
     match api.gateway.request(move |node, now| node.close(Epoch(epoch), part, now)).await? {
-        Reply::Closed(closed) => Ok(Json(Closing { epoch, closed })),
+        Reply::Closed(closed) => Ok(Json(Closing { epoch, closed, all_idle: false })),
+        Reply::AllIdle => Ok(Json(Closing { epoch, closed: false, all_idle: true })),
         other => unreachable!("a close was answered with {other:?}"),
     }
 }
@@ -85,7 +100,7 @@ fn parse_after(text: &str) -> Result<After, Problem> {
 
 fn parse_part(text: &str) -> Result<Part, Problem> {
     let parse = |(index, of): (&str, &str)| {
-        Some(Part { index: index.parse().ok()?, of: of.parse().ok()?, after: None })
+        Some(Part { index: index.parse().ok()?, of: of.parse().ok()?, vote: ledger::Vote::Now })
     };
     let part = text.split_once('/').and_then(parse);
     part.filter(|part| part.index < part.of && part.of <= MAX_PARTS).ok_or_else(|| {

@@ -9,7 +9,11 @@
 //! With a [`Pace`], due instants are fixed in advance, so every kind of waiting counts as latency.
 //! They are counted from the arrival of epoch 0's announcement. That is one event which all
 //! producers see, so they agree on the schedule without comparing clocks.
+//!
+//! A run that is started again sends everything again, so that the cluster can compare it with what
+//! it has. Epochs that had closed by then are not paced.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -19,7 +23,7 @@ use tidewater_workload::{Change, Part};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 
-use super::lanes::{self, InFlight, LANES, Lanes};
+use super::lanes::{self, InFlight, LANES, Lanes, Tally};
 use super::{Pace, Source};
 use crate::commands::progress_bar::progress_bar;
 
@@ -45,6 +49,7 @@ pub struct Timing {
     pub closed: Duration,
     /// Until the announcement arrived.
     pub latency: Duration,
+    arrived: Instant,
 }
 
 /// An epoch whose batches have all been started.
@@ -56,35 +61,57 @@ struct Sent {
 
 /// An epoch that this producer has finished with.
 struct Closed {
+    epoch: u64,
     due: Instant,
     acknowledged: Duration,
     closed: Duration,
 }
 
 /// Announcements, each with the instant of its arrival.
-struct Arrivals(mpsc::UnboundedReceiver<Result<(Announcement, Instant)>>);
+struct Arrivals {
+    receiver: mpsc::UnboundedReceiver<Result<(Announcement, Instant)>>,
+    /// One that has been received ahead of its turn.
+    next: Option<(Announcement, Instant)>,
+}
 
 impl Feeder {
-    /// Feeds everything in `source`, and reports on each epoch from 0, in order.
+    /// Feeds everything in `source`, and reports on each epoch from 0, in order. If the
+    /// announcement of epoch 0 is no longer kept, the reports begin with the latest.
     pub async fn run(
         mut self,
-        mut source: Source,
-        mut report: impl AsyncFnMut(Timing) -> Result<()>,
-    ) -> Result<()> {
+        source: Source,
+        report: impl AsyncFnMut(Timing) -> Result<()>,
+    ) -> Result<Arc<Tally>> {
         // Producers that are given the same list of nodes share it out evenly.
         let parts = self.part.split(self.clients.len() as u64);
         for (client, part) in self.clients.iter_mut().zip(parts) {
             let home = part.index() * client.node_count() as u64 / part.count();
             *client = client.shifted(home as usize);
         }
+        let status = self.clients[0].status().await?;
         ensure!(
-            self.clients[0].status().await?.epoch_every_ms.is_none(),
+            status.epoch_every_ms.is_none(),
             "this cluster closes epochs on a timer; make one with `--epoch-every manual`"
         );
-        let mut arrivals = Arrivals::listen(&self.clients[0]);
-        let mut lanes = Lanes::new(&self.clients, self.part);
+        let arrivals = Arrivals::listen(self.clients[0].clone());
+        let lanes = Lanes::new(&self.clients, self.part, status.open_epoch);
+        let tally = lanes.tally.clone();
+        self.feed(source, lanes, arrivals, report).await.map(|()| tally)
+    }
 
-        let (loaded, timing) = self.load(&mut source, &mut lanes, &mut arrivals).await?;
+    async fn feed(
+        self,
+        mut source: Source,
+        mut lanes: Lanes,
+        mut arrivals: Arrivals,
+        mut report: impl AsyncFnMut(Timing) -> Result<()>,
+    ) -> Result<()> {
+        let timing = self.load(&mut source, &mut lanes, &mut arrivals).await?;
+        let loaded = timing.as_ref().map_or_else(Instant::now, |it| it.arrived);
+        let mut report = async |timing: Option<Timing>| match timing {
+            Some(timing) => report(timing).await,
+            None => Ok(()),
+        };
         report(timing).await?;
         let Some(pace) = self.pace else {
             return self.take_turns(source, lanes, arrivals, report).await;
@@ -110,13 +137,13 @@ impl Feeder {
         tokio::try_join!(feed, hear).and_then(|(fed, ())| fed)
     }
 
-    /// Sends epoch 0 as fast as the cluster takes it. Returns when it was announced.
+    /// Sends epoch 0 as fast as the cluster takes it. Returns once it is announced.
     async fn load(
         &self,
         source: &mut Source,
         lanes: &mut Lanes,
         arrivals: &mut Arrivals,
-    ) -> Result<(Instant, Timing)> {
+    ) -> Result<Option<Timing>> {
         let progress = progress_bar("loading the initial graph", source.initial_batches);
         progress.enable_steady_tick(Duration::from_millis(200));
         let (due, mut in_flight, mut rows) = (Instant::now(), InFlight::default(), 0);
@@ -131,7 +158,7 @@ impl Feeder {
         progress.set_message("(waiting for its rings)");
         let timing = arrivals.time(closed).await?;
         progress.finish_and_clear();
-        Ok((due + timing.latency, timing))
+        Ok(timing)
     }
 
     async fn take_turns(
@@ -139,7 +166,7 @@ impl Feeder {
         mut source: Source,
         mut lanes: Lanes,
         mut arrivals: Arrivals,
-        mut report: impl AsyncFnMut(Timing) -> Result<()>,
+        mut report: impl AsyncFnMut(Option<Timing>) -> Result<()>,
     ) -> Result<()> {
         for epoch in 1.. {
             let Some(changes) = source.next().await? else { break };
@@ -159,7 +186,7 @@ impl Feeder {
             1 => tokio::try_join!(drain, vote(batches))?,
             _ => (drain.await?, vote(0).await?),
         };
-        Ok(Closed { due: sent.due, acknowledged, closed: sent.due.elapsed() })
+        Ok(Closed { epoch, due: sent.due, acknowledged, closed: sent.due.elapsed() })
     }
 }
 
@@ -178,6 +205,12 @@ async fn send_on_schedule(
             Ok(None) => return,
             Err(error) => return drop(sending.send(Err(error)).await),
         };
+        // The period decides when the rows leave, but not how they are cut into batches.
+        let period = if epoch < lanes.first_open { Duration::ZERO } else { pace.period };
+        let pace = Pace { period, ..pace };
+        if epoch <= lanes.first_open {
+            start = start.max(Instant::now());
+        }
         let mut sent = Sent { epoch, due: start + pace.period, in_flight: InFlight::default() };
         let send = async {
             let (pace, at_once) = pace.shared_by(lanes.producers());
@@ -211,28 +244,42 @@ impl Sent {
 
 impl Arrivals {
     /// Listens in a task of its own, so that nothing else that the feeder does delays the stamps.
-    fn listen(client: &Client) -> Self {
+    fn listen(client: Client) -> Self {
         let mut announcements = client.announcements(Some(0));
         let (sender, receiver) = mpsc::unbounded_channel();
         tokio::spawn(async move {
+            let mut heard = announcements.next().await;
+            if heard.as_ref().is_err_and(|error| error.code() == Some("gone")) {
+                announcements = client.announcements(None);
+                heard = announcements.next().await;
+            }
             loop {
-                let arrival = announcements.next().await.map(|heard| (heard, Instant::now()));
+                let arrival = heard.map(|heard| (heard, Instant::now()));
                 let failed = arrival.is_err();
                 if sender.send(arrival.context("cannot follow the announcements")).is_err()
                     || failed
                 {
                     return;
                 }
+                heard = announcements.next().await;
             }
         });
-        Self(receiver)
+        Self { receiver, next: None }
     }
 
-    /// Waits for the next announcement, which is that of the epoch just closed.
-    async fn time(&mut self, epoch: Closed) -> Result<Timing> {
-        let (announcement, arrived) =
-            self.0.recv().await.context("the announcements have ended")??;
-        let Closed { due, acknowledged, closed } = epoch;
-        Ok(Timing { announcement, acknowledged, closed, latency: arrived - due })
+    /// Waits for the announcement of the epoch just closed, unless that is before the first heard.
+    async fn time(&mut self, epoch: Closed) -> Result<Option<Timing>> {
+        let Closed { epoch, due, acknowledged, closed } = epoch;
+        if self.next.is_none() {
+            self.next = Some(self.receiver.recv().await.context("the announcements have ended")??);
+        }
+        let heard = self.next.take_if(|(announcement, _)| announcement.epoch == epoch);
+        Ok(heard.map(|(announcement, arrived)| Timing {
+            announcement,
+            acknowledged,
+            closed,
+            latency: arrived - due,
+            arrived,
+        }))
     }
 }

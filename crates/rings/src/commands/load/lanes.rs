@@ -2,10 +2,11 @@
 //! nodes, or as many producers that take turns.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use tidewater::client::{Client, Producer, SendError};
+use tidewater::client::{Client, Closing, Producer, SendError};
 use tidewater_workload::{Change, Part};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
@@ -29,12 +30,24 @@ pub(super) struct InFlight {
     pub started: u32,
 }
 
+/// What has become of a run's batches.
+#[derive(Default)]
+pub struct Tally {
+    pub acknowledged: AtomicU64,
+    /// Those of epochs that had closed before the run, so long ago that their ids are forgotten.
+    /// Nothing can be added to such an epoch, and nothing can say whether it holds them.
+    pub forgotten: AtomicU64,
+}
+
 pub(super) struct Lanes {
     /// Each batch holds a clone of its lane's until it is acknowledged.
     producers: Vec<Arc<Producer>>,
     /// Whether each lane is a producer of its own, and not the same one on another node.
     are_distinct: bool,
     next_sequence: u64,
+    /// The epoch that was open when the run began.
+    pub first_open: u64,
+    pub tally: Arc<Tally>,
 }
 
 impl Lanes {
@@ -42,7 +55,7 @@ impl Lanes {
     ///
     /// Names and sequences depend only on the part and its rows. So a second run of the same command
     /// applies nothing twice, and a different one is told of the conflict.
-    pub fn new(clients: &[Client], part: Part) -> Self {
+    pub fn new(clients: &[Client], part: Part, first_open: u64) -> Self {
         let producers: Vec<Producer> = match clients {
             [client] => {
                 let producer = client.producer(LINKS, &name(part));
@@ -54,7 +67,8 @@ impl Lanes {
             }
         };
         let producers = producers.into_iter().map(Arc::new).collect();
-        Self { producers, are_distinct: clients.len() > 1, next_sequence: 0 }
+        let (are_distinct, tally) = (clients.len() > 1, Arc::default());
+        Self { producers, are_distinct, next_sequence: 0, first_open, tally }
     }
 
     /// How many producers there are.
@@ -87,19 +101,28 @@ impl Lanes {
         let (producer, sequence) = (self.free_lane(lane).clone(), self.next_sequence);
         self.next_sequence += 1;
         in_flight.started += 1;
+        let (was_closed, tally) = (epoch < self.first_open, self.tally.clone());
         in_flight.unacknowledged.spawn(async move {
             let batch = encode(&changes)?;
             let mut pause = AHEAD_PAUSES[0];
-            loop {
+            let count = loop {
                 match producer.send(sequence, Some(epoch), &batch).await {
                     Err(SendError::Refused(error) | SendError::Unknown(error))
                         if error.code() == Some("epoch-ahead") =>
                     {
                         back_off(&mut pause).await
                     }
-                    outcome => return outcome.map(drop).with_context(|| format!("epoch {epoch}")),
+                    Err(SendError::Unknown(error))
+                        if was_closed && error.code() == Some("gone") =>
+                    {
+                        break &tally.forgotten;
+                    }
+                    Err(error) => return Err(error).with_context(|| format!("epoch {epoch}")),
+                    Ok(_) => break &tally.acknowledged,
                 }
-            }
+            };
+            count.fetch_add(1, Relaxed);
+            Ok(())
         });
     }
 }
@@ -130,6 +153,21 @@ pub(super) async fn close(client: &Client, epoch: u64, part: Part, batches: u32)
         match producer.close_after(batches, epoch, part.index(), part.count()).await {
             Err(error) if error.code() == Some("epoch-ahead") => back_off(&mut pause).await,
             outcome => return outcome.with_context(|| format!("cannot close epoch {epoch}")),
+        }
+    }
+}
+
+/// Lets the other parts close epochs without this one, until they too have nothing more to send.
+/// Returns whether they had any.
+pub async fn stand_by(client: &Client, part: Part) -> Result<bool> {
+    let first = client.status().await?.open_epoch;
+    let (mut epoch, mut pause) = (first, AHEAD_PAUSES[0]);
+    loop {
+        let vote = client.idle_part(epoch, part.index(), part.count()).await;
+        match vote.with_context(|| format!("cannot let the other parts close epoch {epoch}"))? {
+            Closing { all_idle: true, .. } => return Ok(epoch > first),
+            Closing { closed: true, .. } => (epoch, pause) = (epoch + 1, AHEAD_PAUSES[0]),
+            _ => back_off(&mut pause).await,
         }
     }
 }

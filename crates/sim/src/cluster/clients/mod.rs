@@ -7,7 +7,7 @@ mod backfill;
 
 use std::time::Duration;
 
-use tidewater_cluster::ledger::After;
+use tidewater_cluster::ledger::{After, Vote};
 use tidewater_cluster::{Failure, NodeId, Part, Reply};
 use tidewater_dataflow::Epoch;
 
@@ -285,7 +285,8 @@ impl Clients {
         let of = self.load.closers;
         let epoch = Epoch(history.open.0.saturating_sub(self.random.one_in(10).into()));
         history.votes.entry(epoch).or_default().insert(index);
-        Request::Close(epoch, (of > 1 || after.is_some()).then_some(Part { index, of, after }))
+        let vote = after.map_or(Vote::Now, Vote::After);
+        Request::Close(epoch, (of > 1 || after.is_some()).then_some(Part { index, of, vote }))
     }
 
     /// As of a recent epoch, and often one that is not announced yet.
@@ -333,7 +334,7 @@ impl Clients {
             Ok(Reply::Acknowledged(_)) if is_closer => ("batches sent with a vote", millis(1)),
             Ok(Reply::Acknowledged(_)) => ("acknowledgements", self.random.up_to(load.rest)),
             Ok(Reply::Closed(true)) => ("closes", load.epoch_every),
-            Ok(Reply::Closed(false)) => ("votes to close", millis(100)),
+            Ok(Reply::Closed(false) | Reply::AllIdle) => ("votes to close", millis(100)),
             Ok(Reply::Resizing(_)) => ("resizes begun or repeated", seconds(1)),
             Ok(Reply::Recorded) => ("handovers asked for or called off", seconds(1)),
             Ok(Reply::Answers { .. }) => ("look-ups", self.random.up_to(seconds(1))),
