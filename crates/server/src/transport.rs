@@ -5,7 +5,7 @@
 //! made, breaks, or has too much queued. Sending never blocks.
 //!
 //! It makes no decision that safety rests on. A new connection carries nothing but the two ledgers'
-//! hellos until this node's ledger opens it.
+//! hellos, and pings to show that it is alive, until this node's ledger opens it.
 
 mod accept;
 mod connect;

@@ -138,3 +138,24 @@ fn a_follower_does_not_wait_for_ever_for_a_peer_ahead_nor_at_all_for_one_that_is
         assert_eq!(world.now - since, seconds(if is_refused { 0 } else { 2 }));
     }
 }
+
+#[test]
+fn a_connection_that_nothing_can_prove_opens_and_carries_an_election_at_any_timeout() {
+    for timeout in [1, 2, 10, 1800].map(seconds) {
+        let mut world = World::switched_off(3, 0);
+        world.config.election_timeout = timeout;
+        (0..3).for_each(|node| world.start(node));
+        world.form();
+        world.run_for(3 * timeout);
+        let [leader, follower, silent] = world.leader_first()[..] else { unreachable!() };
+        world.kill(silent);
+        world.isolate(&[follower]);
+        world.start(leader);
+        world.connect(follower, leader, world.hello(leader, follower), true);
+        world.run_for(2 * timeout + millis(1));
+        assert_eq!(world.machines[follower].opened, [Some(leader)]);
+        world.cuts.clear();
+        world.run_for(6 * timeout);
+        assert_eq!(world.submit(follower, batch(1, None)), acknowledged(0), "{timeout:?}");
+    }
+}

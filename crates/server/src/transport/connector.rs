@@ -11,11 +11,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::future::OptionFuture;
 use tidewater_ledger::NodeId;
+use tokio::io::AsyncWriteExt;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{debug, info, warn};
 
 use super::connect::Connection;
+use super::frame::ping_frame;
 use super::handshake::{is_refusal, swap_hellos};
 use super::peer::Peer;
 use super::peers::{Inbox, Transport};
@@ -137,7 +139,18 @@ impl Connector {
         let ours = self.inbox.hello(self.id).await.ok()?;
         let swap = swap_hellos(&mut connection.reader, &mut connection.writer, &ours);
         let theirs = timeout(CONNECT_TIMEOUT, swap).await.ok()?.ok()?;
-        self.inbox.connected(self.id, theirs, follows_a_failure).await.ok()
+        let mut opened = self.inbox.connected(self.id, theirs, follows_a_failure);
+        // The other end may be open already, and the ledger may take longer than it allows a silence.
+        loop {
+            if let Ok(word) = timeout(self.transport.upkeep.ping_every, &mut opened).await {
+                return word.ok();
+            }
+            let ping = async {
+                connection.writer.write_all(&ping_frame()).await?;
+                connection.writer.flush().await
+            };
+            timeout(CONNECT_TIMEOUT, ping).await.ok()?.ok()?;
+        }
     }
 
     /// Returns when the connection has broken, or is no longer needed.

@@ -136,6 +136,13 @@ impl Framer {
     }
 }
 
+/// A frame that only shows the connection to be alive, for one that has no [`Framer`] yet.
+pub(super) fn ping_frame() -> Vec<u8> {
+    let mut frame = Vec::new();
+    write_frame(&mut frame, PING, &[]);
+    frame
+}
+
 /// Appends a frame that stands alone.
 fn write_frame(out: &mut Vec<u8>, lane: u8, body: &[u8]) {
     write_part(out, lane, body, body.len());

@@ -20,6 +20,7 @@ use super::tests::{MOMENT, address, listen, plain, ready, run};
 use super::{HeldConnections, Identity, Inbox, Transport};
 use crate::disk::{Disk, Owner};
 use crate::metrics::{Metrics, Traffic};
+use crate::timings::PEER_SILENCE;
 use crate::{Config, Job, Options, Server};
 
 /// Where a hello that has a stamp keeps the first byte of its hash.
@@ -75,13 +76,41 @@ async fn a_held_connection_carries_nothing_and_what_a_leader_queued_for_it_is_ne
     assert!(at_leader.is_empty() && at_stale.is_empty());
     leader.send(NodeId(1), Lane::Control, "false".into());
     leader.drop_queued();
-    // The other end gives up on a connection that stays silent, and makes another.
+    // If this machine has stalled, the other end has given the connection up, and made another.
     while at_stale.is_empty() {
         leader.send(NodeId(1), Lane::Control, "as a follower".into());
         open.send(()).ok();
         open = timeout(MOMENT, waiting.recv()).await.ok().flatten().unwrap_or(oneshot::channel().0);
     }
     assert!(std::iter::from_fn(|| at_stale.try_recv().ok()).all(|it| it.2 == "as a follower"));
+}
+
+#[tokio::test]
+async fn a_connection_may_be_held_for_longer_than_its_other_end_allows_a_silence() {
+    for (holder, other) in [(0, 1), (1, 0)] {
+        let ((first, at_first), (second, at_second)) = (listen().await, listen().await);
+        let mut addresses = vec![address(at_first), address(at_second)];
+        addresses.rotate_left(holder as usize);
+        let node = |id| Transport::new(plain(id), addresses.clone(), Traffic::default());
+        let ((heard, mut at_holder), (held, mut waiting)) =
+            (mpsc::unbounded_channel(), mpsc::unbounded_channel());
+        let (other, _received) = run(node(other), second);
+        tokio::spawn(super::run(node(holder).into(), first, Arc::new(Gate { heard, held })));
+
+        // A stall of this machine may cost a connection, but not every one.
+        let is_kept = async {
+            loop {
+                let open = waiting.recv().await.unwrap();
+                sleep(2 * PEER_SILENCE).await;
+                other.send(NodeId(holder), Lane::Control, "a vote".into());
+                open.send(()).ok();
+                if timeout(10 * MOMENT, at_holder.recv()).await.is_ok() {
+                    break;
+                }
+            }
+        };
+        timeout(300 * MOMENT, is_kept).await.expect("every connection was given up");
+    }
 }
 
 #[test]

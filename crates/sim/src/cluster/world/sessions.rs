@@ -22,7 +22,7 @@ use crate::event_queue::EventQueue;
 /// How often connections are looked at. Each look makes a missing one with a chance of a half.
 const UPKEEP_EVERY: Duration = millis(50);
 
-/// An open end gives its connection up after hearing nothing for this long.
+/// A connection is given up after hearing nothing for this long. An end that is held still pings.
 const SILENCE: Duration = millis(2250);
 
 /// One node's end of its way to one peer.
@@ -143,9 +143,8 @@ impl Sessions {
             };
             let is_linked = ways.iter().all(|&(from, to)| now >= network.path(from, to).cut_until);
             let can_talk = is_linked && awake(low).is_some() && awake(high).is_some();
-            let are_in_step = self.end(low, high).is_open == self.end(high, low).is_open;
             if let Some(session) = self.sessions.get_mut(&(low, high)) {
-                if can_talk && are_in_step {
+                if can_talk {
                     session.last_worked = now;
                 } else if now > session.last_worked + SILENCE {
                     self.hang_up(low, high);
