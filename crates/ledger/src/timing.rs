@@ -80,6 +80,10 @@ pub const PROBE_PAUSE_PER_NODE: Duration = Duration::from_millis(1);
 /// together then share a round.
 pub const PROBES_BACK_PER_HEARTBEAT: u32 = 10;
 
+/// How often the nodes of another cluster that have got in touch are asked what that cluster is. One
+/// that is all that is left of it is asked for ever.
+pub const PROBE_LATER_NODES_HEARTBEATS: u32 = 5;
+
 /// While there is no leader, peers with better logs are probed so often in an election timeout.
 pub const ROUNDS_PER_TIMEOUT: u32 = 2;
 

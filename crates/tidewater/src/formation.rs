@@ -24,6 +24,7 @@ const PATH: &str = "/v1/formation";
 struct Holdings {
     node: usize,
     settings: String,
+    nodes: usize,
     empty_folder: Option<String>,
     cluster: Option<String>,
     doubt: Option<String>,
@@ -119,6 +120,12 @@ impl Formation {
             "every node is empty, but nodes were added to or removed from this cluster.toml; run \
              `init` for a new cluster"
         );
+        ensure!(
+            answers.iter().all(|it| it.nodes <= answers.len())
+                && !GrowthNote::contradicts(&self.config),
+            "every node in this cluster.toml is empty, but nodes have been added since it was written, \
+             and may still be running; give every node the current one, or run `init` for a new cluster"
+        );
         let folder = |&Holdings { node, ref settings, ref empty_folder, .. }: &'a Holdings| {
             ensure!(
                 *settings == answers[0].settings,
@@ -151,5 +158,27 @@ impl FormedNote {
 
     pub(crate) fn leave(&self) -> Result<()> {
         durable::write(&self.0, "")
+    }
+}
+
+/// A file beside `cluster.toml` with its cluster's name, and how many ids that has given out. It is
+/// still there when an older `cluster.toml` has been put back, which could form a second cluster.
+pub(crate) struct GrowthNote;
+
+impl GrowthNote {
+    const FILE: &str = "grown";
+
+    pub(crate) fn leave(config: &Config) -> Result<()> {
+        durable::write(
+            &config.dir.join(Self::FILE),
+            &format!("{} {}\n", config.nodes.len(), config.name),
+        )
+    }
+
+    fn contradicts(config: &Config) -> bool {
+        let note = std::fs::read_to_string(config.dir.join(Self::FILE)).unwrap_or_default();
+        note.trim_end().split_once(' ').is_some_and(|(ids, name)| {
+            name == config.name && ids.parse().is_ok_and(|ids: usize| ids > config.nodes.len())
+        })
     }
 }

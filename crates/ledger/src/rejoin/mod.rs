@@ -34,6 +34,7 @@
 
 mod handshake;
 mod identity;
+mod later_nodes;
 mod lost_disks;
 mod peers_ahead;
 mod probes;
@@ -46,6 +47,7 @@ use rand::rngs::StdRng;
 pub(crate) use self::handshake::Handshakes;
 pub(crate) use self::identity::Identity;
 pub use self::identity::StartError;
+use self::later_nodes::{LaterNodes, SECOND_CLUSTER};
 use self::lost_disks::LostDisks;
 use self::peers_ahead::PeersAhead;
 use self::probes::Probes;
@@ -117,6 +119,7 @@ pub(crate) struct Rejoin {
     probes: Probes,
     peers_ahead: PeersAhead,
     lost_disks: LostDisks,
+    later_nodes: LaterNodes,
     /// This node's latest start that anyone has reported.
     recorded: Option<Start>,
     /// The leader that was last asked to record this start, and when.
@@ -157,6 +160,7 @@ impl Rejoin {
             probes,
             peers_ahead: PeersAhead::default(),
             lost_disks: LostDisks::new(config),
+            later_nodes: LaterNodes::default(),
             recorded: None,
             last_asked: None,
         }
@@ -306,6 +310,7 @@ impl Rejoin {
         if may_speak {
             round.fetch_from.into_iter().for_each(|peer| consensus.fetch_log_from(peer, out));
             round.probe.into_iter().for_each(|peer| self.probe(peer, out));
+            self.later_nodes.on_heartbeat().into_iter().for_each(|peer| self.probe(peer, out));
         }
         if self.lost_disks.on_heartbeat(has_leader, may_speak && self.abstains(), *now) {
             self.lost_disks.hear_notice(node, *now);
@@ -323,6 +328,16 @@ impl Rejoin {
     pub fn probe_soon(&mut self, peer: NodeId, now: Duration) {
         if self.incarnation().is_none() {
             self.probes.probe_soon(peer, &self.config, now);
+        }
+    }
+
+    /// Notes that a node has got in touch from a cluster that this node does not belong to, or not yet.
+    pub fn meet_foreigner(&mut self, peer: NodeId, context: &mut Context) {
+        let ours = self.probes.membership();
+        if self.phase == Phase::Unformed {
+            self.probe_soon(peer, context.now);
+        } else if context.out.cluster.is_some() && self.later_nodes.meet(peer, ours) {
+            self.probe(peer, context.out);
         }
     }
 
@@ -388,7 +403,7 @@ impl Rejoin {
             RejoinMessage::Reply { nonce, reply } if nonce == self.nonce && cluster.is_some() => {
                 match is_ours {
                     true => self.hear_reply(from, &reply, context),
-                    false => self.hear_other_cluster(from, *reply, context),
+                    false => self.hear_other_cluster(from, cluster, *reply, context),
                 }
             }
             RejoinMessage::Removed if is_ours => context.out.stop(REMOVED),
@@ -423,6 +438,7 @@ impl Rejoin {
     }
 
     fn hear_reply(&mut self, from: NodeId, reply: &ProbeReply, context: &mut Context) {
+        self.later_nodes.forget(from);
         if reply.could_lead {
             self.peers_ahead.note(from, reply.log.last.at);
         }
@@ -490,11 +506,24 @@ impl Rejoin {
     }
 
     /// Takes a reply from a cluster that this node does not belong to, or not yet.
-    fn hear_other_cluster(&mut self, from: NodeId, reply: ProbeReply, context: &mut Context) {
+    fn hear_other_cluster(
+        &mut self,
+        from: NodeId,
+        cluster: Option<ClusterId>,
+        reply: ProbeReply,
+        context: &mut Context,
+    ) {
         let configuration = (self.config.initial_nodes, self.config.fingerprint);
         if self.phase == Phase::Unformed && reply.configuration == configuration {
             self.probes.learn_membership(&reply.membership);
             reply.formation.into_iter().for_each(|formation| self.join(formation, context));
+        } else if let Some(cluster) = cluster.filter(|_| reply.configuration == configuration)
+            && self.later_nodes.hear(
+                (from, cluster, &reply.membership),
+                (self.config.node, self.probes.membership()),
+            )
+        {
+            context.out.quarantine(SECOND_CLUSTER);
         } else if self.incarnation().is_none() && self.probes.note_foreign(from) {
             context.out.stop(FOREIGN);
         }

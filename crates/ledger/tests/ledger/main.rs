@@ -17,6 +17,7 @@ mod rivals;
 mod rollbacks;
 mod rot;
 mod salvage;
+mod second_clusters;
 mod slow_disks;
 mod slow_links;
 mod strangers;

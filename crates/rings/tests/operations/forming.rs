@@ -122,3 +122,55 @@ fn a_node_with_another_epoch_timer_is_kept_out_until_a_majority_has_that_timer()
     let announced = site.run(&format!("watch --to 127.0.0.1:{} --from 0 --count 1", site.port + 2));
     assert!(announced.contains(DIGEST), "{announced}");
 }
+
+#[test]
+fn a_file_from_before_a_growth_forms_no_second_cluster_that_outlasts_meeting_the_first() {
+    let site = Site::new();
+    let host = |id: u16| format!("127.0.0.1:{}", site.port + 2 * id);
+    site.run(&format!("init c --hosts {} --workers 2 --epoch-every manual --insecure", host(0)));
+    let (first, stale) = (site.node(0), site.read("c/cluster.toml"));
+    site.wait_until_ready(0);
+    site.load();
+    let add = format!("add-node c {} {}", host(1), host(2));
+    site.run(&format!("{add} --no-wait"));
+    let added = [site.node(1), site.node(2)];
+    site.run(&add);
+    let current = site.read("c/cluster.toml");
+
+    // Node 0 is rebuilt while the others are down, and the operator's own file is put back too.
+    drop((first, added));
+    fs::remove_dir_all(site.path("data-0")).unwrap();
+    fs::write(site.path("c/cluster.toml"), &stale).unwrap();
+    let mut rebuilt = site.node(0);
+    let mut refused = site.spawn("form c");
+    assert!(!refused.wait().success() && refused.output().contains("nodes have been added"));
+
+    // Nothing in another folder can tell.
+    fs::create_dir(site.path("image")).unwrap();
+    fs::write(site.path("image/cluster.toml"), stale).unwrap();
+    site.run("form image");
+    let other_rows = "from,to,delta\n3,4,1\n";
+    assert_eq!(status(site.request(0, Method::PUT, BATCH).body(other_rows)), 200);
+
+    fs::write(site.path("c/cluster.toml"), current).unwrap();
+    let _added = [site.node(1), site.node(2)];
+    rebuilt.wait();
+    assert!(rebuilt.output().contains("a second cluster"), "{}", rebuilt.output());
+    let _rebuilt = site.node(0);
+    site.wait_until_ready(0);
+    assert!(site.run("watch --to 127.0.0.1:PORT --from 0 --count 1").contains(DIGEST));
+    assert!(site.path("data-0/quarantine/1").exists());
+}
+
+#[test]
+fn any_one_node_that_knows_of_a_growth_prevents_a_second_cluster() {
+    let site = Site::new();
+    site.run("init c --nodes 2 --workers 2 --port PORT --epoch-every manual");
+    let (http, peer) = (site.port + 10, site.port + 11);
+    let added = format!("[[node]]\nhttp = \"127.0.0.1:{http}\"\npeer = \"127.0.0.1:{peer}\"");
+    let grown = format!("initial_nodes = 2\n{}\n{added}\n", site.read("c/cluster.toml"));
+    fs::write(site.path("grown.toml"), grown).unwrap();
+    let _nodes = [site.node(0), site.spawn("node --config grown.toml --id 1 --data x")];
+    let mut refused = site.spawn("form c");
+    assert!(!refused.wait().success() && refused.output().contains("nodes have been added"));
+}

@@ -19,6 +19,8 @@ pub(super) struct Holdings {
     node: u32,
     /// A hash of the settings that all of a cluster's nodes must share.
     settings: String,
+    /// How many nodes its `cluster.toml` lists, counting any that were added or removed.
+    nodes: usize,
     /// The folder's random id, if it is empty.
     empty_folder: Option<String>,
     /// The cluster that the node has joined. If both are null, the folder has data but no log.
@@ -48,6 +50,7 @@ pub(super) async fn read(State(api): State<Arc<Api>>) -> Result<Json<Holdings>, 
     Ok(Json(Holdings {
         node: api.node.0,
         settings: format!("{:016x}", api.config.peer_fingerprint(&api.job.name)),
+        nodes: api.config.nodes.len(),
         empty_folder: folder.if_empty().map(|id| format!("{:016x}", id.0)),
         cluster: if let Folder::Joined(id) = folder { Some(id.to_string()) } else { None },
         doubt: health.doubt.map(|doubt| doubt.to_string()),

@@ -15,6 +15,7 @@ use tidewater_server::{Committed, Config};
 use super::program::program;
 use crate::Target;
 use crate::client::Client;
+use crate::formation::GrowthNote;
 use crate::layout::Layout;
 use crate::timing::RESIZE_POLL;
 
@@ -95,6 +96,7 @@ impl AddNode {
         let add = Vec::from_iter(ids.iter().map(describe));
         config.committed = Some(change(&client, &json!({ "add": add })).await?);
         config.save()?;
+        GrowthNote::leave(&config)?;
         drop(lock);
         self.resizing.tell(&json!({ "adding": ids }), &instructions(&config, &ids));
         let added = Vec::from_iter(ids.iter().map(|&id| id as u32));
