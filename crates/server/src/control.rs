@@ -206,7 +206,7 @@ impl Control {
     fn queue(&self, to: NodeId, message: Message, urgency: Urgency) -> Option<NodeId> {
         let (lane, transport) = (message.lane(urgency), self.transport.clone());
         let bytes = message.size();
-        if bytes - message.fragment().map_or(0, Bytes::len) > SMALL_MESSAGE_BYTES {
+        if bytes - message.tail().map_or(0, Bytes::len) > SMALL_MESSAGE_BYTES {
             let times_deposed = transport.times_deposed();
             self.pool(urgency).add(move || {
                 let parts = message.encode();

@@ -74,7 +74,7 @@ impl Router {
             match effect {
                 Effect::Send { to, message, urgency } if is_sparse => {
                     match (message.lane(urgency), message.0) {
-                        (lane, Wire::Direct(content)) if !content.tests_a_link() => {
+                        (lane, Wire::Direct(content)) if !content.must_go_direct() => {
                             let mut corners = map.grid().corners(self.us, to);
                             let relay =
                                 corners.clone().find(|&it| map.seems_up(it)).or(corners.next());

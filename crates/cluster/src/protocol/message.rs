@@ -110,23 +110,24 @@ impl Message {
         }
     }
 
-    /// The fragment that it carries to its holder or reader, if any.
-    pub fn fragment(&self) -> Option<&Bytes> {
-        self.for_ledger()?.fragment()
+    /// The fragment, or the snapshot of the ledger, with which it ends.
+    pub fn tail(&self) -> Option<&Bytes> {
+        let message = self.for_ledger()?;
+        message.fragment().or(message.snapshot())
     }
 
-    /// Its encoding in two parts, of which the second is that fragment, uncopied.
+    /// Its encoding in two parts, of which the second is that tail, uncopied.
     pub fn encode(&self) -> [Bytes; 2] {
-        let Some(fragment) = self.fragment() else {
+        let Some(tail) = self.tail() else {
             let mut bytes = Vec::with_capacity(self.size() + 64);
             borsh::to_writer(&mut bytes, self).expect("a message fits in memory");
             return [bytes.into(), Bytes::new()];
         };
         let len = borsh::object_length(self).expect("a message fits in memory");
-        let mut head = vec![0; len - fragment.len()];
-        // This runs out of room just where the fragment begins.
+        let mut head = vec![0; len - tail.len()];
+        // This runs out of room just where the tail begins.
         borsh::to_writer(head.as_mut_slice(), self).ok();
-        [head.into(), fragment.clone()]
+        [head.into(), tail.clone()]
     }
 
     fn for_ledger(&self) -> Option<&ledger::Message> {
@@ -153,9 +154,12 @@ impl From<Content> for Message {
 }
 
 impl Content {
-    /// Whether it would be pointless to relay it.
-    pub(crate) fn tests_a_link(&self) -> bool {
-        matches!(self, Content::Node(_, body) if matches!(**body, Body::Ping { .. } | Body::Pong { .. }))
+    /// A ping is there to test a link, and a snapshot would be copied into each bundle.
+    pub(crate) fn must_go_direct(&self) -> bool {
+        match self {
+            Content::Ledger(message) => message.snapshot().is_some(),
+            Content::Node(_, body) => matches!(**body, Body::Ping { .. } | Body::Pong { .. }),
+        }
     }
 
     fn size(&self) -> usize {

@@ -132,6 +132,15 @@ impl Log {
         self.hashes.get(index.checked_sub(self.base.index)? as usize).copied()
     }
 
+    /// Whether the entries after `index` come to more than so many bytes.
+    pub(super) fn has_more_after(&self, index: u64, bytes: u64) -> bool {
+        let mut sum = 0;
+        self.entries.iter().rev().take_while(|entry| entry.index > index).any(|entry| {
+            sum += entry.data.len() as u64;
+            sum > bytes
+        })
+    }
+
     fn push(&mut self, entry: Entry) {
         self.hashes.push_back(self.hashes[self.entries.len()].then(&entry.data));
         self.bytes_since_snapshot += entry.data.len();

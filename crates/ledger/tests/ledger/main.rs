@@ -1,6 +1,7 @@
 //! The ledger's promises, told as stories about a simulated cluster.
 
 mod batches;
+mod catching_up;
 mod checkpoints;
 mod churn;
 mod copies;
