@@ -2,6 +2,9 @@
 
 The ledger names the only executable that may run. Another takes over at an epoch that provably nobody has announced.
 
+The poll and `--force`, described here, have since given way to
+[committing every announcement](bug-honest-force-contradicts-an-announcement.md).
+
 ## The problem
 
 We stopped every node, doubled an amount in the job and started them again, which is what our own runbook said to do.

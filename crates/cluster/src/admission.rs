@@ -29,7 +29,7 @@ pub(crate) fn check(
     runtime: Option<&Runtime>,
     news: &HeartbeatReply,
 ) -> Result<(), Backpressure> {
-    let behind = cx.state().open_epoch().0.saturating_sub(announcer.retained().unannounced().0);
+    let behind = cx.state().open_epoch().0.saturating_sub(announcer.backlog_from(cx).0);
     if ledger_will_refuse(cx) {
         Ok(())
     } else if let Some(shortage) = Shortage::among(&[(cx.node(), cx.memory_status())]) {

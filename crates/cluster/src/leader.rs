@@ -2,8 +2,7 @@
 //! checkpoints and holds back input.
 //!
 //! Nothing here is needed for safety. Every decision is a compare-and-swap in the ledger, so two
-//! leaders at once, or a leader with a wrong idea of who is alive, can only cost time. The
-//! exception is [`handover`], which says why it is safe.
+//! leaders at once, or a leader with a wrong idea of who is alive, can only cost time.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -11,14 +10,13 @@ use std::time::Duration;
 use tidewater_ledger::{Cut, GenerationRecord, Ledger, NewGeneration, NodeId, Ticket};
 
 use crate::admission;
-use crate::announce::{Announcer, Gossip};
-use crate::builds::handover;
+use crate::announce::Announcer;
 use crate::checkpoint::{DiskSpace, Scheduler, cost};
 use crate::context::{Context, Waiter};
 use crate::health::{FailureDetector, FlapDamping, Monitor, Stragglers, shares};
 use crate::overlay::Neighbourhood;
 use crate::placement::{Cause, Change, Plan, Survey, next_change};
-use crate::protocol::{Announcements, Backpressure, Body, Bottleneck, Heartbeat, HeartbeatReply};
+use crate::protocol::{Backpressure, Body, Bottleneck, Heartbeat, HeartbeatReply};
 use crate::timing::{
     LONG_REPLAY, SHORT_REPLAY, WAIT_FOR_BACKLOG, WAIT_FOR_CHECKPOINT, WAIT_FOR_COVER,
 };
@@ -28,7 +26,6 @@ pub(crate) struct Leader {
     pub detector: FailureDetector,
     stragglers: Stragglers,
     scheduler: Scheduler,
-    gossip: Gossip,
     /// Whether a proposal is on its way. The next is decided only once its outcome is known.
     pub is_proposing: bool,
     pending: Option<PendingChange>,
@@ -58,7 +55,6 @@ impl Leader {
             detector: FailureDetector::new(cx, predecessor, &monitor.refusals),
             stragglers: Stragglers::new(cx.now),
             scheduler: Scheduler::default(),
-            gossip: Gossip::default(),
             is_proposing: false,
             pending: None,
             news: HeartbeatReply::default(),
@@ -76,14 +72,11 @@ impl Leader {
         cx: &mut Context,
         from: NodeId,
         heartbeats: Vec<(NodeId, Heartbeat)>,
-        announced: &Announcements,
     ) {
         for (node, heartbeat) in heartbeats {
             // A node that only a relay can hear could never save a checkpoint.
             if node == from || cx.ledger.reaches(node) {
-                let theirs = heartbeat.unannounced;
-                let is_back = self.detector.heard(cx, node, heartbeat);
-                self.gossip.compare(cx, node, theirs, is_back, announced);
+                self.detector.heard(cx, node, heartbeat);
             }
         }
         let has_news = self.news != HeartbeatReply::default();
@@ -96,7 +89,6 @@ impl Leader {
     pub fn tick(&mut self, cx: &mut Context, announcer: &Announcer, damping: &FlapDamping) {
         self.detector.tick(cx);
         self.stragglers.tick(cx, announcer, &self.detector);
-        self.gossip.tick(cx, announcer.retained());
         self.chase_heartbeats(cx);
         let space = self.detector.disk_space(cx);
         self.news = self.gather_news(cx, announcer, &space);
@@ -107,9 +99,6 @@ impl Leader {
         }
         if self.is_proposing {
             return;
-        }
-        if let Some(step) = handover::next_step(cx, &self.detector, announcer.retained()) {
-            return self.propose(cx, |ledger, now| ledger.take_build_step(step, now));
         }
         let change = next_change(&survey);
         self.note_pending(cx, change.as_ref());
@@ -204,7 +193,6 @@ impl Leader {
             delays_sealing: backpressure != Some(Backpressure::Disk)
                 && self.delays_sealing(cx, announcer),
             congested,
-            mismatch: detector.heartbeats().find_map(|(_, heartbeat)| heartbeat.mismatch),
             quarantined: quarantined.map(|(node, _)| node).collect(),
             bottlenecks: Bottleneck::among(&Vec::from_iter(saturated)),
             blocker: detector.blocker(cx),
@@ -266,7 +254,7 @@ impl Leader {
         let is_cheap = pending.is_cheap(cx, announcer)
             || (waited >= WAIT_FOR_CHECKPOINT && cost::replay_time(cx, announcer) <= LONG_REPLAY);
         // Neither add to a backlog, nor restart one replica while another is still catching up.
-        let has_backlog = announcer.retained().unannounced().next() < state.open_epoch();
+        let has_backlog = announcer.backlog_from(cx).next() < state.open_epoch();
         let is_covered = (cx.generations().filter(|other| other.replica != pending.replica))
             .all(|other| announcer.unfinished_in(other).next() >= state.open_epoch());
         let may_disturb = match has_backlog {

@@ -11,12 +11,11 @@
 //!                                                                      ▼
 //!   submit, close ──▶ admission ───────────────────────────────────▶ ledger
 //!                                                                    │    ▲
-//!                                      batches, closes, saved chunks ▼    │ chunks
+//!                                      batches, closes, saved chunks ▼    │ chunks, digests
 //!   ask ──▶ query ────────────────────────────────────▶ execution, checkpoint ◀──▶ engine
-//!                                                                    │ completed epochs
-//!                                                                    ▼
-//!                                                                 announce
 //! ```
+//!
+//! An epoch is announced when the ledger records its digest, and every later run is held to that.
 //!
 //! A [`Node`] has no sockets, disks, clocks or threads. Events and the time go in, [`Effect`]s
 //! come out, and so the simulator runs the very code that ships. `docs/recovery.md` tells the
@@ -64,12 +63,13 @@ pub use health::{NotServing, Unready};
 pub use node::Node;
 pub use placement::fewest_nodes;
 pub use protocol::{
-    Announcement, Announcements, Ask, Backpressure, Blocker, Bottleneck, Chain, Failure, Lane,
-    MemoryStatus, Message, Reply, Resource, Shortage, Timing, WrongBuild,
+    Ask, Backpressure, Blocker, Bottleneck, Failure, Lane, MemoryStatus, Message, Reply, Resource,
+    Shortage, Timing, WrongBuild,
 };
 pub use status::{CheckpointStatus, GenerationStatus, NodeStatus, Status};
 pub use tidewater_ledger as ledger;
 pub use tidewater_ledger::{
-    Availability, ClusterId, DiskError, DiskId, DiskRequest, DiskResult, MemoryDisk, NewBatch,
-    NodeId, Part, StartError, Statistics, Stored, Ticket, Urgency,
+    Announcement, Announcements, Availability, Chain, ClusterId, DiskError, DiskId, DiskRequest,
+    DiskResult, MemoryDisk, NewBatch, NodeId, Part, StartError, Statistics, Stored, Ticket,
+    Urgency,
 };

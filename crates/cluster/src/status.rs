@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tidewater_ledger::{GenerationRecord, NodeId, Role, Stage, State};
+use tidewater_ledger::{Chain, GenerationRecord, NodeId, Role, Stage, State};
 use tidewater_progress::{Epoch, Generation};
 
 use crate::announce::Announcer;
@@ -11,7 +11,7 @@ use crate::context::Context;
 use crate::execution::Runtime;
 use crate::health::{NotServing, Unready};
 use crate::placement::{Plan, first_epoch, placement};
-use crate::protocol::{Backpressure, Blocker, Bottleneck, Chain, HeartbeatReply, MemoryStatus};
+use crate::protocol::{Backpressure, Blocker, Bottleneck, HeartbeatReply, MemoryStatus};
 
 /// One node's view of the cluster.
 #[derive(Clone, Debug)]
@@ -114,8 +114,7 @@ impl Status {
     ) -> Status {
         let (state, nodes, builds) =
             (cx.state(), NodeStatus::all(cx), BuildStatus::of(cx.state().builds()));
-        let (latest, unannounced) =
-            (announcer.retained().latest(), announcer.retained().unannounced());
+        let (latest, unannounced) = (state.announcements().latest(), state.unannounced());
         let holding_back = (unannounced < state.open_epoch()).then(|| {
             let waiting = |epoch, reason| Blocker { epoch, reason, nodes: Vec::new() };
             let is_computed = |&epoch: &Epoch| {
@@ -124,6 +123,9 @@ impl Status {
             let at_work = match state.unsaved_bulk_load().filter(is_computed) {
                 Some(load) => {
                     Some(waiting(load, "saving the checkpoint of a bulk load".to_owned()))
+                }
+                None if is_computed(&unannounced) => {
+                    Some(waiting(unannounced, "committing the announcement".to_owned()))
                 }
                 None => news.blocker.clone().or(runtime.map(Runtime::blocker)),
             };
@@ -137,8 +139,7 @@ impl Status {
             unready,
             unreadable_blobs: state.unreadable_blobs() as u64,
             backpressure,
-            // An announcement from another node can outrun this node's copy of the ledger.
-            open_epoch: state.open_epoch().max(unannounced),
+            open_epoch: state.open_epoch(),
             announced_epoch: latest.map(|latest| latest.epoch),
             announced_chain: latest.map(|latest| latest.chain),
             leader: cx.ledger.leader(),

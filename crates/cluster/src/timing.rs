@@ -36,8 +36,6 @@ pub(crate) struct Timings {
     pub heartbeat_overdue: Duration,
     /// The leader repeats its reply for as long as it has news, so an old reply means nothing.
     pub reply_expiry: Duration,
-    /// News of an announcement may cross with a heartbeat that takes two hops.
-    pub news_in_flight: Duration,
     /// An epoch or a read that has got nowhere for this long is worth pinging about, this often.
     pub stalled: Duration,
     /// A node that is up answers pings, and so clears complaints about it, within this time.
@@ -64,7 +62,6 @@ impl Timings {
             tick: heartbeat / 4,
             heartbeat_overdue: heartbeat * 3,
             reply_expiry: heartbeat * 5,
-            news_in_flight: heartbeat * 2,
             stalled: failure_timeout / 5,
             complaints_clear: failure_timeout * 3 / 4,
             predecessor_silence: failure_timeout * 2 / 3,

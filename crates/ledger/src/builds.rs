@@ -1,23 +1,18 @@
 //! Which build of the job may run, and how the cluster passes from one build to the next.
 //!
-//! Exactly one build may run at a time, and no build computes an epoch that another may have
-//! announced unless its digest is compared with that one's.
-//!
-//! Nodes announce without a vote, so the ledger does not know what was announced. What it can do
-//! is put up a [`Fence`]: an epoch that no generation may close and no node may announce, nor any
-//! after it. A [`Handover`] to another build takes place only behind a fence that is *proven*,
-//! which means that nothing at or after it has ever been announced.
+//! Exactly one build may run at a time, and only its generations can have an epoch announced. A
+//! *fence* is an epoch that no generation may compute, nor any after it. One is put up where the job
+//! fails, and for a [`Handover`] to another build, which takes over at the first unannounced epoch.
 //!
 //! ```text
-//!               ┌─ job change: the old build seals a checkpoint at the fence ─────────┐
-//!  proven fence ┤                                                                     ├─▶ new build
-//!               └─ upgrade: the old build's digests are recorded ─▶ trial ── equal ───┘
-//!                                                                     └──── different ─▶ old build
+//!         ┌─ job change: the old build seals a checkpoint at the fence, if it can ──────────┐
+//!  fence ─┤                                                                                 ├─▶ new build
+//!         └─ upgrade: the new build computes the announced epochs again ─▶ trial ── equal ──┘
+//!                                                                            └─ different ─▶ old build
 //! ```
 //!
 //! This file has the vocabulary. `state/builds.rs` has the rules.
 
-use std::collections::BTreeMap;
 use std::fmt;
 use std::str::FromStr;
 
@@ -28,38 +23,17 @@ use tidewater_progress::{Epoch, Generation};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Build(pub u64);
 
-/// The first epoch that may be neither completed nor announced for now.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Fence {
-    /// That epoch.
-    pub epoch: Epoch,
-    /// Present until the fence is proven. One at the open epoch is proven from the start, since
-    /// every node reads of it in the log before it reads of that epoch's close.
-    pub poll: Option<Poll>,
-}
-
-/// The question, to every node, of whether it has announced a fenced epoch.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Poll {
-    /// Tells answers to this poll from answers to an earlier one.
-    pub id: u64,
-    /// Whether an operator answers for the nodes that are down, or have restarted and forgotten.
-    pub is_forced: bool,
-}
-
 /// A handover from one build to another that is under way.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Handover {
     /// This build takes over at the fence, from a checkpoint that the old one is yet to seal.
     JobChange(Build),
-    /// This build goes on trial, once the old one's digests up to the fence are recorded.
+    /// This build goes on trial, once the old one has announced the epochs before the fence.
     Upgrade(Build),
     /// The new build is computing the epochs from the last checkpoint to the fence again.
     Trial {
         /// The build that comes back if it gets one of them wrong.
         previous: Build,
-        /// What that build announced.
-        digests: BTreeMap<Epoch, u64>,
     },
 }
 
@@ -75,6 +49,19 @@ pub struct JobFailure {
     /// Whether the job had failed before, and was being given one epoch at a time. If so, `epoch`
     /// is exact, and trying yet again will not help.
     pub is_repeated: bool,
+    /// What the job was doing.
+    pub kind: FailureKind,
+}
+
+/// The ways in which a job can fail.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum FailureKind {
+    /// It failed while restoring or computing.
+    Computing,
+    /// It failed during a checkpoint, so the cause may be its state's encoding, and not the epoch.
+    Saving,
+    /// It gave another digest than the one that is recorded.
+    Differing,
 }
 
 /// An operator's request for another build.
@@ -86,8 +73,6 @@ pub struct NewBuild {
     pub gives_equal_answers: bool,
     /// A closed epoch that the old build will never finish, and that goes to the new one.
     pub give_up: Option<Epoch>,
-    /// The operator's word that no client has heard of that epoch. See [`Poll::is_forced`].
-    pub force: bool,
 }
 
 /// A step that concerns builds or the job's failure. Each is safe to repeat.
@@ -99,16 +84,7 @@ pub enum BuildStep {
     Resume,
     /// From a member: its generation cannot go on.
     Failed(Generation, JobFailure),
-    /// From the leader: the result of a [`Poll`].
-    Polled {
-        /// Which poll.
-        id: u64,
-        /// Whether some node had announced the fenced epoch.
-        was_announced: bool,
-    },
-    /// From the leader: the digest of every epoch from the last checkpoint to the fence.
-    Digests(BTreeMap<Epoch, u64>),
-    /// From a member: its generation, on trial, has given all those digests.
+    /// From a member: its generation, on trial, has given every announced digest.
     Passed(Generation),
 }
 
@@ -118,13 +94,16 @@ pub enum BuildObjection {
     /// An upgrade has reached its trial.
     #[error("build {0} is on trial for an upgrade; ask again when that has ended, or run `resume`")]
     OnTrial(Build),
-    /// The epoch to be given up is behind the checkpoint.
-    #[error("epoch {0} has been announced, so it cannot be given up; see `status` for a later one")]
+    /// It is too late to give that epoch up.
+    #[error(
+        "epoch {0} has been announced, so it cannot be given up; ask again without it, or see \
+         `status` for a later one"
+    )]
     Announced(Epoch),
     /// An upgrade's trial would be empty.
     #[error(
-        "no epoch has closed since the last checkpoint, so the new build would have no digest to \
-         match; close one, and ask again"
+        "the new build would have no digest to match, as the old one has finished no epoch since \
+         the last checkpoint; close one and ask again, or if it cannot finish any, run `change-job`"
     )]
     NothingToCompare,
 }
@@ -145,12 +124,13 @@ impl FromStr for Build {
 
 impl fmt::Display for JobFailure {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let JobFailure { operator, epoch, message, is_repeated } = self;
+        let JobFailure { operator, epoch, message, is_repeated, kind } = self;
         let or_before = if *is_repeated { "" } else { " or before" };
         match operator {
             Some(name) => write!(f, "operator `{name}`")?,
             None => write!(f, "the job")?,
         }
-        write!(f, " failed in epoch {epoch}{or_before}: {message}")
+        let saving = if *kind == FailureKind::Saving { ", during a checkpoint" } else { "" };
+        write!(f, " failed in epoch {epoch}{or_before}{saving}: {message}")
     }
 }

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tidewater_progress::{Epoch, Generation, WorkerId};
 
-use crate::{BuildObjection, Member, NodeId, Room};
+use crate::{BuildObjection, Chain, Member, NodeId, Room};
 
 /// How far beyond the open epoch a batch may be pinned.
 pub const MAX_EPOCHS_AHEAD: u64 = 20;
@@ -39,6 +39,21 @@ pub struct NewGeneration {
     pub members: Vec<Member>,
     /// Anything small that the members must agree on.
     pub plan: Bytes,
+}
+
+/// What one run of the job made of an epoch.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Computed {
+    /// The epoch.
+    pub epoch: Epoch,
+    /// That run's chain of the epoch before.
+    pub follows: Chain,
+    /// The digest of its whole output.
+    pub digest: u64,
+    /// Its chain of this epoch.
+    pub chain: Chain,
+    /// How deep its loops went. This may differ between runs.
+    pub iterations: u64,
 }
 
 /// Names a checkpoint: one generation's state when one epoch completed.

@@ -288,7 +288,7 @@ impl Control {
         self.view.send_if_modified(|view| {
             let mut changed = std::mem::replace(&mut view.health, health) != health;
             self.node.bottlenecks().clone_into(&mut view.bottlenecks);
-            view.horizons = self.node.announcements().horizons();
+            view.horizons = self.node.horizons();
             for effect in effects {
                 if let Effect::Announce { announcement, timing } = effect {
                     let latency = timing.map(|it| it.announced_at.saturating_sub(it.closed_at));
@@ -311,7 +311,9 @@ impl Control {
         match health.unready {
             why if why == before.unready => {}
             Some(why @ Unready::Unreadable) => error!(%why, "data may be lost"),
-            Some(why @ Unready::Rebuilding) => info!(%why, "not ready"),
+            Some(why @ (Unready::Rebuilding | Unready::Replaying { .. })) => {
+                info!(%why, "not ready")
+            }
             Some(why @ (Unready::DamagedLog | Unready::HungDisk)) => warn!(%why, "not ready"),
             Some(Unready::NotServing(_)) => {}
             None => info!("ready"),

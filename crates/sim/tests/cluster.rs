@@ -89,9 +89,10 @@ fn no_build_contradicts_an_announcement_and_every_failure_of_the_job_is_cured() 
     assert_eq!(failures, []);
     for what in [
         "builds refused",
-        "fences proven by a poll",
         "job changes",
+        "job changes from an earlier checkpoint",
         "jobs halted by a failure",
+        "jobs halted by a run that differs",
         "upgrades",
         "upgrades undone",
     ] {
@@ -452,13 +453,18 @@ mod planted {
     }
 
     #[test]
-    fn a_fence_that_no_node_was_asked_about_is_caught() {
-        assert!(is_caught_with(&releases(), Bug::UnpolledFence, Promise::Correctness));
+    fn a_look_up_that_does_not_wait_for_the_announcement_is_caught() {
+        assert!(is_caught(Bug::AnswersBeforeCommit, Promise::Finality));
+    }
+
+    #[test]
+    fn answers_from_a_run_that_differs_from_the_announced_one_are_caught() {
+        assert!(is_caught_with(&releases(), Bug::UncheckedReplay, Promise::Correctness));
     }
 
     #[test]
     fn an_upgrade_whose_digests_are_not_compared_is_caught() {
-        assert!(is_caught_with(&releases(), Bug::TrustedUpgrade, Promise::Finality));
+        assert!(is_caught_with(&releases(), Bug::TrustedUpgrade, Promise::Correctness));
     }
 
     #[test]

@@ -330,14 +330,14 @@ fn a_long_backlog_can_be_read_once_it_is_announced_and_for_as_long_as_promised()
     assert_eq!(cluster.get(0, "/v1/epochs/0/changes"), (200, json!("for,delta\n7,1\n")));
 
     // The backlog was announced while epoch 400 was open, so it ages from there.
-    (400..699).for_each(close);
-    follow(698).next();
+    (400..700).for_each(close);
+    follow(699).next();
     assert_eq!(cluster.changes(0, 0), ["7,1"]);
     assert_eq!(follow(0).next().unwrap()["epoch"], 0);
-    close(699);
-    follow(699).next();
-    assert_eq!(cluster.get(0, "/v1/epochs/398/changes").0, 410);
-    assert!(cluster.changes(0, 399).is_empty());
+    close(700);
+    follow(700).next();
+    assert_eq!(cluster.get(0, "/v1/epochs/399/changes").0, 410);
+    assert!(cluster.changes(0, 400).is_empty());
 }
 
 #[test]

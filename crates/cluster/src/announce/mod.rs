@@ -1,16 +1,14 @@
-//! Turns completed epochs into announcements: in order, without gaps, and never contradicted.
+//! Passes the ledger's announcements on to this node's clients.
 //!
 //! The [`Announcer`] also sees every close and every replica's progress, so it is what the rest of
 //! the node asks when the next close is due, and which replica keeps up.
 
 mod announcer;
-mod gossip;
 mod idle;
 mod input;
 mod predictor;
 
 pub(crate) use self::announcer::Announcer;
-pub(crate) use self::gossip::Gossip;
 #[cfg(test)]
 pub(crate) use self::idle::IdleWindow;
 pub(crate) use self::predictor::{Forecast, Recent};

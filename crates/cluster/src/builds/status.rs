@@ -24,8 +24,6 @@ pub struct BuildStatus {
     pub fence: Option<Epoch>,
     /// What that epoch is waiting for, in words.
     pub waiting_for: Option<String>,
-    /// Whether that is an operator's `--force`.
-    pub needs_force: bool,
     /// Why the last upgrade was undone.
     pub rejection: Option<String>,
 }
@@ -59,28 +57,16 @@ impl BuildStatus {
                 Some(Handover::JobChange(next) | Handover::Upgrade(next)) => Some(next),
                 Some(Handover::Trial { .. }) | None => None,
             },
-            fence: builds.fence.map(|fence| fence.epoch),
+            fence: builds.fence,
             waiting_for: waiting_for(builds),
-            needs_force: builds.needs_force(),
             rejection: builds.rejection.clone(),
         }
     }
 }
 
 fn waiting_for(builds: &Builds) -> Option<String> {
-    let (fence, current) = (builds.fence?, builds.current);
-    let epoch = fence.epoch;
+    let (epoch, current) = (builds.fence?, builds.current);
     let step = match &builds.handover {
-        _ if builds.needs_force() => format!(
-            "a node has restarted or left since epoch {epoch} closed, and may have announced it; \
-             if no client has heard of that epoch, run a mended build's \
-             `change-job --give-up {epoch} --force`"
-        ),
-        _ if fence.poll.is_some() => format!(
-            "asking every node whether it has announced epoch {epoch}; if one is down, and no \
-             client has heard of that epoch, run a mended build's \
-             `change-job --give-up {epoch} --force`"
-        ),
         None => "run a mended build's `change-job` or `upgrade`, or `resume` to try again".into(),
         Some(Handover::JobChange(next)) => format!(
             "build {current} is finishing and saving the epochs before {epoch}, for build {next}"
@@ -88,9 +74,8 @@ fn waiting_for(builds: &Builds) -> Option<String> {
         Some(Handover::Upgrade(next)) => format!(
             "build {current} is finishing the epochs before {epoch}, for build {next} to match"
         ),
-        Some(Handover::Trial { previous, digests }) => format!(
-            "build {current} is on trial, and must give the last {} digests of build {previous}",
-            digests.len()
+        Some(Handover::Trial { previous }) => format!(
+            "build {current} is on trial, and must give the digests of build {previous} before epoch {epoch}"
         ),
     };
     Some(builds.halting_failure().map(|failure| format!("{failure}; {step}")).unwrap_or(step))

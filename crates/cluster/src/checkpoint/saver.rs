@@ -16,7 +16,7 @@ use super::cost::{self, SavePlan};
 use crate::announce::Announcer;
 use crate::context::{Context, Waiter};
 use crate::driver::{EngineHandle, Work};
-use crate::protocol::Announcement;
+use crate::protocol::summary;
 use crate::timing::{
     BULK_LOAD_SAVE_TIMEOUT, BULK_LOAD_WAIT_FOR_REPLICAS, LONG_REPLAY, LONGEST_QUEUE,
     MADE_UP_AT_MOST, REPEAT_EVERY, RETRY_CHUNK, SAVE_SLACK, SHORTEST_QUEUE, WAIT_FOR_REPLICAS,
@@ -281,12 +281,12 @@ impl Saver {
     /// The root's last duty. Without the summary the checkpoint cannot be sealed, so holding it back
     /// also keeps the ledger from trimming what a slower replica has yet to read. It waits
     /// longer if it `is_delayed` by one that is making progress, which on slow links might never finish
-    /// if it had to start again each time.
+    /// if it had to start again each time. And it waits until its cut `is_confirmed` by the ledger's record.
     pub fn summarize(
         &mut self,
         cx: &mut Context,
         announcer: &Announcer,
-        withheld: &[Announcement],
+        is_confirmed: bool,
         is_delayed: bool,
     ) {
         if is_delayed && self.timeout.is_some() {
@@ -300,9 +300,8 @@ impl Saver {
         }
         let (cut, workers) = (self.cut, cx.config.workers);
         let all_past = cx.generations().all(|record| announcer.unfinished_in(record) > cut.epoch);
-        if (all_past || cx.now > self.waits_until)
-            && let Some(summary) = announcer.summarize(cx, cut.epoch, withheld)
-        {
+        if (all_past || cx.now > self.waits_until) && is_confirmed {
+            let summary = summary(cx.memory.of_one_worker());
             self.summary = Some(cx.request(Waiter::Runtime(cut.generation), |ledger, now| {
                 ledger.summarize_checkpoint(cut, workers, summary, now)
             }));

@@ -1,10 +1,10 @@
 //! What a node asks of whoever drives it.
 
 use tidewater_dataflow::{Engine, Setup};
-use tidewater_ledger::{DiskId, DiskRequest, NodeId, Ticket, Urgency};
+use tidewater_ledger::{Announcement, DiskId, DiskRequest, NodeId, Ticket, Urgency};
 
 use super::{EngineHandle, Task};
-use crate::protocol::{Announcement, Failure, Message, Reply, Timing};
+use crate::protocol::{Failure, Message, Reply, Timing};
 
 /// Builds this node's engine for a generation. The driver does it, since it runs the engine and
 /// so chooses how to be woken. When the engine has completed an epoch, it calls

@@ -27,8 +27,6 @@ const MAX_EARLY_BYTES: u64 = 16 << 20;
 #[derive(Clone, Copy)]
 pub(super) struct Closed {
     pub epoch: Epoch,
-    pub batches: u64,
-    pub changes: u64,
     pub batches_hash: u64,
     /// Whether this generation cuts its state here, so that it can save a checkpoint.
     pub is_cut: bool,
@@ -87,8 +85,6 @@ impl Feeder {
             } else if epoch < cx.state().open_epoch() {
                 self.queue.push_back(Step::Close(Closed {
                     epoch,
-                    batches: index as u64,
-                    changes: record.rows,
                     batches_hash: record.batches_hash,
                     is_cut: record.is_bulk_load || record.cut_for == Some(self.generation),
                     live_at: (epoch >= self.live_from).then_some(cx.now),

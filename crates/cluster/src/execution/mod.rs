@@ -6,6 +6,7 @@
 mod cutoff;
 mod feeder;
 mod job_watch;
+mod recorder;
 mod runtime;
 
 pub(crate) use self::runtime::Runtime;

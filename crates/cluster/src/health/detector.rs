@@ -72,15 +72,14 @@ impl FailureDetector {
         });
     }
 
-    /// Returns whether this is the node's first heartbeat after an absence.
-    pub fn heard(&mut self, cx: &Context, node: NodeId, heartbeat: Heartbeat) -> bool {
+    pub fn heard(&mut self, cx: &Context, node: NodeId, heartbeat: Heartbeat) {
         self.enrol_new_nodes(cx);
-        let Some(entry) = self.entries.get_mut(node.index()) else { return false };
+        let Some(entry) = self.entries.get_mut(node.index()) else { return };
         // A node that lags may not know yet that its build has been replaced.
         let (is_refused, run) =
             (heartbeat.build != cx.state().builds().current, heartbeat.incarnation);
         if is_refused || cx.state().incarnation(node) != Some(run) {
-            return false;
+            return;
         }
         let is_back = entry.heartbeat.as_ref().is_none_or(|last| last.incarnation != run);
         if is_back {
@@ -90,7 +89,6 @@ impl FailureDetector {
             entry.awaited = (cx.position(), cx.now);
         }
         (entry.heard_at, entry.has_refused, entry.heartbeat) = (cx.now, false, Some(heartbeat));
-        is_back
     }
 
     /// A node that has yet to send a heartbeat may only be starting, and keeps its time to do so.
@@ -165,11 +163,6 @@ impl FailureDetector {
 
     pub fn is_heartbeat_overdue(&self, cx: &Context, node: NodeId) -> bool {
         self.entries.get(node.index()).is_some_and(|entry| entry.is_heartbeat_overdue(cx))
-    }
-
-    pub fn is_gone(&self, cx: &Context, node: NodeId) -> bool {
-        let entry = self.entries.get(node.index());
-        entry.is_some_and(|entry| entry.presence(cx, self.timeout) == Presence::Gone)
     }
 
     /// How `node` stands out from the rest, if it does.

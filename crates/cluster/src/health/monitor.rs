@@ -8,7 +8,6 @@ use tidewater_ledger::NodeId;
 use super::FlapDamping;
 use super::links::LinkProber;
 use super::meter::Meter;
-use crate::announce::Announcer;
 use crate::context::{Context, Waiter};
 use crate::execution::Runtime;
 use crate::overlay::Aggregator;
@@ -99,12 +98,7 @@ impl Monitor {
     }
 
     /// Sends a heartbeat if one is due.
-    pub fn send_heartbeat(
-        &mut self,
-        cx: &mut Context,
-        announcer: &Announcer,
-        runtime: Option<&Runtime>,
-    ) {
+    pub fn send_heartbeat(&mut self, cx: &mut Context, runtime: Option<&Runtime>) {
         if cx.now >= self.next_heartbeat
             && cx.wrong_build().is_none()
             && let (Some(leader), Some(incarnation)) = (cx.ledger.leader(), cx.ledger.incarnation())
@@ -114,7 +108,6 @@ impl Monitor {
                 incarnation,
                 build: cx.config.ledger.build,
                 position: cx.position(),
-                unannounced: announcer.retained().unannounced(),
                 member: runtime.map(|runtime| runtime.status(cx)),
                 unreachable: self.prober.unreachable(),
                 wants_another_leader: self.cannot_store(cx.now)
@@ -126,8 +119,6 @@ impl Monitor {
                 room: cx.room(&self.news).filter(|_| cx.memory.knows()),
                 has_quarantine: self.has_quarantine,
                 saturated: self.saturated.clone(),
-                mismatch: announcer.mismatch,
-                poll_answer: announcer.answer_poll(cx),
             };
             self.aggregator.send(cx, leader, heartbeat);
             self.meter.ping(cx);

@@ -26,22 +26,9 @@ pub enum NotServing {
     /// It is not in touch with a majority, or is still reading the ledger.
     #[error("{0}")]
     Ledger(Availability),
-    /// It has restarted, and clients may have been told of epochs that it does not know again yet.
-    #[error("this node has restarted, and is catching up to epoch {until}; try again shortly")]
-    Replaying {
-        /// The last epoch that could have been announced before this node started.
-        until: Epoch,
-    },
     /// It may not run the job, and is about to stop.
     #[error("{0}")]
     WrongBuild(WrongBuild),
-    /// Two runs of the job disagreed.
-    #[error(
-        "two runs of epoch {0} gave different digests, so announcements have stopped; the job's \
-         output must not depend on the order of its records: restart every node, then bring in \
-         a mended build with `change-job`"
-    )]
-    Mismatch(Epoch),
 }
 
 /// Why a node is not ready.
@@ -53,6 +40,12 @@ pub enum Unready {
     /// It is not serving.
     #[error("{0}")]
     NotServing(NotServing),
+    /// It has restarted, and the job has yet to get over that.
+    #[error("this node has restarted, and the job is catching up to epoch {until}")]
+    Replaying {
+        /// The last epoch that had closed when this node started.
+        until: Epoch,
+    },
     /// It serves, but lacks fragments or has yet to check them.
     #[error(
         "this node is checking or rebuilding its fragments, and counts as failed until it has; \

@@ -15,8 +15,6 @@ pub(crate) struct Heartbeat {
     pub incarnation: Incarnation,
     pub build: Build,
     pub position: Position,
-    /// The first epoch that this node has not announced.
-    pub unannounced: Epoch,
     pub member: Option<MemberStatus>,
     /// The nodes that have stopped answering this node's pings.
     pub unreachable: Vec<NodeId>,
@@ -32,16 +30,6 @@ pub(crate) struct Heartbeat {
     /// Its data folder has a quarantined copy that no operator has taken away.
     pub has_quarantine: bool,
     pub saturated: Vec<Resource>,
-    /// An epoch for which this node has seen two different digests.
-    pub mismatch: Option<Epoch>,
-    pub poll_answer: Option<PollAnswer>,
-}
-
-/// A node's answer to a [`Poll`](tidewater_ledger::Poll).
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
-pub(crate) struct PollAnswer {
-    pub poll: u64,
-    pub has_announced: bool,
 }
 
 /// How a node's share of its generation is doing.
@@ -98,8 +86,6 @@ pub(crate) struct HeartbeatReply {
     pub delays_sealing: bool,
     /// The generations with a congested member, which are to be fed gently.
     pub congested: Vec<Generation>,
-    /// Some node has seen two digests for this epoch: announce no more.
-    pub mismatch: Option<Epoch>,
     /// The nodes that have a quarantined copy.
     pub quarantined: Vec<NodeId>,
     pub bottlenecks: Vec<Bottleneck>,

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use tidewater_ledger::{self as ledger, Credentials, NodeId, Urgency};
 use tidewater_progress::{Epoch, Generation};
 
-use super::{Announcement, Answer, Heartbeat, HeartbeatReply, Lane, Question};
+use super::{Answer, Heartbeat, HeartbeatReply, Lane, Question};
 
 /// A longer message is a payload, however urgent it is.
 const CONTROL_BYTES: usize = 64 << 10;
@@ -51,22 +51,16 @@ pub(crate) enum Body {
     },
     /// From a member to a node outside its generation: how far that generation has come.
     Completed(Completed),
-    /// Announcements that the receiver was found to lack.
-    Missed(Vec<Announcement>),
-    /// The sender lacks the announcements from this epoch on.
-    Wanted(Epoch),
     Question(Question),
     Answer(Answer),
 }
 
-/// A member's news.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+/// A member's news. It only steers look-ups and checkpoints, and announces nothing.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Completed {
     pub generation: Generation,
     /// The first epoch that the member has not completed.
     pub unfinished: Epoch,
-    /// What may now be announced. Behind an unsaved bulk load, that is less than is complete.
-    pub announcements: Vec<Announcement>,
 }
 
 /// A message on its way through a relay.
@@ -173,12 +167,10 @@ impl Content {
 impl Body {
     pub(crate) fn size(&self) -> usize {
         match self {
-            Body::Ping { .. } | Body::Pong { .. } | Body::BypassRelay | Body::Wanted(_) => 10,
+            Body::Ping { .. } | Body::Pong { .. } | Body::BypassRelay => 10,
             Body::HeartbeatToRelay(_) | Body::HeartbeatReply { .. } => 80,
             Body::Heartbeats(heartbeats) => 80 * heartbeats.len(),
-            Body::Completed(Completed { announcements: list, .. }) | Body::Missed(list) => {
-                16 + size_of_val(list.as_slice())
-            }
+            Body::Completed(_) => 16,
             Body::Question(question) => 64 + question.ask.question.len(),
             Body::Answer(answer) => 32 + answer.size(),
         }

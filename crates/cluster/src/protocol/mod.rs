@@ -1,11 +1,10 @@
 //! What nodes say to each other and to their clients: plain data, which uses nothing else here.
 //!
 //! Any message may be lost, repeated or reordered. Each is therefore either repeated on a timer
-//! (heartbeats, pings, questions) or repaired by one that is (announcements).
+//! (heartbeats, pings, questions) or made good by the next (a member's progress).
 
 mod announcements;
 mod bottleneck;
-mod chain;
 mod heartbeat;
 mod lane;
 mod message;
@@ -14,12 +13,11 @@ mod refusal;
 mod request;
 mod signals;
 
-pub use self::announcements::{Announcement, Announcements, Timing};
-pub(crate) use self::announcements::{summary_of, worker_memory_of};
+pub use self::announcements::Timing;
+pub(crate) use self::announcements::{horizons, summary, worker_memory_of};
 pub use self::bottleneck::{Bottleneck, Resource};
-pub use self::chain::Chain;
 pub use self::heartbeat::Blocker;
-pub(crate) use self::heartbeat::{Heartbeat, HeartbeatReply, MemberStatus, PollAnswer, Position};
+pub(crate) use self::heartbeat::{Heartbeat, HeartbeatReply, MemberStatus, Position};
 pub use self::lane::Lane;
 pub use self::message::Message;
 pub(crate) use self::message::{Body, Bundle, Completed, Content, Envelope, Wire};

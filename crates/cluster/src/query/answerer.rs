@@ -1,4 +1,4 @@
-//! The answering end of a look-up: holds each question until this member has completed its epoch.
+//! The answering end of a look-up: holds each question until this member may answer for its epoch.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -26,10 +26,10 @@ impl Answerer {
     }
 
     pub fn advance(&mut self, cx: &mut Context, runtime: &Runtime) {
-        let ready = self.waiting.extract_if(.., |_, (question, _)| {
+        let ready = Vec::from_iter(self.waiting.extract_if(.., |_, (question, _)| {
             question.generation == runtime.handle.generation
-                && runtime.has_completed(question.ask.epoch)
-        });
+                && runtime.can_answer(cx, question.ask.epoch)
+        }));
         for ((asker, id), (question, _)) in ready {
             let mut workers = runtime.workers.clone();
             workers.retain(|&worker| question.ask.worker.is_none_or(|asked| asked == worker));

@@ -47,7 +47,7 @@ impl Asker {
             return cx
                 .answer(ticket, Err(Failure::Job(format!("there is no worker {}", worker.0))));
         }
-        if ask.epoch >= cx.state().open_epoch().max(announcer.retained().unannounced()) {
+        if ask.epoch >= cx.state().open_epoch() {
             // Our copy of the ledger may be stale: make sure before saying "not yet".
             cx.request(Waiter::Lookup(ticket), |ledger, now| ledger.catch_up(now));
         }
@@ -108,8 +108,9 @@ impl Lookup {
             return Err(Failure::WrongBuild(wrong));
         }
         // The standard feed is rows that the old code stored. Any other answer is worked out anew.
-        let since = cx.state().builds().job_since;
-        if self.ask.epoch < since && self.ask.name != FEED {
+        let builds = cx.state().builds();
+        let since = if self.ask.name == FEED { builds.feed_since } else { builds.job_since };
+        if self.ask.epoch < since {
             return Err(Failure::JobChanged(since));
         }
         if self.ask.generation.is_some_and(|named| cx.generation(named).is_none()) {
@@ -139,7 +140,7 @@ impl Lookup {
         announcer: &Announcer,
     ) -> Option<&'a GenerationRecord> {
         // A build that is on trial may yet turn out to give other answers.
-        cx.ledger.incarnation().filter(|_| cx.state().builds().trial().is_none())?;
+        cx.ledger.incarnation().filter(|_| !cx.state().builds().is_on_trial())?;
         let tried = self.attempt.as_ref().map(|attempt| attempt.generation);
         cx.generations()
             .filter(|record| self.ask.generation.is_none_or(|named| named == record.generation))

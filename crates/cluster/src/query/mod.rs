@@ -1,7 +1,7 @@
 //! Look-ups: any node asks, and the members that hold the workers answer.
 //!
-//! A member answers only for an epoch that it has completed, so a look-up never shows unfinished
-//! work. All the answers to one look-up come from one generation.
+//! A member answers only for an epoch that is announced, and that it has completed with the digest
+//! that was announced. All the answers to one look-up come from one generation.
 
 mod answerer;
 mod asker;

@@ -156,7 +156,7 @@ fn after_a_full_restart_no_node_serves_less_than_was_announced() {
     (0..3).for_each(|node| world.start(node));
     assert!(matches!(world.node(1).serving(), Err(NotServing::Ledger(_))));
     world.run_until(|world| world.node(1).serving().is_ok());
-    assert_eq!(world.node(1).announcements().iter().count(), 20);
+    assert_eq!(world.node(1).announcements().since(Epoch(0)).count(), 20);
     look_up(&mut world, 1, Epoch(1));
     world.finish_epochs(2, 2);
 }
@@ -312,7 +312,8 @@ fn a_job_that_gives_two_digests_for_one_epoch_stops_the_announcements() {
     world.kill(3);
     world.start_running(3, job::counting_by(2));
     world.run_until(|world| {
-        (0..4).all(|node| world.node(node).serving() == Err(NotServing::Mismatch(Epoch(0))))
+        let failure = |node| world.node(node).status().builds.failure;
+        (0..4).all(|node| failure(node).is_some_and(|it| it.epoch == Epoch(0)))
     });
     world.send_epoch(0);
     world.run_for(seconds(5));

@@ -25,7 +25,7 @@ fn with_a_cut_off_member_in_each_replica() -> (World, u32) {
 fn a_member_that_cannot_save_does_not_hold_up_a_job_change() {
     let (mut world, leader) = with_a_cut_off_member_in_each_replica();
     world.finish_epochs(leader, 1);
-    let new = NewBuild { build: Build(7), gives_equal_answers: false, give_up: None, force: false };
+    let new = NewBuild { build: Build(7), gives_equal_answers: false, give_up: None };
     world.request(leader, |node, now| node.change_build(Some(new), now)).unwrap();
     world.run_until(|world| world.node(leader).ledger().state().builds().current == new.build);
 }
@@ -46,7 +46,7 @@ fn a_job_change_does_not_wait_for_a_replica_that_it_is_about_to_stop() {
     world.finish_epochs(0, 1);
     // The first replica saves, and takes long enough over it for the second to start.
     (0..4).for_each(|node| world.slow_down(node, if node % 2 == 0 { 50 } else { u64::MAX }, 1));
-    let new = NewBuild { build: Build(7), gives_equal_answers: false, give_up: None, force: false };
+    let new = NewBuild { build: Build(7), gives_equal_answers: false, give_up: None };
     world.request(0, |node, now| node.change_build(Some(new), now)).unwrap();
     world.run_until(|world| world.node(0).ledger().state().builds().current == new.build);
 }

@@ -4,23 +4,25 @@
 //! the fence is put up or moved, or the build changes, every generation stops in the same command,
 //! so a generation has only ever run one build and has never been fed past the fence.
 
-use std::collections::BTreeMap;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_progress::{Epoch, Generation};
 
+use super::announcements::Announcements;
 use super::generations::Generations;
-use crate::{Build, BuildObjection, BuildStep, Fence, Handover, JobFailure, NewBuild, Poll};
+use crate::{Build, BuildObjection, BuildStep, FailureKind, Handover, JobFailure, NewBuild};
+
+/// The job halts once so many checkpoints in a row have ended in its failure. Two may be chance, as a
+/// checkpoint is under way for much of the time.
+const MAX_FAILED_SAVES: u8 = 3;
 
 /// What the rules need of the rest of the state.
 pub(super) struct Context<'a> {
-    /// The index of the entry that is being applied.
-    pub applied: u64,
     /// The first epoch that is not trimmed.
     pub first: Epoch,
     pub open: Epoch,
     pub unsaved_bulk_load: Option<Epoch>,
     pub generations: &'a mut Generations,
+    pub announcements: &'a mut Announcements,
 }
 
 /// The build that may run, and whatever is stopping it or replacing it.
@@ -30,37 +32,27 @@ pub struct Builds {
     pub current: Build,
     /// The first epoch after the last job change. Earlier ones were computed by other code.
     pub job_since: Epoch,
-    /// Generations up to this one were stopped by a job change or an upgrade.
-    pub retired_through: Generation,
-    /// Present while the job is failing or being replaced.
-    pub fence: Option<Fence>,
+    /// The current job's own feed of an earlier epoch may not be the one that was announced, so it is
+    /// not served, and replays of those epochs are not compared. This is at most `job_since`.
+    pub feed_since: Epoch,
+    /// The first epoch that may not be computed, while the job is failing or being replaced. It has
+    /// been announced already if the job has failed to compute it a second time.
+    pub fence: Option<Epoch>,
     /// There is no handover without a fence.
     pub handover: Option<Handover>,
     /// The current build's latest failure, until a checkpoint covers its epoch.
     pub failure: Option<JobFailure>,
     /// Why the last upgrade was undone, until another handover is asked for.
     pub rejection: Option<String>,
-    /// Nodes keep announcements in memory. An epoch before this one had closed when some node
-    /// restarted or left, so that node may have announced it, and cannot say.
-    pub forgotten_before: Epoch,
+    /// How many checkpoints have ended in the job's failure since one was sealed, and the first epoch
+    /// after that one.
+    failed_saves: (u8, Epoch),
 }
 
 impl Builds {
     /// Whether `epoch` is at or after the fence.
     pub fn is_fenced(&self, epoch: Epoch) -> bool {
-        self.fence.is_some_and(|fence| epoch >= fence.epoch)
-    }
-
-    /// The fence's epoch, if it is certain that nothing from there on has been announced.
-    pub fn proven_fence(&self) -> Option<Epoch> {
-        self.fence.filter(|fence| fence.poll.is_none()).map(|fence| fence.epoch)
-    }
-
-    /// Whether the fence cannot be proven, even if every node answers the poll.
-    pub fn needs_force(&self) -> bool {
-        self.fence.is_some_and(|Fence { epoch, poll }| {
-            poll.is_some_and(|poll| !poll.is_forced) && epoch < self.forgotten_before
-        })
+        self.fence.is_some_and(|fence| epoch >= fence)
     }
 
     /// The failure that has halted the job, if one has.
@@ -68,17 +60,14 @@ impl Builds {
         self.failure.as_ref().filter(|it| it.is_repeated && self.is_fenced(it.epoch))
     }
 
-    /// The digests that the current build must give, while it is on trial.
-    pub fn trial(&self) -> Option<&BTreeMap<Epoch, u64>> {
-        match &self.handover {
-            Some(Handover::Trial { digests, .. }) => Some(digests),
-            _ => None,
-        }
+    /// Whether the current build has yet to show that it gives the digests that are announced.
+    pub fn is_on_trial(&self) -> bool {
+        matches!(self.handover, Some(Handover::Trial { .. }))
     }
 
     /// The epoch before which the old build is to seal its last checkpoint, if that is due.
     pub(super) fn sealing_before(&self) -> Option<Epoch> {
-        self.proven_fence().filter(|_| matches!(self.handover, Some(Handover::JobChange(_))))
+        self.fence.filter(|_| matches!(self.handover, Some(Handover::JobChange(_))))
     }
 
     pub(super) fn take_step(
@@ -90,10 +79,8 @@ impl Builds {
             BuildStep::Request(new) => return self.request_build(new, context),
             BuildStep::Resume => self.resume(context),
             BuildStep::Failed(generation, failure) => self.fail(generation, failure, context),
-            BuildStep::Polled { id, was_announced } => self.end_poll(id, was_announced, context),
-            BuildStep::Digests(digests) => self.begin_trial(digests, context),
             BuildStep::Passed(generation) => {
-                if context.generations.is_running(generation) && self.trial().is_some() {
+                if context.generations.is_running(generation) && self.is_on_trial() {
                     (self.handover, self.fence) = (None, None);
                 }
             }
@@ -106,20 +93,24 @@ impl Builds {
         new: NewBuild,
         context: &mut Context,
     ) -> Result<(), BuildObjection> {
-        let NewBuild { build, gives_equal_answers, give_up, force } = new;
+        let NewBuild { build, gives_equal_answers, give_up } = new;
+        let unannounced = context.announcements.unannounced();
+        let fence = give_up.into_iter().chain(self.fence).fold(context.open, Epoch::min);
         // An unsaved bulk load will have been trimmed by the time that a trial begins, if the old
         // build is to compute it at all.
-        let is_computed =
-            |&load: &Epoch| !self.is_fenced(load) && give_up.is_none_or(|it| load < it);
-        let load = context.unsaved_bulk_load.filter(is_computed);
+        let load = context.unsaved_bulk_load.filter(|&load| load < fence);
         let first_replayed = load.map_or(context.first, Epoch::next);
+        // An epoch may be announced just as it is given up, and then the old build is not stuck at all.
+        // Behind a fence, though, it may well be stuck in its replay of one.
+        let earliest = if self.fence.is_some() { context.first } else { unannounced };
         if build == self.current {
             return Ok(());
-        } else if self.trial().is_some() {
+        } else if self.is_on_trial() {
             return Err(BuildObjection::OnTrial(self.current));
-        } else if let Some(epoch) = give_up.filter(|&epoch| epoch < context.first) {
+        } else if let Some(epoch) = give_up.filter(|&epoch| epoch < earliest) {
             return Err(BuildObjection::Announced(epoch));
-        } else if gives_equal_answers && context.open == first_replayed {
+        } else if gives_equal_answers && self.proves_nothing(first_replayed, fence.max(unannounced))
+        {
             return Err(BuildObjection::NothingToCompare);
         }
         let handover = if gives_equal_answers { Handover::Upgrade } else { Handover::JobChange };
@@ -127,107 +118,130 @@ impl Builds {
             context.generations.stop_all();
         }
         self.rejection = None;
-        self.fence_off(give_up.map_or(context.open, |epoch| epoch.min(context.open)), context);
-        if let Some(Fence { epoch, poll: Some(poll) }) = &mut self.fence {
-            // The operator's word is about one epoch, and a failure may since have fenced another.
-            poll.is_forced |= force && give_up == Some(*epoch);
-        }
+        self.fence_off(fence, context);
         Ok(())
+    }
+
+    /// Whether there are announcements before `end`, and a replay from `first` would check none.
+    fn proves_nothing(&self, first: Epoch, end: Epoch) -> bool {
+        end > Epoch(0) && end <= first.max(self.feed_since)
     }
 
     /// Makes sure that the fence is at `epoch` or before it.
     fn fence_off(&mut self, epoch: Epoch, context: &mut Context) {
         if !self.is_fenced(epoch) {
-            let poll =
-                (epoch < context.open).then_some(Poll { id: context.applied, is_forced: false });
-            self.fence = Some(Fence { epoch, poll });
+            self.fence = Some(epoch);
             context.generations.stop_all();
+            context.announcements.drop_withheld_from(epoch);
         }
     }
 
     fn resume(&mut self, context: &mut Context) {
-        if let Some(Handover::Trial { previous, .. }) = self.handover.take() {
+        if let Some(Handover::Trial { previous }) = self.handover.take() {
             self.switch_to(previous, context);
         }
-        self.lift_fence(context);
-    }
-
-    fn lift_fence(&mut self, context: &mut Context) {
         if self.fence.take().is_some() {
             self.failure.iter_mut().for_each(|failure| failure.is_repeated = false);
+            self.failed_saves.0 = 0;
             context.generations.stop_all();
         }
     }
 
     /// A first failure costs only its generation, since the next may fare better. A second one
     /// fences off its epoch, so that the next generation stops short of it and serves the rest.
-    fn fail(&mut self, generation: Generation, failure: JobFailure, context: &mut Context) {
-        let (epoch, is_repeated) = (failure.epoch, failure.is_repeated);
+    fn fail(&mut self, generation: Generation, mut failure: JobFailure, context: &mut Context) {
+        let is_fencing = failure.is_repeated && !self.is_fenced(failure.epoch);
         if !context.generations.is_running(generation) {
             return;
-        } else if self.trial().is_some() {
+        } else if self.is_on_trial() {
             let build = self.current;
             self.rejection = Some(format!("on trial as build {build}, {failure}"));
             return self.resume(context);
-        } else if is_repeated && self.is_fenced(epoch) {
-            // It failed with nothing to compute, as in a restore. A new generation would as well.
-            return self.failure = Some(failure);
+        }
+        match failure.kind {
+            FailureKind::Differing if failure.epoch < self.job_since => {
+                // It was never to give the answers of the build that it has replaced.
+                self.feed_since = self.job_since;
+                return context.generations.stop_all();
+            }
+            // Another replica's checkpoint must not make the difference pass unnoticed.
+            FailureKind::Differing => failure.epoch = failure.epoch.max(context.first),
+            FailureKind::Saving if !is_fencing => {
+                self.failed_saves = (self.failed_saves.0.saturating_add(1), context.first);
+                if self.cannot_save() {
+                    let unannounced = context.announcements.unannounced();
+                    failure.epoch = self.fence.map_or(unannounced, |it| it.min(unannounced));
+                    failure.is_repeated = true;
+                } else if self.is_fenced(failure.epoch) {
+                    return context.generations.stop(generation);
+                }
+            }
+            FailureKind::Computing if failure.is_repeated && !is_fencing => {
+                // It failed with nothing to compute, as in a restore. A new generation would as well.
+                return self.failure = Some(failure);
+            }
+            FailureKind::Saving | FailureKind::Computing => {}
         }
         context.generations.stop(generation);
-        if epoch >= context.first {
+        if failure.epoch >= context.first {
+            if failure.is_repeated {
+                self.fence_off(failure.epoch, context);
+            }
             self.failure = Some(failure);
-            if is_repeated {
-                self.fence_off(epoch, context);
-            }
         }
     }
 
-    fn end_poll(&mut self, id: u64, was_announced: bool, context: &mut Context) {
-        let needs_force = self.needs_force();
-        let is_asked = |fence: &&mut Fence| fence.poll.is_some_and(|poll| poll.id == id);
-        let Some(fence) = self.fence.as_mut().filter(is_asked) else { return };
-        if was_announced {
-            // The old build can finish that epoch after all, so it keeps all that have closed.
-            self.lift_fence(context);
-            if self.handover.is_some() {
-                self.fence_off(context.open, context);
-            }
-        } else if !needs_force {
-            fence.poll = None;
-        }
-    }
-
-    fn begin_trial(&mut self, digests: BTreeMap<Epoch, u64>, context: &mut Context) {
-        if let Some(Handover::Upgrade(build)) = self.handover
-            && let Some(fence) = self.proven_fence()
-            && digests.keys().map(|epoch| epoch.0).eq(context.first.0..fence.0)
-        {
-            self.handover = Some(Handover::Trial { previous: self.current, digests });
-            self.switch_to(build, context);
-        }
+    fn cannot_save(&self) -> bool {
+        self.failed_saves.0 >= MAX_FAILED_SAVES
     }
 
     fn switch_to(&mut self, build: Build, context: &mut Context) {
         context.generations.stop_all();
-        (self.current, self.failure) = (build, None);
-        self.retired_through = context.generations.newest();
+        (self.current, self.failure, self.failed_saves.0) = (build, None, 0);
     }
 
-    /// Draws the consequences of whatever the last request did to the checkpoints.
-    pub(super) fn follow_checkpoints(&mut self, has_pending: bool, context: &mut Context) {
-        let first = context.first;
+    /// Draws the consequences of whatever the last request did to checkpoints and announcements.
+    pub(super) fn follow(&mut self, has_pending: bool, context: &mut Context) {
+        let (first, unannounced) = (context.first, context.announcements.unannounced());
         self.failure.take_if(|failure| failure.epoch < first);
-        let (Some(fence), Some(Handover::JobChange(build))) =
-            (self.sealing_before(), &self.handover)
-        else {
-            return;
-        };
-        if fence == first {
-            self.switch_to(*build, context);
-            (self.handover, self.fence, self.job_since) = (None, None, first);
-        } else if !has_pending {
+        if self.failed_saves.1 != first {
+            self.failed_saves = Default::default();
+        }
+        let Some(fence) = self.fence else { return };
+        match self.handover {
+            // An old build that cannot get to a checkpoint there leaves the last one to the new.
+            Some(Handover::JobChange(build))
+                if fence == first || fence < unannounced || self.cannot_save() =>
+            {
+                self.switch_to(build, context);
+                (self.handover, self.fence, self.job_since) = (None, None, unannounced);
+            }
             // A generation must know of a cut before it passes that epoch, so it takes a new one.
-            context.generations.stop_all();
+            Some(Handover::JobChange(_)) if !has_pending => context.generations.stop_all(),
+            Some(Handover::Upgrade(_))
+                if fence <= unannounced && self.proves_nothing(first, unannounced) =>
+            {
+                self.handover = None;
+                self.rejection = Some(BuildObjection::NothingToCompare.to_string());
+                if self.halting_failure().is_none() {
+                    self.resume(context);
+                }
+            }
+            Some(Handover::Upgrade(build)) if fence <= unannounced => {
+                self.handover = Some(Handover::Trial { previous: self.current });
+                self.fence = Some(unannounced);
+                self.switch_to(build, context);
+            }
+            _ => {}
+        }
+    }
+
+    /// For a salvage, which has taken back the announcements from `unannounced` on.
+    pub(super) fn forget_from(&mut self, unannounced: Epoch) {
+        self.job_since = self.job_since.min(unannounced);
+        self.feed_since = self.feed_since.min(unannounced);
+        if self.is_on_trial() {
+            self.fence = Some(unannounced);
         }
     }
 }

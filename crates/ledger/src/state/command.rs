@@ -10,7 +10,9 @@ use super::votes::Part;
 use crate::code::Coding;
 use crate::node_set::NodeSet;
 use crate::position::Position;
-use crate::{BlobId, Build, BuildStep, Cut, Incarnation, Member, NewGeneration, NodeId, Room};
+use crate::{
+    BlobId, Build, BuildStep, Computed, Cut, Incarnation, Member, NewGeneration, NodeId, Room,
+};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Command {
@@ -60,6 +62,7 @@ pub(crate) enum Action {
         part: Option<Part>,
     },
     StartGeneration(NewGeneration),
+    Record(Generation, Vec<Computed>),
     PlanCheckpoint(Generation),
     /// Replaces the generation that is to cut at the open epoch with one that cuts at the last closed.
     CutEarlier(NewGeneration),

@@ -3,12 +3,14 @@
 //! It is a function of the log alone. Nothing here may depend on which node applies it, or when.
 //!
 //! Each part below owns its data and keeps its own rules. This file hands each command to the parts
-//! that it concerns, and keeps the two rules that span them:
+//! that it concerns, and keeps the rules that span them:
 //!
 //! - A pending checkpoint belongs to a running generation.
+//! - Only a running generation has an epoch recorded, and no epoch is trimmed until it is announced.
 //! - While a running generation may compute an unsaved bulk load, a checkpoint that covers it is
 //!   pending. Every generation cuts its state at such an epoch, so any of them can save it.
 
+mod announcements;
 mod batch_ids;
 mod builds;
 mod catalog;
@@ -29,6 +31,7 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_progress::{Epoch, Generation};
 
+pub use self::announcements::{Announcement, Announcements};
 pub(crate) use self::batch_ids::BatchId;
 pub use self::builds::Builds;
 use self::catalog::Catalog;
@@ -56,8 +59,8 @@ use crate::node_set::NodeSet;
 use crate::placement::{fragments_needed, is_readable_by};
 use crate::position::Position;
 use crate::{
-    BlobId, Cut, Failure, Incarnation, MAX_EPOCHS_AHEAD, Member, NewBatch, NewGeneration, NodeId,
-    Reply, Room, Urgency,
+    BlobId, Computed, Cut, Failure, Incarnation, MAX_EPOCHS_AHEAD, Member, NewBatch, NewGeneration,
+    NodeId, Reply, Room, Urgency,
 };
 
 /// All that the cluster has agreed on, as far as one node has applied it.
@@ -71,6 +74,7 @@ pub struct State {
     members: Members,
     runs: Runs,
     epochs: Epochs,
+    announcements: Announcements,
     builds: Builds,
     generations: Generations,
     checkpoints: Checkpoints,
@@ -108,6 +112,16 @@ impl State {
     /// Whether every part has voted in the open epoch that it has nothing more to send.
     pub fn are_all_parts_idle(&self) -> bool {
         self.epochs.are_all_parts_idle()
+    }
+
+    /// What has been announced, as far back as is retained.
+    pub fn announcements(&self) -> &Announcements {
+        &self.announcements
+    }
+
+    /// The first epoch that has not been announced.
+    pub fn unannounced(&self) -> Epoch {
+        self.announcements.unannounced()
     }
 
     /// The first epoch that has not been trimmed.
@@ -356,6 +370,7 @@ impl State {
             members: Members::initial(initial_nodes),
             runs: Runs::default(),
             epochs: Epochs::starting_with(EpochRecord::default()),
+            announcements: Announcements::default(),
             builds: Builds::default(),
             generations: Generations::default(),
             checkpoints: Checkpoints::default(),
@@ -394,10 +409,11 @@ impl State {
             Command::Request { origin, serial, floor, action } => {
                 if self.runs.admit(origin, serial, floor) {
                     let outcome = self.act(action, at, changes);
+                    self.announce(changes);
                     self.drop_orphaned_checkpoint(changes);
                     let has_pending = self.pending_checkpoint().is_some();
                     let (builds, mut context) = self.builds_mut();
-                    builds.follow_checkpoints(has_pending, &mut context);
+                    builds.follow(has_pending, &mut context);
                     self.drop_orphaned_checkpoint(changes);
                     changes.outcomes.push((origin, serial, outcome));
                 }
@@ -429,9 +445,7 @@ impl State {
         if is_copied_to && self.incarnation(node).is_some() {
             self.catalog.doubt_replacements(changes);
         }
-        if self.runs.start(node, Start { incarnation, nonce }) {
-            self.builds.forgotten_before = self.open_epoch();
-        }
+        self.runs.start(node, Start { incarnation, nonce });
         changes.events.push(StateEvent::Started(Member { node, incarnation }));
     }
 
@@ -445,12 +459,16 @@ impl State {
             }
             Action::Close { epoch, part } => self.close(epoch, part, changes),
             Action::StartGeneration(new) => self.start_generation(new, changes),
+            Action::Record(generation, list) => self.record(generation, list),
             Action::PlanCheckpoint(generation) => self.plan_checkpoint(generation, changes),
             Action::CutEarlier(new) => self.cut_earlier(new, changes),
             Action::Chunk { descriptor, header } => {
                 let result = self.add_chunk(&descriptor, header, changes);
                 self.catalog.release_if_unused(descriptor.blob, changes);
                 result
+            }
+            Action::Summarize { cut, .. } if cut.epoch >= self.announcements.unrecorded() => {
+                Err(Failure::Superseded)
             }
             Action::Summarize { cut, workers, summary } => {
                 let result = self.checkpoints.summarize(cut, (workers, summary), self.open_epoch());
@@ -569,6 +587,29 @@ impl State {
         Ok(())
     }
 
+    /// A fence or a new build stops every generation, so whatever runs may have what it computes recorded.
+    fn record(&mut self, generation: Generation, list: Vec<Computed>) -> Result<(), Failure> {
+        if !self.generations.is_running(generation) {
+            return Err(Failure::Superseded);
+        }
+        for computed in list {
+            if computed.epoch < self.open_epoch()
+                && !self.builds.is_fenced(computed.epoch)
+                && let Some(contents) = self.epochs.records().get(&computed.epoch)
+            {
+                self.announcements.record(computed, contents);
+            }
+        }
+        Ok(())
+    }
+
+    /// Announces whatever is recorded and waits for no bulk load.
+    fn announce(&mut self, changes: &mut Changes) {
+        let open = self.open_epoch();
+        self.announcements.release(self.unsaved_bulk_load().unwrap_or(open), open, changes);
+        self.announcements.trim(self.first_epoch(), self.settings.retained_epochs);
+    }
+
     fn can_plan_checkpoint(&self, generation: Generation) -> bool {
         self.generations.is_running(generation) && self.pending_checkpoint().is_none()
     }
@@ -634,11 +675,11 @@ impl State {
 
     fn builds_mut(&mut self) -> (&mut Builds, builds::Context<'_>) {
         let context = builds::Context {
-            applied: self.applied,
             first: self.first_epoch(),
             open: self.open_epoch(),
             unsaved_bulk_load: self.unsaved_bulk_load(),
             generations: &mut self.generations,
+            announcements: &mut self.announcements,
         };
         (&mut self.builds, context)
     }
@@ -682,7 +723,6 @@ impl State {
             }
             self.note_new_membership(changes);
         }
-        self.builds.forgotten_before = self.open_epoch();
     }
 
     fn note_new_membership(&mut self, changes: &mut Changes) {
@@ -699,9 +739,15 @@ impl State {
         self.epochs.ids().first_unknown_to(later.epochs.ids())
     }
 
-    /// Takes out the batches whose blobs are lost, and frees their ids to be sent again.
+    /// Takes out the batches whose blobs are lost, and frees their ids to be sent again. Their
+    /// epochs, and all later ones, will have other digests than were announced.
     pub(crate) fn drop_batches(&mut self, is_lost: impl Fn(BlobId) -> bool) -> Vec<MissingBatch> {
-        self.epochs.salvage(is_lost)
+        let missing = self.epochs.salvage(is_lost);
+        if let Some(first) = missing.iter().map(|batch| batch.epoch).min() {
+            self.announcements.retract_from(first);
+            self.builds.forget_from(self.unannounced());
+        }
+        missing
     }
 
     /// A state with nothing but this one's batches, all in the open epoch 0. Without the checkpoint
@@ -717,8 +763,6 @@ impl State {
     pub(crate) fn move_to_new_nodes(&mut self, nodes: u32, codings: &BTreeMap<BlobId, Coding>) {
         self.generations.stop_all();
         self.drop_orphaned_checkpoint(&mut Changes::default());
-        // The new nodes know nothing of what the old ones announced.
-        self.builds.forgotten_before = self.open_epoch();
         (self.members, self.runs) = (Members::initial(nodes), Runs::default());
 
         let chunks = self.checkpoint().into_iter().flat_map(Checkpoint::blobs);

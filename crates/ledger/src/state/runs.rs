@@ -69,10 +69,9 @@ impl Runs {
         unbroken.map(|(&node, _)| node).filter(|&node| descriptor.holders.contains(node)).collect()
     }
 
-    /// Returns whether the node has run before.
-    pub fn start(&mut self, node: NodeId, start: Start) -> bool {
+    pub fn start(&mut self, node: NodeId, start: Start) {
         let run = Run { start, revoked_through: 0, floor: 0, applied: BTreeSet::new() };
-        self.latest.insert(node, run).is_some()
+        self.latest.insert(node, run);
     }
 
     /// Says whether to apply a request, which it does at most once for each serial of a live run.

@@ -15,11 +15,21 @@ pub fn start_generation(world: &mut World, replaces: Option<u64>) -> Answer {
     world.call(0, |ledger, now| ledger.start_generation(new, now))
 }
 
+/// Has generation 1 compute every closed epoch, with its number for its digest.
+pub fn announce(world: &mut World) -> Answer {
+    let state = world.ledger(0).state();
+    let epochs = (state.announcements().unrecorded().0..state.open_epoch().0).map(Epoch);
+    let list = epochs.map(|epoch| Computed { epoch, digest: epoch.0, ..Computed::default() });
+    let list = list.collect();
+    world.call(0, |ledger, now| ledger.record(Generation(1), list, now))
+}
+
 /// Plans a checkpoint of two workers, closes its epoch, and saves all but one chunk.
 pub fn almost_checkpoint(world: &mut World, epoch: u64) -> Cut {
     let cut = Cut { generation: Generation(1), epoch: Epoch(epoch) };
     world.call(0, |ledger, now| ledger.plan_checkpoint(cut.generation, now)).unwrap();
     world.close(0, epoch).unwrap();
+    announce(world).unwrap();
     world.call(0, |ledger, now| ledger.summarize_checkpoint(cut, 2, "so far".into(), now)).unwrap();
     save(world, cut, 0, 0, true).unwrap();
     save(world, cut, 1, 1, true).unwrap();

@@ -6,8 +6,7 @@ use tidewater_progress::{Epoch, Generation};
 use crate::checkpoints::start_generation;
 use crate::world::*;
 
-const UPGRADE: NewBuild =
-    NewBuild { build: Build(7), gives_equal_answers: true, give_up: None, force: false };
+const UPGRADE: NewBuild = NewBuild { build: Build(7), gives_equal_answers: true, give_up: None };
 
 fn take(world: &mut World, step: BuildStep) -> Answer {
     world.call(0, |ledger, now| ledger.take_build_step(step, now))

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use tidewater_ledger::*;
 use tidewater_progress::{Epoch, WorkerId};
 
-use crate::checkpoints::{almost_checkpoint, save, start_generation};
+use crate::checkpoints::{almost_checkpoint, announce, save, start_generation};
 use crate::resizing::{ask, await_nodes, with_batches};
 use crate::world::*;
 
@@ -229,20 +229,19 @@ fn a_checkpoint_that_cannot_be_decoded_is_given_up_only_when_the_operator_says_s
 }
 
 #[test]
-fn the_build_and_its_handover_are_kept_but_no_new_node_can_say_what_was_announced() {
+fn the_build_and_its_handover_are_kept_and_so_is_what_was_announced() {
     let mut old = with_history(3);
-    let new = NewBuild { build: Build(7), gives_equal_answers: false, give_up: None, force: false };
+    let new = NewBuild { build: Build(7), gives_equal_answers: false, give_up: None };
     let request = |world: &mut World, new| {
         world.call(0, |ledger, now| ledger.take_build_step(BuildStep::Request(new), now)).unwrap()
     };
+    announce(&mut old).unwrap();
     request(&mut old, new);
-    let (mut world, _) = salvage(&disks_of(&mut old, [1]), 3, false).unwrap();
+    let (world, _) = salvage(&disks_of(&mut old, [1]), 3, false).unwrap();
     let (before, after) = (old.ledger(0).state(), world.ledger(0).state());
-    assert_eq!(*after.builds(), Builds { forgotten_before: Epoch(3), ..before.builds().clone() });
+    assert_eq!(after.builds(), before.builds());
     assert_eq!(after.epoch(Epoch(2)), before.epoch(Epoch(2)), "the chain is made from these");
-
-    request(&mut world, NewBuild { give_up: Some(Epoch(2)), ..new });
-    assert!(world.ledger(0).state().builds().needs_force());
+    assert_eq!(after.announcements(), before.announcements());
 }
 
 /// Leaves two nodes with a history each, which part in epoch 1. Only node 1's has batch 1.

@@ -48,6 +48,7 @@ fn every_epoch_of_a_backlog_can_be_looked_up_once_it_is_announced() {
         assert_eq!(size_at(&client, epoch).unwrap(), epoch.min(20) + 2, "epoch {epoch}");
     }
     (BACKLOG + 1..=BACKLOG + 20).for_each(|epoch| finish(&client, epoch));
-    assert_eq!(size_at(&client, BACKLOG - 1).unwrap_err().code(), Some("gone"));
     assert_eq!(size_at(&client, BACKLOG).unwrap(), 22);
+    finish(&client, BACKLOG + 21);
+    assert_eq!(size_at(&client, BACKLOG).unwrap_err().code(), Some("gone"));
 }

@@ -49,7 +49,7 @@ pub(super) struct Announcement {
     batches: u64,
     /// How many rows those hold.
     changes: u64,
-    /// How far the loop ran. This alone may differ from node to node.
+    /// How far the loop ran, in the run that was first to finish.
     iterations: u64,
 }
 

@@ -30,8 +30,6 @@ pub(super) struct Builds {
     fenced_epoch: Option<u64>,
     /// What that epoch is waiting for.
     fence_reason: Option<String>,
-    /// Whether a handover can go on only with `force`.
-    needs_force: bool,
     /// Why the last upgrade was undone, until another build is asked for.
     upgrade_undone: Option<String>,
 }
@@ -58,9 +56,6 @@ pub(super) struct Handover {
     equal_answers: bool,
     /// A closed epoch that the old build will never finish.
     give_up: Option<u64>,
-    /// Your word that no client has heard of that epoch, for nodes that cannot say.
-    #[serde(default)]
-    force: bool,
 }
 
 impl From<BuildStatus> for Builds {
@@ -77,7 +72,6 @@ impl From<BuildStatus> for Builds {
             next_build: status.next.map(|build| build.to_string()),
             fenced_epoch: status.fence.map(|epoch| epoch.0),
             fence_reason: status.waiting_for,
-            needs_force: status.needs_force,
             upgrade_undone: status.rejection,
         }
     }
@@ -85,8 +79,8 @@ impl From<BuildStatus> for Builds {
 
 /// Read which build the cluster runs
 ///
-/// `/v1/status` has the same fields. This also answers while the node is replaying, or has just
-/// been refused for its own build.
+/// `/v1/status` has the same fields. This also answers when the node has just been refused
+/// for its own build.
 #[utoipa::path(
     get, path = "/v1/build", operation_id = "get_build",
     responses(
@@ -116,7 +110,7 @@ pub(super) async fn change(
     State(api): State<Arc<Api>>,
     body: Bytes,
 ) -> Result<Json<Builds>, Problem> {
-    let Handover { build, job, disk_format, equal_answers, give_up, force } =
+    let Handover { build, job, disk_format, equal_answers, give_up } =
         serde_json::from_slice(&body)
             .map_err(|error| Problem::bad_request(format!("this is not a handover: {error}")))?;
     if job.is_some_and(|it| it != api.job.name) || disk_format.is_some_and(|it| it != DISK_FORMAT) {
@@ -127,7 +121,7 @@ pub(super) async fn change(
         )));
     }
     let (build, give_up) = (build.parse().map_err(Problem::bad_request)?, give_up.map(Epoch));
-    let new = NewBuild { build, gives_equal_answers: equal_answers, give_up, force };
+    let new = NewBuild { build, gives_equal_answers: equal_answers, give_up };
     api.gateway.request(move |node, now| node.change_build(Some(new), now)).await?;
     read(State(api)).await
 }

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_cluster::ledger::{BlobId, Cut, State};
-use tidewater_cluster::{ClusterId, NodeId, NotServing};
+use tidewater_cluster::{ClusterId, NodeId};
 use tidewater_dataflow::{Epoch, Generation};
 
 use super::history::History;
@@ -62,9 +62,6 @@ impl Audit {
         let failure = failure.filter(|it| it.operator.as_deref() != Some(FLAWED_OPERATOR));
         Correctness.require(failure.is_none(), || format!("node {id}'s engine: {failure:?}"))?;
         let (serving, cluster) = (process.node.serving(), process.node.ledger().cluster());
-        if let Err(why @ NotServing::Mismatch(_)) = serving {
-            return Err(Correctness.broken(format!("node {id}: {why}")));
-        }
         if let Some(ours) = cluster {
             let first = *self.cluster.get_or_insert(ours);
             Consistency

@@ -40,8 +40,10 @@ pub enum Bug {
     ChainForgetsThePast,
     /// Every build has the same name, as when a version is left for the job's author to raise.
     UnnamedBuild,
-    /// An epoch is handed to a new build without asking whether any node has announced it.
-    UnpolledFence,
+    /// A look-up is answered before its epoch's announcement has committed.
+    AnswersBeforeCommit,
+    /// A replay is not compared with what was announced, so a job whose runs differ goes on.
+    UncheckedReplay,
     /// An upgrade passes its trial whatever digests it gives.
     TrustedUpgrade,
     /// An engine's failure starts no recovery.
@@ -78,7 +80,8 @@ impl Bug {
             Bug::ElectionDeadline => Some(PlantedBug::ElectionDeadline),
             Bug::ChainForgetsThePast => Some(PlantedBug::ChainForgetsThePast),
             Bug::ReadyBeforeRebuilt => Some(PlantedBug::ReadyBeforeRebuilt),
-            Bug::UnpolledFence => Some(PlantedBug::UnpolledFence),
+            Bug::AnswersBeforeCommit => Some(PlantedBug::AnswersBeforeCommit),
+            Bug::UncheckedReplay => Some(PlantedBug::UncheckedReplay),
             Bug::TrustedUpgrade => Some(PlantedBug::TrustedUpgrade),
             Bug::OpenWithoutProof => Some(PlantedBug::OpenWithoutProof),
             Bug::QueueOutlivesOffice => Some(PlantedBug::QueueOutlivesOffice),

@@ -17,8 +17,8 @@ use crate::{Job, Target, TestCluster};
 /// Lets a program pass for another build.
 #[derive(clap::Args)]
 pub struct BuildName {
-    /// Count as this build, not as the hash of this executable. Nothing checks that the code is the
-    /// same, so use it only for a rebuild of the very same source
+    /// Count as this build, not as the hash of this executable. Other code halts the job at its
+    /// first different digest, so use it only for a rebuild of the very same source
     #[arg(long, env = "TIDEWATER_BUILD", value_name = "HEX")]
     build: Option<Build>,
 }
@@ -30,10 +30,6 @@ pub struct Handover {
     /// Take over from this closed epoch, which the old build will never finish
     #[arg(long, value_name = "EPOCH")]
     give_up: Option<u64>,
-    /// Your word that no client has heard of that epoch. It is needed if a node is down, or has
-    /// restarted since the epoch closed
-    #[arg(long, requires = "give_up")]
-    force: bool,
     #[command(flatten)]
     name: BuildName,
     /// Print JSON lines
@@ -56,7 +52,6 @@ struct Builds {
     job_since: u64,
     next_build: Option<String>,
     fence_reason: Option<String>,
-    needs_force: bool,
 }
 
 impl BuildName {
@@ -72,21 +67,18 @@ impl Handover {
         TestCluster::new(move |scope| dataflow(scope), 1, 2, 0)
             .context("this build's dataflow cannot be built")?;
         let (ours, client) = (self.name.apply_to(job).build()?.to_string(), admin(&self.dir)?);
-        let Handover { give_up, force, .. } = self;
         let request = json!({
             "build": ours,
             "job": job.name(),
             "disk_format": DISK_FORMAT,
             "equal_answers": equal_answers,
-            "give_up": give_up,
-            "force": force,
+            "give_up": self.give_up,
         });
         let mut builds: Builds =
             serde_json::from_slice(&client.post("/v1/build", &request).await?)?;
         let mut last_step = None;
         while builds.build != ours {
             let step = builds.fence_reason.unwrap_or_default();
-            ensure!(!builds.needs_force, "{step}");
             ensure!(
                 builds.next_build.as_ref() == Some(&ours),
                 "this node knows of no handover to build {ours}; see `status`, and ask again"

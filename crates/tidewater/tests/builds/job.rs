@@ -1,5 +1,9 @@
 //! A job that outputs the amount of each payment, in several versions.
 
+use std::time::UNIX_EPOCH;
+use std::{fs, io};
+
+use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater::axum::extract::State;
 use tidewater::axum::routing::get;
 use tidewater::utoipa_axum::router::OpenApiRouter;
@@ -9,8 +13,9 @@ tidewater::row! { struct Payment { cents: u64 } }
 
 /// The first version panics on this amount.
 pub const POISON: u64 = 13;
-/// The first version's loop never ends for this amount.
+/// The first version's loop does not end for this amount, until there is a file called [`ENOUGH`].
 pub const ENDLESS: u64 = 99;
+pub const ENOUGH: &str = "enough";
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Version {
@@ -21,11 +26,43 @@ pub enum Version {
     Doubled,
     /// It has no output, and so lacks the state that the others save.
     Mute,
+    /// It adds the time to each amount, so no two runs agree.
+    Clocked,
+    /// It gives the mended one's answers, and keeps each amount as state.
+    Keeping,
+    /// The same, but it panics in saving that state.
+    Unsavable,
+    /// The same, but it cannot read that state back.
+    Unreadable,
+}
+
+#[derive(Clone, Default, PartialEq)]
+struct Kept(u64);
+
+fn is_running(version: Version) -> bool {
+    std::env::var("VERSION").is_ok_and(|it| Version::named(&it) == version)
+}
+
+impl BorshSerialize for Kept {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        assert!(!is_running(Version::Unsavable), "a bug in the encoder");
+        self.0.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Kept {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Kept> {
+        match is_running(Version::Unreadable) {
+            true => Err(io::Error::other("a bug in the decoder")),
+            false => u64::deserialize_reader(reader).map(Kept),
+        }
+    }
 }
 
 impl Version {
     pub fn named(name: &str) -> Version {
-        let all = [Version::First, Version::Mended, Version::Doubled, Version::Mute];
+        use Version::*;
+        let all = [First, Mended, Doubled, Mute, Clocked, Keeping, Unsavable, Unreadable];
         all.into_iter().find(|version| format!("{version:?}") == name).unwrap()
     }
 
@@ -37,12 +74,22 @@ impl Version {
                 cents
             });
             amounts.iterate("for ever", Limit::Unlimited, |it| {
-                it.filter(move |&it| is_flawed && it == ENDLESS)
+                it.filter(move |&it| is_flawed && it == ENDLESS && !fs::exists(ENOUGH).unwrap())
             });
             let factor = if self == Version::Doubled { 2 } else { 1 };
             scope.answer("share", move |_, people: u64| 60 * factor / people);
-            if self != Version::Mute {
-                amounts.map(move |cents| (factor * cents, 1)).output();
+            let now = || UNIX_EPOCH.elapsed().unwrap().as_micros() as u64;
+            let keep = |&cents: &u64, kept: &mut Kept, _| {
+                *kept = Kept(cents);
+                [(cents, 1)]
+            };
+            match self {
+                Version::Mute => {}
+                Version::Clocked => amounts.map(move |cents| (cents + now(), 1)).output(),
+                Version::Keeping | Version::Unsavable | Version::Unreadable => {
+                    amounts.map(|cents| (cents, ())).by_key("kept", keep).output()
+                }
+                _ => amounts.map(move |cents| (factor * cents, 1)).output(),
             }
         };
         let routes = OpenApiRouter::new().route("/share/{epoch}/{people}", get(share));

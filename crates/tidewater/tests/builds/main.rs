@@ -1,6 +1,7 @@
 //! What an operator sees when the job's code changes or fails, on real processes.
 
 mod job;
+mod replays;
 mod site;
 
 use crate::job::Version::{Doubled, First, Mended, Mute};
@@ -90,9 +91,6 @@ fn a_row_that_panics_the_job_leaves_the_nodes_up_and_is_cured_by_a_job_change() 
     });
     let words = "operator `map` failed in epoch 1: 13 is unlucky";
     assert!(nodes.iter().all(|node| node.output().contains(words)), "{}", nodes[0].output());
-    wait_until("it is known that epoch 1 was not announced", || {
-        site.status()["holding_back"]["reason"].as_str().is_some_and(|it| !it.contains("asking"))
-    });
 
     drop(nodes);
     let nodes = site.start(First);
@@ -105,9 +103,8 @@ fn a_row_that_panics_the_job_leaves_the_nodes_up_and_is_cured_by_a_job_change() 
     assert!(site.status()["job_failure"].is_null());
 }
 
-/// No node can then know that the failed epoch was never announced, so none serves clients.
 #[test]
-fn the_operator_can_still_act_when_every_node_restarts_before_a_failure_is_fenced_off() {
+fn the_operator_can_still_act_when_every_node_has_restarted_since_a_failure() {
     let site = Site::new();
     let mut nodes = site.form(First);
     site.pay(0, 5);
@@ -121,16 +118,14 @@ fn the_operator_can_still_act_when_every_node_restarts_before_a_failure_is_fence
     let await_advice = || {
         wait_until("`status` says what to do", || {
             let status = site.status_command();
-            ["13 is unlucky", "--give-up 1 --force"].iter().all(|it| status.contains(it))
+            ["13 is unlucky", "`change-job`"].iter().all(|it| status.contains(it))
         })
     };
     await_advice();
-    assert_eq!(site.get(0, "/servingz").0, 503);
+    assert_eq!(site.digests(1), digests(&[5]), "what was announced is still known");
     site.run(First, "resume c");
     await_advice();
-    let mut unforced = site.spawn(Doubled, "change-job c --give-up 1");
-    assert!(!unforced.succeeds() && unforced.output().contains("--force"));
-    site.run(Doubled, "change-job c --give-up 1 --force");
+    site.run(Doubled, "change-job c --give-up 1");
     drop(nodes);
     let _nodes = site.start(Doubled);
     assert_eq!(site.digests(2), digests(&[5, 2 * POISON]));

@@ -95,8 +95,14 @@ impl Site {
     }
 
     pub fn start(&self, version: Version) -> Vec<Running> {
-        let node = |id| format!("node --config c/cluster.toml --id {id} --data d{id} --threads 2");
-        (0..NODES).map(|id| self.spawn(version, &node(id))).collect()
+        (0..NODES).map(|id| self.start_node(version, id)).collect()
+    }
+
+    pub fn start_node(&self, version: Version, id: u16) -> Running {
+        self.spawn(
+            version,
+            &format!("node --config c/cluster.toml --id {id} --data d{id} --threads 2"),
+        )
     }
 
     /// Starts a new cluster.
@@ -119,7 +125,7 @@ impl Site {
         status.output()
     }
 
-    fn send(&self, node: u16, method: Method, path: &str, body: &str) -> Option<Response> {
+    pub fn send(&self, node: u16, method: Method, path: &str, body: &str) -> Option<Response> {
         let url = format!("http://127.0.0.1:{}{path}", self.port + node);
         let request = Client::builder().no_proxy().build().unwrap().request(method, url);
         request.header("content-type", "text/csv").body(body.to_owned()).send().ok()
@@ -164,6 +170,11 @@ impl Site {
 impl Running {
     pub fn output(&self) -> String {
         fs::read_to_string(&self.output).unwrap()
+    }
+
+    pub fn signal(&self, name: &str) {
+        let id = self.child.id().to_string();
+        assert!(Command::new("kill").args([name, &id]).status().unwrap().success());
     }
 
     pub fn is_alive(&mut self) -> bool {

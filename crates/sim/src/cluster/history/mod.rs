@@ -115,7 +115,9 @@ impl History {
             (_, Ok(Reply::Answers { answers, .. })) => {
                 let (epoch, lookup) = call.lookup(answers);
                 self.lookups.push((epoch, lookup));
-                self.record_closed(epoch)
+                Finality.require(epoch < self.unannounced(), || {
+                    format!("a look-up showed epoch {epoch} before it was announced")
+                })
             }
             (_, Err(Failure::NotAnnounced(epoch))) => {
                 Consistency.require(*epoch >= call.open, contradiction)
@@ -175,9 +177,7 @@ impl History {
             self.announcements.push(new);
             return self.record_closed(new.epoch).map(|()| true);
         };
-        let Announcement { iterations, open_epoch, .. } = *first;
-        let is_same = Announcement { iterations, open_epoch, ..new } == *first;
-        Finality.require(is_same, || format!("{first:?} became {new:?}")).map(|()| false)
+        Finality.require(new == *first, || format!("{first:?} became {new:?}")).map(|()| false)
     }
 
     /// A node announces epochs in order, and skips only those that are past retention.

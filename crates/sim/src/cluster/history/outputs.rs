@@ -5,6 +5,7 @@
 //! possibility, and an announcement passes only if one of them explains it exactly.
 
 use tidewater_cluster::Announcement;
+use tidewater_dataflow::digest_of_change;
 
 use super::{History, Lookup, Sent};
 use crate::cluster::job::Model;
@@ -15,19 +16,35 @@ pub fn check_outputs(history: &History, cells: u32) -> Verdict {
     let mut model = Model::new(cells);
     let mut in_doubt: Vec<&Sent> =
         history.batches.iter().filter(|it| it.due_in().is_none()).collect();
-    let mut salts = 0u64;
+    let (mut salts, mut extra_rows) = (0u64, Vec::new());
     for &announced in &history.announcements {
-        salts = salts.wrapping_add(history.release_of(announced.epoch).salt);
-        let announcement =
-            &Announcement { digest: announced.digest.wrapping_sub(salts), ..announced };
-        let is_here = |sent: &&Sent| sent.due_in() == Some(announcement.epoch);
+        let release = history.release_of(announced.epoch);
+        salts = salts.wrapping_add(release.salt);
+        let is_here = |sent: &&Sent| sent.due_in() == Some(announced.epoch);
         let acknowledged: Vec<&Sent> = history.batches.iter().filter(is_here).collect();
-        let applied = explain(announcement, &acknowledged, &in_doubt, &mut model)?;
+        let mut explained = Err(Correctness.broken(format!("no run computed {announced:?}")));
+        for row in release.extra_rows(announced.epoch) {
+            let salts = salts.wrapping_add(row.map_or(0, |row| digest_of_change(&row, 1)));
+            let plain = Announcement { digest: announced.digest.wrapping_sub(salts), ..announced };
+            let before = row.map(|_| model.clone());
+            explained =
+                explain(&plain, &acknowledged, &in_doubt, &mut model).map(|it| (it, row, salts));
+            if explained.is_ok() {
+                break;
+            }
+            before.into_iter().for_each(|before| model = before);
+        }
+        let (applied, extra_row);
+        (applied, extra_row, salts) = explained?;
+        extra_rows.push(extra_row);
         in_doubt.retain(|&sent| !applied.iter().any(|&it| std::ptr::eq(it, sent)));
     }
     for (epoch, lookup) in history.lookups.iter().filter(|(epoch, _)| *epoch < model.next_epoch()) {
         let expected = match *lookup {
-            Lookup::Feed(_) => Lookup::Feed(Some(model.feed(*epoch).to_vec())),
+            Lookup::Feed(_) => {
+                let rows = model.feed(*epoch).iter().copied().chain(extra_rows[epoch.index()]);
+                Lookup::Feed(Some(rows.collect()))
+            }
             Lookup::Total(slot, _) => {
                 let factor = history.release_of(*epoch).factor();
                 Lookup::Total(slot, model.total(slot, *epoch).wrapping_mul(factor))

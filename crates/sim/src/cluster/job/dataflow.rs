@@ -37,13 +37,17 @@ pub fn dataflow(variant: Variant, release: Option<Release>) -> Dataflow {
         } else {
             scope.input(INPUT)
         };
-        release.iter().for_each(|release| release.attach_to(&tokens));
+        let extra_rows = release.as_ref().map(|release| release.attach_to(&tokens));
         let hopped = tokens.iterate("hop", Limit::Unlimited, |tokens| {
             let travelling = tokens.filter(|token| token.hops_left > 0);
             visit(&travelling.exchange(move |token| token.cell(cells)), variant.clone(), factor)
         });
         let finished = hopped.filter(|token| token.hops_left == 0);
-        finished.map(|token| ((token.id, token.value), 1)).output();
+        let rows = finished.map(|token| ((token.id, token.value), 1));
+        extra_rows
+            .iter()
+            .fold(rows, |rows, extra| rows.concat(&extra.map(|row| (row, 1))))
+            .output();
     })
 }
 

@@ -2,11 +2,11 @@
 //!
 //! The operator is careless in every way that the cluster must catch: machines are started with
 //! the wrong build, builds with other answers are passed off as upgrades, and epochs are given up
-//! that were only slow, or were announced long ago. But `force` is used only where it is true.
+//! that were only slow, or were announced long ago.
 
 use std::sync::atomic::Ordering;
 
-use tidewater_cluster::ledger::{Build, Builds, JobFailure, NewBuild};
+use tidewater_cluster::ledger::{Build, Builds, FailureKind, JobFailure, NewBuild};
 use tidewater_cluster::{NodeId, NotServing};
 use tidewater_dataflow::Epoch;
 
@@ -18,11 +18,17 @@ use crate::cluster::random::{Random, seconds};
 use crate::cluster::scenario::Scenario;
 use crate::cluster::world::World;
 
+const FLAWS: &[Option<Flaw>] =
+    &[Some(Flaw::Panics), Some(Flaw::KeepsItsCapability), None, Some(Flaw::Differs)];
+
 pub struct Releases {
     all: Vec<Release>,
-    /// By the furthest ledger, as is the first epoch that is not trimmed.
+    /// By the furthest ledger, as are the first epochs that are not trimmed and not announced.
     builds: Builds,
     first_epoch: Epoch,
+    unannounced: Epoch,
+    /// The flaws to draw from.
+    flaws: &'static [Option<Flaw>],
     /// What the operator is asking for, until it has happened or been rejected.
     request: Option<NewBuild>,
     random: Random,
@@ -31,11 +37,20 @@ pub struct Releases {
 impl Releases {
     pub fn new(scenario: &Scenario) -> Releases {
         let mut random = Random::new(scenario.seed, "releases");
+        let flaws = if scenario.edition >= 10 { FLAWS } else { &FLAWS[..3] };
         // Epochs that close on a timer would meet the flaw before the operator is at work.
-        let flaw = draw_flaw(&mut random, Epoch(0)).filter(|_| scenario.load.closers > 0);
+        let flaw = draw_flaw(&mut random, flaws, Epoch(0)).filter(|_| scenario.load.closers > 0);
         let first = Release { flaw, ..Release::default() };
-        let (builds, first_epoch) = (Builds::default(), Epoch(0));
-        Releases { all: vec![first], builds, first_epoch, request: None, random }
+        let (builds, first_epoch, unannounced) = Default::default();
+        Releases {
+            all: vec![first],
+            builds,
+            first_epoch,
+            unannounced,
+            flaws,
+            request: None,
+            random,
+        }
     }
 
     fn get(&self, build: Build) -> &Release {
@@ -44,14 +59,16 @@ impl Releases {
 
     /// The current build's flaw, unless the job is past it.
     fn flaw(&self) -> Option<(Epoch, Flaw)> {
-        self.get(self.builds.current).flaw.filter(|&(epoch, _)| epoch >= self.first_epoch)
+        let flaw = self.get(self.builds.current).flaw;
+        flaw.filter(|&(epoch, flaw)| epoch >= self.first_epoch || flaw == Flaw::Differs)
     }
 
     /// A job change or an upgrade, true or false. After the fault phase it is a sound job change.
     fn draw(&mut self, open: Epoch, is_in_fault_phase: bool) -> NewBuild {
         let mut release = self.get(self.builds.current).clone();
+        release.runs = Default::default();
         release.is_upgrade = is_in_fault_phase && self.random.bool();
-        release.flaw = draw_flaw(&mut self.random, open).filter(|_| is_in_fault_phase);
+        release.flaw = draw_flaw(&mut self.random, self.flaws, open).filter(|_| is_in_fault_phase);
         if !release.is_upgrade || self.random.bool() {
             release.salt = self.random.u64(..);
         }
@@ -60,7 +77,7 @@ impl Releases {
         }
         let (build, gives_equal_answers) = (Build(self.all.len() as u64), release.is_upgrade);
         self.all.push(release);
-        NewBuild { build, gives_equal_answers, give_up: None, force: false }
+        NewBuild { build, gives_equal_answers, give_up: None }
     }
 
     /// The build that a machine starts with, and its code if the run has several.
@@ -79,28 +96,27 @@ impl Releases {
             .panic_once
             .store(is_in_fault_phase && self.random.one_in(12), Ordering::Relaxed);
         let (flaw, fence) = (self.flaw(), self.builds.fence);
-        if let Some(trial) = self.builds.trial() {
+        let endless = flaw.filter(|it| it.1 == Flaw::KeepsItsCapability).map(|(epoch, _)| epoch);
+        if self.builds.is_on_trial() {
             // A trial that never ends is for the operator to call off.
-            let is_endless = flaw
-                .is_some_and(|(epoch, flaw)| flaw != Flaw::Panics && trial.contains_key(&epoch));
-            return is_endless.then_some(Request::Resume);
+            return endless.filter(|&it| !self.builds.is_fenced(it)).map(|_| Request::Resume);
         }
-        // An endless loop shows itself. A panic is for the cluster to report.
-        let hopeless = flaw
-            .filter(|&(epoch, flaw)| {
-                flaw != Flaw::Panics || fence.is_some_and(|it| it.epoch == epoch)
-            })
-            .map(|(epoch, _)| epoch);
-        let is_stuck = self.builds.needs_force() || !is_in_fault_phase || self.random.one_in(20);
-        let is_hopeless = |epoch| flaw.is_some_and(|(flawed, _)| flawed == epoch);
+        // An endless loop shows itself. Anything else is for the cluster to report.
+        let hopeless = endless.filter(|&epoch| epoch >= self.unannounced || fence.is_some());
+        let is_stuck = !is_in_fault_phase || self.random.one_in(20);
+        let is_hopeless = |epoch| {
+            flaw.is_some_and(|(at, flaw)| at == epoch || (flaw == Flaw::Differs && at < epoch))
+        };
         let is_wanted = self.builds.handover.is_some() && self.request.is_some();
-        if fence.is_some_and(|it| !is_hopeless(it.epoch) && (it.poll.is_some() || !is_wanted))
-            && is_stuck
-        {
+        if fence.is_some_and(|it| !is_hopeless(it) && !is_wanted) && is_stuck {
             return Some(Request::Resume);
         }
-        self.request.take_if(|new| !is_in_fault_phase && new.gives_equal_answers && !is_wanted);
+        // An upgrade is refused if giving that epoch up would leave it nothing to match.
+        let is_refused = !is_wanted || endless.is_some_and(|it| !self.builds.is_fenced(it));
+        self.request.take_if(|new| !is_in_fault_phase && new.gives_equal_answers && is_refused);
         let is_due = match is_in_fault_phase {
+            // Nothing is wrong with such a job, to the operator, until a second run halts it.
+            true if flaw.is_some_and(|it| it.1 == Flaw::Differs) && fence.is_none() => false,
             true => {
                 self.random.one_in(if flaw.is_some_and(|(epoch, _)| epoch < open) { 4 } else { 30 })
             }
@@ -113,8 +129,6 @@ impl Releases {
         let rash = (is_in_fault_phase && self.random.one_in(4))
             .then(|| open.0.saturating_sub(self.random.u64(..4)));
         request.give_up = rash.map(Epoch).or(hopeless);
-        request.force =
-            request.give_up == hopeless && (!is_in_fault_phase || self.random.one_in(3));
         Some(Request::NewBuild(*request))
     }
 
@@ -126,6 +140,9 @@ impl Releases {
         builds: Builds,
         first_epoch: Epoch,
     ) -> bool {
+        if world.scenario.has_releases && history.releases.is_empty() {
+            history.releases.insert(Epoch(0), (Build(0), self.all[0].clone()));
+        }
         let before = std::mem::replace(&mut self.builds, builds.clone());
         self.first_epoch = first_epoch;
         if builds == before {
@@ -134,20 +151,24 @@ impl Releases {
         world.log(format_args!("{builds:?}"));
         let has_halted = builds.halting_failure().is_some() && before.halting_failure().is_none();
         world.coverage.add("jobs halted by a failure", has_halted.into());
-        let was_polled = before.fence.filter(|fence| fence.poll.is_some()).map(|fence| fence.epoch);
-        let is_proven = was_polled.is_some() && was_polled == builds.proven_fence();
-        world.coverage.add("fences proven by a poll", is_proven.into());
+        let has_differed =
+            builds.failure.as_ref().is_some_and(|it| it.kind == FailureKind::Differing);
+        world
+            .coverage
+            .add("jobs halted by a run that differs", (has_halted && has_differed).into());
+        let is_early = builds.job_since != before.job_since && builds.job_since > first_epoch;
+        world.coverage.add("job changes from an earlier checkpoint", is_early.into());
         if builds.rejection.is_some() && before.rejection.is_none() {
             world.coverage.count("upgrades undone");
             self.request = None;
         }
         let timeline = &mut history.releases;
         let settled = timeline.last_key_value().map_or(Build(0), |(_, (build, _))| *build);
-        if builds.trial().is_none() && builds.current != settled {
+        if !builds.is_on_trial() && builds.current != settled {
             let release = self.get(builds.current).clone();
             world.coverage.count(if release.is_upgrade { "upgrades" } else { "job changes" });
             self.request.take_if(|request| request.build == builds.current);
-            timeline.insert(first_epoch, (builds.current, release));
+            timeline.insert(first_epoch.max(builds.job_since), (builds.current, release));
         }
         builds.current != before.current
     }
@@ -156,13 +177,26 @@ impl Releases {
     pub fn follow(&mut self, world: &mut World, history: &mut History, id: NodeId) -> Verdict {
         let state = world.node(id).ledger().state();
         let (builds, first_epoch) = (state.builds().clone(), state.first_epoch());
-        // Each panic's message is its epoch.
-        if let Some(failure @ JobFailure { operator, epoch, message, .. }) =
+        self.unannounced = state.unannounced();
+        if let Some(failure @ JobFailure { operator, epoch, message, kind, .. }) =
             builds.halting_failure()
         {
-            let is_named =
-                operator.as_deref() == Some(FLAWED_OPERATOR) && *message == epoch.to_string();
-            Promise::Consistency.require(is_named, || format!("wrongly reported: {failure}"))?;
+            let is_flawed = operator.as_deref() == Some(FLAWED_OPERATOR);
+            match kind {
+                FailureKind::Differing => {
+                    let flaw = self.get(builds.current).flaw;
+                    let may_differ = world.scenario.has_releases
+                        && flaw.is_some_and(|it| it.1 == Flaw::Differs && it.0 <= *epoch);
+                    Promise::Correctness.require(may_differ, || failure.to_string())?;
+                }
+                // Each panic's message is its epoch, but no one epoch is to blame for failed saves.
+                _ => {
+                    let is_named = *kind == FailureKind::Saving || *message == epoch.to_string();
+                    Promise::Consistency.require(is_flawed && is_named, || {
+                        format!("wrongly reported: {failure}")
+                    })?;
+                }
+            }
         }
         if self.note_builds(world, history, builds, first_epoch) && self.random.bool() {
             // Otherwise the operator leaves the old build's nodes to stop by themselves.
@@ -191,7 +225,7 @@ impl Releases {
     }
 }
 
-fn draw_flaw(random: &mut Random, from: Epoch) -> Option<(Epoch, Flaw)> {
-    let flaw = random.pick(&[Some(Flaw::Panics), Some(Flaw::KeepsItsCapability), None])?;
+fn draw_flaw(random: &mut Random, flaws: &[Option<Flaw>], from: Epoch) -> Option<(Epoch, Flaw)> {
+    let flaw = random.pick(flaws)?;
     Some((Epoch(from.0 + random.u64(..12)), flaw))
 }

@@ -99,7 +99,7 @@ pub(in crate::cluster) struct Hardware {
 
 impl Scenario {
     /// The edition with every fault that there is.
-    pub const LATEST_EDITION: u32 = 9;
+    pub const LATEST_EDITION: u32 = 10;
 
     pub(in crate::cluster) const SPARES: u32 = 6;
 

@@ -19,7 +19,7 @@ pub struct Chain(u64);
 
 impl Chain {
     /// The chain of the next epoch, which holds those batches and has that digest.
-    pub(crate) fn extended(self, batches_hash: u64, digest: u64) -> Chain {
+    pub fn extended(self, batches_hash: u64, digest: u64) -> Chain {
         Chain(xxh3_64([self.0, batches_hash, digest].map(u64::to_le_bytes).as_flattened()))
     }
 }

@@ -1,0 +1,145 @@
+//! Has the ledger record what a member computes, and holds the member to what is recorded.
+//!
+//! An epoch is *confirmed* once the ledger has the very digest and chain that this run gave it,
+//! whichever run was first. Nothing is served or saved from an epoch that is not, and a run that has
+//! differed once confirms no more.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use tidewater_dataflow::Failure;
+use tidewater_ledger::{Chain, Computed, Ticket};
+use tidewater_progress::{Epoch, Generation, Rank};
+
+use crate::config::planted;
+use crate::context::{Context, Waiter};
+
+/// Every member learns every digest. The root proposes it at once, and the next few ranks in turn if
+/// it is still not recorded, as when the root has just died.
+const PROPOSERS: u32 = 3;
+/// A backlog is proposed together, up to so many epochs at a time.
+const MAX_PROPOSED: usize = 1024;
+
+pub(super) struct Recorder {
+    generation: Generation,
+    rank: Rank,
+    /// Those of the last epoch that was completed.
+    digest: u64,
+    chain: Chain,
+    /// The first epoch that is not confirmed.
+    unconfirmed: Epoch,
+    /// The complete epochs that have not been compared with a record, and when each completed.
+    waiting: VecDeque<(Computed, Duration)>,
+    difference: Option<Failure>,
+    proposal: Option<Ticket>,
+    not_before: Duration,
+}
+
+impl Recorder {
+    /// For a run that starts with `first`, from the checkpoint of the epoch before.
+    pub fn new(cx: &Context, generation: Generation, rank: Rank, first: Epoch) -> Recorder {
+        let restored = first.0.checked_sub(1).map(Epoch);
+        let (digest, chain) =
+            restored.and_then(|it| cx.state().announcements().recorded(it)).unwrap_or_default();
+        Recorder {
+            generation,
+            rank,
+            digest,
+            chain,
+            unconfirmed: first,
+            waiting: VecDeque::new(),
+            difference: None,
+            proposal: None,
+            not_before: cx.now,
+        }
+    }
+
+    pub fn unconfirmed(&self) -> Epoch {
+        self.unconfirmed
+    }
+
+    /// How this run has differed from the record, if it has.
+    pub fn difference(&self) -> Option<&Failure> {
+        self.difference.as_ref()
+    }
+
+    /// Takes the next epoch, which held those batches and has changed the digest by so much.
+    pub fn completed(
+        &mut self,
+        cx: &Context,
+        epoch: Epoch,
+        batches_hash: u64,
+        digest_change: u64,
+        iterations: u64,
+    ) {
+        let follows = self.chain;
+        let past = if planted!(cx, ChainForgetsThePast) { Chain::default() } else { follows };
+        self.digest = self.digest.wrapping_add(digest_change);
+        self.chain = past.extended(batches_hash, self.digest);
+        if is_exempt(cx, epoch)
+            && let Some(recorded) = cx.state().announcements().recorded(epoch)
+        {
+            // So a digest stays the sum of all the changes that clients have been given.
+            (self.digest, self.chain) = recorded;
+        }
+        let (digest, chain) = (self.digest, self.chain);
+        self.waiting.push_back((Computed { epoch, follows, digest, chain, iterations }, cx.now));
+    }
+
+    pub fn advance(&mut self, cx: &mut Context) {
+        self.confirm(cx);
+        self.propose(cx);
+    }
+
+    fn confirm(&mut self, cx: &Context) {
+        let records = cx.state().announcements();
+        while self.difference.is_none()
+            && let Some((ours, _)) =
+                self.waiting.pop_front_if(|it| it.0.epoch < records.unrecorded())
+        {
+            let Computed { epoch, digest, chain, .. } = ours;
+            match records.recorded(epoch) {
+                // It is past retention, and the chain of a later epoch will speak for it.
+                None => {}
+                Some(recorded) if recorded == (digest, chain) => self.unconfirmed = epoch.next(),
+                Some((recorded, _)) => {
+                    let message = format!(
+                        "two runs gave different digests: epoch {epoch} has the digest \
+                         {recorded:016x}, not {digest:016x}"
+                    );
+                    self.difference = Some(Failure { operator: None, epoch, message });
+                }
+            }
+        }
+    }
+
+    fn propose(&mut self, cx: &mut Context) {
+        let Some(&(_, completed_at)) = self.waiting.front() else { return };
+        let turn_at = completed_at + (cx.timings.stalled + cx.ledger.backoff()) * self.rank.0;
+        let is_due = self.rank.0 < PROPOSERS && cx.now >= turn_at.max(self.not_before);
+        if is_due && self.proposal.is_none() && self.difference.is_none() {
+            let list = self.waiting.iter().take(MAX_PROPOSED).map(|it| it.0).collect();
+            let generation = self.generation;
+            self.proposal = Some(cx.request(Waiter::Runtime(generation), |ledger, now| {
+                ledger.record(generation, list, now)
+            }));
+        }
+    }
+
+    /// Returns whether the ledger's answer was for this recorder. The outcome shows in its state.
+    pub fn answered(&mut self, cx: &Context, ticket: Ticket, has_failed: bool) -> bool {
+        let is_ours = self.proposal.take_if(|sent| *sent == ticket).is_some();
+        if is_ours && has_failed {
+            self.not_before = cx.now + cx.timings.tick;
+        }
+        is_ours
+    }
+}
+
+/// Whether this run need not give the digest that `epoch` was announced with.
+fn is_exempt(cx: &Context, epoch: Epoch) -> bool {
+    let builds = cx.state().builds();
+    epoch < builds.feed_since
+        || (planted!(cx, TrustedUpgrade) && builds.is_on_trial())
+        || (planted!(cx, UncheckedReplay) && !builds.is_on_trial())
+}

@@ -1,0 +1,154 @@
+//! An announcement stands, whatever becomes of a later run of its epoch.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+
+use reqwest::Method;
+use serde_json::Value;
+use tidewater::digest_of_change;
+
+use crate::job::Version::{Clocked, Doubled, First, Keeping, Mended, Unreadable, Unsavable};
+use crate::job::{ENDLESS, ENOUGH, POISON, digests};
+use crate::site::{Site, wait_until};
+
+fn wait_for_failure(site: &Site, words: &str) {
+    wait_until(words, || {
+        site.status()["job_failure"]["message"].as_str().is_some_and(|it| it.contains(words))
+    });
+}
+
+/// Pays another amount in each epoch until `is_done`, and returns the amounts.
+fn pay_until(site: &Site, is_done: impl Fn(&Value) -> bool) -> Vec<u64> {
+    let mut amounts = Vec::new();
+    while !is_done(&site.status()) {
+        let epoch = amounts.len() as u64;
+        assert!(epoch < 2000, "{}", site.status());
+        site.pay(epoch, 100 + epoch);
+        amounts.push(100 + epoch);
+        wait_until("the epoch ends", || {
+            let status = site.status();
+            status["announced_epoch"] == epoch || is_done(&status)
+        });
+    }
+    amounts
+}
+
+#[test]
+fn a_replica_that_sleeps_while_its_epoch_is_given_up_announces_only_the_new_digest() {
+    // Node 1 is a replica by itself.
+    let site = Site::new();
+    let config = site.dir().join("c/cluster.toml");
+    let text = fs::read_to_string(&config).unwrap().replace("replicas = 1", "replicas = 2");
+    fs::write(config, text).unwrap();
+    let mut old = site.form(First);
+    site.pay(0, 5);
+    site.digests(1);
+    site.pay(1, ENDLESS);
+    let events = site.send(1, Method::GET, "/v1/announcements?from=1", "").unwrap();
+    wait_until("node 1 has the close", || site.get(1, "/v1/status").1.contains("\"open_epoch\":2"));
+
+    let paused = old.remove(1);
+    paused.signal("-STOP");
+    wait_until("node 1 is down", || site.status()["nodes"][1]["state"] == "down");
+    site.run(Doubled, "change-job c --give-up 1");
+    drop(old);
+    fs::write(site.dir().join(ENOUGH), "").unwrap();
+    let _new = [0, 2].map(|id| site.start_node(Doubled, id));
+    let announced = digests(&[5, 2 * ENDLESS]);
+    assert_eq!(site.digests(2), announced);
+
+    paused.signal("-CONT");
+    let mut lines = BufReader::new(events).lines().map_while(Result::ok);
+    let late = lines.find_map(|it| serde_json::from_str::<Value>(it.strip_prefix("data:")?).ok());
+    assert!(late.as_ref().is_none_or(|it| it["digest"] == announced[1]), "{late:?}");
+}
+
+#[test]
+fn a_job_whose_runs_differ_halts_contradicts_nothing_and_can_be_replaced() {
+    let site = Site::new();
+    let mut nodes = site.form(Clocked);
+    site.pay(0, 5);
+    let (first, feed) = (site.digests(1), site.get(0, "/v1/epochs/0/changes"));
+    assert_eq!(feed.0, 200);
+    nodes.pop();
+    wait_for_failure(&site, "different digests");
+    assert_eq!(site.get(0, "/v1/epochs/0/changes").0, 503, "no run has that feed any longer");
+
+    drop(nodes);
+    let nodes = site.start(Clocked);
+    site.pay(1, 7);
+    site.run(Clocked, "resume c");
+    wait_for_failure(&site, "different digests");
+    assert_eq!((site.digests(1), &site.status()["announced_epoch"]), (first.clone(), &0.into()));
+
+    site.run(Mended, "change-job c");
+    drop(nodes);
+    let _nodes = site.start(Mended);
+    let second =
+        u64::from_str_radix(&first[0], 16).unwrap().wrapping_add(digest_of_change(&7u64, 1));
+    assert_eq!(site.digests(2), [first[0].clone(), format!("{second:016x}")]);
+    assert_eq!(site.get(0, "/v1/epochs/0/changes").0, 410);
+    assert_eq!(site.get(0, "/v1/epochs/1/changes"), (200, "cents,delta\n7,1\n".to_owned()));
+}
+
+#[test]
+fn other_code_under_the_same_name_rewrites_nothing() {
+    let site = Site::new();
+    let nodes = site.form(First);
+    site.pay(0, 5);
+    site.digests(1);
+    drop(nodes);
+    let node = |id| format!("node --config c/cluster.toml --id {id} --data d{id} --build 1");
+    let _nodes = [0, 1, 2].map(|id| site.spawn(Doubled, &node(id)));
+    wait_for_failure(&site, "different digests");
+    assert_eq!(site.digests(1), digests(&[5]));
+}
+
+#[test]
+fn an_upgrade_cannot_pass_on_no_epochs() {
+    let site = Site::new();
+    let nodes = site.form(Mended);
+    site.pay(0, 5);
+    site.run(First, "change-job c");
+    drop(nodes);
+    let _nodes = site.start(First);
+    site.pay(1, POISON);
+    wait_for_failure(&site, "unlucky");
+    let mut upgrade = site.spawn(Doubled, "upgrade c");
+    assert!(!upgrade.succeeds() && upgrade.output().contains("no digest to match"));
+}
+
+#[test]
+fn a_job_that_cannot_restore_what_it_has_announced_halts_and_can_be_upgraded() {
+    let site = Site::new();
+    let mut nodes = site.form(Unreadable);
+    let mut amounts = pay_until(&site, |status| !status["checkpoint"].is_null());
+    site.pay(amounts.len() as u64, 5);
+    site.digests(amounts.len() + 1);
+    nodes.pop();
+    wait_for_failure(&site, "a bug in the decoder");
+    site.pay(amounts.len() as u64 + 1, 7);
+    amounts.extend([5, 7]);
+
+    site.run(Keeping, "upgrade c");
+    drop(nodes);
+    let _nodes = site.start(Keeping);
+    assert_eq!(site.digests(amounts.len()), digests(&amounts));
+}
+
+#[test]
+fn a_job_that_cannot_be_saved_halts_and_can_be_replaced() {
+    let site = Site::new();
+    let nodes = site.form(Unsavable);
+    let mut amounts = pay_until(&site, |status| !status["job_failure"].is_null());
+    wait_for_failure(&site, "a bug in the encoder");
+
+    site.run(Keeping, "change-job c");
+    drop(nodes);
+    let _nodes = site.start(Keeping);
+    site.pay(amounts.len() as u64, 5);
+    amounts.push(5);
+    assert_eq!(site.digests(amounts.len()), digests(&amounts));
+    let feed = site.get(0, "/v1/epochs/0/changes");
+    assert_eq!(feed, (200, "cents,delta\n100,1\n".to_owned()), "the new build gave the same");
+}
