@@ -8,7 +8,8 @@ follower. It was exposed, and the two followers refused each other's logs for ev
 
 **The cause of the stall, its fix and its cost** are those of
 [the returning node](bug-returning-node-quarantines-the-leader-and-stalls.md): one follower yields. If only one of them
-knows its entry to have committed, that one stays. The other's batch is kept in quarantine, with an alarm.
+knows its entry to have committed, that one stays. The other's batch is kept in quarantine, with an alarm. If neither
+knows, choosing could lose a batch that is not lost yet, so they wait for an operator, and say so.
 
 **The test** is `followers_that_a_resumed_leader_has_left_…` in the ledger's `rivals.rs`, which ends the false history
 after each millisecond in turn.

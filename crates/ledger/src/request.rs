@@ -115,6 +115,13 @@ pub enum Availability {
          run on no other since, stop the node and run `vouch` on the folder"
     )]
     Copied,
+    /// This node hears no leader, and it and a peer refuse each other's logs.
+    #[error(
+        "a leader's machine has gone back in time, and left this node and another with different \
+         last entries, either of which may have been acknowledged; bring back any node that is down; \
+         if none is, stop every node and make a new cluster with `salvage`"
+    )]
+    TwoHistories,
     /// There can be no leader, since the nodes that still have their disks are no majority.
     #[error(
         "{lost} of the {of} nodes have lost their disks or have old ones, so the rest are no majority \

@@ -303,7 +303,9 @@ impl Control {
             Some(why @ NotServing::Ledger(Availability::DisksLost { .. })) => {
                 error!(%why, "disks are lost")
             }
-            Some(why @ NotServing::Ledger(Availability::Copied)) => warn!(%why, "not serving"),
+            Some(why @ NotServing::Ledger(Availability::Copied | Availability::TwoHistories)) => {
+                warn!(%why, "not serving")
+            }
             Some(doubt) if before.doubt.is_none() => warn!(why = %doubt, "no longer serving"),
             Some(doubt) => info!(why = %doubt, "not serving"),
             None => info!(cluster = health.cluster.map(tracing::field::display), "serving"),

@@ -43,6 +43,8 @@ pub(super) struct Forks {
     pub latest_commit_term: u64,
     /// The end of this node's log when it was last suspected of ending in false entries.
     pub disputed: Option<Position>,
+    /// The end of this node's log when it last met a rival, with neither known to have committed.
+    pub tied: Option<Position>,
     /// A term that this node led, and another node too, elected by disks that forgot their votes.
     pub shared_term: Option<u64>,
     /// Where each peer last said that its log ended.

@@ -118,6 +118,32 @@ fn followers_that_a_resumed_leader_has_left_with_two_histories_elect_a_leader() 
     }
 }
 
+/// Each follower takes an entry for the same place, and hears of no commit.
+#[test]
+fn followers_that_cannot_tell_which_history_is_true_keep_both_and_say_so() {
+    let (mut world, mut snapshot) = (World::new(3), World::new(3));
+    let [victim, holder, frozen] = world.leader_first().try_into().unwrap();
+    let take_an_entry = |world: &mut World, follower: usize, other, sequence| {
+        world.cuts.clear();
+        world.isolate(&[other]);
+        let before = world.machines[follower].disk.log.len();
+        world.ask(victim, |ledger, now| ledger.submit(batch(sequence, None), now));
+        world.run_until("the entry", |world| world.machines[follower].disk.log.len() > before);
+        world.isolate(&[victim]);
+    };
+    take_an_entry(&mut world, holder, frozen, 1);
+    world.run_for(millis(10));
+    world.restore_machine(victim, snapshot.machines.swap_remove(victim));
+    take_an_entry(&mut world, frozen, holder, 2);
+    world.replace_disk(victim, MemoryDisk::default());
+    world.cuts.clear();
+    world.start(victim);
+    assert_eq!(supervise(&mut world), []);
+    for node in [holder, frozen] {
+        assert_eq!(world.ledger(node).availability(), Availability::TwoHistories);
+    }
+}
+
 /// `journal/bug-resumed-leader-acknowledges-two-histories.md` shows that no node can prevent this.
 #[test]
 #[should_panic(expected = "a batch is lost")]
