@@ -32,4 +32,7 @@ The ways round it:
 - **The follower's own clock** denies (2), and is used already: a node hangs up on a connection that has been silent for
   a few seconds, and a new one has a handshake.
 - **Waiting for silent followers** helps only if the third node answers within the wait, which (3) bounds. The leader
-  sees nothing unusual, so *every* commit would have to wait for every follower.
+  sees nothing unusual, so *every* commit has to wait. We tried it in the simulated world, with a leader that commits
+  only once every follower that it reaches has the entry. The batch survived when the third node was away for up to
+  0.9 s, and was lost as before at 1.5 s. For that, one dead follower of five held up a close for 1.1 s, and the slowest
+  disk would set the pace of every commit, which is what a majority is there to prevent. We did not keep it.
