@@ -14,7 +14,8 @@ Every message carries credentials, inside a bundle too. Each of the job's packet
 log records.
 
 **The test.** `nothing_that_a_node_of_another_cluster_says_is_believed`, in the cluster's `strangers.rs`, plays all that
-one cluster said to another. It fails without either half of the fix.
+one cluster said to another. It fails without either half of the fix. The simulator's `--strangers` does the same
+through every fault, has removed nodes lie, and catches a planted bug for each.
 
 **The cost.** A new wire format. Each message outside the ledger is 42 bytes longer, and each of the job's packets 8,
 with a frame's header of 15.

@@ -123,6 +123,21 @@ fn initial_nodes_that_are_wiped_and_cut_off_never_form_a_second_cluster() {
     assert!(wipes > 0);
 }
 
+fn among_strangers(seeds: u64) -> Arguments {
+    let mut arguments = Arguments { strangers: true, resize: true, ..first_seeds(seeds) };
+    arguments.options.machines = Some(5);
+    arguments
+}
+
+#[test]
+fn every_promise_holds_while_a_node_of_another_cluster_talks_and_removed_nodes_lie() {
+    for sparse in [false, true] {
+        let (failures, coverage) = explore(&Arguments { sparse, ..among_strangers(20) }, None);
+        assert_eq!(failures, []);
+        assert!(coverage.runs_with("lies from removed nodes") > 0);
+    }
+}
+
 #[test]
 fn every_promise_holds_when_control_traffic_keeps_to_the_grid() {
     let mut arguments = Arguments { sparse: true, ..first_seeds(60) };
@@ -348,6 +363,13 @@ mod planted {
     #[test]
     fn the_collapse_that_comes_of_treating_late_as_lost_is_caught() {
         assert!(is_caught_under_overload(Bug::LateIsLost, "waste"));
+    }
+
+    #[test]
+    fn believing_a_stranger_is_caught() {
+        for bug in [Bug::BelieveOtherClusters, Bug::BelieveRemovedNodes] {
+            assert!(is_caught_with(&among_strangers(0), bug, Promise::Completion), "{bug}");
+        }
     }
 
     #[test]

@@ -39,6 +39,11 @@ fn resize(world: &mut World, resize: Resize, nodes: usize) {
     world.run_for(seconds(5));
 }
 
+/// Whether node 2 would believe the node 0 of `other`.
+fn believes(world: &World, other: &World) -> bool {
+    world.node(2).ledger().believes(NodeId(0), other.node(0).ledger().credentials())
+}
+
 /// The world checks each digest.
 fn carries_on(world: &mut World, nodes: u32) {
     for node in 0..nodes {
@@ -53,7 +58,8 @@ fn carries_on(world: &mut World, nodes: u32) {
 fn nothing_that_a_node_of_another_cluster_says_is_believed() {
     for (layout, is_dataflow) in LAYOUTS.into_iter().flat_map(|it| [(it, false), (it, true)]) {
         let mut world = World::new(4, layout);
-        let mut said = record(&mut world.rival(), |rival| {
+        let mut rival = world.rival();
+        let mut said = record(&mut rival, |rival| {
             rival.finish_epochs(0, 3);
             rival.kill(3);
             rival.finish_epochs(0, 3);
@@ -63,6 +69,7 @@ fn nothing_that_a_node_of_another_cluster_says_is_believed() {
         play(&mut world, &said);
         world.finish_epochs(0, 1);
         play(&mut world, &said);
+        assert!(believes(&world, &world) && !believes(&world, &rival));
         carries_on(&mut world, 4);
     }
 }
@@ -78,6 +85,7 @@ fn nothing_that_old_disks_say_after_they_have_missed_a_change_of_nodes_is_believ
 
         fork.run_for(seconds(10));
         let said = record(&mut fork, |fork| fork.finish_epochs(0, 6));
+        assert!(believes(&world, &world) && !believes(&world, &fork));
         world.cuts = (0..5).flat_map(|from| [(from, 0), (from, 1)]).collect();
         play(&mut world, &said.into_iter().filter(|&(_, to, _)| to == 2).collect());
         world.cuts.clear();
@@ -98,6 +106,7 @@ fn nor_is_a_history_that_has_the_same_nodes_and_other_entries() {
     world.finish_epochs(0, 3);
     world.run_for(seconds(60));
     play(&mut world, &said);
+    assert!(believes(&world, &world) && !believes(&world, &fork));
     carries_on(&mut world, 3);
 }
 

@@ -25,6 +25,10 @@ pub enum Bug {
     NoBackoff,
     /// A candidate stops counting its votes when its election timeout runs out.
     ElectionDeadline,
+    /// A node of another cluster is taken for a member.
+    BelieveOtherClusters,
+    /// So is a node that has been removed.
+    BelieveRemovedNodes,
     /// Engines take packets of any generation.
     StaleGeneration,
     /// The job keeps its loop's state where no checkpoint sees it.
@@ -76,6 +80,8 @@ impl Bug {
             Bug::WipedNodeVotes => Some(PlantedBug::WipedNodeVotes),
             Bug::CopyVotes => Some(PlantedBug::CopyVotes),
             Bug::CommitAfterSweep => Some(PlantedBug::CommitAfterSweep),
+            Bug::BelieveOtherClusters => Some(PlantedBug::BelieveOtherClusters),
+            Bug::BelieveRemovedNodes => Some(PlantedBug::BelieveRemovedNodes),
             Bug::NoBackoff => Some(PlantedBug::NoBackoff),
             Bug::ElectionDeadline => Some(PlantedBug::ElectionDeadline),
             Bug::ChainForgetsThePast => Some(PlantedBug::ChainForgetsThePast),

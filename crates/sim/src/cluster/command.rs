@@ -52,6 +52,9 @@ pub struct Arguments {
     /// Have nodes talk over connections, and end each run by resuming a machine from a snapshot
     #[arg(long, conflicts_with_all = ["overload", "releases"])]
     pub resume: bool,
+    /// Have a node of another cluster talk all through each run, and any removed nodes lie
+    #[arg(long, conflicts_with_all = ["overload", "resume"])]
+    pub strangers: bool,
     /// Forward every small batch to the leader, as when there are many producers
     #[arg(long)]
     pub forward: bool,
@@ -84,6 +87,8 @@ impl Arguments {
         drawn.hardware.straggler = self.straggler.then_some(NodeId(drawn.machines() - 1));
         drawn.hardware.starved = self.starved.then_some(NodeId(0));
         drawn.has_releases |= self.releases;
+        drawn.has_strangers = self.strangers;
+        drawn.faults.restores_cold_copy &= !self.strangers;
         drawn.faults.awaits_leader = self.await_leader;
         if self.forward {
             drawn.config.ledger.forward_from = 0;
@@ -150,6 +155,7 @@ pub fn simulate(arguments: &Arguments) -> Result<bool, String> {
         arguments.forward.then(|| " --forward".to_owned()),
         arguments.slow_disks.then(|| " --slow-disks".to_owned()),
         arguments.resume.then(|| " --resume".to_owned()),
+        arguments.strangers.then(|| " --strangers".to_owned()),
         arguments.starved.then(|| " --starved".to_owned()),
         arguments.overload.then(|| " --overload".to_owned()),
         Some(arguments.overrides.flags()),

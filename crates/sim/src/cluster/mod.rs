@@ -34,6 +34,7 @@ mod random;
 mod run;
 mod scenario;
 mod simulation;
+mod strangers;
 mod world;
 
 pub use self::bugs::Bug;

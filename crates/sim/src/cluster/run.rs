@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_cluster::Status;
+use tidewater_cluster::{NodeId, Status};
 
 use super::coverage::Coverage;
 use super::history::check_outputs;
@@ -10,7 +10,7 @@ use super::phases::{form, play, restore_a_cold_copy, resume_a_machine};
 use super::promise::{Promise, Violation};
 use super::scenario::Scenario;
 use super::simulation::Simulation;
-use super::world::{Meter, Traffic, World};
+use super::world::{Event, Meter, Remark, Traffic, World};
 
 const MEASURED_EPOCHS: u64 = 20;
 
@@ -29,6 +29,11 @@ pub struct RunResult {
 pub fn run(scenario: Scenario) -> RunResult {
     let mut sim = Simulation::new(scenario);
     sim.world.log(format_args!("{:?}", sim.world.scenario));
+    if sim.world.scenario.has_strangers {
+        for (at, remark) in record_a_survivor(&sim.world.scenario) {
+            sim.world.events.at(at, Event::Remark(remark.into()));
+        }
+    }
     let played = play(&mut sim);
     // A wrong answer matters more than a stall, and may be its cause.
     let mut violation =
@@ -53,6 +58,17 @@ pub fn run(scenario: Scenario) -> RunResult {
         fingerprint: (sim.world.events.count(), digest),
         coverage: sim.world.coverage,
     }
+}
+
+/// All that one node says while another cluster plays the same scenario.
+fn record_a_survivor(scenario: &Scenario) -> Vec<(Duration, Remark)> {
+    let other = Scenario { seed: !scenario.seed, bug: None, trace: None, ..scenario.clone() };
+    let mut sim = Simulation::new(other);
+    let survivor = NodeId((scenario.seed % u64::from(scenario.machines())) as u32);
+    sim.world.recording = Some((survivor, Vec::new()));
+    // That cluster is not under test.
+    play(&mut sim).ok();
+    sim.world.recording.map_or(Vec::new(), |(_, remarks)| remarks)
 }
 
 /// Counts every packet while a cluster forms, and then in 20 epochs without faults. Checks their

@@ -14,6 +14,7 @@ use super::operator::{Forming, Operator};
 use super::promise::{Promise, Verdict};
 use super::random::{millis, seconds};
 use super::scenario::{Scenario, Trace};
+use super::strangers;
 use super::world::{Event, FOR_GOOD, Input, Packet, World};
 
 /// The fifth promise: how long anything may take once faults have stopped.
@@ -107,6 +108,7 @@ impl Simulation {
                     self.check_disks()?;
                 }
             }
+            Event::Remark(remark) => strangers::repeat(*remark, world),
             Event::Upkeep => world.keep_up_sessions(),
             Event::Arrival(from, to, serial, packet) => {
                 let sessions = world.sessions.as_mut().expect("this run has connections");

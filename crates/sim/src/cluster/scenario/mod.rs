@@ -42,6 +42,8 @@ pub struct Scenario {
     pub(in crate::cluster) spares: u32,
     /// Whether the job is changed and upgraded, and fails.
     pub has_releases: bool,
+    /// Whether a node of another cluster, and any that are removed, talk all through the run.
+    pub(in crate::cluster) has_strangers: bool,
     pub(in crate::cluster) load: Load,
     pub(in crate::cluster) hardware: Hardware,
     pub(in crate::cluster) faults: FaultPlan,
@@ -135,6 +137,7 @@ impl Scenario {
             config: draw_config(&mut random, machines, workers, &load),
             spares: if edition >= 5 && extras.one_in(6) { Scenario::SPARES } else { 0 },
             has_releases: edition >= 8 && is_small && Random::new(seed, "has releases").one_in(6),
+            has_strangers: false,
             overload: None,
             has_small_queues: false,
             load,
@@ -237,6 +240,7 @@ impl Scenario {
             config,
             spares: 0,
             has_releases: false,
+            has_strangers: false,
             load,
             hardware,
             faults,

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidewater_cluster::NodeId;
-use tidewater_cluster::ledger::FolderId;
+use tidewater_cluster::ledger::{ClusterId, FolderId};
 
 use super::machine::{Input, Packet};
 use super::resources::SliceEnd;
@@ -14,6 +14,14 @@ pub struct Fault {
     pub kind: FaultKind,
     pub victims: Vec<NodeId>,
     pub lasts: Duration,
+}
+
+/// Something that a node said in another cluster.
+pub struct Remark {
+    pub cluster: ClusterId,
+    pub from: NodeId,
+    pub to: NodeId,
+    pub packet: Packet,
 }
 
 pub enum Event {
@@ -33,6 +41,8 @@ pub enum Event {
     /// It is time to choose a fault.
     ChooseFault,
     Inject(Box<Fault>),
+    /// The strangers repeat this.
+    Remark(Box<Remark>),
     /// It is time to look at the connections.
     Upkeep,
     /// A packet from the first machine reaches the second, in the session with that serial.
