@@ -159,7 +159,8 @@ impl Simulation {
         let Some(process) = machine.process.as_mut().filter(|_| is_current) else { return };
         let is_hung = matches!(input, Input::Disk(_) | Input::DiskProgress(_))
             && now < machine.disk.hung_until;
-        if is_hung || now < machine.paused_until {
+        let hangs_alone = matches!(input, Input::Disk(it) if machine.disk.is_hanging_on(it, now));
+        if is_hung || hangs_alone || now < machine.paused_until {
             process.deferred.push(input);
             return;
         }

@@ -90,7 +90,7 @@ fn heal(world: &mut World, random: &mut Random, id: NodeId) {
     let (now, machine) = (world.now(), &mut world.machines[id.index()]);
     (machine.down_until, machine.paused_until) = (now, now);
     (machine.disk.full_until, machine.disk.log_full_until) = (now, now);
-    machine.disk.hung_until = now;
+    (machine.disk.hung_until, machine.disk.hang) = (now, None);
     world.events.after(random.up_to(millis(300)), Event::Boot(id));
 }
 
@@ -103,6 +103,9 @@ fn leave_broken(world: &mut World, random: &mut Random, id: NodeId) {
         }
         _ => Crash,
     };
+    let has_hangs = world.scenario.faults.kinds.contains(&FaultKind::RequestHung);
+    let kind =
+        if has_hangs && kind != Crash && random.bool() { FaultKind::RequestHung } else { kind };
     world.log(format_args!("node {id} is left with {kind:?}"));
     inject(world, random, kind, &[id], FOR_GOOD);
     let (now, machine) = (world.now(), &mut world.machines[id.index()]);

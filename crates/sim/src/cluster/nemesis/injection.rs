@@ -65,6 +65,7 @@ fn break_machine(
             extend(&mut disk.log_full_until, if random.one_in(4) { until } else { now });
         }
         (FaultKind::DiskHung, _) => extend(&mut disk.hung_until, until),
+        (FaultKind::RequestHung, _) => disk.hang_one_request(until, random),
         (FaultKind::FailedSync, _) => extend(&mut disk.failing_until, until),
         (FaultKind::Wiped, _) => disk.wipe(random),
         (FaultKind::RolledBack, _) => disk.roll_back(),

@@ -43,6 +43,8 @@ pub enum FaultKind {
     /// The machine is restored from a backup, with its configuration. Its files are made anew, so it
     /// can tell that they are copies.
     Restored,
+    /// One read or write of fragments hangs, while the disk finishes all the others.
+    RequestHung,
 }
 
 impl FaultKind {
@@ -88,6 +90,7 @@ impl FaultKind {
             FaultKind::Lossy => "fault lossy links",
             FaultKind::DiskFull => "fault full disk",
             FaultKind::DiskHung => "fault hung disk",
+            FaultKind::RequestHung => "fault hung request",
             FaultKind::FailedSync => "fault failed sync",
             FaultKind::Wiped => "fault wiped disk",
             FaultKind::RolledBack => "fault rolled-back disk",

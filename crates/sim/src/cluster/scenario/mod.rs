@@ -149,6 +149,8 @@ impl Scenario {
         scenario.faults.kinds.extend(kinds);
         let has_restores = edition >= 9 && Random::new(seed, "restores").one_in(3);
         scenario.faults.kinds.extend(has_restores.then_some(FaultKind::Restored));
+        let has_hangs = edition >= 10 && Random::new(seed, "hung requests").one_in(4);
+        scenario.faults.kinds.extend(has_hangs.then_some(FaultKind::RequestHung));
         let mut bulk = Random::new(seed, "bulk loads");
         if edition >= 8 && is_small && bulk.one_in(5) {
             scenario.config.checkpoints.every_bytes_per_node = bulk.u64(1..=30);

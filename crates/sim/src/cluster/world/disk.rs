@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidewater_cluster::ledger::{BlobId, LogKey};
-use tidewater_cluster::{DiskError, DiskId, DiskRequest, DiskResult, MemoryDisk, Stored};
+use tidewater_cluster::{DiskError, DiskId, DiskRequest, DiskResult, MemoryDisk, Stored, Urgency};
 
 use crate::cluster::random::Random;
 use crate::cluster::scenario::Damage;
@@ -24,6 +24,13 @@ struct Image {
     deleted_by_fault: BTreeSet<BlobId>,
 }
 
+/// The next request of some kind is not finished until a given time.
+pub struct Hang {
+    until: Duration,
+    is_of_kind: fn(&DiskRequest) -> bool,
+    request: Option<DiskId>,
+}
+
 #[derive(Default)]
 pub struct Disk {
     image: Image,
@@ -38,6 +45,7 @@ pub struct Disk {
     pub log_full_until: Duration,
     pub failing_until: Duration,
     pub hung_until: Duration,
+    pub hang: Option<Hang>,
     /// From when each write takes longer, and by how much.
     pub slow_syncs: Option<(Duration, Duration)>,
 }
@@ -92,7 +100,26 @@ impl Disk {
         slow.map_or(Duration::ZERO, |(_, delay)| delay)
     }
 
+    pub fn hang_one_request(&mut self, until: Duration, random: &mut Random) {
+        use DiskRequest::{DeleteFragments, GetFragment, PutFragment};
+        let kinds: [fn(&DiskRequest) -> bool; 5] = [
+            |it| matches!(it, PutFragment { urgency: Urgency::Urgent, .. }),
+            |it| matches!(it, PutFragment { urgency: Urgency::Bulk, .. }),
+            |it| matches!(it, GetFragment { is_check: false, .. }),
+            |it| matches!(it, GetFragment { is_check: true, .. }),
+            |it| matches!(it, DeleteFragments(_)),
+        ];
+        self.hang = Some(Hang { until, is_of_kind: random.pick(&kinds), request: None });
+    }
+
+    pub fn is_hanging_on(&self, id: DiskId, now: Duration) -> bool {
+        self.hang.as_ref().is_some_and(|hang| hang.request == Some(id) && now < hang.until)
+    }
+
     pub fn begin(&mut self, id: DiskId, request: DiskRequest) {
+        if let Some(hang) = self.hang.as_mut().filter(|hang| (hang.is_of_kind)(&request)) {
+            hang.request.get_or_insert(id);
+        }
         self.in_flight.insert(id, request);
     }
 
@@ -150,6 +177,7 @@ impl Disk {
 
     /// Cuts the power. Returns how many writes tore.
     pub fn crash(&mut self, random: &mut Random) -> u64 {
+        self.hang = None;
         let requests = std::mem::take(&mut self.in_flight).into_values();
         let torn = requests.map(|request| u64::from(self.interrupt(request, random))).sum();
         self.image.stores.fragments.extend(self.deleted.drain(..).filter(|_| random.one_in(4)));
