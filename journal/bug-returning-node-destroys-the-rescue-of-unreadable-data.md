@@ -10,11 +10,12 @@ back the data was gone for good.
 could never read its input.
 
 **The fix.** While any blob is listed as unreadable, the planner ends only a generation that cannot go on. It does not
-rebalance, relieve a straggler, or stop a sound replica to make way for another. A broken replica that waits for a sound
-one's nodes is stopped, so that it holds up no checkpoint.
+rebalance, relieve a straggler, cut a checkpoint earlier to make room, or stop a sound replica to make way for another.
+A broken replica that waits for a sound one's nodes is stopped, so that it holds up no checkpoint.
 
 **The tests.** `a_returning_node_does_not_end_the_generation_that_holds_the_last_copy` in the cluster's stories, and
 `while_data_is_unreadable_only_a_generation_that_cannot_go_on_is_ended` for the planner.
 
 **The cost.** Until the data is readable or replaced, a returning node is idle and a straggler keeps its workers. A loss
-that nobody has noticed yet protects nothing, and an operator's own `change-job` still ends every generation.
+that nobody has noticed yet protects nothing. `change-job` and `upgrade`, which end every generation, are refused
+meanwhile.

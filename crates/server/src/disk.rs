@@ -197,9 +197,9 @@ impl Disk {
         self.scrub_requests.try_send(Box::new(when_done)).ok();
     }
 
-    /// Whether the log's file has been found damaged, and is yet to be replaced.
+    /// Whether the log's file has been found damaged, and is yet to be replaced, or cannot be read.
     pub(crate) fn has_damaged_log(&self) -> bool {
-        self.store.log.is_damaged()
+        self.store.log.is_in_doubt(Instant::now())
     }
 
     /// Has the next start quarantine the log and the fragments, and rejoin as a lost disk.

@@ -54,8 +54,8 @@ pub enum Unready {
     Rebuilding,
     /// Its log is whole only in its memory.
     #[error(
-        "this node's log is damaged on its disk, and it counts as failed until it has written \
-         that afresh; stop no node meanwhile, and see that the disk has room"
+        "this node's log cannot be read back from its disk, and it counts as failed until it can; \
+         stop no node meanwhile, and see that the disk works and has room"
     )]
     DamagedLog,
     /// A read or a write of fragments has not ended.

@@ -63,10 +63,31 @@ fn a_returning_node_does_not_end_the_generation_that_holds_the_last_copy() {
     let unreadable = |world: &World| world.node(0).status().unreadable_blobs;
     world.run_until(|world| unreadable(world) > 0);
 
+    let new = NewBuild { build: Build(7), gives_equal_answers: false, give_up: None, force: false };
+    let refusal = world.request(0, |node, now| node.change_build(Some(new), now));
+    assert!(refusal.unwrap_err().to_string().contains("cannot read"));
     world.start(2);
     world.run_for(crate::seconds(90));
     assert_eq!(world.members(0), [0, 1]);
     world.close(0, epoch);
     world.run_until(|world| unreadable(world) == 0 && world.members(0) == [0, 1, 2]);
     world.finish_epochs(2, 1);
+}
+
+#[test]
+fn nor_is_that_generation_ended_to_make_room_on_the_disks() {
+    let mut world = World::new(3, |_| {});
+    world.finish_epochs(0, 1);
+    let epoch = world.send_rows(0);
+    for batch in (0..4).map(crate::job::ballast) {
+        world.request(0, |node, now| node.submit(batch, now)).unwrap();
+    }
+    world.run_for(crate::seconds(1));
+    (0..3).for_each(|node| world.delete_fragments(node));
+    world.run_until(|world| world.node(0).status().unreadable_blobs > 0);
+    world.limit_disks(3 << 19);
+    world.run_for(crate::seconds(30));
+    world.close(0, epoch);
+    world.run_until(|world| world.node(0).status().unreadable_blobs == 0);
+    assert_eq!(world.generations.len(), 1);
 }

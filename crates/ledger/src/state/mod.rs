@@ -170,12 +170,14 @@ impl State {
     }
 
     /// The generation whose checkpoint waits for the open epoch to close, if closed epochs have input
-    /// that an earlier cut would trim.
+    /// that an earlier cut would trim. That takes a replay, so all the data must be readable.
     pub fn saver_awaiting_close(&self) -> Option<&GenerationRecord> {
         let (cut, open) = (self.pending_checkpoint()?.cut(), self.open_epoch());
         let has_closed_input = self.retained_batch_bytes() > self.batch_bytes_from(open);
-        let could_cut_earlier =
-            cut.epoch == open && has_closed_input && self.builds.fence.is_none();
+        let could_cut_earlier = cut.epoch == open
+            && has_closed_input
+            && self.builds.fence.is_none()
+            && self.unreadable_blobs() == 0;
         self.generations.record_of(cut.generation).filter(|_| could_cut_earlier)
     }
 

@@ -107,7 +107,8 @@ impl Log {
     /// changed it, the node is to stop at its next write, and so that waits until it `is_stopping`.
     pub(super) fn mend(&mut self, is_stopping: bool) {
         let is_altered = self.file.check_is_intact().is_err();
-        self.file.is_damaged = self.file.is_damaged || is_altered || self.records().are_damaged();
+        self.file.is_damaged =
+            self.file.is_damaged || is_altered || self.records().are_damaged(|| {});
         if self.file.is_damaged
             && (is_stopping || !is_altered)
             && self.folder.is_claimed()

@@ -154,9 +154,11 @@ pub(super) struct Records {
 
 impl Records {
     /// Whether the device is seen to hold something else. A lack of descriptors shows nothing.
-    pub(super) fn are_damaged(&self) -> bool {
+    /// Calls `on_read` as each read begins.
+    pub(super) fn are_damaged(&self, on_read: impl Fn()) -> bool {
         let mut found = crc32fast::Hasher::new();
         let read = (FIRST_RECORD..self.end).step_by(READ_BYTES).try_for_each(|at| {
+            on_read();
             let len = READ_BYTES.min((self.end - at) as usize);
             read_past_cache(&self.path, at, len).map(|bytes| found.update(&bytes))
         });

@@ -13,7 +13,7 @@ use tidewater_ledger::{DiskError, LogKey};
 
 use super::log::Log;
 use super::log_file::Records;
-use crate::timings::{LOG_SCRUB_EVERY, SHORTEST_LOG_SCRUB_REST};
+use crate::timings::{HUNG_LOG_READ, LOG_SCRUB_EVERY, SHORTEST_LOG_SCRUB_REST};
 
 /// The scrub rests at least so many times as long as its last pass took.
 const RESTS_PER_PASS: u32 = 7;
@@ -27,20 +27,24 @@ pub(super) struct ScrubbedLog {
     /// These two follow the log, and can be read while that is in a sync.
     records: Mutex<Records>,
     is_damaged: AtomicBool,
+    /// When the scrub's read began, if one is under way.
+    reading_since: Mutex<Option<Instant>>,
 }
 
 impl ScrubbedLog {
     pub(super) fn new(log: Log) -> ScrubbedLog {
         let (records, is_damaged) = (log.records().into(), log.is_damaged().into());
-        ScrubbedLog { log: log.into(), records, is_damaged }
+        ScrubbedLog { log: log.into(), records, is_damaged, reading_since: Mutex::default() }
     }
 
     pub(super) fn write(&self, changes: Vec<(LogKey, Option<Bytes>)>) -> Result<(), DiskError> {
         self.change(|log| log.write(changes))
     }
 
-    pub(super) fn is_damaged(&self) -> bool {
+    /// Whether the file is damaged, or a read of it has hung, so that a start might do no better.
+    pub(super) fn is_in_doubt(&self, now: Instant) -> bool {
         self.is_damaged.load(Relaxed)
+            || self.reading_since.lock().is_some_and(|since| now > since + HUNG_LOG_READ)
     }
 
     /// Makes a pass from time to time, when asked, and once nobody is left to ask.
@@ -54,8 +58,11 @@ impl ScrubbedLog {
                 other => other,
             };
             let (began, records) = (Instant::now(), self.records.lock().clone());
+            let is_damaged = self.is_damaged.load(Relaxed)
+                || records.are_damaged(|| *self.reading_since.lock() = Some(Instant::now()));
+            *self.reading_since.lock() = None;
             // The file may merely have been replaced meanwhile, so the log looks for itself.
-            if self.is_damaged() || records.are_damaged() {
+            if is_damaged {
                 self.is_damaged.store(true, Relaxed);
                 self.change(|log| log.mend(false));
             }

@@ -281,3 +281,23 @@ fn a_block_that_cannot_be_read_is_damage_like_any_other() {
     assert_eq!(SLOTS.map(|slot| found_without(&[slot])), [Some(4); 2]);
     assert_eq!(SLOTS.map(|slot| found_without(&[slot, last])), [Some(4), None]);
 }
+
+#[test]
+fn a_log_is_in_doubt_once_a_read_of_it_has_hung() {
+    let dir = TempDir::new().unwrap();
+    let real = open(&dir);
+    // Opening a pipe waits for its other end.
+    let pipe = dir.path().join("pipe");
+    rustix::fs::mkfifoat(rustix::fs::CWD, &pipe, rustix::fs::Mode::RWXU).unwrap();
+    fs::rename(pipe, file(&dir)).unwrap();
+    real.disk.scrub_log(());
+    let (log, minute) = (&real.disk.store.log, std::time::Duration::from_secs(60));
+    let deadline = Instant::now() + minute;
+    while !log.is_in_doubt(Instant::now() + minute) && Instant::now() < deadline {
+        std::thread::sleep(minute / 6000);
+    }
+    let is_in_doubt = log.is_in_doubt(Instant::now() + minute);
+    let _other_end = fs::File::options().read(true).write(true).open(file(&dir)).unwrap();
+    drop(real);
+    assert!(is_in_doubt);
+}
