@@ -17,8 +17,8 @@ records back past the page cache, and compares them with a running checksum of w
 appends nothing to it.
 
 The file's time is now noted before each sync and checked after it, and is put back by 3 s so that any other write moves
-it. A node that sees such a write still stops, since something else is at work in its folder, but leaves a whole log
-behind. A write in the microseconds of one of its own is left to the scrub.
+it. The files of fragments are backdated likewise. A node that sees such a write still stops, since something else is at
+work in its folder, but leaves a whole log behind. A write in the microseconds of one of its own is left to the scrub.
 
 **The tests.** `a_log_that_has_rotted_is_…` (three) and
 `a_write_by_something_else_at_any_moment_costs_a_busy_log_nothing`, in the server's `disk/tests/log.rs`.

@@ -1,8 +1,17 @@
 //! Tells, for the price of a `stat`, whether something else has changed one of our files.
 
-use std::fs;
+use std::fs::{self, File};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::time::SystemTime;
+
+use crate::timings::BACKDATING;
+
+/// Puts a file's time back after a write of our own. Another's write within the same tick of the
+/// kernel's clock would otherwise leave it as it is. If this fails, a scrub still finds that write.
+pub(super) fn backdate(file: &File) {
+    file.set_modified(SystemTime::now() - BACKDATING).ok();
+}
 
 /// Differs once the file at a path has been deleted, replaced, cut short or written to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

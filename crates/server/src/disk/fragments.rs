@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use tidewater_ledger::BlobId;
 
 use super::files::{read_past_cache, sync_dir};
+use super::fingerprint::backdate;
 use super::segment::{HEADER_BYTES, Header, Segment};
 use crate::os::PacedWriter;
 
@@ -168,7 +169,7 @@ impl Fragments {
         let file = OpenOptions::new().write(true).open(&segment.path)?;
         let (mut places, mut writer) = (Vec::new(), PacedWriter::new(&file, at));
         segment.change(|| {
-            group.iter().try_for_each(|(blob, bytes)| {
+            let written = group.iter().try_for_each(|(blob, bytes)| {
                 let (version, len) = (self.counter.fetch_add(1, Relaxed), bytes.len() as u64);
                 let header = Header { blob: blob.to_bytes(), version, len };
                 let at = writer.offset();
@@ -176,7 +177,9 @@ impl Fragments {
                 writer.write(bytes, progressed)?;
                 places.push((*blob, Place { segment: segment.clone(), at, len, version }));
                 Ok(())
-            })
+            });
+            backdate(&file);
+            written
         })?;
         file.sync_data()?;
         places.into_iter().for_each(|(blob, place)| self.insert(blob, place));

@@ -18,16 +18,14 @@ use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tidewater_ledger::LogKey;
 
 use super::files::{BLOCK_BYTES, is_bad_block, read_past_cache, sync_dir};
-use super::fingerprint::Fingerprint;
+use super::fingerprint::{Fingerprint, backdate};
 use super::stamp;
-use crate::timings::LOG_BACKDATING;
 
 /// Holds the entry of an epoch with a thousand batches. What a write does not fill is not written.
 pub(super) const SLOT_BYTES: u64 = 256 << 10;
@@ -296,10 +294,8 @@ impl LogFile {
         }
     }
 
-    /// The file's time is put back, or a write by something else within the same tick of the kernel's
-    /// clock would leave it as it is. If that fails, the scrub still finds such a write.
     fn note_own_write(&mut self) {
-        self.file.set_modified(SystemTime::now() - LOG_BACKDATING).ok();
+        backdate(&self.file);
         self.left_as = self.left_as.after_own_write(Fingerprint::of(&self.path));
     }
 
