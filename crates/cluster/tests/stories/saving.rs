@@ -63,7 +63,7 @@ fn a_returning_node_does_not_end_the_generation_that_holds_the_last_copy() {
     let unreadable = |world: &World| world.node(0).status().unreadable_blobs;
     world.run_until(|world| unreadable(world) > 0);
 
-    let new = NewBuild { build: Build(7), gives_equal_answers: false, give_up: None, force: false };
+    let new = NewBuild { build: Build(7), gives_equal_answers: false, give_up: None };
     let refusal = world.request(0, |node, now| node.change_build(Some(new), now));
     assert!(refusal.unwrap_err().to_string().contains("cannot read"));
     world.start(2);
