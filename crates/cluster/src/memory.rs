@@ -215,6 +215,11 @@ impl Forecast {
         self.empty + peak(most * settled, most * growth).max(most * size)
     }
 
+    /// What the node would need for its workers as they were last measured, with no guess in it.
+    pub fn needed_already(&self) -> u64 {
+        self.empty + peak(self.most_workers * self.basis.size, 0)
+    }
+
     /// The most bytes of further input with which the node needs no more than `limit`.
     pub fn room(&self, limit: u64) -> u64 {
         let bits = (0..ROOM_BITS).rev().map(|bit| 1 << bit);

@@ -88,6 +88,11 @@ impl TestCluster {
         self.run_until(|_| false);
     }
 
+    /// Tells every node whether it [is short of memory](Scope::is_short_of_memory), until a restart.
+    pub fn set_short_of_memory(&mut self, is_short: bool) {
+        self.engines.iter().for_each(|engine| engine.set_short_of_memory(is_short));
+    }
+
     /// Closes the open epoch without waiting for it, so that several can be in flight.
     pub fn close(&mut self) -> Epoch {
         self.close_as(false)

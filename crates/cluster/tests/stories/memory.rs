@@ -1,12 +1,15 @@
 //! A state that grows towards the nodes' memory budgets. Each story says how large the workers are,
 //! and a process measures as large as those that it holds.
 
+use std::sync::Arc;
+
 use tidewater_cluster::ledger::{self, Availability, Resize};
-use tidewater_cluster::{Backpressure, Config, Failure, NewBatch, NodeId, Shortage};
+use tidewater_cluster::{Ask, Backpressure, Config, Failure, NewBatch, NodeId, Reply, Shortage};
+use tidewater_dataflow::Scope;
 use tidewater_progress::Epoch;
 
 use crate::world::World;
-use crate::{job, look_up, seconds};
+use crate::{count_rows, job, look_up, seconds};
 
 const MIB: u64 = 1 << 20;
 
@@ -61,6 +64,25 @@ fn nodes_whose_memory_the_job_needs_cannot_be_removed_unless_they_are_dead() {
     (3..5).for_each(|node| world.kill(node));
     world.run_for(seconds(10));
     remove(&mut world).unwrap();
+}
+
+#[test]
+fn the_job_is_told_while_its_workers_are_over_the_limit() {
+    let job = |scope: &Scope| {
+        job::counting_by(1)(scope);
+        let is_short = scope.is_short_of_memory();
+        scope.answer("is short", move |_, (): ()| is_short());
+    };
+    let mut world = World::running(Arc::new(job), 5, budget);
+    let epoch = grow_to(&mut world, 100);
+    for (mebibytes, is_short) in [(150, false), (160, true), (150, false)] {
+        world.worker_bytes = mebibytes * MIB;
+        world.run_for(seconds(1));
+        let ask = Ask { name: "is short".into(), ..count_rows(epoch) };
+        let reply = world.request(0, |node, now| node.ask(ask, now));
+        let Ok(Reply::Answers { answers, .. }) = reply else { panic!("{reply:?}") };
+        assert!(answers.iter().all(|answer| answer[..] == [u8::from(is_short)]));
+    }
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 
 use parking_lot::Mutex;
 use tidewater_progress::{Epoch, Graph, Location, ScopeId, StuckCycle, WorkerId};
@@ -83,6 +83,8 @@ pub(crate) struct Environment {
     pub cut: Arc<AtomicU64>,
     /// The oldest epochs that workers must keep.
     pub horizons: Arc<Mutex<Horizons>>,
+    /// See [`Scope::is_short_of_memory`](crate::Scope::is_short_of_memory).
+    pub is_short_of_memory: Arc<AtomicBool>,
     /// The bytes of input batches that workers have taken in, and have yet to unpack.
     pub unread_input: Arc<AtomicUsize>,
 }

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::hash::Hash;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use parking_lot::Mutex;
 use tidewater_progress::{Epoch, Graph, Holds, Location, ScopeId, WorkerId};
@@ -130,6 +131,13 @@ impl Scope {
     pub fn retention(&self, name: &str, reads: Reads) -> Retention {
         let horizons = self.blueprint().environment.horizons.clone();
         Retention::new(reads, horizons, self.local(name))
+    }
+
+    /// Returns a way to ask whether this node has reached its memory limit. Input is then refused, and
+    /// the job should put off any tidying that makes it grow. No output may depend on the answer.
+    pub fn is_short_of_memory(&self) -> impl Fn() -> bool + Send + Sync + use<> {
+        let is_short = self.blueprint().environment.is_short_of_memory.clone();
+        move || is_short.load(Ordering::Relaxed)
     }
 
     pub(crate) fn blueprint(&self) -> RefMut<'_, Blueprint> {

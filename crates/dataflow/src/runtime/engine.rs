@@ -58,6 +58,7 @@ impl Engine {
             secret: setup.secret,
             cut: Arc::new(AtomicU64::new(NO_CUT)),
             horizons: Arc::default(),
+            is_short_of_memory: Arc::default(),
             unread_input: Arc::default(),
         };
         let exchange = Exchange::new(&setup, pacing.queue_bytes, pacing.window_bytes);
@@ -297,6 +298,11 @@ impl Engine {
     pub fn set_horizons(&self, horizons: Horizons) {
         let unfinished = self.core.progress.lock().unfinished();
         *self.environment.horizons.lock() = horizons.for_workers(unfinished);
+    }
+
+    /// Says whether the job should [put off](crate::Scope::is_short_of_memory) what makes it grow.
+    pub fn set_short_of_memory(&self, is_short: bool) {
+        self.environment.is_short_of_memory.store(is_short, Ordering::Relaxed);
     }
 
     /// Puts an encoded question to the answer called `name` on a local worker, as of a complete
