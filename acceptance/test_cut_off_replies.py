@@ -65,7 +65,7 @@ def test_the_python_client_asks_again_wherever_a_reply_is_cut(start_cluster):
         def client():
             return tidewater.Client([relay.address, cluster.addresses[1]])
 
-        for relay.cut_after in range(1, 240, 7):
+        for relay.cut_after in range(1, 300, 7):
             assert list(client().changes(0)) == feed
             assert client().wait_for(0) == announcement
             assert client().send([(1, 2, 1)], batch_id=("cut", 0)) == 1

@@ -129,7 +129,7 @@ fn a_replay_carries_on_after_its_first_ids_are_forgotten_but_vouches_for_nothing
     let desk = Desk::new();
     desk.write("first.csv", star(0, 0..340));
     desk.write("whole.csv", star(0, 0..342));
-    succeeded(&desk.run("replay first.csv --to NODES --epoch-every 1ms --json"));
+    succeeded(&desk.run("replay first.csv --to NODES --json"));
     // Were the old epochs paced again, this would take over five minutes.
     let again = desk.run("replay whole.csv --to NODES --epoch-every 1s --json");
     assert_eq!(succeeded(&again).last().unwrap()["epoch"], 341);
@@ -224,7 +224,9 @@ fn a_command_whose_reader_has_left_succeeds_only_once_its_work_is_done() {
     desk.write("few.csv", "epoch,from,to,delta\n0,1,2,1\n3,2,3,1\n");
     succeeded(&desk.run_unread("replay few.csv --to NODES"));
     assert_eq!(succeeded(&desk.run("ring 3 --epoch 3 --to NODES --json"))[0]["size"], 3);
-    for only_prints in ["watch --to NODES", "status --to NODES", &format!("generate {TINY}")] {
+    for only_prints in
+        ["watch --to NODES --count 1", "status --to NODES", &format!("generate {TINY}")]
+    {
         succeeded(&desk.run_unread(only_prints));
     }
 }
