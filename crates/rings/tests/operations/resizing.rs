@@ -119,11 +119,12 @@ fn a_cluster_of_one_grows_and_its_first_node_alone_with_an_old_or_empty_disk_ser
     revived.wait();
     assert!(revived.output().contains("has been removed"), "{}", revived.output());
 
-    // Its first configuration does not, so with that it waits, and serves nothing.
+    // Its first configuration does not, so with that it serves nothing until the others tell it.
     let revived = site.spawn("node --config image/cluster.toml --id 0 --data empty-once-more");
-    wait_until("it is listening", || readiness() != 0);
-    std::thread::sleep(std::time::Duration::from_secs(4));
-    assert_eq!(readiness(), 503, "{}", revived.output());
+    wait_until("it is told", || {
+        assert_ne!(readiness(), 200, "{}", revived.output());
+        revived.output().contains("has been removed")
+    });
 
     // Its machine comes back under an id that the first configuration does not have.
     drop(revived);
