@@ -107,7 +107,7 @@ fn a_cluster_of_one_grows_and_its_first_node_alone_with_an_old_or_empty_disk_ser
     std::thread::sleep(std::time::Duration::from_secs(4));
     assert_eq!(readiness(), 503, "{}", form.output());
 
-    let _added = [site.node(1), site.node(2)];
+    let added = [site.node(1), site.node(2)];
     site.wait_until_ready(0);
     let account = site.request(0, Method::GET, "/v1/accounts/3?epoch=0").send().unwrap();
     assert!(account.text().unwrap().contains(r#""ring":"1""#));
@@ -119,15 +119,22 @@ fn a_cluster_of_one_grows_and_its_first_node_alone_with_an_old_or_empty_disk_ser
     revived.wait();
     assert!(revived.output().contains("has been removed"), "{}", revived.output());
 
-    // Its first configuration does not, so with that it serves nothing until the others tell it.
+    // Its first configuration does not, but the running cluster does.
+    let mut revived = site.spawn("node --config image/cluster.toml --id 0 --data empty-and-told");
+    revived.wait();
+    assert!(revived.output().contains("has been removed"), "{}", revived.output());
+
+    // If nobody can tell it, it waits, and serves nothing.
+    drop(added);
     let revived = site.spawn("node --config image/cluster.toml --id 0 --data empty-once-more");
-    wait_until("it is told", || {
-        assert_ne!(readiness(), 200, "{}", revived.output());
-        revived.output().contains("has been removed")
-    });
+    wait_until("it is listening", || readiness() != 0);
+    std::thread::sleep(std::time::Duration::from_secs(4));
+    assert_eq!(readiness(), 503, "{}", revived.output());
 
     // Its machine comes back under an id that the first configuration does not have.
     drop(revived);
+    let _added = [site.node(1), site.node(2)];
+    site.wait_until_ready(2);
     site.run(&format!("add-node c {} --no-wait", host(0)));
     let returned = site.node(3);
     assert!(site.run(&format!("add-node c {}", host(0))).contains("has 3 nodes"));
