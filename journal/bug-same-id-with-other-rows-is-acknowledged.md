@@ -18,3 +18,12 @@ clusters that are given the same input now have different chains, though the sam
 
 An unkeyed cryptographic hash would need more than 64 bits, since whoever chooses both batches can find a collision in
 2^32 tries.
+
+**Two more routes,** found in review, were by XXH3's 128-bit form. A node matched the leader's report to the batches
+that it had forwarded by that hash, so it acknowledged two crafted batches of which one was applied. And two crafted
+producer names shared their ids, so the second's batch was acknowledged and dropped. Both now use SHA-256, cut to 128
+bits. That costs a hash of at most 16 KiB for each forwarded batch, and changed the stored state. The tests are
+`forwarded_batches_that_are_crafted_…` and `producers_whose_names_are_crafted_…`.
+
+The secret comes from the same 64-bit seed as the public cluster id. Finding it from that takes 2^64 tries, as finding
+any 64-bit key does, so this was left.

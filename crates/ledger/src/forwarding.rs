@@ -13,10 +13,10 @@ use std::mem;
 use std::time::Duration;
 
 use tidewater_progress::Epoch;
-use xxhash_rust::xxh3::xxh3_128;
 
 use crate::message::{BatchHash, Body};
 use crate::outbox::Outbox;
+use crate::strong_hash::strong_hash;
 use crate::timing::{
     FORWARD_LATE_TIMEOUTS, FORWARDED_HOLD, FORWARDED_LINGER, STORE_FORWARDED_EVERY,
 };
@@ -54,10 +54,6 @@ pub(crate) struct Collector {
     senders: BTreeMap<Ticket, (NodeId, BatchHash)>,
 }
 
-fn hash_of(batch: &NewBatch) -> BatchHash {
-    xxh3_128(&borsh::to_vec(batch).expect("a vector accepts every write"))
-}
-
 impl Forwarder {
     /// Whether `batch` should go to the leader. One that the state may turn down does not, since its
     /// client must be told why, and that it was a refusal.
@@ -80,7 +76,7 @@ impl Forwarder {
     ) {
         out.send(to, Body::Forward { batch: batch.clone().into(), build: config.build });
         self.sent_bytes += batch.payload.len();
-        self.sent.insert(ticket, Sent { hash: hash_of(&batch), batch, to, at: now });
+        self.sent.insert(ticket, Sent { hash: strong_hash(&batch), batch, to, at: now });
     }
 
     /// Takes the leader's report. Returns the batches that this node must now store itself.
@@ -141,7 +137,7 @@ impl Forwarder {
 impl Collector {
     /// Notes that the answer to `ticket` is for the node that sent `batch`.
     pub fn expect(&mut self, ticket: Ticket, from: NodeId, batch: &NewBatch) {
-        self.senders.insert(ticket, (from, hash_of(batch)));
+        self.senders.insert(ticket, (from, strong_hash(batch)));
     }
 
     pub fn push(&mut self, ticket: Ticket, batch: NewBatch, now: Duration) {

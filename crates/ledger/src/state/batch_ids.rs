@@ -11,16 +11,21 @@
 //!
 //! A salvaged cluster never forgets an id that it inherits, be its batch kept or missing. Producers
 //! send those again whenever their operators get to it, and a highest forgotten sequence would not
-//! tell the batches that the cluster has from those that it lacks.
+//! tell the batches that the cluster has from those that it lacks. Nor does it end the sessions that
+//! began around the salvage, since that would shut out those which only the lost disks knew of.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_progress::Epoch;
-use xxhash_rust::xxh3::xxh3_128;
 
 use super::name_allowance::NameAllowance;
 use crate::Failure;
+use crate::strong_hash::strong_hash;
+
+/// A session never ends if it began within so many epochs of a salvage.
+const SPARED_EPOCHS: u64 = 300;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct BatchId {
@@ -33,10 +38,9 @@ pub(crate) struct BatchId {
 
 impl BatchId {
     pub fn new(input: &str, producer: &str, sequence: u64) -> Self {
-        let name = borsh::to_vec(&(input, producer)).expect("a vector accepts every write");
         let began = producer.strip_prefix("session~").and_then(|rest| rest.split_once('~'));
         let session = began.and_then(|(epoch, _)| epoch.parse().ok()).map(Epoch);
-        Self { producer: xxh3_128(&name), session, sequence }
+        Self { producer: strong_hash(&(input, producer)), session, sequence }
     }
 }
 
@@ -76,6 +80,8 @@ pub(super) struct BatchIds {
     remembered: u64,
     /// A session that began before this epoch, and has no record, may be one that has ended.
     earliest_new_session: Epoch,
+    /// For each salvage, the epochs whose sessions never end.
+    spared: Vec<Range<Epoch>>,
     names: NameAllowance,
 }
 
@@ -83,7 +89,8 @@ impl BatchIds {
     /// The epoch that this batch has already joined, or `None` if its id is new.
     pub fn find(&self, id: BatchId, content_hash: u64) -> Result<Option<Epoch>, Failure> {
         let Some(producer) = self.producers.get(&(id.producer, id.session)) else {
-            let may_have_ended = id.session.is_some_and(|it| it < self.earliest_new_session);
+            let may_have_ended =
+                id.session.is_some_and(|it| it < self.earliest_new_session && !self.is_spared(it));
             return if may_have_ended { Err(Failure::Forgotten) } else { Ok(None) };
         };
         match producer.remembered.get(&id.sequence) {
@@ -157,8 +164,13 @@ impl BatchIds {
         epochs.find(|(epoch, ids)| !ids.iter().all(|&id| is_known(id, **epoch))).map(|it| *it.0)
     }
 
-    /// For a salvage: keeps every id that is remembered now for good.
-    pub fn inherit(&mut self) {
+    fn is_spared(&self, began: Epoch) -> bool {
+        self.spared.iter().any(|epochs| epochs.contains(&began))
+    }
+
+    /// For a salvage in the `open` epoch: keeps every id that is remembered now for good.
+    pub fn inherit(&mut self, open: Epoch) {
+        self.spared.push(self.earliest_new_session..Epoch(open.0 + SPARED_EPOCHS));
         let recent = self.records_mut().filter(|it| it.standing == Standing::Recent);
         recent.for_each(|record| record.standing = Standing::Inherited);
     }
@@ -223,10 +235,11 @@ impl BatchIds {
             return;
         }
         let key = (id.producer, id.session);
+        let ending_session = id.session.filter(|&began| !self.is_spared(began));
         let producer = self.producers.get_mut(&key).expect("a remembered id has a producer");
         producer.remembered.remove(&id.sequence);
         producer.highest_forgotten = producer.highest_forgotten.max(Some(id.sequence));
-        match id.session {
+        match ending_session {
             _ if !producer.remembered.is_empty() => {}
             Some(began) => {
                 self.producers.remove(&key);

@@ -253,7 +253,7 @@ impl Epochs {
     pub fn salvage(&mut self, is_lost: impl Fn(BlobId) -> bool) -> Vec<MissingBatch> {
         let mut missing = Vec::new();
         self.votes = None;
-        self.ids.inherit();
+        self.ids.inherit(self.open);
         for (&epoch, record) in &mut self.records {
             record.ids.iter().for_each(|&(id, contents)| self.ids.recall(id, epoch, contents));
             record.cut_for = None;

@@ -67,6 +67,41 @@ fn rows_that_are_crafted_to_hash_alike_are_still_other_rows() {
 }
 
 #[test]
+fn forwarded_batches_that_are_crafted_to_hash_alike_are_each_answered_for_themselves() {
+    // In a long input, XXH3 only adds up words whose low halves are those of its public secret.
+    let crafted = |first: u32, second: u32| {
+        let blank = NewBatch { payload: vec![0; 512].into(), ..batch(1, None) };
+        let mut bytes = borsh::to_vec(&blank).unwrap();
+        for (at, halves) in [(64, [0x2C81_017C, first]), (128, [0xE96D_D4DE, second])] {
+            bytes[at..at + 8].copy_from_slice(halves.map(u32::to_le_bytes).as_flattened());
+        }
+        (borsh::from_slice::<NewBatch>(&bytes).unwrap(), xxhash_rust::xxh3::xxh3_128(&bytes))
+    };
+    let [(one, hash), (other, same_hash)] = [crafted(1, 2), crafted(2, 1)];
+    assert_eq!(hash, same_hash);
+
+    let mut world = World::with(3, 0, |config| config.forward_from = 0);
+    let follower = world.leader_first()[1];
+    let asked = [one, other].map(|it| world.ask(follower, |ledger, now| ledger.submit(it, now)));
+    let answers = asked.map(|it| world.await_answer(it));
+    assert_eq!(answers, [acknowledged(0), Err(Failure::DifferentContents)]);
+}
+
+#[test]
+fn producers_whose_names_are_crafted_to_hash_alike_have_their_own_ids() {
+    let names = ["@!@!@@!@\u{cd49}ltc\u{445}", "@!@!@@!A\u{cd49}ltc\u{444}"];
+    let unkeyed = |name| xxhash_rust::xxh3::xxh3_128(&borsh::to_vec(&("links", name)).unwrap());
+    assert_eq!(unkeyed(names[0]), unkeyed(names[1]));
+
+    let mut world = World::new(3);
+    for name in names {
+        let batch = NewBatch { producer: name.into(), ..batch(1, None) };
+        assert_eq!(world.submit(0, batch), acknowledged(0));
+    }
+    assert_eq!(world.ledger(0).state().epoch(Epoch(0)).unwrap().batches.len(), 2);
+}
+
+#[test]
 fn a_pinned_batch_joins_its_epoch_or_none() {
     let mut world = World::new(3);
     world.close(0, 0).unwrap();

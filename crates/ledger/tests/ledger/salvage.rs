@@ -387,3 +387,59 @@ fn a_missing_batch_is_taken_though_the_old_cluster_had_forgotten_its_id() {
     assert_eq!(world.submit(0, of_session(10)), Err(Failure::Forgotten), "it is in the checkpoint");
     assert_eq!(world.read_everything(0), [(1, 1), (2, 2), (3, 3), (11, 3)].into());
 }
+
+#[test]
+#[should_panic(expected = "the rows are in twice")]
+fn known_bug_a_salvage_keeps_a_batch_that_was_refused_for_good() {
+    let mut old = World::new(3);
+    let [leader, second, _] = old.leader_first()[..] else { unreachable!() };
+    old.ask(leader, |ledger, now| ledger.submit(batch(1, Some(0)), now));
+    old.run_until("fragments", |world| {
+        world.machines.iter().all(|it| it.disk.fragments.len() == 1)
+    });
+    old.isolate(&[leader]);
+    let disks = disks_of(&mut old, [leader]);
+    old.kill(leader);
+    old.settle();
+    old.close(second, 0).unwrap();
+    assert_eq!(
+        old.submit(second, batch(1, Some(0))),
+        Err(Failure::EpochClosed { epoch: Epoch(0) })
+    );
+    let under_a_new_id = NewBatch { sequence: 2, ..batch(1, None) };
+    assert_eq!(old.submit(second, under_a_new_id.clone()), acknowledged(1));
+
+    let (mut world, _) = salvage(&disks, 3, false).unwrap();
+    world.submit(0, under_a_new_id).unwrap();
+    let batches = world.ledger(0).state().epochs().flat_map(|(_, record)| &record.batches);
+    assert!(batches.count() < 2, "the rows are in twice");
+}
+
+/// A session begins so many epochs after the survivor's log ends. It resends in epoch 330, long after
+/// one that began in the same epoch of the new cluster has fallen silent.
+fn resend_of_an_unseen_session(epochs: u64) -> Answer {
+    let began = 3 + epochs;
+    let of = |name, sequence| NewBatch {
+        producer: format!("session~{began}~{name}"),
+        ..batch(sequence, None)
+    };
+    let (mut world, _) = salvage(&disks_of(&mut with_short_memory(3, 5), [1]), 3, false).unwrap();
+    (3..began).for_each(|epoch| _ = world.close(0, epoch).unwrap());
+    world.submit(0, of("new", 4)).unwrap();
+    (began..330).for_each(|epoch| _ = world.close(0, epoch).unwrap());
+    assert_eq!(world.submit(0, of("new", 4)), Err(Failure::Forgotten));
+    world.submit(0, of("unseen", 5))
+}
+
+#[test]
+fn there_is_no_deadline_for_a_session_that_no_survivor_saw() {
+    for epochs in [0, 299] {
+        assert_eq!(resend_of_an_unseen_session(epochs), acknowledged(330));
+    }
+}
+
+#[test]
+#[should_panic(expected = "the session is shut out")]
+fn known_bug_a_session_that_began_long_after_the_surviving_log_cannot_resend_late() {
+    assert_eq!(resend_of_an_unseen_session(300), acknowledged(330), "the session is shut out");
+}
