@@ -523,3 +523,104 @@ def test_the_connector_goes_on_once_the_latest_disks_are_put_back(start_cluster,
     topic.write(star(3, 1))
     topic.connect(cluster)
     tally.reaches(3)
+
+
+def test_a_lagging_copy_that_dies_after_sending_cannot_hide_a_restore_either(start_cluster, topic):
+    tally = Tally(cluster := start_cluster())
+    topic.connect(cluster)
+    feed_in_rounds(topic, tally, [1])
+    cluster.copy_disks()
+    for account in (2, 3):
+        topic.write(star(account, 1), partition=0)
+        wait_for_round(topic, start=account, end=account)
+    topic.disconnect()
+
+    cluster.restore_disks()
+    # This is all that the lagging copy lives to do.
+    assert put(cluster, f"kafka-{topic.name}", 2, "0,3,1") == 200
+    assert "restored from a copy" in refusal(topic, cluster)
+
+
+@pytest.fixture(scope="module")
+def cut_topics(broker, tmp_path_factory):
+    """Three topics, each with a cluster, after one power cut of the broker, which is slow to start.
+
+    The connectors have read two records of each. The first two topics have lost the last of those,
+    and taken another in its place.
+    """
+    with contextlib.ExitStack() as stack:
+        tallies, on_disk = {}, {}
+        for name in ("refilled", "refilled-and-expired", "whole"):
+            topic = stack.enter_context(contextlib.closing(Topic(broker, name)))
+            cluster = Cluster(tmp_path_factory.mktemp(name) / "cluster", "manual")
+            stack.callback(cluster.stop)
+            for node in range(3):
+                cluster.start(node)
+            cluster.form()
+            topic.connect(cluster)
+            feed_in_rounds(topic, tally := Tally(cluster), [1])
+            on_disk[topic] = topic.segment().stat().st_size
+            feed_in_rounds(topic, tally, [2])
+            wait_for_round(topic, start=2, end=2)
+            topic.disconnect()
+            tallies[name] = topic, tally
+
+        broker.kill()
+        cut = list(on_disk)[:2]
+        for topic in cut:
+            os.truncate(topic.segment(), on_disk[topic])
+        broker.start()
+        for topic in on_disk:
+            topic.open()
+        for topic in cut:
+            topic.write(star(3, 1), partition=0)
+        yield tallies
+
+
+def stops_before_it_has(changes, topic, tally):
+    """Starts a connector, and waits until it has either stopped or applied that many changes."""
+    connector = topic.connect(tally.cluster)
+    eventually(lambda: connector.poll() is not None or tally.count() >= changes)
+    return connector.poll() is not None
+
+
+def test_a_partition_that_is_refilled_to_its_old_end_stops_the_connector(cut_topics):
+    topic, tally = cut_topics["refilled"]
+    assert "has lost records" in refusal(topic, tally.cluster)
+
+
+class KnownBug(Exception):
+    """Raised by a test that is expected to fail, so that no other failure passes for that."""
+
+
+@pytest.mark.xfail(strict=True, raises=KnownBug)
+def test_known_bug_kafka_skips_records_that_replace_lost_ones_and_expire(cut_topics):
+    topic, tally = cut_topics["refilled-and-expired"]
+    topic.write(star(4, 1), partition=0)
+    with topic.broker.admin() as admin:
+        admin.delete_records({kafka.TopicPartition(topic.name, 0): 2})
+    if not stops_before_it_has(3, topic, tally):
+        raise KnownBug("a record expired unread, and the connector went on")
+
+
+@pytest.mark.xfail(strict=True, raises=KnownBug)
+def test_known_bug_kafka_stops_for_good_after_an_election_though_nothing_is_lost(cut_topics):
+    topic, tally = cut_topics["whole"]
+    topic.delete(".rejected")
+    leave_a_round_unsent(topic, tally.cluster, star(3, 1))
+    assert put(tally.cluster, "kafka-whole", 2, "0,3,1") == 200
+    tally.outlive_ids()
+    topic.write(star(4, 1), partition=0)
+    if stops_before_it_has(4, topic, tally):
+        raise KnownBug("the connector's own batch is applied, and it cannot tell")
+
+
+@pytest.mark.xfail(strict=True, raises=KnownBug)
+def test_known_bug_kafka_takes_the_forgotten_batch_of_a_namesake_for_its_own(start_cluster, topic):
+    tally = Tally(cluster := start_cluster())
+    leave_a_round_unsent(topic, cluster, star(1, 1))
+    assert put(cluster, f"kafka-{topic.name}", 0, "7,8,1") == 200
+    tally.outlive_ids()
+    topic.write(star(2, 1))
+    if not stops_before_it_has(2, topic, tally) and tally.count() < 3:
+        raise KnownBug("its first record was never applied, and the connector went on")

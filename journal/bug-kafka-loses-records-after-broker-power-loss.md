@@ -23,3 +23,7 @@ stays stopped, and the way on is a new cluster.
 
 **Rejected.** Carrying old progress on. Its ids have gaps, so no question to the cluster can show that such a log is
 whole.
+
+**In review,** a partition that had taken exactly as many records as it lost passed for a quiet one, since its
+fingerprint was compared only when there was something new. It is now compared at each start, and every 30 s, which
+costs one fetch for each partition. The test is `test_a_partition_that_is_refilled_to_its_old_end_stops_the_connector`.

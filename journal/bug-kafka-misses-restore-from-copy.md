@@ -20,3 +20,8 @@ that.
 
 **Cost.** One more commit in the ledger for each round, and a second producer name. One batch may reach the restored
 cluster before the connector stops.
+
+**In review,** a lagging copy that died between sending and asking still hid the restore. So the connector asks about
+the two batches before a round, both at once. The test is
+`test_a_lagging_copy_that_dies_after_sending_cannot_hide_a_restore_either`. It now takes two such copies, each a batch
+apart from the other.

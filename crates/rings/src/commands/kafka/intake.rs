@@ -153,17 +153,21 @@ impl<'a> Intake<'a> {
         Ok(())
     }
 
-    /// Fails if the cluster lacks the batch before `round`, or still lacks one that it was seen to.
+    /// Fails if the cluster lacks either batch before `round`, or still lacks one that it was seen to.
+    /// The last alone would not do, since a copy that lags may have sent it again, and then died.
     async fn rule_out_restore(&mut self, round: &Round) -> Result<()> {
-        for sequence in round.lacking.into_iter().chain(round.sequence.checked_sub(1)) {
-            if !self.batches.is_surely_applied(round, sequence).await? {
-                self.record_lack(sequence).await?;
-                bail!(
-                    "the cluster lacks records that it has acknowledged, so it was restored from a copy; put its latest disks back, or {START_AFRESH}"
-                );
+        let lacking = match round.lacking {
+            Some(known) if !self.batches.is_surely_applied(round, known).await? => Some(known),
+            _ => {
+                let last_two = round.sequence.saturating_sub(2)..round.sequence;
+                self.batches.absent(round, last_two).await?.pop()
             }
-        }
-        Ok(())
+        };
+        let Some(sequence) = lacking else { return Ok(()) };
+        self.record_lack(sequence).await?;
+        bail!(
+            "the cluster lacks records that it has acknowledged, so it was restored from a copy; put its latest disks back, or {START_AFRESH}"
+        )
     }
 
     /// Tells every copy of the connector, however far ahead. This one may just have sent the very

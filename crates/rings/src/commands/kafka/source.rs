@@ -35,6 +35,8 @@ struct Reader<'a> {
     ahead: VecDeque<Record>,
     /// The fingerprint of the record before those.
     behind: Option<u64>,
+    /// Whether the partition's last record has been compared since the last refresh.
+    is_checked: bool,
 }
 
 impl<'a> Source<'a> {
@@ -44,18 +46,20 @@ impl<'a> Source<'a> {
         Ok(source)
     }
 
-    /// Finds out the topic's id and partitions anew.
+    /// Finds out the topic's id and partitions anew, and has even the quiet ones checked again.
     pub async fn refresh(&mut self) -> Result<()> {
         let topic = self.brokers.topic(self.topic).await?;
         self.id = topic.id;
         self.find_partitions(topic.partitions);
+        self.readers.iter_mut().for_each(|reader| reader.is_checked = false);
         Ok(())
     }
 
     fn find_partitions(&mut self, count: usize) {
         for index in self.readers.len()..count {
             let partition = self.brokers.partition(self.topic, index);
-            self.readers.push(Reader { partition, ahead: VecDeque::new(), behind: None });
+            let (ahead, behind) = Default::default();
+            self.readers.push(Reader { partition, ahead, behind, is_checked: false });
         }
     }
 
@@ -130,6 +134,7 @@ impl Reader<'_> {
         let from = read.offsets.end;
         if self.ahead.front().is_none_or(|it| it.offset != from) || self.behind != read.last {
             self.ahead = self.fetch_after(&read).await?.into();
+            self.is_checked = true;
         }
         let records = Vec::from_iter(self.ahead.drain(..most.min(self.ahead.len())));
         self.behind = records.last().map(Record::fingerprint).or(read.last);
@@ -139,8 +144,10 @@ impl Reader<'_> {
     async fn fetch_after(&self, read: &Span) -> Result<Vec<Record>> {
         let from = read.offsets.end;
         match self.partition.fetch(from).await? {
+            // A partition that has lost records, and taken as many others, looks just like a quiet one.
+            Some(records) if records.is_empty() && self.is_checked => Ok(records),
             // Checked afterwards, or the partition could have been replaced in between.
-            Some(records) if records.is_empty() || self.still_ends(read).await? => Ok(records),
+            Some(records) if self.still_ends(read).await? => Ok(records),
             _ => Err(self.explain_loss(from).await?),
         }
     }
