@@ -128,3 +128,24 @@ fn batches_are_not_rebuilt_into_the_room_that_is_kept_for_a_checkpoint() {
     world.run_until(|world| world.node(0).status().checkpoint.is_some());
     world.run_until(|world| world.node(0).admission().is_ok());
 }
+
+#[test]
+fn a_failure_while_the_closed_epochs_are_being_saved_for_room_only_delays_the_input() {
+    let mut world = World::new(3, |_| {});
+    world.limit_disks(6 << 20);
+    let mut ballast = (0..).map(job::ballast);
+    let mut send = |world: &mut World| {
+        world.request(0, |node, now| node.submit(ballast.next().unwrap(), now)).is_ok()
+    };
+    assert!((0..3).all(|_| send(&mut world)));
+    world.finish_epochs(0, 1);
+    let open = world.send_rows(0);
+    while send(&mut world) {}
+    world.run_until(|world| world.node(0).status().checkpointing == Some(Epoch(0)));
+    world.kill(2);
+    world.run_until(|world| world.node(0).status().checkpoint.is_some());
+    world.run_for(seconds(2));
+    assert!(send(&mut world) && world.node(0).status().open_epoch == open);
+    world.close(0, open);
+    world.finish_epochs(0, 1);
+}
