@@ -140,7 +140,7 @@ class Nodes:
                 is_sent = False
                 try:
                     if upload and (attempts or self._window.is_congested()):
-                        response = self._objection(node, upload, timeout)
+                        response = self._objection(node, path, upload, timeout)
                     if response is None:
                         is_sent = True
                         response = (
@@ -186,11 +186,11 @@ class Nodes:
         # Clients that were refused together should not all come back together.
         time.sleep(max(int(seconds) if seconds.isdecimal() else 0, 1) * random.uniform(1, 1.25))
 
-    def _objection(self, node: int, upload: Upload, timeout: float) -> Response | None:
+    def _objection(self, node: int, path: str, upload: Upload, timeout: float) -> Response | None:
         """Why `node` would not take a large batch now, if it would not."""
         if len(upload.body) < LARGE_BYTES or node in upload.unanswered:
             return None
-        query = urlencode({"producer": upload.producer, "bytes": len(upload.body)})
+        query = urlencode({"producer": upload.producer, "bytes": len(upload.body), "path": path})
         # The node may wait a second for room before it answers.
         response = self._send(node, "GET", f"/v1/admission?{query}", timeout + 1)
         return response if _is_worth_retrying(response) else None

@@ -81,7 +81,7 @@ impl Call<'_> {
             Kind::Post(ref json) => with(Method::POST, json),
             Kind::Put { batch, producer, slot } => {
                 if self.is_large_batch() && (is_retry || slot.is_congested()) {
-                    offer(nodes, node, producer, batch).await?;
+                    offer(nodes, node, &self.path, producer, batch).await?;
                 }
                 with(Method::PUT, batch)
             }
@@ -91,8 +91,14 @@ impl Call<'_> {
 }
 
 /// Fails if `node` would not take `batch` now. Any objection that lasts is left for the `PUT` to meet.
-async fn offer(nodes: &Nodes, node: usize, producer: &str, batch: &Batch) -> Result<(), Miss> {
-    let query = [("producer", producer), ("bytes", &batch.body.len().to_string())];
+async fn offer(
+    nodes: &Nodes,
+    node: usize,
+    path: &str,
+    producer: &str,
+    batch: &Batch,
+) -> Result<(), Miss> {
+    let query = [("producer", producer), ("bytes", &batch.body.len().to_string()), ("path", path)];
     match exchange(nodes, nodes.request(node, Method::GET, "/v1/admission").query(&query)).await {
         Ok(_) | Err(Miss { next: Next::GiveUp(_), .. }) => Ok(()),
         Err(miss) => Err(Miss { harmless: true, ..miss }),

@@ -28,6 +28,10 @@ pub(crate) enum Waiter {
     Build(Ticket),
     /// A look-up, which wants to know whether its epoch has closed.
     Lookup(Ticket),
+    /// A client that is about to be told which epoch is the latest.
+    Refresh(Ticket),
+    /// This node, which has been paused, at the time that it asked what it had missed.
+    Woken(Duration),
     /// This node's runtime, if it still belongs to this generation.
     Runtime(Generation),
     /// The leader, which makes one proposal at a time.

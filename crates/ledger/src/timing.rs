@@ -30,6 +30,10 @@ pub const LINGER_PER_SIDE: Duration = Duration::from_micros(360);
 /// The same for a command that no epoch waits for. An entry costs every node a sync.
 pub const BACKGROUND_LINGER_PER_NODE: Duration = Duration::from_millis(2);
 
+/// The least time between two of the leader's probes for reads, each of which costs it two packets
+/// for every node.
+pub const PROBE_EVERY_PER_NODE: Duration = Duration::from_micros(100);
+
 /// How long the first reply waits at a relay for the rest of its group: about one sync.
 pub const RELAY_GATHER: Duration = Duration::from_millis(2);
 

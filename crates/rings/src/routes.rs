@@ -208,6 +208,6 @@ impl AsOf for Snapshot {
     }
 
     fn forgotten(&self) -> Problem {
-        Problem::gone(format!("epoch {} is no longer kept: ask about a later one", self.epoch()))
+        Snapshot::forgotten(self)
     }
 }

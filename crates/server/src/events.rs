@@ -8,7 +8,7 @@ use tidewater_cluster::{
     DiskId, DiskResult, Failure, Message, Node, NodeId, Reply, TaskDone, Ticket,
 };
 use tidewater_dataflow::Engine;
-use tidewater_ledger::{FolderId, FormError, Hello};
+use tidewater_ledger::{AppliedBatch, FolderId, FormError, Hello};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use crate::metrics::Readings;
@@ -53,6 +53,8 @@ pub(crate) enum Event {
 pub(crate) enum Inspection {
     Readings(oneshot::Sender<Readings>),
     Engine(oneshot::Sender<Option<Arc<Engine>>>),
+    /// By input, producer and sequence.
+    Batch((String, String, u64), oneshot::Sender<Option<AppliedBatch>>),
 }
 
 /// The way to the control thread. Once that has stopped, events are dropped.
@@ -93,6 +95,19 @@ impl Events {
         let (reply, done) = oneshot::channel();
         self.send(Event::Patrol(reply));
         tokio::time::timeout(DISK_CHECK_TIMEOUT, done).await.ok();
+    }
+
+    /// The batch with this id, if the node knows that it has been applied.
+    pub(crate) async fn applied_batch(
+        &self,
+        input: &str,
+        producer: &str,
+        sequence: u64,
+    ) -> Option<AppliedBatch> {
+        let (reply, applied) = oneshot::channel();
+        let id = (input.to_owned(), producer.to_owned(), sequence);
+        self.send(Event::Inspect(Inspection::Batch(id, reply)));
+        applied.await.ok()?
     }
 
     /// The engine that the node is running, if any.

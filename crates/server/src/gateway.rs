@@ -9,9 +9,10 @@ mod view;
 
 use std::time::Duration;
 
-use tidewater_cluster::{Node, Reply, Ticket};
+use tidewater_cluster::{Availability, Failure, Node, Reply, Ticket, ledger};
 use tidewater_progress::Epoch;
 use tokio::sync::watch;
+use tokio::time::{Instant, timeout_at};
 
 use self::admission::Admission;
 pub(crate) use self::admission::Turn;
@@ -44,6 +45,23 @@ impl Gateway {
         Ok(self.events.request(request).await.ok_or_else(Problem::stopping)??)
     }
 
+    /// Succeeds once the node knows of all that any client had been told before this call. A node that
+    /// seems sound may yet have been paused or cut off a moment ago.
+    pub(crate) async fn refresh(&self) -> Result<(), Problem> {
+        let mut view = self.view.clone();
+        let doubt =
+            async { view.wait_for(|it| it.health.doubt.is_some()).await.ok()?.health.doubt };
+        let why = tokio::select! {
+            answer = self.events.request(Node::refresh) => match answer.ok_or_else(Problem::stopping)? {
+                Ok(_) => return Ok(()),
+                Err(Failure::Ledger(ledger::Failure::Unavailable(why))) => why.to_string(),
+                Err(_) => Availability::CatchingUp.to_string(),
+            },
+            Some(doubt) = doubt => doubt.to_string(),
+        };
+        Err(Problem::unavailable(why))
+    }
+
     /// Reads the view once it can be trusted about `epoch`, or about which epoch is the latest.
     /// An announcement is never retracted, so for one that it has seen a node needs no majority.
     pub(crate) async fn settle<T>(
@@ -57,7 +75,20 @@ impl Gateway {
             view.health.doubt.filter(|_| !known)
         };
         let mut view = self.view.clone();
-        tokio::time::timeout(DOUBT_TIMEOUT, view.wait_for(|it| doubt(it).is_none())).await.ok();
+        let deadline = Instant::now() + DOUBT_TIMEOUT;
+        loop {
+            timeout_at(deadline, view.wait_for(|it| doubt(it).is_none())).await.ok();
+            let doubts = doubt(&view.borrow()).is_some();
+            if doubts || epoch.is_some() {
+                break;
+            }
+            match self.refresh().await {
+                Ok(()) => break,
+                // It has come to doubt only now, as when its leader has just died.
+                Err(_) if Instant::now() < deadline && doubt(&view.borrow()).is_some() => {}
+                Err(problem) => return Err(problem),
+            }
+        }
         let view = view.borrow();
         doubt(&view).map_or_else(|| Ok(read(&view)), |it| Err(Problem::unavailable(it.to_string())))
     }

@@ -47,6 +47,7 @@ fn every_promise_holds_through_storms_that_exercise_every_kind_of_recovery() {
         "fault wiped disk",
         "fragments repaired",
         "generations beside another replica",
+        "latest epochs told",
         "look-ups",
         "refusals",
         "resizes finished",
@@ -472,6 +473,11 @@ mod planted {
     #[test]
     fn builds_that_cannot_be_told_apart_are_caught() {
         assert!(is_caught_with(&releases(), Bug::UnnamedBuild, Promise::Correctness));
+    }
+
+    #[test]
+    fn a_node_that_names_an_old_epoch_as_the_latest_is_caught() {
+        assert!(is_caught(Bug::StaleReads, Promise::Consistency));
     }
 
     #[test]

@@ -325,12 +325,22 @@ fn a_long_backlog_can_be_read_once_it_is_announced_and_for_as_long_as_promised()
     };
     cluster.put(0, "a/0", "for,weight\n7,1\n");
     (0..400).for_each(close);
+    // Input is being refused, but a batch that was saved can still be settled.
+    let sent = [("a/1", 8), ("a/0", 7), ("a/0", 8)]
+        .map(|(id, candidate)| cluster.put(0, id, format!("for,weight\n{candidate},1\n")).0);
+    let offered = ["a/1", "a/0"].map(|id| {
+        let offer = format!("/v1/admission?producer=a&bytes=9&path=/v1/inputs/votes/batches/{id}");
+        cluster.request(0, Method::GET, &offer).send().unwrap().status().as_u16()
+    });
     IS_STALLED.store(false, Ordering::Relaxed);
+    assert_eq!((sent, offered), ([429, 200, 409], [429, 204]));
     follow(399).next();
     assert_eq!(cluster.get(0, "/v1/epochs/0/changes"), (200, json!("for,delta\n7,1\n")));
 
     // The backlog was announced while epoch 400 was open, so it ages from there.
-    (400..700).for_each(close);
+    close(400);
+    follow(400).next();
+    (401..700).for_each(close);
     follow(699).next();
     assert_eq!(cluster.changes(0, 0), ["7,1"]);
     assert_eq!(follow(0).next().unwrap()["epoch"], 0);

@@ -36,6 +36,9 @@ pub enum Reply {
     Resizing(ledger::KnownCommit),
     /// The ledger has the operator's word about builds.
     Recorded,
+    /// This node knows of all that any client had been told when it was asked. This is the first
+    /// epoch that is not announced.
+    Refreshed(Epoch),
     /// A look-up's answers, all from one generation.
     Answers {
         /// The generation that answered.

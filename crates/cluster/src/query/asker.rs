@@ -49,7 +49,7 @@ impl Asker {
         }
         if ask.epoch >= cx.state().open_epoch() {
             // Our copy of the ledger may be stale: make sure before saying "not yet".
-            cx.request(Waiter::Lookup(ticket), |ledger, now| ledger.catch_up(now));
+            cx.request(Waiter::Lookup(ticket), |ledger, now| ledger.refresh(now));
         }
         let deadline = cx.now + cx.config.ask_timeout;
         let mut lookup = Lookup { ask, deadline, retry_after: FIRST_ASK_RETRY, attempt: None };

@@ -321,6 +321,34 @@ fn a_job_that_gives_two_digests_for_one_epoch_stops_the_announcements() {
 }
 
 #[test]
+fn a_node_that_has_been_paused_vouches_for_nothing_until_it_has_heard_from_a_majority() {
+    for is_leader in [true, false] {
+        let mut world = World::new(3, |_| {});
+        let paused = (world.leader(0) + u32::from(!is_leader)) % 3;
+        let others = [(paused + 1) % 3, (paused + 2) % 3];
+        world.pause(paused, true);
+        world.run_for(Duration::from_millis(50));
+        // All that it will read on waking is from before it was missed.
+        world.cuts.extend(others.map(|other| (other, paused)));
+        world.run_for(seconds(5));
+        world.finish_epochs(others[0], 3);
+        world.pause(paused, false);
+        for _ in 0..100 {
+            world.run_for(Duration::from_millis(2));
+            assert!(world.node(paused).serving().is_err());
+            assert!(world.node(paused).ready(world.now).is_err());
+        }
+        assert!(world.request(paused, |node, now| node.refresh(now)).is_err());
+        world.cuts.clear();
+        world.run_until(|world| world.node(paused).serving().is_ok());
+        assert_eq!(
+            world.request(paused, |node, now| node.refresh(now)),
+            Ok(Reply::Refreshed(Epoch(3)))
+        );
+    }
+}
+
+#[test]
 fn input_is_refused_while_announcements_are_far_behind() {
     let mut world = World::new(3, |config| config.max_unannounced_epochs = 2);
     let leader = world.leader(0);

@@ -33,4 +33,4 @@ mod write;
 pub(crate) use self::context::{Context, Outputs};
 pub(crate) use self::message::FragmentMessage;
 pub(crate) use self::service::Blobs;
-pub use self::task::{Task, TaskDone};
+pub use self::task::{Task, TaskDone, hash_of_contents};

@@ -13,6 +13,11 @@ use crate::{BlobId, NodeId, Urgency};
 /// Half of the key of a batch's hash, which keeps this use of the secret apart from the job's.
 const CONTENTS_KEY: u64 = u64::from_le_bytes(*b"contents");
 
+/// The hash that is kept with a batch's id, in the cluster that has this `secret`.
+pub fn hash_of_contents(secret: u64, payload: &[u8]) -> u64 {
+    SipHasher24::new_with_keys(secret, CONTENTS_KEY).hash(payload)
+}
+
 /// Coding or checking to be run on any thread.
 #[derive(Debug)]
 pub struct Task {
@@ -78,7 +83,7 @@ impl Task {
         let product = match work {
             Work::Encode { parts, secret } => {
                 let hash = |part: &Bytes| match secret {
-                    Some(secret) => SipHasher24::new_with_keys(secret, CONTENTS_KEY).hash(part),
+                    Some(secret) => hash_of_contents(secret, part),
                     None => xxh3_64(part),
                 };
                 let part_hashes = parts.iter().map(hash).collect();

@@ -11,6 +11,7 @@ use std::time::Duration;
 use super::congestion::Congestion;
 use super::driver::RaftDriver;
 use super::group_commit::GroupCommit;
+use super::reads::Prober;
 use super::resends::Resends;
 use crate::disk::encode;
 use crate::message::{Envelope, Kind, RaftMessage};
@@ -47,6 +48,7 @@ pub(super) struct Leader {
     snapshots_resent: Resends<u64>,
     entries_resent: Resends<u64>,
     pub congestion: Congestion,
+    pub prober: Prober,
 }
 
 impl Leader {
@@ -78,6 +80,7 @@ impl Leader {
             snapshots_resent: Resends::default(),
             entries_resent: Resends::default(),
             congestion: Congestion::new(slack),
+            prober: Prober::default(),
         }
     }
 
@@ -113,7 +116,7 @@ impl Leader {
 
     pub fn wake_at(&self, driver: &RaftDriver) -> Duration {
         let timers = self.waiting.due(driver.in_flight()).into_iter().chain(self.next_close);
-        timers.min().unwrap_or(Duration::MAX)
+        timers.chain(self.prober.wake_at()).min().unwrap_or(Duration::MAX)
     }
 
     /// A new leader has `grace` in which to hear from a majority for the first time.
@@ -149,6 +152,7 @@ impl Leader {
         let answers = peers().filter(|&node| lease(node) >= recent);
         self.responsive = answers.filter(keeps_up).collect();
         self.recent_ends = [self.recent_ends[1], driver.last().index];
+        self.prober.on_heartbeat();
         self.heartbeats_sent += 1;
         let kind = Kind::Heartbeat {
             serial: self.heartbeats_sent,
@@ -209,6 +213,18 @@ impl Leader {
             let followers = audience.iter().filter(|&node| node != config.node);
             self.tell(followers, Kind::Commit(driver.hashed_commit()), out);
         }
+    }
+
+    /// Tells readers of the commit, once a majority has shown that this node still leads.
+    pub fn answer_reads(
+        &mut self,
+        driver: &RaftDriver,
+        membership: &Membership,
+        config: &Config,
+        now: Duration,
+        out: &mut Outbox,
+    ) {
+        self.prober.advance(driver, membership, &self.responsive, config, now, out);
     }
 
     /// A batch matters at once only to the node that took it. Any other event matters to all.

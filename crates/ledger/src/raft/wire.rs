@@ -113,6 +113,10 @@ pub(super) fn to_raft(ours: RaftMessage, from: NodeId, to: NodeId) -> Option<Mes
         Kind::Commit(_)
         | Kind::StepDown
         | Kind::Campaigning
+        | Kind::AskCommit(_)
+        | Kind::CommitFor(..)
+        | Kind::Probe(_)
+        | Kind::Probed(_)
         | Kind::Contradicted
         | Kind::Disputed(_)
         | Kind::Rival { .. }

@@ -44,6 +44,15 @@ impl BatchId {
     }
 }
 
+/// A batch that has been applied, and whose id is remembered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct AppliedBatch {
+    /// The epoch that it joined.
+    pub epoch: Epoch,
+    /// The [hash](crate::hash_of_contents) of its payload.
+    pub content_hash: u64,
+}
+
 /// What is known of one id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 struct Record {
@@ -102,17 +111,26 @@ impl BatchIds {
         }
     }
 
+    /// What is remembered of an id that has been applied.
+    pub fn applied(&self, id: BatchId) -> Option<AppliedBatch> {
+        let record =
+            self.producers.get(&(id.producer, id.session))?.remembered.get(&id.sequence)?;
+        let Record { standing, epoch, content_hash } = *record;
+        (standing != Standing::Missing).then_some(AppliedBatch { epoch, content_hash })
+    }
+
     /// Records a new id with its epoch and its contents' hash, or changes nothing and says why not.
-    /// To keep within `limit` ids, it forgets closed epochs early. `clock` is the ledger's.
+    /// To keep within `limit` ids, it forgets epochs early, but only those before `unannounced`: in a
+    /// stall, senders may be unable to learn their batches' fates. `clock` is the ledger's.
     pub fn remember(
         &mut self,
         id: BatchId,
         (epoch, content_hash): (Epoch, u64),
         limit: u64,
-        open: Epoch,
+        (unannounced, open): (Epoch, Epoch),
         clock: u64,
     ) -> Result<(), Failure> {
-        if self.remembered >= limit && self.by_epoch.range(..open).next().is_none() {
+        if self.remembered >= limit && self.by_epoch.range(..unannounced).next().is_none() {
             return Err(Failure::Overloaded);
         }
         let key = (id.producer, id.session);
@@ -131,7 +149,7 @@ impl BatchIds {
         self.remembered += 1;
         // Only now, or this very session could end, and begin afresh without its highest forgotten.
         if self.remembered > limit {
-            self.forget_oldest_before(open);
+            self.forget_oldest_before(unannounced);
         }
         Ok(())
     }

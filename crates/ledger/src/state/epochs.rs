@@ -59,6 +59,8 @@ pub struct MissingBatch {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct Epochs {
     open: Epoch,
+    /// Ids age only once their epoch is announced.
+    unannounced: Epoch,
     votes: Option<Votes>,
     /// From the first that is not trimmed.
     records: BTreeMap<Epoch, EpochRecord>,
@@ -75,6 +77,7 @@ impl Epochs {
     pub fn starting_with(first: EpochRecord) -> Self {
         Self {
             open: Epoch(0),
+            unannounced: Epoch(0),
             votes: None,
             bytes: first.bytes,
             records: [(Epoch(0), first)].into(),
@@ -129,7 +132,7 @@ impl Epochs {
             id,
             (epoch, content_hash),
             settings.max_remembered_batches,
-            open,
+            (self.unannounced, open),
             clock,
         )?;
 
@@ -213,7 +216,12 @@ impl Epochs {
         self.open = self.open.next();
         self.records.entry(self.open).or_default();
         self.votes = None;
-        self.ids.forget_before(Epoch(self.open.0.saturating_sub(settings.retained_epochs)));
+    }
+
+    /// Forgets the ids of the epochs before `horizon`, now that those before `unannounced` are announced.
+    pub fn age_ids(&mut self, horizon: Epoch, unannounced: Epoch) {
+        self.unannounced = unannounced;
+        self.ids.forget_before(horizon);
     }
 
     /// Decides whether the epoch that is closing is a bulk load. There is at most one between two

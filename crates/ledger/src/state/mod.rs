@@ -32,6 +32,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_progress::{Epoch, Generation};
 
 pub use self::announcements::{Announcement, Announcements};
+pub use self::batch_ids::AppliedBatch;
 pub(crate) use self::batch_ids::BatchId;
 pub use self::builds::Builds;
 use self::catalog::Catalog;
@@ -247,6 +248,16 @@ impl State {
                 Some(began) => began <= open,
                 None => self.producer_names() < self.settings.max_remembered_batches,
             }
+    }
+
+    /// The batch with this id, if one has been applied and is remembered.
+    pub fn applied_batch(
+        &self,
+        input: &str,
+        producer: &str,
+        sequence: u64,
+    ) -> Option<AppliedBatch> {
+        self.epochs.ids().applied(BatchId::new(input, producer, sequence))
     }
 
     /// How many producers' names are kept for good. Those of sessions are not.
@@ -605,11 +616,15 @@ impl State {
         Ok(())
     }
 
-    /// Announces whatever is recorded and waits for no bulk load.
+    /// Announces whatever is recorded and waits for no bulk load, and forgets what that makes too old.
     fn announce(&mut self, changes: &mut Changes) {
         let open = self.open_epoch();
         self.announcements.release(self.unsaved_bulk_load().unwrap_or(open), open, changes);
-        self.announcements.trim(self.first_epoch(), self.settings.retained_epochs);
+        let retained = self.settings.retained_epochs;
+        self.announcements.trim(self.first_epoch(), retained);
+        // The latest epoch is one of those whose ids are retained.
+        let horizon = self.announcements.horizon(retained.saturating_sub(1));
+        self.epochs.age_ids(horizon, self.unannounced());
     }
 
     fn can_plan_checkpoint(&self, generation: Generation) -> bool {
@@ -748,6 +763,7 @@ impl State {
         if let Some(first) = missing.iter().map(|batch| batch.epoch).min() {
             self.announcements.retract_from(first);
             self.builds.forget_from(self.unannounced());
+            self.epochs.age_ids(Epoch(0), self.unannounced());
         }
         missing
     }

@@ -3,6 +3,7 @@
 use tidewater_ledger::*;
 use tidewater_progress::Epoch;
 
+use crate::checkpoints::{announce, finish};
 use crate::world::*;
 
 #[test]
@@ -116,14 +117,27 @@ fn a_pinned_batch_joins_its_epoch_or_none() {
 fn a_forgotten_id_is_never_applied_again() {
     let mut world = World::with(3, 0, |config| config.retained_epochs = 2);
     world.submit(0, batch(5, None)).unwrap();
-    (0..2).for_each(|epoch| assert_eq!(world.close(0, epoch), Ok(Reply::Done)));
+    (0..2).for_each(|epoch| finish(&mut world, epoch));
     assert_eq!(world.submit(0, batch(5, None)), acknowledged(0));
     world.submit(0, batch(3, None)).unwrap();
-    world.close(0, 2).unwrap();
+    finish(&mut world, 2);
     assert_eq!(world.submit(1, batch(5, None)), Err(Failure::Forgotten));
     assert_eq!(world.submit(1, batch(4, None)), Err(Failure::Forgotten));
     assert_eq!(world.submit(1, batch(3, None)), acknowledged(2));
     assert_eq!(world.submit(1, batch(6, None)), acknowledged(3));
+}
+
+#[test]
+fn an_id_does_not_age_in_a_stall_nor_by_the_backlog_that_ends_it() {
+    let mut world = World::with(3, 0, |config| config.retained_epochs = 3);
+    world.submit(0, batch(5, None)).unwrap();
+    (0..10).for_each(|epoch| _ = world.close(0, epoch).unwrap());
+    assert_eq!(world.submit(0, batch(5, None)), acknowledged(0));
+    announce(&mut world).unwrap();
+    (10..12).for_each(|epoch| finish(&mut world, epoch));
+    assert_eq!(world.submit(0, batch(5, None)), acknowledged(0));
+    finish(&mut world, 12);
+    assert_eq!(world.submit(0, batch(5, None)), Err(Failure::Forgotten));
 }
 
 #[test]
@@ -137,6 +151,8 @@ fn remembered_ids_and_waiting_input_are_bounded() {
     assert_eq!(world.submit(0, batch(2, None)), acknowledged(0));
     assert_eq!(world.submit(0, batch(3, None)), Err(Failure::Overloaded));
     world.close(0, 0).unwrap();
+    assert_eq!(world.submit(0, batch(3, None)), Err(Failure::Overloaded), "0 is not announced");
+    announce(&mut world).unwrap();
     assert_eq!(world.submit(0, batch(3, None)), acknowledged(1));
     assert_eq!(world.submit(0, batch(2, None)), Err(Failure::Forgotten));
 }

@@ -15,13 +15,24 @@ pub fn start_generation(world: &mut World, replaces: Option<u64>) -> Answer {
     world.call(0, |ledger, now| ledger.start_generation(new, now))
 }
 
-/// Has generation 1 compute every closed epoch, with its number for its digest.
+/// Has a generation compute every closed epoch, with its number for its digest.
 pub fn announce(world: &mut World) -> Answer {
+    let latest = world.ledger(0).state().generation(0).cloned();
+    if latest.as_ref().is_none_or(|it| it.members.is_empty()) {
+        start_generation(world, latest.map(|it| it.generation.0))?;
+    }
     let state = world.ledger(0).state();
+    let generation = state.generation(0).unwrap().generation;
     let epochs = (state.announcements().unrecorded().0..state.open_epoch().0).map(Epoch);
     let list = epochs.map(|epoch| Computed { epoch, digest: epoch.0, ..Computed::default() });
     let list = list.collect();
-    world.call(0, |ledger, now| ledger.record(Generation(1), list, now))
+    world.call(0, |ledger, now| ledger.record(generation, list, now))
+}
+
+/// Closes an epoch, and announces it.
+pub fn finish(world: &mut World, epoch: u64) {
+    world.close(0, epoch).unwrap();
+    announce(world).unwrap();
 }
 
 /// Plans a checkpoint of two workers, closes its epoch, and saves all but one chunk.

@@ -3,7 +3,7 @@
 use tidewater_ledger::*;
 use tidewater_progress::{Epoch, Generation};
 
-use crate::checkpoints::start_generation;
+use crate::checkpoints::{finish, start_generation};
 use crate::world::*;
 
 const UPGRADE: NewBuild = NewBuild { build: Build(7), gives_equal_answers: true, give_up: None };
@@ -36,4 +36,22 @@ fn a_bulk_load_that_the_old_build_will_never_compute_does_not_bar_an_upgrade() {
     let giving_up = NewBuild { give_up: Some(Epoch(1)), ..UPGRADE };
     assert_eq!(take(&mut world, BuildStep::Request(giving_up)), Ok(Reply::Done));
     assert_eq!(take(&mut world, BuildStep::Request(UPGRADE)), Ok(Reply::Done), "it is fenced off");
+}
+
+#[test]
+fn an_epoch_is_announced_once_when_closed_and_only_by_a_run_that_goes_on_and_has_agreed_so_far() {
+    let mut world = World::new(3);
+    finish(&mut world, 0);
+    let next = Computed { epoch: Epoch(1), digest: 9, ..Computed::default() };
+    let record = |world: &mut World, computed| {
+        world.call(0, |ledger, now| ledger.record(Generation(1), vec![computed], now)).ok();
+        world.ledger(0).state().announcements().latest().map(|it| (it.epoch.0, it.digest))
+    };
+    assert_eq!(record(&mut world, next), Some((0, 0)), "it has not closed");
+    world.close(0, 1).unwrap();
+    assert_eq!(record(&mut world, Computed { epoch: Epoch(0), ..next }), Some((0, 0)));
+    let follows = Chain::default().extended(1, 1);
+    assert_eq!(record(&mut world, Computed { follows, ..next }), Some((0, 0)));
+    take(&mut world, BuildStep::Request(NewBuild { give_up: Some(Epoch(1)), ..UPGRADE })).unwrap();
+    assert_eq!(record(&mut world, next), Some((0, 0)), "it has been given up");
 }

@@ -7,6 +7,7 @@ use rand::{Rng, SeedableRng};
 use tidewater_ledger::*;
 use tidewater_progress::Epoch;
 
+use crate::checkpoints::finish;
 use crate::world::*;
 
 /// One node that remembers `ids` ids, for two epochs.
@@ -23,7 +24,7 @@ fn open_epoch(world: &World) -> u64 {
 }
 
 fn close(world: &mut World) {
-    world.close(0, open_epoch(world)).unwrap();
+    finish(world, open_epoch(world));
 }
 
 /// Takes new names, one in each epoch, until one is refused. Returns those that were taken.

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use tidewater_ledger::*;
 use tidewater_progress::{Epoch, WorkerId};
 
-use crate::checkpoints::{almost_checkpoint, announce, save, start_generation};
+use crate::checkpoints::{almost_checkpoint, announce, finish, save, start_generation};
 use crate::resizing::{ask, await_nodes, with_batches};
 use crate::world::*;
 
@@ -55,7 +55,9 @@ fn with_history(nodes: usize) -> World {
 fn with_short_memory(nodes: usize, epochs: u64) -> World {
     let mut world = World::with(nodes, 0, |config| config.retained_epochs = epochs);
     world.submit(0, batch(0, None)).unwrap();
-    add_history(world)
+    let mut world = add_history(world);
+    announce(&mut world).unwrap();
+    world
 }
 
 fn add_history(mut world: World) -> World {
@@ -331,11 +333,11 @@ fn without_the_checkpoint_an_old_session_goes_on_and_shuts_out_no_new_one() {
         ..batch(sequence, None)
     };
     let mut old = with_history(16);
-    (0..400).for_each(|epoch| _ = old.close(0, epoch).unwrap());
+    (0..400).for_each(|epoch| finish(&mut old, epoch));
     old.submit(0, of(400, 4)).unwrap();
     let (mut world, _) = salvage(&disks_of(&mut old, 0..7), 3, true).unwrap();
     (4..=5).for_each(|sequence| assert_eq!(world.submit(0, of(400, sequence)), acknowledged(0)));
-    (0..310).for_each(|epoch| _ = world.close(0, epoch).unwrap());
+    (0..310).for_each(|epoch| finish(&mut world, epoch));
     assert_eq!(world.submit(0, of(310, 6)), acknowledged(310));
     assert_eq!(world.read_everything(0), [(1, 0), (2, 0), (3, 0), (4, 0), (5, 0), (6, 310)].into());
 }
@@ -354,14 +356,14 @@ fn there_is_no_deadline_for_sending_batches_again() {
     // Batch 4 is overtaken, and acknowledged only after the survivors' logs end.
     old.submit(0, batch(5, None)).unwrap();
     let (mut world, _) = salvage(&disks_without(&mut old, 2), 3, false).unwrap();
-    (3..20).for_each(|epoch| _ = world.close(0, epoch).unwrap());
+    (3..20).for_each(|epoch| finish(&mut world, epoch));
     assert_eq!(world.submit(0, batch(4, None)), acknowledged(20));
     // A missing batch is taken even after a later one of the new cluster has been forgotten.
-    (20..30).for_each(|epoch| _ = world.close(0, epoch).unwrap());
+    (20..30).for_each(|epoch| finish(&mut world, epoch));
     for (sequence, epoch) in [(0, 0), (1, 1), (2, 30), (3, 3), (5, 3)] {
         assert_eq!(world.submit(0, batch(sequence, None)), acknowledged(epoch));
     }
-    (30..40).for_each(|epoch| _ = world.close(0, epoch).unwrap());
+    (30..40).for_each(|epoch| finish(&mut world, epoch));
     assert_eq!(world.submit(0, batch(2, None)), acknowledged(30));
     assert_eq!(world.read_everything(0), [(1, 1), (2, 30), (3, 3), (4, 20), (5, 3)].into());
 }
@@ -369,7 +371,7 @@ fn there_is_no_deadline_for_sending_batches_again() {
 #[test]
 fn a_batch_that_a_second_salvage_loses_is_not_acknowledged_on_the_word_of_the_first() {
     let (mut world, _) = salvage(&disks_of(&mut with_short_memory(3, 5), [1]), 5, false).unwrap();
-    (3..20).for_each(|epoch| _ = world.close(0, epoch).unwrap());
+    (3..20).for_each(|epoch| finish(&mut world, epoch));
     let (mut world, _) = salvage(&disks_without(&mut world, 2), 3, false).unwrap();
     assert_eq!(world.submit(0, batch(2, None)), acknowledged(20));
 }
@@ -381,7 +383,9 @@ fn a_missing_batch_is_taken_though_the_old_cluster_had_forgotten_its_id() {
     let mut old = World::with(5, 0, |config| config.retained_epochs = 1);
     old.submit(0, of_session(10)).unwrap();
     old.submit(0, NewBatch { epoch: Some(Epoch(1)), ..of_session(11) }).unwrap();
-    let (mut world, _) = salvage(&disks_without(&mut add_history(old), 1), 3, false).unwrap();
+    let mut old = add_history(old);
+    announce(&mut old).unwrap();
+    let (mut world, _) = salvage(&disks_without(&mut old, 1), 3, false).unwrap();
     assert_eq!(world.submit(0, of_session(11)), acknowledged(3));
     assert_eq!(world.submit(0, batch(1, None)), acknowledged(1));
     assert_eq!(world.submit(0, of_session(10)), Err(Failure::Forgotten), "it is in the checkpoint");
@@ -424,9 +428,9 @@ fn resend_of_an_unseen_session(epochs: u64) -> Answer {
         ..batch(sequence, None)
     };
     let (mut world, _) = salvage(&disks_of(&mut with_short_memory(3, 5), [1]), 3, false).unwrap();
-    (3..began).for_each(|epoch| _ = world.close(0, epoch).unwrap());
+    (3..began).for_each(|epoch| finish(&mut world, epoch));
     world.submit(0, of("new", 4)).unwrap();
-    (began..330).for_each(|epoch| _ = world.close(0, epoch).unwrap());
+    (began..330).for_each(|epoch| finish(&mut world, epoch));
     assert_eq!(world.submit(0, of("new", 4)), Err(Failure::Forgotten));
     world.submit(0, of("unseen", 5))
 }
@@ -442,4 +446,15 @@ fn there_is_no_deadline_for_a_session_that_no_survivor_saw() {
 #[should_panic(expected = "the session is shut out")]
 fn known_bug_a_session_that_began_long_after_the_surviving_log_cannot_resend_late() {
     assert_eq!(resend_of_an_unseen_session(300), acknowledged(330), "the session is shut out");
+}
+
+#[test]
+fn only_the_announcements_from_the_first_missing_batch_on_are_taken_back() {
+    let mut old = with_history(5);
+    announce(&mut old).unwrap();
+    let (world, report) = salvage(&disks_without(&mut old, 2), 3, false).unwrap();
+    assert_eq!(report.missing_batches[0].epoch, Epoch(2));
+    let (before, after) = (old.ledger(0).state(), world.ledger(0).state());
+    assert_eq!((before.unannounced(), after.unannounced()), (Epoch(3), Epoch(2)));
+    assert_eq!(after.announcements().latest(), before.announcements().get(Epoch(1)));
 }

@@ -144,8 +144,11 @@ struct Checkpoint {
     ),
 )]
 pub(super) async fn status(State(api): State<Arc<Api>>) -> Result<Json<Status>, Problem> {
+    let refreshed = api.gateway.refresh().await;
     let status = api.gateway.events.readings().await.ok_or_else(Problem::stopping)?.status;
-    let Some(doubt) = status.not_serving else { return Ok(Json(describe(&api, status))) };
+    let Some(doubt) = status.not_serving else {
+        return refreshed.map(|()| Json(describe(&api, status)));
+    };
     if let Some(why) = unreadable(&status) {
         return Err(Problem::unavailable(format!("{why} (also, {doubt})")));
     }

@@ -26,6 +26,8 @@ pub struct Workers(pub(crate) Arc<Gateway>);
 pub struct Snapshot {
     gateway: Arc<Gateway>,
     epoch: Epoch,
+    /// Whether the client named that epoch, and did not just ask for the latest.
+    is_named: bool,
     router: Router,
     generation: Arc<OnceLock<Generation>>,
 }
@@ -46,16 +48,36 @@ impl Snapshot {
         let read = |view: &View| (view.horizons.of(reads), view.latest(), view.health.secret);
         let (oldest, latest, secret) = gateway.settle(epoch, read).await?;
         let secret = secret.ok_or_else(|| Problem::unavailable("this node is still starting"))?;
-        let epoch = epoch.or(latest);
+        let (is_named, epoch) = (epoch.is_some(), epoch.or(latest));
         let epoch = epoch.ok_or_else(|| Problem::not_found("no epoch has been announced yet"))?;
         Problem::check_retained(epoch, oldest)?;
         let router = Router::new(secret, gateway.workers);
-        Ok(Snapshot { gateway: gateway.clone(), epoch, router, generation: Arc::default() })
+        Ok(Snapshot {
+            gateway: gateway.clone(),
+            epoch,
+            is_named,
+            router,
+            generation: Arc::default(),
+        })
     }
 
     /// The epoch that every answer is about.
     pub fn epoch(&self) -> Epoch {
         self.epoch
+    }
+
+    /// What to reply if the workers have forgotten this epoch. That is final for a client that named
+    /// it. One that asked for the latest has only been too slow, and is told to try again.
+    pub fn forgotten(&self) -> Problem {
+        match self.is_named {
+            true => Problem::gone(format!(
+                "epoch {} is no longer kept: ask about a later one",
+                self.epoch
+            )),
+            false => {
+                Problem::unavailable("the latest epoch moved on during this look-up; try again")
+            }
+        }
     }
 
     /// How many workers the job has.

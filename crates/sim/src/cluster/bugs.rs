@@ -48,6 +48,8 @@ pub enum Bug {
     AnswersBeforeCommit,
     /// A replay is not compared with what was announced, so a job whose runs differ goes on.
     UncheckedReplay,
+    /// A node says which epoch is the latest without asking a majority.
+    StaleReads,
     /// An upgrade passes its trial whatever digests it gives.
     TrustedUpgrade,
     /// An engine's failure starts no recovery.
@@ -88,6 +90,7 @@ impl Bug {
             Bug::ReadyBeforeRebuilt => Some(PlantedBug::ReadyBeforeRebuilt),
             Bug::AnswersBeforeCommit => Some(PlantedBug::AnswersBeforeCommit),
             Bug::UncheckedReplay => Some(PlantedBug::UncheckedReplay),
+            Bug::StaleReads => Some(PlantedBug::StaleReads),
             Bug::TrustedUpgrade => Some(PlantedBug::TrustedUpgrade),
             Bug::OpenWithoutProof => Some(PlantedBug::OpenWithoutProof),
             Bug::QueueOutlivesOffice => Some(PlantedBug::QueueOutlivesOffice),

@@ -92,7 +92,9 @@ impl Version {
                 _ => amounts.map(move |cents| (factor * cents, 1)).output(),
             }
         };
-        let routes = OpenApiRouter::new().route("/share/{epoch}/{people}", get(share));
+        let routes = OpenApiRouter::new()
+            .route("/share/{epoch}/{people}", get(share))
+            .route("/latest", get(latest));
         let job = Job::new("payments", dataflow).input::<Payment>("payments");
         job.output::<u64>(&["cents"]).routes(routes)
     }
@@ -107,6 +109,11 @@ async fn share(
     assert!(people < 100, "that is a crowd");
     let snapshot = workers.as_of(Some(Epoch(epoch))).await?;
     Ok(snapshot.ask::<_, u64>(WorkerId(0), "share", &people).await?.to_string())
+}
+
+/// The epoch that a look-up is about if it names none.
+async fn latest(State(workers): State<Workers>) -> Result<String, Problem> {
+    Ok(workers.as_of(None).await?.epoch().to_string())
 }
 
 /// The digest of each epoch, if each adds one of these amounts to the output.

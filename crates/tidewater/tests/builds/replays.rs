@@ -1,7 +1,8 @@
-//! An announcement stands, whatever becomes of a later run of its epoch.
+//! An announcement stands, whatever becomes of a later run of its epoch, or of a node.
 
 use std::fs;
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::TcpStream;
 
 use reqwest::Method;
 use serde_json::Value;
@@ -61,6 +62,32 @@ fn a_replica_that_sleeps_while_its_epoch_is_given_up_announces_only_the_new_dige
     let mut lines = BufReader::new(events).lines().map_while(Result::ok);
     let late = lines.find_map(|it| serde_json::from_str::<Value>(it.strip_prefix("data:")?).ok());
     assert!(late.as_ref().is_none_or(|it| it["digest"] == announced[1]), "{late:?}");
+}
+
+#[test]
+fn a_node_that_wakes_from_a_pause_takes_no_old_epoch_for_the_latest() {
+    let site = Site::new();
+    let nodes = site.form(First);
+    site.pay(0, 5);
+    wait_until("node 1 has epoch 0", || site.get(1, "/latest") == (200, "0".to_owned()));
+    let address = site.status()["nodes"][1]["address"].as_str().unwrap().to_owned();
+    nodes[1].signal("-STOP");
+    site.pay(1, 7);
+    site.digests(2);
+
+    let asked =
+        [("/latest", "\r\n\r\n1"), ("/v1/status", "\"announced_epoch\":1")].map(|(path, right)| {
+            let mut socket = TcpStream::connect(&address).unwrap();
+            write!(socket, "GET {path} HTTP/1.1\r\nhost: {address}\r\nconnection: close\r\n\r\n")
+                .unwrap();
+            (socket, right)
+        });
+    nodes[1].signal("-CONT");
+    for (mut socket, right) in asked {
+        let mut reply = String::new();
+        socket.read_to_string(&mut reply).unwrap();
+        assert!(reply.starts_with("HTTP/1.1 503") || reply.contains(right), "{reply}");
+    }
 }
 
 #[test]

@@ -38,6 +38,8 @@ enum Role {
     Subscriber,
     Resizer,
     Releaser,
+    /// It asks which epoch is the latest.
+    Watcher,
 }
 
 pub struct Clients {
@@ -64,6 +66,7 @@ impl Clients {
         let roles = roles.chain(scenario.has_releases.then_some(Role::Releaser));
         let streams = scenario.overload.as_ref().map_or(0, |plan| plan.streams);
         let roles = roles.chain((0..streams).map(|_| Role::Backfill(None)));
+        let roles = roles.chain((scenario.edition >= 10).then_some(Role::Watcher));
         Clients {
             backfill: Backfill::default(),
             each: roles.map(|role| (role, 0)).collect(),
@@ -124,7 +127,8 @@ impl Clients {
         if turn != awaited {
             return Ok(());
         }
-        let Some(node) = self.choose_node(world, matches!(role, Role::Releaser)) else {
+        let Some(node) = self.choose_node(world, matches!(role, Role::Releaser | Role::Watcher))
+        else {
             self.next_turn(world, client, millis(100));
             return Ok(());
         };
@@ -141,6 +145,7 @@ impl Clients {
             Role::Closer(part, _) => Some(self.choose_close(history, part, None)),
             Role::Resizer => operator.resizing.wants_change(world).then_some(Request::Resize),
             Role::Releaser => operator.releases.next_request(world.is_in_fault_phase, history.open),
+            Role::Watcher => Some(Request::Latest(history.unannounced())),
             Role::Reader => Some(self.choose_lookup(history)),
             Role::Subscriber => self.resume_subscription(world, history, node).map(|()| None)?,
         };
@@ -337,6 +342,7 @@ impl Clients {
             Ok(Reply::Closed(false) | Reply::AllIdle) => ("votes to close", millis(100)),
             Ok(Reply::Resizing(_)) => ("resizes begun or repeated", seconds(1)),
             Ok(Reply::Recorded) => ("handovers asked for or called off", seconds(1)),
+            Ok(Reply::Refreshed(_)) => ("latest epochs told", self.random.up_to(millis(300))),
             Ok(Reply::Answers { .. }) => ("look-ups", self.random.up_to(seconds(1))),
             Err(failure) if failure.is_refusal() => ("refusals", millis(100)),
             Err(_) => ("unknown outcomes", millis(100)),

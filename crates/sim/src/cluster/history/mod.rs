@@ -112,6 +112,9 @@ impl History {
             (Request::Close(epoch, _), Ok(_)) => {
                 Consistency.require(epoch >= call.open, contradiction)
             }
+            (Request::Latest(known), Ok(Reply::Refreshed(unannounced))) => {
+                Consistency.require(*unannounced >= known, contradiction)
+            }
             (_, Ok(Reply::Answers { answers, .. })) => {
                 let (epoch, lookup) = call.lookup(answers);
                 self.lookups.push((epoch, lookup));

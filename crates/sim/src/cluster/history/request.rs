@@ -19,6 +19,8 @@ pub enum Request {
     /// The release that the operator is rolling out.
     NewBuild(NewBuild),
     Resume,
+    /// Which epoch is the latest, asked once all before this one were announced.
+    Latest(Epoch),
     Feed(Epoch),
     Total(Epoch, Slot),
 }
@@ -62,6 +64,7 @@ impl Call {
             Request::Submit(sequence) => node.submit(batch(sequence), now),
             Request::Resize => node.resize(latest_change.clone(), now),
             Request::NewBuild(new) => node.change_build(Some(new), now),
+            Request::Latest(_) => node.refresh(now),
             Request::Resume => node.change_build(None, now),
             Request::Close(epoch, part) => node.close(epoch, part, now),
             Request::Feed(epoch) => node.ask(ask(None, FEED, epoch, Bytes::new()), now),

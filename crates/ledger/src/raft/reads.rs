@@ -1,0 +1,140 @@
+//! Lets a node make sure that its state is up to date, without writing anything: Raft's *read index*.
+//!
+//! ```text
+//!  reader ── AskCommit ─▶ leader ── Probe ─▶ a majority ── Probed ─▶ leader ── CommitFor ─▶ reader
+//! ```
+//!
+//! A majority that still follows the leader *after* the read began shows that no later leader had
+//! committed anything by then. So the leader's commit covers all that any client had been told. No
+//! clock comes into it, which is what a node needs that may have been paused.
+
+use std::collections::BTreeMap;
+use std::mem;
+use std::time::Duration;
+
+use super::driver::RaftDriver;
+use crate::message::{Envelope, Kind, RaftMessage, ReadId};
+use crate::node_set::NodeSet;
+use crate::outbox::Outbox;
+use crate::timing::PROBE_EVERY_PER_NODE;
+use crate::{Config, Failure, Incarnation, Membership, NodeId, Reply, Ticket};
+
+/// This node's reads. One question to the leader speaks for all that began before it.
+#[derive(Default)]
+pub(super) struct Reader {
+    /// With each one's deadline, and the index that it must see applied, once that is known.
+    reads: BTreeMap<Ticket, (Duration, Option<u64>)>,
+    run: Option<Incarnation>,
+    /// The question that has not been answered: its last read, and the leader that it went to.
+    asked: Option<(Ticket, NodeId)>,
+}
+
+impl Reader {
+    pub fn begin(&mut self, ticket: Ticket, run: Incarnation, deadline: Duration) {
+        self.run = Some(run);
+        self.reads.insert(ticket, (deadline, None));
+    }
+
+    pub fn hear(&mut self, id: ReadId, commit: u64) {
+        if Some(id.run) == self.run {
+            let covered = self.reads.range_mut(..=Ticket(id.ticket));
+            covered.for_each(|(_, (_, index))| _ = index.get_or_insert(commit));
+            self.asked.take_if(|(last, _)| last.0 <= id.ticket);
+        }
+    }
+
+    /// Answers the reads that `applied` satisfies, and asks about the rest.
+    pub fn advance(&mut self, applied: u64, leader: Option<NodeId>, term: u64, out: &mut Outbox) {
+        for (ticket, _) in self.reads.extract_if(.., |_, it| it.1.is_some_and(|it| it <= applied)) {
+            out.answer(ticket, Ok(Reply::Done));
+        }
+        if let (Some(leader), Some(run)) = (leader, self.run)
+            && self.asked.is_none_or(|(_, asked)| asked != leader)
+            && let Some((&last, (_, None))) = self.reads.last_key_value()
+        {
+            self.asked = Some((last, leader));
+            let kind = Kind::AskCommit(ReadId { run, ticket: last.0 });
+            out.send(leader, RaftMessage { term, kind });
+        }
+    }
+
+    /// Gives up on overdue reads, and has the question put again in case it was lost.
+    pub fn on_heartbeat(&mut self, now: Duration, out: &mut Outbox) {
+        let overdue = self.reads.extract_if(.., |_, (deadline, _)| *deadline <= now);
+        out.fail(overdue.map(|(ticket, _)| ticket), &Failure::TimedOut);
+        self.asked = None;
+    }
+}
+
+/// The leader's part. All the questions that come during one round of probes share the next.
+#[derive(Default)]
+pub(super) struct Prober {
+    waiting: BTreeMap<NodeId, ReadId>,
+    /// The questions of the round that is under way, if one is.
+    probing: BTreeMap<NodeId, ReadId>,
+    round: u64,
+    confirmed: NodeSet,
+    not_before: Duration,
+    is_due: bool,
+}
+
+impl Prober {
+    pub fn asked(&mut self, reader: NodeId, id: ReadId) {
+        if self.probing.get(&reader) != Some(&id) {
+            let latest = self.waiting.entry(reader).or_insert(id);
+            *latest = id.max(*latest);
+        }
+    }
+
+    pub fn probed(&mut self, follower: NodeId, round: u64) {
+        if round == self.round {
+            self.confirmed.insert(follower);
+        }
+    }
+
+    /// Has the probes that went unanswered sent again.
+    pub fn on_heartbeat(&mut self) {
+        self.is_due = !self.probing.is_empty();
+    }
+
+    pub fn wake_at(&self) -> Option<Duration> {
+        (self.probing.is_empty() && !self.waiting.is_empty()).then_some(self.not_before)
+    }
+
+    pub fn advance(
+        &mut self,
+        driver: &RaftDriver,
+        membership: &Membership,
+        responsive: &NodeSet,
+        config: &Config,
+        now: Duration,
+        out: &mut Outbox,
+    ) {
+        let term = driver.term();
+        if self.wake_at().is_some_and(|at| at <= now) {
+            self.probing = mem::take(&mut self.waiting);
+            self.confirmed = [config.node].into_iter().collect();
+            (self.round, self.is_due) = (self.round + 1, true);
+            self.not_before = now + (PROBE_EVERY_PER_NODE * config.nodes).min(config.heartbeat);
+        }
+        if mem::take(&mut self.is_due) {
+            let probe = Envelope::Raft(RaftMessage { term, kind: Kind::Probe(self.round) });
+            let silent = membership.nodes().filter(|&node| !self.confirmed.contains(node));
+            out.spread(silent.map(|node| (node, probe.clone())).collect(), responsive);
+        }
+        // A new leader does not know all that has committed until an entry of its own has.
+        if !self.probing.is_empty()
+            && driver.commit().term == term
+            && membership.is_quorum(&self.confirmed)
+        {
+            for (reader, id) in mem::take(&mut self.probing) {
+                if reader != config.node {
+                    let kind = Kind::Commit(driver.hashed_commit());
+                    out.send(reader, RaftMessage { term, kind });
+                }
+                let kind = Kind::CommitFor(id, driver.commit().index);
+                out.send(reader, RaftMessage { term, kind });
+            }
+        }
+    }
+}

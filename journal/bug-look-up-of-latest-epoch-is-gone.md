@@ -1,0 +1,11 @@
+# A look-up that names no epoch gets a final `410`
+
+**Fixed.**
+
+A node just back from a pause took an old epoch for the latest, and the workers had forgotten it.
+
+The node now [makes sure of the latest epoch](bug-paused-leader-vouches-for-stale-status.md) first. If the workers have
+still forgotten it by the time that they answer, as when the pause comes in between, `Snapshot::forgotten` gives `503`,
+which clients retry. Only a client that named the epoch gets `410`.
+
+The test is `a_node_that_wakes_from_a_pause_takes_no_old_epoch_for_the_latest`. It costs nothing more.
