@@ -27,5 +27,20 @@ ring, members and links, and the feeds, against the oracle, across restores. `sc
 shape on real processes. The three others have tests in `audit.rs` and in the stories' `memory.rs`. The audit of
 invariants now waits for the next epoch's compaction if that has begun, which the new schedule showed it did not.
 
+All 37 shapes, in epoch 0 and in epoch 1, were right and within 768 MiB on two nodes of three. These are millions of
+rows taken, and the peak in MiB, with the first fix alone:
+
+| Shape | Epoch 0, before | After | Epoch 1, before | After |
+|---|--:|--:|--:|--:|
+| `payments` | 1.98, 338 | 2.02, 326 | 1.37, 380 | 1.93, 346 |
+| `identity` | 1.57, 350 | 1.56, 359 | 1.13, 357 | 1.43, 324 |
+| `path` | 1.41, 333 | 1.47, 334 | 1.06, 355 | 1.54, 428 |
+| `caterpillar` | 2.27, 343 | 2.22, 338 | 1.63, 658 | 2.14, 524 |
+| `late-graph` | 1.71, 335 | 1.81, 364 | 1.12, 344 | 1.86, 434 |
+| `star` | 1.44, 303 | 1.47, 270 | 1.75, 625 | 1.84, 373 |
+
+The forecast is still no bound. The nearest miss left is to join millions of old pairs in one epoch, since those cannot
+be compacted before they are solved: 2,492 MiB of 3,072. We tried no larger budget.
+
 **Cost.** An epoch with a bulk load takes more rounds, and more epochs count as one. Settling a new segment walks it
 once. A block takes a byte for each slot while its epoch runs. The saved form of the logs is unchanged.
