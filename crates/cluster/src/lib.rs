@@ -63,8 +63,8 @@ pub use health::{NotServing, Unready};
 pub use node::Node;
 pub use placement::fewest_nodes;
 pub use protocol::{
-    Ask, Backpressure, Blocker, Bottleneck, Failure, Lane, MemoryStatus, Message, Reply, Resource,
-    Shortage, Timing, WrongBuild,
+    ArrivingAnswer, Ask, Backpressure, Blocker, Bottleneck, Failure, Lane, MemoryStatus, Message,
+    Reply, Resource, Shortage, Timing, WrongBuild,
 };
 pub use status::{CheckpointStatus, GenerationStatus, NodeStatus, Status};
 pub use tidewater_ledger as ledger;

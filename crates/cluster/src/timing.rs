@@ -181,6 +181,9 @@ pub(crate) const REPAIR_CYCLE: Duration = seconds(5);
 pub(crate) const REPEAT_EVERY: Duration = seconds(1);
 /// The wait before a look-up asks again. It doubles, since a large answer may simply be on its way.
 pub(crate) const FIRST_ASK_RETRY: Duration = millis(250);
+/// For how long after its last bytes an unfinished answer is taken to be on its way. A connection
+/// that is silent for so long is replaced, and a look-up then still has time to ask again.
+pub(crate) const ARRIVAL_BELIEVED: Duration = seconds(2);
 /// How long a node of the wrong build goes on voting. The others may be of its build too, and can
 /// only find that out while a majority is up.
 pub(crate) const WRONG_BUILD_STOPS_AFTER: Duration = seconds(5);

@@ -136,3 +136,46 @@ fn a_loop_through_full_queues_finishes() {
     // The records on their way cannot be refused, so one rank may come to hold those of all three.
     assert!(cluster.most_held() < 3 * bound(2), "{:?}", cluster.most_held);
 }
+
+#[test]
+fn all_that_one_step_sends_travels_in_order_and_in_packets_of_a_bounded_size() {
+    const ROWS: u64 = 6000;
+    let job: Dataflow = Arc::new(|scope: &Scope| {
+        let signals = scope.input::<u8>("start");
+        let rows = signals.unary("source", Watch::Nothing, |input, output, _| {
+            let rows = || Vec::from_iter((0..ROWS).map(|row| (row, vec![0u8; 10_000])));
+            input.for_each(|(capability, _)| output.send(&capability, rows()));
+        });
+        let (arrivals, mut next) = (rows.send_to(|_| WorkerId(1)), 0);
+        arrivals.unary::<()>("count", Watch::Nothing, move |input, _, step| {
+            for (capability, batch) in input {
+                for (row, _) in batch {
+                    assert_eq!(row, next);
+                    next += 1;
+                    step.add_to_digest(&capability, 1);
+                }
+            }
+        });
+    });
+    let engines = [0, 1].map(|rank| {
+        let (placement, generation) = (vec![Rank(0), Rank(1)], Generation(0));
+        let (rank, first_epoch) = (Rank(rank), Epoch(0));
+        let setup = Setup { generation, ranks: 2, rank, placement, secret: 1, first_epoch };
+        Engine::new(&job, setup, Arc::new(Polled)).unwrap()
+    });
+    engines[0].feed("start", Epoch(0), encode_batch(&[0u8]));
+    engines.iter().for_each(Engine::start);
+    engines.iter().for_each(|engine| engine.close(Epoch(0), false));
+    let mut scratch = Scratch::default();
+    let completion = (0..1000).find_map(|turn| {
+        for (rank, engine) in (0..).zip(&engines) {
+            engine.work(&mut scratch);
+            for (to, packet) in engine.flush(Duration::from_millis(turn)).packets {
+                assert!(packet.len() < 17 << 20, "a packet of {} bytes", packet.len());
+                engines[to.index()].receive(Rank(rank), packet);
+            }
+        }
+        engines[0].take_completed().pop()
+    });
+    assert_eq!(completion.unwrap().digest_change, ROWS);
+}

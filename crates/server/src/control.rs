@@ -104,6 +104,9 @@ impl Control {
                 let now = self.now();
                 match event {
                     Event::Message(from, message, _room) => self.node.receive(from, message, now),
+                    Event::Arriving(from, answer) => {
+                        self.node.answer_is_arriving(from, answer, now)
+                    }
                     Event::Refused(node) => self.node.refused(node),
                     Event::Form(folders, reply) => _ = reply.send(self.node.form(folders)),
                     Event::Hello(peer, reply) => _ = reply.send(self.node.ledger().hello(peer)),

@@ -10,15 +10,16 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use parking_lot::{Condvar, Mutex, RwLock};
-use tidewater_cluster::{EngineHandle, NodeId};
+use tidewater_cluster::{ArrivingAnswer, EngineHandle, NodeId};
 use tidewater_dataflow::{Engine, Wake};
 use tidewater_ledger::Hello;
 use tidewater_pool::{Bell, Pool};
-use tokio::sync::Semaphore;
 use tokio::sync::oneshot;
 
 use crate::events::{Event, Events};
+use crate::metrics::Traffic;
 use crate::os::Priority;
+use crate::queue_room::QueueRoom;
 use crate::threads;
 use crate::transport::{Inbox, Transport};
 use tidewater_cluster::Lane;
@@ -33,9 +34,8 @@ pub(crate) struct EngineRunner {
 struct Current {
     handle: RwLock<Option<EngineHandle>>,
     signals: Arc<Signals>,
-    /// How many bytes of messages may wait for the control thread, and how many more.
-    queue_bytes: usize,
-    queue_room: Arc<Semaphore>,
+    queue_room: QueueRoom,
+    traffic: Traffic,
 }
 
 /// What an engine calls. It is apart from [`Current`], or the engine would keep itself alive.
@@ -65,8 +65,8 @@ impl EngineRunner {
         let current = Arc::new(Current {
             handle: RwLock::default(),
             signals,
-            queue_bytes,
-            queue_room: Arc::new(Semaphore::new(queue_bytes)),
+            queue_room: QueueRoom::new(queue_bytes),
+            traffic: transport.traffic.clone(),
         });
         let flushed = current.clone();
         let flusher =
@@ -135,16 +135,23 @@ impl Inbox for Current {
     fn receive(&self, from: NodeId, lane: Lane, message: Bytes) -> io::Result<()> {
         if lane != Lane::Dataflow {
             // A message that finds the control thread's queue full is lost, as any message may be.
-            let bytes = message.len().min(self.queue_bytes) as u32;
-            if let Ok(room) = self.queue_room.clone().try_acquire_many_owned(bytes) {
-                self.signals.events.send(Event::Message(from, borsh::from_slice(&message)?, room));
-            }
+            let Some(room) = self.queue_room.take(message.len()) else {
+                self.traffic.dropped(lane);
+                return Ok(());
+            };
+            self.signals.events.send(Event::Message(from, borsh::from_slice(&message)?, room));
         } else if let Some(handle) = self.handle()
             && let Some((rank, packet)) = handle.accept(from, message)
         {
             handle.engine.receive(rank, packet);
         }
         Ok(())
+    }
+
+    fn arriving(&self, from: NodeId, start: &[u8]) {
+        if let Some(answer) = ArrivingAnswer::beginning(start) {
+            self.signals.events.send(Event::Arriving(from, answer));
+        }
     }
 
     fn refused(&self, peer: NodeId) {

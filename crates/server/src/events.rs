@@ -5,7 +5,7 @@ use std::sync::mpsc::Sender;
 use std::time::{Duration, Instant};
 
 use tidewater_cluster::{
-    DiskId, DiskResult, Failure, Message, Node, NodeId, Reply, TaskDone, Ticket,
+    ArrivingAnswer, DiskId, DiskResult, Failure, Message, Node, NodeId, Reply, TaskDone, Ticket,
 };
 use tidewater_dataflow::Engine;
 use tidewater_ledger::{AppliedBatch, FolderId, FormError, Hello};
@@ -21,6 +21,8 @@ type Request = Box<dyn FnOnce(&mut Node, Duration) -> Ticket + Send>;
 pub(crate) enum Event {
     /// With the room that it takes in this queue.
     Message(NodeId, Message, OwnedSemaphorePermit),
+    /// A long answer to a look-up is on its way in from that node.
+    Arriving(NodeId, ArrivingAnswer),
     /// Nothing is listening at that node's address.
     Refused(NodeId),
     /// Asks for the first thing to send on a new connection to that node.

@@ -28,6 +28,7 @@ mod job;
 mod metrics;
 mod os;
 mod problem;
+mod queue_room;
 mod rows;
 mod salvage;
 mod saturation;

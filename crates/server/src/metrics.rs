@@ -145,7 +145,7 @@ impl Metrics {
         by_lane("peer_sent_messages", "Messages sent to peers", |it| &mut it.sent_messages);
         by_lane("peer_sent_bytes", "Bytes sent to peers", |it| &mut it.sent_bytes);
         by_lane("peer_received_bytes", "Bytes from peers", |it| &mut it.received_bytes);
-        by_lane("peer_dropped_messages", "Messages not sent", |it| &mut it.dropped_messages);
+        by_lane("peer_dropped_messages", "Messages dropped", |it| &mut it.dropped_messages);
     }
 
     pub(crate) fn announced(&self, announcement: &Announcement, timing: &Timing) {

@@ -48,6 +48,9 @@ pub(crate) const CONGESTED_PEER_SILENCE: Duration = Duration::from_secs(8);
 pub(crate) const LATE_PING: Duration = Duration::from_millis(200);
 /// For how long one sign of congestion is believed: a little longer than that.
 pub(crate) const CONGESTION_MEMORY: Duration = Duration::from_secs(10);
+/// How often a node is told that a long message is still arriving: well within the first pause
+/// after which a look-up would ask again.
+pub(crate) const REPORT_ARRIVING_EVERY: Duration = Duration::from_millis(50);
 /// How long batches and records may keep other messages waiting in the network's queues. A tenth
 /// of the latency target would do for heartbeats, and shaped links begin to drop at about 50 ms.
 pub(crate) const URGENT_QUEUE_TARGET: Duration = Duration::from_millis(30);

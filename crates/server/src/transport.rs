@@ -2,7 +2,7 @@
 //!
 //! The transport promises little, because everything above it resends: a message arrives whole,
 //! from the peer that it claims to be from, or not at all. It is dropped if its connection cannot be
-//! made, breaks, or has too much queued. Sending never blocks.
+//! made, breaks, or has too much queued, but never for its own length. Sending never blocks.
 //!
 //! It makes no decision that safety rests on. A new connection carries nothing but the two ledgers'
 //! hellos, and pings to show that it is alive, until this node's ledger opens it.

@@ -1,7 +1,7 @@
 //! Work that grows with the size of the data, and so must stay off the control thread.
 
 use bytes::Bytes;
-use tidewater_dataflow::{Engine, Saved, catch_job_panic};
+use tidewater_dataflow::{Engine, Saved, catch_job_panic, check_size};
 use tidewater_ledger::{self as ledger, Cut, NodeId, Urgency};
 use tidewater_progress::{Generation, WorkerId};
 
@@ -71,6 +71,7 @@ impl Task {
             Work::Save { handle, cut, worker, max_bytes } => or_fail(&handle.engine, || {
                 let mut saved = handle.engine.save(worker, cut.epoch, max_bytes);
                 if let Saved::Chunk { bytes, .. } = &mut saved {
+                    check_size("a value of a saved state", bytes.len())?;
                     *bytes = compress(std::mem::take(bytes));
                 }
                 // An operator that has panicked may have left this state half changed.

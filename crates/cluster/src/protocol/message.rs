@@ -5,12 +5,14 @@ use bytes::Bytes;
 use tidewater_ledger::{self as ledger, Credentials, NodeId, Urgency};
 use tidewater_progress::{Epoch, Generation};
 
-use super::{Answer, Heartbeat, HeartbeatReply, Lane, Question};
+use super::{Answer, Heartbeat, HeartbeatReply, Lane, Question, QuestionId};
 
 /// A longer message is a payload, however urgent it is.
 const CONTROL_BYTES: usize = 64 << 10;
 /// An answer of this size or more yields to the dataflow.
 const BULK_BYTES: usize = 256 << 10;
+/// An answer of this size or more takes no relay, so that its asker sees it coming.
+const DIRECT_BYTES: usize = 4 << 20;
 const CREDENTIALS_BYTES: usize = 42;
 
 /// A message from one node to another.
@@ -80,6 +82,22 @@ pub(crate) struct Bundle {
     pub number: Option<u64>,
     pub receipts: Vec<u64>,
     pub envelopes: Vec<Envelope>,
+}
+
+/// An answer to a look-up, of which only the start has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ArrivingAnswer(pub(crate) QuestionId);
+
+impl ArrivingAnswer {
+    /// The tags of [`Wire::Direct`], [`Content::Node`] and [`Body::Answer`].
+    const TAGS: [u8; 3] = [0, 1, 8];
+
+    /// The answer whose [encoding](Message::encode) begins so, unless it is some other message's.
+    pub fn beginning(mut start: &[u8]) -> Option<ArrivingAnswer> {
+        let (wire, content, _, body, id): (u8, u8, Credentials, u8, QuestionId) =
+            BorshDeserialize::deserialize(&mut start).ok()?;
+        ([wire, content, body] == Self::TAGS).then_some(ArrivingAnswer(id))
+    }
 }
 
 impl Message {
@@ -152,7 +170,10 @@ impl Content {
     pub(crate) fn must_go_direct(&self) -> bool {
         match self {
             Content::Ledger(message) => message.snapshot().is_some(),
-            Content::Node(_, body) => matches!(**body, Body::Ping { .. } | Body::Pong { .. }),
+            Content::Node(_, body) => match &**body {
+                Body::Answer(answer) => answer.size() >= DIRECT_BYTES,
+                body => matches!(body, Body::Ping { .. } | Body::Pong { .. }),
+            },
         }
     }
 

@@ -19,7 +19,7 @@ pub use self::bottleneck::{Bottleneck, Resource};
 pub use self::heartbeat::Blocker;
 pub(crate) use self::heartbeat::{Heartbeat, HeartbeatReply, MemberStatus, Position};
 pub use self::lane::Lane;
-pub use self::message::Message;
+pub use self::message::{ArrivingAnswer, Message};
 pub(crate) use self::message::{Body, Bundle, Completed, Content, Envelope, Wire};
 pub(crate) use self::question::{Answer, Question, QuestionId};
 pub(crate) use self::refusal::limit_of;

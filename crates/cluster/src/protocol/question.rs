@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use tidewater_dataflow::{Engine, catch_job_panic};
+use tidewater_dataflow::{Engine, catch_job_panic, check_size};
 use tidewater_progress::{Generation, WorkerId};
 
 use super::Ask;
@@ -32,7 +32,9 @@ impl Question {
         let Ask { name, epoch, question, .. } = &self.ask;
         let answers =
             workers.iter().map(|&worker| match engine.ask(worker, name, *epoch, question) {
-                Ok(answer) => Ok((worker, answer.into())),
+                Ok(answer) => {
+                    check_size("a worker's answer", answer.len()).map(|()| (worker, answer.into()))
+                }
                 Err(error) => Err(error.to_string()),
             });
         let result = catch_job_panic(|| answers.collect()).flatten();

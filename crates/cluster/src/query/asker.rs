@@ -13,7 +13,7 @@ use crate::announce::Announcer;
 use crate::context::{Context, Waiter};
 use crate::placement::placement;
 use crate::protocol::{Answer, Ask, Body, Failure, Question, QuestionId, Reply};
-use crate::timing::FIRST_ASK_RETRY;
+use crate::timing::{ARRIVAL_BELIEVED, FIRST_ASK_RETRY};
 
 pub(crate) struct Asker {
     /// Added to a ticket to name its question, so that an answer meant for this node's previous
@@ -33,6 +33,8 @@ struct Lookup {
 struct Attempt {
     generation: Generation,
     awaited: BTreeSet<NodeId>,
+    /// The members whose answers have begun to come, and until when the rest is expected.
+    arriving: BTreeMap<NodeId, Duration>,
     answers: BTreeMap<WorkerId, Bytes>,
     retry_at: Duration,
 }
@@ -88,6 +90,22 @@ impl Asker {
         }
     }
 
+    /// An answer may be of any length, and a link of any speed. So while one comes in, it is not asked
+    /// for again, and no look-up gives up on that member, whose other answers may be queued behind it.
+    pub fn answer_is_arriving(&mut self, cx: &Context, from: NodeId, id: QuestionId) {
+        for (ticket, lookup) in &mut self.lookups {
+            let Some(attempt) = lookup.attempt.as_mut().filter(|it| it.awaited.contains(&from))
+            else {
+                continue;
+            };
+            if ticket.0.wrapping_add(self.nonce) == id.0 {
+                attempt.arriving.insert(from, cx.now + ARRIVAL_BELIEVED);
+            }
+            let after_next_try = cx.now.max(attempt.retry_at) + cx.config.ask_timeout;
+            lookup.deadline = lookup.deadline.max(after_next_try);
+        }
+    }
+
     fn id(&self, ticket: Ticket) -> QuestionId {
         QuestionId(ticket.0.wrapping_add(self.nonce))
     }
@@ -119,6 +137,13 @@ impl Lookup {
         self.attempt.take_if(|attempt| cx.generation(attempt.generation).is_none());
         if self.attempt.as_ref().is_some_and(|attempt| cx.now < attempt.retry_at) {
             return Ok(());
+        }
+        // To turn to another replica now would waste what has come.
+        if let Some(attempt) = &mut self.attempt {
+            attempt.arriving.retain(|_, until| cx.now < *until);
+            if attempt.awaited.iter().any(|node| attempt.arriving.contains_key(node)) {
+                return Ok(());
+            }
         }
         let Some(record) = self.choose_generation(cx, announcer) else { return Ok(()) };
         self.attempt.take_if(|attempt| attempt.generation != record.generation);
@@ -187,6 +212,12 @@ impl Attempt {
             None => members.iter().map(|member| member.node).collect(),
         };
         let (generation, answers) = (record.generation, BTreeMap::new());
-        Attempt { generation, awaited, answers, retry_at: Duration::ZERO }
+        Attempt {
+            generation,
+            awaited,
+            arriving: BTreeMap::new(),
+            answers,
+            retry_at: Duration::ZERO,
+        }
     }
 }

@@ -5,6 +5,7 @@ mod bulk_load;
 mod busy;
 mod hung_disks;
 mod job;
+mod long_answers;
 mod memory;
 mod saving;
 mod space;

@@ -74,6 +74,8 @@ pub struct World {
     pub worker_bytes: u64,
     /// While present, it gets every packet that is sent, with its sender and receiver.
     pub overheard: Option<Vec<(u32, u32, Packet)>>,
+    /// While present, it gets the answers to look-ups, and their receivers do not.
+    pub withheld: Option<Vec<(u32, u32, Packet)>>,
     machines: Vec<Machine>,
     /// Packets with their senders and receivers, by when they arrive.
     in_flight: BTreeMap<Duration, Vec<(u32, u32, Packet)>>,
@@ -116,6 +118,7 @@ impl World {
     fn switched_off(job: Dataflow, nodes: u32, tune: fn(&mut Config)) -> World {
         World {
             overheard: None,
+            withheld: None,
             is_rival: false,
             now: Duration::ZERO,
             cuts: BTreeSet::new(),
@@ -185,6 +188,19 @@ impl World {
     /// Hands a packet to a node, as if over a connection from `from`.
     pub fn deliver(&mut self, from: u32, to: u32, packet: Packet) {
         self.machines[to as usize].inbox.push_back((NodeId(from), packet));
+    }
+
+    /// Shows a node the start of a message, as a transport does while the rest is on its way.
+    pub fn begin_to_deliver(&mut self, from: u32, to: u32, packet: &Packet) {
+        let Packet::Control(message, _) = packet else { panic!("{packet:?} is not for a node") };
+        let answer = ArrivingAnswer::beginning(&message.encode()[0][..64]).unwrap();
+        let node = self.machines[to as usize].node.as_mut().unwrap();
+        node.answer_is_arriving(NodeId(from), answer, self.now);
+    }
+
+    /// Starts a look-up. [`World::request`] can wait for its ticket later.
+    pub fn begin_look_up(&mut self, node: u32, ask: Ask) -> Ticket {
+        self.machines[node as usize].node.as_mut().unwrap().ask(ask, self.now)
     }
 
     pub fn limit_disk(&mut self, node: u32, bytes: usize) {
@@ -328,6 +344,12 @@ impl World {
             let expected = (!self.is_rival).then_some(&self.expected[..]);
             for (to, packet) in machine.step(self.now, expected) {
                 self.overheard.iter_mut().for_each(|it| it.push((from, to.0, packet.clone())));
+                if let Some(withheld) = &mut self.withheld
+                    && format!("{packet:?}").contains("Answer(Answer")
+                {
+                    withheld.push((from, to.0, packet));
+                    continue;
+                }
                 let at = machine.uplink.as_mut().map_or(self.now, |it| it.send(&packet, self.now));
                 self.in_flight.entry(at).or_default().push((from, to.0, packet));
             }

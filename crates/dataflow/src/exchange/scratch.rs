@@ -8,10 +8,14 @@ use tidewater_progress::WorkerId;
 
 use super::frame::Header;
 use super::routes::{Destination, Routes};
-use crate::encode;
+use crate::{check_size, encode};
 
 /// A buffer that grew beyond this is given back, so one burst does not hold memory for ever.
 const KEPT_BYTES: usize = 256 << 10;
+
+/// A frame, or a buffer of frames, takes no more once it is this long. However much one step sends,
+/// it then travels in packets that a window can pace, and that are cheap to send again.
+const FULL_BYTES: usize = 8 << 20;
 
 /// A thread's working space. Make one for each thread, and pass it to every call of
 /// [`Engine::work`](crate::Engine::work), on any engine.
@@ -21,9 +25,13 @@ pub struct Scratch {
     /// By worker: how many records of the present batch are for it, and their bytes.
     records: Vec<(u32, Vec<u8>)>,
     addressed: Vec<WorkerId>,
+    /// Earlier records of the present batch, in lots that are full.
+    full_records: Vec<(WorkerId, (u32, Vec<u8>))>,
     /// By destination: whole frames.
     frames: Vec<Vec<u8>>,
     filled: Vec<usize>,
+    /// Earlier frames, in buffers that are full.
+    full_frames: Vec<(usize, Vec<u8>)>,
 }
 
 impl Scratch {
@@ -44,14 +52,23 @@ impl Scratch {
         let (count, bytes) = &mut self.records[worker.index()];
         if *count == 0 {
             self.addressed.push(worker);
+        } else if bytes.len() >= FULL_BYTES {
+            self.full_records.push((worker, (std::mem::take(count), std::mem::take(bytes))));
         }
         *count += 1;
         encode(record, bytes);
+        if let Err(why) = check_size("a record", bytes.len()) {
+            panic!("{why}");
+        }
     }
 
-    /// Ends the present batch, making a frame for each worker. Returns how many records it had.
+    /// Ends the present batch, making frames for each worker. Returns how many records it had.
     pub(crate) fn wrap(&mut self, header: &Header) -> i64 {
         let mut total = 0;
+        for (worker, (count, bytes)) in std::mem::take(&mut self.full_records) {
+            header.wrap(worker, count, &bytes, self.frames_for(worker));
+            total += i64::from(count);
+        }
         while let Some(worker) = self.addressed.pop() {
             let (count, mut bytes) = std::mem::take(&mut self.records[worker.index()]);
             header.wrap(worker, count, &bytes, self.frames_for(worker));
@@ -68,12 +85,17 @@ impl Scratch {
         let destination = self.routes.by_worker[worker.index()] as usize;
         if self.frames[destination].is_empty() {
             self.filled.push(destination);
+        } else if self.frames[destination].len() >= FULL_BYTES {
+            self.full_frames.push((destination, std::mem::take(&mut self.frames[destination])));
         }
         &mut self.frames[destination]
     }
 
     /// Shows each destination's frames to `deliver`, which may take them, and then forgets them.
     pub(super) fn drain(&mut self, mut deliver: impl FnMut(Destination, &mut Vec<u8>)) {
+        for (destination, mut frames) in self.full_frames.drain(..) {
+            deliver(self.routes.destinations[destination], &mut frames);
+        }
         for destination in self.filled.drain(..) {
             deliver(self.routes.destinations[destination], &mut self.frames[destination]);
             recycle(&mut self.frames[destination]);

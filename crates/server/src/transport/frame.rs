@@ -5,7 +5,8 @@
 //! ```
 //!
 //! `remaining` counts what is left of the lane's current message, and the body is the first `length`
-//! bytes of that. Within a lane, messages keep their order.
+//! bytes of that. It stays at its greatest value while more is left, so a message may have any
+//! length. Within a lane, messages keep their order.
 //!
 //! TCP's own checksum misses one fault in 65,536, and a damaged record would become a wrong answer.
 //! The header is checked apart, or a damaged length would leave us waiting for a body for ever.
@@ -22,8 +23,12 @@ use tidewater_cluster::Lane;
 
 /// The longest that one message can hold up a more urgent one: 0.16 ms at 200 MB/s.
 const FRAME_BYTES: usize = 32 << 10;
-/// No message is longer, and no lane queues more. Senders keep to far less, by windows of their own.
+/// A lane queues this much, and besides that one message of any length. Senders keep to far less, by
+/// windows of their own.
 pub(super) const MAX_LANE_BYTES: usize = 256 << 20;
+/// The most that is set aside for a message on its header's word. The rest follows its bytes.
+const TRUSTED_BYTES: usize = 1 << 20;
+const MOST_REMAINING: usize = u32::MAX as usize;
 const HEADER_BYTES: usize = 15;
 /// In place of a lane, marks a frame that only shows the connection to be alive.
 const PING: u8 = 0xFF;
@@ -41,9 +46,17 @@ pub(super) struct Framer {
 }
 
 struct Queue {
-    messages: VecDeque<Chain<Bytes, Bytes>>,
+    messages: VecDeque<Queued>,
+    /// What is left of the messages, apart from the extra one.
     bytes: usize,
+    has_extra: bool,
     window: Window,
+}
+
+struct Queued {
+    message: Chain<Bytes, Bytes>,
+    /// Whether it is the one that did not fit.
+    is_extra: bool,
 }
 
 /// A frame that is about a lane, and not in it.
@@ -54,7 +67,12 @@ pub(super) enum Signal {
 
 impl Default for Framer {
     fn default() -> Framer {
-        let queue = |lane| Queue { messages: VecDeque::new(), bytes: 0, window: Window::of(lane) };
+        let queue = |lane| Queue {
+            messages: VecDeque::new(),
+            bytes: 0,
+            has_extra: false,
+            window: Window::of(lane),
+        };
         Framer {
             lanes: Lane::ALL.map(queue),
             ping: false,
@@ -65,16 +83,18 @@ impl Default for Framer {
 }
 
 impl Framer {
-    /// Returns false, dropping the message, if its lane is full.
+    /// Returns false, dropping the message, if it does not fit and the lane has its extra one.
     pub(super) fn push(&mut self, lane: Lane, [head, tail]: [Bytes; 2], senders: &Senders) -> bool {
         let (queue, message) = (&mut self.lanes[lane as usize], head.chain(tail));
-        let fits = queue.bytes + message.remaining() <= MAX_LANE_BYTES;
-        if fits {
-            queue.window.join(senders);
+        let is_extra = queue.bytes + message.remaining() > MAX_LANE_BYTES;
+        if !is_extra {
             queue.bytes += message.remaining();
-            queue.messages.push_back(message);
+        } else if std::mem::replace(&mut queue.has_extra, true) {
+            return false;
         }
-        fits
+        queue.window.join(senders);
+        queue.messages.push_back(Queued { message, is_extra });
+        true
     }
 
     pub(super) fn ping(&mut self) {
@@ -106,7 +126,7 @@ impl Framer {
         for (lane, queue) in (0u8..).zip(&mut self.lanes) {
             while out.len() < enough
                 && queue.window.is_open()
-                && let Some(message) = queue.messages.front_mut()
+                && let Some(Queued { message, is_extra }) = queue.messages.front_mut()
             {
                 let body = message.chunk();
                 let len = body.len().min(queue.window.frame_bytes()).min(FRAME_BYTES);
@@ -115,8 +135,9 @@ impl Framer {
                     write_frame(out, MARK + lane, &[]);
                 }
                 message.advance(len);
-                queue.bytes -= len;
+                queue.bytes -= if *is_extra { 0 } else { len };
                 if !message.has_remaining() {
+                    queue.has_extra &= !*is_extra;
                     queue.messages.pop_front();
                 }
             }
@@ -153,7 +174,7 @@ fn write_part(out: &mut Vec<u8>, lane: u8, body: &[u8], remaining: usize) {
     let start = out.len();
     out.push(lane);
     out.extend((body.len() as u16).to_le_bytes());
-    out.extend((remaining as u32).to_le_bytes());
+    out.extend((remaining.min(MOST_REMAINING) as u32).to_le_bytes());
     out.extend(crc32fast::hash(body).to_le_bytes());
     out.extend(crc32fast::hash(&out[start..]).to_le_bytes());
     out.extend_from_slice(body);
@@ -171,9 +192,16 @@ pub(super) struct Deframer {
 struct Partial {
     bytes: Vec<u8>,
     remaining: usize,
+    /// Whether more than that may remain.
+    may_have_more: bool,
 }
 
 impl Deframer {
+    /// What has come of the message that is now arriving in a lane, if one is.
+    pub(super) fn unfinished(&self, lane: Lane) -> Option<&[u8]> {
+        Some(&self.lanes[lane as usize].bytes[..]).filter(|bytes| !bytes.is_empty())
+    }
+
     /// Takes the whole frames at the start of `input`, and returns how many bytes they were.
     pub(super) fn read(
         &mut self,
@@ -212,14 +240,17 @@ impl Deframer {
 
 impl Partial {
     fn add(&mut self, remaining: usize, frame: &[u8]) -> io::Result<Option<Bytes>> {
-        if remaining > MAX_LANE_BYTES || frame.len() > remaining {
-            return Err(bad("a length over the limit"));
-        } else if self.remaining == 0 {
-            self.bytes.reserve_exact(remaining);
-        } else if self.remaining != remaining {
+        let follows = self.remaining == 0
+            || self.remaining == remaining
+            || (self.may_have_more && self.remaining < remaining);
+        if !follows || frame.len() > remaining {
             return Err(bad("a length that does not continue its message"));
         }
+        if self.bytes.capacity() - self.bytes.len() < frame.len() {
+            self.bytes.reserve_exact(remaining.min(self.bytes.len().max(TRUSTED_BYTES)));
+        }
         self.bytes.extend_from_slice(frame);
+        self.may_have_more = remaining == MOST_REMAINING;
         self.remaining = remaining - frame.len();
         Ok((self.remaining == 0).then(|| std::mem::take(&mut self.bytes).into()))
     }
@@ -285,8 +316,46 @@ mod tests {
     fn a_full_lane_drops_messages_and_spares_the_others() {
         let (mut framer, message) = (Framer::default(), Bytes::from(vec![0; 1 << 20]));
         let taken = (0..999).filter(|_| push(&mut framer, Lane::Bulk, message.clone())).count();
-        assert_eq!(taken << 20, MAX_LANE_BYTES);
+        assert_eq!((taken - 1) << 20, MAX_LANE_BYTES, "all but the extra one fit");
         assert!(push(&mut framer, Lane::Control, message));
+    }
+
+    #[test]
+    fn a_message_longer_than_its_lane_is_queued_once_at_a_time_and_keeps_no_other_out() {
+        let (mut framer, long) = (Framer::default(), Bytes::from(vec![0; MAX_LANE_BYTES + 1]));
+        let mut wire = Vec::new();
+        assert!(push(&mut framer, Lane::Control, "before".into()));
+        assert!(push(&mut framer, Lane::Control, long.clone()));
+        while framer.lanes[Lane::Control as usize].messages.iter().any(|it| it.is_extra) {
+            assert!(!push(&mut framer, Lane::Control, long.clone()));
+            assert!(push(&mut framer, Lane::Control, "a probe".into()));
+            wire.clear();
+            framer.fill(&mut wire, 1 << 20);
+        }
+        framer.fill(&mut wire, usize::MAX);
+        assert_eq!(framer.lanes[Lane::Control as usize].bytes, 0);
+        assert!(push(&mut framer, Lane::Control, long));
+    }
+
+    #[test]
+    fn memory_is_set_aside_for_bytes_that_have_come_and_not_for_a_length() {
+        let (mut deframer, frame) = (Deframer::default(), [0; FRAME_BYTES]);
+        for sent in (0..5 << 20).step_by(FRAME_BYTES) {
+            let mut wire = Vec::new();
+            write_part(&mut wire, 0, &frame, MAX_LANE_BYTES - sent);
+            deframer.read(&wire, |_, _| panic!("it is unfinished")).unwrap();
+            assert!(deframer.lanes[0].bytes.capacity() <= TRUSTED_BYTES.max(2 * sent));
+        }
+    }
+
+    #[test]
+    fn a_message_may_be_longer_than_its_header_can_say() {
+        let (mut deframer, mut wire) = (Deframer::default(), Vec::new());
+        let left = (MOST_REMAINING - 25..MOST_REMAINING + 25).rev().step_by(10);
+        left.for_each(|left| write_part(&mut wire, 0, &[7; 10], left));
+        deframer.read(&wire, |_, _| panic!("it is unfinished")).unwrap();
+        let Partial { bytes, remaining, may_have_more } = &deframer.lanes[0];
+        assert_eq!((bytes.len(), *remaining, *may_have_more), (50, MOST_REMAINING - 26, false));
     }
 
     proptest! {

@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep};
 use super::frame::{Deframer, Framer, Signal};
 use super::silence::Silence;
 use super::window::Senders;
-use crate::timings::PEER_SILENCE;
+use crate::timings::{PEER_SILENCE, REPORT_ARRIVING_EVERY};
 use tidewater_cluster::Lane;
 
 /// Frames are gathered into writes of about this size. Once gathered they cannot be overtaken.
@@ -160,13 +160,15 @@ impl Peer {
         }
     }
 
-    /// Moves bytes both ways until the connection breaks, and says why it did.
+    /// Moves bytes both ways until the connection breaks, and says why it did. Now and then,
+    /// `arriving` is shown what has come of an unfinished bulk message.
     pub(super) async fn serve(
         &self,
         reader: impl AsyncRead + Unpin,
         ping_every: Duration,
         silence: &Silence,
         mut deliver: impl FnMut(Lane, Bytes) -> io::Result<()>,
+        arriving: impl Fn(&[u8]),
     ) -> io::Error {
         let deliver = |lane, message| {
             self.used.store(true, Relaxed);
@@ -175,7 +177,7 @@ impl Peer {
         tokio::select! {
             biased;
             error = poll_fn(|context| self.poll_backlog(context)) => error,
-            Err(error) = receive(reader, silence, deliver, self) => error,
+            Err(error) = receive(reader, silence, deliver, arriving, self) => error,
             never = self.ping(ping_every) => match never {},
         }
     }
@@ -243,12 +245,13 @@ async fn receive(
     mut reader: impl AsyncRead + Unpin,
     silence: &Silence,
     mut deliver: impl FnMut(Lane, Bytes) -> io::Result<()>,
+    arriving: impl Fn(&[u8]),
     peer: &Peer,
 ) -> io::Result<()> {
     let (mut buffer, mut deframer) = (Vec::with_capacity(READ_BYTES), Deframer::default());
     // One timer, moved only when it fires, costs less than a timeout around every read.
     let mut alarm = std::pin::pin!(sleep(Duration::ZERO));
-    let mut heard_at = Instant::now();
+    let (mut heard_at, mut report_at) = (Instant::now(), Instant::now());
     loop {
         tokio::select! {
             biased;
@@ -260,6 +263,10 @@ async fn receive(
                 silence.note_bytes(std::mem::replace(&mut heard_at, now), now);
                 let used = deframer.read(&buffer, &mut deliver)?;
                 buffer.drain(..used);
+                if now >= report_at && let Some(start) = deframer.unfinished(Lane::Bulk) {
+                    report_at = now + REPORT_ARRIVING_EVERY;
+                    arriving(start);
+                }
                 if !deframer.signals.is_empty() {
                     peer.handle(std::mem::take(&mut deframer.signals));
                 }

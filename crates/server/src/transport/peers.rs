@@ -26,6 +26,9 @@ pub(crate) trait Inbox: Send + Sync + 'static {
     /// An error means that the message made no sense, and drops the connection.
     fn receive(&self, from: NodeId, lane: Lane, message: Bytes) -> io::Result<()>;
 
+    /// A long bulk message is still on its way, and begins so.
+    fn arriving(&self, _from: NodeId, _start: &[u8]) {}
+
     /// The peer's machine has said that nothing is listening on its port.
     fn refused(&self, _peer: NodeId) {}
 
@@ -51,7 +54,7 @@ pub(crate) struct Transport {
     pub(super) peers: Vec<Peer>,
     pub(super) senders: [Senders; Lane::ALL.len()],
     pub(super) silence: Silence,
-    pub(super) traffic: Traffic,
+    pub(crate) traffic: Traffic,
     pub(super) upkeep: Upkeep,
     /// Raised when a peer is reached after failures.
     pub(super) peer_returned: Notify,

@@ -16,6 +16,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 
+use super::frame::MAX_LANE_BYTES;
 use super::handshake::is_refusal;
 use super::peers::{FULL_MESH_NODES, Upkeep};
 use super::{Identity, Inbox, Transport};
@@ -144,6 +145,69 @@ async fn a_flood_arrives_whole_and_an_urgent_message_overtakes_it() {
         }
         assert_ne!(order.last(), Some(&Lane::Dataflow));
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_message_that_is_longer_than_a_lane_arrives_whole() {
+    let (listener, socket) = listen().await;
+    let (sender, _replies) = start(plain(0), listener, nowhere());
+    let (_receiver, mut received) = start(plain(1), listen().await.0, socket);
+    let long = Bytes::from(vec![0; MAX_LANE_BYTES + 1]);
+    // A stall of this machine may cost a connection, but not every one.
+    for _ in 0..5 {
+        get_through(&sender, 1, &mut received, "hello").await;
+        sender.send(NodeId(1), Lane::Dataflow, long.clone());
+        let mut has_come = false;
+        loop {
+            sender.send(NodeId(1), Lane::Dataflow, "a probe".into());
+            match timeout(MOMENT, received.recv()).await {
+                Ok(Some((.., message))) if message == "a probe" => break,
+                Ok(Some((.., message))) => has_come |= message == long,
+                _ => {}
+            }
+        }
+        if has_come {
+            return;
+        }
+    }
+    panic!("it never arrived");
+}
+
+/// An inbox that gets the first bytes of unfinished messages too, as if they were a lane's.
+struct Impatient(mpsc::UnboundedSender<(NodeId, Lane, Bytes)>);
+
+impl Inbox for Impatient {
+    fn receive(&self, from: NodeId, lane: Lane, message: Bytes) -> io::Result<()> {
+        self.0.receive(from, lane, message)
+    }
+
+    fn arriving(&self, from: NodeId, start: &[u8]) {
+        self.0.receive(from, Lane::Bulk, Bytes::copy_from_slice(&start[..5])).ok();
+    }
+
+    fn hello(&self, peer: NodeId) -> oneshot::Receiver<Hello> {
+        self.0.hello(peer)
+    }
+
+    fn connected(&self, _: NodeId, _: Hello, _: bool) -> oneshot::Receiver<()> {
+        ready(())
+    }
+}
+
+#[tokio::test]
+async fn a_long_bulk_message_is_seen_coming() {
+    let ((listener, socket), (inbox, mut received)) = (listen().await, mpsc::unbounded_channel());
+    let (sender, _replies) = start(plain(0), listener, nowhere());
+    let receiver = Transport::new(plain(1), vec![address(socket); 2], Traffic::default());
+    tokio::spawn(super::run(receiver.into(), listen().await.0, Arc::new(Impatient(inbox))));
+    let long = Bytes::from([&b"start"[..], &[0; 1 << 20]].concat());
+    let is_seen = async {
+        while !std::iter::from_fn(|| received.try_recv().ok()).any(|it| it.2 == "start") {
+            sender.send(NodeId(1), Lane::Bulk, long.clone());
+            sleep(MOMENT).await;
+        }
+    };
+    timeout(600 * MOMENT, is_seen).await.expect("only whole messages were seen");
 }
 
 #[tokio::test]
