@@ -13,16 +13,24 @@ JAVA = ["java", "-Xmx512m", "-cp", f"{TOOLS}/kafka/*"]
 SETTINGS = """
 process.roles=broker,controller
 node.id=1
-controller.quorum.voters=1@127.0.0.1:{controller}
+controller.quorum.voters=1@controller:{controller}
 controller.listener.names=CONTROLLER
 listeners=PLAINTEXT://127.0.0.1:{port},CONTROLLER://127.0.0.1:{controller},RELAYED://127.0.0.1:{relayed}
-advertised.listeners=PLAINTEXT://127.0.0.1:{port},RELAYED://127.0.0.1:{relay}
+advertised.listeners=CONTROLLER://controller:{controller},PLAINTEXT://127.0.0.1:{port},RELAYED://127.0.0.1:{relay}
 listener.security.protocol.map=PLAINTEXT:PLAINTEXT,CONTROLLER:PLAINTEXT,RELAYED:PLAINTEXT
 log.dirs={folder}/data
 num.partitions=3
 offsets.topic.replication.factor=1
 transaction.state.log.replication.factor=1
 transaction.state.log.min.isr=1
+"""
+SECOND_SETTINGS = """
+process.roles=broker
+node.id=2
+controller.quorum.voters=1@controller:{controller}
+controller.listener.names=CONTROLLER
+listeners=PLAINTEXT://127.0.0.1:{port}
+log.dirs={folder}/data
 """
 
 
@@ -34,15 +42,21 @@ class Broker:
         self.address, self.relay = f"127.0.0.1:{self.port}", Relay(self.port + 3, to=self.port + 2)
         ports = dict(port=self.port, controller=self.port + 1, relayed=self.port + 2, relay=self.port + 3)
         self.settings.write_text(SETTINGS.format(folder=folder, **ports))
+        self._format(controller_at="127.0.0.1")
+
+    def _format(self, controller_at):
+        hosts = self.folder / "hosts"
+        hosts.write_text(f"{controller_at} controller\n127.0.0.1 localhost {socket.gethostname()}\n")
+        self.java = [*JAVA, f"-Djdk.net.hosts.file={hosts}"]
         format_disk = ["kafka.tools.StorageTool", "format", "-t", "dGlkZXdhdGVyLXRlc3RzMA", "-c"]
-        subprocess.run([*JAVA, *format_disk, self.settings], check=True)
+        subprocess.run([*self.java, *format_disk, self.settings], check=True)
 
     def start(self):
         def listening():
             with socket.socket() as probe:
                 return probe.connect_ex(("127.0.0.1", self.port)) == 0
 
-        self.process = subprocess.Popen([*JAVA, "kafka.Kafka", self.settings])
+        self.process = subprocess.Popen([*self.java, "kafka.Kafka", self.settings])
         eventually(listening)
 
     def kill(self):
@@ -53,22 +67,41 @@ class Broker:
         return contextlib.closing(kafka.KafkaAdminClient(bootstrap_servers=self.address))
 
 
+class SecondBroker(Broker):
+    """Joins the cluster of `first`, whose controller it reaches only through `relay`."""
+
+    def __init__(self, folder, first):
+        self.folder, self.port, self.settings = folder, free_ports(1), folder / "server.properties"
+        self.address, controller = f"127.0.0.1:{self.port}", first.port + 1
+        self.relay = Relay(controller, to=controller, host="127.0.0.2")
+        self.settings.write_text(SECOND_SETTINGS.format(folder=folder, port=self.port, controller=controller))
+        self._format(controller_at="127.0.0.2")
+
+
 class Relay:
     """Passes connections on to another port, and can make those that are open fall silent."""
 
-    def __init__(self, port, to):
-        self.address, self.silences = f"127.0.0.1:{port}", []
-        listener = socket.create_server(("127.0.0.1", port))
+    def __init__(self, port, to, host="127.0.0.1"):
+        self.address, self.silences, self.is_cut = f"{host}:{port}", [], False
+        listener = socket.create_server((host, port))
         threading.Thread(target=self._accept, args=(listener, to), daemon=True).start()
 
     def silence(self):
         for is_silent in list(self.silences):
             is_silent.set()
 
+    def cut(self):
+        """Hangs up on later connections, too."""
+        self.is_cut = True
+        self.silence()
+
     def _accept(self, listener, to):
         while True:
             near, is_silent = listener.accept()[0], threading.Event()
             self.silences.append(is_silent)
+            if self.is_cut:
+                near.close()
+                continue
             far = socket.create_connection(("127.0.0.1", to))
             for ends in ((near, far), (far, near)):
                 threading.Thread(target=self._pump, args=(*ends, is_silent), daemon=True).start()

@@ -12,7 +12,7 @@ import urllib.request
 
 import kafka
 import pytest
-from broker import Broker, Topic
+from broker import Broker, SecondBroker, Topic
 from cluster import PROGRAM, Cluster, eventually
 from kafka.record.default_records import DefaultRecordBatchBuilder
 
@@ -539,6 +539,41 @@ def test_a_lagging_copy_that_dies_after_sending_cannot_hide_a_restore_either(sta
     # This is all that the lagging copy lives to do.
     assert put(cluster, f"kafka-{topic.name}", 2, "0,3,1") == 200
     assert "restored from a copy" in refusal(topic, cluster)
+
+
+def test_a_broker_that_does_not_know_it_was_replaced_does_not_stop_the_connector(start_cluster, tmp_path):
+    tally = Tally(cluster := start_cluster())
+    with contextlib.ExitStack() as stack:
+        (tmp_path / "second").mkdir()
+        first = Broker(tmp_path)
+        first.start()
+        stack.callback(first.kill)
+        second = SecondBroker(tmp_path / "second", first)
+        second.start()
+        stack.callback(second.kill)
+        names = [f"stale{it}" for it in ("", ".progress", ".rejected", ".announcements")]
+
+        def leaders():
+            # A client that is kept may settle on the second broker, and so hear nothing new.
+            with first.admin() as admin:
+                return [part["leader_id"] for it in admin.describe_topics(names) for part in it["partitions"]]
+
+        with first.admin() as admin:
+            eventually(lambda: sum(not it.get("is_fenced") for it in admin.describe_cluster()["brokers"]) == 2)
+            admin.create_topics([kafka.admin.NewTopic(name, -1, -1, {0: [2, 1]}) for name in names])
+        eventually(lambda: leaders() == [2] * 4)
+        topic = stack.enter_context(contextlib.closing(Topic(first, "stale")))
+        topic.write(star(1, 1))
+        second.relay.cut()
+        eventually(lambda: leaders() == [1] * 4)
+        topic.open()
+
+        for account, (one, other) in enumerate([(second, first), (first, second)], start=2):
+            topic.write(star(account, 1))
+            connector = topic.connect(cluster, "--brokers", other.address, through=one)
+            eventually(lambda: connector.poll() is not None or tally.count() >= account)
+            assert (connector.poll(), tally.count()) == (None, account)
+            topic.disconnect()
 
 
 @pytest.fixture(scope="module")

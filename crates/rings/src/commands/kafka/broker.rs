@@ -9,6 +9,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::create_topics_request::{CreatableTopic, CreatableTopicConfig};
 use kafka_protocol::messages::fetch_request::{FetchPartition, FetchTopic};
@@ -33,12 +35,14 @@ use super::timings::{
 const FETCH_BYTES: i32 = 1 << 20;
 /// Of the connector's own topics, where there are that many brokers.
 const REPLICAS: usize = 3;
+/// How many brokers are asked for metadata at once. Two must answer, if they can.
+const ASKED_AT_ONCE: usize = 3;
 /// The times that `ListOffsets` takes to mean a partition's two ends.
 const EARLIEST: i64 = -2;
 const LATEST: i64 = -1;
 
 pub struct Brokers {
-    /// Whom to ask for metadata: the first, and after a failure the next.
+    /// Whom to ask for metadata, in turn.
     addresses: RefCell<VecDeque<String>>,
     idle: RefCell<HashMap<String, Vec<Connection>>>,
     /// By topic, the last metadata.
@@ -173,6 +177,8 @@ impl Brokers {
         addresses.push_back(address.to_owned());
     }
 
+    /// The later of two brokers' views. One that is cut off from its controller goes on answering as
+    /// the leader that it was, and its partitions would seem to be quiet, or to have lost their ends.
     async fn metadata(
         &self,
         topic: Option<&TopicName>,
@@ -182,10 +188,21 @@ impl Brokers {
         let request = MetadataRequest::default()
             .with_topics(Some(Vec::from_iter(topic)))
             .with_allow_auto_topic_creation(false);
-        let address = self.addresses.borrow()[0].clone();
-        let metadata = self.call(&address, &request, silence).await?;
-        // A broker that is cut off from the others would give the same stale answer for ever.
-        self.pass_over(&address);
+        let asked = Vec::from_iter(self.addresses.borrow().iter().take(ASKED_AT_ONCE).cloned());
+        self.pass_over(&asked[0]);
+        let mut calls =
+            FuturesUnordered::from_iter(asked.iter().map(|it| self.call(it, &request, silence)));
+        let (mut views, mut miss) = (Vec::new(), None);
+        while views.len() < 2
+            && let Some(reply) = calls.next().await
+        {
+            match reply {
+                Ok(view) => views.push(view),
+                Err(why) => miss = Some(why),
+            }
+        }
+        let latest = views.into_iter().max_by_key(elections_in);
+        let metadata = latest.ok_or_else(|| miss.expect("a broker was asked"))?;
         for broker in &metadata.brokers {
             let address = address_of(&metadata, broker.node_id)?;
             if !self.addresses.borrow().contains(&address) {
@@ -358,6 +375,12 @@ fn topic_name(name: &str) -> TopicName {
 fn topic_in(metadata: &MetadataResponse) -> Result<&MetadataResponseTopic, Miss> {
     let topic = only(&metadata.topics)?;
     check(topic.error_code).map(|()| topic)
+}
+
+/// How many elections a broker has heard of among the topic's partitions, if it knows the topic.
+fn elections_in(metadata: &MetadataResponse) -> Option<i64> {
+    let partitions = &topic_in(metadata).ok()?.partitions;
+    Some(partitions.iter().map(|it| i64::from(it.leader_epoch)).sum())
 }
 
 fn address_of(metadata: &MetadataResponse, id: BrokerId) -> Result<String, Miss> {
