@@ -106,7 +106,9 @@ impl Leader {
             let new = self.new_generation(cx, change, straggler.map(|it| it.evidence));
             return self.propose(cx, |ledger, now| ledger.start_generation(new, now));
         }
-        let input_waits = self.news.backpressure == Some(Backpressure::Disk);
+        // A disk that has its reserve may still have no room for the batch at hand.
+        let is_refused_by_disks = self.detector.heartbeats().any(|(_, it)| it.found_disks_full);
+        let input_waits = is_refused_by_disks || self.news.backpressure == Some(Backpressure::Disk);
         if let Some(saver) = self.scheduler.stuck_saver(cx, input_waits)
             && !survey.is_broken(saver.replica)
         {
@@ -125,7 +127,9 @@ impl Leader {
             .as_ref()
             .is_some_and(|pending| !pending.is_urgent && !pending.is_cheap(cx, announcer));
         let rate = self.detector.bytes_per_second();
-        if let Some(saver) = self.scheduler.next(cx, announcer, &space, rate, is_awaited) {
+        if let Some(saver) =
+            self.scheduler.next(cx, announcer, &space, rate, is_awaited, is_refused_by_disks)
+        {
             self.propose(cx, |ledger, now| ledger.plan_checkpoint(saver, now));
         }
     }

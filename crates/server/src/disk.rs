@@ -257,6 +257,7 @@ impl Store {
             if group.is_empty() {
                 continue;
             }
+            tail.end_if_large_for(room);
             let result = timed(timer, || self.fragments.put(&mut tail, &group, &progressed))
                 .map_err(disk_error);
             ids.into_iter().for_each(|id| (self.report)(id, result.clone().map(|()| None)));

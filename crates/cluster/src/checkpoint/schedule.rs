@@ -36,7 +36,8 @@ impl Scheduler {
         cx: &'a Context,
         input_waits: bool,
     ) -> Option<&'a GenerationRecord> {
-        let (state, before) = (cx.state(), self.blocking.take());
+        // Refusals come and go as producers pause, so the wait counts from the first.
+        let (state, before) = (cx.state(), self.blocking);
         let saver = state.saver_awaiting_close().filter(|_| input_waits)?;
         let cut = state.pending_checkpoint()?.cut();
         let (_, since) =
@@ -56,6 +57,7 @@ impl Scheduler {
         space: &DiskSpace,
         bytes_per_second: Option<u64>,
         is_awaited: bool,
+        is_refused_by_disks: bool,
     ) -> Option<Generation> {
         let (state, policy) = (cx.state(), &cx.config.checkpoints);
         let pending = state.pending_checkpoint().map(|pending| pending.cut());
@@ -82,7 +84,8 @@ impl Scheduler {
                 || input_bytes > slack
         };
         // If input waits for it, it is tried however large it is expected to be. That is only a guess.
-        let holds_back_input = input_bytes > 0 && space.has_only_the_reserve(cx);
+        let holds_back_input =
+            input_bytes > 0 && (is_refused_by_disks || space.has_only_the_reserve(cx));
         (holds_back_input || space.slack(cx, announcer).is_some_and(is_due))
             .then(|| choose_saver(cx, announcer))?
     }

@@ -29,6 +29,8 @@ pub(crate) struct Monitor {
     news_until: Duration,
     /// Until when this node's last failure to store a batch counts as recent.
     failing_until: Duration,
+    /// Whether that was for want of room.
+    found_disks_full: bool,
     /// The bytes of late uploads that have come without a break, and when the last did.
     late_uploads: (usize, Duration),
     /// Both are kept in case this node comes to lead. `refusals` says when each node last refused a
@@ -57,7 +59,8 @@ impl Monitor {
             (if now < last_at + SIGNALS_REMEMBERED { before + bytes } else { bytes }, now);
     }
 
-    pub fn failed_to_store(&mut self, cx: &Context) {
+    pub fn failed_to_store(&mut self, cx: &Context, disks_full: bool) {
+        self.found_disks_full = disks_full;
         self.failing_until = cx.now + cx.config.failure_timeout;
     }
 
@@ -115,6 +118,7 @@ impl Monitor {
                 signals: self.signals(cx.now),
                 is_flooded: is_flooded(cx),
                 free_disk: self.free_disk.unwrap_or(u64::MAX),
+                found_disks_full: self.found_disks_full && cx.now < self.failing_until,
                 memory: cx.memory_status(),
                 room: cx.room(&self.news).filter(|_| cx.memory.knows()),
                 has_quarantine: self.has_quarantine,

@@ -24,6 +24,8 @@ pub(crate) struct Heartbeat {
     /// Producers are offering it more than the cluster can store in good time.
     pub is_flooded: bool,
     pub free_disk: u64,
+    /// A batch that it took has just been refused, because too many disks had no room for it.
+    pub found_disks_full: bool,
     pub memory: MemoryStatus,
     /// The input that fits in memory, if it holds the workers to tell by.
     pub room: Option<Room>,

@@ -149,3 +149,16 @@ fn a_failure_while_the_closed_epochs_are_being_saved_for_room_only_delays_the_in
     world.close(0, open);
     world.finish_epochs(0, 1);
 }
+
+#[test]
+fn closed_epochs_are_saved_for_a_large_batch_that_only_the_disks_know_does_not_fit() {
+    let mut world = World::new(3, |_| {});
+    world.limit_disks(6 << 20);
+    world.request(0, |node, now| node.submit(job::ballast_of(2048, 0), now)).unwrap();
+    world.finish_epochs(0, 1);
+    let (large, began) = (job::ballast_of(4200, 1), world.now);
+    while world.request(0, |node, now| node.submit(large.clone(), now)).is_err() {
+        assert!(world.now < began + seconds(30) && world.node(0).admission().is_ok());
+        world.run_for(seconds(1));
+    }
+}

@@ -21,6 +21,10 @@ use super::segment::{HEADER_BYTES, Header, Segment};
 use crate::os::PacedWriter;
 
 const SEGMENT_BYTES: u64 = 32 << 20;
+/// One live fragment keeps its whole segment. So on a tight disk a segment ends at one part in this
+/// many of the room, or else a checkpoint could free nothing.
+const SEGMENT_ONE_IN: u64 = 32;
+const LEAST_SEGMENT_BYTES: u64 = 1 << 20;
 
 /// All the fragments on this node.
 pub(super) struct Fragments {
@@ -52,6 +56,13 @@ pub(super) struct Tail {
 }
 
 impl Tail {
+    /// Has the next write begin a new segment, if this one is large for a disk with so much `room`.
+    pub(super) fn end_if_large_for(&mut self, room: u64) {
+        if self.len >= (room / SEGMENT_ONE_IN).max(LEAST_SEGMENT_BYTES) {
+            self.len = SEGMENT_BYTES;
+        }
+    }
+
     /// Has the kernel drop its copy of what has been written and synced. The next write then reuses
     /// those pages, which costs a third as much as finding fresh ones.
     pub(super) fn uncache(&self) {

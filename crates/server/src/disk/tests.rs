@@ -64,6 +64,20 @@ fn a_fragment_is_refused_if_the_room_kept_for_a_checkpoint_is_not_there() {
 }
 
 #[test]
+fn on_a_tight_disk_one_live_fragment_keeps_little_else() {
+    for (room, segments) in [(u64::MAX, 1), (64 << 20, 4)] {
+        let dir = TempDir::new().unwrap();
+        let (store, mut tail) = (open(&dir).disk.store.clone(), Tail::default());
+        for serial in 0..8 {
+            tail.end_if_large_for(room);
+            let group = [(blob(serial), vec![7; 1 << 20].into())];
+            store.fragments.put(&mut tail, &group, &|| {}).unwrap();
+        }
+        assert_eq!(fs::read_dir(store.folder.fragments()).unwrap().count(), segments);
+    }
+}
+
+#[test]
 fn a_chunk_is_not_refused_for_sharing_a_sync_with_a_fragment_that_is() {
     let dir = TempDir::new().unwrap();
     let opened = open(&dir);
