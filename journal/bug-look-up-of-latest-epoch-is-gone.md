@@ -9,3 +9,6 @@ still forgotten it by the time that they answer, as when the pause comes in betw
 which clients retry. Only a client that named the epoch gets `410`.
 
 The test is `a_node_that_wakes_from_a_pause_takes_no_old_epoch_for_the_latest`. It costs nothing more.
+
+A job change led to the same `410`, until the new job had announced its first epoch. That is now `503` too, as
+`a_look_up_of_the_latest_epoch_is_not_gone_for_good_after_a_job_change` shows.

@@ -78,8 +78,10 @@ impl Gateway {
         let deadline = Instant::now() + DOUBT_TIMEOUT;
         loop {
             timeout_at(deadline, view.wait_for(|it| doubt(it).is_none())).await.ok();
-            let doubts = doubt(&view.borrow()).is_some();
-            if doubts || epoch.is_some() {
+            let why = doubt(&view.borrow());
+            if let Some(why) = why {
+                return Err(Problem::unavailable(why.to_string()));
+            } else if epoch.is_some() {
                 break;
             }
             match self.refresh().await {

@@ -47,6 +47,8 @@ pub struct Builds {
     /// How many checkpoints have ended in the job's failure since one was sealed, and the first epoch
     /// after that one.
     failed_saves: (u8, Epoch),
+    /// The first epoch that was not announced when the handover began.
+    unannounced_at_handover: Epoch,
 }
 
 impl Builds {
@@ -100,18 +102,18 @@ impl Builds {
         // build is to compute it at all.
         let load = context.unsaved_bulk_load.filter(|&load| load < fence);
         let first_replayed = load.map_or(context.first, Epoch::next);
-        // An epoch may be announced just as it is given up, and then the old build is not stuck at all.
-        // Behind a fence, though, it may well be stuck in its replay of one.
-        let earliest = if self.fence.is_some() { context.first } else { unannounced };
         if build == self.current {
             return Ok(());
         } else if self.is_on_trial() {
             return Err(BuildObjection::OnTrial(self.current));
-        } else if let Some(epoch) = give_up.filter(|&epoch| epoch < earliest) {
+        } else if let Some(epoch) = give_up.filter(|&it| !self.may_be_stuck_in(it, context)) {
             return Err(BuildObjection::Announced(epoch));
         } else if gives_equal_answers && self.proves_nothing(first_replayed, fence.max(unannounced))
         {
             return Err(BuildObjection::NothingToCompare);
+        }
+        if self.handover.is_none() {
+            self.unannounced_at_handover = unannounced;
         }
         let handover = if gives_equal_answers { Handover::Upgrade } else { Handover::JobChange };
         if self.handover.replace(handover(build)) != Some(handover(build)) {
@@ -120,6 +122,14 @@ impl Builds {
         self.rejection = None;
         self.fence_off(fence, context);
         Ok(())
+    }
+
+    /// An epoch may be announced just as it is given up, and then the old build is not stuck at all. A
+    /// handover, though, has it replay the earlier ones.
+    fn may_be_stuck_in(&self, epoch: Epoch, context: &Context) -> bool {
+        let is_replayed = self.handover.is_some()
+            && (context.first..self.unannounced_at_handover).contains(&epoch);
+        epoch >= context.announcements.unannounced() || self.is_fenced(epoch) || is_replayed
     }
 
     /// Whether there are announcements before `end`, and a replay from `first` would check none.

@@ -3,7 +3,7 @@
 use tidewater_ledger::*;
 use tidewater_progress::{Epoch, Generation};
 
-use crate::checkpoints::{finish, start_generation};
+use crate::checkpoints::{announce, finish, start_generation};
 use crate::world::*;
 
 const UPGRADE: NewBuild = NewBuild { build: Build(7), gives_equal_answers: true, give_up: None };
@@ -54,4 +54,33 @@ fn an_epoch_is_announced_once_when_closed_and_only_by_a_run_that_goes_on_and_has
     assert_eq!(record(&mut world, Computed { follows, ..next }), Some((0, 0)));
     take(&mut world, BuildStep::Request(NewBuild { give_up: Some(Epoch(1)), ..UPGRADE })).unwrap();
     assert_eq!(record(&mut world, next), Some((0, 0)), "it has been given up");
+}
+
+/// The new build would replay that epoch in its own way, and every earlier feed would be lost.
+#[test]
+fn an_announced_epoch_is_given_up_only_if_a_handover_may_be_stuck_in_its_replay() {
+    let change = NewBuild { gives_equal_answers: false, ..UPGRADE };
+    let give_up = |world: &mut World, epoch| {
+        take(world, BuildStep::Request(NewBuild { give_up: Some(Epoch(epoch)), ..change }))
+    };
+    let too_late = |epoch| Err(Failure::Build(BuildObjection::Announced(Epoch(epoch))));
+    let mut world = World::new(3);
+    (0..2).for_each(|epoch| finish(&mut world, epoch));
+    world.close(0, 2).unwrap();
+    let failure = JobFailure {
+        operator: None,
+        epoch: Epoch(2),
+        message: String::new(),
+        is_repeated: true,
+        kind: FailureKind::Computing,
+    };
+    take(&mut world, BuildStep::Failed(Generation(1), failure)).unwrap();
+    assert_eq!(give_up(&mut world, 1), too_late(1), "the job has halted at a later one");
+
+    take(&mut world, BuildStep::Resume).unwrap();
+    take(&mut world, BuildStep::Request(change)).unwrap();
+    announce(&mut world).unwrap();
+    assert_eq!(give_up(&mut world, 2), too_late(2), "it was only slow");
+    assert_eq!(give_up(&mut world, 1), Ok(Reply::Done));
+    assert_eq!(world.ledger(0).state().builds().current, change.build);
 }

@@ -150,8 +150,15 @@ impl Snapshot {
         let _turn = self.gateway.limits.ask().await?;
         let (name, generation) = (name.to_owned(), self.generation.get().copied());
         let ask = Ask { worker, name, epoch: self.epoch, question, generation };
-        match self.gateway.request(move |node, now| node.ask(ask, now)).await? {
-            Reply::Answers { generation, answers } => {
+        let answer = self.gateway.events.request(move |node, now| node.ask(ask, now)).await;
+        match answer.ok_or_else(Problem::stopping)? {
+            Err(Failure::JobChanged(first)) if !self.is_named => {
+                Err(Problem::unavailable(format!(
+                    "the job has changed, and has yet to announce epoch {first}; try again after that"
+                )))
+            }
+            Err(failure) => Err(failure.into()),
+            Ok(Reply::Answers { generation, answers }) => {
                 let same = *self.generation.get_or_init(|| generation) == generation;
                 if same { Ok(answers) } else { Err(Failure::Superseded.into()) }
             }

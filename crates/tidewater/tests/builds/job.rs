@@ -94,7 +94,8 @@ impl Version {
         };
         let routes = OpenApiRouter::new()
             .route("/share/{epoch}/{people}", get(share))
-            .route("/latest", get(latest));
+            .route("/latest", get(latest))
+            .route("/latest/share", get(latest_share));
         let job = Job::new("payments", dataflow).input::<Payment>("payments");
         job.output::<u64>(&["cents"]).routes(routes)
     }
@@ -114,6 +115,11 @@ async fn share(
 /// The epoch that a look-up is about if it names none.
 async fn latest(State(workers): State<Workers>) -> Result<String, Problem> {
     Ok(workers.as_of(None).await?.epoch().to_string())
+}
+
+/// One person's share of a bill, as of that epoch.
+async fn latest_share(State(workers): State<Workers>) -> Result<String, Problem> {
+    Ok(workers.as_of(None).await?.ask::<_, u64>(WorkerId(0), "share", &1u64).await?.to_string())
 }
 
 /// The digest of each epoch, if each adds one of these amounts to the output.

@@ -91,6 +91,23 @@ fn a_node_that_wakes_from_a_pause_takes_no_old_epoch_for_the_latest() {
 }
 
 #[test]
+fn a_look_up_of_the_latest_epoch_is_not_gone_for_good_after_a_job_change() {
+    let site = Site::new();
+    let nodes = site.form(First);
+    site.pay(0, 5);
+    site.run(Doubled, "change-job c");
+    drop(nodes);
+    let _nodes = site.start(Doubled);
+    wait_until("it is told why", || {
+        let (status, body) = site.get(0, "/latest/share");
+        assert!([0, 503].contains(&status), "{status}: {body}");
+        body.contains("the job has changed")
+    });
+    site.pay(1, 7);
+    wait_until("it is answered", || site.get(0, "/latest/share") == (200, "120".to_owned()));
+}
+
+#[test]
 fn a_job_whose_runs_differ_halts_contradicts_nothing_and_can_be_replaced() {
     let site = Site::new();
     let mut nodes = site.form(Clocked);
@@ -143,6 +160,29 @@ fn an_upgrade_cannot_pass_on_no_epochs() {
     wait_for_failure(&site, "unlucky");
     let mut upgrade = site.spawn(Doubled, "upgrade c");
     assert!(!upgrade.succeeds() && upgrade.output().contains("no digest to match"));
+}
+
+/// `journal/bug-upgrade-changes-a-look-up.md` says why no trial can prevent this.
+#[test]
+#[should_panic(expected = "one epoch has two answers")]
+fn known_bug_a_false_upgrade_that_gives_the_same_digests_changes_a_look_up() {
+    let site = Site::new();
+    let nodes = site.form(First);
+    // Twice nothing is nothing.
+    site.pay(0, 0);
+    let answer = || {
+        let mut reply = (0, String::new());
+        wait_until("the look-up is answered", || {
+            reply = site.get(0, "/share/0/1");
+            reply.0 == 200
+        });
+        reply.1
+    };
+    let before = answer();
+    site.run(Doubled, "upgrade c");
+    drop(nodes);
+    let _nodes = site.start(Doubled);
+    assert_eq!(answer(), before, "one epoch has two answers");
 }
 
 #[test]

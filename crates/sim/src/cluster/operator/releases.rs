@@ -102,7 +102,8 @@ impl Releases {
             return endless.filter(|&it| !self.builds.is_fenced(it)).map(|_| Request::Resume);
         }
         // An endless loop shows itself. Anything else is for the cluster to report.
-        let hopeless = endless.filter(|&epoch| epoch >= self.unannounced || fence.is_some());
+        let hopeless =
+            endless.filter(|&epoch| epoch >= self.unannounced || self.builds.handover.is_some());
         let is_stuck = !is_in_fault_phase || self.random.one_in(20);
         let is_hopeless = |epoch| {
             flaw.is_some_and(|(at, flaw)| at == epoch || (flaw == Flaw::Differs && at < epoch))
