@@ -87,11 +87,35 @@ spec:
             readOnlyRootFilesystem: true
             capabilities: {drop: [ALL]}
           volumeMounts:
-            - {name: config, mountPath: /etc/tidewater, readOnly: true}
+            - {name: config, mountPath: /etc/tidewater, subPathExpr: $(ID), readOnly: true}
             - {name: data, mountPath: /var/lib/tidewater}
       volumes:
         - name: config
-          secret: {secretName: tidewater, defaultMode: 0440}
+          secret:
+            secretName: tidewater
+            defaultMode: 0440
+            # A folder for each node. A pod mounts only its own, and so cannot read another's key.
+            items:
+              - {key: cluster.toml, path: 0/cluster.toml}
+              - {key: ca.pem, path: 0/ca.pem}
+              - {key: node-0.pem, path: 0/node-0.pem}
+              - {key: node-0.key, path: 0/node-0.key}
+              - {key: cluster.toml, path: 1/cluster.toml}
+              - {key: ca.pem, path: 1/ca.pem}
+              - {key: node-1.pem, path: 1/node-1.pem}
+              - {key: node-1.key, path: 1/node-1.key}
+              - {key: cluster.toml, path: 2/cluster.toml}
+              - {key: ca.pem, path: 2/ca.pem}
+              - {key: node-2.pem, path: 2/node-2.pem}
+              - {key: node-2.key, path: 2/node-2.key}
+              - {key: cluster.toml, path: 3/cluster.toml}
+              - {key: ca.pem, path: 3/ca.pem}
+              - {key: node-3.pem, path: 3/node-3.pem}
+              - {key: node-3.key, path: 3/node-3.key}
+              - {key: cluster.toml, path: 4/cluster.toml}
+              - {key: ca.pem, path: 4/ca.pem}
+              - {key: node-4.pem, path: 4/node-4.pem}
+              - {key: node-4.key, path: 4/node-4.key}
   volumeClaimTemplates:
     - metadata:
         name: data

@@ -41,3 +41,35 @@ pub fn random_bytes<const N: usize>() -> [u8; N] {
     getrandom::fill(&mut bytes).expect("the operating system has a source of randomness");
     bytes
 }
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use tempfile::TempDir;
+    use tidewater_ledger::NodeId;
+
+    use super::*;
+
+    const MANIFEST: &str = include_str!("../../../deploy/kubernetes.yaml");
+
+    #[test]
+    fn each_pod_is_given_what_its_node_needs_and_no_other_key() {
+        let (secret, volume) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+        secure(&mut Config::for_tests(5, secret.path())).unwrap();
+        fs::write(secret.path().join("cluster.toml"), "").unwrap();
+        let mounts = Vec::from_iter(MANIFEST.lines().filter(|it| it.contains("{name: config,")));
+        assert!(matches!(mounts[..], [mount] if mount.contains("subPathExpr: $(ID)")));
+        for item in MANIFEST.lines().filter_map(|line| line.trim().strip_prefix("- {key: ")) {
+            let (key, path) = item.trim_end_matches('}').split_once(", path: ").unwrap();
+            let path = volume.path().join(path);
+            fs::create_dir_all(path.parent().unwrap()).unwrap();
+            fs::copy(secret.path().join(key), path).unwrap();
+        }
+        for id in 0..5 {
+            let folder = volume.path().join(id.to_string());
+            assert!(Tls::load(&folder, NodeId(id)).is_ok() && folder.join("cluster.toml").exists());
+            assert_eq!(fs::read_dir(folder).unwrap().count(), 4);
+        }
+    }
+}

@@ -272,6 +272,7 @@ fn build_node(
     settings.ledger.max_pending_bytes = queue_bytes(memory);
     settings.ledger.fingerprint = config.fingerprint(&job.name);
     settings.ledger.build = job.build()?;
+    settings.ledger.secret = Some(u64::from_le_bytes(random_bytes()));
     settings.ledger.epoch_every = config.epoch_every.0;
     settings.ledger.retained_epochs =
         settings.ledger.retained_epochs.max(Reads::Feeds.promised_epochs() + 1);

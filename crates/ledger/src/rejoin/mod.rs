@@ -138,7 +138,7 @@ impl Rejoin {
         identity.note_start(nonce);
         writer.put(key::IDENTITY, &identity);
         let settings = ClusterSettings {
-            secret: rng.r#gen(),
+            secret: config.secret.unwrap_or(rng.r#gen()),
             retained_epochs: config.retained_epochs,
             max_remembered_batches: config.max_remembered_batches as u64,
             first_build: config.build,

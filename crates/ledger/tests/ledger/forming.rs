@@ -220,3 +220,10 @@ fn machines_restored_whole_from_before_the_cluster_grew_give_way_and_harm_no_oth
         assert_eq!(world.read_everything(to - 1).len(), 3, "{context}");
     }
 }
+
+#[test]
+fn the_jobs_secret_does_not_follow_from_the_seed_that_gives_the_clusters_id() {
+    let [first, second] = [11, 22].map(|it| World::with(3, 0, |config| config.secret = Some(it)));
+    assert_eq!(first.ledger(0).cluster(), second.ledger(0).cluster());
+    assert_eq!([first, second].map(|world| world.ledger(1).state().secret()), [11, 22]);
+}
