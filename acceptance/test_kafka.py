@@ -5,6 +5,7 @@ import json
 import os
 import random
 import shutil
+import signal
 import subprocess
 import time
 import urllib.error
@@ -561,12 +562,31 @@ def test_a_broker_that_does_not_know_it_was_replaced_does_not_stop_the_connector
         with first.admin() as admin:
             eventually(lambda: sum(not it.get("is_fenced") for it in admin.describe_cluster()["brokers"]) == 2)
             admin.create_topics([kafka.admin.NewTopic(name, -1, -1, {0: [2, 1]}) for name in names])
+            homes = {"": [2, 1], ".progress": [1], ".rejected": [1], ".announcements": [1]}
+            admin.create_topics([kafka.admin.NewTopic(f"known{it}", -1, -1, {0: homes[it]}) for it in homes])
         eventually(lambda: leaders() == [2] * 4)
         topic = stack.enter_context(contextlib.closing(Topic(first, "stale")))
         topic.write(star(1, 1))
+
+        # This copy already knows the old leader, and sleeps through the election.
+        known, its_tally = stack.enter_context(contextlib.closing(Topic(first, "known"))), Tally(start_cluster())
+        sleeper = known.connect(its_tally.cluster)
+        feed_in_rounds(known, its_tally, [1])
+        sleeper.send_signal(signal.SIGSTOP)
+        known.write(star(2, 1))
         second.relay.cut()
         eventually(lambda: leaders() == [1] * 4)
         topic.open()
+        known.open()
+
+        known.write(star(3, 1))
+        other_copy = known.connect(its_tally.cluster)
+        its_tally.reaches(3)
+        other_copy.kill()
+        sleeper.send_signal(signal.SIGCONT)
+        known.write(star(4, 1))
+        eventually(lambda: sleeper.poll() is not None or its_tally.count() >= 4)
+        assert (sleeper.poll(), its_tally.count()) == (None, 4)
 
         for account, (one, other) in enumerate([(second, first), (first, second)], start=2):
             topic.write(star(account, 1))

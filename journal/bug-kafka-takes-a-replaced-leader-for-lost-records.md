@@ -10,6 +10,7 @@ partitions end early. Asking in turn did not help, since with two topics in use 
 every time.
 
 **Fix.** It asks three brokers at once, and of the first two answers believes the one that has heard of more elections.
+A running connector may still know the old leader, so before it stops it asks again, and tries once more.
 
 **Test.** `test_a_broker_that_does_not_know_it_was_replaced_does_not_stop_the_connector`, with two real brokers.
 

@@ -90,6 +90,11 @@ impl Brokers {
         self.persist(describe).await.with_context(|| format!("cannot find the topic `{topic}`"))
     }
 
+    /// Has the next request about each topic ask who leads it now.
+    pub fn forget_leaders(&self) {
+        self.routes.borrow_mut().clear();
+    }
+
     pub fn partition(&self, topic: &str, index: usize) -> Partition<'_> {
         Partition { brokers: self, topic: topic_name(topic), index: index as i32 }
     }

@@ -25,6 +25,7 @@ const REMEMBERED_BATCHES: u64 = 1_000_000;
 
 pub struct Intake<'a> {
     cluster: &'a str,
+    brokers: &'a Brokers,
     source: Source<'a>,
     progress: Progress<'a>,
     batches: Batches<'a>,
@@ -32,6 +33,8 @@ pub struct Intake<'a> {
     /// The last round that this process has proven to be applied.
     settled: Option<Link>,
     refreshed: Instant,
+    /// Whether the last step failed.
+    has_failed: bool,
 }
 
 impl<'a> Intake<'a> {
@@ -43,12 +46,14 @@ impl<'a> Intake<'a> {
     ) -> Result<Self> {
         Ok(Self {
             cluster: client.cluster().context("the cluster did not give its id")?,
+            brokers,
             source: Source::open(brokers, topic).await?,
             progress: Progress::open(brokers.own_topic(&format!("{name}.progress")).await?).await?,
             batches: Batches::new(client, name),
             rejected: brokers.own_topic(&format!("{name}.rejected")).await?,
             settled: None,
             refreshed: Instant::now(),
+            has_failed: false,
         })
     }
 
@@ -66,8 +71,8 @@ impl<'a> Intake<'a> {
         }
     }
 
-    /// Goes on from the head. Another connector's progress can look like a fault, so a failure
-    /// counts only if the head has stayed where it was.
+    /// Goes on from the head. Another connector's progress can look like a fault, and so can a leader
+    /// that has been replaced. So a failure counts only if it comes again, and the head has stayed.
     async fn step(&mut self) -> Result<()> {
         let head = self.progress.head().cloned();
         let result = match &head {
@@ -75,9 +80,12 @@ impl<'a> Intake<'a> {
             Some(head) if Some(head.link) == self.settled => self.advance(head).await,
             Some(head) => self.resume(head).await,
         };
+        let is_first_failure = !std::mem::replace(&mut self.has_failed, result.is_err());
         if result.as_ref().is_err_and(|error| !error.is::<Error>()) {
+            self.brokers.forget_leaders();
             self.progress.catch_up().await?;
-            if self.progress.head().map(|it| it.link) != head.map(|it| it.link) {
+            if is_first_failure || self.progress.head().map(|it| it.link) != head.map(|it| it.link)
+            {
                 return Ok(());
             }
         }
