@@ -140,10 +140,13 @@ pub fn run_under_uneven_caps(sim: &mut Simulation, plan: &Overload, time: Durati
     Ok(())
 }
 
-/// Ends the caps. The epochs that are closed must be announced by `deadline`, although the
-/// producers have a backlog to send.
-pub fn lift_caps(sim: &mut Simulation, plan: &Overload, deadline: Duration) -> Verdict {
+pub fn lift_caps(sim: &mut Simulation) {
     set_speeds(sim, || Speeds::UNCAPPED);
+}
+
+/// The epochs that are closed must be announced by `deadline`, although the producers have a backlog
+/// to send.
+pub fn catch_up(sim: &mut Simulation, plan: &Overload, deadline: Duration) -> Verdict {
     let backlog = &mut sim.clients.backfill.backlog_bytes;
     *backlog = plan.backfill_bytes.max(*backlog);
     let open = sim.audit.open_epoch();

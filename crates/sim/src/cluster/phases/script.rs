@@ -6,7 +6,7 @@ use tidewater_cluster::NodeId;
 
 use super::completion::finish_everything;
 use super::disk_replacement::replace_every_disk;
-use super::overload::{backfill_under_shared_caps, lift_caps, run_under_uneven_caps};
+use super::overload::{backfill_under_shared_caps, catch_up, lift_caps, run_under_uneven_caps};
 use super::repair::repair_everything;
 use super::slow_disks::{lose_the_leader_on_slow_disks, restart_on_slow_disks, slow_some_disks};
 use crate::cluster::promise::Verdict;
@@ -101,6 +101,9 @@ fn recover(sim: &mut Simulation) -> Verdict {
     let healed = sim.nemesis.heal_a_bare_majority(&mut sim.world);
     sim.clients.healed = Some(healed.clone());
     sim.clients.wake_all(&mut sim.world);
+    if sim.world.scenario.overload.is_some() {
+        lift_caps(sim);
+    }
     if sim.world.scenario.has_releases {
         // A flawed job is a fault too, which stops only once the operator has replaced it.
         let deadline = sim.now() + RELEASED_WITHIN;
@@ -110,7 +113,7 @@ fn recover(sim: &mut Simulation) -> Verdict {
     }
     let healed_at = sim.now();
     if let Some(plan) = sim.world.scenario.overload.clone() {
-        lift_caps(sim, &plan, healed_at + DEADLINE)?;
+        catch_up(sim, &plan, healed_at + DEADLINE)?;
     }
     finish_everything(sim, healed_at + DEADLINE)?;
     sim.world.coverage.recovered_in(sim.now() - healed_at, sim.world.scenario.seed);
