@@ -48,7 +48,9 @@ fn every_epoch_of_a_backlog_can_be_looked_up_once_it_is_announced() {
         assert_eq!(size_at(&client, epoch).unwrap(), epoch.min(20) + 2, "epoch {epoch}");
     }
     (BACKLOG + 1..=BACKLOG + 20).for_each(|epoch| finish(&client, epoch));
-    assert_eq!(size_at(&client, BACKLOG).unwrap(), 22);
+    for epoch in (announced + 1).min(BACKLOG)..=BACKLOG {
+        assert_eq!(size_at(&client, epoch).unwrap(), epoch.min(20) + 2, "epoch {epoch}");
+    }
     finish(&client, BACKLOG + 21);
     assert_eq!(size_at(&client, BACKLOG).unwrap_err().code(), Some("gone"));
 }
