@@ -6,7 +6,8 @@
 //!
 //! A minority of the other nodes failing must not make this one unready, or one fault would look like
 //! many. But if the leader is among them, nobody serves until the next is elected. So a node that was
-//! serving stays ready for as long as an election should take.
+//! serving stays ready for as long as an election should take. Any number of them may split the vote,
+//! so each new term begins that wait again: a term begins only once a majority has answered.
 
 use std::time::Duration;
 
@@ -70,6 +71,7 @@ pub enum Unready {
 pub(crate) struct Readiness {
     /// Until when the lack of a leader is taken for an election.
     electing_until: Duration,
+    term: u64,
     observed_at: Duration,
     pub has_damaged_log: bool,
 }
@@ -78,12 +80,16 @@ impl Readiness {
     /// Notes, after each step, whether the node is serving.
     pub fn observe(&mut self, serving: Result<(), NotServing>, cx: &Context) {
         let now = cx.now;
-        let allowance = election_allowance(cx.config.ledger.election_timeout)
-            + BACKOFFS_IN_AN_ELECTION * cx.ledger.backoff();
+        let until = now + election_allowance(cx.config.ledger.election_timeout);
         let was_paused = now > std::mem::replace(&mut self.observed_at, now) + PAUSE;
+        let is_new_term = std::mem::replace(&mut self.term, cx.ledger.term()) < self.term;
         match serving {
-            Ok(()) => self.electing_until = now + allowance,
-            Err(NotServing::Ledger(Availability::NoMajority)) if !was_paused => {}
+            Ok(()) => self.electing_until = until + BACKOFFS_IN_AN_ELECTION * cx.ledger.backoff(),
+            Err(NotServing::Ledger(Availability::NoMajority)) if !was_paused => {
+                if is_new_term && now < self.electing_until {
+                    self.electing_until = self.electing_until.max(until);
+                }
+            }
             Err(_) => self.electing_until = Duration::ZERO,
         }
     }

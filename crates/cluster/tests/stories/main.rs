@@ -439,3 +439,24 @@ fn workers_spread_to_new_nodes_and_leave_old_ones_without_a_long_pause() {
         }
     }
 }
+
+/// The two survivors read their messages so seldom that both have stood before either hears the other.
+#[test]
+fn a_node_stays_ready_through_any_number_of_split_votes_but_not_once_it_is_cut_off() {
+    let mut world = World::new(3, |_| {});
+    let is_ready = |world: &World, node| world.node(node).ready(world.now).is_ok();
+    world.run_until(|world| (0..3).all(|node| is_ready(world, node)));
+    let leader = world.leader(0);
+    let survivors @ [a, b] = [1, 2].map(|it| (leader + it) % 3);
+    let term = |world: &World| world.node(a).ledger().statistics().term;
+    let (first_term, killed_at) = (term(&world), world.now);
+    world.kill(leader);
+    survivors.into_iter().for_each(|node| world.slow_down(node, 1, 550));
+    world.run_until(|world| {
+        assert!(survivors.iter().all(|&node| is_ready(world, node)), "at {:?}", world.now);
+        term(world) > first_term + 3 && world.now > killed_at + seconds(10)
+    });
+    world.cuts.extend([(a, b), (b, a)]);
+    world.run_for(seconds(30));
+    assert!(survivors.iter().all(|&node| !is_ready(&world, node)));
+}
