@@ -18,6 +18,10 @@ passes on only what came from the sender itself.
 
 **The cost.** None beyond that rule's.
 
-**What is left.** A node cannot act on a removal that it has yet to hear of, as when it is cut off or has just lost its
-disk. The key of an id that was never added is believed by the ledger, which cannot tell it from a node that was added
-while this one was away.
+**A second reading** found that every node with an empty log, as after `add-node` or a new disk, believed the key again
+until it had caught up. A node now also goes by the ids that its `cluster.toml` lists as removed. The test is
+`nor_one_that_has_lost_its_log_…` in the ledger's `strangers.rs`.
+
+**What is left.** A node cannot act on a removal that is in neither its log nor the file that it started with. The key
+of an id that was never added is believed by the ledger, which cannot tell it from a node that was added while this one
+was away.

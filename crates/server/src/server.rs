@@ -265,6 +265,8 @@ fn build_node(
     let mut settings =
         tidewater_cluster::Config::new(id, config.nodes.len() as u32, config.workers);
     settings.ledger.initial_nodes = config.initial_nodes();
+    settings.ledger.removed =
+        (0..).zip(&config.nodes).filter(|(_, it)| it.removed).map(|(id, _)| NodeId(id)).collect();
     settings.ledger.committed = config.committed.map(|it| it.0);
     settings.replicas = config.replicas;
     config.timing.apply_to(&mut settings);

@@ -36,6 +36,25 @@ fn a_removed_node_cannot_tell_a_member_that_it_has_been_removed() {
 }
 
 #[test]
+fn nor_one_that_has_lost_its_log_and_knows_of_the_removal_only_from_its_configuration() {
+    let mut world = with_batches(4, 1);
+    let disk = world.machines[3].disk.clone();
+    remove(&mut world, 3);
+    let notice = overhear(&mut world, "Removed", |world| {
+        world.replace_disk(3, disk);
+        world.start(3);
+        world.run_for(seconds(1));
+    });
+    world.config.removed = vec![NodeId(3)];
+    world.replace_disk(0, MemoryDisk::default());
+    world.start(0);
+    world.run_until("it to find its cluster", |world| world.ledger(0).cluster().is_some());
+    world.deliver(3, 0, notice);
+    assert_eq!(world.machines[0].stopped, None);
+    assert_eq!(world.read_everything(0).len(), 1);
+}
+
+#[test]
 fn a_removed_nodes_hello_cannot_have_a_member_quarantined() {
     let removed = || {
         let mut world = with_batches(4, 1);
