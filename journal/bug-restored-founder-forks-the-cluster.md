@@ -36,3 +36,6 @@ In one run, those machines are switched off at time *t*, and on again later, whi
 cluster grows after *t* and takes input, and those machines are then put back to *t* and cut off. By (1) and (2) they
 see the same in both. By (3) they acknowledge the client's batch in the first, so they do in the second, where the
 majority never gets it. The test is `known_bug_a_founder_that_is_restored_without_a_trace_forks_the_cluster`.
+
+Assumption (2) is stronger than it need be for our own tools. The connector and `replay` forget the version when they
+restart, and the console never sends it. Having them keep it is left to try.

@@ -36,3 +36,5 @@ The ways round it:
   only once every follower that it reaches has the entry. The batch survived when the third node was away for up to
   0.9 s, and was lost as before at 1.5 s. For that, one dead follower of five held up a close for 1.1 s, and the slowest
   disk would set the pace of every commit, which is what a majority is there to prevent. We did not keep it.
+- **A hypervisor's generation id** denies (1) on those machines that have one, since it changes before a snapshot runs
+  again. We have not tried it, for lack of such a machine.

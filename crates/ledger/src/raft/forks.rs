@@ -17,10 +17,6 @@ pub(crate) const GONE_BACK: &str = "the others know of things done in this node'
                                     a majority failed at once and went on with another history, and \
                                     this node may have the last copy of acknowledged data";
 
-pub(super) const FORKED: &str = "the cluster has gone on with another history than this node's, \
-                                 because a majority of its nodes failed at once; this node may \
-                                 have the last copy of acknowledged data";
-
 const MISLED: &str = "the cluster has replaced an entry of this node's log; either a leader's \
                       machine has gone back in time, or a majority failed at once and went on with \
                       another history, and this node may have the last copy of acknowledged data";

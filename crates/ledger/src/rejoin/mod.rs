@@ -120,7 +120,7 @@ pub(crate) struct Rejoin {
     peers_ahead: PeersAhead,
     lost_disks: LostDisks,
     later_nodes: LaterNodes,
-    /// This node's latest start that anyone has reported.
+    /// This node's latest start that anyone has reported, unless the leader has said otherwise since.
     recorded: Option<Start>,
     /// The leader that was last asked to record this start, and when.
     last_asked: Option<(NodeId, Duration)>,
@@ -343,17 +343,23 @@ impl Rejoin {
 
     fn ask_to_record_start(&mut self, context: &mut Context) {
         let Some(leader) = context.consensus.leader(context.now) else { return };
-        let asked_lately = self
-            .last_asked
-            .is_some_and(|(asked, at)| asked == leader && context.now < at + self.config.heartbeat);
-        if asked_lately || self.phase == Phase::Unformed || self.is_start_committed() {
+        // Until the record is applied, it may yet prove to be in another history than the leader's.
+        let Config { node, heartbeat, election_timeout, .. } = self.config;
+        let pause = if self.is_start_committed() { election_timeout } else { heartbeat };
+        let asked_lately =
+            self.last_asked.is_some_and(|(asked, at)| asked == leader && context.now < at + pause);
+        if asked_lately
+            || matches!(self.phase, Phase::Unformed | Phase::Syncing { .. } | Phase::Joined(_))
+        {
             return;
         }
         self.last_asked = Some((leader, context.now));
-        let (node, nonce, settings) = (self.config.node, self.nonce, self.proposed.1);
-        let replaces = self.recorded.map(|start| start.incarnation);
-        let start = Command::Start { node, nonce, replaces, settings };
-        context.out.send(leader, Body::Propose(vec![start]));
+        if !self.is_start_committed() {
+            let (nonce, settings) = (self.nonce, self.proposed.1);
+            let replaces = self.recorded.map(|start| start.incarnation);
+            let start = Command::Start { node, nonce, replaces, settings };
+            context.out.send(leader, Body::Propose(vec![start]));
+        }
         if leader != node {
             self.probe(leader, context.out);
         }
@@ -450,7 +456,11 @@ impl Rejoin {
         if self.probes.note_reply(from, reply.abstains) {
             self.peers_ahead.note(from, reply.log.last.at);
         }
-        self.recorded = self.recorded.max(reply.peer_start);
+        // Another peer may have reported a start from a history that has since been given up.
+        self.recorded = match context.consensus.leader(context.now) == Some(from) {
+            true => reply.peer_start,
+            false => self.recorded.max(reply.peer_start),
+        };
         if reply.peer_start.is_some_and(|start| self.identity.is_older_than(start)) {
             self.note_lost(context);
         }

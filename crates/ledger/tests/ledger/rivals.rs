@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use rand::Rng;
 use tidewater_ledger::*;
 
 use crate::world::*;
@@ -81,6 +82,79 @@ fn a_node_that_returns_with_another_history_never_leaves_the_cluster_without_a_l
         }
     }
     assert!(sound_leaders > 5);
+}
+
+fn start_and_connect(world: &mut World, node: usize) {
+    world.start(node);
+    let peers = world.running().into_iter().filter(|&it| it != node);
+    let pairs = peers.flat_map(|peer| [(node, peer), (peer, node)]);
+    for (hello, (from, to)) in Vec::from_iter(pairs.map(|it| (world.hello(it.0, it.1), it))) {
+        if world.running().contains(&to) {
+            world.connect(to, from, hello, true);
+        }
+    }
+}
+
+/// The node returns while nodes restart at random, some of them in the middle of yielding.
+/// Returns why any node became a lost disk.
+fn return_amid_restarts(
+    seed: u64,
+    (first, second): (u64, u64),
+    grows: bool,
+) -> (World, Vec<String>) {
+    let mut world = World::with(3, seed, |_| {});
+    fork(&mut world, first, second);
+    if grows {
+        let added = [world.add_machine(), world.add_machine()];
+        world.ask(2, |ledger, now| ledger.resize(resize(&added, &[]), now));
+        let time = world.rng.gen_range(0..3000);
+        world.run_for(millis(time));
+    }
+    world.slowest_sync = millis([2, 20, 200][world.rng.gen_range(0..3)]);
+    start_and_connect(&mut world, 1);
+    let mut reasons = Vec::new();
+    for round in 0..2000 {
+        world.loss = if round < 300 && seed.is_multiple_of(2) { 0.05 } else { 0.0 };
+        world.run_for(millis(15));
+        let has_crashed = round < 300 && world.rng.gen_bool(0.03);
+        let crashed = has_crashed.then(|| world.rng.gen_range(0..world.machines.len()));
+        for node in 0..world.machines.len() {
+            let machine = &mut world.machines[node];
+            if let Some(why) = machine.stopped.take().filter(|_| machine.is_quarantined) {
+                machine.disk.log.clear();
+                reasons.push(why);
+            }
+            if machine.ledger.is_none() || crashed == Some(node) {
+                start_and_connect(&mut world, node);
+            }
+        }
+    }
+    (world, reasons)
+}
+
+#[test]
+fn every_node_rejoins_though_nodes_restart_while_two_histories_meet() {
+    let times = [(2, 9), (9, 2), (3, 3), (3, 2), (3, 2), (99, 2), (2, 20)];
+    for (seed, (first, second)) in (0..420).zip(times.into_iter().cycle()) {
+        // The two exceptions are the known bug below.
+        let grows = seed % 3 == 1 && first <= second;
+        let (mut world, reasons) = return_amid_restarts(seed, (first, second), grows);
+        if reasons.len() < 2 || !reasons.iter().any(|it| it.contains("replaced an entry")) {
+            let found = agreed(&mut world);
+            assert!(found.contains_key(&1) || found.contains_key(&2), "seed {seed}");
+        }
+    }
+}
+
+/// `journal/bug-returning-node-quarantines-the-leader-and-stalls.md` has what is left to try.
+#[test]
+#[should_panic(expected = "there is no leader")]
+fn known_bug_restarts_while_two_histories_meet_can_leave_the_cluster_without_a_leader() {
+    for seed in 0..1000 {
+        let (world, _) = return_amid_restarts(seed, (20, 2), true);
+        let has_leader = world.running().into_iter().any(|it| world.ledger(it).leader().is_some());
+        assert!(has_leader, "seed {seed}: there is no leader");
+    }
 }
 
 /// The leader commits batch 1 with the holders, and is then put back with its memory. The others were
