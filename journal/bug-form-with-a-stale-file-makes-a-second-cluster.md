@@ -16,6 +16,12 @@ which was given up stops nothing.
 **The tests.** The ledger's `second_clusters.rs`, which restores those that were dropped, and two stories in
 `operations/forming.rs`, on real processes.
 
+**A second reading** found that the rule could quarantine a sound cluster with the old one's name: a salvaged one, when
+the nodes that had been given up came back, and any, when the old one replied from lost disks. A salvaged cluster now
+records that it is one, and never gives way, and only sound disks count. Old nodes with ids that the new cluster lacks
+could also stop one of its nodes as it started, and no longer count. Each has a test in `second_clusters.rs`. The record
+of a formation gained a byte, so the ledger's format and the wire format changed.
+
 **The cost.** A file `grown` beside `cluster.toml`, and a field in `GET /v1/formation`. A cluster that was formed on
 purpose from an old file is stopped if a majority of the old one returns: use `init` for a new cluster.
 
@@ -23,6 +29,9 @@ purpose from an old file is stopped if a majority of the old one returns: use `i
 reached, then all that `form` can see is bit for bit what it saw then. It had to form a cluster then, so it must now.
 What the second acknowledges until they meet is only in its quarantined copies, though a client that has heard the
 first one's id is refused. `known_bug_a_second_cluster_acknowledges_batches_until_the_first_reaches_it` shows it.
+
+**What is left to try.** That argument needs the operator's whole folder, and a rebuilt machine usually has only
+`cluster.toml`. `init` could leave a token that `form` uses up, with a flag for forming again without one.
 
 **What lost.** Refusing whenever the folder's cluster has formed before, since forming again after the loss of every
 disk is a step of the runbook. Giving way to any majority of another cluster, since two clusters could then stop each

@@ -244,7 +244,7 @@ impl Salvage {
 
         let mut rng = StdRng::seed_from_u64(seed);
         let folders = (0..self.config.nodes).map(|_| FolderId(rng.r#gen())).collect();
-        let formation = Formation { cluster: ClusterId(rng.r#gen()), folders };
+        let formation = Formation { cluster: ClusterId(rng.r#gen()), folders, is_salvaged: true };
         let report = SalvageReport {
             old_cluster: self.old_cluster,
             cluster: formation.cluster,

@@ -60,6 +60,8 @@ pub(crate) struct Formation {
     pub cluster: ClusterId,
     /// The folder that each of the initial nodes had.
     pub folders: Vec<FolderId>,
+    /// Whether a salvage made it, to take the place of another cluster.
+    pub is_salvaged: bool,
 }
 
 impl Formation {

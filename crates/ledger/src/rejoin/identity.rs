@@ -110,6 +110,11 @@ impl Identity {
         self.formation.as_ref().map(|formation| formation.cluster)
     }
 
+    /// Whether its cluster may have been formed by mistake. A salvage is never that.
+    pub(super) fn may_be_second(&self) -> bool {
+        self.formation.as_ref().is_some_and(|formation| !formation.is_salvaged)
+    }
+
     pub(super) fn folder(&self) -> Folder {
         match self.cluster() {
             Some(cluster) => Folder::Joined(cluster),

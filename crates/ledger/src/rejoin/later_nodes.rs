@@ -3,11 +3,13 @@
 //! Its nodes look just like those of a new cluster. But the nodes that were added to the first never
 //! stop calling them, and have ids that the second has never given out. So a node probes such *later
 //! nodes* when they come from another cluster, and gives way once a majority of that cluster has
-//! replied. A few survivors of a cluster that was given up for lost thus stop nothing, and the first
-//! cluster never gives way, since it has given out every id of the second.
+//! replied from sound disks. What is left of a cluster that was given up for lost thus stops nothing,
+//! and the first cluster never gives way, since it has given out every id of the second. Nor does one
+//! that a salvage made.
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use crate::message::ProbeReply;
 use crate::timing::PROBE_LATER_NODES_HEARTBEATS;
 use crate::{ClusterId, Membership, NodeId};
 
@@ -45,12 +47,14 @@ impl LaterNodes {
     /// Takes a peer's reply from another cluster, and returns whether `node` must give way to that.
     pub fn hear(
         &mut self,
-        (peer, cluster, theirs): (NodeId, ClusterId, &Membership),
+        (peer, cluster, reply): (NodeId, ClusterId, &ProbeReply),
         (node, ours): (NodeId, &Membership),
     ) -> bool {
-        if peer.0 < ours.ids() {
+        if peer.0 < ours.ids() || reply.abstains {
+            self.replied.remove(&peer);
             return false;
         }
+        let theirs = &reply.membership;
         self.met.extend(theirs.nodes().filter(|it| it.0 >= ours.ids()));
         self.replied.insert(peer, cluster);
         let witnesses = self.replied.iter().filter(|&(_, &it)| it == cluster).map(|(&it, _)| it);

@@ -336,7 +336,10 @@ impl Rejoin {
         let ours = self.probes.membership();
         if self.phase == Phase::Unformed {
             self.probe_soon(peer, context.now);
-        } else if context.out.cluster.is_some() && self.later_nodes.meet(peer, ours) {
+        } else if context.out.cluster.is_some()
+            && self.identity.may_be_second()
+            && self.later_nodes.meet(peer, ours)
+        {
             self.probe(peer, context.out);
         }
     }
@@ -368,7 +371,7 @@ impl Rejoin {
     /// Forms a cluster of these folders, unless this node has joined one.
     pub fn form(&mut self, folders: Vec<FolderId>, context: &mut Context) -> Result<(), FormError> {
         if self.phase == Phase::Unformed {
-            let formation = Formation { cluster: self.proposed.0, folders };
+            let formation = Formation { cluster: self.proposed.0, folders, is_salvaged: false };
             formation.check(&self.config, self.folder(context.writer))?;
             self.join(formation, context);
         }
@@ -528,13 +531,13 @@ impl Rejoin {
             self.probes.learn_membership(&reply.membership);
             reply.formation.into_iter().for_each(|formation| self.join(formation, context));
         } else if let Some(cluster) = cluster.filter(|_| reply.configuration == configuration)
-            && self.later_nodes.hear(
-                (from, cluster, &reply.membership),
-                (self.config.node, self.probes.membership()),
-            )
+            && self.identity.may_be_second()
+            && self
+                .later_nodes
+                .hear((from, cluster, &reply), (self.config.node, self.probes.membership()))
         {
             context.out.quarantine(SECOND_CLUSTER);
-        } else if self.incarnation().is_none() && self.probes.note_foreign(from) {
+        } else if self.incarnation().is_none() && self.probes.note_foreign(from, &self.config) {
             context.out.stop(FOREIGN);
         }
     }

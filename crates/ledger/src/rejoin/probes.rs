@@ -62,11 +62,13 @@ impl Probes {
         !abstains && self.sound.insert(peer)
     }
 
-    /// Returns true once so many are foreign that this node must be the one in the wrong place.
-    pub fn note_foreign(&mut self, peer: NodeId) -> bool {
+    /// Returns true once so many are foreign that this node must be the one in the wrong place. Only
+    /// its own peers count, and not an old cluster's nodes with other ids.
+    pub fn note_foreign(&mut self, peer: NodeId, config: &Config) -> bool {
+        let ids = config.nodes.max(self.membership.ids());
         let voters = self.membership.voter_count();
         let enough = (voters / 2 + 1).min(voters - 1).max(1);
-        self.foreign.insert(peer) && self.foreign.len() as u32 == enough
+        self.foreign.insert(peer) && self.foreign.range(..NodeId(ids)).count() as u32 >= enough
     }
 
     fn has_replied(&self, node: NodeId) -> bool {

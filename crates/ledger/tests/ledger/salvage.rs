@@ -16,7 +16,7 @@ fn disks_of(world: &mut World, nodes: impl IntoIterator<Item = usize>) -> Vec<Me
 }
 
 /// Salvages `old` for a cluster of `nodes`, and starts just a majority of those.
-fn salvage(
+pub fn salvage(
     old: &[MemoryDisk],
     nodes: usize,
     may_lose_checkpoint: bool,

@@ -4,6 +4,7 @@
 use tidewater_ledger::*;
 
 use crate::resizing::{ask, await_nodes, with_batches};
+use crate::salvage::salvage;
 use crate::world::*;
 
 /// Grows a cluster to `to` nodes, and starts the initial ones again, empty and cut off.
@@ -80,6 +81,53 @@ fn a_minority_that_survives_of_an_old_cluster_cannot_stop_a_new_one() {
         world.run_for(seconds(30));
         assert!(old.iter().all(|&node| world.machines[node].stopped.is_none()));
         assert_eq!(world.submit(0, batch(100, None)), acknowledged(0));
+    }
+}
+
+#[test]
+fn nor_can_it_stop_a_node_of_the_new_one_that_is_starting() {
+    let (mut world, old) = rebuilt(3, 7, false);
+    world.kill(6);
+    form_a_second(&mut world, &old);
+    old.iter().for_each(|&node| world.kill(node));
+    world.start(0);
+    world.run_for(millis(100));
+    (3..6).for_each(|later| reconnect(&mut world, later, &[0]));
+    assert_eq!(world.machines[0].stopped, None);
+}
+
+#[test]
+fn a_cluster_that_has_lost_most_of_its_disks_cannot_stop_a_new_one() {
+    let (mut world, old) = rebuilt(3, 6, true);
+    for node in 4..6 {
+        world.replace_disk(node, MemoryDisk::default());
+        world.start(node);
+    }
+    world.run_for(seconds(20));
+    assert_eq!(world.ledger(3).availability(), Availability::DisksLost { lost: 2, of: 3 });
+    form_a_second(&mut world, &old);
+    reconnect(&mut world, 3, &old);
+    world.run_for(seconds(30));
+    assert!(old.iter().all(|&node| world.machines[node].stopped.is_none()));
+}
+
+/// It has the old one's name, and as many nodes as that began with.
+#[test]
+fn a_salvaged_cluster_never_gives_way_to_the_one_that_it_was_made_from() {
+    for (from, to) in [(1, 2), (1, 3), (3, 7)] {
+        let (mut old, _) = rebuilt(from, to, false);
+        let disks = Vec::from_iter(old.machines.drain(from..).map(|it| it.disk));
+        let (mut world, _) = salvage(&disks, from, false).unwrap();
+        assert_eq!(world.submit(0, batch(100, None)), acknowledged(0));
+        let running = world.running();
+        for disk in disks {
+            world.machines.push(Machine::default());
+            world.replace_disk(world.machines.len() - 1, disk);
+        }
+        (from..to).for_each(|node| world.start(node));
+        world.run_for(seconds(30));
+        assert!(running.iter().all(|&node| world.machines[node].stopped.is_none()), "of {to}");
+        assert_eq!(world.read_everything(0).len(), 6);
     }
 }
 
