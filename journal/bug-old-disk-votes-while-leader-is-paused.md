@@ -1,6 +1,7 @@
 # An old disk votes after 2 s, and an acknowledged batch is gone
 
-**Partly fixed.** It is fixed for every restore that makes new files. For one that leaves no trace there is no fix.
+**Partly fixed.** It is fixed for a restore that makes new files or overwrites the old. For one that leaves no trace
+there is no fix.
 
 **How it showed.** Two nodes of three acknowledged a batch. One was put back from a copy, the other was paused, and the
 third, which had been down, started. After 2 s the copy presumed itself sound, and elected a log without the batch.
@@ -14,7 +15,15 @@ it has applied the record of its start. `vouch` removes the mark. It is a comman
 `node`, because a flag would stay in a unit file and vouch for the next backup too.
 
 **The tests.** `copies.rs` in the ledger's stories and in the server's disk tests, the simulator's fault `Restored`, and
-`a_copied_folder_does_not_help_a_stale_node_…` on processes. Tests of the older guards now restore in place.
+`a_copied_folder_does_not_help_a_stale_node_…` on processes.
+
+**A second reading** found that `cp -a backup/. data` was counted among the restores that leave no trace, though it
+cannot put a birth time back. Two empty *witnesses* beside the log are now made afresh in turn, at most every 0.2 s,
+each before a write that stamps the log with its birth. A crash leaves at most one that the stamp has not seen, so two
+mark a copy. That costs an unlink, a create and about 100 bytes of log each time, and no sync. It misses a restore that
+undoes less than two renewals, and a file system with no birth times. The test is
+`a_log_that_is_overwritten_in_place_…`, and the tests of the older guards now vouch, or remove the witnesses. A
+salvage's folder has no stamp, so delivering it to its node a second time is also a restore without a trace.
 
 **What it cost.** Copies that leave the rest no majority wait for an operator. That includes a cluster of one, a whole
 cluster that is moved at once, and a file system whose inode numbers change. No format changed: a log with no stamp is

@@ -21,11 +21,13 @@ def restore(folder: Path) -> None:
 
 
 def restore_in_place(folder: Path) -> None:
-    """Overwrites the files that are still there, so that the node cannot tell that they are copies."""
+    """Overwrites the files that are still there and removes the witnesses, so that the node cannot tell."""
     backup = Path(f"{folder}.old")
     shutil.rmtree(folder / "tidewater-fragments", ignore_errors=True)
     shutil.copytree(backup, folder, dirs_exist_ok=True)
     shutil.rmtree(backup)
+    for witness in folder.glob("tidewater-log/witness-*"):
+        witness.unlink()
 
 
 def used_length(path: Path) -> int:

@@ -18,6 +18,7 @@ use tidewater_ledger::{DiskError, LogKey};
 use super::files::{LOG_FILE, RESERVE_BYTES, is_full, sync_dir};
 use super::folder::Folder;
 use super::log_file::{Changes, Contents, LogFile, Records, apply, is_corruption};
+use super::stamp;
 
 /// Space held back for the day when something else fills the disk. With it the node goes on
 /// voting, and so learns which fragments it may delete.
@@ -40,6 +41,8 @@ impl Log {
         let path = folder.log().join(LOG_FILE);
         let create = || {
             fs::create_dir_all(folder.log())?;
+            // Every backup is to have both, or putting one back could delete them.
+            (0..2).for_each(|_| stamp::renew_a_witness(&path));
             Ok((LogFile::create(&path, &Contents::new())?, Contents::new()))
         };
         // A crash may have left a replacement half written.

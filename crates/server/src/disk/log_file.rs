@@ -18,6 +18,7 @@ use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::time::Instant;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -26,6 +27,7 @@ use tidewater_ledger::LogKey;
 use super::files::{BLOCK_BYTES, is_bad_block, read_past_cache, sync_dir};
 use super::fingerprint::{Fingerprint, backdate};
 use super::stamp;
+use crate::timings::RENEW_WITNESS_EVERY;
 
 /// Holds the entry of an epoch with a thousand batches. What a write does not fill is not written.
 pub(super) const SLOT_BYTES: u64 = 256 << 10;
@@ -177,8 +179,10 @@ pub(super) struct LogFile {
     /// Present until the first write, and after one that failed, when rubbish may follow `end`. The
     /// work is left for the next write, since the disk may be full now.
     repairs: Option<Vec<(u64, Changes)>>,
-    /// What is to go with the next write, because the file was found without its own [stamp].
+    /// What is to go with the next write, because the file's [stamp] is not up to date.
     restamping: Changes,
+    /// Since when no witness has been renewed. A draft renews none, since it may never be the log.
+    witnessed_at: Option<Instant>,
     /// Of all the records up to `end`.
     checksum: crc32fast::Hasher,
     /// Whether a start may be unable to read it. It must then be replaced, and not appended to.
@@ -192,7 +196,7 @@ impl LogFile {
         let write = || {
             let file = File::create(&draft)?;
             let (path, left_as) = (draft.clone(), Fingerprint::of(&draft));
-            let restamping = vec![(stamp::KEY, Some(stamp::of(&draft)?))];
+            let restamping = vec![stamp::of(&draft)?];
             let mut log = LogFile {
                 path,
                 file,
@@ -201,6 +205,7 @@ impl LogFile {
                 older_slot: 0,
                 repairs: None,
                 restamping,
+                witnessed_at: None,
                 checksum: crc32fast::Hasher::new(),
                 is_damaged: false,
             };
@@ -215,7 +220,7 @@ impl LogFile {
         let folder = path.parent().expect("the log is in a folder");
         sync_dir(folder)
             .map_err(|error| invalid(format!("its folder cannot be synced: {error}")))?;
-        Ok(LogFile { path: path.to_owned(), ..log })
+        Ok(LogFile { path: path.to_owned(), witnessed_at: Some(Instant::now()), ..log })
     }
 
     /// Opens the file and reads all of it.
@@ -246,6 +251,7 @@ impl LogFile {
                 older_slot,
                 repairs,
                 restamping,
+                witnessed_at: Some(Instant::now()),
                 checksum,
                 is_damaged,
             },
@@ -266,6 +272,12 @@ impl LogFile {
     /// Returns once the write is durable. After a failure it may be there, whole, or not at all.
     pub(super) fn append(&mut self, changes: Changes) -> io::Result<()> {
         self.check_is_intact()?;
+        let is_due = self.witnessed_at.is_some_and(|at| at.elapsed() >= RENEW_WITNESS_EVERY);
+        if is_due && self.restamping.is_empty() {
+            stamp::renew_a_witness(&self.path);
+            self.restamping = vec![stamp::of(&self.path)?];
+            self.witnessed_at = Some(Instant::now());
+        }
         let changes = self.restamping.iter().cloned().chain(changes).collect();
         let result = self.repair().and_then(|()| self.write(changes));
         if result.as_ref().is_err_and(|error| !is_corruption(error)) {

@@ -59,6 +59,41 @@ fn a_log_that_is_rewritten_or_renamed_is_no_copy() {
     assert!(!is_copy(&renamed));
 }
 
+/// Each of so many writes renews a witness.
+fn write_slowly(dir: &TempDir, count: u8) {
+    let opened = open(dir);
+    for value in 0..count {
+        std::thread::sleep(crate::timings::RENEW_WITNESS_EVERY);
+        opened.apply(DiskRequest::WriteLog(vec![(LogKey(1), Some(vec![value].into()))]));
+    }
+}
+
+/// One write that is undone is as a crash between renewing a witness and stamping the log.
+#[test]
+fn a_log_that_is_overwritten_in_place_is_a_copy_unless_a_crash_could_have_left_it_so() {
+    for (earlier, undone) in [(0, 1), (3, 1), (0, 2), (3, 2), (2, 3)] {
+        let dir = used();
+        write_slowly(&dir, earlier);
+        let path = dir.path().join("tidewater-log/log");
+        let backup = fs::read(&path).unwrap();
+        assert!(path.with_file_name("witness-1").exists(), "a restore may delete what it lacks");
+        write_slowly(&dir, undone);
+        assert!(!is_copy(&dir));
+        fs::write(&path, &backup).unwrap();
+        // Without birth times there is nothing to go by.
+        let born = fs::metadata(&path).unwrap().created();
+        let is_seen = undone > 1 && born.is_ok_and(|it| it > std::time::UNIX_EPOCH);
+        assert_eq!(is_copy(&dir), is_seen, "{earlier} and {undone}");
+
+        // The next run records the witnesses before it renews one, however many crashes there are.
+        write_slowly(&dir, 1);
+        fs::write(&path, &backup).unwrap();
+        assert_eq!(is_copy(&dir), is_seen);
+        vouch(dir.path()).unwrap();
+        assert!(!is_copy(&dir));
+    }
+}
+
 #[test]
 fn a_backup_made_of_hard_links_is_a_copy() {
     assert!(is_copy(&back_up(&used(), |from, to| fs::hard_link(from, to).unwrap())));
