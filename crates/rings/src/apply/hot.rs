@@ -4,13 +4,14 @@
 //! notices that from a sample of the ends that it forwards, and keeps the rest until the account has
 //! been spread over many workers.
 
+use std::collections::BTreeMap;
+
 use fastrand::Rng;
 
 use super::end::End;
 use crate::compact::Spread;
 use crate::directory::Directory;
 use crate::ids::{BlockId, key};
-use crate::map::Map;
 
 /// An account is hot once it has been sampled so often.
 const SAMPLES: u32 = 16;
@@ -21,8 +22,8 @@ const PIECES: usize = 8;
 #[derive(Default)]
 pub struct HotAccounts {
     /// By account and block, how many of the ends that went there were sampled.
-    samples: Map<(u64, BlockId), u32>,
-    held_back: Map<(u64, BlockId), Vec<End>>,
+    samples: BTreeMap<(u64, BlockId), u32>,
+    held_back: BTreeMap<(u64, BlockId), Vec<End>>,
 }
 
 impl HotAccounts {

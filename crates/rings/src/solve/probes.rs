@@ -4,10 +4,11 @@
 //! So once a few probes have left for it, any more are answered here. Otherwise millions of segments
 //! that had just been linked to one hub would all have to ask its owner.
 
+use std::collections::BTreeMap;
+
 use super::forest::Forest;
 use super::message::{Message, Name};
 use crate::ids::Address;
-use crate::map::Map;
 
 /// How many probes for one account leave a worker.
 const SENT_FOR_AN_ACCOUNT: u8 = 3;
@@ -18,7 +19,7 @@ const REMEMBERED: usize = 1 << 10;
 #[derive(Default)]
 pub struct Probes {
     /// By account, the last segment whose probe for it left, and how many have.
-    sent: Map<u64, (Name, u8)>,
+    sent: BTreeMap<u64, (Name, u8)>,
 }
 
 impl Probes {

@@ -3,13 +3,14 @@
 //! Heavy sets that were in one ring in the last epoch nearly always are again, so their totals are
 //! reported as one sum. They are also kept apart, in case the coordinator finds otherwise.
 
+use std::collections::BTreeMap;
+
 use tidewater::WorkerId;
 
 use super::message::{Group, HeavySets, Message};
 use super::totals::Totals;
 use crate::block::Provenance;
 use crate::ids::SegmentId;
-use crate::map::Map;
 
 /// What one round of judging has found.
 #[derive(Default)]
@@ -27,7 +28,7 @@ impl Reporter {
     }
 
     pub fn report(&self, from: WorkerId, edges: Vec<(SegmentId, Vec<SegmentId>)>) -> Message {
-        let (mut by_ring, mut groups) = (Map::<u64, Group>::default(), Vec::new());
+        let (mut by_ring, mut groups) = (BTreeMap::<u64, Group>::new(), Vec::new());
         for &(set, totals, provenance) in &self.sets {
             let Some(Provenance::Ring(ring)) = provenance else {
                 groups.push(alone(set, totals));
