@@ -5,6 +5,7 @@ mod handover;
 mod init;
 mod node;
 mod program;
+mod replace_keys;
 mod resize;
 mod salvage;
 mod signals;
@@ -55,6 +56,8 @@ pub enum Command {
     AddNode(resize::AddNode),
     /// Remove nodes, dead or alive, from a running cluster
     RemoveNode(resize::RemoveNode),
+    /// Write a cluster's configuration again, with new keys and tokens
+    ReplaceKeys(replace_keys::ReplaceKeys),
     /// Hand a running cluster over to this build, whose answers may differ from now on
     ChangeJob(handover::Handover),
     /// Hand a running cluster over to this build, which must give the old one's answers
@@ -81,6 +84,7 @@ impl Command {
             Command::Up(up) => up.run(),
             Command::AddNode(add) => block_on(add.run()),
             Command::RemoveNode(remove) => block_on(remove.run()),
+            Command::ReplaceKeys(replace) => replace.run(),
             Command::ChangeJob(handover) => block_on(handover.run(job, false)),
             Command::Upgrade(handover) => block_on(handover.run(job, true)),
             Command::Resume(resume) => block_on(resume.run()),

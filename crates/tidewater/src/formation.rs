@@ -175,6 +175,14 @@ impl GrowthNote {
         )
     }
 
+    /// Leaves the same note beside `to`, if `from` has one.
+    pub(crate) fn copy(from: &Config, to: &Config) -> Result<()> {
+        match std::fs::read_to_string(from.dir.join(Self::FILE)) {
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(()),
+            note => durable::write(&to.dir.join(Self::FILE), &note?),
+        }
+    }
+
     fn contradicts(config: &Config) -> bool {
         let note = std::fs::read_to_string(config.dir.join(Self::FILE)).unwrap_or_default();
         note.trim_end().split_once(' ').is_some_and(|(ids, name)| {

@@ -108,3 +108,67 @@ fn without_tokens_a_node_answers_programs_and_its_own_pages_but_no_other_site() 
         assert_eq!([read, ask(Method::POST, "/v1/epochs/0/close", headers)], expected, "{headers}");
     }
 }
+
+#[test]
+fn no_other_user_can_read_a_data_folder() {
+    let site = Site::new();
+    site.run("init c --nodes 1 --workers 1 --port PORT");
+    let mode_after_a_start = || {
+        let _node = site.node(0);
+        site.wait_until_ready(0);
+        fs::metadata(site.path("data-0")).unwrap().permissions().mode() & 0o777
+    };
+    assert_eq!(mode_after_a_start(), 0o700);
+    // An operator may let a group in, as for backups.
+    fs::set_permissions(site.path("data-0"), fs::Permissions::from_mode(0o755)).unwrap();
+    assert_eq!(mode_after_a_start(), 0o750);
+}
+
+/// The steps are those of the runbook's "Credentials".
+#[test]
+fn a_leaked_key_is_replaced_in_a_cluster_that_has_grown_and_shrunk() {
+    let site = Site::new();
+    let host = |id: u16| format!("127.0.0.1:{}", site.port + 2 * id);
+    let first_hosts = [0, 1, 2].map(host).join(",");
+    site.run(&format!("init c --hosts {first_hosts} --workers 4 --epoch-every manual"));
+    let mut nodes = Vec::from_iter((0..3).map(|id| site.node(id)));
+    site.wait_until_ready(0);
+    let token = |folder: &str| site.read(&format!("{folder}/admin.token")).trim().to_owned();
+    let ask = |id: u16, method, path, token: &str| {
+        status(site.request(2 * id, method, path).bearer_auth(token).body(LINKS))
+    };
+    assert_eq!(ask(0, Method::PUT, BATCH, &token("c")), 200);
+    let add = format!("add-node c {}", host(3));
+    site.run(&format!("{add} --no-wait"));
+    nodes.push(site.node(3));
+    site.run(&add);
+    site.run("remove-node c 0");
+
+    site.run("replace-keys c new");
+    site.refuse("replace-keys c new", "already exists");
+    assert!(!site.path("new/node-0.key").exists() && site.path("new/formed").exists());
+    nodes.clear();
+    fs::rename(site.path("c"), site.path("leaked")).unwrap();
+    fs::rename(site.path("new"), site.path("c")).unwrap();
+
+    // The thief has a node's key and its data, and trusts the new authority. It would make a majority.
+    let first = site.node(1);
+    fs::copy(site.path("c/ca.pem"), site.path("leaked/ca.pem")).unwrap();
+    let thief = site.spawn("node --config leaked/cluster.toml --id 2 --data data-2");
+    wait_until("the old key is refused", || first.output().contains("invalid peer certificate"));
+    assert_eq!(ask(1, Method::GET, "/servingz", ""), 503);
+    assert_eq!(ask(2, Method::GET, "/healthz", ""), 0, "a client took the thief for a node");
+    drop(thief);
+
+    let _others = [site.node(2), site.node(3)];
+    (1..4).for_each(|id| site.wait_until_ready(2 * id));
+    assert_eq!(ask(3, Method::GET, "/v1/status", &token("leaked")), 401);
+    wait_until("the close", || ask(3, Method::POST, "/v1/epochs/0/close", &token("c")) == 200);
+    let watch = format!("watch --to {} --from 0 --count 1 --ca c/ca.pem", host(3));
+    assert!(site.run(&format!("{watch} --token-file c/read.token")).contains(DIGEST));
+
+    let add = format!("add-node c {}", host(4));
+    site.run(&format!("{add} --no-wait"));
+    let _added = site.node(4);
+    assert!(site.run(&add).contains("has 4 nodes"));
+}

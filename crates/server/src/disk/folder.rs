@@ -2,10 +2,12 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use tidewater_ledger::NodeId;
+use tracing::warn;
 
 use super::files::{FRAGMENTS, LOG, LOG_FILE, is_bad_block, sync_dir};
 use super::quarantine;
@@ -15,6 +17,10 @@ use crate::durable;
 pub const DISK_FORMAT: u32 = 12;
 /// Up to this much of what ext4 calls free is for its own use, and not even root can have it.
 const KEPT_FROM_ROOT_BYTES: u64 = 16 << 20;
+
+/// Parts of a mode. An operator may let a group into a folder that has been claimed, as for backups.
+const GROUP: u32 = 0o070;
+const OTHERS: u32 = 0o007;
 
 /// Holds the reason for which the last run gave up its log.
 const DISOWNED: &str = "disowned";
@@ -52,12 +58,28 @@ impl Folder {
         match found {
             Some(found) => {
                 owner.check(&found).with_context(|| format!("cannot use {shown}"))?;
+                folder.shut_out(OTHERS);
                 folder.check_for_log()
             }
-            None => folder.claim(),
+            None => {
+                folder.shut_out(GROUP | OTHERS);
+                folder.claim()
+            }
         }
         .with_context(|| format!("cannot write to {shown}"))?;
         Ok(folder)
+    }
+
+    /// The data is not encrypted. Only the folder's owner can do this, and a volume may be root's.
+    fn shut_out(&self, users: u32) {
+        let restrict = |metadata: fs::Metadata| match metadata.permissions().mode() {
+            mode if mode & users == 0 => Ok(()),
+            mode => self.lock.set_permissions(fs::Permissions::from_mode(mode & !users)),
+        };
+        if let Err(error) = self.lock.metadata().and_then(restrict) {
+            let folder = self.path.display();
+            warn!(%folder, %error, "other users may read the data; give the node a folder of its own");
+        }
     }
 
     /// A log whose owner is unknown cannot be trusted, so the folder starts as a lost disk.

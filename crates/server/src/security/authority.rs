@@ -16,11 +16,14 @@ use crate::durable;
 
 const DAY: Duration = Duration::from_secs(24 * 3600);
 
-/// Writes the authority's certificate and key, and one of each for every node.
+/// Writes the authority's certificate and key, and one of each for every node that has not been
+/// removed.
 pub(super) fn issue(config: &Config) -> Result<()> {
     let key = KeyPair::generate()?;
     write(config, "ca", authority_template(config)?.self_signed(&key)?.pem(), &key)?;
-    (0..config.nodes.len()).try_for_each(|id| certify(config, id))
+    (0..config.nodes.len())
+        .filter(|&id| !config.nodes[id].removed)
+        .try_for_each(|id| certify(config, id))
 }
 
 /// Writes a certificate and key for a node of the configuration, in place of any that it had.
