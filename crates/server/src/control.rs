@@ -53,6 +53,7 @@ pub(crate) struct Control {
     pub(crate) runner: EngineRunner,
     pub(crate) urgent: ThreadPool,
     pub(crate) background: ThreadPool,
+    pub(crate) reads: ThreadPool,
     pub(crate) disk: Disk,
     pub(crate) gauge: MemoryGauge,
     pub(crate) saturation: Saturation,
@@ -100,6 +101,7 @@ impl Control {
             if let Some((sent_at, _)) = &first {
                 self.metrics.control_delay.observe(sent_at.elapsed().as_secs_f64());
             }
+            let mut has_hang_ups = false;
             for (_, event) in first.into_iter().chain(events.try_iter().take(MAX_BURST)) {
                 let now = self.now();
                 match event {
@@ -123,10 +125,21 @@ impl Control {
                     Event::Request(request, reply) => {
                         self.waiting.insert(request(&mut self.node, now), reply);
                     }
+                    Event::HungUp => has_hang_ups = true,
                     Event::Inspect(inspection) => inspections.push(inspection),
                     Event::Stop => return Ok(()),
                 }
             }
+            if has_hang_ups {
+                self.withdraw_abandoned();
+            }
+        }
+    }
+
+    fn withdraw_abandoned(&mut self) {
+        let now = self.now();
+        for (ticket, _) in self.waiting.extract_if(|_, reply| reply.is_closed()) {
+            self.node.withdraw(ticket, now);
         }
     }
 
@@ -232,7 +245,8 @@ impl Control {
 
     fn start(&self, task: Task) {
         let events = self.events.clone();
-        self.pool(task.urgency()).add(move || events.send(Event::Task(task.run())));
+        let pool = if task.is_read() { &self.reads } else { self.pool(task.urgency()) };
+        pool.add(move || events.send(Event::Task(task.run())));
     }
 
     fn pool(&self, urgency: Urgency) -> &ThreadPool {

@@ -45,6 +45,8 @@ pub(crate) enum Event {
     /// The engine has completed an epoch.
     Completed,
     Request(Request, oneshot::Sender<Answer>),
+    /// Somebody has stopped waiting for the answer to a request.
+    HungUp,
     /// An operator wants a cluster of these folders.
     Form(Vec<FolderId>, oneshot::Sender<Result<(), FormError>>),
     Inspect(Inspection),
@@ -63,6 +65,21 @@ pub(crate) enum Inspection {
 #[derive(Clone)]
 pub(crate) struct Events(pub(crate) Sender<(Instant, Event)>);
 
+/// Tells the control thread if it is dropped before its answer has come.
+struct Awaited<'a> {
+    answer: oneshot::Receiver<Answer>,
+    events: &'a Events,
+}
+
+impl Drop for Awaited<'_> {
+    fn drop(&mut self) {
+        if !self.answer.is_terminated() {
+            self.answer.close();
+            self.events.send(Event::HungUp);
+        }
+    }
+}
+
 impl Events {
     pub(crate) fn send(&self, event: Event) {
         self.0.send((Instant::now(), event)).ok();
@@ -75,7 +92,8 @@ impl Events {
     ) -> Option<Answer> {
         let (reply, answer) = oneshot::channel();
         self.send(Event::Request(Box::new(request), reply));
-        answer.await.ok()
+        let mut awaited = Awaited { answer, events: self };
+        (&mut awaited.answer).await.ok()
     }
 
     /// Has the node form a cluster. `None` if it stops first.

@@ -11,6 +11,7 @@ mod extract;
 mod formation;
 mod framing;
 mod guard;
+mod metered;
 mod nodes;
 mod other_sites;
 mod panics;

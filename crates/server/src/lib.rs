@@ -34,6 +34,7 @@ mod salvage;
 mod saturation;
 mod security;
 mod server;
+mod strangers;
 mod threads;
 mod timings;
 mod transport;

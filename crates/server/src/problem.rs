@@ -169,6 +169,7 @@ impl From<Failure> for Problem {
         let code = match &failure {
             Failure::Ledger(Ledger::Overloaded) | Failure::Backpressure(_) => Code::Overloaded,
             Failure::Ledger(Ledger::NoRoom | Ledger::NoRoomAhead { .. }) => Code::Overloaded,
+            Failure::TooManyLookUps(_) => Code::Overloaded,
             Failure::TooLarge { .. } => Code::TooLarge,
             Failure::Ledger(Ledger::EpochClosed { .. }) => Code::EpochClosed,
             Failure::Ledger(Ledger::TooManyProducers { .. }) => Code::Overloaded,
@@ -185,6 +186,7 @@ impl From<Failure> for Problem {
             Failure::Ledger(_)
             | Failure::Recovering
             | Failure::Superseded
+            | Failure::Withdrawn
             | Failure::WrongBuild(_) => Code::Unavailable,
         };
         let is_early = matches!(failure, Failure::Ledger(Ledger::NoRoomAhead { .. }));

@@ -25,6 +25,7 @@ use crate::metrics::Metrics;
 use crate::os::MemoryGauge;
 use crate::os::Priority;
 use crate::security::{Tls, random_bytes};
+use crate::strangers::StrangersRoom;
 use crate::threads::{self, ThreadPool};
 use crate::transport::{self, Identity, Transport};
 use crate::{Config, Job, os};
@@ -176,15 +177,17 @@ impl Parts {
         let transport = Arc::new(transport.with_initial_nodes(config.initial_nodes()));
         let runner =
             EngineRunner::spawn(threads, queue_bytes(memory), transport.clone(), events.clone());
+        // Some will be waiting for a worker's lock, so even one core gets several.
+        let read_threads = threads.clamp(4, 8);
         let control = Control {
-            node: build_node(&job, &config, id, memory, stored, &runner)?,
+            node: build_node(&job, &config, id, memory, read_threads, stored, &runner)?,
             started: Instant::now(),
             events: events.clone(),
             transport: transport.clone(),
             runner,
-            // Look-ups wait for workers' locks, and must not take every thread while they do.
             urgent: ThreadPool::spawn("urgent", threads.min(16) + 2, Priority::Prompt),
             background: ThreadPool::spawn("background", threads, Priority::Background),
+            reads: ThreadPool::spawn("reads", read_threads, Priority::Prompt),
             disk,
             gauge,
             saturation: Default::default(),
@@ -205,11 +208,13 @@ impl Parts {
                 options.data.display()
             );
         }
+        let strangers_room = StrangersRoom::within(memory);
         let peers = runtime("peers", threads.div_ceil(8))?;
         peers.spawn(transport::run(
             transport,
             register(for_peers, &peers)?,
             control.runner.inbox(),
+            strangers_room,
         ));
         let clients = runtime("clients", threads.div_ceil(4).clamp(2, 4))?;
         let gateway = Arc::new(Gateway::new(events.clone(), view.subscribe(), config.workers));
@@ -222,6 +227,7 @@ impl Parts {
             gateway,
             stopping,
             metrics,
+            strangers_room,
             readiness_turn,
             batches_in_hand,
         });
@@ -259,6 +265,7 @@ fn build_node(
     config: &Config,
     id: NodeId,
     memory: u64,
+    read_threads: usize,
     stored: Stored,
     runner: &EngineRunner,
 ) -> Result<Node> {
@@ -271,6 +278,8 @@ fn build_node(
     settings.replicas = config.replicas;
     config.timing.apply_to(&mut settings);
     settings.memory_budget = memory;
+    settings.answers_at_once = read_threads;
+    settings.max_unreceived_bytes = queue_bytes(memory) / 2;
     settings.ledger.max_pending_bytes = queue_bytes(memory);
     settings.ledger.fingerprint = config.fingerprint(&job.name);
     settings.ledger.build = job.build()?;

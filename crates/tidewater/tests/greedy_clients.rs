@@ -1,14 +1,14 @@
 //! A client that is slow, or that has gone, keeps nothing from the others.
 
-use std::io::{Read, Write};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
 use futures_util::stream;
 use reqwest::blocking::Client;
 use tidewater::local::{LocalCluster, Plan};
-use tidewater::{Fields, Invalid, Job, Row};
+use tidewater::{Fields, Invalid, Job, Problem, Row, Snapshot};
 
 const MEBIBYTE: usize = 1 << 20;
 
@@ -181,4 +181,81 @@ fn more_of_a_backfill_is_refused_unread_while_a_live_producer_gets_through() {
         200
     );
     assert!(ROWS_READ[2].load(SeqCst) < 64_000, "the live batch waited for the backfill");
+}
+
+/// Holds up all who pass it until it is opened, and counts them.
+struct Gate {
+    entered: AtomicU64,
+    is_open: AtomicBool,
+}
+
+impl Gate {
+    const fn shut() -> Gate {
+        Gate { entered: AtomicU64::new(0), is_open: AtomicBool::new(false) }
+    }
+
+    fn pass(&self) {
+        self.entered.fetch_add(1, SeqCst);
+        let deadline = Instant::now() + Duration::from_secs(90);
+        while !self.is_open.load(SeqCst) && Instant::now() < deadline {
+            std::thread::sleep(Duration::from_millis(5));
+        }
+    }
+}
+
+const QUITTERS: u64 = 100;
+
+/// Readers ask for a feed whose `work` is held up at the gate, and hang up.
+fn abandon_feeds<F>(gate: &'static Gate, work: fn(Snapshot) -> F)
+where
+    F: Future<Output = Result<Vec<u8>, Problem>> + Send + 'static,
+{
+    let job = Job::new("gated", move |scope| {
+        drop(scope.input::<Number>("n"));
+        scope.answer("gated", move |_, (): ()| gate.pass());
+    });
+    let (_cluster, address) =
+        start(&job.input::<Number>("n").feed(move |it| stream::once(work(it))));
+    let close = http().post(format!("http://{address}/v1/epochs/0/close"));
+    assert_eq!(close.send().unwrap().status(), 200);
+    let announcements = http().get(format!("http://{address}/v1/announcements?from=0")).send();
+    let mut lines = BufReader::new(announcements.unwrap()).lines();
+    assert!(lines.any(|line| line.unwrap().contains("digest")));
+
+    for _ in 0..QUITTERS {
+        let mut socket = TcpStream::connect(&address).unwrap();
+        write!(socket, "GET /v1/epochs/0/changes HTTP/1.1\r\n\r\n").unwrap();
+        wait_until("the work begins", || gate.entered.load(SeqCst) > 0);
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    // A batch that is large enough to be parsed and coded on other threads.
+    let batch = http().put(format!("http://{address}/v1/inputs/n/batches/honest/0"));
+    let batch =
+        batch.header("content-type", "text/csv").body(format!("n\n{}", "1\n".repeat(200_000)));
+    assert_eq!(batch.send().unwrap().status(), 200);
+
+    gate.is_open.store(true, SeqCst);
+    let feed = http().get(format!("http://{address}/v1/epochs/0/changes")).send().unwrap();
+    assert_eq!(feed.text().unwrap(), "whole");
+    let done = gate.entered.load(SeqCst);
+    assert!(done < QUITTERS / 2, "the work was done {done} times");
+}
+
+#[test]
+fn questions_of_readers_who_have_gone_are_dropped_and_hold_no_batch_up() {
+    static GATE: Gate = Gate::shut();
+    abandon_feeds(&GATE, |snapshot| async move {
+        snapshot.ask_all::<(), ()>("gated", &()).await.map(|_| "whole".into())
+    });
+}
+
+#[test]
+fn so_is_the_work_of_writing_their_replies() {
+    static GATE: Gate = Gate::shut();
+    abandon_feeds(&GATE, |_| {
+        tidewater::compute(|| {
+            GATE.pass();
+            Ok("whole".into())
+        })
+    });
 }

@@ -97,6 +97,11 @@ impl Task {
         }
     }
 
+    /// Whether it answers a reader. Such tasks may be long, and should keep no other waiting.
+    pub fn is_read(&self) -> bool {
+        matches!(self.0, Work::Answer { .. })
+    }
+
     /// About how many bytes it will touch. Only ledger tasks are sure never to wait for a lock.
     pub fn size(&self) -> usize {
         const UNKNOWN: usize = 1 << 20;

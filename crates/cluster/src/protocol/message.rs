@@ -5,7 +5,7 @@ use bytes::Bytes;
 use tidewater_ledger::{self as ledger, Credentials, NodeId, Urgency};
 use tidewater_progress::{Epoch, Generation};
 
-use super::{Answer, Heartbeat, HeartbeatReply, Lane, Question, QuestionId};
+use super::{Answer, Heartbeat, HeartbeatReply, Lane, Notice, Question, QuestionId};
 
 /// A longer message is a payload, however urgent it is.
 const CONTROL_BYTES: usize = 64 << 10;
@@ -55,6 +55,7 @@ pub(crate) enum Body {
     Completed(Completed),
     Question(Question),
     Answer(Answer),
+    Notice(Notice),
 }
 
 /// A member's news. It only steers look-ups and checkpoints, and announces nothing.
@@ -192,6 +193,7 @@ impl Body {
             Body::HeartbeatToRelay(_) | Body::HeartbeatReply { .. } => 80,
             Body::Heartbeats(heartbeats) => 80 * heartbeats.len(),
             Body::Completed(_) => 16,
+            Body::Notice(_) => 18,
             Body::Question(question) => 64 + question.ask.question.len(),
             Body::Answer(answer) => 32 + answer.size(),
         }

@@ -74,6 +74,12 @@ pub enum Failure {
     /// The look-up ran out of time.
     #[error("the workers that hold this answer are still computing or recovering; try again")]
     Recovering,
+    /// A member had no turn for the look-up.
+    #[error("node {} has too many look-ups in hand; try again", .0.0)]
+    TooManyLookUps(ledger::NodeId),
+    /// The look-up was [withdrawn](crate::Node::withdraw).
+    #[error("this look-up was given up")]
+    Withdrawn,
     /// The generation that the look-up named has been replaced.
     #[error("the workers moved in the middle of this look-up; start it again")]
     Superseded,

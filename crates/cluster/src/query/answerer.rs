@@ -1,49 +1,207 @@
-//! The answering end of a look-up: holds each question until this member may answer for its epoch.
+//! The answering end of a look-up: holds each question until this member may answer for its epoch,
+//! and has a turn for it.
+//!
+//! Whatever readers ask, a member holds a bounded number of questions, works on a few at a time, and
+//! answers no faster than its answers arrive. Questions of different names take turns, so that a crowd
+//! of dear ones does not shut out the cheap.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidewater_ledger::NodeId;
+use tidewater_progress::Generation;
 
 use crate::context::Context;
 use crate::driver::Work;
 use crate::execution::Runtime;
-use crate::protocol::{Answer, Body, Question, QuestionId};
+use crate::protocol::{Answer, Body, Notice, NoticeKind, Question, QuestionId};
+
+const MAX_WAITING: usize = 4096;
 
 #[derive(Default)]
 pub(crate) struct Answerer {
-    /// Questions that came early, and when each came.
-    waiting: BTreeMap<(NodeId, QuestionId), (Question, Duration)>,
+    waiting: BTreeMap<Key, Waiting>,
     /// Questions being answered, so that asking again does not double the work.
-    running: BTreeSet<(NodeId, QuestionId)>,
+    running: BTreeMap<Key, Running>,
+    unreceived: Vec<Sent>,
+    /// The name of the question that had the last turn.
+    last_name: String,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Key {
+    asker: NodeId,
+    id: QuestionId,
+    generation: Generation,
+}
+
+struct Waiting {
+    question: Question,
+    came_at: Duration,
+    repeated_at: Duration,
+    /// Present while it waits only for its turn.
+    delay: Option<Delay>,
+}
+
+struct Running {
+    name: String,
+    is_wanted: bool,
+    delay: Delay,
+}
+
+/// How long an asker has been kept waiting by other readers, or by the work itself.
+#[derive(Clone, Copy)]
+struct Delay {
+    since: Duration,
+    is_told: bool,
+}
+
+/// A large answer that is on its way.
+struct Sent {
+    key: Key,
+    name: String,
+    bytes: usize,
+    at: Duration,
+}
+
+/// The askers that have their share of answers on the way, each with the name of those questions.
+struct FullLinks(Vec<(NodeId, String)>);
+
 impl Answerer {
-    pub fn receive(&mut self, asker: NodeId, question: Question, now: Duration) {
-        if !self.running.contains(&(asker, question.id)) {
-            self.waiting.insert((asker, question.id), (question, now));
+    pub fn receive(&mut self, cx: &mut Context, asker: NodeId, question: Question) {
+        let key = Key { asker, id: question.id, generation: question.generation };
+        if let Some(running) = self.running.get_mut(&key) {
+            running.is_wanted = true;
+        } else if let Some(waiting) = self.waiting.get_mut(&key) {
+            waiting.repeated_at = cx.now;
+        } else if self.waiting.len() < MAX_WAITING {
+            let waiting = Waiting { question, came_at: cx.now, repeated_at: cx.now, delay: None };
+            self.waiting.insert(key, waiting);
+        } else {
+            key.tell(cx, NoticeKind::Refused);
+        }
+    }
+
+    pub fn notice(&mut self, asker: NodeId, Notice { id, generation, kind }: Notice) {
+        let key = Key { asker, id, generation };
+        match kind {
+            NoticeKind::Withdrawn => {
+                self.waiting.remove(&key);
+                self.running.entry(key).and_modify(|running| running.is_wanted = false);
+            }
+            NoticeKind::Received => {
+                if let Some(index) = self.unreceived.iter().position(|sent| sent.key == key) {
+                    self.unreceived.remove(index);
+                }
+            }
+            NoticeKind::Delayed | NoticeKind::Refused => {}
         }
     }
 
     pub fn advance(&mut self, cx: &mut Context, runtime: &Runtime) {
-        let ready = Vec::from_iter(self.waiting.extract_if(.., |_, (question, _)| {
-            question.generation == runtime.handle.generation
-                && runtime.can_answer(cx, question.ask.epoch)
-        }));
-        for ((asker, id), (question, _)) in ready {
+        while self.running.len() < cx.config.answers_at_once
+            && let Some(key) = self.next_in_turn(cx, runtime)
+        {
+            let Waiting { question, .. } = self.waiting.remove(&key).expect("it was waiting");
             let mut workers = runtime.workers.clone();
             workers.retain(|&worker| question.ask.worker.is_none_or(|asked| asked == worker));
-            self.running.insert((asker, id));
-            cx.run(Work::Answer { handle: runtime.handle.clone(), asker, question, workers });
+            let name = question.ask.name.clone();
+            self.last_name.clone_from(&name);
+            self.running.insert(key, Running { name, is_wanted: true, delay: Delay::new(cx) });
+            let handle = runtime.handle.clone();
+            cx.run(Work::Answer { handle, asker: key.asker, question, workers });
         }
     }
 
-    pub fn answered(&mut self, cx: &mut Context, asker: NodeId, answer: Answer) {
-        self.running.remove(&(asker, answer.id));
-        cx.send(asker, Body::Answer(answer));
+    /// The oldest question of the next name that has one, among those whose askers have room.
+    fn next_in_turn(&self, cx: &Context, runtime: &Runtime) -> Option<Key> {
+        let full = self.full_links(cx);
+        let turns = self.waiting.iter().filter_map(|(key, waiting)| {
+            let name = waiting.question.ask.name.as_str();
+            let turn = (name <= self.last_name.as_str(), name, waiting.came_at, *key);
+            (!full.holds_back(key, waiting) && waiting.is_ready(cx, runtime)).then_some(turn)
+        });
+        turns.min().map(|(.., key)| key)
     }
 
-    pub fn tick(&mut self, cx: &Context) {
-        self.waiting.retain(|_, (_, came_at)| cx.now < *came_at + cx.config.ask_timeout);
+    fn full_links(&self, cx: &Context) -> FullLinks {
+        let mut bytes = BTreeMap::<(NodeId, &str), usize>::new();
+        for sent in &self.unreceived {
+            *bytes.entry((sent.key.asker, &sent.name)).or_default() += sent.bytes;
+        }
+        let share = cx.config.max_unreceived_bytes / cx.voters().max(1) as usize;
+        bytes.retain(|_, bytes| *bytes >= share);
+        FullLinks(bytes.into_keys().map(|(asker, name)| (asker, name.to_owned())).collect())
+    }
+
+    pub fn answered(&mut self, cx: &mut Context, asker: NodeId, answer: Answer) {
+        let key = Key { asker, id: answer.id, generation: answer.generation };
+        if let Some(Running { name, is_wanted: true, .. }) = self.running.remove(&key) {
+            if answer.is_large() {
+                self.unreceived.push(Sent { key, name, bytes: answer.size(), at: cx.now });
+            }
+            cx.send(asker, Body::Answer(answer));
+        }
+    }
+
+    pub fn tick(&mut self, cx: &mut Context, runtime: Option<&Runtime>) {
+        let timeout = cx.config.ask_timeout;
+        self.unreceived.retain(|sent| cx.now < sent.at + timeout);
+        self.running.iter_mut().for_each(|(key, running)| running.delay.tell_if_long(cx, *key));
+        let full = self.full_links(cx);
+        self.waiting.retain(|key, waiting| {
+            if !runtime.is_some_and(|runtime| waiting.is_ready(cx, runtime)) {
+                waiting.delay = None;
+                return cx.now < waiting.repeated_at + timeout;
+            }
+            let is_held_back = full.holds_back(key, waiting);
+            let delay = waiting.delay.get_or_insert(Delay::new(cx));
+            delay.tell_if_long(cx, *key);
+            // A slow link is no reason to refuse. The asker sees whether answers still come.
+            if is_held_back && delay.is_told {
+                delay.since = cx.now;
+            }
+            let may_wait = cx.now < delay.since + timeout;
+            if !may_wait {
+                key.tell(cx, NoticeKind::Refused);
+            }
+            may_wait
+        });
+    }
+}
+
+impl Key {
+    fn tell(self, cx: &mut Context, kind: NoticeKind) {
+        cx.send(
+            self.asker,
+            Body::Notice(Notice { id: self.id, generation: self.generation, kind }),
+        );
+    }
+}
+
+impl Waiting {
+    fn is_ready(&self, cx: &Context, runtime: &Runtime) -> bool {
+        self.question.generation == runtime.handle.generation
+            && runtime.can_answer(cx, self.question.ask.epoch)
+    }
+}
+
+impl FullLinks {
+    fn holds_back(&self, key: &Key, waiting: &Waiting) -> bool {
+        self.0.iter().any(|(asker, name)| *asker == key.asker && *name == waiting.question.ask.name)
+    }
+}
+
+impl Delay {
+    fn new(cx: &Context) -> Delay {
+        Delay { since: cx.now, is_told: false }
+    }
+
+    /// Without word, the asker would give up just as its turn came, and the work would be wasted.
+    fn tell_if_long(&mut self, cx: &mut Context, key: Key) {
+        if !self.is_told && cx.now >= self.since + cx.config.ask_timeout / 5 {
+            self.is_told = true;
+            key.tell(cx, NoticeKind::Delayed);
+        }
     }
 }

@@ -1,5 +1,6 @@
 //! The asking end of a look-up: picks a generation, gathers its answers, and tries again through
-//! lost messages and recoveries until the time is up.
+//! lost messages and recoveries until the time is up. However a look-up ends, the members that have
+//! yet to answer it are told, so that they drop the work.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -12,7 +13,9 @@ use tidewater_progress::{Generation, WorkerId};
 use crate::announce::Announcer;
 use crate::context::{Context, Waiter};
 use crate::placement::placement;
-use crate::protocol::{Answer, Ask, Body, Failure, Question, QuestionId, Reply};
+use crate::protocol::{
+    Answer, Ask, Body, Failure, Notice, NoticeKind, Question, QuestionId, Reply,
+};
 use crate::timing::{ARRIVAL_BELIEVED, FIRST_ASK_RETRY};
 
 pub(crate) struct Asker {
@@ -66,26 +69,53 @@ impl Asker {
         if let Some(epoch) = self.lookups.get(&ticket).map(|lookup| lookup.ask.epoch)
             && epoch >= cx.state().open_epoch()
         {
-            self.lookups.remove(&ticket);
-            cx.answer(ticket, Err(Failure::NotAnnounced(epoch)));
+            self.end(cx, ticket, Err(Failure::NotAnnounced(epoch)));
         }
     }
 
     pub fn tick(&mut self, cx: &mut Context, announcer: &Announcer) {
         for (ticket, mut lookup) in std::mem::take(&mut self.lookups) {
-            match lookup.advance(cx, announcer, self.id(ticket)) {
-                Ok(()) => drop(self.lookups.insert(ticket, lookup)),
-                Err(failure) => cx.answer(ticket, Err(failure)),
+            let step = lookup.advance(cx, announcer, self.id(ticket));
+            self.lookups.insert(ticket, lookup);
+            if let Err(failure) = step {
+                self.end(cx, ticket, Err(failure));
             }
         }
     }
 
     pub fn receive(&mut self, cx: &mut Context, from: NodeId, answer: Answer) {
-        let ticket = Ticket(answer.id.0.wrapping_sub(self.nonce));
+        let Answer { id, generation, .. } = answer;
+        if answer.is_large() {
+            cx.send(from, Body::Notice(Notice { id, generation, kind: NoticeKind::Received }));
+        }
+        let ticket = self.ticket(id);
         if let Some(lookup) = self.lookups.get_mut(&ticket)
             && let Some(result) = lookup.gather(cx, from, answer)
         {
-            self.lookups.remove(&ticket);
+            self.end(cx, ticket, result);
+        }
+    }
+
+    pub fn notice(&mut self, cx: &mut Context, from: NodeId, notice: Notice) {
+        let ticket = self.ticket(notice.id);
+        let Some(lookup) = self.lookups.get_mut(&ticket) else { return };
+        if !lookup.attempt.as_ref().is_some_and(|it| it.awaits(from, notice.generation)) {
+            return;
+        }
+        match notice.kind {
+            // Long enough for the member to find it a turn, or to refuse it.
+            NoticeKind::Delayed => {
+                lookup.deadline = lookup.deadline.max(cx.now + 2 * cx.config.ask_timeout)
+            }
+            NoticeKind::Refused => self.end(cx, ticket, Err(Failure::TooManyLookUps(from))),
+            NoticeKind::Withdrawn | NoticeKind::Received => {}
+        }
+    }
+
+    /// Does nothing unless the ticket is that of a look-up that is under way.
+    pub fn end(&mut self, cx: &mut Context, ticket: Ticket, result: Result<Reply, Failure>) {
+        if let Some(lookup) = self.lookups.remove(&ticket) {
+            lookup.attempt.into_iter().for_each(|attempt| attempt.withdraw(cx, self.id(ticket)));
             cx.answer(ticket, result);
         }
     }
@@ -104,6 +134,10 @@ impl Asker {
             let after_next_try = cx.now.max(attempt.retry_at) + cx.config.ask_timeout;
             lookup.deadline = lookup.deadline.max(after_next_try);
         }
+    }
+
+    fn ticket(&self, id: QuestionId) -> Ticket {
+        Ticket(id.0.wrapping_sub(self.nonce))
     }
 
     fn id(&self, ticket: Ticket) -> QuestionId {
@@ -146,8 +180,9 @@ impl Lookup {
             }
         }
         let Some(record) = self.choose_generation(cx, announcer) else { return Ok(()) };
-        self.attempt.take_if(|attempt| attempt.generation != record.generation);
+        let given_up = self.attempt.take_if(|attempt| attempt.generation != record.generation);
         let attempt = self.attempt.get_or_insert_with(|| Attempt::new(cx, &self.ask, record));
+        given_up.into_iter().for_each(|attempt| attempt.withdraw(cx, id));
         attempt.retry_at = cx.now + self.retry_after;
         self.retry_after *= 2;
         for &node in &attempt.awaited {
@@ -192,7 +227,7 @@ impl Lookup {
             Err(error) => return Some(Err(Failure::Job(error))),
         }
         // Large answers queue for this node's network. While they keep coming, keep waiting.
-        self.deadline = cx.now + cx.config.ask_timeout;
+        self.deadline = self.deadline.max(cx.now + cx.config.ask_timeout);
         attempt.retry_at = cx.now + self.retry_after;
         attempt.awaited.is_empty().then(|| {
             let answers = std::mem::take(&mut attempt.answers).into_values().collect();
@@ -219,5 +254,14 @@ impl Attempt {
             answers,
             retry_at: Duration::ZERO,
         }
+    }
+
+    fn awaits(&self, member: NodeId, generation: Generation) -> bool {
+        self.generation == generation && self.awaited.contains(&member)
+    }
+
+    fn withdraw(self, cx: &mut Context, id: QuestionId) {
+        let notice = Notice { id, generation: self.generation, kind: NoticeKind::Withdrawn };
+        self.awaited.into_iter().for_each(|member| cx.send(member, Body::Notice(notice)));
     }
 }

@@ -7,6 +7,7 @@ mod hung_disks;
 mod job;
 mod long_answers;
 mod memory;
+mod readers;
 mod saving;
 mod space;
 mod stragglers;

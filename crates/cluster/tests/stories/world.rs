@@ -38,6 +38,11 @@ struct Machine {
     /// See [`World::slow_down`].
     computes_every: u64,
     listens_every: u64,
+    /// See [`World::slow_reads`].
+    read_takes: Duration,
+    /// Each with the time at which it is done.
+    reads: VecDeque<(Duration, Task)>,
+    reads_begun: usize,
     /// See [`World::cap_link`].
     uplink: Option<Uplink>,
 }
@@ -233,6 +238,21 @@ impl World {
         (machine.computes_every, machine.listens_every) = (computes_every, listens_every);
     }
 
+    /// Has a node answer one question at a time, each in this long.
+    pub fn slow_reads(&mut self, node: u32, each: Duration) {
+        self.machines[node as usize].read_takes = each;
+    }
+
+    /// How many questions a node has set to work on since then.
+    pub fn reads_begun(&self, node: u32) -> usize {
+        self.machines[node as usize].reads_begun
+    }
+
+    /// Does something to a node, and waits for nothing.
+    pub fn act<T>(&mut self, node: u32, act: impl FnOnce(&mut Node, Duration) -> T) -> T {
+        act(self.machines[node as usize].node.as_mut().unwrap(), self.now)
+    }
+
     /// Lets a node send only so many megabits a second.
     pub fn cap_link(&mut self, node: u32, megabits: u32) {
         let bytes_per_second = f64::from(megabits) * 1e6 / 8.0;
@@ -402,6 +422,9 @@ impl Machine {
         let used = || self.disk.fragments.values().map(Bytes::len).sum();
         let room = self.capacity.map_or(usize::MAX, |capacity| capacity.saturating_sub(used()));
         node.set_free_disk(room as u64);
+        while let Some((_, task)) = self.reads.pop_front_if(|(done_at, _)| *done_at <= now) {
+            node.task_done(task.run(), now);
+        }
         for effect in node.poll(now) {
             match effect {
                 Effect::Send { to, message, urgency } => {
@@ -415,6 +438,11 @@ impl Machine {
                 Effect::Disk { request, .. }
                     if self.hangs_on.take_if(|it| it(&request)).is_some() => {}
                 Effect::Disk { id, request } => node.disk_done(id, self.disk.apply(request), now),
+                Effect::Run(task) if task.is_read() && !self.read_takes.is_zero() => {
+                    let begins_at = self.reads.back().map_or(now, |(done_at, _)| *done_at);
+                    self.reads.push_back((begins_at + self.read_takes, task));
+                    self.reads_begun += 1;
+                }
                 Effect::Run(task) => node.task_done(task.run(), now),
                 Effect::Answer { ticket, result } => drop(self.answers.insert(ticket, result)),
                 Effect::Announce { announcement: Announcement { epoch, digest, .. }, .. } => {

@@ -104,3 +104,28 @@ fn strangers_on_the_peer_port_do_not_keep_a_restarted_node_out() {
         std::thread::sleep(Duration::from_millis(20));
     }
 }
+
+#[test]
+#[cfg_attr(not(target_os = "linux"), ignore = "it reads the node's peak from /proc")]
+fn strangers_who_never_finish_what_they_say_take_little_of_a_nodes_memory() {
+    let head = format!("GET / HTTP/1.1\r\npadding: {}", "a".repeat(120_000)).into_bytes();
+    // Three full TLS records, of a greeting that claims to need four.
+    let record = [b"\x16\x03\x01\x40\x00\x01\x00\xff\x00".as_slice(), &[0; 16_380]].concat();
+    let greeting = record.repeat(3);
+    let plain = "--nodes 1 --workers 2 --port PORT --epoch-every manual";
+    let secured = "--hosts 127.0.0.1 --workers 2 --port PORT --epoch-every manual";
+    for (flags, port, opening) in
+        [(plain, 0, &head), (secured, 0, &greeting), (secured, 1, &greeting)]
+    {
+        let site = Site::new();
+        site.run(&format!("init c {flags}"));
+        let node = site.spawn("node --config c/cluster.toml --id 0 --data data-0 --memory 512MiB");
+        site.wait_until_ready(0);
+        let before = node.peak_memory_kib();
+        let _crowd = crowd(site.port + port, 2040, opening);
+        let token = std::fs::read_to_string(site.path("c/write.token"));
+        assert_served(&site, token.as_deref().unwrap_or("none"));
+        let grown_mib = (node.peak_memory_kib() - before) >> 10;
+        assert!(grown_mib < 48, "{flags}: port {port}: the node grew by {grown_mib} MiB");
+    }
+}

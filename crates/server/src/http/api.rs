@@ -9,6 +9,7 @@ use crate::config::Config;
 use crate::gateway::Gateway;
 use crate::job::Job;
 use crate::metrics::Metrics;
+use crate::strangers::StrangersRoom;
 
 /// What every handler can reach.
 pub(crate) struct Api {
@@ -19,6 +20,7 @@ pub(crate) struct Api {
     /// Whether the node has been told to stop, and is finishing the requests in hand.
     pub(crate) stopping: watch::Receiver<bool>,
     pub(crate) metrics: Arc<Metrics>,
+    pub(crate) strangers_room: StrangersRoom,
     /// Held while `/readyz` is being answered.
     pub(crate) readiness_turn: Arc<tokio::sync::Mutex<()>>,
     /// Every batch in hand holds a clone of this.

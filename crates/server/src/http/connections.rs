@@ -3,8 +3,10 @@
 //! A new connection is always accepted, and evicts another if there are too many. It counts as
 //! *anonymous* until it makes a request that its token allows, and as *authorized* from then on.
 //! Each kind evicts only its own, so no number of callers without a token can close a connection
-//! that has shown one.
+//! that has shown one. The anonymous also share a small [room](StrangersRoom), in which each counts
+//! for more as it carries more.
 
+use std::io;
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,9 +22,11 @@ use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use super::api::Api;
+use super::metered::Metered;
 use crate::capacity::{Capacity, Holder, Lease};
 use crate::os::{self, ConnectionLimits};
 use crate::security::{Stream, Tls};
+use crate::strangers::StrangersRoom;
 use crate::timings::{CLIENT_IDLE, DRAIN};
 
 /// Bounds a request's head, and what is buffered for each connection.
@@ -36,15 +40,45 @@ pub(super) struct Connection {
 }
 
 enum Place {
-    Anonymous { _lease: Lease, authorized: Arc<Capacity> },
+    Anonymous { lease: Lease, carried: usize, places: Arc<Places> },
     Authorized(Lease),
 }
 
+struct Places {
+    /// In bytes.
+    anonymous: Capacity,
+    /// In connections.
+    authorized: Capacity,
+    room: StrangersRoom,
+    most_anonymous: usize,
+}
+
+impl Places {
+    fn charge(&self, carried: usize) -> usize {
+        self.room.charge(carried, self.most_anonymous)
+    }
+}
+
 impl Connection {
-    fn admit(from: IpAddr, anonymous: &Capacity, authorized: Arc<Capacity>) -> Option<Connection> {
+    fn admit(from: IpAddr, places: Arc<Places>) -> Option<Connection> {
         let holder = Holder::at(from);
-        let place = Place::Anonymous { _lease: anonymous.take(&holder, 1)?, authorized };
-        Some(Connection { holder, place: Mutex::new(place) })
+        let lease = places.anonymous.take(&holder, places.charge(0))?;
+        Some(Connection {
+            holder,
+            place: Mutex::new(Place::Anonymous { lease, carried: 0, places }),
+        })
+    }
+
+    /// Notes so many bytes, in either direction. Fails if there is no room for them.
+    fn note_traffic(&self, bytes: usize) -> io::Result<()> {
+        if let Place::Anonymous { lease, carried, places } = &mut *self.place.lock() {
+            let before = places.charge(*carried);
+            *carried = carried.saturating_add(bytes);
+            if !lease.grow(places.charge(*carried) - before) {
+                return Err(io::Error::other("callers without a token have no more room"));
+            }
+        }
+        Ok(())
     }
 
     /// Notes a request that needed a role, and had it.
@@ -52,8 +86,8 @@ impl Connection {
         let mut place = self.place.lock();
         match &*place {
             Place::Authorized(lease) => lease.renew(),
-            Place::Anonymous { authorized, .. } => {
-                if let Some(lease) = authorized.take(&self.holder, 1) {
+            Place::Anonymous { places, .. } => {
+                if let Some(lease) = places.authorized.take(&self.holder, 1) {
                     *place = Place::Authorized(lease);
                 }
             }
@@ -64,15 +98,18 @@ impl Connection {
 /// Serves clients until the node is told to stop, and its requests have finished.
 pub(super) async fn serve(listener: TcpListener, tls: Option<Tls>, router: Router, api: Arc<Api>) {
     let limits = ConnectionLimits::of_this_process();
-    let anonymous = Capacity::new(limits.anonymous, Duration::ZERO);
-    let authorized = Arc::new(Capacity::new(limits.authorized, Duration::ZERO));
+    let places = Arc::new(Places {
+        anonymous: Capacity::new(api.strangers_room.bytes(), Duration::ZERO),
+        authorized: Capacity::new(limits.authorized, Duration::ZERO),
+        room: api.strangers_room,
+        most_anonymous: limits.anonymous,
+    });
     let most_sockets = limits.anonymous + limits.authorized + ConnectionLimits::CLOSING;
     let sockets = Arc::new(Semaphore::new(most_sockets));
     let accept = async {
         while let Ok(permit) = sockets.clone().acquire_owned().await {
             let (socket, from) = os::accept(&listener).await;
-            let Some(connection) = Connection::admit(from.ip(), &anonymous, authorized.clone())
-            else {
+            let Some(connection) = Connection::admit(from.ip(), places.clone()) else {
                 continue;
             };
             let (tls, router, api) = (tls.clone(), router.clone(), api.clone());
@@ -107,6 +144,8 @@ async fn serve_socket(
     // Ends a connection whose client has vanished, or has stopped reading.
     #[cfg(target_os = "linux")]
     socket2::SockRef::from(&socket).set_tcp_user_timeout(Some(CLIENT_IDLE))?;
+    let metered = connection.clone();
+    let socket = Metered { socket, meter: move |bytes| metered.note_traffic(bytes) };
     match tls {
         Some(tls) => {
             let stream = timeout(CLIENT_IDLE, tls.accept_client(socket)).await??;

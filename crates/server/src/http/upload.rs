@@ -14,7 +14,7 @@ use super::connections::Connection;
 use crate::capacity::{Holder, Lease};
 use crate::events::{Event, Events};
 use crate::gateway::{MAX_BODY_BYTES, overloaded};
-use crate::job::{Parse, compute};
+use crate::job::{Parse, compute_in_turn};
 use crate::problem::{Code, Problem};
 use crate::rows::{Format, Records};
 use crate::timings::{CLIENT_IDLE, LATE_UPLOAD};
@@ -100,13 +100,7 @@ impl Upload {
         if small {
             return parse();
         }
-        // The turn goes with the work, which outlives this request by up to a row.
-        let turn = api.gateway.limits.parser().await;
-        compute(move || {
-            let _turn = turn;
-            parse()
-        })
-        .await
+        compute_in_turn(api.gateway.limits.parser().await, parse).await
     }
 }
 

@@ -92,7 +92,7 @@ impl Tls {
         parsed.is_some_and(|it| rustls::client::verify_server_name(&it, &server_name(peer)).is_ok())
     }
 
-    pub(crate) async fn accept_client(&self, socket: TcpStream) -> io::Result<impl Stream> {
+    pub(crate) async fn accept_client(&self, socket: impl Stream) -> io::Result<impl Stream> {
         self.from_clients.accept(socket).await
     }
 }

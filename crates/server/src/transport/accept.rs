@@ -17,16 +17,23 @@ use super::peers::{Inbox, Transport};
 use crate::capacity::{Capacity, Holder};
 use crate::config::MAX_NODES;
 use crate::os::{self, ConnectionLimits};
+use crate::strangers::StrangersRoom;
 use crate::timings::COMPLAIN_EVERY;
 
 /// Makes and takes connections, for as long as the runtime lives.
-pub(crate) async fn run(transport: Arc<Transport>, listener: TcpListener, inbox: Arc<dyn Inbox>) {
+pub(crate) async fn run(
+    transport: Arc<Transport>,
+    listener: TcpListener,
+    inbox: Arc<dyn Inbox>,
+    room: StrangersRoom,
+) {
     let spawn = |peer| Connector::spawn(transport.clone(), inbox.clone(), peer);
     let is_peer = |peer: &NodeId| *peer != transport.identity.node && (peer.0 as usize) < MAX_NODES;
     let listed = (0..transport.addresses.len() as u32).map(NodeId).filter(is_peer);
     let mut connectors: HashMap<_, _> = listed.map(|peer| (peer, spawn(peer))).collect();
     let (mut handshakes, mut complain_at) = (JoinSet::new(), Instant::now());
-    let most_handshakes = ConnectionLimits::of_this_process().peer_handshakes;
+    let most_handshakes =
+        ConnectionLimits::of_this_process().peer_handshakes.min(room.handshakes());
     let places = Capacity::new(most_handshakes, Duration::ZERO);
     loop {
         let may_accept = handshakes.len() < most_handshakes + ConnectionLimits::CLOSING;

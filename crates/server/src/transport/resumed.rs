@@ -20,6 +20,7 @@ use super::tests::{MOMENT, address, listen, plain, ready, run};
 use super::{HeldConnections, Identity, Inbox, Transport};
 use crate::disk::{Disk, Owner};
 use crate::metrics::{Metrics, Traffic};
+use crate::strangers::StrangersRoom;
 use crate::timings::PEER_SILENCE;
 use crate::{Config, Job, Options, Server};
 
@@ -65,7 +66,12 @@ async fn a_held_connection_carries_nothing_and_what_a_leader_queued_for_it_is_ne
     let ((heard, at_leader), (held, mut waiting)) =
         (mpsc::unbounded_channel(), mpsc::unbounded_channel());
     let (leader, (stale, mut at_stale)) = (Arc::new(node(0)), run(node(1), second));
-    tokio::spawn(super::run(leader.clone(), first, Arc::new(Gate { heard, held })));
+    tokio::spawn(super::run(
+        leader.clone(),
+        first,
+        Arc::new(Gate { heard, held }),
+        StrangersRoom::within(u64::MAX),
+    ));
 
     let mut open = waiting.recv().await.unwrap();
     for lane in Lane::ALL.into_iter().cycle().take(30) {
@@ -95,7 +101,12 @@ async fn a_connection_may_be_held_for_longer_than_its_other_end_allows_a_silence
         let ((heard, mut at_holder), (held, mut waiting)) =
             (mpsc::unbounded_channel(), mpsc::unbounded_channel());
         let (other, _received) = run(node(other), second);
-        tokio::spawn(super::run(node(holder).into(), first, Arc::new(Gate { heard, held })));
+        tokio::spawn(super::run(
+            node(holder).into(),
+            first,
+            Arc::new(Gate { heard, held }),
+            StrangersRoom::within(u64::MAX),
+        ));
 
         // A stall of this machine may cost a connection, but not every one.
         let is_kept = async {

@@ -24,6 +24,7 @@ use crate::Address;
 use crate::Config;
 use crate::metrics::Traffic;
 use crate::security::Tls;
+use crate::strangers::StrangersRoom;
 use tidewater_cluster::Lane;
 
 pub(super) const MOMENT: Duration = Duration::from_millis(100);
@@ -91,7 +92,12 @@ fn start(
 pub(super) fn run(transport: Transport, listener: TcpListener) -> (Arc<Transport>, Received) {
     let transport = Arc::new(transport);
     let (inbox, received) = mpsc::unbounded_channel();
-    tokio::spawn(super::run(transport.clone(), listener, Arc::new(inbox)));
+    tokio::spawn(super::run(
+        transport.clone(),
+        listener,
+        Arc::new(inbox),
+        StrangersRoom::within(u64::MAX),
+    ));
     (transport, received)
 }
 
@@ -199,7 +205,12 @@ async fn a_long_bulk_message_is_seen_coming() {
     let ((listener, socket), (inbox, mut received)) = (listen().await, mpsc::unbounded_channel());
     let (sender, _replies) = start(plain(0), listener, nowhere());
     let receiver = Transport::new(plain(1), vec![address(socket); 2], Traffic::default());
-    tokio::spawn(super::run(receiver.into(), listen().await.0, Arc::new(Impatient(inbox))));
+    tokio::spawn(super::run(
+        receiver.into(),
+        listen().await.0,
+        Arc::new(Impatient(inbox)),
+        StrangersRoom::within(u64::MAX),
+    ));
     let long = Bytes::from([&b"start"[..], &[0; 1 << 20]].concat());
     let is_seen = async {
         while !std::iter::from_fn(|| received.try_recv().ok()).any(|it| it.2 == "start") {
