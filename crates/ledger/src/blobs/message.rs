@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
-use crate::{BlobId, Incarnation, Urgency};
+use crate::{BlobId, Incarnation, NodeId, Urgency};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum FragmentMessage {
@@ -71,6 +71,20 @@ pub(crate) enum FragmentMessage {
         oldest_undelivered: Option<BlobId>,
     },
     Pong(DiskWaits),
+
+    /// "Fetch this for me, from a holder that I cannot reach."
+    FetchVia {
+        holder: NodeId,
+        blob: BlobId,
+        urgency: Urgency,
+    },
+    /// The answer to that, if the holder gave a fragment.
+    FetchedVia {
+        holder: NodeId,
+        blob: BlobId,
+        urgency: Urgency,
+        fragment: Bytes,
+    },
 }
 
 /// Tells a fetch from an earlier one of the same fragment.
@@ -107,6 +121,7 @@ impl FragmentMessage {
             Self::Store { urgency, .. }
             | Self::StoreProbe { urgency, .. }
             | Self::Fetched { urgency, fragment: Some(_), .. }
+            | Self::FetchedVia { urgency, .. }
             | Self::FetchLost { urgency, .. } => Some(urgency),
             _ => None,
         }
@@ -115,7 +130,7 @@ impl FragmentMessage {
     /// The fragment that it carries, which is the end of its encoding.
     pub fn fragment(&self) -> Option<&Bytes> {
         match self {
-            Self::Store { fragment, .. } => Some(fragment),
+            Self::Store { fragment, .. } | Self::FetchedVia { fragment, .. } => Some(fragment),
             Self::Fetched { fragment, .. } => fragment.as_ref(),
             _ => None,
         }

@@ -126,3 +126,16 @@ fn a_descriptor_does_not_count_on_a_fragment_that_its_holder_has_stopped_countin
     world.cuts.clear();
     assert_eq!(world.await_answer(asked), Err(Failure::NotStored { disks_full: false }));
 }
+
+#[test]
+fn a_batch_is_read_through_another_node_if_the_holders_within_reach_have_lost_too_much() {
+    let mut world = World::new(5);
+    let [leader, reader, _, far, farther] = world.leader_first()[..] else { unreachable!() };
+    assert_eq!(world.submit(far, batch(1, None)), acknowledged(0));
+    world.run_for(seconds(1));
+    for (lost, sound) in [leader, reader].into_iter().flat_map(|it| [(it, far), (it, farther)]) {
+        world.machines[lost].disk.fragments.clear();
+        world.cuts.extend([(lost, sound), (sound, lost)]);
+    }
+    assert_eq!(world.read_everything(reader).len(), 1);
+}

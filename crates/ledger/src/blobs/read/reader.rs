@@ -72,6 +72,9 @@ struct Read {
     lacking_lately: BTreeSet<NodeId>,
     asked_at: Duration,
     next_round_at: Duration,
+    /// How often it has sent other nodes on [errands](super::errands), and when it last did.
+    errands: usize,
+    last_errand_at: Duration,
 }
 
 impl Read {
@@ -156,6 +159,28 @@ impl Read {
         self.candidates.remove(index)
     }
 
+    /// If the holders that answer have lost too much, asks for the fragments of the silent through
+    /// other nodes, and through different ones each time.
+    fn send_errands(&mut self, blob: BlobId, peers: &Peers, context: &mut Context) {
+        let timeout = context.config.election_timeout;
+        let is_due = context.now >= self.asked_at + context.stall_timeout()
+            && context.now >= self.last_errand_at + 2 * timeout + context.slack;
+        if !is_due || self.lacking.is_empty() || self.is_progressing() {
+            return;
+        }
+        let is_silent = |node: &NodeId| peers.is_silent(*node, timeout, context);
+        let silent = Vec::from_iter(self.fetches.keys().copied().filter(is_silent));
+        let is_helper = |node: &NodeId| *node != context.config.node && !is_silent(node);
+        let helpers = Vec::from_iter(context.reachable.iter().filter(is_helper));
+        let helpers = helpers.iter().cycle().skip(self.errands % helpers.len().max(1));
+        for (holder, &helper) in silent.into_iter().zip(helpers) {
+            context
+                .out
+                .send(helper, FragmentMessage::FetchVia { holder, blob, urgency: self.urgency });
+        }
+        (self.errands, self.last_errand_at) = (self.errands + 1, context.now);
+    }
+
     /// Asks after the fetches that have taken over the `usual` time, and passes over the holders
     /// that have stalled or lag far behind the rest.
     fn chase(
@@ -230,6 +255,8 @@ impl Reader {
                 lacking_lately: BTreeSet::new(),
                 asked_at: now,
                 next_round_at: now,
+                errands: 0,
+                last_errand_at: now,
             }
         });
         read.urgency = read.urgency.min(urgency);
@@ -303,6 +330,22 @@ impl Reader {
             None => read.note_lacking(from),
         }
         read.advance(blob, &self.holders, context);
+    }
+
+    /// Takes a holder's fragment from another node. Decoding checks it, as it does any other.
+    pub fn fetched_via(
+        &mut self,
+        holder: NodeId,
+        blob: BlobId,
+        fragment: Bytes,
+        context: &mut Context,
+    ) {
+        if let Some(read) = self.reads.get_mut(&blob)
+            && read.fetches.remove(&holder).is_some()
+        {
+            read.fragments.insert(holder, fragment);
+            read.advance(blob, &self.holders, context);
+        }
     }
 
     /// Takes a holder's word that nothing more is coming for a fetch.
@@ -385,6 +428,7 @@ impl Reader {
                 read.candidates = self.holders.rank(blob, read.coding, peers, context);
                 read.advance(blob, &self.holders, context);
             }
+            read.send_errands(blob, peers, context);
         }
         for ((holder, urgency), fetches) in probes {
             context.out.send(holder, FragmentMessage::FetchProbe { urgency, fetches });
