@@ -1,6 +1,6 @@
 # The feed of a large epoch could not be read on another node
 
-**Fixed.**
+**Partly fixed.** No answer is too long to be sent, but one can be too long to work out in time.
 
 **How it showed.** With 280 MB of changes on one worker, `/changes` gave `503` for ever on every node but that worker's.
 
@@ -18,5 +18,6 @@ gives up on that member. An answer of 4 MiB or more takes no relay, since its as
 **What it cost.** A look-up may outlast its timeout while long answers come from its member. In a cluster that uses
 relays, a long answer needs the direct link.
 
-**What remains.** The time that a member may take to *work out* an answer is still limited. A look-up that is queued
-behind another's long answer still asks again, at doubling pauses.
+**What remains.** See `known_bug_an_answer_that_takes_long_to_work_out_is_never_given`. The time that a member may take
+to *work out* an answer is still limited. A look-up that is queued behind another's long answer still asks again, at
+doubling pauses.

@@ -68,3 +68,13 @@ fn no_other_message_passes_for_an_answer() {
         assert_eq!(ArrivingAnswer::beginning(&message.encode()[0]).is_some(), is_answer);
     }
 }
+
+#[test]
+#[should_panic(expected = "it gave up on a member that was at work")]
+fn known_bug_an_answer_that_takes_long_to_work_out_is_never_given() {
+    let mut world = World::new(2, |_| {});
+    world.finish_epochs(0, 1);
+    let ticket = world.begin_look_up(0, count_rows(Epoch(0)));
+    world.hold_answers(1, Duration::from_secs(25));
+    assert!(is_answered(&mut world, ticket), "it gave up on a member that was at work");
+}

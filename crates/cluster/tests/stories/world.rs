@@ -30,6 +30,8 @@ struct Machine {
     handle: Option<EngineHandle>,
     inbox: VecDeque<(NodeId, Packet)>,
     answers: BTreeMap<Ticket, Result<Reply, Failure>>,
+    /// See [`World::hold_answers`].
+    held_answers: Option<Vec<Task>>,
     paused: bool,
     /// The most bytes of fragments that its disk holds.
     capacity: Option<usize>,
@@ -201,6 +203,16 @@ impl World {
         let answer = ArrivingAnswer::beginning(&message.encode()[0][..64]).unwrap();
         let node = self.machines[to as usize].node.as_mut().unwrap();
         node.answer_is_arriving(NodeId(from), answer, self.now);
+    }
+
+    /// Lets time pass while a node works on the answers that it is now asked for.
+    pub fn hold_answers(&mut self, node: u32, time: Duration) {
+        self.machines[node as usize].held_answers = Some(Vec::new());
+        self.run_for(time);
+        let machine = &mut self.machines[node as usize];
+        for task in machine.held_answers.take().unwrap() {
+            machine.node.as_mut().unwrap().task_done(task.run(), self.now);
+        }
     }
 
     /// Starts a look-up. [`World::request`] can wait for its ticket later.
@@ -427,6 +439,12 @@ impl Machine {
         }
         for effect in node.poll(now) {
             match effect {
+                Effect::Run(task)
+                    if self.held_answers.is_some()
+                        && format!("{task:?}").starts_with("Task(Answer") =>
+                {
+                    self.held_answers.get_or_insert_default().push(task);
+                }
                 Effect::Send { to, message, urgency } => {
                     sent.push((to, Packet::Control(message, urgency)))
                 }
