@@ -122,3 +122,93 @@ own moment; for how things work now, see [docs/](../docs/README.md).
 | [checker-runs](checker-runs.md) | Not a decision: every run of that checker, with its commit, its seed and its faults. |
 | [test-time](test-time.md) | Compile the product once for all the tests. A cold run on two cores still takes 21 minutes. |
 | [bugs-found-by-review](bugs-found-by-review.md) | Read what the simulator does not run. Two of the bugs found there lost acknowledged data. |
+
+## Bugs
+
+One entry for each: how it showed, its cause, its fix, its test and what it cost.
+[cost-of-the-fixes](cost-of-the-fixes.md) adds up the costs. What is not wholly fixed is among the README's
+[known issues](../README.md#known-issues).
+
+| Bug | State |
+|---|---|
+| [The Kafka connector cannot tell whose rows a forgotten batch held](bug-kafka-cannot-tell-whose-forgotten-batch-it-is.md) | Open |
+| [The Kafka connector skips records that replace lost ones and then expire](bug-kafka-skips-records-that-replace-lost-ones-and-expire.md) | Open |
+| [A salvage keeps a batch that was refused, so its rows can be in twice](bug-salvage-keeps-a-batch-that-was-refused.md) | Open |
+| [A salvaged cluster shuts out a session that began long after the surviving log ends](bug-salvaged-cluster-shuts-out-a-late-session.md) | Open |
+| [A false upgrade that gives the same digests changes the answer to a look-up](bug-upgrade-changes-a-look-up.md) | Open |
+| [`form` with a stale file made a second cluster, which acknowledged input](bug-form-with-a-stale-file-makes-a-second-cluster.md) | Partly fixed |
+| [The feed of a large epoch could not be read on another node](bug-large-feed-cannot-be-read.md) | Partly fixed |
+| [An old disk votes after 2 s, and an acknowledged batch is gone](bug-old-disk-votes-while-leader-is-paused.md) | Partly fixed |
+| [One machine, restored with its old `cluster.toml`, forks the cluster](bug-restored-founder-forks-the-cluster.md) | Partly fixed |
+| [A resumed leader and a thawed follower acknowledge two histories](bug-resumed-leader-acknowledges-two-histories.md) | Partly fixed |
+| [A returning node has the leader quarantined, and nothing cures it](bug-returning-node-quarantines-the-leader-and-stalls.md) | Partly fixed |
+| [Readers who hang up take a node past its memory budget](bug-abandoned-reads-exhaust-memory.md) | Fixed |
+| [A graph that is loaded until refused, in an epoch after 0, kills the nodes for memory at every replay](bug-acknowledged-chain-kills-nodes-for-memory-at-every-replay.md) | Fixed |
+| [Two `add-node`s at once dropped a node from `cluster.toml`](bug-add-node-drops-a-node-from-the-file.md) | Fixed |
+| [Adding nodes deleted the last readable copy](bug-adding-nodes-deletes-the-last-readable-copy.md) | Fixed |
+| [A backlog's look-ups are gone one epoch early](bug-backlog-is-gone-one-epoch-early.md) | Fixed |
+| [A caller with no token has the whole cluster refuse input](bug-callers-without-a-token-stop-all-input.md) | Fixed |
+| [`check --json FILE \| head -1` succeeded on a wrong digest](bug-check-succeeds-on-a-wrong-digest-in-a-pipe.md) | Fixed |
+| [A token without `--ca` was sent in the clear](bug-client-sends-token-in-the-clear.md) | Fixed |
+| [The configuration, keys and `salvage.json` are never synced](bug-configuration-is-never-synced.md) | Fixed |
+| [Text in CSV swallowed later rows, and lost its spaces](bug-csv-text-swallows-rows-and-loses-spaces.md) | Fixed |
+| [A feed that was cut off passed for complete](bug-cut-off-feed-passes-for-complete.md) | Fixed |
+| [Every user of a machine can read a node's data folder](bug-data-folders-are-readable-by-all-users.md) | Fixed |
+| [After two digests differ, the cluster contradicts itself](bug-differing-digests-contradict-an-announcement.md) | Fixed |
+| [An epoch never ended after one large step](bug-epoch-never-ends-after-one-large-step.md) | Fixed |
+| [On Kubernetes, every pod could read every node's key](bug-every-pod-can-read-every-key.md) | Fixed |
+| [`--force` contradicts an announcement, even when the operator's word is true](bug-honest-force-contradicts-an-announcement.md) | Fixed |
+| [Hung checkpoint writes stopped all checkpoints, unseen](bug-hung-checkpoint-writes-stop-checkpoints-unseen.md) | Fixed |
+| [A job that panics while being saved restarts for ever, and `status` says nothing](bug-job-that-cannot-be-saved-restarts-for-ever.md) | Fixed |
+| [A job that fails while replaying an announced epoch never halts, and cannot be replaced](bug-job-that-fails-in-a-replay-cannot-be-replaced.md) | Fixed |
+| [Three Kafka connectors starved one another](bug-kafka-connectors-block-each-other.md) | Fixed |
+| [After a salvage, the Kafka connector's own advice doubled every record](bug-kafka-doubles-records-after-salvage.md) | Fixed |
+| [The Kafka connector dropped records from new brokers that had the same topic name](bug-kafka-drops-records-from-new-brokers.md) | Fixed |
+| [The Kafka connector waited for ever on a silent broker](bug-kafka-hangs-on-silent-connection.md) | Fixed |
+| [After a broker's power cut, the Kafka connector dropped new records in silence](bug-kafka-loses-records-after-broker-power-loss.md) | Fixed |
+| [The Kafka connector carried on over a cluster that was restored from a copy](bug-kafka-misses-restore-from-copy.md) | Fixed |
+| [The Kafka connector skipped the expired records of a new partition](bug-kafka-skips-expired-records-of-new-partition.md) | Fixed |
+| [The Kafka connector skipped the first records of a topic that was made again](bug-kafka-skips-records-of-recreated-topic.md) | Fixed |
+| [One valid record with a null header stopped the Kafka connector at every start](bug-kafka-stops-for-good-at-null-header.md) | Fixed |
+| [The Kafka connector took a replaced leader for a loss of records](bug-kafka-takes-a-replaced-leader-for-lost-records.md) | Fixed |
+| [Three large batches, sent at once, kill the nodes for memory at every replay](bug-large-batches-kill-the-nodes-at-every-replay.md) | Fixed |
+| [Giving up an epoch a moment too late loses every earlier feed](bug-late-give-up-loses-every-feed.md) | Fixed |
+| [A producer that runs ahead starves the open epoch for good](bug-later-epochs-starve-the-open-one.md) | Fixed |
+| [An epoch stalls for good under a leader that cannot reach the holders of a batch](bug-leader-out-of-reach-of-the-sound-holders.md) | Fixed |
+| [A leaked key cannot be replaced once a node has been added](bug-leaked-key-cannot-be-replaced-after-resize.md) | Fixed |
+| [A look-up that names no epoch gets a final `410`](bug-look-up-of-latest-epoch-is-gone.md) | Fixed |
+| [A burst of look-ups stops all input, long after the last has timed out](bug-look-ups-that-timed-out-keep-input-stalled.md) | Fixed |
+| [With a longer `election_timeout`, a connected majority never elected a leader](bug-no-election-with-longer-timeout.md) | Fixed |
+| [No leader was elected after one death while the cluster grew](bug-no-leader-after-death-while-growing.md) | Fixed |
+| [A surviving node of an old cluster made a new one announce the old one's epochs](bug-node-of-old-cluster-makes-false-announcements.md) | Fixed |
+| [One hung read on one disk stopped all announcements](bug-one-hung-read-stalls-the-cluster.md) | Fixed |
+| [One large journal stopped checkpoints, and a sound node was expelled](bug-one-large-journal-stops-checkpoints-and-expels-a-node.md) | Fixed |
+| [One look-up of an account's links stops every announcement, if the ids of its far ends were chosen](bug-one-look-up-of-a-hub-stalls-every-epoch.md) | Fixed |
+| [One node on a timer closes a manual cluster's epochs](bug-one-node-on-a-timer-closes-manual-epochs.md) | Fixed |
+| [A paused and replaced leader vouches for a stale status](bug-paused-leader-vouches-for-stale-status.md) | Fixed |
+| [Python's default `send` showed no id, so its batches could not be sent again after a salvage](bug-python-cannot-resend-after-salvage.md) | Fixed |
+| [Python sent a batch again under a new id after a `410`, and doubled it](bug-python-doubles-batch-after-410.md) | Fixed |
+| [Sending a batch again after `Unknown` misreported its fate](bug-python-resend-after-unknown-goes-wrong.md) | Fixed |
+| [`send` waited for hours on a dead connection, while its node was busy for others](bug-python-send-hangs-on-dead-connection.md) | Fixed |
+| [`remove-node` removed a node of another cluster on the same ports](bug-remove-node-changes-another-cluster.md) | Fixed |
+| [A removed node's key could forge an announcement](bug-removed-node-can-still-forge-announcements.md) | Fixed |
+| [Repair filled the room that was kept for a checkpoint](bug-repair-fills-the-room-kept-for-a-checkpoint.md) | Fixed |
+| [A `replay --part` producer could not be restarted after epoch 300](bug-replay-cannot-restart-after-300-epochs.md) | Fixed |
+| [`replay --part` hung if one part's rows ended early](bug-replay-hangs-when-one-part-ends-early.md) | Fixed |
+| [A forked minority halted the sound majority with "two digests differ"](bug-restored-minority-halts-the-cluster.md) | Fixed |
+| [A returning node destroyed the last copy of unreadable data](bug-returning-node-destroys-the-rescue-of-unreadable-data.md) | Fixed |
+| [A returning minority exhausted the leader's memory](bug-returning-nodes-exhaust-the-leaders-memory.md) | Fixed |
+| [Rot in one log, and a disk replaced by the runbook, ended the cluster](bug-rot-in-one-log-and-a-disk-replacement-end-the-cluster.md) | Fixed |
+| [`salvage` picks one of two histories, and reports nothing missing](bug-salvage-drops-one-of-two-histories-unreported.md) | Fixed |
+| [`salvage` names too late an epoch to resend from](bug-salvage-names-too-late-an-epoch-to-resend.md) | Fixed |
+| [After `salvage --without-checkpoint`, resending doubles batches](bug-salvage-without-checkpoint-doubles-batches.md) | Fixed |
+| [A salvaged cluster refuses its missing batches after five minutes](bug-salvaged-cluster-refuses-its-missing-batches.md) | Fixed |
+| [The same id with other, crafted rows is acknowledged](bug-same-id-with-other-rows-is-acknowledged.md) | Fixed |
+| [The job's secret and the cluster's public id came from one seed](bug-secret-follows-from-cluster-id.md) | Fixed |
+| [Split votes made a sound node unready](bug-split-votes-make-a-sound-node-unready.md) | Fixed |
+| [The test of unfinished uploads failed one run in 33](bug-test-of-stalled-uploads-is-flaky.md) | Fixed |
+| [On tight disks, input waits for a checkpoint, that for a close, and the close for that input](bug-tight-disks-stall-an-epoch-for-good.md) | Fixed |
+| [Two full disks of five stopped all checkpoints](bug-two-full-disks-of-five-stop-checkpoints.md) | Fixed |
+| [In a long stall, an unknown outcome can never be settled](bug-unknown-cannot-be-settled-in-a-stall.md) | Fixed |
+| [A bad sector in the log was a crash loop](bug-unreadable-block-in-the-log-is-a-crash-loop.md) | Fixed |
+| [A web page could read rings, close epochs and remove nodes](bug-web-page-can-remove-nodes.md) | Fixed |
