@@ -120,6 +120,7 @@ own moment; for how things work now, see [docs/](../docs/README.md).
 | [finite-resources](finite-resources.md) | Give the simulator links, disks and processors that run out, and check that they are busy with work that is needed. |
 | [black-box-checker](black-box-checker.md) | Check the promises from the documents alone, by recording first and judging later. |
 | [checker-runs](checker-runs.md) | Not a decision: every run of that checker, with its commit, its seed and its faults. |
+| [checks-of-the-fixes](checks-of-the-fixes.md) | Not a decision: each independent check of the promises since cef0337, with its violations. |
 | [test-time](test-time.md) | Compile the product once for all the tests. A cold run on two cores still takes 21 minutes. |
 | [bugs-found-by-review](bugs-found-by-review.md) | Read what the simulator does not run. Two of the bugs found there lost acknowledged data. |
 
