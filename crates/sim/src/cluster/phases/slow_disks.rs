@@ -56,12 +56,15 @@ pub fn restart_on_slow_disks(sim: &mut Simulation) -> Verdict {
     sim.world.coverage.count("restarts on slow disks");
 
     sim.world.machines.iter_mut().for_each(|machine| machine.disk.slow_syncs = None);
+    let slow_until = sim.now() + slowest;
     sim.wait("timeouts to come back down", |sim| {
         // A node that is cut off from the leader hears of no commit, quick or slow.
         let ledgers = healed.iter().filter_map(|&node| Some(sim.world.awake(node)?.ledger()));
         let mut led = ledgers.filter(|ledger| ledger.leader().is_some()).peekable();
         led.peek().is_some() && led.all(|ledger| ledger.backoff().is_zero())
-    })
+    })?;
+    // A sync that has begun stays slow, and the next phase takes every disk for sound.
+    sim.run_for(slow_until.saturating_sub(sim.now()))
 }
 
 /// In a whole cluster whose disks have been slow for a while, the leader dies. The election is
