@@ -1,6 +1,6 @@
 # `replay --part` hung if one part's rows ended early
 
-**Fixed.**
+**Partly fixed.** It is fixed for files, and open for pipes.
 
 **How it showed.** A producer stopped voting where its own file ended, and exited with 0. The others waited for ever,
 and their acknowledged batches were never announced.
@@ -9,6 +9,19 @@ and their acknowledged batches were never announced.
 
 **Fix.** A new kind of vote, `idle=true`: close this epoch if another part asks to. Idle votes alone close nothing, and
 the reply says when all are idle. A part whose file has ended casts one in each open epoch until then.
+
+**What that broke.** Two ways of announcing epochs without a part's rows, which is worse than the hang.
+
+- A pipe whose writer had died looked finished. Nothing in the format marks its end, so a part now stands by only after
+  a regular file. After a pipe it votes `idle=stopped`, which keeps the epoch open, says so, and exits. Test:
+  `no_epoch_closes_without_a_part_whose_pipe_was_cut_off`.
+- A part that missed the end of its run, because another had begun the next at once, voted idle again, and stood by for
+  all of that run. It now votes once in each epoch, and then only asks. Test:
+  `a_part_that_misses_the_end_of_its_run_does_not_stand_by_for_the_next`.
+
+**Still open.** A pipe that really does end early holds the others up, until a file with only the header is replayed for
+its part: `known_bug_a_part_whose_pipe_ends_early_holds_the_others_up`. And as before, a pipe that is cut between two
+rows closes the epoch that it was in with the rows that came. Both would take an end mark in the format.
 
 **Tests.** `a_part_whose_rows_end_early_holds_no_other_up`, and `idle_votes_let_others_close_an_epoch_…` in the
 ledger's.

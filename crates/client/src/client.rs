@@ -45,6 +45,17 @@ pub struct Closing {
     pub all_idle: bool,
 }
 
+/// What a producer with nothing more to send says of an epoch.
+#[derive(Clone, Copy, Debug)]
+pub enum Idle {
+    /// It may close if another producer asks.
+    Now,
+    /// Asks what has come of saying that.
+    Still,
+    /// This producer's input may have been cut off, so it stays open. No idle producer need wait.
+    Stopped,
+}
+
 impl Client {
     /// A client for the nodes at these `HOST:PORT` addresses, without credentials.
     pub fn new(addresses: impl IntoIterator<Item: AsRef<str>>) -> Result<Self, Error> {
@@ -113,10 +124,21 @@ impl Client {
         fetch(&self.nodes, Call { path, kind: Kind::Close }).await.map(drop)
     }
 
-    /// Says that producer `part` of `parts` has nothing more to send, so `epoch` may close if another
-    /// asks. To hold no other up, say so of each open epoch until all are idle.
-    pub async fn idle_part(&self, epoch: u64, part: u64, parts: u64) -> Result<Closing, Error> {
-        let path = format!("/v1/epochs/{epoch}/close?part={part}/{parts}&idle=true");
+    /// Says that producer `part` of `parts` has nothing more to send. To hold no other up, say so once
+    /// of each open epoch, and ask until that has closed or all are idle.
+    pub async fn idle_part(
+        &self,
+        epoch: u64,
+        part: u64,
+        parts: u64,
+        idle: Idle,
+    ) -> Result<Closing, Error> {
+        let idle = match idle {
+            Idle::Now => "true",
+            Idle::Still => "still",
+            Idle::Stopped => "stopped",
+        };
+        let path = format!("/v1/epochs/{epoch}/close?part={part}/{parts}&idle={idle}");
         parse(&fetch(&self.nodes, Call { path, kind: Kind::Close }).await?)
     }
 

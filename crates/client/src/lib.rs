@@ -32,7 +32,7 @@ mod window;
 
 pub use announcements::{Announcement, Announcements};
 pub use batch::Batch;
-pub use client::{Client, Closing, Status};
+pub use client::{Client, Closing, Idle, Status};
 pub use error::{Error, Problem, SendError};
 pub use history::Position;
 pub use nodes::Options;

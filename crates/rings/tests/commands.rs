@@ -1,10 +1,12 @@
 //! The job's own subcommands, run as a user would run them.
 
 use std::fs;
+use std::io::Write;
 use std::path::Path;
-use std::process::{Command, Output};
+use std::process::{Command, Output, Stdio};
 
 use serde_json::Value;
+use tidewater::client::{Client, Idle};
 use tidewater::local::{LocalCluster, Plan};
 use tidewater_workload::{Recipe, Shape, Workload, oracle};
 
@@ -122,6 +124,52 @@ fn a_part_whose_rows_end_early_holds_no_other_up() {
         assert_eq!(succeeded(&desk.run("ring 0 --epoch 7 --to NODES --json"))[0]["size"], 12);
         assert_eq!(succeeded(&desk.run("status --to NODES --json"))[0]["open_epoch"], 8);
     }
+}
+
+/// Replays part 1 of 2 from a pipe.
+fn pipe_in(desk: &Desk, rows: &str) -> Output {
+    let (reader, mut writer) = std::io::pipe().unwrap();
+    writer.write_all(rows.as_bytes()).unwrap();
+    drop(writer);
+    desk.command("replay - --to NODES --part 1/2 --json").stdin(reader).output().unwrap()
+}
+
+#[test]
+fn no_epoch_closes_without_a_part_whose_pipe_was_cut_off() {
+    let desk = Desk::new();
+    desk.write("0.csv", star(0, 0..8));
+    let mut other = desk.command("replay 0.csv --to NODES --part 0/2");
+    let mut other = other.stdout(Stdio::null()).spawn().unwrap();
+    succeeded(&pipe_in(&desk, &star(1, 0..3)));
+    assert_eq!(succeeded(&pipe_in(&desk, &star(1, 0..8))).len(), 8);
+    assert!(other.wait().unwrap().success());
+    assert_eq!(succeeded(&desk.run("ring 0 --epoch 7 --to NODES --json"))[0]["size"], 17);
+}
+
+#[test]
+#[should_panic(expected = "the other part waits")]
+fn known_bug_a_part_whose_pipe_ends_early_holds_the_others_up() {
+    let desk = Desk::new();
+    desk.write("0.csv", star(0, 0..8));
+    let mut other = desk.command("replay 0.csv --to NODES --part 0/2");
+    let mut other = other.stdout(Stdio::null()).spawn().unwrap();
+    succeeded(&pipe_in(&desk, &star(1, 0..3)));
+    other.kill().and_then(|()| other.wait()).unwrap();
+    let status = succeeded(&desk.run("status --to NODES --json"));
+    assert_eq!(status[0]["open_epoch"], 8, "the other part waits");
+}
+
+#[test]
+fn a_part_that_misses_the_end_of_its_run_does_not_stand_by_for_the_next() {
+    let desk = Desk::new();
+    let client = Client::new(desk.cluster.addresses()).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let idle = |part, idle| runtime.block_on(client.idle_part(0, part, 2, idle)).unwrap();
+    assert!(!idle(1, Idle::Now).all_idle && !idle(1, Idle::Still).all_idle);
+    assert!(idle(0, Idle::Now).all_idle);
+    runtime.block_on(client.close_part(0, 0, 2)).unwrap();
+    let late = idle(1, Idle::Still);
+    assert!(late.all_idle && !late.closed);
 }
 
 #[test]

@@ -17,7 +17,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::batch_ids::{BatchId, BatchIds};
 use super::changes::{Batch, Changes, StateEvent};
 use super::command::{BatchHeader, ClusterSettings};
-use super::votes::{Part, Votes};
+use super::votes::{Part, Vote, Votes};
 use crate::{BlobId, Failure, MAX_EPOCHS_AHEAD, Room};
 
 /// Each close takes one part in this many off the largest epoch, which halves it in 710 epochs.
@@ -184,6 +184,9 @@ impl Epochs {
             return Err(Failure::EpochNotOpen { epoch, open: self.open });
         }
         let Some(part) = part.filter(|_| epoch == self.open) else { return Ok(epoch == self.open) };
+        if part.vote == Vote::StillIdle {
+            return Ok(false);
+        }
         self.votes.take_if(|votes| votes.are_over_for(part));
         let of = self.votes.as_ref().map_or(part.of, Votes::parts);
         if part.of != of || part.index >= of {
@@ -196,6 +199,10 @@ impl Epochs {
 
     pub fn are_all_parts_idle(&self) -> bool {
         self.votes.as_ref().is_some_and(Votes::are_all_idle)
+    }
+
+    pub fn is_part_idle(&self, part: Part) -> bool {
+        self.votes.as_ref().is_some_and(|votes| votes.is_idle(part))
     }
 
     pub fn is_voted_closed(&self) -> bool {

@@ -115,6 +115,11 @@ impl State {
         self.epochs.are_all_parts_idle()
     }
 
+    /// Whether the open epoch has an idle vote from this part. Only the end of its run clears one.
+    pub fn is_part_idle(&self, part: Part) -> bool {
+        self.epochs.is_part_idle(part)
+    }
+
     /// What has been announced, as far back as is retained.
     pub fn announcements(&self) -> &Announcements {
         &self.announcements

@@ -14,6 +14,6 @@ mod source;
 
 pub use feeder::{Feeder, Timing};
 pub use flags::ProducerFlags;
-pub use lanes::stand_by;
+pub use lanes::{stand_by, stop};
 pub use pace::Pace;
 pub use source::Source;

@@ -1,6 +1,7 @@
 //! `tidewater replay`: feeds a workload file to a cluster.
 
 use std::fs::File;
+use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -8,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use tidewater::Target;
 use tidewater_workload::Part;
 
-use super::load::{Feeder, Pace, ProducerFlags, file, stand_by};
+use super::load::{Feeder, Pace, ProducerFlags, file, stand_by, stop};
 use super::record::{self, EpochLine};
 
 #[derive(clap::Args)]
@@ -21,7 +22,7 @@ pub struct Replay {
     #[arg(long, value_name = "PERIOD")]
     epoch_every: Option<humantime::Duration>,
     /// Be producer I of K, counted from 0. An epoch closes when all K have sent it, and each runs
-    /// until the longest file has ended.
+    /// until the longest file has ended. A pipe may have been cut off, so none closes after its end.
     #[arg(long, value_name = "I/K", default_value_t = Part::WHOLE)]
     part: Part,
     #[command(flatten)]
@@ -33,18 +34,29 @@ pub struct Replay {
 
 impl Replay {
     pub async fn run(self) -> Result<()> {
-        let source = if self.file == Path::new("-") {
-            file::read(std::io::stdin())
-        } else {
-            let opened = File::open(&self.file);
-            file::read(opened.with_context(|| format!("cannot open {}", self.file.display()))?)
+        let input = match self.file == Path::new("-") {
+            true => std::io::stdin().as_fd().try_clone_to_owned().map(File::from),
+            false => File::open(&self.file),
         };
+        let input = input.with_context(|| format!("cannot open {}", self.file.display()))?;
+        // A pipe ends in the same way whether its writer has finished or died.
+        let has_sure_end = input.metadata()?.is_file();
+        let source = file::read(input);
         let pace = self.epoch_every.map(|period| Pace::every(period.into()));
         let clients = self.producers.clients(|| self.target.client())?;
         let (client, feeder) = (clients[0].clone(), Feeder { clients, part: self.part, pace });
         let report = async |timing| record::print(&EpochLine::from(timing), self.json);
         let tally = feeder.run(source, report).await?;
-        let was_needed = self.part.count() > 1 && stand_by(&client, self.part).await?;
+        let mut was_needed = false;
+        if self.part.count() > 1 && has_sure_end {
+            was_needed = stand_by(&client, self.part).await?;
+        } else if self.part.count() > 1 {
+            let open = stop(&client, self.part).await?;
+            eprintln!(
+                "note: the pipe has ended, so any part with rows for epoch {open} will wait; if this \
+                 one has no more, replay a file with only the header for it"
+            );
+        }
         let forgotten = tally.forgotten.load(Relaxed);
         if forgotten > 0 {
             let doubt = format!(

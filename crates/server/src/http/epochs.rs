@@ -37,10 +37,10 @@ pub(super) struct Vote {
     /// `INPUT/PRODUCER/N`: the request counts only once the epoch holds `N` of that producer's
     /// batches. So it may be sent along with the last of them, not after its acknowledgement.
     after: Option<String>,
-    /// This part has nothing more to send. The epoch closes if another part asks, but not if all are
-    /// idle.
-    #[serde(default)]
-    idle: bool,
+    /// `true`: this part has nothing more to send. The epoch closes if another part asks, but not if
+    /// all are idle. `still` asks what has come of that. `stopped`: its input may have been cut off,
+    /// so it counts as idle, but the epoch stays open.
+    idle: Option<String>,
 }
 
 /// The close, or the vote for it, is saved.
@@ -72,11 +72,15 @@ pub(super) async fn close(
     Query(Vote { part, after, idle }): Query<Vote>,
 ) -> Result<Json<Closing>, Problem> {
     let part = part.as_deref().map(parse_part).transpose()?;
+    let idle = idle.as_deref().filter(|&it| it != "false");
     let vote = match (after.as_deref().map(parse_after).transpose()?, idle) {
-        (None, false) => None,
-        (None, true) => Some(ledger::Vote::Idle),
-        (Some(after), false) => Some(ledger::Vote::After(after)),
-        (Some(_), true) => return Err(Problem::bad_request("give `after` or `idle`, not both")),
+        (None, None) => None,
+        (None, Some("true")) => Some(ledger::Vote::Idle),
+        (None, Some("still")) => Some(ledger::Vote::StillIdle),
+        (None, Some("stopped")) => Some(ledger::Vote::Stopped),
+        (None, Some(_)) => return Err(Problem::bad_request("`idle` is true, still or stopped")),
+        (Some(after), None) => Some(ledger::Vote::After(after)),
+        (Some(_), Some(_)) => return Err(Problem::bad_request("give `after` or `idle`, not both")),
     };
     let part = match vote {
         None => part,

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use tidewater::client::{Client, Closing, Producer, SendError};
+use tidewater::client::{Client, Closing, Idle, Producer, SendError};
 use tidewater_workload::{Change, Part};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
@@ -161,13 +161,24 @@ pub(super) async fn close(client: &Client, epoch: u64, part: Part, batches: u32)
 /// Returns whether they had any.
 pub async fn stand_by(client: &Client, part: Part) -> Result<bool> {
     let first = client.status().await?.open_epoch;
-    let (mut epoch, mut pause) = (first, AHEAD_PAUSES[0]);
+    let (mut epoch, mut pause, mut idle) = (first, AHEAD_PAUSES[0], Idle::Now);
     loop {
-        let vote = client.idle_part(epoch, part.index(), part.count()).await;
+        let vote = client.idle_part(epoch, part.index(), part.count(), idle).await;
+        idle = Idle::Still;
         match vote.with_context(|| format!("cannot let the other parts close epoch {epoch}"))? {
             Closing { all_idle: true, .. } => return Ok(epoch > first),
-            Closing { closed: true, .. } => (epoch, pause) = (epoch + 1, AHEAD_PAUSES[0]),
+            Closing { closed: true, .. } => {
+                (epoch, pause, idle) = (epoch + 1, AHEAD_PAUSES[0], Idle::Now)
+            }
             _ => back_off(&mut pause).await,
         }
     }
+}
+
+/// For a part whose input may have been cut off: lets no more epochs close without it, and lets the
+/// parts that stand by end. Returns the epoch that stays open.
+pub async fn stop(client: &Client, part: Part) -> Result<u64> {
+    let epoch = client.status().await?.open_epoch;
+    let vote = client.idle_part(epoch, part.index(), part.count(), Idle::Stopped).await;
+    vote.map(|_| epoch).context("cannot tell the other parts that this one has stopped")
 }
