@@ -13,6 +13,11 @@ includes the nodes that stay, since a minority of the old set can be a majority 
 reported unreadable is made again too, even in the joint stage, which now waits for it. A replacement in doubt is kept
 for as long as the old copy is itself unreadable.
 
+Copies that running nodes lost in the last seconds of the copying were not reported in time, and the old ones were still
+deleted. So no stage ends until a majority of the new set has no damaged or doubted fragments, by its heartbeats. Test:
+`old_copies_are_kept_while_most_of_a_new_set_of_nodes_has_lost_its_own`, in the cluster's stories. Damage that no node
+has noticed yet, to a majority of the new set at once, still gets through.
+
 **The tests.** `copies_that_new_nodes_lost_in_a_restart_are_made_again_before_the_old_ones_go` and
 `so_are_copies_that_are_found_to_be_unreadable`, in the ledger's `resizing.rs`.
 

@@ -88,6 +88,7 @@ impl Leader {
 
     pub fn tick(&mut self, cx: &mut Context, announcer: &Announcer, damping: &FlapDamping) {
         self.detector.tick(cx);
+        cx.ledger.set_damaged_nodes(self.detector.damaged());
         self.stragglers.tick(cx, announcer, &self.detector);
         self.chase_heartbeats(cx);
         let space = self.detector.disk_space(cx);

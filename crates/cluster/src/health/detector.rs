@@ -210,6 +210,11 @@ impl FailureDetector {
         DiskSpace::new(working.map(|(_, it)| it.free_disk).collect(), voters().count() as u32)
     }
 
+    /// The nodes with fragments that are damaged or in doubt.
+    pub fn damaged(&self) -> impl Iterator<Item = NodeId> {
+        self.heartbeats().filter(|(_, it)| it.has_damage).map(|(node, _)| node)
+    }
+
     pub fn survey(&self, cx: &Context, damping: &FlapDamping, straggler: Option<NodeId>) -> Survey {
         let health = |(node, entry): (NodeId, &Entry)| NodeHealth {
             incarnation: cx.state().incarnation(node),
@@ -226,12 +231,14 @@ impl FailureDetector {
                 overtaken: self.find_member(record, |it| it.overtaken).is_some(),
             })
         };
+        let damaged = self.damaged().filter(|&it| cx.state().membership().is_voter(it)).count();
+        let may_have_lost = 2 * damaged >= cx.state().membership().voter_count() as usize;
         Survey {
             leader: cx.node(),
             nodes: cx.ids().zip(&self.entries).map(health).collect(),
             broken_links: self.broken_links(cx),
             straggler,
-            has_unreadable: cx.state().unreadable_blobs() > 0,
+            has_unreadable: may_have_lost || cx.state().unreadable_blobs() > 0,
             replicas: (0..cx.config.replicas).map(running).collect(),
         }
     }

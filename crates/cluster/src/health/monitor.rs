@@ -119,6 +119,7 @@ impl Monitor {
                 is_flooded: is_flooded(cx),
                 free_disk: self.free_disk.unwrap_or(u64::MAX),
                 found_disks_full: self.found_disks_full && cx.now < self.failing_until,
+                has_damage: cx.ledger.has_damage(),
                 memory: cx.memory_status(),
                 room: cx.room(&self.news).filter(|_| cx.memory.knows()),
                 has_quarantine: self.has_quarantine,

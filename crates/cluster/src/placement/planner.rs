@@ -49,8 +49,9 @@ pub(crate) struct Survey {
     pub broken_links: BTreeSet<(NodeId, NodeId)>,
     /// A member that has made its replica late by more than moving its workers would.
     pub straggler: Option<NodeId>,
-    /// Whether some saved data cannot be read. A generation that works may then hold the last copy
-    /// of it, and no successor could be started, so it is not ended for any gain in speed or balance.
+    /// Whether some saved data cannot be read, or no majority is free of damage. A generation that
+    /// works may then hold the last copy, and no successor could be started, so it is not ended for
+    /// any gain in speed or balance.
     pub has_unreadable: bool,
     pub replicas: Vec<Running>,
 }

@@ -26,6 +26,8 @@ pub(crate) struct Heartbeat {
     pub free_disk: u64,
     /// A batch that it took has just been refused, because too many disks had no room for it.
     pub found_disks_full: bool,
+    /// Fragments that it was counted on for are damaged or in doubt.
+    pub has_damage: bool,
     pub memory: MemoryStatus,
     /// The input that fits in memory, if it holds the workers to tell by.
     pub room: Option<Room>,

@@ -1,7 +1,7 @@
 //! A member that can compute but not save makes way, so that checkpoints go on.
 
 use tidewater_cluster::NodeId;
-use tidewater_cluster::ledger::{Build, NewBuild};
+use tidewater_cluster::ledger::{Build, NewBuild, Resize, Stage};
 
 use crate::world::World;
 
@@ -72,6 +72,43 @@ fn a_returning_node_does_not_end_the_generation_that_holds_the_last_copy() {
     world.close(0, epoch);
     world.run_until(|world| unreadable(world) == 0 && world.members(0) == [0, 1, 2]);
     world.finish_epochs(2, 1);
+}
+
+#[test]
+fn nor_does_one_that_is_due_its_workers_before_the_loss_is_listed() {
+    let begin = || {
+        let mut world = World::new(3, |_| {});
+        world.kill(2);
+        world.run_for(crate::seconds(10));
+        world.finish_epochs(0, 1);
+        let epoch = world.send_rows(0);
+        world.start(2);
+        (world, epoch)
+    };
+    let ((mut scout, _), (mut world, epoch)) = (begin(), begin());
+    scout.run_until(|it| it.members(0) == [0, 1, 2]);
+    world.run_for(scout.now - world.now - crate::seconds(1) / 4);
+    (0..3).for_each(|node| world.delete_fragments(node));
+    world.run_for(crate::seconds(10));
+    assert_eq!(world.members(0), [0, 1]);
+    world.close(0, epoch);
+    world.run_until(|world| world.members(0) == [0, 1, 2]);
+    world.finish_epochs(2, 1);
+}
+
+#[test]
+fn old_copies_are_kept_while_most_of_a_new_set_of_nodes_has_lost_its_own() {
+    let mut world = World::new(3, |_| {});
+    world.finish_epochs(0, 1);
+    let epoch = world.send_rows(0);
+    let add = Vec::from_iter((0..6).map(|_| world.add_machine()));
+    world.request(0, |node, now| node.resize(Resize { add, remove: Vec::new() }, now)).unwrap();
+    world.run_until(|world| world.node(0).ledger().state().blobs_to_recode() == 0);
+    (3..9).for_each(|node| world.delete_fragments(node));
+    world.run_until(|world| world.node(0).ledger().state().membership().stage() == Stage::Stable);
+    world.kill(0);
+    world.close(1, epoch);
+    world.finish_epochs(1, 1);
 }
 
 #[test]
