@@ -96,19 +96,30 @@ fn nor_does_one_that_is_due_its_workers_before_the_loss_is_listed() {
     world.finish_epochs(2, 1);
 }
 
-#[test]
-fn old_copies_are_kept_while_most_of_a_new_set_of_nodes_has_lost_its_own() {
+/// Three nodes grow to nine, and the new ones `lose` their fragments just as the copying ends.
+fn grow_with_a_loss(lose: fn(&mut World, u32)) {
     let mut world = World::new(3, |_| {});
     world.finish_epochs(0, 1);
     let epoch = world.send_rows(0);
     let add = Vec::from_iter((0..6).map(|_| world.add_machine()));
     world.request(0, |node, now| node.resize(Resize { add, remove: Vec::new() }, now)).unwrap();
     world.run_until(|world| world.node(0).ledger().state().blobs_to_recode() == 0);
-    (3..9).for_each(|node| world.delete_fragments(node));
+    (3..9).for_each(|node| lose(&mut world, node));
     world.run_until(|world| world.node(0).ledger().state().membership().stage() == Stage::Stable);
     world.kill(0);
     world.close(1, epoch);
     world.finish_epochs(1, 1);
+}
+
+#[test]
+fn old_copies_are_kept_while_most_of_a_new_set_of_nodes_has_lost_its_own() {
+    grow_with_a_loss(World::delete_fragments);
+}
+
+#[test]
+#[should_panic(expected = "Unreadable")]
+fn known_bug_old_copies_are_deleted_if_most_of_a_new_set_has_lost_its_own_unseen() {
+    grow_with_a_loss(World::lose_fragments_unseen);
 }
 
 #[test]

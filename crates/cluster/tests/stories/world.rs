@@ -235,6 +235,11 @@ impl World {
         machine.node.as_mut().unwrap().suspect_disk();
     }
 
+    /// The same, but the node finds out only when it reads one.
+    pub fn lose_fragments_unseen(&mut self, node: u32) {
+        self.machines[node as usize].disk.fragments.clear();
+    }
+
     /// Has the next such request to a node's disk never end. All others go on as before.
     pub fn hang(&mut self, node: u32, which: fn(&DiskRequest) -> bool) {
         self.machines[node as usize].hangs_on = Some(which);
