@@ -38,11 +38,8 @@ fn no_request_crashes_a_node_or_gets_a_server_error() {
     let mut random = fastrand::Rng::with_seed(seed);
     println!("seed {seed}");
     for _ in 0..std::env::var("FUZZ_ROUNDS").map_or(3000, |it| it.parse().unwrap()) {
-        let mut request = random
-            .choice(&corpus)
-            .unwrap()
-            .replacen("\r\n", "\r\nconnection: close\r\n", 1)
-            .into_bytes();
+        let sound = random.choice(&corpus).unwrap();
+        let mut request = sound.replacen("\r\n", "\r\nconnection: close\r\n", 1).into_bytes();
         for _ in 0..random.u8(1..3) {
             // Numbers are where a request most easily goes wrong while staying well-formed.
             let digits = (0..request.len()).filter(|&at| request[at].is_ascii_digit());
@@ -54,17 +51,23 @@ fn no_request_crashes_a_node_or_gets_a_server_error() {
                 _ => drop(request.splice(digit..=digit, random.choice(words).unwrap().bytes())),
             }
         }
-        let reply = exchange(site.port, &request);
-        assert!(!reply.starts_with("HTTP/1.1 5"), "{}\n{reply}", request.escape_ascii());
+        // With its length, the end of its head and its body intact, it cannot seem unfinished.
+        let end = ["content-length", "transfer-encoding", "\r\n\r\n"].map(|it| sound.find(it));
+        let is_finished =
+            request.ends_with(&sound.as_bytes()[*end.iter().flatten().next().unwrap()..]);
+        let patience = Duration::from_millis(if is_finished { 90_000 } else { 20 });
+        let reply = exchange(site.port, &request, patience);
+        assert!(!is_finished || reply.starts_with("HTTP/1."), "{}", request.escape_ascii());
+        assert!(reply.get(8..10) != Some(" 5"), "{}\n{reply}", request.escape_ascii());
         assert!(node.is_alive(), "{}\n{}", request.escape_ascii(), node.output());
     }
     assert_eq!(status(site.request(0, Method::GET, "/v1/accounts/3")), 200);
 }
 
-/// The start of the reply. A request that seems unfinished is given up on.
-fn exchange(port: u16, request: &[u8]) -> String {
+/// The start of the reply, which is empty if none came in time.
+fn exchange(port: u16, request: &[u8], patience: Duration) -> String {
     let (mut socket, mut reply) = (TcpStream::connect(("127.0.0.1", port)).unwrap(), [0; 999]);
-    socket.set_read_timeout(Some(Duration::from_millis(20))).unwrap();
+    socket.set_read_timeout(Some(patience)).unwrap();
     let len = socket.write_all(request).and_then(|()| socket.read(&mut reply)).unwrap_or(0);
     socket.shutdown(Shutdown::Both).ok();
     String::from_utf8_lossy(&reply[..len]).into_owned()

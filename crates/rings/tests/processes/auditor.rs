@@ -1,5 +1,6 @@
 //! Follows a cluster from epoch 0, and compares all that it says with the oracle.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 
 use serde_json::{Value, json};
@@ -17,13 +18,18 @@ pub struct Auditor {
     rings: Rings,
     /// The feed so far, folded. Like the oracle, it leaves out accounts that are their own ring.
     folded: BTreeMap<u64, u64>,
+    /// Picks the node for each read. Set `FUZZ_SEED` to repeat its choices.
+    random: RefCell<fastrand::Rng>,
 }
 
 impl Auditor {
     pub fn new(client: &Client) -> Self {
         let announcements = block_on(async { client.announcements(Some(0)) });
         let (graph, rings, folded) = Default::default();
-        Self { client: client.clone(), announcements, epoch: 0, graph, rings, folded }
+        let seed = std::env::var("FUZZ_SEED").map_or(fastrand::u64(..), |it| it.parse().unwrap());
+        println!("the auditor's seed is {seed}");
+        let random = fastrand::Rng::with_seed(seed).into();
+        Self { client: client.clone(), announcements, epoch: 0, graph, rings, folded, random }
     }
 
     /// Checks the announcement and the feed of the next epoch, which should hold `changes`.
@@ -84,6 +90,6 @@ impl Auditor {
     }
 
     fn any_node(&self) -> Client {
-        self.client.shifted(fastrand::usize(..self.client.node_count()))
+        self.client.shifted(self.random.borrow_mut().usize(..self.client.node_count()))
     }
 }

@@ -13,6 +13,11 @@ const BACKLOG: u64 = 60;
 
 #[test]
 fn every_epoch_of_a_backlog_can_be_looked_up_once_it_is_announced() {
+    assert!((0..5).any(|_| check_a_backlog() == BACKLOG), "the stall always ended early");
+}
+
+/// Returns how long the backlog was. On a slow machine, the stall may end before it is whole.
+fn check_a_backlog() -> u64 {
     let (cluster, client) = cluster::start(3);
     let signal = |name: &str, node| {
         let pid = cluster.pid(node).unwrap().to_string();
@@ -43,7 +48,6 @@ fn every_epoch_of_a_backlog_can_be_looked_up_once_it_is_announced() {
     signal("-CONT", (leader + 1) % 3);
     finish(&client, BACKLOG);
 
-    // On a slow machine the stall may have ended early, and then the backlog is shorter.
     for epoch in announced..=BACKLOG {
         assert_eq!(size_at(&client, epoch).unwrap(), epoch.min(20) + 2, "epoch {epoch}");
     }
@@ -53,4 +57,5 @@ fn every_epoch_of_a_backlog_can_be_looked_up_once_it_is_announced() {
     }
     finish(&client, BACKLOG + 21);
     assert_eq!(size_at(&client, BACKLOG).unwrap_err().code(), Some("gone"));
+    BACKLOG - announced
 }

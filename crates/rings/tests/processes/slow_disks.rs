@@ -13,6 +13,7 @@ use crate::auditor::Auditor;
 use crate::cluster::{PROGRAM, block_on, csv};
 
 const SYNC: Duration = Duration::from_millis(1200);
+const PROMISED: Duration = Duration::from_secs(30);
 
 /// Makes `./program`, which runs `$1` with a delay of `$2` µs before each sync while `./slow` exists.
 const BUILD: &str = r#"
@@ -53,7 +54,11 @@ fn epochs_are_announced_again_after_the_leader_restarts_on_slow_disks() {
     let leader = status["leader"].as_u64().unwrap() as u16;
     cluster.kill(leader);
     cluster.start(leader).unwrap();
+    let restarted = Instant::now();
     // The restart has ended the generation, so this needs a new one as well as a leader.
     run_epoch(2);
+    let stall = restarted.elapsed();
+    println!("recovered in {stall:.1?}");
+    assert!(stall < PROMISED);
     cluster.wait_until_ready().unwrap();
 }
