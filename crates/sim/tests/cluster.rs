@@ -3,7 +3,9 @@
 
 use rayon::prelude::*;
 use tidewater_sim::Options;
-use tidewater_sim::cluster::{Arguments, Ending, Scenario, explore, measure_traffic, run};
+use tidewater_sim::cluster::{
+    Arguments, Ending, Overrides, Scenario, explore, measure_traffic, run,
+};
 
 /// Every seed that ever failed: the simulator's edition, the ending if one was asked for, and the
 /// seeds. `journal/bugs-found-by-the-simulator.md` tells what each found.
@@ -207,12 +209,52 @@ fn seeds_that_once_failed_with_finite_resources_pass() {
     let arguments = Arguments { overload: true, edition: Some(8), ..Arguments::default() };
     [
         0, 13, 40, 65, 76, 209, 366, 482, 592, 704, 732, 790, 1255, 1624, 1672, 10_344, 20_491,
-        50_302,
+        50_302, 940_473,
     ]
     .par_iter()
     .for_each(|&seed| {
         assert_eq!(run(arguments.scenario(seed, None)).violation, None, "seed {seed}");
     });
+}
+
+#[test]
+fn the_job_is_changed_and_mended_with_finite_resources_too() {
+    let (failures, coverage) =
+        explore(&Arguments { overload: true, releases: true, ..first_seeds(8) }, None);
+    assert_eq!(failures, []);
+    assert!(coverage.runs_with("job changes") > 0);
+}
+
+/// Slows every link of 16 sound machines to 2 Mbit/s as a backfill begins. Returns in how many of
+/// eight runs `what` happens, which is nearly all for each of the two bugs below.
+fn runs_on_slowed_links_with(what: &str, backfill: Overrides) -> u64 {
+    let overrides = Overrides { link_mbit: Some(2), backfill_mib: Some(16), ..backfill };
+    let mut arguments = Arguments { overrides, ..first_seeds(8) };
+    (arguments.options.machines, arguments.options.workers) = (Some(16), Some(16));
+    let (failures, coverage) = explore(&arguments, None);
+    assert_eq!(failures, []);
+    coverage.runs_with(what)
+}
+
+/// See `journal/bug-shared-load-causes-an-election-or-a-generation.md`, for the next test too.
+#[test]
+#[should_panic(expected = "shared load caused an election")]
+fn known_bug_links_that_all_slow_down_at_once_cause_an_election() {
+    let (batch_kib, streams, gateways, observe) = (Some(512), Some(16), Some(16), Some(15));
+    let backfill = Overrides { batch_kib, streams, gateways, observe, ..Overrides::default() };
+    let runs = runs_on_slowed_links_with("needless elections", backfill);
+    assert!(runs == 0, "shared load caused an election in {runs} runs");
+    let first_seen = Arguments { overload: true, ..Arguments::default() }.scenario(69_095, None);
+    assert_eq!(run(first_seen).violation, None);
+}
+
+#[test]
+#[should_panic(expected = "shared load caused a generation")]
+fn known_bug_uploads_that_fill_a_slow_link_cause_a_generation() {
+    let (batch_kib, streams, gateways, observe) = (Some(64), Some(64), Some(1), Some(30));
+    let backfill = Overrides { batch_kib, streams, gateways, observe, ..Overrides::default() };
+    let runs = runs_on_slowed_links_with("needless generations", backfill);
+    assert!(runs == 0, "shared load caused a generation in {runs} runs");
 }
 
 #[test]

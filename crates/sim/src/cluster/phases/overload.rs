@@ -63,6 +63,10 @@ pub fn backfill_under_shared_caps(sim: &mut Simulation, plan: &Overload) -> Verd
         budget.check(&reading)?;
     }
     sim.clients.backfill.waits_for_ever = false;
+    if lost.is_none() {
+        sim.world.coverage.add("needless elections", reading.elections);
+        sim.world.coverage.add("needless generations", reading.generations);
+    }
     lost.into_iter().flatten().for_each(|node| sim.world.restart(node));
     budget.measure(&reading, &mut sim.world.coverage, scenario.seed);
     budget.check_stability(&reading)
