@@ -101,15 +101,21 @@ fn recover(sim: &mut Simulation) -> Verdict {
     let healed = sim.nemesis.heal_a_bare_majority(&mut sim.world);
     sim.clients.healed = Some(healed.clone());
     sim.clients.wake_all(&mut sim.world);
+    // A flawed job is a fault too, which stops only once the operator has replaced it.
+    let is_sound = |sim: &Simulation| {
+        !sim.world.scenario.has_releases || sim.operator.releases.is_sound(&sim.world, &healed)
+    };
     if sim.world.scenario.overload.is_some() {
+        // Under caps a handover has no deadline. They stay on while it is likely to end, so that in
+        // most runs the backlog which they have caused must be cleared within the recovery's.
+        let end = sim.now() + RELEASED_WITHIN;
+        while sim.now() < end && !is_sound(sim) {
+            sim.run_for(POLL_INTERVAL)?;
+        }
         lift_caps(sim);
     }
     if sim.world.scenario.has_releases {
-        // A flawed job is a fault too, which stops only once the operator has replaced it.
-        let deadline = sim.now() + RELEASED_WITHIN;
-        sim.wait_until(deadline, "a sound build", |sim| {
-            sim.operator.releases.is_sound(&sim.world, &healed)
-        })?;
+        sim.wait_until(sim.now() + RELEASED_WITHIN, "a sound build", is_sound)?;
     }
     let healed_at = sim.now();
     if let Some(plan) = sim.world.scenario.overload.clone() {
