@@ -130,6 +130,28 @@ fn accounts_that_come_in_bulk_and_are_forgotten_and_come_again_have_the_right_pa
     }
 }
 
+/// Whether memory is short differs from one run of an epoch to the next, so no answer may show it.
+#[test]
+fn no_answer_about_any_epoch_depends_on_when_memory_was_short() {
+    const ACCOUNTS: u64 = 48;
+    for seed in seeds(20) {
+        let mut gamble = Gamble::new(seed, Limits::tiny);
+        let mut random = gamble.random.fork();
+        gamble.trial.watched = (0..ACCOUNTS).collect();
+        let hubs = random.choice([2, ACCOUNTS]).unwrap();
+        for reach in (4..=ACCOUNTS).step_by(4) {
+            gamble.trial.run.set_short_of_memory(random.bool());
+            let (mut links, one_in) = (gamble.trial.links(), random.u8(1..8));
+            links.retain(|_| random.u8(..one_in) == 0);
+            let new =
+                (0..reach / 2).map(|_| ((random.u64(..hubs.min(reach)), random.u64(..reach)), 1));
+            gamble.epoch(links.into_iter().map(|link| (link, -1)).chain(new));
+        }
+        gamble.trial.epoch(&[], Ending::Finish);
+        (0..=ACCOUNTS / 4).for_each(|epoch| gamble.trial.look_ups_are_right(epoch).unwrap());
+    }
+}
+
 #[test]
 fn a_chain_thousands_deep_is_followed_to_its_end() {
     erode((0..3000).map(|id| (id, id + 1)));
