@@ -18,7 +18,7 @@ loss is far less likely. [The design](kafka.md#the-cluster-as-the-witness) says 
 `test_other_rows_under_its_id_stop_the_connector_even_once_they_are_forgotten`.
 
 **Cost.** The progress log has a new format, and the old one is refused with one line. Each round takes a sync in Kafka,
-a read of the log, and a second commit in the ledger, and holds at most 200,000 records. After such a loss the connector
+a read of the log, and a second commit in the ledger, and holds at most 64,000 records. After such a loss the connector
 stays stopped, and the way on is a new cluster.
 
 **Rejected.** Carrying old progress on. Its ids have gaps, so no question to the cluster can show that such a log is

@@ -72,3 +72,19 @@ fn input_is_refused_in_time_for_a_majority_to_finish_it_and_a_larger_budget_clea
         wait_until("input is taken", || send(&site, sequence).status() == 200);
     }
 }
+
+/// Whether all of them then fit depends on how large the process happens to be.
+#[test]
+fn a_small_node_is_sent_no_batch_that_could_never_fit() {
+    let site = Site::new();
+    site.run("init c --nodes 1 --workers 2 --port PORT --epoch-every manual");
+    let _node = node(&site, 0, 256);
+    site.wait_until_ready(0);
+    let file = format!("epoch,from,to,delta\n{}", "0,1,2,1\n".repeat(250_000));
+    std::fs::write(site.path("load.csv"), file).unwrap();
+    let mut replay = site.spawn("replay load.csv --to 127.0.0.1:PORT");
+    wait_until("the node has judged a batch", || {
+        !replay.is_alive() || get(&site, "/v1/status").contains("memory is short")
+    });
+    assert!(replay.is_alive() || replay.wait().success(), "{}", replay.output());
+}

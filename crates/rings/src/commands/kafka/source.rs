@@ -13,9 +13,8 @@ use super::advice::START_AFRESH;
 use super::broker::{Brokers, Partition};
 use super::progress::{Round, Span};
 use super::record::Record;
+use crate::commands::batch::BATCH_ROWS;
 
-/// The most records in a round.
-const BATCH_ROWS: usize = 200_000;
 /// Each takes a connection.
 const FETCHES_AT_ONCE: usize = 16;
 

@@ -25,10 +25,9 @@ use tokio::time::{Instant, sleep_until};
 
 use super::lanes::{self, InFlight, LANES, Lanes, Tally};
 use super::{Pace, Source};
+use crate::commands::batch::BATCH_ROWS;
 use crate::commands::progress_bar::progress_bar;
 
-/// Rows in one batch after epoch 0, at most: about 1 MiB. More are shared among the lanes.
-const BATCH_ROWS: usize = 64_000;
 /// Epochs that may be sent before an earlier one is closed. The cluster takes up to 20.
 const EPOCHS_AHEAD: usize = 16;
 

@@ -7,7 +7,8 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use csv::{ByteRecord, ReaderBuilder};
 use tidewater_workload::Change;
 
-use super::source::{INITIAL_BATCH_ROWS, Piece, Source, Yield};
+use super::source::{Piece, Source, Yield};
+use crate::commands::batch::BATCH_ROWS;
 
 pub const COLUMNS: [&str; 4] = ["epoch", "from", "to", "delta"];
 
@@ -49,7 +50,7 @@ fn read_pieces(file: impl Read, give: Yield) -> Result<()> {
             epoch += 1;
         }
         changes.push(change);
-        if epoch == 0 && changes.len() == INITIAL_BATCH_ROWS {
+        if epoch == 0 && changes.len() == BATCH_ROWS {
             give(Piece::Initial(take(&mut changes)))?;
         }
     }

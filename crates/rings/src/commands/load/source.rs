@@ -5,8 +5,8 @@ use rayon::prelude::*;
 use tidewater_workload::{Change, Part, Workload};
 use tokio::sync::mpsc;
 
-/// Rows in one batch of the initial graph: about 4 MiB.
-pub(super) const INITIAL_BATCH_ROWS: usize = 250_000;
+use crate::commands::batch::BATCH_ROWS;
+
 /// How many batches of the initial graph are generated side by side, at most.
 const GENERATED_AT_ONCE: usize = 16;
 
@@ -35,7 +35,7 @@ impl Source {
         last: u64,
         extra: impl Fn(u64) -> Vec<Change> + Send + 'static,
     ) -> Self {
-        let initial = workload.pieces(0, part, INITIAL_BATCH_ROWS as u64);
+        let initial = workload.pieces(0, part, BATCH_ROWS as u64);
         Self::spawn(Some(initial.len() as u64), move |give| {
             for parts in initial.chunks(GENERATED_AT_ONCE) {
                 let batches: Vec<_> =
