@@ -40,7 +40,8 @@ rows taken, and the peak in MiB, with the first fix alone:
 | `star` | 1.44, 303 | 1.47, 270 | 1.75, 625 | 1.84, 373 |
 
 The forecast is still no bound. The nearest miss left is to join millions of old pairs in one epoch, since those cannot
-be compacted before they are solved: 2,492 MiB of 3,072. We tried no larger budget.
+be compacted before they are solved: 2,492 MiB of 3,072. Sent as one batch, they
+[passed the budget](bug-large-batches-kill-the-nodes-at-every-replay.md), which is fixed.
 
 **Cost.** An epoch with a bulk load takes more rounds, and more epochs count as one. Settling a new segment walks it
 once. A block takes a byte for each slot while its epoch runs. The saved form of the logs is unchanged.

@@ -14,7 +14,8 @@
 //! - `settled` is what one worker took when the latest epoch was complete.
 //! - `growth` is what the unfinished epochs add to one worker. For input that has been computed it is
 //!   measured. The rest is taken to cost as much for each byte as that did, and no less than the
-//!   usual. Later epochs are left out, and [admission](crate::admission) keeps them small instead.
+//!   usual, or than rows that each rework what earlier epochs made. Later epochs are left out, and
+//!   [admission](crate::admission) keeps them small instead.
 //!
 //! All of this rests on the size of the whole process, as the driver measures it. So it covers any
 //! job's state and its operators' queues, and the node's own, with no help from them.
@@ -39,6 +40,9 @@ const MAX_EXPANSION: f64 = 64.0;
 /// input to one worker. Cheap rows prove nothing of the next, so no row costs less until it is computed.
 const USUAL_EXPANSION: f64 = 16.0;
 const GUESS_WEIGHT_BYTES: f64 = 256.0 * 1024.0;
+/// Rows that rework what earlier epochs made cost the most: in the main job, those that join two old rings
+/// expand 64-fold. But between them they add no more than so many times that state.
+const MOST_REWORK: f64 = 3.0;
 /// Records that busy operators have taken in may not have reached their full size. So the expansion
 /// then falls only to this part of itself at each measurement, which halves it in about two seconds.
 const KEPT: f64 = 0.97;
@@ -87,6 +91,8 @@ pub(crate) struct Forecast {
     basis: Basis,
     /// The input that `settled` does not include, for one worker.
     input: u64,
+    /// The part of that which is in closed epochs.
+    closed: u64,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -180,11 +186,14 @@ impl Memory {
     /// waiting for the next measurement.
     pub fn forecast(&self, state: &State, fewest_nodes: u32) -> Forecast {
         let basis = self.basis.unwrap_or_else(|| Basis::of_checkpoint(state, state.first_epoch()));
+        let input = state.computable_bytes_from(basis.unfinished);
+        let closed = input.saturating_sub(state.computable_bytes_from(state.open_epoch()));
         Forecast {
             empty: self.empty(),
             workers: self.workers,
             most_workers: self.workers.div_ceil(fewest_nodes.into()),
-            input: state.computable_bytes_from(basis.unfinished) / self.workers,
+            input: input / self.workers,
+            closed: closed / self.workers,
             basis,
         }
     }
@@ -198,7 +207,7 @@ impl Memory {
 impl Forecast {
     /// The same for a job that has no state and no input.
     pub fn at_best(&self) -> Forecast {
-        Forecast { basis: Basis::default(), input: 0, ..*self }
+        Forecast { basis: Basis::default(), input: 0, closed: 0, ..*self }
     }
 
     /// What the node would need with so many `more` bytes of input.
@@ -210,7 +219,12 @@ impl Forecast {
         // To read a large batch makes the process grow, which is no measure of what its rows cost.
         let more = more.div_ceil(self.workers) as f64;
         let like_the_last = more.min(computed as f64 + GUESS_WEIGHT_BYTES) * expansion;
-        let growth = (so_far + like_the_last.max(more * USUAL_EXPANSION)) as u64;
+        let likely = so_far + like_the_last.max(more * USUAL_EXPANSION);
+        let unseen = uncomputed + more;
+        let old_state = settled as f64 + self.closed as f64 * USUAL_EXPANSION;
+        let dearest =
+            (unseen * MAX_EXPANSION).min(unseen * USUAL_EXPANSION + old_state * MOST_REWORK);
+        let growth = likely.max(growth as f64 + dearest) as u64;
         let most = self.most_workers;
         self.empty + peak(most * settled, most * growth).max(most * size)
     }

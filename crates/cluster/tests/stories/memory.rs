@@ -152,8 +152,33 @@ fn a_batch_that_could_never_fit_is_told_so_and_one_that_does_not_fit_now_stops_n
     grow_to(&mut world, 8);
     let refusal = submit(&mut world, 0, job::ballast_of(2048, 0));
     assert!(matches!(refusal, Err(Failure::Backpressure(Backpressure::Memory(_)))), "{refusal:?}");
-    submit(&mut world, 0, job::ballast(0)).unwrap();
+    submit(&mut world, 0, job::ballast_of(128, 0)).unwrap();
     assert_eq!(world.node(0).status().backpressure, None);
+}
+
+/// Rows that join old rings take four times what any rows take in an empty job.
+#[test]
+fn rows_that_may_rework_the_state_count_as_the_dearest_until_they_are_computed() {
+    let taken_with = |mebibytes| {
+        let mut world = small_cluster();
+        grow_to(&mut world, mebibytes);
+        (0..3).for_each(|node| world.slow_down(node, u64::MAX, 1));
+        (0..100).take_while(|&it| submit(&mut world, 0, job::ballast_of(64, it)).is_ok()).count()
+    };
+    // Five workers of 4 MiB leave 51 MiB, and each batch may take 5.5 of them.
+    let [empty, with_state] = [0, 4].map(taken_with);
+    assert!(empty >= 40 && (5..=9).contains(&with_state), "{empty} and {with_state}");
+}
+
+#[test]
+fn rows_may_also_rework_what_an_epoch_that_has_just_closed_will_make() {
+    let mut world = small_cluster();
+    (0..3).for_each(|node| world.slow_down(node, u64::MAX, 1));
+    submit(&mut world, 0, job::ballast(0)).unwrap();
+    world.close(0, Epoch(1));
+    let refusal = submit(&mut world, 0, job::ballast_of(2048, 1));
+    assert!(matches!(refusal, Err(Failure::Backpressure(Backpressure::Memory(_)))), "{refusal:?}");
+    submit(&mut world, 0, job::ballast_of(128, 1)).unwrap();
 }
 
 #[test]
