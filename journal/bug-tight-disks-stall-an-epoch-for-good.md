@@ -17,7 +17,8 @@ afresh each time that a refusal lapses.
 `a_producer_that_closes_an_epoch_only_once_its_input_is_in_never_waits_for_ever`, with one replica and two.
 
 **Cost.** Each such stall takes 3 s, a replay and a save, and look-ups wait for the replay. The log has a new command.
-An epoch that alone takes over half of the disks must still be closed early.
+An epoch that, with the last checkpoint, takes over half of the disks
+[must still be closed early](bug-open-epoch-outgrows-tight-disks.md).
 
 **Argued only.** The same command could save a load that came in several epochs, while the cluster is idle. But its
 replay is the very stall that such a save is meant to spare, and would then come with no failure at all.
