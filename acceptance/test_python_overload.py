@@ -6,6 +6,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 import tidewater
+from tidewater._window import Window
 
 LARGE = [(account, account + 1, 1) for account in range(20_000)]
 STALL_TIMEOUT = 2
@@ -70,3 +71,12 @@ def test_a_batch_on_a_dead_connection_is_sent_again_though_its_node_is_busy(send
         assert send_to_nodes(lose_the_first, stall_timeout=20) == 2
     finally:
         test_is_over.set()
+
+
+def test_a_batch_that_is_refused_for_being_ahead_does_not_hold_up_an_earlier_epochs():
+    window = Window()
+    with window.join(8) as ahead:
+        window.refused(0.0)
+        with window.join(7) as earlier:
+            assert window.wait(earlier, 0) and not window.wait(ahead, 0)
+        assert window.wait(ahead, 0)
