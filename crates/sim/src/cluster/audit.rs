@@ -193,7 +193,9 @@ fn check_blob(world: &World, blob: BlobId, needed: u32) -> Verdict {
         let disks = set.iter().map(|node| &world.machines[node.index()].disk);
         disks.filter(|disk| disk.damage.is_none() && !disk.holds(blob)).count()
     };
-    let is_safe = |set| lacking_in(set) + needed as usize <= majority_of(set);
+    // Two nodes survive the loss of either disk, though one is no majority.
+    let survivors = |set: &[NodeId]| if set.len() == 2 { 1 } else { majority_of(set) };
+    let is_safe = |set| lacking_in(set) + needed as usize <= survivors(set);
     Durability.require(world.members.storing_sets().any(is_safe), || {
         let lacking = lacking_in(world.members.voters());
         format!("blob {blob} needs {needed} fragments, but {lacking} sound disks have none")
