@@ -132,21 +132,31 @@ One entry for each: how it showed, its cause, its fix, its test and what it cost
 
 | Bug | State |
 |---|---|
+| [Faults that land in checkpoints make each recovery longer than the last](bug-each-recovery-is-longer-than-the-last.md) | Open |
+| [A load in several epochs is repeated by a much later failure](bug-failure-after-a-load-in-several-epochs.md) | Open |
+| [A failure during a bulk load repeats all of it](bug-failure-repeats-a-bulk-load.md) | Open |
 | [The Kafka connector cannot tell whose rows a forgotten batch held](bug-kafka-cannot-tell-whose-forgotten-batch-it-is.md) | Open |
 | [The Kafka connector skips records that replace lost ones and then expire](bug-kafka-skips-records-that-replace-lost-ones-and-expire.md) | Open |
+| [One link that is lossy, or keeps resetting, stalls the cluster](bug-lossy-link-stalls-the-cluster.md) | Open |
+| [Two nodes of five that lose packets stop all announcements](bug-lossy-minority-stalls-every-epoch.md) | Open |
+| [An open epoch that takes half of the disks, with the last checkpoint, never completes](bug-open-epoch-outgrows-tight-disks.md) | Open |
 | [A salvage keeps a batch that was refused, so its rows can be in twice](bug-salvage-keeps-a-batch-that-was-refused.md) | Open |
 | [A salvaged cluster shuts out a session that began long after the surviving log ends](bug-salvaged-cluster-shuts-out-a-late-session.md) | Open |
+| [Shared load causes an election, or a new generation](bug-shared-load-causes-an-election-or-a-generation.md) | Open |
+| [Timer epochs pile up without bound during a stall](bug-timer-epochs-pile-up-during-a-stall.md) | Open |
 | [A false upgrade that gives the same digests changes the answer to a look-up](bug-upgrade-changes-a-look-up.md) | Open |
+| [Adding nodes deleted the last readable copy](bug-adding-nodes-deletes-the-last-readable-copy.md) | Partly fixed |
 | [`form` with a stale file made a second cluster, which acknowledged input](bug-form-with-a-stale-file-makes-a-second-cluster.md) | Partly fixed |
 | [The feed of a large epoch could not be read on another node](bug-large-feed-cannot-be-read.md) | Partly fixed |
 | [An old disk votes after 2 s, and an acknowledged batch is gone](bug-old-disk-votes-while-leader-is-paused.md) | Partly fixed |
+| [`replay --part` hung if one part's rows ended early](bug-replay-hangs-when-one-part-ends-early.md) | Partly fixed |
 | [One machine, restored with its old `cluster.toml`, forks the cluster](bug-restored-founder-forks-the-cluster.md) | Partly fixed |
 | [A resumed leader and a thawed follower acknowledge two histories](bug-resumed-leader-acknowledges-two-histories.md) | Partly fixed |
 | [A returning node has the leader quarantined, and nothing cures it](bug-returning-node-quarantines-the-leader-and-stalls.md) | Partly fixed |
+| [Three tests could pass without reaching their case](bug-tests-can-pass-without-testing.md) | Partly fixed |
 | [Readers who hang up take a node past its memory budget](bug-abandoned-reads-exhaust-memory.md) | Fixed |
 | [A graph that is loaded until refused, in an epoch after 0, kills the nodes for memory at every replay](bug-acknowledged-chain-kills-nodes-for-memory-at-every-replay.md) | Fixed |
 | [Two `add-node`s at once dropped a node from `cluster.toml`](bug-add-node-drops-a-node-from-the-file.md) | Fixed |
-| [Adding nodes deleted the last readable copy](bug-adding-nodes-deletes-the-last-readable-copy.md) | Fixed |
 | [A backlog's look-ups are gone one epoch early](bug-backlog-is-gone-one-epoch-early.md) | Fixed |
 | [A caller with no token has the whole cluster refuse input](bug-callers-without-a-token-stop-all-input.md) | Fixed |
 | [`check --json FILE \| head -1` succeeded on a wrong digest](bug-check-succeeds-on-a-wrong-digest-in-a-pipe.md) | Fixed |
@@ -195,7 +205,6 @@ One entry for each: how it showed, its cause, its fix, its test and what it cost
 | [A removed node's key could forge an announcement](bug-removed-node-can-still-forge-announcements.md) | Fixed |
 | [Repair filled the room that was kept for a checkpoint](bug-repair-fills-the-room-kept-for-a-checkpoint.md) | Fixed |
 | [A `replay --part` producer could not be restarted after epoch 300](bug-replay-cannot-restart-after-300-epochs.md) | Fixed |
-| [`replay --part` hung if one part's rows ended early](bug-replay-hangs-when-one-part-ends-early.md) | Fixed |
 | [A forked minority halted the sound majority with "two digests differ"](bug-restored-minority-halts-the-cluster.md) | Fixed |
 | [A returning node destroyed the last copy of unreadable data](bug-returning-node-destroys-the-rescue-of-unreadable-data.md) | Fixed |
 | [A returning minority exhausted the leader's memory](bug-returning-nodes-exhaust-the-leaders-memory.md) | Fixed |
@@ -206,6 +215,7 @@ One entry for each: how it showed, its cause, its fix, its test and what it cost
 | [A salvaged cluster refuses its missing batches after five minutes](bug-salvaged-cluster-refuses-its-missing-batches.md) | Fixed |
 | [The same id with other, crafted rows is acknowledged](bug-same-id-with-other-rows-is-acknowledged.md) | Fixed |
 | [The job's secret and the cluster's public id came from one seed](bug-secret-follows-from-cluster-id.md) | Fixed |
+| [After a shrink to two nodes, one lost disk lost an acknowledged batch](bug-shrink-to-two-leaves-a-batch-on-half-of-each-disk.md) | Fixed |
 | [Split votes made a sound node unready](bug-split-votes-make-a-sound-node-unready.md) | Fixed |
 | [The test of unfinished uploads failed one run in 33](bug-test-of-stalled-uploads-is-flaky.md) | Fixed |
 | [On tight disks, input waits for a checkpoint, that for a close, and the close for that input](bug-tight-disks-stall-an-epoch-for-good.md) | Fixed |
