@@ -17,7 +17,7 @@ connector, the Python client, and the jobs `hops` and `cycles`. The slowest reco
 | `form` on a rebuilt machine acknowledged a batch that the real cluster never got. | [Open](bug-form-with-a-stale-file-makes-a-second-cluster.md) |
 | Tight disks still stalled an epoch after the first fix, in two runs of four. | [Fixed](bug-tight-disks-stall-an-epoch-for-good.md) |
 | A paused leader gave a stale status, before that was fixed. | [Fixed](bug-paused-leader-vouches-for-stale-status.md) |
-| Just after a shrink to two nodes, damage to one made a blob unreadable, though both were ready. | Open |
+| Just after a shrink to two nodes, damage to one made a blob unreadable, though both were ready. | [Fixed](bug-shrink-to-two-leaves-a-batch-on-half-of-each-disk.md) |
 
 One more report was the recorder's own mistake: it left out a `PUT` that was still waiting when the run ended. With that
 batch entered as unanswered, the record is clean.
