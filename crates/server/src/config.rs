@@ -200,11 +200,16 @@ kept_as_text!(Address, Committed, EpochEvery, Time);
 
 #[cfg(test)]
 impl Config {
-    /// A cluster with manual epochs, on ports that were free a moment ago.
+    /// A cluster with manual epochs, on ports that were free a moment ago. A process takes them in
+    /// turn, so no two of its nodes get the same, even before they listen.
     pub(crate) fn for_tests(nodes: usize, dir: &Path) -> Config {
+        use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+        static NEXT: std::sync::LazyLock<AtomicU32> =
+            std::sync::LazyLock::new(|| u32::from(fastrand::u16(..)).into());
         let free = || {
             // Below the ports that the system hands out, or one could be taken before it is used.
-            let mut ports = std::iter::repeat_with(|| fastrand::u16(16_384..30_000));
+            let mut ports =
+                std::iter::repeat_with(|| 16_384 + (NEXT.fetch_add(1, Relaxed) % 13_616) as u16);
             let port = ports.find(|&port| std::net::TcpListener::bind(("127.0.0.1", port)).is_ok());
             Address { host: "127.0.0.1".into(), port: port.unwrap() }
         };
@@ -233,6 +238,13 @@ mod tests {
 
     const GOOD: &str = "format = 2\nname = 'a'\nworkers = 4\nreplicas = 1\nepoch_every = '1s'\n\
                         [[node]]\nhttp = '[::1]:1'\npeer = 'localhost:2'\n";
+
+    #[test]
+    fn no_two_nodes_of_the_tests_get_the_same_port() {
+        let nodes = [(); 2].map(|()| Config::for_tests(150, Path::new("")).nodes).concat();
+        let ports = nodes.iter().flat_map(|node| [node.http.port, node.peer.port]);
+        assert_eq!(std::collections::BTreeSet::from_iter(ports).len(), 600);
+    }
 
     #[test]
     fn a_configuration_survives_being_written_and_read() {
