@@ -147,7 +147,6 @@ One entry for each: how it showed, its cause, its fix, its test and what it cost
 | [A false upgrade that gives the same digests changes the answer to a look-up](bug-upgrade-changes-a-look-up.md) | Open |
 | [Adding nodes deleted the last readable copy](bug-adding-nodes-deletes-the-last-readable-copy.md) | Partly fixed |
 | [`form` with a stale file made a second cluster, which acknowledged input](bug-form-with-a-stale-file-makes-a-second-cluster.md) | Partly fixed |
-| [The feed of a large epoch could not be read on another node](bug-large-feed-cannot-be-read.md) | Partly fixed |
 | [An old disk votes after 2 s, and an acknowledged batch is gone](bug-old-disk-votes-while-leader-is-paused.md) | Partly fixed |
 | [`replay --part` hung if one part's rows ended early](bug-replay-hangs-when-one-part-ends-early.md) | Partly fixed |
 | [One machine, restored with its old `cluster.toml`, forks the cluster](bug-restored-founder-forks-the-cluster.md) | Partly fixed |
@@ -183,6 +182,7 @@ One entry for each: how it showed, its cause, its fix, its test and what it cost
 | [One valid record with a null header stopped the Kafka connector at every start](bug-kafka-stops-for-good-at-null-header.md) | Fixed |
 | [The Kafka connector took a replaced leader for a loss of records](bug-kafka-takes-a-replaced-leader-for-lost-records.md) | Fixed |
 | [Three large batches, sent at once, kill the nodes for memory at every replay](bug-large-batches-kill-the-nodes-at-every-replay.md) | Fixed |
+| [The feed of a large epoch could not be read on another node](bug-large-feed-cannot-be-read.md) | Fixed |
 | [Giving up an epoch a moment too late loses every earlier feed](bug-late-give-up-loses-every-feed.md) | Fixed |
 | [A producer that runs ahead starves the open epoch for good](bug-later-epochs-starve-the-open-one.md) | Fixed |
 | [An epoch stalls for good under a leader that cannot reach the holders of a batch](bug-leader-out-of-reach-of-the-sound-holders.md) | Fixed |

@@ -16,6 +16,9 @@ answers and the work of turning them into CSV all queued without bound.
   for that asker, so a slow link does not fill with answers. After 5 s it takes an answer for lost.
 - `compute` has eight turns, and a turn stays with its work until that ends.
 
+A second reading found that the check of a resent batch shared those eight turns, so readers could have a producer
+refused. It now takes only a parser's turn.
+
 **Tests.** The stories in `readers.rs`, and over HTTP,
 `questions_of_readers_who_have_gone_are_dropped_and_hold_no_batch_up` and `so_is_the_work_of_writing_their_replies`.
 

@@ -1,6 +1,6 @@
 # The feed of a large epoch could not be read on another node
 
-**Partly fixed.** No answer is too long to be sent, but one can be too long to work out in time.
+**Fixed.**
 
 **How it showed.** With 280 MB of changes on one worker, `/changes` gave `503` for ever on every node but that worker's.
 
@@ -18,6 +18,10 @@ gives up on that member. An answer of 4 MiB or more takes no relay, since its as
 **What it cost.** A look-up may outlast its timeout while long answers come from its member. In a cluster that uses
 relays, a long answer needs the direct link.
 
-**What remains.** See `known_bug_an_answer_that_takes_long_to_work_out_is_never_given`. The time that a member may take
-to *work out* an answer is still limited. A look-up that is queued behind another's long answer still asks again, at
-doubling pauses.
+**A second reading** found two more ways for a large feed to fail every time. A member said only once that it was at
+work, so an answer that took over 11 s got `503`. And a feed asks sixteen workers ahead, so at 2 s an answer a lone
+reader got `429` for waiting behind its own questions. The word is now repeated every 2.5 s, and up to sixteen questions
+may wait behind one of their own asker and name. The tests are `an_answer_that_takes_long_to_work_out_is_given` and
+`a_lone_reader_of_a_long_feed_…`. The cost: a look-up of a worker that has hung waits ten minutes for its `503`.
+
+**What remains.** A look-up that is queued behind another's long answer still asks again, at doubling pauses.

@@ -229,10 +229,12 @@ where
         std::thread::sleep(Duration::from_millis(10));
     }
     // A batch that is large enough to be parsed and coded on other threads.
-    let batch = http().put(format!("http://{address}/v1/inputs/n/batches/honest/0"));
-    let batch =
-        batch.header("content-type", "text/csv").body(format!("n\n{}", "1\n".repeat(200_000)));
-    assert_eq!(batch.send().unwrap().status(), 200);
+    for attempt in ["first", "resent"] {
+        let batch = http().put(format!("http://{address}/v1/inputs/n/batches/honest/0"));
+        let batch =
+            batch.header("content-type", "text/csv").body(format!("n\n{}", "1\n".repeat(200_000)));
+        assert_eq!(batch.send().unwrap().status(), 200, "{attempt}");
+    }
 
     gate.is_open.store(true, SeqCst);
     let feed = http().get(format!("http://{address}/v1/epochs/0/changes")).send().unwrap();

@@ -17,6 +17,10 @@ use crate::execution::Runtime;
 use crate::protocol::{Answer, Body, Notice, NoticeKind, Question, QuestionId};
 
 const MAX_WAITING: usize = 4096;
+/// So many questions of one asker and name may be a single reader's, since a feed asks ahead.
+const ONE_READERS: usize = 16;
+/// Work that has taken so many timeouts is thought to have hung, and its asker is left to give up.
+const TIMEOUTS_OF_WORK: u32 = 120;
 
 #[derive(Default)]
 pub(crate) struct Answerer {
@@ -53,7 +57,7 @@ struct Running {
 #[derive(Clone, Copy)]
 struct Delay {
     since: Duration,
-    is_told: bool,
+    told_at: Option<Duration>,
 }
 
 /// A large answer that is on its way.
@@ -147,7 +151,17 @@ impl Answerer {
     pub fn tick(&mut self, cx: &mut Context, runtime: Option<&Runtime>) {
         let timeout = cx.config.ask_timeout;
         self.unreceived.retain(|sent| cx.now < sent.at + timeout);
-        self.running.iter_mut().for_each(|(key, running)| running.delay.tell_if_long(cx, *key));
+        let mut lone_readers = Vec::new();
+        for (key, Running { name, is_wanted, delay }) in &mut self.running {
+            if *is_wanted && cx.now < delay.since + TIMEOUTS_OF_WORK * timeout {
+                delay.tell_if_long(cx, *key);
+                let alike =
+                    self.waiting.iter().filter(|(other, it)| it.is_of(other, key.asker, name));
+                if alike.count() <= ONE_READERS {
+                    lone_readers.push((key.asker, name.clone()));
+                }
+            }
+        }
         let full = self.full_links(cx);
         self.waiting.retain(|key, waiting| {
             if !runtime.is_some_and(|runtime| waiting.is_ready(cx, runtime)) {
@@ -155,10 +169,15 @@ impl Answerer {
                 return cx.now < waiting.repeated_at + timeout;
             }
             let is_held_back = full.holds_back(key, waiting);
+            let is_behind_its_own =
+                lone_readers.iter().any(|(asker, name)| waiting.is_of(key, *asker, name));
             let delay = waiting.delay.get_or_insert(Delay::new(cx));
-            delay.tell_if_long(cx, *key);
-            // A slow link is no reason to refuse. The asker sees whether answers still come.
-            if is_held_back && delay.is_told {
+            // On a slow link one word is enough: the asker sees whether answers still come.
+            if !is_held_back || delay.told_at.is_none() {
+                delay.tell_if_long(cx, *key);
+            }
+            // Neither is a reason to refuse, since the reader would fare no better the next time.
+            if (is_held_back || is_behind_its_own) && delay.told_at.is_some() {
                 delay.since = cx.now;
             }
             let may_wait = cx.now < delay.since + timeout;
@@ -180,6 +199,10 @@ impl Key {
 }
 
 impl Waiting {
+    fn is_of(&self, key: &Key, asker: NodeId, name: &str) -> bool {
+        key.asker == asker && self.question.ask.name == name
+    }
+
     fn is_ready(&self, cx: &Context, runtime: &Runtime) -> bool {
         self.question.generation == runtime.handle.generation
             && runtime.can_answer(cx, self.question.ask.epoch)
@@ -188,19 +211,21 @@ impl Waiting {
 
 impl FullLinks {
     fn holds_back(&self, key: &Key, waiting: &Waiting) -> bool {
-        self.0.iter().any(|(asker, name)| *asker == key.asker && *name == waiting.question.ask.name)
+        self.0.iter().any(|(asker, name)| waiting.is_of(key, *asker, name))
     }
 }
 
 impl Delay {
     fn new(cx: &Context) -> Delay {
-        Delay { since: cx.now, is_told: false }
+        Delay { since: cx.now, told_at: None }
     }
 
-    /// Without word, the asker would give up just as its turn came, and the work would be wasted.
+    /// Without word, the asker would give up just as its turn came, and the work would be wasted. It is
+    /// repeated, since work may take any time, and word may be lost.
     fn tell_if_long(&mut self, cx: &mut Context, key: Key) {
-        if !self.is_told && cx.now >= self.since + cx.config.ask_timeout / 5 {
-            self.is_told = true;
+        let timeout = cx.config.ask_timeout;
+        if cx.now >= self.told_at.map_or(self.since + timeout / 5, |at| at + timeout / 2) {
+            self.told_at = Some(cx.now);
             key.tell(cx, NoticeKind::Delayed);
         }
     }

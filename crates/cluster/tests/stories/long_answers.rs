@@ -70,11 +70,32 @@ fn no_other_message_passes_for_an_answer() {
 }
 
 #[test]
-#[should_panic(expected = "it gave up on a member that was at work")]
-fn known_bug_an_answer_that_takes_long_to_work_out_is_never_given() {
+fn an_answer_that_takes_long_to_work_out_is_given() {
     let mut world = World::new(2, |_| {});
     world.finish_epochs(0, 1);
     let ticket = world.begin_look_up(0, count_rows(Epoch(0)));
     world.hold_answers(1, Duration::from_secs(25));
     assert!(is_answered(&mut world, ticket), "it gave up on a member that was at work");
+}
+
+#[test]
+fn so_it_is_if_the_look_up_turns_from_one_replica_to_the_other() {
+    let mut world = World::new(4, |config| config.replicas = 2);
+    world.finish_epochs(0, 1);
+    world.run_for(Duration::from_secs(5));
+    (0..4).for_each(|node| world.slow_reads(node, Duration::from_secs(25)));
+    let ticket = world.begin_look_up(0, count_rows(Epoch(0)));
+    world.run_for(Duration::from_secs(100));
+    assert!((0..4).all(|node| world.reads_begun(node) > 0));
+    assert!(is_answered(&mut world, ticket));
+}
+
+#[test]
+fn a_look_up_ends_even_if_its_work_never_does() {
+    let mut world = World::new(1, |config| config.ask_timeout = Duration::from_millis(500));
+    world.finish_epochs(0, 1);
+    world.slow_reads(0, Duration::from_secs(9999));
+    let tickets = [(); 6].map(|()| world.begin_look_up(0, count_rows(Epoch(0))));
+    world.run_for(Duration::from_secs(65));
+    assert!(tickets.into_iter().all(|ticket| !is_answered(&mut world, ticket)));
 }

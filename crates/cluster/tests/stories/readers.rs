@@ -65,6 +65,14 @@ fn of_too_many_readers_some_are_answered_the_rest_refused_and_little_work_is_was
     assert!((0..3).all(|node| world.reads_begun(node) <= answered + 5));
 }
 
+/// A feed asks sixteen workers ahead, and all of them may be one member's.
+#[test]
+fn a_lone_reader_of_a_long_feed_is_not_refused_for_its_own_questions() {
+    let mut world = cluster(seconds(2), |_| {});
+    let tickets = crowd(&mut world, "dear", 16);
+    tickets.into_iter().for_each(|it| assert_eq!(world.request(0, |_, _| it).err(), None));
+}
+
 #[test]
 fn a_member_holds_only_so_many_questions() {
     let mut world = cluster(seconds(1), |_| {});
