@@ -143,6 +143,7 @@ One entry for each: how it showed, its cause, its fix, its test and what it cost
 | [A salvage keeps a batch that was refused, so its rows can be in twice](bug-salvage-keeps-a-batch-that-was-refused.md) | Open |
 | [A salvaged cluster shuts out a session that began long after the surviving log ends](bug-salvaged-cluster-shuts-out-a-late-session.md) | Open |
 | [Shared load causes an election, or a new generation](bug-shared-load-causes-an-election-or-a-generation.md) | Open |
+| [A small node refuses input that would fit, with `429` for ever](bug-small-node-refuses-input-that-fits.md) | Open |
 | [Timer epochs pile up without bound during a stall](bug-timer-epochs-pile-up-during-a-stall.md) | Open |
 | [A false upgrade that gives the same digests changes the answer to a look-up](bug-upgrade-changes-a-look-up.md) | Open |
 | [Adding nodes deleted the last readable copy](bug-adding-nodes-deletes-the-last-readable-copy.md) | Partly fixed |

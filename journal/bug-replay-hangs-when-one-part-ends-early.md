@@ -32,3 +32,7 @@ longer, a part with nothing new may see the old idle votes and exit, and must be
 
 **Not chosen.** One lasting vote, "I have left", would let the part exit at once. But it would outlive the run, and
 close the epochs of a later one without that part's rows.
+
+**Also open.** Votes name no run. If a part with no new rows is the first to reach a second run, the idle votes that
+ended the first tell it that all are idle, and it exits. The others then wait until it is run again:
+`known_bug_a_part_with_no_new_rows_that_comes_first_holds_up_a_second_run`. Its vote cannot be told from a resend.

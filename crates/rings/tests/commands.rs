@@ -160,6 +160,22 @@ fn known_bug_a_part_whose_pipe_ends_early_holds_the_others_up() {
 }
 
 #[test]
+#[should_panic(expected = "the other part waits")]
+fn known_bug_a_part_with_no_new_rows_that_comes_first_holds_up_a_second_run() {
+    let desk = Desk::new();
+    let client = Client::new(desk.cluster.addresses()).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    runtime.block_on(client.close(0)).unwrap();
+    let idle = |part| runtime.block_on(client.idle_part(1, part, 2, Idle::Now)).unwrap();
+    assert!(!idle(0).all_idle && idle(1).all_idle);
+    // In the next run part 1 comes first, and is sent home by the votes that ended the last.
+    let is_sent_home = idle(1).all_idle;
+    let vote = runtime.block_on(client.close_part(1, 0, 2));
+    let open = runtime.block_on(client.status()).unwrap().open_epoch;
+    assert!(vote.is_ok() && (!is_sent_home || open == 2), "the other part waits");
+}
+
+#[test]
 fn a_part_that_misses_the_end_of_its_run_does_not_stand_by_for_the_next() {
     let desk = Desk::new();
     let client = Client::new(desk.cluster.addresses()).unwrap();

@@ -149,11 +149,58 @@ fn a_batch_that_could_never_fit_is_told_so_and_one_that_does_not_fit_now_stops_n
     let mut world = small_cluster();
     let refusal = submit(&mut world, 0, job::ballast_of(4096, 0));
     assert!(matches!(refusal, Err(Failure::TooLarge { .. })), "{refusal:?}");
-    grow_to(&mut world, 8);
-    let refusal = submit(&mut world, 0, job::ballast_of(2048, 0));
-    assert!(matches!(refusal, Err(Failure::Backpressure(Backpressure::Memory(_)))), "{refusal:?}");
-    submit(&mut world, 0, job::ballast_of(128, 0)).unwrap();
-    assert_eq!(world.node(0).status().backpressure, None);
+    for (state, fits) in [(4, 512), (8, 256)] {
+        let mut world = small_cluster();
+        grow_to(&mut world, state);
+        let refusal = submit(&mut world, 0, job::ballast_of(2048, 0));
+        let is_short = matches!(refusal, Err(Failure::Backpressure(Backpressure::Memory(_))));
+        assert!(is_short, "{refusal:?}");
+        submit(&mut world, 0, job::ballast_of(fits, 0)).unwrap();
+        assert_eq!(world.node(0).status().backpressure, None);
+    }
+}
+
+/// Sends a batch for as long as it is told to wait, which must be under 30 s.
+fn insist(world: &mut World, kibibytes: u64, sequence: u64) -> Result<(), Failure> {
+    for _ in 0..30 {
+        match submit(world, 0, job::ballast_of(kibibytes, sequence)) {
+            Err(Failure::Backpressure(Backpressure::Memory(_))) => world.run_for(seconds(1)),
+            answer => return answer,
+        }
+    }
+    panic!("batch {sequence} is told to wait for ever");
+}
+
+fn lone_node() -> World {
+    let mut world = World::new(1, |config| config.memory_budget = 256 * MIB);
+    world.run_for(seconds(1));
+    world
+}
+
+#[test]
+#[should_panic(expected = "is told to wait for ever")]
+fn known_bug_a_batch_just_under_the_largest_size_is_told_to_wait_by_an_empty_cluster() {
+    let mut world = lone_node();
+    // What a real process takes to read such a batch.
+    world.worker_bytes = MIB;
+    world.run_for(seconds(1));
+    let refusal = insist(&mut world, 8192, 0);
+    let Err(Failure::TooLarge { most, .. }) = refusal else { panic!("{refusal:?}") };
+    let answer = insist(&mut world, (most >> 10) - 1, 0);
+    assert!(matches!(answer, Ok(()) | Err(Failure::TooLarge { .. })), "{answer:?}");
+}
+
+/// The sizes are about those of `bench` with 240,000 rows, which peaks at under half of the budget.
+#[test]
+#[should_panic(expected = "is told to wait for ever")]
+fn known_bug_a_small_node_refuses_the_rest_of_a_load_that_would_fit() {
+    let mut world = lone_node();
+    for sequence in 0..4 {
+        insist(&mut world, 1024, sequence).unwrap();
+        // The ten workers share 30 MiB of buffers, and take 10 MiB for each batch.
+        world.worker_bytes = (4 + sequence) * MIB;
+        world.run_for(seconds(1));
+    }
 }
 
 /// Rows that join old rings take four times what any rows take in an empty job.

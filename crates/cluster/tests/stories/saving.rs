@@ -139,3 +139,27 @@ fn nor_is_that_generation_ended_to_make_room_on_the_disks() {
     world.run_until(|world| world.node(0).status().unreadable_blobs == 0);
     assert_eq!(world.generations.len(), 1);
 }
+
+#[test]
+fn a_node_that_has_lost_its_fragments_holds_up_no_change_of_a_small_cluster() {
+    let changes = [(1, 1, None), (2, 1, None), (2, 0, Some(1)), (2, 1, Some(1)), (3, 0, Some(2))];
+    for (nodes, added, removed) in changes {
+        for damaged in 0..nodes {
+            let mut world = World::new(nodes, |_| {});
+            world.finish_epochs(0, 1);
+            let epoch = world.send_rows(0);
+            world.run_for(crate::seconds(2));
+            world.delete_fragments(damaged);
+            let add = Vec::from_iter((0..added).map(|_| world.add_machine()));
+            let remove = Vec::from_iter(removed.map(NodeId));
+            world.request(0, |node, now| node.resize(Resize { add, remove }, now)).unwrap();
+            if nodes == 1 {
+                // The only copy is in its workers, which save it at the first close after the alarm.
+                world.run_until(|it| it.node(0).status().checkpointing.is_some());
+            }
+            world.close(0, epoch);
+            world.run_until(|it| it.node(0).ledger().state().membership().stage() == Stage::Stable);
+            world.finish_epochs(0, 1);
+        }
+    }
+}
