@@ -139,6 +139,7 @@ One entry for each: how it showed, its cause, its fix, its test and what it cost
 | [The Kafka connector skips records that replace lost ones and then expire](bug-kafka-skips-records-that-replace-lost-ones-and-expire.md) | Open |
 | [One link that is lossy, or keeps resetting, stalls the cluster](bug-lossy-link-stalls-the-cluster.md) | Open |
 | [Two nodes of five that lose packets stop all announcements](bug-lossy-minority-stalls-every-epoch.md) | Open |
+| [A majority's disks that were only mislaid can count as lost once they are put back](bug-mislaid-disks-that-are-put-back-count-as-lost.md) | Open |
 | [An open epoch that takes half of the disks, with the last checkpoint, never completes](bug-open-epoch-outgrows-tight-disks.md) | Open |
 | [A salvage keeps a batch that was refused, so its rows can be in twice](bug-salvage-keeps-a-batch-that-was-refused.md) | Open |
 | [A salvaged cluster shuts out a session that began long after the surviving log ends](bug-salvaged-cluster-shuts-out-a-late-session.md) | Open |
@@ -219,6 +220,7 @@ One entry for each: how it showed, its cause, its fix, its test and what it cost
 | [After a shrink to two nodes, one lost disk lost an acknowledged batch](bug-shrink-to-two-leaves-a-batch-on-half-of-each-disk.md) | Fixed |
 | [Split votes made a sound node unready](bug-split-votes-make-a-sound-node-unready.md) | Fixed |
 | [The test of unfinished uploads failed one run in 33](bug-test-of-stalled-uploads-is-flaky.md) | Fixed |
+| [Two of the server's tests now and then drew the same port](bug-tests-of-the-server-draw-the-same-port.md) | Fixed |
 | [On tight disks, input waits for a checkpoint, that for a close, and the close for that input](bug-tight-disks-stall-an-epoch-for-good.md) | Fixed |
 | [Two full disks of five stopped all checkpoints](bug-two-full-disks-of-five-stop-checkpoints.md) | Fixed |
 | [In a long stall, an unknown outcome can never be settled](bug-unknown-cannot-be-settled-in-a-stall.md) | Fixed |

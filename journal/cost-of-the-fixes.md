@@ -19,8 +19,19 @@ tidewater bench --nodes 3 --shape SHAPE --scale 0.02 --epochs 25
 | `identity`, worst epoch in ms | 28 (23 to 39) | 25 (25 to 30) |
 | `identity`, load in s | 3.5 (3.3 to 3.7) | 3.6 (3.0 to 3.7) |
 
-So an epoch takes about 2 ms longer. We take that to be the
-[commit of its announcement](bug-honest-force-contradicts-an-announcement.md), but did not time the fixes apart. A
+And after the last fix, with `--scale 0.05`:
+
+| Median (range) | cef0337 | 7c720d3 |
+|---|--:|--:|
+| `payments`, p50 in ms | 19.4 (19.1 to 20.0) | 21.8 (21.5 to 22.0) |
+| `payments`, worst epoch in ms | 24 (22 to 24) | 30 (25 to 31) |
+| `payments`, load in s | 15.9 (15.3 to 17.3) | 16.5 (16.4 to 17.4) |
+| `identity`, p50 in ms | 23.3 (23.1 to 24.1) | 28.4 (26.9 to 28.8) |
+| `identity`, worst epoch in ms | 32 (32 to 35) | 40 (38 to 40) |
+| `identity`, load in s | 7.6 (7.6 to 7.7) | 7.6 (7.4 to 8.4) |
+
+So an epoch takes 2 to 5 ms longer. Part of that is the
+[commit of its announcement](bug-honest-force-contradicts-an-announcement.md), but we did not time the fixes apart. A
 commit costs more on many machines, or on slower disks, and that has not been measured.
 
 ## Formats
@@ -35,4 +46,5 @@ send the input to a new cluster.
 - Status, and whatever asks for "the latest epoch", waits for a round trip to a majority.
 - A data folder that was copied has no vote until it has caught up. If that leaves no majority, it takes `vouch`.
 - Input for later epochs gets an eighth of the room, and a batch that could never fit gets `413`.
+- Small nodes [refuse input sooner](bug-small-node-refuses-input-that-fits.md) than they did, and some of it would fit.
 - The Kafka connector stops where it cannot prove what was applied.

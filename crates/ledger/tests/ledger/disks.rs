@@ -266,3 +266,32 @@ fn a_node_that_restarts_with_damaged_fragments_does_not_look_whole_until_it_is()
     world.start(stale);
     assert_eq!(world.read_everything(stale).len(), 200);
 }
+
+/// The leader outlasts its majority by a moment, and logs the starts on the empty folders. Those commit
+/// once the true disks are back, which may hear of them before their own starts have committed.
+#[test]
+#[should_panic(expected = "the disks that were put back count as lost")]
+fn known_bug_mislaid_disks_that_are_put_back_count_as_lost_if_the_leader_saw_the_empty_ones() {
+    let mut found = Vec::new();
+    for (seed, survivors) in (0..60).flat_map(|seed| [(seed, 1), (seed, 3)]) {
+        let mut world = World::with(9, seed, |_| {});
+        assert_eq!(world.submit(0, batch(1, None)), acknowledged(0));
+        world.run_for(seconds(1));
+        let mislaid = world.leader_first().split_off(survivors);
+        let kept = Vec::from_iter(mislaid.iter().map(|&node| world.machines[node].disk.clone()));
+        for disks in [vec![MemoryDisk::default(); kept.len()], kept] {
+            mislaid.iter().for_each(|&node| world.kill(node));
+            for (&node, disk) in mislaid.iter().zip(disks) {
+                world.replace_disk(node, disk);
+                world.start(node);
+                world.run_for(millis(seed % 6 * 20));
+            }
+            world.run_for(seconds(20));
+        }
+        let availability = world.ledger(mislaid[0]).availability();
+        if matches!(availability, Availability::DisksLost { .. }) {
+            found.push((seed, survivors));
+        }
+    }
+    assert!(found.is_empty(), "the disks that were put back count as lost: {found:?}");
+}
