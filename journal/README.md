@@ -135,6 +135,7 @@ One entry for each: how it showed, its cause, its fix, its test and what it cost
 | [Faults that land in checkpoints make each recovery longer than the last](bug-each-recovery-is-longer-than-the-last.md) | Open |
 | [A load in several epochs is repeated by a much later failure](bug-failure-after-a-load-in-several-epochs.md) | Open |
 | [A failure during a bulk load repeats all of it](bug-failure-repeats-a-bulk-load.md) | Open |
+| [After a job change, an idle cluster answers no look-up of the latest epoch](bug-idle-cluster-answers-no-look-up-after-a-job-change.md) | Open |
 | [The Kafka connector cannot tell whose rows a forgotten batch held](bug-kafka-cannot-tell-whose-forgotten-batch-it-is.md) | Open |
 | [The Kafka connector skips records that replace lost ones and then expire](bug-kafka-skips-records-that-replace-lost-ones-and-expire.md) | Open |
 | [One link that is lossy, or keeps resetting, stalls the cluster](bug-lossy-link-stalls-the-cluster.md) | Open |

@@ -21,3 +21,19 @@ connector, the Python client, and the jobs `hops` and `cycles`. The slowest reco
 
 One more report was the recorder's own mistake: it left out a `PUT` that was still waiting when the run ended. With that
 batch entered as unanswered, the record is clean.
+
+## After the last fix
+
+47 runs on 7c720d3, with 428 faults and 105,918 batches, and 20 more on e3c0e70 just before. The load average was 7 to
+260. The three losses above that are open showed again. No other run lost a batch or gave a wrong answer.
+
+| Violation | Since |
+|---|---|
+| A majority's disks that were put back counted as lost, in four runs. | [Open](bug-mislaid-disks-that-are-put-back-count-as-lost.md) |
+| After `change-job` on an idle cluster, look-ups of the latest epoch got `503` for 90 s. | [Open](bug-idle-cluster-answers-no-look-up-after-a-job-change.md) |
+| Three lossy nodes of seven stopped announcements for over 90 s. | [Open](bug-lossy-minority-stalls-every-epoch.md) |
+| Blobs were listed as unreadable for 0.3 s. | Five nodes of nine had failed, which is outside the promise. Nobody else has read that record. |
+
+Two reproductions passed, but slowly: at load averages of 95 to 181, their one large epoch took 31 to 66 s. One of a
+returning minority once took the leader to 989 MiB of its 1,024. The simulator ran 10,000 fresh seeds on 346df95, from
+27010200, with no violation.

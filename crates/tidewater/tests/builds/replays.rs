@@ -108,6 +108,22 @@ fn a_look_up_of_the_latest_epoch_is_not_gone_for_good_after_a_job_change() {
 }
 
 #[test]
+#[should_panic(expected = "only a close would end this")]
+fn known_bug_after_a_job_change_an_idle_cluster_answers_no_look_up_of_the_latest_epoch() {
+    let site = Site::new();
+    let nodes = site.form(First);
+    site.pay(0, 5);
+    site.run(Doubled, "change-job c");
+    drop(nodes);
+    let _nodes = site.start(Doubled);
+    wait_until("it is answered", || {
+        let (status, body) = site.get(0, "/latest/share");
+        assert!(!body.contains("the job has changed"), "only a close would end this: {body}");
+        status == 200
+    });
+}
+
+#[test]
 fn a_job_whose_runs_differ_halts_contradicts_nothing_and_can_be_replaced() {
     let site = Site::new();
     let mut nodes = site.form(Clocked);
