@@ -148,7 +148,6 @@ One entry for each: how it showed, its cause, its fix, its test and what it cost
 | [A small node refuses input that would fit, with `429` for ever](bug-small-node-refuses-input-that-fits.md) | Open |
 | [Timer epochs pile up without bound during a stall](bug-timer-epochs-pile-up-during-a-stall.md) | Open |
 | [A false upgrade that gives the same digests changes the answer to a look-up](bug-upgrade-changes-a-look-up.md) | Open |
-| [Adding nodes deleted the last readable copy](bug-adding-nodes-deletes-the-last-readable-copy.md) | Partly fixed |
 | [`form` with a stale file made a second cluster, which acknowledged input](bug-form-with-a-stale-file-makes-a-second-cluster.md) | Partly fixed |
 | [An old disk votes after 2 s, and an acknowledged batch is gone](bug-old-disk-votes-while-leader-is-paused.md) | Partly fixed |
 | [`replay --part` hung if one part's rows ended early](bug-replay-hangs-when-one-part-ends-early.md) | Partly fixed |
@@ -159,6 +158,7 @@ One entry for each: how it showed, its cause, its fix, its test and what it cost
 | [Readers who hang up take a node past its memory budget](bug-abandoned-reads-exhaust-memory.md) | Fixed |
 | [A graph that is loaded until refused, in an epoch after 0, kills the nodes for memory at every replay](bug-acknowledged-chain-kills-nodes-for-memory-at-every-replay.md) | Fixed |
 | [Two `add-node`s at once dropped a node from `cluster.toml`](bug-add-node-drops-a-node-from-the-file.md) | Fixed |
+| [Adding nodes deleted the last readable copy](bug-adding-nodes-deletes-the-last-readable-copy.md) | Fixed |
 | [A backlog's look-ups are gone one epoch early](bug-backlog-is-gone-one-epoch-early.md) | Fixed |
 | [A caller with no token has the whole cluster refuse input](bug-callers-without-a-token-stop-all-input.md) | Fixed |
 | [`check --json FILE \| head -1` succeeded on a wrong digest](bug-check-succeeds-on-a-wrong-digest-in-a-pipe.md) | Fixed |

@@ -215,7 +215,8 @@ fn resizing(state: &State, nodes: &[NodeStatus]) -> Option<String> {
         (Stage::Stable, ..) => return None,
         (Stage::Preparing, Some(node), _) => format!("waiting for node {node} to start"),
         (Stage::Preparing, None, left @ 1..) => format!("copying data ({left} blobs left)"),
-        (Stage::Preparing | Stage::Joint, ..) => "handing over to the new set of nodes".into(),
+        (Stage::Preparing, ..) => "handing over to the new set of nodes".into(),
+        (Stage::Joint, ..) => "waiting for the new set of nodes to read its copies back".into(),
         (Stage::Leaving, ..) => "moving workers off the nodes that are leaving".into(),
     })
 }

@@ -117,8 +117,7 @@ fn old_copies_are_kept_while_most_of_a_new_set_of_nodes_has_lost_its_own() {
 }
 
 #[test]
-#[should_panic(expected = "Unreadable")]
-fn known_bug_old_copies_are_deleted_if_most_of_a_new_set_has_lost_its_own_unseen() {
+fn so_are_they_if_none_of_those_nodes_has_noticed() {
     grow_with_a_loss(World::lose_fragments_unseen);
 }
 

@@ -95,6 +95,11 @@ pub(crate) enum Action {
         node: NodeId,
         through: u64,
     },
+    /// A node of the new set has read back its fragments, and found them sound.
+    ReadBack {
+        node: NodeId,
+        round: u64,
+    },
 }
 
 /// The claim that a blob's fragments are on disk.

@@ -22,6 +22,7 @@ mod generations;
 mod lifetimes;
 mod members;
 mod name_allowance;
+mod read_back;
 mod runs;
 mod terms;
 mod votes;
@@ -50,6 +51,7 @@ pub(crate) use self::lifetimes::LIFETIME_TICKS;
 use self::lifetimes::Lifetimes;
 use self::members::Members;
 pub use self::members::Resize;
+use self::read_back::ReadBack;
 use self::runs::Runs;
 pub(crate) use self::runs::Start;
 use self::terms::Terms;
@@ -80,6 +82,7 @@ pub struct State {
     generations: Generations,
     checkpoints: Checkpoints,
     catalog: Catalog,
+    read_back: ReadBack,
     lifetimes: Lifetimes,
 }
 
@@ -346,10 +349,21 @@ impl State {
             && (membership.stage() != Stage::Preparing || self.joiners_are_ready(reachable))
     }
 
+    /// The round of reading its fragments back that a change of nodes wants of `node`, if any.
+    pub(crate) fn read_back_awaited_from(&self, node: NodeId) -> Option<u64> {
+        let membership = self.membership();
+        let is_due = membership.stage() == Stage::Joint && self.catalog.stale().is_empty();
+        self.read_back.awaited_from(node).filter(|_| is_due && membership.target().contains(node))
+    }
+
     fn may_advance(&self) -> bool {
         match self.membership().stage() {
             Stage::Stable => false,
-            Stage::Preparing | Stage::Joint => self.catalog.stale().is_empty(),
+            Stage::Preparing => self.catalog.stale().is_empty(),
+            Stage::Joint => {
+                self.catalog.stale().is_empty()
+                    && self.read_back.covers_a_majority_of(self.membership().target())
+            }
             Stage::Leaving => {
                 self.generations.members().all(|it| self.membership().is_voter(it.node))
             }
@@ -393,6 +407,7 @@ impl State {
             generations: Generations::default(),
             checkpoints: Checkpoints::default(),
             catalog: Catalog::default(),
+            read_back: ReadBack::default(),
             lifetimes: Lifetimes::default(),
         }
     }
@@ -463,6 +478,7 @@ impl State {
         if is_copied_to && self.incarnation(node).is_some() {
             self.catalog.doubt_replacements(changes);
         }
+        self.read_back.forget(node);
         self.runs.start(node, Start { incarnation, nonce });
         changes.events.push(StateEvent::Started(Member { node, incarnation }));
     }
@@ -516,6 +532,10 @@ impl State {
             }
             Action::Extend(blobs) => {
                 blobs.into_iter().for_each(|blob| self.lifetimes.extend(blob, self.clock));
+                Ok(())
+            }
+            Action::ReadBack { node, round } => {
+                self.read_back.note_done(node, round);
                 Ok(())
             }
             Action::Revoke { node, through } => {
@@ -728,6 +748,9 @@ impl State {
         if !self.is_stored_for(self.membership().target(), copy) {
             return Err(Failure::NotStored { disks_full: false });
         }
+        if self.catalog.stale().contains(&name) {
+            self.read_back.start_over(self.applied);
+        }
         self.catalog.add_replacement(name, copy, changes);
         Ok(())
     }
@@ -748,6 +771,7 @@ impl State {
     }
 
     fn note_new_membership(&mut self, changes: &mut Changes) {
+        self.read_back.start_over(self.applied);
         self.runs.keep_only(self.members.membership());
         changes.events.push(StateEvent::Membership(self.membership().stage()));
     }

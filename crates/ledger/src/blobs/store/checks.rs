@@ -15,6 +15,8 @@ pub(super) struct Checks {
     /// No descriptor that is still to commit counts on them, so they are in doubt only once claimed.
     unconfirmed: BTreeSet<BlobId>,
     doubted: BTreeSet<BlobId>,
+    /// Those that nothing speaks against, but that a change of nodes wants read back.
+    requested: BTreeSet<BlobId>,
     /// Reads under way, and whether each began after the latest reason for doubt.
     under_way: BTreeMap<BlobId, bool>,
 }
@@ -33,6 +35,15 @@ impl Checks {
         self.under_way.entry(blob).and_modify(|is_fresh| *is_fresh = false);
     }
 
+    pub fn request(&mut self, blob: BlobId) {
+        self.requested.insert(blob);
+        self.under_way.entry(blob).and_modify(|is_fresh| *is_fresh = false);
+    }
+
+    pub fn has_requests(&self) -> bool {
+        !self.requested.is_empty()
+    }
+
     pub fn mistrust(&mut self, blob: BlobId) {
         self.unconfirmed.insert(blob);
     }
@@ -48,6 +59,7 @@ impl Checks {
     pub fn forget(&mut self, blob: BlobId) {
         self.unconfirmed.remove(&blob);
         self.doubted.remove(&blob);
+        self.requested.remove(&blob);
     }
 
     pub fn is_idle(&self) -> bool {
@@ -59,7 +71,8 @@ impl Checks {
         if self.under_way.len() >= AT_ONCE {
             return None;
         }
-        self.doubted.iter().copied().find(|&it| !self.under_way.contains_key(&it) && can_read(it))
+        let mut due = self.doubted.iter().chain(&self.requested).copied();
+        due.find(|&it| !self.under_way.contains_key(&it) && can_read(it))
     }
 
     pub fn begin(&mut self, blob: BlobId) {
@@ -69,6 +82,7 @@ impl Checks {
     pub fn finish(&mut self, blob: BlobId) {
         if self.under_way.remove(&blob) == Some(true) {
             self.doubted.remove(&blob);
+            self.requested.remove(&blob);
         }
     }
 }
