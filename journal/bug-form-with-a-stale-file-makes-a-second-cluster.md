@@ -22,17 +22,31 @@ records that it is one, and never gives way, and only sound disks count. Old nod
 could also stop one of its nodes as it started, and no longer count. Each has a test in `second_clusters.rs`. The record
 of a formation gained a byte, so the ledger's format and the wire format changed.
 
-**The cost.** A file `grown` beside `cluster.toml`, and a field in `GET /v1/formation`. A cluster that was formed on
-purpose from an old file is stopped if a majority of the old one returns: use `init` for a new cluster.
+**A permit.** A rebuilt machine with only `cluster.toml`, a backup of the operator's folder, and that folder itself if
+nodes were added from elsewhere, all still formed a second cluster. So `init` now leaves `form.permit`, which names its
+own inode and birth time, and without which `form` and `up` form nothing. It is used up before node 0 is asked, but for
+that node's same empty folder, so a command that was killed can be run again. Otherwise it takes `form --force`. The
+tests are `neither_the_folder_that_formed_a_cluster_nor_an_earlier_copy_of_it_forms_another`, and one in `permit.rs`.
 
-**What is left.** If the operator's folder and every initial node are as on the first day, and no later node can be
-reached, then all that `form` can see is bit for bit what it saw then. It had to form a cluster then, so it must now.
-What the second acknowledges until they meet is only in its quarantined copies, though a client that has heard the
-first one's id is refused. `known_bug_a_second_cluster_acknowledges_batches_until_the_first_reaches_it` shows it.
+**The cost.** The files `grown` and `form.permit` beside `cluster.toml`, and a field in `GET /v1/formation`. It takes
+`--force` to form again after the loss of every disk, and to form from a copy of the folder, as in Kubernetes. A cluster
+that was formed on purpose from an old file is stopped if a majority of the old one returns: use `init` for a new one.
 
-**What is left to try.** That argument needs the operator's whole folder, and a rebuilt machine usually has only
-`cluster.toml`. `init` could leave a token that `form` uses up, with a flag for forming again without one.
+**What is left.** Say that every initial node is empty and has the old file, no later node can be reached, and
+`add-node` left no note in the folder. A second cluster then forms in these cases:
 
-**What lost.** Refusing whenever the folder's cluster has formed before, since forming again after the loss of every
-disk is a step of the runbook. Giving way to any majority of another cluster, since two clusters could then stop each
-other.
+1. The operator says `--force`.
+2. The permit has never been used: the first cluster was formed from a copy, or the operator's whole file system has
+   been put back to before that. (Or to before `form` had finished, along with node 0's first empty folder.)
+3. The addresses in the file have been edited, since a permit is used up for one list of them.
+
+In the first two, assume that a node learns only from its disk and its messages, and that a new cluster must form, as
+must one whose every disk is gone once the operator says so. All that `form` and the nodes can see is then bit for bit
+what they see on such a day, so they must form one now. The third is a choice: replacing machines in the file after the
+loss of every disk, and running plain `form`, is a procedure that is in use, and it looks just the same.
+
+What the second cluster acknowledges until they meet is only in its quarantined copies, though a client that has heard
+the first one's id is refused. `known_bug_a_second_cluster_acknowledges_batches_until_the_first_reaches_it` shows it.
+
+**What lost.** A permit that any copy can use, since a folder is most often backed up just after `init`. Giving way to
+any majority of another cluster, since two clusters could then stop each other.

@@ -1,8 +1,8 @@
 //! Forming a cluster over HTTP, for `form`, `up` and local clusters.
 //!
 //! Each attempt asks every node what its folder holds. Only if all answer, and all are empty, is
-//! node 0 told to form a cluster of just those folders. Node 0 alone decides, so nothing here has
-//! to be remembered: an attempt may be cut short, repeated, or made by two processes at once.
+//! node 0 told to form a cluster of just those folders. That takes a [`Permit`], or the operator's
+//! word. Node 0 alone decides, so an attempt may be cut short, repeated, or made twice at once.
 
 use std::path::PathBuf;
 use std::time::Duration;
@@ -15,6 +15,7 @@ use tidewater_server::{Config, durable};
 
 use crate::Target;
 use crate::client::{Client, Error};
+use crate::permit::Permit;
 use crate::timing::{LONGEST_PROBE_TIMEOUT, PROBE_TIMEOUT};
 
 const PATH: &str = "/v1/formation";
@@ -34,6 +35,8 @@ struct Holdings {
 pub(crate) enum Attempt {
     /// There is no cluster that answers yet, for this reason.
     Waiting(String),
+    /// Every node is empty, but only the operator can tell that there is no cluster. This says so.
+    Forbidden(String),
     /// At least one node serves this cluster, so a majority has joined it.
     Formed {
         cluster: String,
@@ -48,17 +51,22 @@ pub(crate) struct Formation {
     /// A client for each node that has not been removed, with the node's id.
     nodes: Vec<(usize, Client)>,
     timeout: Duration,
+    /// As it was before any node was asked, so that a rival's success is not taken for an old one.
+    permit: Permit,
+    /// Whether the operator has said that no node of an earlier cluster is left.
+    is_forced: bool,
     /// Whether node 0 has been told to form a cluster.
     pub(crate) has_asked: bool,
 }
 
 impl Formation {
-    pub(crate) fn new(config: &Config) -> Result<Formation> {
+    pub(crate) fn new(config: &Config, is_forced: bool) -> Result<Formation> {
         let listed = config.nodes.iter().enumerate().filter(|(_, node)| !node.removed);
         let nodes = listed
             .map(|(id, node)| Ok((id, Target::admin_of(config, vec![node.http.to_string()])?)));
         let nodes = nodes.collect::<Result<_>>()?;
-        Ok(Formation { config: config.clone(), nodes, timeout: PROBE_TIMEOUT, has_asked: false })
+        let (permit, config) = (Permit::read(config), config.clone());
+        Ok(Formation { config, nodes, timeout: PROBE_TIMEOUT, permit, is_forced, has_asked: false })
     }
 
     /// Looks at every node, and forms the cluster if it may. An error means that waiting is no use.
@@ -78,7 +86,18 @@ impl Formation {
         if let Some(why) = silence {
             return Ok(Attempt::Waiting(why));
         }
-        let request = json!({ "folders": self.empty_folders(&answers)? });
+        let folders = self.empty_folders(&answers)?;
+        if let Some(why) = self.permit.objection(folders[0]).filter(|_| !self.is_forced) {
+            return Ok(Attempt::Forbidden(format!(
+                "every node is empty, but {why}, so nodes that were added later may still hold its \
+                 data; if you are sure that none does, `form {} --force` makes a new, empty cluster",
+                self.config.dir.display()
+            )));
+        }
+        // The operator's word is enough where the folder is read-only.
+        let used = self.permit.use_on(folders[0], &self.config);
+        used.or_else(|error| if self.is_forced { Ok(()) } else { Err(error) })?;
+        let request = json!({ "folders": folders });
         self.has_asked = true;
         let first = self.nodes[0].1.clone().with_stall_timeout(self.timeout);
         // Whether or not that arrives, the next attempt will see what came of it.
@@ -145,19 +164,24 @@ impl Formation {
 
 /// A file beside `cluster.toml` that says that its cluster has formed. `up` never forms one there
 /// again, since empty folders then mean that the data has been lost.
-pub(crate) struct FormedNote(PathBuf);
+pub(crate) struct FormedNote<'a>(&'a Config);
 
-impl FormedNote {
-    pub(crate) fn of(config: &Config) -> FormedNote {
-        FormedNote(config.dir.join("formed"))
+impl FormedNote<'_> {
+    pub(crate) fn of(config: &Config) -> FormedNote<'_> {
+        FormedNote(config)
+    }
+
+    fn path(&self) -> PathBuf {
+        self.0.dir.join("formed")
     }
 
     pub(crate) fn exists(&self) -> bool {
-        self.0.exists()
+        self.path().exists()
     }
 
     pub(crate) fn leave(&self) -> Result<()> {
-        durable::write(&self.0, "")
+        Permit::use_up(self.0)?;
+        durable::write(&self.path(), "")
     }
 }
 

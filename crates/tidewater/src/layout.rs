@@ -7,6 +7,8 @@ use tidewater_server::{
     Address, CONFIG_FORMAT, Config, EpochEvery, NodeAddresses, durable, random_bytes,
 };
 
+use crate::permit::Permit;
+
 pub(crate) const DEFAULT_PORT: u16 = 7400;
 /// `init` cannot see other machines, so it assumes a small one.
 const ASSUMED_CORES: u32 = 4;
@@ -75,6 +77,7 @@ impl Layout {
         if !self.hosts.is_empty() && !self.insecure {
             tidewater_server::secure(&mut config)?;
         }
+        Permit::issue(&config)?;
         config.save()?;
         Ok(config)
     }

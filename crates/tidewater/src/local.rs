@@ -134,10 +134,10 @@ impl LocalCluster {
         Ok(())
     }
 
-    /// Does what the `form` command does. A new cluster has had that done for it.
+    /// Does what `form --force` does. A new cluster has had that done for it.
     pub fn form(&mut self) -> Result<()> {
         let (mut formation, deadline) =
-            (Formation::new(&self.config)?, Instant::now() + READY_WITHIN);
+            (Formation::new(&self.config, true)?, Instant::now() + READY_WITHIN);
         while let Attempt::Waiting(why) = block_on(formation.attempt())? {
             self.check_alive()?;
             ensure!(Instant::now() < deadline, "no cluster formed within {READY_WITHIN:?}: {why}");

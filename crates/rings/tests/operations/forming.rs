@@ -1,6 +1,7 @@
 //! A cluster forms when `form` is run, and at no other time.
 
 use std::fs;
+use std::process::Command;
 use std::time::Duration;
 
 use reqwest::Method;
@@ -14,6 +15,12 @@ const TEMPTED_FOR: Duration = Duration::from_secs(4);
 /// Runs `form`, and returns the cluster's id.
 fn form(site: &Site) -> String {
     id_in(&site.run("form c --json"))
+}
+
+fn refusal(site: &Site, command: &str) -> String {
+    let mut refused = site.spawn(command);
+    assert!(!refused.wait().success(), "{}", refused.output());
+    refused.output()
 }
 
 fn id_in(output: &str) -> String {
@@ -39,7 +46,8 @@ fn nodes_that_have_all_lost_their_disks_form_no_second_cluster_until_they_are_to
     assert_eq!(status(site.request(0, Method::PUT, BATCH).body(LINKS)), 503);
     wait_until("up says why it waits", || up.output().contains("form c"));
 
-    assert_ne!(form(&site), first);
+    assert!(refusal(&site, "form c").contains("formed on these nodes before"));
+    assert_ne!(id_in(&site.run("form c --force --json")), first);
     wait_until("up is ready", || up.output().contains("2 nodes are ready"));
 }
 
@@ -145,10 +153,10 @@ fn a_file_from_before_a_growth_forms_no_second_cluster_that_outlasts_meeting_the
     let mut refused = site.spawn("form c");
     assert!(!refused.wait().success() && refused.output().contains("nodes have been added"));
 
-    // Nothing in another folder can tell.
+    // In another folder it takes a false word from the operator.
     fs::create_dir(site.path("image")).unwrap();
     fs::write(site.path("image/cluster.toml"), stale).unwrap();
-    site.run("form image");
+    site.run("form image --force");
     let other_rows = "from,to,delta\n3,4,1\n";
     assert_eq!(status(site.request(0, Method::PUT, BATCH).body(other_rows)), 200);
 
@@ -160,6 +168,45 @@ fn a_file_from_before_a_growth_forms_no_second_cluster_that_outlasts_meeting_the
     site.wait_until_ready(0);
     assert!(site.run("watch --to 127.0.0.1:PORT --from 0 --count 1").contains(DIGEST));
     assert!(site.path("data-0/quarantine/1").exists());
+}
+
+/// Wherever nodes were added from, the folder that is used for `form` need not know of it.
+#[test]
+fn neither_the_folder_that_formed_a_cluster_nor_an_earlier_copy_of_it_forms_another() {
+    let site = Site::new();
+    site.run("init c --nodes 1 --workers 2 --port PORT --epoch-every manual");
+    let copy = |from: &str, to: &str| {
+        let status = Command::new("cp").arg("-a").args([site.path(from), site.path(to)]).status();
+        assert!(status.unwrap().success());
+    };
+    copy("c", "backup");
+    fs::create_dir(site.path("bare")).unwrap();
+    copy("c/cluster.toml", "bare");
+    let first = site.node(0);
+    let is_empty = |it: reqwest::blocking::Response| it.status() == 200;
+    wait_until("it is up", || {
+        site.request(0, Method::GET, "/v1/formation").send().is_ok_and(is_empty)
+    });
+    drop(first);
+    copy("data-0", "first-image");
+    let first = site.node(0);
+    form(&site);
+
+    drop(first);
+    fs::remove_dir_all(site.path("data-0")).unwrap();
+    copy("first-image", "data-0");
+    let rebuilt = site.node(0);
+    for folder in ["bare", "backup", "c"] {
+        assert!(refusal(&site, &format!("form {folder}")).contains("--force"), "{folder}");
+    }
+    assert_eq!(status(site.request(0, Method::PUT, BATCH).body(LINKS)), 503);
+
+    drop(rebuilt);
+    let up = site.spawn("up backup");
+    wait_until("up says why it waits", || up.output().contains("form backup --force"));
+    assert_eq!(status(site.request(0, Method::PUT, BATCH).body(LINKS)), 503);
+    site.run("form backup --force");
+    wait_until("up is ready", || up.output().contains("1 nodes are ready"));
 }
 
 #[test]

@@ -105,7 +105,8 @@ fn a_subscriber_is_told_of_a_new_cluster_that_has_yet_to_reach_its_epoch() {
     while_stopped(&mut cluster, |folder| fs::remove_dir_all(folder).unwrap());
     let addresses = cluster.addresses();
     let config = cluster.data_dir(0).parent().unwrap().to_owned();
-    assert!(Command::new(PROGRAM).arg("form").arg(config).output().unwrap().status.success());
+    let formed = Command::new(PROGRAM).args(["form", "--force"]).arg(config).output().unwrap();
+    assert!(formed.status.success());
     block_on(Client::new(addresses).unwrap().status()).unwrap();
     let heard = hear(&client.with_stall_timeout(Duration::from_secs(1)), 1);
     assert!(matches!(heard, Err(Error::ClusterChanged { .. })), "{heard:?}");

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::Instant;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use serde_json::json;
 use tidewater_server::Config;
 
@@ -14,6 +14,9 @@ use crate::timing::{FORMING_POLL, FORMING_TIMEOUT, WAIT_FOR_THE_REST};
 pub struct Form {
     /// The folder that `init` wrote, with cluster.toml and any ca.pem and admin.token
     dir: PathBuf,
+    /// Form a cluster again, or from a copy of that folder. No node of an earlier one may be left
+    #[arg(long)]
+    force: bool,
     /// Print JSON lines
     #[arg(long)]
     json: bool,
@@ -22,7 +25,7 @@ pub struct Form {
 impl Form {
     pub(super) async fn run(self) -> Result<()> {
         let config = Config::load(&self.dir.join("cluster.toml"))?;
-        let mut formation = Formation::new(&config)?;
+        let mut formation = Formation::new(&config, self.force)?;
         let cluster = self.await_cluster(&mut formation).await?;
         // The folder may be read-only, and then `up` cannot use it either.
         FormedNote::of(&config).leave().ok();
@@ -45,6 +48,7 @@ impl Form {
                         return Ok(cluster);
                     }
                 }
+                Attempt::Forbidden(why) => bail!(why),
                 Attempt::Waiting(why) => {
                     ensure!(
                         began.elapsed() < FORMING_TIMEOUT,

@@ -32,7 +32,7 @@ impl Up {
         super::signals::on_stop_signal(move || _ = stop.send(()))?;
         let mut cluster = LocalCluster::supervise(&std::env::current_exe()?, config.clone())?;
         let (note, mut greeted) = (FormedNote::of(&config), false);
-        let mut formation = (!note.exists()).then(|| Formation::new(&config)).transpose()?;
+        let mut formation = (!note.exists()).then(|| Formation::new(&config, false)).transpose()?;
         let mut explain_at = note.exists().then(|| Instant::now() + USUAL_START);
         while stopped.recv_timeout(FORMING_POLL) == Err(RecvTimeoutError::Timeout) {
             if let Err(death) = cluster.check_alive() {
@@ -40,10 +40,12 @@ impl Up {
                 eprintln!("{death:#}; the other nodes carry on");
             }
             if let Some(unfinished) = &mut formation {
-                if let Attempt::Formed { .. } = block_on(unfinished.attempt())? {
-                    note.leave()?;
-                    formation = None;
+                match block_on(unfinished.attempt())? {
+                    Attempt::Waiting(_) => continue,
+                    Attempt::Forbidden(why) => eprintln!("The nodes are waiting: {why}."),
+                    Attempt::Formed { .. } => note.leave()?,
                 }
+                formation = None;
             } else if !greeted && cluster.is_serving() {
                 greeted = true;
                 self.greet(&config, &cluster.addresses());
@@ -69,7 +71,7 @@ impl Up {
         let (program, dir) = (program(), self.dir.display());
         eprintln!(
             "The nodes are not ready yet; their logs in {dir} say why. If all their data has been \
-             deleted, they wait until `{program} form {dir}` makes a new cluster."
+             deleted, they wait until `{program} form {dir} --force` makes a new cluster."
         );
     }
 
