@@ -146,7 +146,6 @@ One entry for each: how it showed, its cause, its fix, its test and what it cost
 | [A salvaged cluster shuts out a session that began long after the surviving log ends](bug-salvaged-cluster-shuts-out-a-late-session.md) | Open |
 | [Shared load causes an election, or a new generation](bug-shared-load-causes-an-election-or-a-generation.md) | Open |
 | [A small node refuses input that would fit, with `429` for ever](bug-small-node-refuses-input-that-fits.md) | Open |
-| [Timer epochs pile up without bound during a stall](bug-timer-epochs-pile-up-during-a-stall.md) | Open |
 | [A false upgrade that gives the same digests changes the answer to a look-up](bug-upgrade-changes-a-look-up.md) | Open |
 | [`form` with a stale file made a second cluster, which acknowledged input](bug-form-with-a-stale-file-makes-a-second-cluster.md) | Partly fixed |
 | [An old disk votes after 2 s, and an acknowledged batch is gone](bug-old-disk-votes-while-leader-is-paused.md) | Partly fixed |
@@ -223,6 +222,7 @@ One entry for each: how it showed, its cause, its fix, its test and what it cost
 | [The test of unfinished uploads failed one run in 33](bug-test-of-stalled-uploads-is-flaky.md) | Fixed |
 | [Two of the server's tests now and then drew the same port](bug-tests-of-the-server-draw-the-same-port.md) | Fixed |
 | [On tight disks, input waits for a checkpoint, that for a close, and the close for that input](bug-tight-disks-stall-an-epoch-for-good.md) | Fixed |
+| [Timer epochs pile up without bound during a stall](bug-timer-epochs-pile-up-during-a-stall.md) | Fixed |
 | [Two full disks of five stopped all checkpoints](bug-two-full-disks-of-five-stop-checkpoints.md) | Fixed |
 | [In a long stall, an unknown outcome can never be settled](bug-unknown-cannot-be-settled-in-a-stall.md) | Fixed |
 | [A bad sector in the log was a crash loop](bug-unreadable-block-in-the-log-is-a-crash-loop.md) | Fixed |

@@ -29,18 +29,32 @@ pub(crate) fn check(
     runtime: Option<&Runtime>,
     news: &HeartbeatReply,
 ) -> Result<(), Backpressure> {
-    let behind = cx.state().open_epoch().0.saturating_sub(announcer.backlog_from(cx).0);
     if ledger_will_refuse(cx) {
         Ok(())
     } else if let Some(shortage) = Shortage::among(&[(cx.node(), cx.memory_status())]) {
         Err(Backpressure::Memory(shortage))
-    } else if behind > cx.config.max_unannounced_epochs {
-        Err(Backpressure::Unannounced(behind))
+    } else if let Some(why) = too_far_behind(cx, announcer) {
+        Err(why)
     } else if runtime.is_some_and(|it| it.is_congested(cx)) && cx.generations().count() == 1 {
         Err(Backpressure::Backlog(cx.node()))
     } else {
         news.backpressure.map_or(Ok(()), Err)
     }
+}
+
+/// Whether the timer is to leave the open epoch open. Even an empty one costs a round of every worker,
+/// so it waits whenever input waits for the job. Input that has been acknowledged never waits for it.
+///
+/// Nor does a checkpoint: one that is cut at the open epoch needs the backlog computed first.
+pub(crate) fn holds_epoch_timer(cx: &Context, announcer: &Announcer) -> bool {
+    let state = cx.state();
+    too_far_behind(cx, announcer).is_some() && state.batch_bytes_from(state.open_epoch()) == 0
+}
+
+/// Why a recovery would have too much to do if it were given more, if it would.
+fn too_far_behind(cx: &Context, announcer: &Announcer) -> Option<Backpressure> {
+    let behind = cx.state().open_epoch().0.saturating_sub(announcer.backlog_from(cx).0);
+    (behind > cx.config.max_unannounced_epochs).then_some(Backpressure::Unannounced(behind))
 }
 
 /// Gives `batch` the room that it must fit in when it commits, unless it does not fit even now.

@@ -110,7 +110,10 @@ impl Leader {
         // A disk that has its reserve may still have no room for the batch at hand.
         let is_refused_by_disks = self.detector.heartbeats().any(|(_, it)| it.found_disks_full);
         let input_waits = is_refused_by_disks || self.news.backpressure == Some(Backpressure::Disk);
-        if let Some(saver) = self.scheduler.stuck_saver(cx, input_waits)
+        // A timer that waits for the backlog will bring the close, and sooner than a replay would.
+        let is_close_coming =
+            cx.config.ledger.epoch_every.is_some() && admission::holds_epoch_timer(cx, announcer);
+        if let Some(saver) = self.scheduler.stuck_saver(cx, input_waits && !is_close_coming)
             && !survey.is_broken(saver.replica)
         {
             let change = Change {

@@ -53,6 +53,14 @@ pub fn keeping_cargo() -> Dataflow {
     })
 }
 
+/// The same job, but every epoch takes a step of each worker, even if it is empty.
+pub fn hearing_closes() -> Dataflow {
+    Arc::new(|scope: &Scope| {
+        counting_by(1)(scope);
+        scope.epochs().unary::<()>("hear", Watch::Nothing, |input, _, _| input.for_each(drop));
+    })
+}
+
 /// A quarter of a mebibyte, which makes twice as much state that cannot be compressed.
 pub fn cargo(sequence: u64) -> NewBatch {
     let rows = Vec::from_iter((0..1 << 15).map(|index| scramble(sequence << 15 | index)));

@@ -12,6 +12,7 @@ mod saving;
 mod space;
 mod stragglers;
 mod strangers;
+mod unsaved_work;
 mod world;
 
 use std::time::Duration;

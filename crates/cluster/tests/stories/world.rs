@@ -33,6 +33,8 @@ struct Machine {
     /// See [`World::hold_answers`].
     held_answers: Option<Vec<Task>>,
     paused: bool,
+    /// Its epochs are then taken to hold no keys, so that every digest must be 0.
+    is_on_a_timer: bool,
     /// The most bytes of fragments that its disk holds.
     capacity: Option<usize>,
     /// See [`World::hang`].
@@ -168,6 +170,7 @@ impl World {
         self.starts += 1;
         let machine = &mut self.machines[node as usize];
         let stored = machine.disk.stored();
+        machine.is_on_a_timer = config.ledger.epoch_every.is_some();
         machine.node = Some(Node::new(config, stored, build, self.starts, self.now).unwrap());
     }
 
@@ -469,7 +472,9 @@ impl Machine {
                 Effect::Run(task) => node.task_done(task.run(), now),
                 Effect::Answer { ticket, result } => drop(self.answers.insert(ticket, result)),
                 Effect::Announce { announcement: Announcement { epoch, digest, .. }, .. } => {
-                    let expected = expected.map_or(digest, |it| it[epoch.index()]);
+                    let of_epoch =
+                        |it: &[u64]| if self.is_on_a_timer { 0 } else { it[epoch.index()] };
+                    let expected = expected.map_or(digest, of_epoch);
                     assert_eq!(digest, expected, "the digest of epoch {epoch}");
                 }
                 Effect::Engine(handle) => self.handle = handle,

@@ -190,6 +190,19 @@ impl Leader {
         self.awaited_snapshots = awaiting;
     }
 
+    /// Closes the open epoch if the timer is due, unless that `is_held`.
+    pub fn run_epoch_timer(&mut self, is_held: bool, config: &Config, now: Duration) {
+        if let (Some(due), Some(every)) = (self.next_close, config.epoch_every)
+            && now >= due
+        {
+            if !is_held {
+                self.waiting.add(Command::CloseOpenEpoch, config, now);
+            }
+            // Keep to the period, but do not make up for a pause with a burst of empty epochs.
+            self.next_close = Some(if now < due + every { due + every } else { now + every });
+        }
+    }
+
     /// Proposes what is waiting, if it is time, and tells the followers of any new commit.
     pub fn advance(
         &mut self,
@@ -198,13 +211,6 @@ impl Leader {
         now: Duration,
         out: &mut Outbox,
     ) {
-        if let (Some(due), Some(every)) = (self.next_close, config.epoch_every)
-            && now >= due
-        {
-            self.waiting.add(Command::CloseOpenEpoch, config, now);
-            // Keep to the period, but do not make up for a pause with a burst of empty epochs.
-            self.next_close = Some(if now < due + every { due + every } else { now + every });
-        }
         let audience = mem::take(&mut self.audience);
         if let Some(mut commands) = self.waiting.take_if_due(driver.in_flight(), now) {
             commands.push(synced_record(driver.commit(), driver));
