@@ -43,17 +43,24 @@ pub struct Closing {
     /// Whether every part has said that it has nothing more to send.
     #[serde(default)]
     pub all_idle: bool,
+    /// Whether that is so but for parts that have not been heard from since they were last idle.
+    #[serde(default)]
+    pub others_absent: bool,
 }
 
-/// What a producer with nothing more to send says of an epoch.
+/// What a producer says of an epoch for which it has sent nothing.
 #[derive(Clone, Copy, Debug)]
 pub enum Idle {
+    /// This producer has just started. What was said in an earlier run holds no longer.
+    Starting,
     /// It may close if another producer asks.
     Now,
-    /// Asks what has come of saying that.
+    /// Confirms that, and asks what has come of it.
     Still,
     /// This producer's input may have been cut off, so it stays open. No idle producer need wait.
     Stopped,
+    /// This producer has left, so it may not close after all.
+    Left,
 }
 
 impl Client {
@@ -134,9 +141,11 @@ impl Client {
         idle: Idle,
     ) -> Result<Closing, Error> {
         let idle = match idle {
+            Idle::Starting => "starting",
             Idle::Now => "true",
             Idle::Still => "still",
             Idle::Stopped => "stopped",
+            Idle::Left => "left",
         };
         let path = format!("/v1/epochs/{epoch}/close?part={part}/{parts}&idle={idle}");
         parse(&fetch(&self.nodes, Call { path, kind: Kind::Close }).await?)

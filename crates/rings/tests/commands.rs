@@ -1,9 +1,10 @@
 //! The job's own subcommands, run as a user would run them.
 
 use std::fs;
-use std::io::Write;
+use std::io::{BufRead, BufReader, Write};
 use std::path::Path;
 use std::process::{Command, Output, Stdio};
+use std::time::Duration;
 
 use serde_json::Value;
 use tidewater::client::{Client, Idle};
@@ -147,32 +148,105 @@ fn no_epoch_closes_without_a_part_whose_pipe_was_cut_off() {
 }
 
 #[test]
-#[should_panic(expected = "the other part waits")]
-fn known_bug_a_part_whose_pipe_ends_early_holds_the_others_up() {
+fn a_part_whose_framed_pipe_ends_early_holds_no_other_up() {
     let desk = Desk::new();
     desk.write("0.csv", star(0, 0..8));
     let mut other = desk.command("replay 0.csv --to NODES --part 0/2");
     let mut other = other.stdout(Stdio::null()).spawn().unwrap();
-    succeeded(&pipe_in(&desk, &star(1, 0..3)));
+    let piped = pipe_in(&desk, &format!("begin\n{}end\n", star(1, 0..3)));
     other.kill().and_then(|()| other.wait()).unwrap();
+    succeeded(&piped);
     let status = succeeded(&desk.run("status --to NODES --json"));
     assert_eq!(status[0]["open_epoch"], 8, "the other part waits");
 }
 
+/// Replays a generated workload from a pipe that is cut off before the last row of epoch 4.
+fn cut_off_a_pipe(flags: &str) {
+    let desk = Desk::new();
+    let whole = String::from_utf8(run(&format!("generate {TINY}{flags}")).stdout).unwrap();
+    let cut = whole[..whole.find("\n5,").unwrap()].rfind('\n').unwrap() + 1;
+    let replay = |rows: &str| {
+        let mut replay = desk.command("replay - --to NODES --json");
+        replay.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
+        let mut replay = replay.spawn().unwrap();
+        replay.stdin.take().unwrap().write_all(rows.as_bytes()).unwrap();
+        replay.wait_with_output().unwrap()
+    };
+    let broken = replay(&whole[..cut]);
+    let status = succeeded(&desk.run("status --to NODES --json"));
+    assert_eq!(status[0]["open_epoch"], 4, "an epoch has closed without all its rows");
+    assert_fails(&broken, "epoch 4 stays open");
+    let workload = Workload::new(Recipe::new(Shape::Identity, 0.0001, 3)).unwrap();
+    assert_eq!(digests(&succeeded(&replay(&whole))), oracle::digests(&workload, 0..9).unwrap());
+}
+
+#[test]
+fn a_framed_pipe_that_is_cut_between_two_rows_leaves_their_epoch_open() {
+    cut_off_a_pipe(" --framed");
+}
+
+/// `journal/bug-replay-hangs-when-one-part-ends-early.md` says why nothing can prevent this.
+#[test]
+#[should_panic(expected = "without all its rows")]
+fn known_bug_a_pipe_that_is_not_framed_is_taken_to_end_where_it_is_cut() {
+    cut_off_a_pipe("");
+}
+
+/// Runs two parts to their end, after epoch 2.
+fn after_a_first_run() -> Desk {
+    let desk = Desk::new();
+    desk.write("0.csv", star(0, 0..3));
+    desk.write("1.csv", star(1, 0..3));
+    desk.run_both("replay PART.csv --to NODES --part PART/2 --json")
+        .iter()
+        .for_each(|it| drop(succeeded(it)));
+    desk
+}
+
+#[test]
+fn a_part_with_no_new_rows_that_comes_first_holds_up_no_second_run() {
+    let desk = after_a_first_run();
+    let client = Client::new(desk.cluster.addresses()).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let mut first = desk.command("replay 1.csv --to NODES --part 1/2 --json");
+    let mut first = first.stdout(Stdio::piped()).spawn().unwrap();
+    let printed = BufReader::new(first.stdout.take().unwrap()).lines().take(3).count();
+    std::thread::sleep(Duration::from_secs(1));
+    runtime.block_on(client.close_part(3, 0, 2)).unwrap();
+    while runtime.block_on(client.status()).unwrap().open_epoch == 3 {
+        assert!(first.try_wait().unwrap().is_none(), "the other part waits");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+    runtime.block_on(client.idle_part(4, 0, 2, Idle::Now)).unwrap();
+    assert!(first.wait().unwrap().success() && printed == 3);
+}
+
 #[test]
 #[should_panic(expected = "the other part waits")]
-fn known_bug_a_part_with_no_new_rows_that_comes_first_holds_up_a_second_run() {
+fn known_bug_a_part_with_no_new_rows_that_comes_long_before_the_others_holds_them_up() {
+    let desk = after_a_first_run();
+    succeeded(&desk.run("replay 1.csv --to NODES --part 1/2 --json"));
+    let client = Client::new(desk.cluster.addresses()).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    runtime.block_on(client.close_part(3, 0, 2)).unwrap();
+    assert_eq!(runtime.block_on(client.status()).unwrap().open_epoch, 4, "the other part waits");
+}
+
+#[test]
+fn no_epoch_closes_by_the_idle_vote_of_a_run_that_was_killed() {
     let desk = Desk::new();
     let client = Client::new(desk.cluster.addresses()).unwrap();
     let runtime = tokio::runtime::Runtime::new().unwrap();
-    runtime.block_on(client.close(0)).unwrap();
-    let idle = |part| runtime.block_on(client.idle_part(1, part, 2, Idle::Now)).unwrap();
-    assert!(!idle(0).all_idle && idle(1).all_idle);
-    // In the next run part 1 comes first, and is sent home by the votes that ended the last.
-    let is_sent_home = idle(1).all_idle;
-    let vote = runtime.block_on(client.close_part(1, 0, 2));
-    let open = runtime.block_on(client.status()).unwrap().open_epoch;
-    assert!(vote.is_ok() && (!is_sent_home || open == 2), "the other part waits");
+    runtime.block_on(client.idle_part(0, 1, 2, Idle::Now)).unwrap();
+    desk.write("0.csv", star(0, 0..1));
+    desk.write("1.csv", star(1, 0..1));
+    let mut first = desk.command("replay 0.csv --to NODES --part 0/2");
+    let mut first = first.stdout(Stdio::null()).spawn().unwrap();
+    std::thread::sleep(Duration::from_secs(1));
+    let second = desk.run("replay 1.csv --to NODES --part 1/2 --json");
+    first.kill().and_then(|()| first.wait()).unwrap();
+    succeeded(&second);
+    assert_eq!(succeeded(&desk.run("ring 0 --epoch 0 --to NODES --json"))[0]["size"], 3);
 }
 
 #[test]

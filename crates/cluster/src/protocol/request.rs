@@ -32,6 +32,8 @@ pub enum Reply {
     Closed(bool),
     /// The vote was recorded, and every part's is idle, so the epoch stays open.
     AllIdle,
+    /// The same, except that some parts have not been heard from since an earlier run.
+    OthersAbsent,
     /// The change of nodes has begun, or was made already. This entry is no earlier than that.
     Resizing(ledger::KnownCommit),
     /// The ledger has the operator's word about builds.

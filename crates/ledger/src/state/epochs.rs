@@ -184,10 +184,10 @@ impl Epochs {
             return Err(Failure::EpochNotOpen { epoch, open: self.open });
         }
         let Some(part) = part.filter(|_| epoch == self.open) else { return Ok(epoch == self.open) };
-        if part.vote == Vote::StillIdle {
+        if part.vote == Vote::StillIdle && !self.is_part_idle(part) {
             return Ok(false);
         }
-        self.votes.take_if(|votes| votes.are_over_for(part));
+        self.votes.take_if(|votes| votes.parts() != part.of && votes.bind_nobody());
         let of = self.votes.as_ref().map_or(part.of, Votes::parts);
         if part.of != of || part.index >= of {
             return Err(Failure::PartsDisagree { of });
@@ -199,6 +199,10 @@ impl Epochs {
 
     pub fn are_all_parts_idle(&self) -> bool {
         self.votes.as_ref().is_some_and(Votes::are_all_idle)
+    }
+
+    pub fn are_all_parts_idle_or_absent(&self) -> bool {
+        self.votes.as_ref().is_some_and(Votes::are_all_idle_or_absent)
     }
 
     pub fn is_part_idle(&self, part: Part) -> bool {

@@ -118,6 +118,11 @@ impl State {
         self.epochs.are_all_parts_idle()
     }
 
+    /// The same, but counting the parts that have not been heard from since they were last idle.
+    pub fn are_all_parts_idle_or_absent(&self) -> bool {
+        self.epochs.are_all_parts_idle_or_absent()
+    }
+
     /// Whether the open epoch has an idle vote from this part. Only the end of its run clears one.
     pub fn is_part_idle(&self, part: Part) -> bool {
         self.epochs.is_part_idle(part)

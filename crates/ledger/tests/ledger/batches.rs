@@ -194,6 +194,31 @@ fn idle_votes_let_others_close_an_epoch_but_close_none_themselves_and_bind_no_la
 }
 
 #[test]
+fn a_part_that_starts_makes_idle_votes_lapse_unless_their_parts_confirm_them() {
+    let mut world = World::new(3);
+    let mut vote = |epoch, index, of, vote| {
+        let part = Some(Part { index, of, vote });
+        world.call(0, |ledger, now| ledger.close(Epoch(epoch), part, now)).unwrap();
+        let state = world.ledger(0).state();
+        (state.open_epoch().0, state.are_all_parts_idle(), state.are_all_parts_idle_or_absent())
+    };
+    vote(0, 0, 7, Vote::Starting);
+    vote(0, 1, 2, Vote::Idle);
+    vote(0, 0, 2, Vote::Starting);
+    assert_eq!(vote(0, 0, 2, Vote::Now), (0, false, false), "part 1 may have been killed");
+    vote(0, 0, 2, Vote::Starting);
+    assert_eq!(vote(0, 1, 2, Vote::StillIdle), (1, false, false));
+
+    vote(1, 0, 2, Vote::Idle);
+    assert_eq!(vote(1, 1, 2, Vote::Idle), (1, true, true));
+    vote(1, 1, 2, Vote::Starting);
+    assert_eq!(vote(1, 1, 2, Vote::Idle), (1, false, true), "part 0 has yet to start");
+    assert_eq!(vote(1, 0, 2, Vote::StillIdle), (1, false, true), "that is of the last run");
+    vote(1, 1, 2, Vote::Left);
+    assert_eq!(vote(1, 0, 2, Vote::Now), (1, false, false), "part 1 may have more by now");
+}
+
+#[test]
 fn the_epoch_timer_outlives_its_leader() {
     let mut world = World::with(3, 0, |config| config.epoch_every = Some(seconds(1)));
     let nodes = world.leader_first();

@@ -18,6 +18,9 @@ pub struct Generate {
     /// Write only share I of K, counted from 0. The K files together hold the whole workload.
     #[arg(long, value_name = "I/K", default_value_t = Part::WHOLE)]
     part: Part,
+    /// Add a first line `begin` and a last line `end`, by which `replay` can tell if it is cut off.
+    #[arg(long)]
+    framed: bool,
     #[command(flatten)]
     recipe: RecipeFlags,
 }
@@ -28,6 +31,9 @@ impl Generate {
         let pieces_of = |epoch| workload.pieces(epoch, self.part, PIECE_ROWS);
         let progress = progress_bar("writing the initial graph", Some(pieces_of(0).len() as u64));
         let mut output = std::io::stdout().lock();
+        if self.framed {
+            writeln!(output, "{}", file::BEGIN)?;
+        }
         writeln!(output, "{}", file::COLUMNS.join(","))?;
         for epoch in 0..=self.recipe.epochs {
             for pieces in pieces_of(epoch).chunks(rayon::current_num_threads()) {
@@ -37,6 +43,9 @@ impl Generate {
                 progress.inc(pieces.len() as u64);
             }
             progress.finish_and_clear();
+        }
+        if self.framed {
+            writeln!(output, "{}", file::END)?;
         }
         Ok(output.flush()?)
     }

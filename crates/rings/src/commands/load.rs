@@ -10,10 +10,10 @@ pub mod file;
 mod flags;
 mod lanes;
 mod pace;
+pub mod parts;
 mod source;
 
 pub use feeder::{Feeder, Timing};
 pub use flags::ProducerFlags;
-pub use lanes::{stand_by, stop};
 pub use pace::Pace;
 pub use source::Source;

@@ -39,7 +39,8 @@ pub(super) struct Vote {
     after: Option<String>,
     /// `true`: this part has nothing more to send. The epoch closes if another part asks, but not if
     /// all are idle. `still` asks what has come of that. `stopped`: its input may have been cut off,
-    /// so it counts as idle, but the epoch stays open.
+    /// so it counts as idle, but the epoch stays open. `starting`: it has just started, and may have
+    /// more. `left` takes `true` back.
     idle: Option<String>,
 }
 
@@ -53,6 +54,10 @@ pub(super) struct Closing {
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     #[schema(required = false)]
     all_idle: bool,
+    /// Present if that is so but for parts that have not been heard from since they were last idle.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    #[schema(required = false)]
+    others_absent: bool,
 }
 
 /// Close an epoch
@@ -78,7 +83,11 @@ pub(super) async fn close(
         (None, Some("true")) => Some(ledger::Vote::Idle),
         (None, Some("still")) => Some(ledger::Vote::StillIdle),
         (None, Some("stopped")) => Some(ledger::Vote::Stopped),
-        (None, Some(_)) => return Err(Problem::bad_request("`idle` is true, still or stopped")),
+        (None, Some("starting")) => Some(ledger::Vote::Starting),
+        (None, Some("left")) => Some(ledger::Vote::Left),
+        (None, Some(_)) => {
+            return Err(Problem::bad_request("`idle` is starting, true, still, stopped or left"));
+        }
         (Some(after), None) => Some(ledger::Vote::After(after)),
         (Some(_), Some(_)) => return Err(Problem::bad_request("give `after` or `idle`, not both")),
     };
@@ -86,9 +95,11 @@ pub(super) async fn close(
         None => part,
         Some(vote) => Some(Part { vote, ..part.unwrap_or(Part { index: 0, of: 1, vote }) }),
     };
+    let open = Closing { epoch, closed: false, all_idle: false, others_absent: false };
     match api.gateway.request(move |node, now| node.close(Epoch(epoch), part, now)).await? {
-        Reply::Closed(closed) => Ok(Json(Closing { epoch, closed, all_idle: false })),
-        Reply::AllIdle => Ok(Json(Closing { epoch, closed: false, all_idle: true })),
+        Reply::Closed(closed) => Ok(Json(Closing { closed, ..open })),
+        Reply::AllIdle => Ok(Json(Closing { all_idle: true, ..open })),
+        Reply::OthersAbsent => Ok(Json(Closing { others_absent: true, ..open })),
         other => unreachable!("a close was answered with {other:?}"),
     }
 }

@@ -1,7 +1,12 @@
 //! Workload files: CSV with the columns `epoch,from,to,delta`, in epoch order from 0.
+//!
+//! CSV that is cut off between two rows looks whole. So a file may be *framed*: a line [`BEGIN`]
+//! before the header promises a line [`END`] after the last row.
 
 use std::io::Read;
 use std::mem::take;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use csv::{ByteRecord, ReaderBuilder};
@@ -11,6 +16,8 @@ use super::source::{Piece, Source, Yield};
 use crate::commands::batch::BATCH_ROWS;
 
 pub const COLUMNS: [&str; 4] = ["epoch", "from", "to", "delta"];
+pub const BEGIN: &str = "begin";
+pub const END: &str = "end";
 
 /// The rows for some of one epoch's changes.
 pub fn format(epoch: u64, changes: &[Change]) -> Vec<u8> {
@@ -27,22 +34,40 @@ pub fn format(epoch: u64, changes: &[Change]) -> Vec<u8> {
     text
 }
 
-/// Reads a file as it is needed. An epoch with a bad row is never yielded whole, so never closed.
-pub fn read(file: impl Read + Send + 'static) -> Source {
-    Source::spawn(None, |give| read_pieces(file, give))
+/// Reads a file as it is needed. An epoch with a bad row is never yielded whole, so never closed, and
+/// nor is one in which a framed file breaks off. The flag is raised if the file proves to be whole.
+pub fn read(file: impl Read + Send + 'static) -> (Source, Arc<AtomicBool>) {
+    let is_whole = Arc::<AtomicBool>::default();
+    (
+        Source::spawn(None, {
+            let is_whole = is_whole.clone();
+            move |give| read_pieces(file, give).map(|is_framed| is_whole.store(is_framed, Relaxed))
+        }),
+        is_whole,
+    )
 }
 
-fn read_pieces(file: impl Read, give: Yield) -> Result<()> {
-    let mut reader = ReaderBuilder::new().buffer_capacity(1 << 20).flexible(true).from_reader(file);
-    let header = reader.byte_headers().context("cannot read the workload file")?;
-    ensure!(*header == COLUMNS[..], "a workload file starts with the line `{}`", COLUMNS.join(","));
+/// Returns whether the file was framed.
+fn read_pieces(file: impl Read, give: Yield) -> Result<bool> {
+    let mut builder = ReaderBuilder::new();
+    let mut reader =
+        builder.buffer_capacity(1 << 20).flexible(true).has_headers(false).from_reader(file);
+    let mut next =
+        |row: &mut _| reader.read_byte_record(row).context("cannot read the workload file");
+    let mut row = ByteRecord::new();
+    let is_framed = next(&mut row)? && row == [BEGIN][..] && next(&mut row)?;
+    ensure!(row == COLUMNS[..], "a workload file starts with the line `{}`", COLUMNS.join(","));
 
     let end_epoch = |epoch, changes| match epoch {
         0 => give(Piece::Initial(changes)).and_then(|()| give(Piece::Loaded)),
         _ => give(Piece::Epoch(changes)),
     };
-    let (mut epoch, mut changes, mut row) = (0, Vec::new(), ByteRecord::new());
-    while reader.read_byte_record(&mut row)? {
+    let (mut epoch, mut changes) = (0, Vec::new());
+    while next(&mut row)? {
+        if is_framed && row == [END][..] {
+            ensure!(!next(&mut row)?, "the workload goes on after the line `{END}`");
+            return end_epoch(epoch, changes).map(|()| true);
+        }
         let line = || row.position().map_or(0, csv::Position::line);
         let (its_epoch, change) = parse(&row, epoch).with_context(|| format!("line {}", line()))?;
         while epoch < its_epoch {
@@ -54,7 +79,12 @@ fn read_pieces(file: impl Read, give: Yield) -> Result<()> {
             give(Piece::Initial(take(&mut changes)))?;
         }
     }
-    end_epoch(epoch, changes)
+    ensure!(
+        !is_framed,
+        "the workload breaks off with no line `{END}`, so epoch {epoch} stays open; run this again \
+         with all of it"
+    );
+    end_epoch(epoch, changes).map(|()| false)
 }
 
 fn parse(row: &ByteRecord, current: u64) -> Result<(u64, Change)> {

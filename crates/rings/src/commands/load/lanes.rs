@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use tidewater::client::{Client, Closing, Idle, Producer, SendError};
+use tidewater::client::{Client, Producer, SendError};
 use tidewater_workload::{Change, Part};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
@@ -20,7 +20,8 @@ pub(super) const LANES: usize = 8;
 const USUAL_IN_LANE: usize = 1;
 /// The pauses before asking again about an epoch that slower producers have yet to let open. They
 /// double from the first to the second, since each request costs the cluster a commit.
-const AHEAD_PAUSES: [Duration; 2] = [Duration::from_millis(5), Duration::from_millis(100)];
+pub(super) const AHEAD_PAUSES: [Duration; 2] =
+    [Duration::from_millis(5), Duration::from_millis(100)];
 
 /// Batches that are on their way.
 #[derive(Default)]
@@ -141,7 +142,7 @@ fn name(part: Part) -> String {
     format!("load-{}-of-{}", part.index(), part.count())
 }
 
-async fn back_off(pause: &mut Duration) {
+pub(super) async fn back_off(pause: &mut Duration) {
     sleep(*pause).await;
     *pause = (*pause * 2).min(AHEAD_PAUSES[1]);
 }
@@ -155,30 +156,4 @@ pub(super) async fn close(client: &Client, epoch: u64, part: Part, batches: u32)
             outcome => return outcome.with_context(|| format!("cannot close epoch {epoch}")),
         }
     }
-}
-
-/// Lets the other parts close epochs without this one, until they too have nothing more to send.
-/// Returns whether they had any.
-pub async fn stand_by(client: &Client, part: Part) -> Result<bool> {
-    let first = client.status().await?.open_epoch;
-    let (mut epoch, mut pause, mut idle) = (first, AHEAD_PAUSES[0], Idle::Now);
-    loop {
-        let vote = client.idle_part(epoch, part.index(), part.count(), idle).await;
-        idle = Idle::Still;
-        match vote.with_context(|| format!("cannot let the other parts close epoch {epoch}"))? {
-            Closing { all_idle: true, .. } => return Ok(epoch > first),
-            Closing { closed: true, .. } => {
-                (epoch, pause, idle) = (epoch + 1, AHEAD_PAUSES[0], Idle::Now)
-            }
-            _ => back_off(&mut pause).await,
-        }
-    }
-}
-
-/// For a part whose input may have been cut off: lets no more epochs close without it, and lets the
-/// parts that stand by end. Returns the epoch that stays open.
-pub async fn stop(client: &Client, part: Part) -> Result<u64> {
-    let epoch = client.status().await?.open_epoch;
-    let vote = client.idle_part(epoch, part.index(), part.count(), Idle::Stopped).await;
-    vote.map(|_| epoch).context("cannot tell the other parts that this one has stopped")
 }
