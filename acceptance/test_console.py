@@ -103,6 +103,17 @@ def test_it_stops_when_the_cluster_is_restored_from_a_copy(start_cluster, page):
     expect(page.locator("#verdict.trouble")).to_contain_text("restored from a copy")
 
 
+def test_it_believes_no_node_that_has_gone_back_to_before_a_change_of_nodes(start_cluster, page):
+    """The page is told of a change that the node has never seen, as if the node were restored since."""
+    cluster = start_cluster()
+    headers = {"tidewater-cluster": cluster.client().status()["cluster"], "tidewater-membership": "3"}
+    page.route("**/v1/timings", lambda route: route.fulfill(json=[], headers=headers), times=1)
+    page.goto(f"http://{cluster.addresses[0]}/")
+    expect(page.locator("#verdict.trouble")).to_contain_text("change of nodes")
+    page.reload()
+    expect(page.locator("#verdict.trouble")).to_contain_text("change of nodes")
+
+
 def test_a_secure_cluster_shows_nothing_without_a_token(start_cluster, page):
     cluster = start_cluster(secure=True)
     page.goto(f"https://{cluster.addresses[0]}/")

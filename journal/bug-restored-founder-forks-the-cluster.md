@@ -37,5 +37,11 @@ cluster grows after *t* and takes input, and those machines are then put back to
 see the same in both. By (3) they acknowledge the client's batch in the first, so they do in the second, where the
 majority never gets it. The test is `known_bug_a_founder_that_is_restored_without_a_trace_forks_the_cluster`.
 
-Assumption (2) is stronger than it need be for our own tools. The connector and `replay` forget the version when they
-restart, and the console never sends it. Having them keep it is left to try.
+Assumption (2) is stronger than it need be for our own tools. The connector forgets the version when it restarts. Having
+it keep it is left to try.
+
+The console now keeps the version for as long as its tab is open: `test_it_believes_no_node_that_has_gone_back_…`.
+`replay` and the other commands have nowhere to keep it, so each first asks every node that it was given, and goes by
+the highest: `a_command_passes_over_a_node_that_is_restored_from_before_a_change_of_nodes`. That costs a request to each
+node, and up to a second if one is silent. A command that reaches only the restored machine is still the client of the
+proof.

@@ -84,6 +84,13 @@ impl Client {
         Self { nodes: self.nodes.shifted(steps), ..self.clone() }
     }
 
+    /// This client, on its own connections, but sharing what `other` learns of the cluster's id and
+    /// membership. Both must be for the same cluster.
+    #[must_use]
+    pub fn informed_by(self, other: &Client) -> Self {
+        Self { nodes: self.nodes.informed_by(&other.nodes), ..self }
+    }
+
     /// The same client, but giving up on a request after `stall_timeout` without progress.
     #[must_use]
     pub fn with_stall_timeout(mut self, stall_timeout: Duration) -> Self {

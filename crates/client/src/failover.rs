@@ -69,6 +69,7 @@ pub(crate) async fn fetch(nodes: &Nodes, call: Call<'_>) -> Result<Bytes, Error>
 
 /// Makes a call, until it is answered or has made no progress for the stall timeout.
 pub(crate) async fn persist(nodes: &Nodes, call: &Call<'_>) -> Result<Answer, Failure> {
+    nodes.survey().await;
     let failover = Failover { nodes, call, attempts: Mutex::default() };
     let progress_at = || {
         let advanced_at = failover.attempts().advanced_at;

@@ -4,14 +4,16 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use reqwest::header::{AUTHORIZATION, HeaderMap, HeaderValue};
 use reqwest::{Certificate, Method, RequestBuilder, Url};
+use tokio::sync::OnceCell;
 use tokio::time::Instant;
 
 use crate::budget::Budget;
 use crate::error::Error;
-use crate::timings::{QUIET, STALL_TIMEOUT};
+use crate::timings::{QUIET, STALL_TIMEOUT, SURVEY_QUIETS};
 
 pub(crate) const CLUSTER_HEADER: &str = "tidewater-cluster";
 /// The version of the cluster's membership. A node that is behind the one it is sent does not serve.
@@ -37,11 +39,21 @@ pub struct Options {
     /// A node that is slow to reply, and then ignores a probe for this long, is passed over.
     /// Keep it above twice the round trip to the cluster. It stretches while batches are slow.
     pub quiet: Duration,
+    /// Whether to ask every node for the version of the membership, before the first request. A new
+    /// client has heard of no change of nodes, so a node that is restored from before one would serve it.
+    pub surveys: bool,
 }
 
 impl Default for Options {
     fn default() -> Self {
-        Self { ca: None, token: None, name: None, stall_timeout: STALL_TIMEOUT, quiet: QUIET }
+        Self {
+            ca: None,
+            token: None,
+            name: None,
+            stall_timeout: STALL_TIMEOUT,
+            quiet: QUIET,
+            surveys: false,
+        }
     }
 }
 
@@ -60,6 +72,8 @@ pub(crate) struct Nodes {
     cluster: Arc<OnceLock<String>>,
     /// The latest version of its membership that any node has named.
     pub membership: Arc<AtomicU64>,
+    /// Empty while a survey is due.
+    surveyed: Arc<OnceCell<()>>,
 }
 
 /// What a node says to a probe.
@@ -82,6 +96,8 @@ impl Nodes {
             return Err(Error::BadOptions("give the address of at least one node".into()));
         }
         let Options { stall_timeout, quiet, .. } = options;
+        let surveyed =
+            Arc::new(OnceCell::new_with((!options.surveys || urls.len() == 1).then_some(())));
         let http = http_client(options)?;
         let (preferred, budget, cluster, membership) = Default::default();
         let busy_at = urls.iter().map(|_| Mutex::default()).collect();
@@ -95,6 +111,7 @@ impl Nodes {
             budget,
             cluster,
             membership,
+            surveyed,
         })
     }
 
@@ -102,6 +119,35 @@ impl Nodes {
     pub fn shifted(&self, steps: usize) -> Self {
         let node = (self.preferred.load(Relaxed) + steps) % self.urls.len();
         Self { preferred: Arc::new(node.into()), ..self.clone() }
+    }
+
+    /// The same nodes and connections, knowing from now on whatever `other` knows of the cluster.
+    pub fn informed_by(self, other: &Nodes) -> Self {
+        let Nodes { cluster, membership, surveyed, .. } = other.clone();
+        Self { cluster, membership, surveyed, ..self }
+    }
+
+    /// Learns the latest membership that any node knows of, unless that has been done or is not wanted.
+    pub async fn survey(&self) {
+        let ask = async |node| {
+            let request =
+                self.request(node, Method::GET, "/servingz").timeout(SURVEY_QUIETS * self.quiet);
+            let reply = request.send().await.ok()?;
+            let header = |name| reply.headers().get(name)?.to_str().ok();
+            Some((header(CLUSTER_HEADER)?.to_owned(), header(MEMBERSHIP_HEADER)?.parse().ok()?))
+        };
+        let survey = async || {
+            let heard =
+                Vec::from_iter(join_all((0..self.count()).map(ask)).await.into_iter().flatten());
+            // Among the nodes of several clusters, it is the first to answer a request that counts.
+            if let Some((cluster, version)) = heard.iter().max()
+                && heard.iter().all(|(other, _)| other == cluster)
+                && self.check_cluster(cluster).is_ok()
+            {
+                self.membership.fetch_max(*version, Relaxed);
+            }
+        };
+        self.surveyed.get_or_init(survey).await;
     }
 
     pub fn count(&self) -> usize {

@@ -36,3 +36,5 @@ pub const LONGEST_SILENCE: Duration = Duration::from_secs(3);
 pub const SHORTEST_VISIT: Duration = Duration::from_millis(20);
 /// How long to spend on finding out why a comparison of chains had no answer.
 pub const DIAGNOSIS_TIMEOUT: Duration = Duration::from_secs(3);
+/// A [survey](crate::Options::surveys) waits so many times as long as a probe, as it must first connect.
+pub const SURVEY_QUIETS: u32 = 10;

@@ -20,3 +20,15 @@ async function checkHistory(status, head) {
   seen = { cluster, epoch, chain };
   return status;
 }
+
+// The latest membership that this tab has heard of, as headers to hand back. A node that is restored
+// from before a change of nodes then refuses to pass for the cluster, even if the page is reloaded.
+const heardOfNodes = () => JSON.parse(sessionStorage.getItem("membership")) ?? {};
+
+function hearOfNodes(headers) {
+  const [cluster, version] = [headers.get("tidewater-cluster"), Number(headers.get("tidewater-membership"))];
+  const heard = heardOfNodes();
+  if (cluster && (cluster !== heard["tidewater-cluster"] || version > heard["tidewater-membership"])) {
+    sessionStorage.setItem("membership", JSON.stringify({ "tidewater-cluster": cluster, "tidewater-membership": version }));
+  }
+}

@@ -3,12 +3,14 @@
 const REFRESH_MS = 500;
 const TIMEOUT_MS = 10000;
 
-function ask(method, path) {
+async function ask(method, path) {
   const token = sessionStorage.getItem("token");
-  const headers = token ? { authorization: `Bearer ${token}` } : {};
-  return fetch(path, { method, headers, signal: AbortSignal.timeout(TIMEOUT_MS) }).catch(() => {
+  const headers = { ...heardOfNodes(), ...(token && { authorization: `Bearer ${token}` }) };
+  const response = await fetch(path, { method, headers, signal: AbortSignal.timeout(TIMEOUT_MS) }).catch(() => {
     throw new Error("it does not answer; try the console of another node");
   });
+  hearOfNodes(response.headers);
+  return response;
 }
 
 async function get(path) {

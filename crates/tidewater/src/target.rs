@@ -36,7 +36,7 @@ impl Target {
         let file = |name| config.tokens.as_ref().map(|_| read(&config.dir.join(name))).transpose();
         let (ca, token) = (file("ca.pem")?.map(String::into_bytes), file("admin.token")?);
         let name = Some(config.name.clone());
-        Ok(Client::with_options(to, Options { ca, token, name, ..Options::default() })?)
+        Ok(Client::with_options(to, Options { ca, token, name, ..options() })?)
     }
 
     /// A client for a node's probes, which need no token.
@@ -58,11 +58,59 @@ impl Target {
         let token = self.token_file.as_deref().map(read).transpose()?;
         let token = token.or_else(|| Some(env::var("TIDEWATER_TOKEN").ok()?.trim().to_owned()));
         let token = token.filter(|token| !token.is_empty());
-        Ok(Client::with_options(self.addresses(), Options { ca, token, ..Options::default() })?)
+        Ok(Client::with_options(self.addresses(), Options { ca, token, ..options() })?)
     }
+}
+
+/// A command keeps nothing from one run to the next, so it must ask what has changed.
+fn options() -> Options {
+    Options { surveys: true, ..Options::default() }
 }
 
 fn read(path: &Path) -> Result<String> {
     let text = fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()));
     Ok(text?.trim().to_owned())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use axum::Router;
+    use axum::http::{HeaderMap, StatusCode};
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    /// A node that is at this version of the membership, and gives that as its answer to everything.
+    async fn node_at(version: u64) -> String {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let reply = async move |headers: HeaderMap| {
+            let heard = headers.get("tidewater-membership").map(|it| it.to_str().unwrap());
+            let status = match heard.is_some_and(|it| it.parse::<u64>().unwrap() > version) {
+                true => StatusCode::SERVICE_UNAVAILABLE,
+                false => StatusCode::OK,
+            };
+            let version = version.to_string();
+            (
+                status,
+                [("tidewater-cluster", "a".to_owned()), ("tidewater-membership", version.clone())],
+                version,
+            )
+        };
+        tokio::spawn(async move { axum::serve(listener, Router::new().fallback(reply)).await });
+        address
+    }
+
+    #[tokio::test]
+    async fn a_command_passes_over_a_node_that_is_restored_from_before_a_change_of_nodes() {
+        let to = [node_at(0).await, "127.0.0.1:1".into(), node_at(3).await];
+        let patient = Options { quiet: Duration::from_secs(10), ..options() };
+        let connect = || Client::with_options(&to, patient.clone()).unwrap();
+        let first = connect();
+        for client in [connect().informed_by(&first), first] {
+            assert_eq!(client.get_json::<u64>("/v1/status").await.unwrap(), 3);
+        }
+    }
 }

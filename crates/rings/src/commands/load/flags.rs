@@ -15,6 +15,7 @@ impl ProducerFlags {
     /// One client for each producer.
     pub fn clients(&self, connect: impl Fn() -> Result<Client>) -> Result<Vec<Client>> {
         tidewater::allow_many_connections();
-        (0..self.producers).map(|_| connect()).collect()
+        let first = connect()?;
+        (0..self.producers).map(|_| Ok(connect()?.informed_by(&first))).collect()
     }
 }
