@@ -219,6 +219,17 @@ fn a_part_that_starts_makes_idle_votes_lapse_unless_their_parts_confirm_them() {
 }
 
 #[test]
+fn a_node_with_no_room_for_more_proposals_can_still_vouch_for_what_it_knows() {
+    let mut world = World::new(3);
+    let follower = world.leader_first()[1];
+    let mut close = || world.ask(follower, |ledger, now| ledger.close(Epoch(0), None, now));
+    let one_too_many = (0..=4096).map(|_| close()).last().unwrap();
+    let refresh = world.ask(follower, Ledger::refresh);
+    assert_eq!(world.await_answer(one_too_many), Err(Failure::Overloaded));
+    assert_eq!(world.await_answer(refresh), Ok(Reply::Done));
+}
+
+#[test]
 fn the_epoch_timer_outlives_its_leader() {
     let mut world = World::with(3, 0, |config| config.epoch_every = Some(seconds(1)));
     let nodes = world.leader_first();
