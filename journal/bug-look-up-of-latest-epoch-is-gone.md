@@ -12,3 +12,6 @@ The test is `a_node_that_wakes_from_a_pause_takes_no_old_epoch_for_the_latest`. 
 
 A job change led to the same `410`, until the new job had announced its first epoch. That is now `503` too, as
 `a_look_up_of_the_latest_epoch_is_not_gone_for_good_after_a_job_change` shows.
+
+At first, a node whose doubt cleared between two looks at it skipped the check with a majority. `Gateway::settle` now
+acts on one look, and `a_node_whose_doubt_has_just_cleared_names_no_latest_epoch_without_asking_a_majority` tests that.

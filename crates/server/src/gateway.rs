@@ -95,3 +95,29 @@ impl Gateway {
         doubt(&view).map_or_else(|| Ok(read(&view)), |it| Err(Problem::unavailable(it.to_string())))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+    use std::thread;
+
+    use super::*;
+
+    /// Its doubt comes and goes as fast as can be, and no majority ever answers it.
+    #[test]
+    fn a_node_whose_doubt_has_just_cleared_names_no_latest_epoch_without_asking_a_majority() {
+        let (control, view) = watch::channel(View::default());
+        let doubt = view.borrow().health.doubt;
+        let gateway = Gateway::new(Events(mpsc::channel().0), view, 1);
+        thread::spawn(move || {
+            for doubt in [None, doubt].into_iter().cycle().take_while(|_| !control.is_closed()) {
+                control.send_modify(|view| view.health.doubt = doubt);
+            }
+        });
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+        let end = Instant::now() + Duration::from_secs(1);
+        while Instant::now() < end {
+            assert!(runtime.block_on(gateway.settle(None, View::latest)).is_err());
+        }
+    }
+}
