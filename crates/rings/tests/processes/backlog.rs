@@ -1,5 +1,6 @@
 //! Epochs that pile up during a stall, and are then announced all at once.
 
+use std::fs;
 use std::process::Command;
 
 use serde_json::Value;
@@ -13,12 +14,14 @@ const BACKLOG: u64 = 60;
 
 #[test]
 fn every_epoch_of_a_backlog_can_be_looked_up_once_it_is_announced() {
-    assert!((0..5).any(|_| check_a_backlog() == BACKLOG), "the stall always ended early");
-}
-
-/// Returns how long the backlog was. On a slow machine, the stall may end before it is whole.
-fn check_a_backlog() -> u64 {
-    let (cluster, client) = cluster::start(3);
+    // The stall must outlast all those closes, even on a slow disk.
+    let (mut cluster, client) = cluster::start(3);
+    let config = cluster.dir().join("cluster.toml");
+    let patient = fs::read_to_string(&config).unwrap() + "\n[timing]\nfailure_timeout = \"60s\"\n";
+    fs::write(config, patient).unwrap();
+    (0..3).for_each(|node| cluster.kill(node));
+    (0..3).for_each(|node| cluster.start(node).unwrap());
+    cluster.wait_until_ready().unwrap();
     let signal = |name: &str, node| {
         let pid = cluster.pid(node).unwrap().to_string();
         assert!(Command::new("kill").args([name, &pid]).status().unwrap().success());
@@ -46,16 +49,16 @@ fn check_a_backlog() -> u64 {
     (1..=BACKLOG).for_each(|epoch| block_on(client.close(epoch)).unwrap());
     let announced = block_on(client.status()).unwrap().announced_epoch.unwrap();
     signal("-CONT", (leader + 1) % 3);
+    assert_eq!(announced, 0, "the stall ended early");
     finish(&client, BACKLOG);
 
-    for epoch in announced..=BACKLOG {
+    for epoch in 0..=BACKLOG {
         assert_eq!(size_at(&client, epoch).unwrap(), epoch.min(20) + 2, "epoch {epoch}");
     }
     (BACKLOG + 1..=BACKLOG + 20).for_each(|epoch| finish(&client, epoch));
-    for epoch in (announced + 1).min(BACKLOG)..=BACKLOG {
+    for epoch in 1..=BACKLOG {
         assert_eq!(size_at(&client, epoch).unwrap(), epoch.min(20) + 2, "epoch {epoch}");
     }
     finish(&client, BACKLOG + 21);
     assert_eq!(size_at(&client, BACKLOG).unwrap_err().code(), Some("gone"));
-    BACKLOG - announced
 }
