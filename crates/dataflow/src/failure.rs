@@ -7,10 +7,11 @@ use std::cell::Cell;
 use std::fmt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use tidewater_progress::Epoch;
+use tidewater_progress::{Epoch, Generation};
 
 thread_local! {
     static IN_JOB_CODE: Cell<bool> = const { Cell::new(false) };
+    static WORKING_FOR: Cell<Option<Generation>> = const { Cell::new(None) };
 }
 
 /// Why an engine cannot finish an epoch.
@@ -34,6 +35,22 @@ pub fn catch_job_panic<T>(job_code: impl FnOnce() -> T) -> Result<T, String> {
         let text = payload.downcast_ref::<String>().map(String::as_str);
         text.or(payload.downcast_ref::<&str>().copied()).unwrap_or("it panicked").to_owned()
     })
+}
+
+/// Like [`catch_job_panic`], for code without which `generation` cannot go on.
+pub fn catch_generation_panic<T>(
+    generation: Generation,
+    job_code: impl FnOnce() -> T,
+) -> Result<T, String> {
+    let before = WORKING_FOR.replace(Some(generation));
+    let result = catch_job_panic(job_code);
+    WORKING_FOR.set(before);
+    result
+}
+
+/// For a signal handler: the generation of any [`catch_generation_panic`] that this thread is in.
+pub fn generation_of_thread() -> Option<Generation> {
+    WORKING_FOR.get()
 }
 
 /// For a panic hook: whether [`catch_job_panic`] is going to catch a panic on this thread.

@@ -31,7 +31,7 @@ use crate::events::{Answer, Event, Events, Inspection};
 use crate::gateway::{Health, View};
 use crate::metrics::{Metrics, Readings};
 use crate::os::Steal;
-use crate::os::{MemoryGauge, cpu_demand};
+use crate::os::{MemoryGauge, cpu_demand, overflowed_generation};
 use crate::saturation::Saturation;
 use crate::threads::ThreadPool;
 use crate::timings::{MEASURE_MACHINE_EVERY, MEASURE_MEMORY_EVERY};
@@ -93,6 +93,7 @@ impl Control {
                 }
             }
             self.node.set_has_damaged_log(self.disk.has_damaged_log());
+            self.report_overflow()?;
             self.step()?;
             inspections.drain(..).for_each(|inspection| self.answer(inspection));
 
@@ -134,6 +135,26 @@ impl Control {
                 self.withdraw_abandoned();
             }
         }
+    }
+
+    /// A node that has lost a thread must stop, but not before the ledger has acted on the reason.
+    fn report_overflow(&self) -> Result<()> {
+        let Some(generation) = overflowed_generation() else { return Ok(()) };
+        let state = self.node.ledger().state();
+        // Then it needs no thread. And if the fault is in a restore, each start would repeat it.
+        let has_nothing_to_compute = state.builds().is_fenced(state.first_epoch());
+        // It will stop soon enough, and must first reply to the command that has replaced its build.
+        let is_refused = matches!(self.node.serving(), Err(NotServing::WrongBuild(_)));
+        match self.runner.engine().filter(|it| it.setup().generation == generation) {
+            Some(engine) => {
+                engine.fail("it overflowed its stack, or touched memory that is not its own".into())
+            }
+            None if has_nothing_to_compute || is_refused => {}
+            None => {
+                bail!("the job overflowed its stack, which cost this node a thread; start it again")
+            }
+        }
+        Ok(())
     }
 
     fn withdraw_abandoned(&mut self) {

@@ -45,7 +45,7 @@ pub use config::{
 pub use disk::{DISK_FORMAT, vouch};
 pub use http::{Path, Query};
 pub use job::{Job, Snapshot, Workers, compute};
-pub use os::allow_many_connections;
+pub use os::{allow_many_connections, catch_stack_overflows};
 pub use problem::Problem;
 pub use rows::{Fields, Invalid, Row};
 pub use salvage::salvage;

@@ -75,7 +75,12 @@ impl Server {
         let thread = threads::spawn("control", Priority::Prompt, move || {
             let mut parts = Parts::assemble(job, config, &options, handles)?;
             started.send((parts.control.view.subscribe(), parts.memory_budget)).ok();
-            parts.control.run(&queue)
+            let outcome = parts.control.run(&queue);
+            if crate::os::overflowed_generation().is_some() {
+                // To drop them would wait for ever for that thread.
+                std::mem::forget(parts);
+            }
+            outcome
         });
         match outcome.recv() {
             Ok((view, memory_budget)) => {

@@ -1,7 +1,7 @@
 //! Work that grows with the size of the data, and so must stay off the control thread.
 
 use bytes::Bytes;
-use tidewater_dataflow::{Engine, Saved, catch_job_panic, check_size};
+use tidewater_dataflow::{Engine, Saved, catch_generation_panic, check_size};
 use tidewater_ledger::{self as ledger, Cut, NodeId, Urgency};
 use tidewater_progress::{Generation, WorkerId};
 
@@ -116,7 +116,7 @@ impl Task {
 
 /// Saving and restoring run the job's own encodings, so their failure is the job's.
 fn or_fail(engine: &Engine, work: impl FnOnce() -> Result<Outcome, String>) -> Outcome {
-    catch_job_panic(work).flatten().unwrap_or_else(|message| {
+    catch_generation_panic(engine.setup().generation, work).flatten().unwrap_or_else(|message| {
         engine.fail(message);
         Outcome::Ended
     })

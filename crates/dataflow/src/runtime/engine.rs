@@ -21,7 +21,7 @@ use crate::exchange::{Delivered, Exchange, Header};
 use crate::state::NO_CUT;
 use crate::{
     BuildError, Completion, Dataflow, Failure, Horizons, RestoreError, Router, Saved, Scratch,
-    Setup, Wire, catch_job_panic, encode,
+    Setup, Wire, catch_generation_panic, encode,
 };
 
 /// One node's share of one generation of a dataflow. It has no threads, sockets or clock, and any
@@ -182,7 +182,10 @@ impl Engine {
         let mut mail = exchange.begin_step(index, scratch);
         let (bundles, mut worker) = (std::mem::take(&mut mail.bundles), slot.worker.lock());
         let step = || worker.step(bundles, &view, exchange.has_room(), scratch);
-        let stepped = if self.catches_panics { catch_job_panic(step) } else { Ok(step()) };
+        let stepped = match self.catches_panics {
+            true => catch_generation_panic(self.setup.generation, step),
+            false => Ok(step()),
+        };
         let mut outcome = match stepped {
             Ok(outcome) => outcome,
             Err(message) => {

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use bytesize::ByteSize;
-use tidewater_server::{Config, Options, Server, allow_many_connections};
+use tidewater_server::{Config, Options, Server, allow_many_connections, catch_stack_overflows};
 use tracing_subscriber::EnvFilter;
 
 use super::handover::BuildName;
@@ -51,6 +51,7 @@ impl Node {
         config.insecure |= self.insecure;
         self.start_logging();
         abort_on_panic();
+        catch_stack_overflows();
         super::signals::ignore_hangups()?;
         allow_many_connections();
 

@@ -16,6 +16,8 @@ pub const POISON: u64 = 13;
 /// The first version's loop does not end for this amount, until there is a file called [`ENOUGH`].
 pub const ENDLESS: u64 = 99;
 pub const ENOUGH: &str = "enough";
+/// The first version overflows its stack on this amount.
+pub const BOTTOMLESS: u64 = 1 << 40;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Version {
@@ -34,6 +36,8 @@ pub enum Version {
     Unsavable,
     /// The same, but it cannot read that state back.
     Unreadable,
+    /// The same, but it overflows its stack in reading that state back.
+    Recursive,
 }
 
 #[derive(Clone, Default, PartialEq)]
@@ -52,6 +56,9 @@ impl BorshSerialize for Kept {
 
 impl BorshDeserialize for Kept {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Kept> {
+        if is_running(Version::Recursive) {
+            count_down(BOTTOMLESS);
+        }
         match is_running(Version::Unreadable) {
             true => Err(io::Error::other("a bug in the decoder")),
             false => u64::deserialize_reader(reader).map(Kept),
@@ -59,10 +66,15 @@ impl BorshDeserialize for Kept {
     }
 }
 
+fn count_down(cents: u64) -> u64 {
+    if cents == 0 { 0 } else { std::hint::black_box(count_down(cents - 1)) + 1 }
+}
+
 impl Version {
     pub fn named(name: &str) -> Version {
         use Version::*;
-        let all = [First, Mended, Doubled, Mute, Clocked, Keeping, Unsavable, Unreadable];
+        let all =
+            [First, Mended, Doubled, Mute, Clocked, Keeping, Unsavable, Unreadable, Recursive];
         all.into_iter().find(|version| format!("{version:?}") == name).unwrap()
     }
 
@@ -71,7 +83,7 @@ impl Version {
             let is_flawed = self == Version::First;
             let amounts = scope.input::<Payment>("payments").map(move |Payment { cents }| {
                 assert!(!is_flawed || cents != POISON, "{cents} is unlucky");
-                cents
+                if is_flawed && cents == BOTTOMLESS { count_down(cents) } else { cents }
             });
             amounts.iterate("for ever", Limit::Unlimited, |it| {
                 it.filter(move |&it| is_flawed && it == ENDLESS && !fs::exists(ENOUGH).unwrap())
@@ -86,7 +98,10 @@ impl Version {
             match self {
                 Version::Mute => {}
                 Version::Clocked => amounts.map(move |cents| (cents + now(), 1)).output(),
-                Version::Keeping | Version::Unsavable | Version::Unreadable => {
+                Version::Keeping
+                | Version::Unsavable
+                | Version::Unreadable
+                | Version::Recursive => {
                     amounts.map(|cents| (cents, ())).by_key("kept", keep).output()
                 }
                 _ => amounts.map(move |cents| (factor * cents, 1)).output(),

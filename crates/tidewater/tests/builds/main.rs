@@ -5,7 +5,7 @@ mod replays;
 mod site;
 
 use crate::job::Version::{Doubled, First, Mended, Mute};
-use crate::job::{ENDLESS, POISON, digests};
+use crate::job::{BOTTOMLESS, ENDLESS, POISON, digests};
 use crate::site::{BROKEN_INVARIANT, Running, Site, wait_until};
 
 /// Waits for every node to stop by itself, with a last line that includes `expected`.
@@ -101,6 +101,31 @@ fn a_row_that_panics_the_job_leaves_the_nodes_up_and_is_cured_by_a_job_change() 
     let _nodes = site.start(Doubled);
     assert_eq!(site.digests(3), digests(&[5, 2 * POISON, 14]));
     assert!(site.status()["job_failure"].is_null());
+}
+
+#[test]
+fn a_row_that_overflows_the_stack_halts_the_job_and_is_cured_by_a_job_change() {
+    let site = Site::new();
+    let mut nodes = site.form(First);
+    site.pay(0, 5);
+    site.digests(1);
+    site.send_payment(1, BOTTOMLESS);
+    let mut stops = 0;
+    wait_until("the failure is reported, and every node is up", || {
+        site.send(0, reqwest::Method::POST, "/v1/epochs/1/close", "");
+        stops += site.revive(First, &mut nodes);
+        assert!(stops < 10, "the nodes die at every replay");
+        site.status()["job_failure"].is_object()
+            && (0..3).all(|node| site.get(node, "/share/0/1") == (200, "60".to_owned()))
+    });
+    wait_until("`status` says why", || {
+        site.status_command().contains("epoch 1: it overflowed its stack")
+    });
+
+    site.run(Mended, "change-job c");
+    drop(nodes);
+    let _nodes = site.start(Mended);
+    assert_eq!(site.digests(2), digests(&[5, BOTTOMLESS]));
 }
 
 #[test]

@@ -105,6 +105,12 @@ impl Site {
         )
     }
 
+    /// Starts any node that has stopped, as a supervisor would. Returns how many there were.
+    pub fn revive(&self, version: Version, nodes: &mut [Running]) -> usize {
+        let stopped = (0..).zip(nodes).filter_map(|(id, it)| (!it.is_alive()).then_some((id, it)));
+        stopped.map(|(id, node)| *node = self.start_node(version, id)).count()
+    }
+
     /// Starts a new cluster.
     pub fn form(&self, version: Version) -> Vec<Running> {
         let nodes = self.start(version);
@@ -143,14 +149,19 @@ impl Site {
 
     /// Sends one payment in `epoch`, and closes it.
     pub fn pay(&self, epoch: u64, cents: u64) {
+        self.send_payment(epoch, cents);
+        self.insist(Method::POST, &format!("/v1/epochs/{epoch}/close"), "");
+    }
+
+    pub fn send_payment(&self, epoch: u64, cents: u64) {
         let batch = format!("/v1/inputs/payments/batches/test/{epoch}?epoch={epoch}");
-        let close = format!("/v1/epochs/{epoch}/close");
-        let rows = format!("cents\n{cents}\n");
-        for (method, path, body) in [(Method::PUT, batch, &*rows), (Method::POST, close, "")] {
-            wait_until(&path, || {
-                self.send(0, method.clone(), &path, body).is_some_and(|it| it.status() == 200)
-            });
-        }
+        self.insist(Method::PUT, &batch, &format!("cents\n{cents}\n"));
+    }
+
+    fn insist(&self, method: Method, path: &str, body: &str) {
+        wait_until(path, || {
+            self.send(0, method.clone(), path, body).is_some_and(|it| it.status() == 200)
+        });
     }
 
     /// The digests of the first `count` epochs, once they are announced.

@@ -1,0 +1,55 @@
+//! Keeps a process alive for a little longer when a job overflows its stack.
+//!
+//! That cannot be caught as a panic can. If it ended the process at once, nothing would record it, and
+//! every replay would end the next. So the thread is put to sleep for good, with whatever locks it
+//! holds, and the node reports the job's failure before it stops.
+
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+
+use tidewater_progress::Generation;
+
+const NONE: u64 = u64::MAX;
+static OVERFLOWED: AtomicU64 = AtomicU64::new(NONE);
+
+/// The generation to which this process has lost a thread, if it has. That thread cannot be joined.
+pub(crate) fn overflowed_generation() -> Option<Generation> {
+    Some(OVERFLOWED.load(SeqCst)).filter(|&it| it != NONE).map(Generation)
+}
+
+/// Makes an overflow of the stack in a job's operators or encodings that job's failure. Call it only
+/// in a process that runs one node, and that ends when the node does.
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code, reason = "rustix does not wrap sigaction")]
+pub fn catch_stack_overflows() {
+    use std::sync::OnceLock;
+    use std::{mem, ptr};
+
+    static PREVIOUS: OnceLock<libc::sigaction> = OnceLock::new();
+
+    extern "C" fn handle(signal: libc::c_int) {
+        if let Some(generation) = tidewater_dataflow::generation_of_thread() {
+            OVERFLOWED.compare_exchange(NONE, generation.0, SeqCst, SeqCst).ok();
+            loop {
+                // SAFETY: it has no arguments, and may be called in a handler.
+                unsafe { libc::pause() };
+            }
+        } else if let Some(previous) = PREVIOUS.get() {
+            // SAFETY: that action came from the system. It gets the fault when this returns.
+            unsafe { libc::sigaction(signal, previous, ptr::null_mut()) };
+        }
+    }
+
+    // SAFETY: zeroes are a valid action, and the handler only touches atomics and constant
+    // thread-locals. It runs on the spare stack that the standard library gives every thread.
+    PREVIOUS.get_or_init(|| unsafe {
+        let (mut action, mut previous): (libc::sigaction, _) = (mem::zeroed(), mem::zeroed());
+        action.sa_sigaction = handle as *const () as libc::sighandler_t;
+        action.sa_flags = libc::SA_ONSTACK;
+        libc::sigaction(libc::SIGSEGV, &action, &mut previous);
+        previous
+    });
+}
+
+/// Elsewhere, an overflow ends the process at once.
+#[cfg(not(target_os = "linux"))]
+pub fn catch_stack_overflows() {}
