@@ -1,6 +1,6 @@
 # After a job change, an idle cluster answers no look-up of the latest epoch
 
-**Open.**
+**Partly fixed.** `change-job --close` prevents it. Without that, there is no right answer to give.
 
 **How it showed.** In a check from outside, `change-job` was run on an idle cluster with manual epochs. For the next 90
 s every node was ready, but a look-up that named no epoch got `503`. No answer was wrong.
@@ -10,7 +10,17 @@ closes. Such a look-up used to get `410`, which tells a client not to try again.
 [That was mended](bug-look-up-of-latest-epoch-is-gone.md) to `503`, which is true, but is still no answer. We kept it,
 since the `410` was worse.
 
-**The test** is `known_bug_after_a_job_change_an_idle_cluster_answers_no_look_up_of_the_latest_epoch`.
+**The fix.** `change-job --close` closes the open epoch once the new build has taken over, so that it has one to
+announce as soon as its nodes start. It is safe to repeat, and also cures a cluster that is waiting already. Without the
+flag, the command and the `503` both say which epoch must be closed. The test is
+`a_job_change_that_closes_the_open_epoch_leaves_an_idle_cluster_answering_look_ups`. It costs that epoch: batches that
+are pinned to it, and come later, are refused.
 
-**The fix to try,** for which there was no time: have `change-job` wait for the new job's first announcement, and say
-that an epoch must be closed. Closing it unasked would break producers that pin their batches.
+**Why it is not the default.** Assume that (1) a look-up is about an announced epoch, and has one answer for it; (2) a
+manual epoch closes only when asked; and (3) after the change only the new build runs, whose answers may differ. By (2),
+an idle cluster has no epoch but the old job's. By (3), only new code can answer for those, which breaks (1): in the
+test, 60 would become 120. To give up (2) would refuse the rest of an epoch to producers that pin their batches, and the
+cluster cannot know that none will come. To put off the change until the next close would leave a halted job, or the
+command, waiting just as long. So the operator decides.
+
+The test of that is `known_bug_after_a_job_change_an_idle_cluster_answers_no_look_up_of_the_latest_epoch`.

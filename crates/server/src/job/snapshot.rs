@@ -154,7 +154,8 @@ impl Snapshot {
         match answer.ok_or_else(Problem::stopping)? {
             Err(Failure::JobChanged(first)) if !self.is_named => {
                 Err(Problem::unavailable(format!(
-                    "the job has changed, and has yet to announce epoch {first}; try again after that"
+                    "the job has changed, and has yet to announce epoch {first}; try again after that, \
+                     and close it if nothing else will"
                 )))
             }
             Err(failure) => Err(failure.into()),

@@ -30,6 +30,10 @@ pub struct Handover {
     /// Take over from this closed epoch, which the old build will never finish
     #[arg(long, value_name = "EPOCH")]
     give_up: Option<u64>,
+    /// Close the open epoch too, so that the new build has one to answer look-ups of. Batches that are
+    /// pinned to that epoch, and come later, are refused
+    #[arg(long)]
+    close: bool,
     #[command(flatten)]
     name: BuildName,
     /// Print JSON lines
@@ -62,6 +66,10 @@ impl BuildName {
 
 impl Handover {
     pub(super) async fn run(self, job: &Job, equal_answers: bool) -> Result<()> {
+        ensure!(
+            !(self.close && equal_answers),
+            "an upgrade keeps its look-ups, so it needs no --close"
+        );
         // Once the old build has gone, only nodes of this one can take a request to go back.
         let dataflow = job.dataflow().clone();
         TestCluster::new(move |scope| dataflow(scope), 1, 2, 0)
@@ -89,12 +97,21 @@ impl Handover {
             tokio::time::sleep(HANDOVER_POLL).await;
             builds = client.get_json("/v1/build").await?;
         }
+        // By now it is the new build's, whenever it closes. To do so again is harmless.
+        let first = builds.job_since;
+        if self.close {
+            client.close(first).await.with_context(|| format!("cannot close epoch {first}"))?;
+        }
         let outcome = match equal_answers {
             true => {
                 "It must first give the old build's latest digests, or it is refused in its turn"
                     .into()
             }
-            false => format!("Its answers begin with epoch {}", builds.job_since),
+            false if self.close => format!("Its answers begin with epoch {first}"),
+            false => format!(
+                "Its answers begin with epoch {first}, so look-ups get 503 until that is closed; if \
+                 nothing else will close it, run this again with --close"
+            ),
         };
         let words = format!(
             "The cluster now runs build {ours}. Nodes of any other build stop by themselves; start \

@@ -8,7 +8,9 @@ use reqwest::Method;
 use serde_json::Value;
 use tidewater::digest_of_change;
 
-use crate::job::Version::{Clocked, Doubled, First, Keeping, Mended, Unreadable, Unsavable};
+use crate::job::Version::{
+    Clocked, Doubled, First, Keeping, Mended, Recursive, Unreadable, Unsavable,
+};
 use crate::job::{ENDLESS, ENOUGH, POISON, digests};
 use crate::site::{Site, wait_until};
 
@@ -108,6 +110,20 @@ fn a_look_up_of_the_latest_epoch_is_not_gone_for_good_after_a_job_change() {
 }
 
 #[test]
+fn a_job_change_that_closes_the_open_epoch_leaves_an_idle_cluster_answering_look_ups() {
+    let site = Site::new();
+    let nodes = site.form(First);
+    site.pay(0, 5);
+    site.run(Doubled, "change-job c --close");
+    drop(nodes);
+    let _nodes = site.start(Doubled);
+    wait_until("it is answered", || site.get(0, "/latest/share") == (200, "120".to_owned()));
+    site.run(Doubled, "change-job c --close");
+    wait_until("no more is closed", || site.status()["open_epoch"] == 2);
+}
+
+/// `journal/bug-idle-cluster-answers-no-look-up-after-a-job-change.md` says why there is none to give.
+#[test]
 #[should_panic(expected = "only a close would end this")]
 fn known_bug_after_a_job_change_an_idle_cluster_answers_no_look_up_of_the_latest_epoch() {
     let site = Site::new();
@@ -178,6 +194,21 @@ fn an_upgrade_cannot_pass_on_no_epochs() {
     assert!(!upgrade.succeeds() && upgrade.output().contains("no digest to match"));
 }
 
+#[test]
+fn a_true_upgrade_keeps_the_look_ups_of_earlier_epochs() {
+    let site = Site::new();
+    let nodes = site.form(First);
+    site.pay(0, 5);
+    site.run(Mended, "upgrade c");
+    drop(nodes);
+    let _nodes = site.start(Mended);
+    wait_until("it is answered", || {
+        let reply = site.get(0, "/share/0/1");
+        assert_ne!(reply.0, 410, "{}", reply.1);
+        reply == (200, "60".to_owned())
+    });
+}
+
 /// `journal/bug-upgrade-changes-a-look-up.md` says why no trial can prevent this.
 #[test]
 #[should_panic(expected = "one epoch has two answers")]
@@ -216,6 +247,32 @@ fn a_job_that_cannot_restore_what_it_has_announced_halts_and_can_be_upgraded() {
     site.run(Keeping, "upgrade c");
     drop(nodes);
     let _nodes = site.start(Keeping);
+    assert_eq!(site.digests(amounts.len()), digests(&amounts));
+}
+
+#[test]
+fn a_job_that_overflows_its_stack_in_a_restore_halts_and_can_be_replaced() {
+    let site = Site::new();
+    let nodes = site.form(Recursive);
+    let mut amounts = pay_until(&site, |status| !status["checkpoint"].is_null());
+    drop(nodes);
+    let (mut nodes, mut stops) = (site.start(Recursive), 0);
+    wait_until("the failure is reported", || {
+        stops += site.revive(Recursive, &mut nodes);
+        assert!(stops < 20, "the nodes die at every restore");
+        site.status()["job_failure"]["message"].as_str().is_some_and(|it| it.contains("its stack"))
+    });
+
+    let mut change = site.spawn(Keeping, "change-job c");
+    wait_until("the job is changed", || {
+        site.revive(Recursive, &mut nodes);
+        !change.is_alive()
+    });
+    assert!(change.succeeds(), "{}", change.output());
+    drop(nodes);
+    let _nodes = site.start(Keeping);
+    site.pay(amounts.len() as u64, 5);
+    amounts.push(5);
     assert_eq!(site.digests(amounts.len()), digests(&amounts));
 }
 
