@@ -7,6 +7,15 @@ use std::process::Command;
 
 use crate::program::Site;
 
+fn watched_site() -> Site {
+    let site = Site::new();
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/operations/durable_files.c");
+    let mut compiler = Command::new("cc");
+    compiler.args(["-shared", "-fPIC", source, "-o"]).arg(site.path("watch.so"));
+    assert!(compiler.status().unwrap().success());
+    site
+}
+
 /// Runs a command, noting in the file `synced` what it makes durable.
 fn run_watched(site: &Site, arguments: &str) {
     let mut command = Command::new(env!("CARGO_BIN_EXE_tidewater"));
@@ -27,12 +36,7 @@ fn assert_durable(site: &Site, path: &Path) {
 
 #[test]
 fn a_power_cut_takes_back_nothing_that_init_add_node_or_salvage_wrote() {
-    let site = Site::new();
-    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/operations/durable_files.c");
-    let mut compiler = Command::new("cc");
-    compiler.args(["-shared", "-fPIC", source, "-o"]).arg(site.path("watch.so"));
-    assert!(compiler.status().unwrap().success());
-
+    let site = watched_site();
     site.run("init c --nodes 1 --workers 1 --port PORT --epoch-every manual");
     let node = site.node(0);
     site.wait_until_ready(0);
@@ -47,5 +51,28 @@ fn a_power_cut_takes_back_nothing_that_init_add_node_or_salvage_wrote() {
         for path in written.chain(["far", "far/new"].map(|it| site.path(it))) {
             assert_durable(&site, &path);
         }
+    }
+}
+
+#[test]
+fn nor_any_of_a_folder_that_was_copied_without_a_sync_once_its_node_is_ready() {
+    let site = watched_site();
+    site.run("init c --nodes 1 --workers 1 --port PORT --epoch-every manual");
+    let node = site.node(0);
+    site.wait_until_ready(0);
+    site.load();
+    drop(node);
+    let (old, folder) = (site.path("old"), site.path("data-0"));
+    fs::rename(&folder, &old).unwrap();
+    assert!(Command::new("cp").arg("-r").args([&old, &folder]).status().unwrap().success());
+    site.run("vouch data-0");
+    let fragments = folder.join("tidewater-fragments");
+    let segments = Vec::from_iter(fs::read_dir(&fragments).unwrap().map(|it| it.unwrap().path()));
+    assert!(!segments.is_empty());
+
+    let _node = site.node_with(0, &[("LD_PRELOAD", "./watch.so"), ("SYNCED", "synced")]);
+    site.wait_until_ready(0);
+    for path in segments.into_iter().chain([folder.join("owner"), fragments, folder]) {
+        assert_durable(&site, &path);
     }
 }

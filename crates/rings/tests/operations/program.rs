@@ -60,7 +60,14 @@ impl Site {
     }
 
     pub fn node(&self, id: u16) -> Running {
-        self.spawn(&format!("node --config c/cluster.toml --id {id} --data data-{id} --threads 2"))
+        self.node_with(id, &[])
+    }
+
+    pub fn node_with(&self, id: u16, environment: &[(&str, &str)]) -> Running {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_tidewater"));
+        command.envs(environment.iter().copied());
+        let flags = format!("--config c/cluster.toml --id {id} --data data-{id} --threads 2");
+        self.launch(command, &format!("node {flags}"))
     }
 
     /// Runs a command that must succeed, and returns its output.

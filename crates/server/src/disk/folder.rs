@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use tidewater_ledger::NodeId;
 use tracing::warn;
 
-use super::files::{FRAGMENTS, LOG, LOG_FILE, is_bad_block, sync_dir};
+use super::files::{FRAGMENTS, LOG, LOG_FILE, is_bad_block, names_in, sync_dir};
 use super::quarantine;
 use crate::durable;
 
@@ -59,7 +59,7 @@ impl Folder {
             Some(found) => {
                 owner.check(&found).with_context(|| format!("cannot use {shown}"))?;
                 folder.shut_out(OTHERS);
-                folder.check_for_log()
+                folder.sync_as_found().and_then(|()| folder.check_for_log())
             }
             None => {
                 folder.shut_out(GROUP | OTHERS);
@@ -92,6 +92,22 @@ impl Folder {
         file.sync_all()?;
         sync_dir(&self.path)?;
         self.path.canonicalize()?.parent().map_or(Ok(()), sync_dir)
+    }
+
+    /// Whatever copied the folder here may have synced nothing, and the node is about to count on all
+    /// of it. The log sees to itself.
+    fn sync_as_found(&self) -> io::Result<()> {
+        let sync = |path: &Path| File::open(path)?.sync_all();
+        // One that cannot be synced is damaged, which reading it back will show.
+        for name in names_in(&self.fragments()).unwrap_or_default() {
+            sync(&self.fragments().join(name)).ok();
+        }
+        sync(&self.fragments()).ok();
+        sync(&self.path.join("owner"))?;
+        sync_dir(&self.path)?;
+        // The folders above may be new too, or closed to this user.
+        self.path.canonicalize()?.ancestors().skip(1).for_each(|folder| _ = sync_dir(folder));
+        Ok(())
     }
 
     /// Without its own log, the node will sweep any fragments that the cluster's does not refer to.
