@@ -1,6 +1,7 @@
 # A resumed leader and a thawed follower acknowledge two histories
 
-**Partly fixed.** The stall that followed is fixed. The loss cannot be.
+**Partly fixed.** The stall that followed is fixed. The loss is fixed where the hypervisor counts snapshots, and cannot
+be elsewhere.
 
 **How it showed,** in the ledger's simulated world only. A leader committed a batch with one follower while the other
 stood still, and was put back with its memory. It then committed another batch in the same place with the thawed
@@ -36,5 +37,23 @@ The ways round it:
   only once every follower that it reaches has the entry. The batch survived when the third node was away for up to
   0.9 s, and was lost as before at 1.5 s. For that, one dead follower of five held up a close for 1.1 s, and the slowest
   disk would set the pace of every commit, which is what a majority is there to prevent. We did not keep it.
-- **A hypervisor's generation id** denies (1) on those machines that have one, since it changes before a snapshot runs
-  again. We have not tried it, for lack of such a machine.
+- **A hypervisor's generation id** (`vmgenid`) denies (1), but not in time. Linux keeps the id to itself. A process can
+  learn of a change only by a uevent, which some versions lack, or a line in the kernel's log. Both follow an interrupt,
+  and nothing orders that before the round trip either.
+
+## Where the hypervisor counts snapshots
+
+The VMClock device does deny (1). It is a page with a counter that the hypervisor changes before a loaded machine runs
+again, and a read of `/dev/vmclock0` copies from that page. Recent versions of Firecracker and QEMU offer it. A node
+that can read it does so after every poll, before any effect is carried out. A snapshot from before that read is seen by
+it, and one from after it can only repeat the same effects. At a change the node marks its log as a copy, and stops.
+
+It does not quarantine the log, since the counter also changes when a machine is saved and loaded once, with nothing
+forgotten. If that happens to a majority, `vouch` is enough.
+
+**The tests** are in `operations/snapshots.rs`, on real processes, with a file in place of the device. The layout is
+from Linux's `vmclock-abi.h`. **It has not run against a real device,** for lack of one.
+
+**The cost.** A read for each step of the control thread, on such machines alone. There, suspending a machine to disk,
+or moving it by a snapshot, restarts its node as a copy. If the node cannot write the mark, or loses power first, it is
+an [old disk without a trace](bug-old-disk-votes-while-leader-is-paused.md).

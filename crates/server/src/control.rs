@@ -31,7 +31,7 @@ use crate::events::{Answer, Event, Events, Inspection};
 use crate::gateway::{Health, View};
 use crate::metrics::{Metrics, Readings};
 use crate::os::Steal;
-use crate::os::{MemoryGauge, cpu_demand, overflowed_generation};
+use crate::os::{MemoryGauge, SnapshotWatch, cpu_demand, overflowed_generation};
 use crate::saturation::Saturation;
 use crate::threads::ThreadPool;
 use crate::timings::{MEASURE_MACHINE_EVERY, MEASURE_MEMORY_EVERY};
@@ -56,6 +56,7 @@ pub(crate) struct Control {
     pub(crate) reads: ThreadPool,
     pub(crate) disk: Disk,
     pub(crate) gauge: MemoryGauge,
+    pub(crate) snapshots: SnapshotWatch,
     pub(crate) saturation: Saturation,
     /// How many cores this node has to itself.
     pub(crate) cores: u32,
@@ -205,6 +206,14 @@ impl Control {
 
     fn step(&mut self) -> Result<()> {
         let effects = self.node.poll(self.now());
+        // After the poll: a snapshot that is taken from here on can only repeat these very effects.
+        if self.snapshots.may_have_gone_back() {
+            self.disk.mark_as_copy();
+            bail!(
+                "this machine may have been loaded from a snapshot; start the node again, and it \
+                 will rejoin as one whose data folder was copied"
+            );
+        }
         self.publish(&effects);
         if self.node.ledger().incarnation().is_some() {
             self.build_log.follow(self.node.ledger().state().builds());

@@ -202,6 +202,13 @@ impl Disk {
         self.store.log.is_in_doubt(Instant::now())
     }
 
+    /// Has the next start take the log for a copy, of any age. The node must stop, and the mark is on
+    /// disk once this is dropped, unless the disk takes no write.
+    pub(crate) fn mark_as_copy(&self) {
+        let mark = vec![(tidewater_ledger::LogKey::COPIED, Some(Bytes::new()))];
+        self.submit(DiskId(u64::MAX), DiskRequest::WriteLog(mark));
+    }
+
     /// Has the next start quarantine the log and the fragments, and rejoin as a lost disk.
     pub(crate) fn disown(&self, reason: &str) -> std::io::Result<()> {
         self.store.folder.disown(reason)

@@ -7,6 +7,7 @@ mod listen;
 mod memory;
 mod overflow;
 mod priority;
+mod snapshots;
 mod steal;
 mod writeback;
 
@@ -18,5 +19,6 @@ pub(crate) use self::memory::MemoryGauge;
 pub use self::overflow::catch_stack_overflows;
 pub(crate) use self::overflow::overflowed_generation;
 pub(crate) use self::priority::Priority;
+pub(crate) use self::snapshots::SnapshotWatch;
 pub(crate) use self::steal::Steal;
 pub(crate) use self::writeback::PacedWriter;

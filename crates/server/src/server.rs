@@ -161,6 +161,8 @@ impl Parts {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let threads =
             options.threads.unwrap_or(cores.div_ceil(config.neighbours(addresses))).max(1);
+        // Before the folder is read, so that nothing which this process knows is older than the count.
+        let snapshots = os::SnapshotWatch::new()?;
         let mut gauge = MemoryGauge::new()?;
         let memory = options.memory.unwrap_or_else(|| gauge.default_budget(&config, addresses));
 
@@ -195,6 +197,7 @@ impl Parts {
             reads: ThreadPool::spawn("reads", read_threads, Priority::Prompt),
             disk,
             gauge,
+            snapshots,
             saturation: Default::default(),
             cores: threads as u32,
             view: view.clone(),
@@ -205,7 +208,8 @@ impl Parts {
             logged_generation: None,
         };
 
-        tracing::info!(node = id.0, http = %addresses.http, threads, memory, tls = tls.is_some(), "starting");
+        let vmclock = control.snapshots.is_watching();
+        tracing::info!(node = id.0, http = %addresses.http, threads, memory, tls = tls.is_some(), vmclock, "starting");
         if control.disk.quarantined_copies() > 0 {
             tracing::error!(
                 "this node has given up a log that may hold the last copy of some data; read the \

@@ -11,3 +11,4 @@ mod program;
 mod resizing;
 mod salvage;
 mod security;
+mod snapshots;
