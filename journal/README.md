@@ -209,6 +209,7 @@ One entry for each: how it showed, its cause, its fix, its test and what it cost
 | [Repair filled the room that was kept for a checkpoint](bug-repair-fills-the-room-kept-for-a-checkpoint.md) | Fixed |
 | [A `replay --part` producer could not be restarted after epoch 300](bug-replay-cannot-restart-after-300-epochs.md) | Fixed |
 | [A forked minority halted the sound majority with "two digests differ"](bug-restored-minority-halts-the-cluster.md) | Fixed |
+| [A resumed node opened a connection on demand without a proof](bug-resumed-node-opens-a-connection-on-demand-without-proof.md) | Fixed |
 | [A returning node destroyed the last copy of unreadable data](bug-returning-node-destroys-the-rescue-of-unreadable-data.md) | Fixed |
 | [A returning minority exhausted the leader's memory](bug-returning-nodes-exhaust-the-leaders-memory.md) | Fixed |
 | [Rot in one log, and a disk replaced by the runbook, ended the cluster](bug-rot-in-one-log-and-a-disk-replacement-end-the-cluster.md) | Fixed |

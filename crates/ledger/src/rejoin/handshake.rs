@@ -33,6 +33,9 @@ use crate::{Config, Effect, Membership, NewConnection, NodeId};
 /// Far more than are sent to a peer between a snapshot and the first hello after it.
 const KEPT_STAMPS: usize = 4096;
 
+/// How many peers are asked to prove a connection that follows no failure.
+const RECENT_PEERS: usize = 8;
+
 /// What this process remembers of one peer, across connections.
 #[derive(Default)]
 struct Peer {
@@ -67,6 +70,8 @@ pub(crate) struct Handshakes {
     past: Past,
     /// Those with which there has been a connection.
     peers: BTreeMap<NodeId, Peer>,
+    /// The last few of those that were heard from, the latest first.
+    recent: VecDeque<NodeId>,
     held: BTreeMap<NodeId, Held>,
     /// Those that have said hello, or been found not to run, since the past was last unquestioned.
     answered: BTreeSet<NodeId>,
@@ -75,8 +80,8 @@ pub(crate) struct Handshakes {
 
 impl Handshakes {
     pub fn new(run: u64) -> Self {
-        let (peers, held, answered) = Default::default();
-        Self { run, past: Past::None, peers, held, answered, was_leading: false }
+        let (peers, recent, held, answered) = Default::default();
+        Self { run, past: Past::None, peers, recent, held, answered, was_leading: false }
     }
 
     /// The stamp for a message to `peer`, unless messages only ever reach it through other nodes.
@@ -98,6 +103,9 @@ impl Handshakes {
             && peer.heard.is_none_or(|heard| heard.run != stamp.run || heard.count < stamp.count)
         {
             peer.heard = Some(stamp);
+            self.recent.retain(|&it| it != from);
+            self.recent.push_front(from);
+            self.recent.truncate(RECENT_PEERS);
         }
         if self.held.is_empty() {
             self.past = Past::Unquestioned(from);
@@ -118,8 +126,8 @@ impl Handshakes {
         stamp.run == self.run && !self.peers.get(&peer).is_some_and(may_have_sent)
     }
 
-    /// Takes a connection whose peer has nothing against this process. Unless this node `leads`, one
-    /// that follows no failure opens at once, so that connecting on demand never slows an election.
+    /// Takes a connection whose peer has nothing against this process. Even one that follows no
+    /// failure is held: a resumed process may have yet to find that its other connections are dead.
     pub fn connected(
         &mut self,
         connection: NewConnection,
@@ -131,7 +139,7 @@ impl Handshakes {
         self.peers.entry(peer).or_default();
         self.answered.insert(peer);
         self.held.remove(&peer);
-        let is_suspect = connection.follows_a_failure && !matches!(self.past, Past::None);
+        let is_suspect = !matches!(self.past, Past::None);
         if !(leads || self.was_leading || is_suspect) {
             return out.effects.push(Effect::Open(connection));
         }
@@ -153,10 +161,16 @@ impl Handshakes {
         out.send(peer, Body::Ping(Ping { run: self.run, nanos: now.as_nanos() as u64 }));
     }
 
-    /// The work of each heartbeat: while any connection is held, all the others are tried.
+    /// The work of each heartbeat: while any connection is held, the others are tried.
+    ///
+    /// A large cluster connects on demand, so a ping can make another connection that is held. With no
+    /// sign of a break, a follower therefore tries only the few that are sure to be connected.
     pub fn on_heartbeat(&self, now: Duration, out: &mut Outbox) {
         if !self.held.is_empty() {
-            let others = self.peers.keys().filter(|peer| !self.held.contains_key(peer));
+            let has_failed = self.held.values().any(|it| it.connection.follows_a_failure);
+            let is_tried = |peer| has_failed || self.was_leading || self.recent.contains(peer);
+            let others =
+                self.peers.keys().filter(|&it| !self.held.contains_key(it) && is_tried(it));
             others.for_each(|&peer| self.ping(peer, now, out));
         }
     }

@@ -75,6 +75,25 @@ fn a_follower_is_exposed_by_a_slow_peer_ahead_before_a_quick_stale_node_hears_it
     assert!(machine.stopped.as_ref().unwrap().contains("gone back in time"));
 }
 
+/// A large cluster makes such connections all the time, and opens each with one round trip more.
+#[test]
+fn a_connection_that_is_made_on_demand_needs_a_proof_too() {
+    let ((mut world, [informed, victim, stale]), (mut snapshot, _)) = (connected(), connected());
+    world.isolate(&[stale]);
+    world.connect(victim, stale, world.hello(stale, victim), false);
+    world.run_for(millis(105));
+    assert_eq!(world.machines[victim].opened, [Some(stale)]);
+
+    world.restore_machine(victim, snapshot.machines.swap_remove(victim));
+    world.isolate(&[victim]);
+    let hello = world.hello(informed, victim);
+    world.connect(victim, stale, world.hello(stale, victim), false);
+    world.run_for(millis(1900));
+    world.connect(victim, informed, hello, true);
+    assert!(world.machines[victim].is_quarantined);
+    assert_eq!(world.machines[victim].opened, [], "it could have voted for the stale node");
+}
+
 /// The two are a minority, and alone together for long enough that the stale node asks for its log.
 #[test]
 fn a_leader_that_opens_a_connection_without_proof_does_not_hand_out_its_uncommitted_entries() {
