@@ -6,6 +6,7 @@
 //! [yields](super::yielding).
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use super::driver::RaftDriver;
 use crate::NodeId;
@@ -43,6 +44,10 @@ pub(super) struct Forks {
     pub tied: Option<Position>,
     /// A term that this node led, and another node too, elected by disks that forgot their votes.
     pub shared_term: Option<u64>,
+    /// Where this node's log ended before it fetched a peer's, and after, if it has heard no leader since.
+    pub fetched: Option<(Position, Position)>,
+    /// Since when this node could have broken a tie by yielding.
+    breakable_since: Option<Duration>,
     /// Where each peer last said that its log ended.
     pub ends: BTreeMap<NodeId, HashedPosition>,
 }
@@ -95,6 +100,26 @@ impl Forks {
             true => Fork::Ours(MISLED),
             false => Fork::Yield(commit),
         }
+    }
+
+    /// Notes that a fetch has taken the end of this node's log `from` one place `to` another.
+    pub fn note_fetch(&mut self, from: Position, to: Position) {
+        let earlier = self.fetched.filter(|&(_, end)| end == from);
+        self.fetched = Some((earlier.map_or(from, |(start, _)| start), to));
+    }
+
+    /// Whether to yield in a tie that has lasted. If all of this node's log beyond its commit was
+    /// fetched, it has confirmed that to no leader, and can give it up even if it is the true history.
+    pub fn should_break_tie(
+        &mut self,
+        driver: &RaftDriver,
+        patience: Duration,
+        now: Duration,
+    ) -> bool {
+        let is_fetched = |(from, to)| from <= driver.commit() && to == driver.last();
+        let can_break = self.tied == Some(driver.last()) && self.fetched.is_some_and(is_fetched);
+        self.breakable_since = self.breakable_since.or(Some(now)).filter(|_| can_break);
+        self.breakable_since.is_some_and(|since| now >= since + patience)
     }
 
     /// Whether to refuse a log with these places. When two peers differ, a third cannot tell which has

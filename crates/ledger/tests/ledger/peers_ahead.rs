@@ -190,6 +190,65 @@ fn a_node_that_took_false_entries_from_a_resumed_leader_is_not_elected_for_them(
     }
 }
 
+/// Only two nodes of five have failed, and a third has the time to fetch the false entries from one.
+/// The other two learn of the true commit, or lose power first.
+fn fetch_false_entries(seed: u64, keepers_learn: bool, fetcher_restarts: bool) {
+    let (mut world, mut snapshot, [victim, frozen, stale, keepers @ ..]) = twins::<5>(seed);
+    world.isolate(&[frozen, stale]);
+    assert_eq!(world.close(victim, 0), Ok(Reply::Done));
+    match keepers_learn {
+        true => world.run_for(millis(10)),
+        false => keepers.into_iter().for_each(|node| world.start(node)),
+    }
+    world.cuts.clear();
+    world.isolate(&[victim, frozen]);
+    world.restore_machine(victim, snapshot.machines.swap_remove(victim));
+    world.ask(victim, Ledger::catch_up);
+    world.run_for(millis(10));
+    world.kill(victim);
+
+    world.cuts.clear();
+    world.isolate(&[frozen, stale]);
+    let entries = world.ledger(stale).statistics().log_entries;
+    send_summary(&mut world, frozen, stale);
+    world.run_for(seconds(20));
+    assert!(world.ledger(stale).statistics().log_entries > entries, "nothing was fetched");
+    if fetcher_restarts {
+        world.start(stale);
+    }
+
+    world.cuts.clear();
+    for _ in 0..150 {
+        world.run_for(millis(200));
+        for node in [frozen, stale] {
+            let machine = &mut world.machines[node];
+            if machine.stopped.take().is_some() {
+                if machine.is_quarantined {
+                    machine.disk.log.clear();
+                }
+                world.start(node);
+            }
+        }
+    }
+    assert!(world.ledger(keepers[0]).leader().is_some(), "no leader in seed {seed}");
+    assert_eq!(what_is_kept(world, keepers[0]).1, Epoch(1));
+}
+
+#[test]
+fn false_entries_that_were_fetched_cost_neither_a_commit_nor_the_leader() {
+    for seed in 0..20 {
+        fetch_false_entries(seed, false, false);
+        fetch_false_entries(seed, true, false);
+        fetch_false_entries(seed, true, true);
+    }
+}
+
+#[test]
+#[should_panic(expected = "no leader")]
+fn known_bug_a_node_that_fetched_false_entries_and_restarted_can_leave_no_leader() {
+    fetch_false_entries(0, false, true);
+}
+
 #[test]
 fn a_peer_ahead_that_cannot_win_is_waited_for_as_long_as_it_answers() {
     for (seed, runs) in (0..10).zip([false, true].into_iter().cycle()) {
