@@ -112,3 +112,8 @@ pace, and only the budget limits it. That can happen only once it is 2 s past it
 
 In the sixth, 1577, every disk had just been replaced, and the trim was 8 s late. Other changes have since made that
 seed run differently, and it trims in time. The fix has run only in the simulator and the stories.
+
+A late trim loses nothing, and is no bug by itself: input is kept for longer. The check counts epochs, which are very
+short in these runs, while a save is paced by the clock. `seeds_that_once_trimmed_their_input_late_trim_it_in_time`
+wants at least one run to be late only so that its bound of 30 s is put to the test. Three of the six still are, by 5 to
+25 s.
