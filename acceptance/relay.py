@@ -6,11 +6,15 @@ from contextlib import suppress
 
 
 class Relay:
-    """Passes connections on to `address`, but hangs up after `cut_after` bytes of reply, if set."""
+    """Passes connections on to `address`, but hangs up after `cut_after` bytes of reply, if set.
+
+    `sent` and `received` have what each connection has carried to the node, and back.
+    """
 
     def __init__(self, address, cut_after=None):
         host, port = address.split(":")
         self.cut_after = cut_after
+        self.sent, self.received = [], []
         self._target = host, int(port)
         self._listener = socket.create_server(("127.0.0.1", 0))
         self.address = f"127.0.0.1:{self._listener.getsockname()[1]}"
@@ -28,13 +32,16 @@ class Relay:
             while True:
                 near = self._listener.accept()[0]
                 far = socket.create_connection(self._target)
-                for ends in [(near, far, None), (far, near, self.cut_after)]:
+                self.sent.append(sent := bytearray())
+                self.received.append(received := bytearray())
+                for ends in [(near, far, None, sent), (far, near, self.cut_after, received)]:
                     threading.Thread(target=_copy, args=ends, daemon=True).start()
 
 
-def _copy(source, sink, left):
+def _copy(source, sink, left, carried):
     with suppress(OSError):
         while data := source.recv(1 << 16)[:left]:
+            carried += data
             sink.sendall(data)
             if left is not None and not (left := left - len(data)):
                 break

@@ -4,10 +4,12 @@ import contextlib
 import json
 import os
 import random
+import re
 import shutil
 import signal
 import subprocess
 import time
+import types
 import urllib.error
 import urllib.request
 
@@ -16,6 +18,7 @@ import pytest
 from broker import Broker, SecondBroker, Topic
 from cluster import PROGRAM, Cluster, eventually
 from kafka.record.default_records import DefaultRecordBatchBuilder
+from relay import Relay
 
 
 @pytest.fixture(scope="module")
@@ -542,6 +545,30 @@ def test_a_lagging_copy_that_dies_after_sending_cannot_hide_a_restore_either(sta
     assert "restored from a copy" in refusal(topic, cluster)
 
 
+def test_two_lagging_copies_cannot_hide_a_restore_between_them(start_cluster, topic):
+    tally = Tally(cluster := start_cluster())
+    topic.connect(cluster)
+    feed_in_rounds(topic, tally, [1])
+    topic.disconnect()
+    cluster.copy_disks()
+    with Relay(cluster.addresses[0]) as relay:
+        topic.connect(types.SimpleNamespace(addresses=[relay.address]))
+        for account in (2, 3, 4):
+            topic.write(star(account, 1), partition=0)
+            wait_for_round(topic, start=account, end=account)
+        topic.disconnect()
+    requests = re.findall(rb"PUT /v1/inputs/links/batches/(\S+)/(\d)(\S*)", b"".join(relay.sent))
+    batches = {int(it[1]): b"%s/%s%s" % it for it in requests if b"epoch=" not in it[2]}
+
+    cluster.restore_disks()
+    # This is all that the lagging copies live to do: each repeats one request of the connector's.
+    for sequence in (2, 3):
+        put(cluster, *batches[sequence].decode().split("/", 1), f"0,{sequence + 1},1")
+    topic.write(star(5, 1), partition=0)
+    assert stops_before_it_has(4, topic, tally), "the second record is lost, and the connector went on"
+    assert "restored from a copy" in refusal(topic, cluster)
+
+
 def test_a_broker_that_does_not_know_it_was_replaced_does_not_stop_the_connector(start_cluster, tmp_path):
     tally = Tally(cluster := start_cluster())
     with contextlib.ExitStack() as stack:
@@ -658,24 +685,20 @@ def test_known_bug_kafka_skips_records_that_replace_lost_ones_and_expire(cut_top
         raise KnownBug("a record expired unread, and the connector went on")
 
 
-@pytest.mark.xfail(strict=True, raises=KnownBug)
-def test_known_bug_kafka_stops_for_good_after_an_election_though_nothing_is_lost(cut_topics):
+def test_the_connector_knows_its_own_forgotten_batch_after_an_election(cut_topics):
     topic, tally = cut_topics["whole"]
     topic.delete(".rejected")
     leave_a_round_unsent(topic, tally.cluster, star(3, 1))
     assert put(tally.cluster, "kafka-whole", 2, "0,3,1") == 200
     tally.outlive_ids()
     topic.write(star(4, 1), partition=0)
-    if stops_before_it_has(4, topic, tally):
-        raise KnownBug("the connector's own batch is applied, and it cannot tell")
+    assert not stops_before_it_has(4, topic, tally), "the connector's own batch is applied, and it cannot tell"
 
 
-@pytest.mark.xfail(strict=True, raises=KnownBug)
-def test_known_bug_kafka_takes_the_forgotten_batch_of_a_namesake_for_its_own(start_cluster, topic):
+def test_the_forgotten_batch_of_a_namesake_is_not_taken_for_the_connectors_own(start_cluster, topic):
     tally = Tally(cluster := start_cluster())
     leave_a_round_unsent(topic, cluster, star(1, 1))
     assert put(cluster, f"kafka-{topic.name}", 0, "7,8,1") == 200
     tally.outlive_ids()
     topic.write(star(2, 1))
-    if not stops_before_it_has(2, topic, tally) and tally.count() < 3:
-        raise KnownBug("its first record was never applied, and the connector went on")
+    assert stops_before_it_has(2, topic, tally) or tally.count() >= 3, "its first record was never applied"

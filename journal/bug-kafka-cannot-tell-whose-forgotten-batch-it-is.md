@@ -1,21 +1,19 @@
-# The Kafka connector cannot tell whose rows a forgotten batch held
+# The Kafka connector could not tell whose rows a forgotten batch held
 
-**Open.**
+**Fixed.**
 
-The connector dies between writing a round and writing the next, and stays down until the cluster has forgotten that
-round's id (300 epochs). The `410` then says that the id was used, and not for which rows. The connector
-[must guess](kafka.md#the-cluster-as-the-witness), and can be wrong both ways:
+The connector died between writing a round and writing the next, and stayed down until the cluster had forgotten that
+round's id (300 epochs). The `410` said that the id was used, and not for which rows, so the connector guessed from
+Kafka's leader epochs. After an election it stopped for good though nothing was lost. Without one it took the batch of
+an unrelated connector of the same name for its own, and lost a round.
 
-- If Kafka has elected a leader for the progress log since the batch before, it stops for good, although nothing may
-  have been lost.
-- If not, it goes on. Should an unrelated connector of the same name have sent that one batch and no more, the round's
-  records are never applied.
+**Fix.** The ledger keeps the hash of each producer's highest forgotten batch, and a `410` for that id has `same_rows`.
+A round's batch is always its producer's highest, unless the progress log is behind the cluster, which stops the
+connector anyway. The guess is gone, and so is the note of a conflict in the progress log.
 
-**Cause.** In each case the connector sees just what it would if its guess were right. A fix needs the cluster to keep a
-hash of each producer's last forgotten batch, and to answer by it, which changes what `410` means for every client.
+**Tests.** `test_the_connector_knows_its_own_forgotten_batch_after_an_election` and
+`test_the_forgotten_batch_of_a_namesake_is_not_taken_for_the_connectors_own`.
 
-**Tests.** `test_known_bug_kafka_stops_for_good_after_an_election_though_nothing_is_lost` and
-`test_known_bug_kafka_takes_the_forgotten_batch_of_a_namesake_for_its_own`.
+**Cost.** Up to nine bytes for each name in the ledger's snapshot, and one more field in a reply.
 
-**To avoid it,** have a supervisor restart the connector within 300 epochs, and give unrelated connectors different
-names.
+**Not chosen.** Answering `200` or `409` would have changed what other clients see. The status and the outcome stay.

@@ -7,21 +7,18 @@ The records that the cluster had lost were never sent again, and nothing was sai
 **Cause.** Only the last published announcement was compared. That says nothing of later batches, and cannot be compared
 after 300 epochs.
 
-**Fix.** After each batch, and at each start, the connector asks whether the cluster has the batch before. It asks
-afterwards because a batch can be on its way during the restore. Odd and even batches have different producer names, so
-that the later one cannot hide the hole once the cluster forgets it.
+**Fix.** Each batch names the one before in `?follows=`, and a node refuses it unless it knows that id to be used. So
+the cluster's batches have no holes, and a restore shows for good as the lack of the last one. The node checks its own
+state, which a restore of the disks cannot change while it runs.
 
-That alone failed with two copies running: one that lagged sent the batch before again, and so filled the only place
-where the other looked. So a copy that finds a hole writes it into the progress log, and all of them then ask about
-that.
+**What failed.** At first the connector asked about the batch before, once it had sent its own. A lagging copy then hid
+the restore by sending that very batch again. We had a copy that found a hole write it into the progress log, but it
+could die first. We asked about two batches, and then two such copies hid it. No number of questions is enough, since a
+request can be on its way during the restore. The note in the log is gone. The two questions are still asked at a start,
+and while the topic is quiet.
 
-**Test.** In `acceptance/test_kafka.py`, `test_a_restore_that_loses_only_unannounced_batches_stops_the_connector` and
-`test_a_lagging_copy_cannot_hide_a_restore_by_sending_the_last_batch_again`.
+**Tests.** In `acceptance/test_kafka.py`, `test_a_restore_that_loses_only_unannounced_batches_stops_the_connector`, two
+of a lagging copy, and `test_two_lagging_copies_cannot_hide_a_restore_between_them`.
 
-**Cost.** One more commit in the ledger for each round, and a second producer name. One batch may reach the restored
-cluster before the connector stops.
-
-**In review,** a lagging copy that died between sending and asking still hid the restore. So the connector asks about
-the two batches before a round, both at once. The test is
-`test_a_lagging_copy_that_dies_after_sending_cannot_hide_a_restore_either`. It now takes two such copies, each a batch
-apart from the other.
+**Cost.** A parameter and an error code in the API, and a second producer name. A batch that goes to a lagging node is
+sent twice.

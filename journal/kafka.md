@@ -38,9 +38,8 @@ the epoch. Batches are numbered without gaps, so two questions place the log exa
 | Several batches to a round | The second would hide a hole in the same way. |
 | Stop at every `410` | Any kill under load, and five minutes down, would need a new cluster. |
 
-A `410` says that the id was used, and not for which rows. Other rows can have used it only if Kafka lost a rival round,
-which takes an election, or if two connectors share a name. So it counts as proof only if the log's leader epoch has not
-changed since the batch before, and no connector has written down a conflict.
+A `410` [says whether the id was applied with the same rows](bug-kafka-cannot-tell-whose-forgotten-batch-it-is.md), so
+a connector that comes back late need not guess.
 
 ## The client
 

@@ -18,6 +18,8 @@ pub struct Problem {
     pub detail: String,
     /// For a batch: `refused` if this one attempt will never be applied, or else `unknown`.
     pub outcome: Option<String>,
+    /// For a producer's highest forgotten id: whether it was applied with the rows that were sent.
+    pub same_rows: Option<bool>,
 }
 
 /// A request that failed for good.

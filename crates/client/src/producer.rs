@@ -80,6 +80,29 @@ impl Producer {
         batch: &Batch,
     ) -> Result<u64, SendError> {
         let query = epoch.map_or(String::new(), |epoch| format!("?epoch={epoch}"));
+        self.put(sequence, epoch, &query, batch).await
+    }
+
+    /// Like [`send`](Self::send) to the open epoch, but fails with the code `batch-ahead` unless
+    /// the node knows of an `earlier` batch, by producer and sequence. It may only be lagging.
+    pub async fn send_following(
+        &self,
+        earlier: (&str, u64),
+        sequence: u64,
+        batch: &Batch,
+    ) -> Result<u64, SendError> {
+        let mut url = self.nodes.any_url();
+        url.query_pairs_mut().append_pair("follows", &format!("{}/{}", earlier.0, earlier.1));
+        self.put(sequence, None, &format!("?{}", url.query().unwrap_or("")), batch).await
+    }
+
+    async fn put(
+        &self,
+        sequence: u64,
+        epoch: Option<u64>,
+        query: &str,
+        batch: &Batch,
+    ) -> Result<u64, SendError> {
         let kind = Kind::Put { batch, producer: &self.name, slot: &self.window.join(epoch) };
         let id = format!("{}/{sequence}", self.path);
         self.doubts.begin(&id, epoch);

@@ -384,7 +384,7 @@ impl Control {
             Inspection::Batch((input, producer, sequence), reply) => {
                 // Another build may encode the same rows differently.
                 let state = self.node.serving().ok().map(|()| self.node.ledger().state());
-                _ = reply.send(state.and_then(|it| it.applied_batch(&input, &producer, sequence)));
+                _ = reply.send(state.and_then(|it| it.used_id(&input, &producer, sequence)));
             }
         }
     }

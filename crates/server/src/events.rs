@@ -8,7 +8,7 @@ use tidewater_cluster::{
     ArrivingAnswer, DiskId, DiskResult, Failure, Message, Node, NodeId, Reply, TaskDone, Ticket,
 };
 use tidewater_dataflow::Engine;
-use tidewater_ledger::{AppliedBatch, FolderId, FormError, Hello};
+use tidewater_ledger::{FolderId, FormError, Hello, UsedId};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use crate::metrics::Readings;
@@ -58,7 +58,7 @@ pub(crate) enum Inspection {
     Readings(oneshot::Sender<Readings>),
     Engine(oneshot::Sender<Option<Arc<Engine>>>),
     /// By input, producer and sequence.
-    Batch((String, String, u64), oneshot::Sender<Option<AppliedBatch>>),
+    Batch((String, String, u64), oneshot::Sender<Option<UsedId>>),
 }
 
 /// The way to the control thread. Once that has stopped, events are dropped.
@@ -117,17 +117,17 @@ impl Events {
         tokio::time::timeout(DISK_CHECK_TIMEOUT, done).await.ok();
     }
 
-    /// The batch with this id, if the node knows that it has been applied.
-    pub(crate) async fn applied_batch(
+    /// What the node knows of a batch's id, if it knows it to be used.
+    pub(crate) async fn used_id(
         &self,
         input: &str,
         producer: &str,
         sequence: u64,
-    ) -> Option<AppliedBatch> {
-        let (reply, applied) = oneshot::channel();
+    ) -> Option<UsedId> {
+        let (reply, used) = oneshot::channel();
         let id = (input.to_owned(), producer.to_owned(), sequence);
         self.send(Event::Inspect(Inspection::Batch(id, reply)));
-        applied.await.ok()?
+        used.await.ok()?
     }
 
     /// The engine that the node is running, if any.

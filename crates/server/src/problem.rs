@@ -25,6 +25,9 @@ pub struct Problem {
     detail: String,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) outcome: Option<Outcome>,
+    /// On a `410` for its producer's highest forgotten id: whether that was applied with these rows.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    same_rows: Option<bool>,
     /// The row at fault, from 1, not counting a header.
     #[serde(skip_serializing_if = "Option::is_none")]
     row: Option<u64>,
@@ -53,6 +56,7 @@ pub(crate) enum Code {
     EpochClosed,
     EpochAhead,
     BatchConflict,
+    BatchAhead,
     HistoryChanged,
     Gone,
     TooLarge,
@@ -83,6 +87,7 @@ impl Code {
             | Code::EpochClosed
             | Code::EpochAhead
             | Code::BatchConflict
+            | Code::BatchAhead
             | Code::HistoryChanged => StatusCode::CONFLICT,
             Code::Gone => StatusCode::GONE,
             Code::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
@@ -98,8 +103,8 @@ impl Problem {
     pub(crate) fn new(code: Code, detail: impl Into<String>) -> Problem {
         let (status, detail) = (code.status(), detail.into());
         let (status, title) = (status.as_u16(), status.canonical_reason().unwrap_or(""));
-        let (outcome, row, line, column, is_early) = Default::default();
-        Problem { status, title, code, detail, outcome, row, line, column, is_early }
+        let (outcome, same_rows, row, line, column, is_early) = Default::default();
+        Problem { status, title, code, detail, outcome, same_rows, row, line, column, is_early }
     }
 
     /// `400`: the request is wrong.
@@ -153,6 +158,10 @@ impl Problem {
 
     pub(crate) fn with_outcome(self, outcome: Outcome) -> Problem {
         Problem { outcome: Some(outcome), ..self }
+    }
+
+    pub(crate) fn with_same_rows(self, same_rows: Option<bool>) -> Problem {
+        Problem { same_rows, ..self }
     }
 }
 

@@ -1,7 +1,7 @@
 //! Which batch ids have been applied. The invariant is that no id is ever applied twice.
 //!
 //! Recent ids are kept one by one. Older ones shrink to one number for each producer, the highest
-//! sequence forgotten. What becomes of that number depends on the producer's name:
+//! sequence forgotten, and a hash of that one batch. What becomes of these depends on its name:
 //!
 //! - An ordinary name says nothing of its age, so only its record tells it from a new one. That is
 //!   kept for good, and so [new names are rationed](NameAllowance).
@@ -53,6 +53,18 @@ pub struct AppliedBatch {
     pub content_hash: u64,
 }
 
+/// An id that will never be applied again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum UsedId {
+    /// Its batch is applied.
+    Remembered(AppliedBatch),
+    /// It is at or below its producer's highest forgotten sequence.
+    Forgotten {
+        /// If it is that very one, the [hash](crate::hash_of_contents) of what it was applied with.
+        content_hash: Option<u64>,
+    },
+}
+
 /// What is known of one id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 struct Record {
@@ -75,6 +87,8 @@ enum Standing {
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 struct Producer {
     highest_forgotten: Option<u64>,
+    /// Of that batch, so that a producer which comes back late can still settle its last one.
+    forgotten_hash: Option<u64>,
     /// By sequence.
     remembered: BTreeMap<u64, Record>,
 }
@@ -111,12 +125,18 @@ impl BatchIds {
         }
     }
 
-    /// What is remembered of an id that has been applied.
-    pub fn applied(&self, id: BatchId) -> Option<AppliedBatch> {
-        let record =
-            self.producers.get(&(id.producer, id.session))?.remembered.get(&id.sequence)?;
-        let Record { standing, epoch, content_hash } = *record;
-        (standing != Standing::Missing).then_some(AppliedBatch { epoch, content_hash })
+    /// What is known of an id, unless it is free or its session has ended.
+    pub fn used(&self, id: BatchId) -> Option<UsedId> {
+        let producer = self.producers.get(&(id.producer, id.session))?;
+        if let Some(&Record { standing, epoch, content_hash }) =
+            producer.remembered.get(&id.sequence)
+        {
+            let batch = AppliedBatch { epoch, content_hash };
+            return (standing != Standing::Missing).then_some(UsedId::Remembered(batch));
+        }
+        let highest = producer.highest_forgotten?;
+        let content_hash = producer.forgotten_hash.filter(|_| id.sequence == highest);
+        (id.sequence <= highest).then_some(UsedId::Forgotten { content_hash })
     }
 
     /// Records a new id with its epoch and its contents' hash, or changes nothing and says why not.
@@ -255,8 +275,11 @@ impl BatchIds {
         let key = (id.producer, id.session);
         let ending_session = id.session.filter(|&began| !self.is_spared(began));
         let producer = self.producers.get_mut(&key).expect("a remembered id has a producer");
-        producer.remembered.remove(&id.sequence);
-        producer.highest_forgotten = producer.highest_forgotten.max(Some(id.sequence));
+        let record = producer.remembered.remove(&id.sequence);
+        if producer.highest_forgotten < Some(id.sequence) {
+            producer.highest_forgotten = Some(id.sequence);
+            producer.forgotten_hash = record.map(|it| it.content_hash);
+        }
         match ending_session {
             _ if !producer.remembered.is_empty() => {}
             Some(began) => {

@@ -33,8 +33,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_progress::{Epoch, Generation};
 
 pub use self::announcements::{Announcement, Announcements};
-pub use self::batch_ids::AppliedBatch;
 pub(crate) use self::batch_ids::BatchId;
+pub use self::batch_ids::{AppliedBatch, UsedId};
 pub use self::builds::Builds;
 use self::catalog::Catalog;
 pub use self::changes::{Batch, GenerationRecord, StateEvent};
@@ -263,14 +263,9 @@ impl State {
             }
     }
 
-    /// The batch with this id, if one has been applied and is remembered.
-    pub fn applied_batch(
-        &self,
-        input: &str,
-        producer: &str,
-        sequence: u64,
-    ) -> Option<AppliedBatch> {
-        self.epochs.ids().applied(BatchId::new(input, producer, sequence))
+    /// What is known of a batch's id, unless it is free or its session has ended.
+    pub fn used_id(&self, input: &str, producer: &str, sequence: u64) -> Option<UsedId> {
+        self.epochs.ids().used(BatchId::new(input, producer, sequence))
     }
 
     /// How many producers' names are kept for good. Those of sessions are not.

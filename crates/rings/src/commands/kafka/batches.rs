@@ -1,6 +1,7 @@
 //! The connector's batches in the cluster, which is the only witness of what was applied.
 //!
-//! Batches are numbered 0, 1, 2… without gaps, and each is sent only once the one before is applied.
+//! Batches are numbered 0, 1, 2… without gaps, and the cluster takes each only if it has the one
+//! before, however late a copy of the connector sends it.
 //! So asking the cluster about two ids shows whether it is behind the progress log, or ahead of it.
 //!
 //! Of old ids the cluster keeps only each producer's highest, which would let a batch hide the loss
@@ -9,7 +10,7 @@
 use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use siphasher::sip::SipHasher13;
-use tidewater::client::{Batch, Client, Error, SendError};
+use tidewater::client::{Batch, Client, Error, Producer, SendError};
 
 use super::progress::Round;
 use crate::LINKS;
@@ -29,9 +30,9 @@ pub enum Verdict {
     Applied,
     /// It holds other rows under this id.
     OtherRows,
-    /// It has applied this id, or a later one of its producer, but no longer knows with what rows.
+    /// It has forgotten a later id of this producer, and with that what it knew of this one.
     Forgotten,
-    /// It has never applied this id.
+    /// It has never applied this id, and has not now.
     Absent,
 }
 
@@ -40,25 +41,30 @@ impl<'a> Batches<'a> {
         Self { client, name }
     }
 
-    /// Sends the batch of `round`, until the cluster says something of it.
+    /// Sends the batch of `round`, until the cluster says something of it. It stays absent if the
+    /// cluster lacks the one before.
     pub async fn send(&self, round: &Round, batch: &Batch) -> Result<Verdict> {
-        self.put(round, round.sequence, None, batch).await
+        let (sequence, producer) = (round.sequence, self.producer(round, round.sequence));
+        let Some(before) = sequence.checked_sub(1) else {
+            return verdict(async || producer.send(sequence, None, batch).await).await;
+        };
+        let name = self.producer_name(round, before);
+        loop {
+            let send = async || producer.send_following((&name, before), sequence, batch).await;
+            let found = verdict(send).await?;
+            // The node may only have been lagging.
+            if found != Verdict::Absent || !self.is_used(round, before).await? {
+                return Ok(found);
+            }
+        }
     }
 
-    /// Whether the cluster has applied batch `sequence` of the log that `round` is in.
+    /// Whether the cluster has applied batch `sequence` of the log that `round` is in. To ask, the id
+    /// is sent with no rows to an epoch that is never open, so nothing can be applied.
     pub async fn is_used(&self, round: &Round, sequence: u64) -> Result<bool> {
-        Ok(self.ask(round, sequence).await? != Verdict::Absent)
-    }
-
-    /// Whether batch `sequence` itself is applied, in a cluster that may have holes and has been sent
-    /// nothing after `round`.
-    pub async fn is_surely_applied(&self, round: &Round, sequence: u64) -> Result<bool> {
-        let is_producers_last = sequence + 2 >= round.next_sequence();
-        Ok(match self.ask(round, sequence).await? {
-            Verdict::Applied | Verdict::OtherRows => true,
-            Verdict::Forgotten => is_producers_last,
-            Verdict::Absent => false,
-        })
+        let (producer, nothing) = (self.producer(round, sequence), encode(&[])?);
+        let ask = async || producer.send(sequence, Some(u64::MAX), &nothing).await;
+        Ok(verdict(ask).await? != Verdict::Absent)
     }
 
     /// Those of `sequences` that are not [used](Self::is_used), in their order.
@@ -72,42 +78,42 @@ impl<'a> Batches<'a> {
         answers.try_filter_map(async |it| Ok(it)).try_collect().await
     }
 
-    /// Sends the id, with no rows, to an epoch that is never open. So nothing can be applied.
-    async fn ask(&self, round: &Round, sequence: u64) -> Result<Verdict> {
-        self.put(round, sequence, Some(u64::MAX), &encode(&[])?).await
+    fn producer(&self, round: &Round, sequence: u64) -> Producer {
+        self.client.producer(LINKS, &self.producer_name(round, sequence))
     }
 
-    async fn put(
-        &self,
-        round: &Round,
-        sequence: u64,
-        epoch: Option<u64>,
-        batch: &Batch,
-    ) -> Result<Verdict> {
-        // The first name is the same for every log, so a new log can tell that there was another.
-        // The second is known only to the log's first cluster, and to those salvaged from it.
-        let name = match sequence % 2 {
+    /// The first name is the same for every log, so a new log can tell that there was another. The
+    /// second is known only to the log's first cluster, and to those salvaged from it.
+    fn producer_name(&self, round: &Round, sequence: u64) -> String {
+        match sequence % 2 {
             0 => format!("kafka-{}", self.name),
             _ => {
                 let short_name = SipHasher13::new().hash(self.name.as_bytes());
                 format!("kafka~{}~{short_name:016x}", round.first_cluster)
             }
-        };
-        let producer = self.client.producer(LINKS, &name);
-        loop {
-            let error = match producer.send(sequence, epoch, batch).await {
-                Ok(_) => return Ok(Verdict::Applied),
-                Err(SendError::Unknown(error) | SendError::Refused(error)) => error,
-            };
-            match error.code() {
-                Some("batch-conflict") => return Ok(Verdict::OtherRows),
-                Some("gone") => return Ok(Verdict::Forgotten),
-                Some("epoch-ahead") => return Ok(Verdict::Absent),
-                _ if matches!(error, Error::Unavailable { .. }) => {
-                    eprintln!("still trying: {error}")
-                }
-                _ => return Err(error.into()),
-            }
         }
+    }
+}
+
+/// Repeats `send` until the cluster says something of its batch.
+async fn verdict(send: impl AsyncFn() -> Result<u64, SendError>) -> Result<Verdict> {
+    loop {
+        let problem =
+            match send().await.map_err(|(SendError::Unknown(it) | SendError::Refused(it))| it) {
+                Ok(_) => return Ok(Verdict::Applied),
+                Err(Error::Rejected(problem)) => problem,
+                Err(error @ Error::Unavailable { .. }) => {
+                    eprintln!("still trying: {error}");
+                    continue;
+                }
+                Err(error) => return Err(error.into()),
+            };
+        return match (problem.code.as_str(), problem.same_rows) {
+            ("gone", Some(true)) => Ok(Verdict::Applied),
+            ("gone", Some(false)) | ("batch-conflict", _) => Ok(Verdict::OtherRows),
+            ("gone", None) => Ok(Verdict::Forgotten),
+            ("epoch-ahead" | "batch-ahead", _) => Ok(Verdict::Absent),
+            _ => Err(Error::Rejected(problem).into()),
+        };
     }
 }

@@ -144,49 +144,23 @@ impl<'a> Intake<'a> {
 
     /// Sends the head's batch, and proves that the cluster then has everything up to it.
     async fn settle(&mut self, head: &Entry, records: Records) -> Result<()> {
-        let round = &head.round;
-        let verdict = self.send(round, records).await?;
-        // Asked afterwards, since the cluster may have been restored while the batch was on its way.
-        self.rule_out_restore(round).await?;
-        if verdict == Verdict::OtherRows && !round.is_disputed {
-            // Once the cluster has forgotten the id, nothing else would show this.
-            self.progress.propose(&Round { is_disputed: true, ..head.repeat() }).await?;
+        match self.send(&head.round, records).await? {
+            Verdict::Applied if head.round.has_batch() => {}
+            Verdict::Applied => self.rule_out_restore(&head.round).await?,
+            Verdict::Absent => bail!(restored()),
+            Verdict::OtherRows | Verdict::Forgotten => bail!(
+                "the cluster holds other records under the id of the last round in {}, or later batches, since Kafka has lost part of that topic, or another connector has this name; {START_AFRESH}",
+                self.progress.log()
+            ),
         }
-        ensure!(
-            verdict == Verdict::Applied || verdict == Verdict::Forgotten && head.has_no_rival(),
-            "the cluster may hold other records under the id of the last round in {}, since Kafka may have lost part of that topic, or another connector has this name; {START_AFRESH}",
-            self.progress.log()
-        );
         self.settled = Some(head.link);
         Ok(())
     }
 
-    /// Fails if the cluster lacks either batch before `round`, or still lacks one that it was seen to.
-    /// The last alone would not do, since a copy that lags may have sent it again, and then died.
-    async fn rule_out_restore(&mut self, round: &Round) -> Result<()> {
-        let lacking = match round.lacking {
-            Some(known) if !self.batches.is_surely_applied(round, known).await? => Some(known),
-            _ => {
-                let last_two = round.sequence.saturating_sub(2)..round.sequence;
-                self.batches.absent(round, last_two).await?.pop()
-            }
-        };
-        let Some(sequence) = lacking else { return Ok(()) };
-        self.record_lack(sequence).await?;
-        bail!(
-            "the cluster lacks records that it has acknowledged, so it was restored from a copy; put its latest disks back, or {START_AFRESH}"
-        )
-    }
-
-    /// Tells every copy of the connector, however far ahead. This one may just have sent the very
-    /// batch that they ask about, and so have hidden the hole from them.
-    async fn record_lack(&mut self, sequence: u64) -> Result<()> {
-        while let Some(head) = self.progress.head()
-            && head.round.cluster == self.cluster
-            && head.round.lacking.is_none_or(|known| known > sequence)
-        {
-            self.progress.propose(&Round { lacking: Some(sequence), ..head.repeat() }).await?;
-        }
+    /// Fails if the cluster lacks either producer's last batch before `round`.
+    async fn rule_out_restore(&self, round: &Round) -> Result<()> {
+        let last_two = round.sequence.saturating_sub(2)..round.sequence;
+        ensure!(self.batches.absent(round, last_two).await?.is_empty(), restored());
         Ok(())
     }
 
@@ -207,7 +181,7 @@ impl<'a> Intake<'a> {
             round.topic
         );
         let reaches_back = recent.start == 0 || absent.first() != Some(&recent.start);
-        ensure!(reaches_back && !round.is_disputed && round.lacking.is_none(), cannot_tell);
+        ensure!(reaches_back, cannot_tell);
 
         // Only an odd batch shows that the cluster's ids are this log's. Without one, the rows must.
         let is_heir = recent.clone().any(|it| it % 2 == 1 && absent.binary_search(&it).is_err());
@@ -258,4 +232,10 @@ impl<'a> Intake<'a> {
             json!({"partition": partition, "offset": offset, "reason": why, "value": value});
         self.rejected.append(format!("{partition}/{offset}"), report.to_string().into()).await
     }
+}
+
+fn restored() -> String {
+    format!(
+        "the cluster lacks records that it has acknowledged, so it was restored from a copy; put its latest disks back, or {START_AFRESH}"
+    )
 }

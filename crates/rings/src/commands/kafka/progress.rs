@@ -31,12 +31,6 @@ pub struct Round {
     pub topic_id: String,
     /// How many batches came before. A round without records has none of its own.
     pub sequence: u64,
-    /// This log's leader epoch when the last of those was written down.
-    pub leader_epoch: i32,
-    /// Whether the cluster has been seen to hold other rows under this round's id.
-    pub is_disputed: bool,
-    /// The earliest batch that the cluster has been seen to lack, although it had acknowledged it.
-    pub lacking: Option<u64>,
     /// By partition.
     pub spans: Vec<Span>,
 }
@@ -62,7 +56,6 @@ pub struct Link {
 pub struct Entry {
     pub round: Round,
     pub link: Link,
-    leader_epoch: i32,
 }
 
 pub struct Progress<'a> {
@@ -82,28 +75,13 @@ impl Round {
 }
 
 impl Entry {
-    /// Whether no other records can have been sent under this round's id. A rival round would have
-    /// been written after the batch before, and then lost, which takes an election.
-    pub fn has_no_rival(&self) -> bool {
-        !self.round.is_disputed && self.round.leader_epoch == self.leader_epoch
-    }
-
-    /// This round again, to follow itself with some bad news added.
-    pub fn repeat(&self) -> Round {
-        Round { after: Some(self.link), ..self.round.clone() }
-    }
-
     /// The round that follows this one, once this one is known to be applied.
     pub fn successor(&self, cluster: &str, spans: Vec<Span>) -> Round {
         let round = &self.round;
-        let is_anchor = round.has_batch() && !round.is_disputed && round.lacking.is_none();
         Round {
             after: Some(self.link),
             cluster: cluster.to_owned(),
             sequence: round.next_sequence(),
-            leader_epoch: if is_anchor { self.leader_epoch } else { round.leader_epoch },
-            is_disputed: false,
-            lacking: None,
             spans,
             ..round.clone()
         }
@@ -221,7 +199,7 @@ impl<'a> Progress<'a> {
     fn parse(&self, record: &Record) -> Result<Entry> {
         let round = serde_json::from_slice(&record.value).map_err(|_| self.unreadable(record))?;
         let link = Link { offset: record.offset, fingerprint: record.fingerprint() };
-        Ok(Entry { round, link, leader_epoch: record.leader_epoch })
+        Ok(Entry { round, link })
     }
 
     fn unreadable(&self, record: &Record) -> anyhow::Error {

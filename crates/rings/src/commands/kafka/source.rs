@@ -77,9 +77,6 @@ impl<'a> Source<'a> {
             topic: self.topic.to_owned(),
             topic_id: self.id.clone(),
             sequence: 0,
-            leader_epoch: 0,
-            is_disputed: false,
-            lacking: None,
             spans,
         })
     }
