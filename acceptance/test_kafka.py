@@ -569,6 +569,30 @@ def test_two_lagging_copies_cannot_hide_a_restore_between_them(start_cluster, to
     assert "restored from a copy" in refusal(topic, cluster)
 
 
+def test_a_restarted_connector_feeds_no_nodes_from_before_a_change_that_it_heard_of(start_cluster, topic):
+    tally = Tally(cluster := start_cluster())
+    topic.connect(cluster)
+    feed_in_rounds(topic, tally, [1])
+    wait_for_round(topic, start=1, end=1)
+    topic.disconnect()
+    cluster.copy_disks()
+    configuration = (path := cluster.folder / "cluster.toml").read_text()
+    subprocess.run([PROGRAM, "remove-node", cluster.folder, "2"], check=True)
+    before = topic.read(".progress")[-1]
+    topic.connect(cluster)
+    eventually(lambda: topic.read(".progress")[-1] != before)
+    topic.disconnect()
+
+    cluster.stop()
+    path.write_text(configuration)
+    cluster.restore_disks()
+    topic.write(star(2, 1))
+    with Relay(cluster.addresses[0]) as relay:
+        topic.connect(types.SimpleNamespace(addresses=[relay.address]))
+        eventually(lambda: b"a change of nodes" in b"".join(relay.received) or tally.count() > 1)
+    assert tally.count() == 1
+
+
 def test_a_broker_that_does_not_know_it_was_replaced_does_not_stop_the_connector(start_cluster, tmp_path):
     tally = Tally(cluster := start_cluster())
     with contextlib.ExitStack() as stack:

@@ -1,5 +1,6 @@
 //! The handle to a cluster.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -106,6 +107,17 @@ impl Client {
     /// The cluster's id, once any node has told it.
     pub fn cluster(&self) -> Option<&str> {
         self.nodes.cluster()
+    }
+
+    /// The latest version of the cluster's membership that this client has heard of.
+    pub fn membership(&self) -> u64 {
+        self.nodes.membership.load(Relaxed)
+    }
+
+    /// Takes up a [`membership`](Self::membership) that was heard of before this client was made, from
+    /// the same cluster. A machine that was restored from before that version then does not serve it.
+    pub fn remember_membership(&self, version: u64) {
+        self.nodes.membership.fetch_max(version, Relaxed);
     }
 
     /// A sender of batches to `input`. No two producers may share a `name`.

@@ -24,6 +24,7 @@ const REJECTED_BYTES: usize = 16 << 10;
 const REMEMBERED_BATCHES: u64 = 1_000_000;
 
 pub struct Intake<'a> {
+    client: &'a Client,
     cluster: &'a str,
     brokers: &'a Brokers,
     source: Source<'a>,
@@ -44,7 +45,8 @@ impl<'a> Intake<'a> {
         topic: &'a str,
         name: &'a str,
     ) -> Result<Self> {
-        Ok(Self {
+        let intake = Self {
+            client,
             cluster: client.cluster().context("the cluster did not give its id")?,
             brokers,
             source: Source::open(brokers, topic).await?,
@@ -54,7 +56,16 @@ impl<'a> Intake<'a> {
             settled: None,
             refreshed: Instant::now(),
             has_failed: false,
-        })
+        };
+        intake.recall_membership();
+        Ok(intake)
+    }
+
+    /// Keeps a machine that was restored from before a change of nodes from passing for the cluster.
+    fn recall_membership(&self) {
+        if let Some(head) = self.progress.head().filter(|it| it.round.cluster == self.cluster) {
+            self.client.remember_membership(head.round.membership);
+        }
     }
 
     /// Returns once the progress log is about this cluster, which a new log or a salvage delays.
@@ -74,6 +85,7 @@ impl<'a> Intake<'a> {
     /// Goes on from the head. Another connector's progress can look like a fault, and so can a leader
     /// that has been replaced. So a failure counts only if it comes again, and the head has stayed.
     async fn step(&mut self) -> Result<()> {
+        self.recall_membership();
         let head = self.progress.head().cloned();
         let result = match &head {
             None => self.begin().await,
@@ -111,10 +123,9 @@ impl<'a> Intake<'a> {
             self.refreshed = Instant::now();
         }
         let (spans, records) = self.source.read_after(&head.round).await?;
-        let round = head.successor(self.cluster, spans);
+        let round = head.successor(self.cluster, self.client.membership(), spans);
         // An empty round records that the batch before it is applied, so a restart need not ask.
-        let is_news = round.has_batch() || head.round.has_batch();
-        if !is_due && !is_news && head.round.cluster == self.cluster {
+        if !is_due && !head.round.has_batch() && round == head.repeat() {
             sleep(IDLE_PAUSE).await;
             return Ok(());
         }

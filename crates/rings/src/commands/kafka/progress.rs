@@ -25,6 +25,8 @@ pub struct Round {
     pub after: Option<Link>,
     /// The cluster that has acknowledged the earlier batches.
     pub cluster: String,
+    /// The latest version of its membership that any copy of the connector has heard of.
+    pub membership: u64,
     /// The one that was fed first. It differs after a salvage.
     pub first_cluster: String,
     pub topic: String,
@@ -75,12 +77,18 @@ impl Round {
 }
 
 impl Entry {
+    /// This round again, to follow itself.
+    pub fn repeat(&self) -> Round {
+        Round { after: Some(self.link), ..self.round.clone() }
+    }
+
     /// The round that follows this one, once this one is known to be applied.
-    pub fn successor(&self, cluster: &str, spans: Vec<Span>) -> Round {
+    pub fn successor(&self, cluster: &str, membership: u64, spans: Vec<Span>) -> Round {
         let round = &self.round;
         Round {
             after: Some(self.link),
             cluster: cluster.to_owned(),
+            membership,
             sequence: round.next_sequence(),
             spans,
             ..round.clone()

@@ -73,6 +73,7 @@ impl<'a> Source<'a> {
         Ok(Round {
             after: None,
             cluster: cluster.to_owned(),
+            membership: 0,
             first_cluster: cluster.to_owned(),
             topic: self.topic.to_owned(),
             topic_id: self.id.clone(),
