@@ -649,14 +649,14 @@ def test_a_broker_that_does_not_know_it_was_replaced_does_not_stop_the_connector
 
 @pytest.fixture(scope="module")
 def cut_topics(broker, tmp_path_factory):
-    """Three topics, each with a cluster, after one power cut of the broker, which is slow to start.
+    """Five topics, each with a cluster, after one power cut of the broker, which is slow to start.
 
     The connectors have read two records of each. The first two topics have lost the last of those,
     and taken another in its place.
     """
     with contextlib.ExitStack() as stack:
         tallies, on_disk = {}, {}
-        for name in ("refilled", "refilled-and-expired", "whole"):
+        for name in ("refilled", "refilled-and-expired", "whole", "expired", "seen"):
             topic = stack.enter_context(contextlib.closing(Topic(broker, name)))
             cluster = Cluster(tmp_path_factory.mktemp(name) / "cluster", "manual")
             stack.callback(cluster.stop)
@@ -695,18 +695,40 @@ def test_a_partition_that_is_refilled_to_its_old_end_stops_the_connector(cut_top
     assert "has lost records" in refusal(topic, tally.cluster)
 
 
-class KnownBug(Exception):
-    """Raised by a test that is expected to fail, so that no other failure passes for that."""
-
-
-@pytest.mark.xfail(strict=True, raises=KnownBug)
-def test_known_bug_kafka_skips_records_that_replace_lost_ones_and_expire(cut_topics):
+def test_records_that_replace_lost_ones_and_expire_stop_the_connector(cut_topics):
     topic, tally = cut_topics["refilled-and-expired"]
     topic.write(star(4, 1), partition=0)
     with topic.broker.admin() as admin:
         admin.delete_records({kafka.TopicPartition(topic.name, 0): 2})
-    if not stops_before_it_has(3, topic, tally):
-        raise KnownBug("a record expired unread, and the connector went on")
+    assert stops_before_it_has(3, topic, tally), "a record expired unread, and the connector went on"
+
+
+def expire(topic, before):
+    with topic.broker.admin() as admin:
+        admin.delete_records({kafka.TopicPartition(topic.name, 0): before})
+
+
+def test_an_election_and_an_expiry_that_were_both_missed_take_an_operators_word(cut_topics):
+    topic, tally = cut_topics["expired"]
+    expire(topic, before=2)
+    assert "--nothing-lost-before 0:2" in refusal(topic, tally.cluster)
+    topic.connect(tally.cluster, "--nothing-lost-before", "0:2")
+    eventually(lambda: topic.read(".progress")[-1]["spans"][0]["seen_in"] is None)
+    topic.disconnect()
+    topic.connect(tally.cluster)
+    feed_in_rounds(topic, tally, [3])
+
+
+def test_an_expiry_after_an_election_that_was_seen_stops_nothing(cut_topics):
+    topic, tally = cut_topics["seen"]
+    before = topic.read(".progress")[-1]
+    topic.connect(tally.cluster)
+    eventually(lambda: topic.read(".progress")[-1]["spans"] != before["spans"])
+    topic.disconnect()
+    expire(topic, before=2)
+    topic.connect(tally.cluster)
+    eventually(lambda: topic.read(".progress")[-1]["spans"][0]["seen_in"] is None)
+    feed_in_rounds(topic, tally, [3])
 
 
 def test_the_connector_knows_its_own_forgotten_batch_after_an_election(cut_topics):

@@ -1,14 +1,25 @@
-# The Kafka connector skips records that replace lost ones and then expire
+# The Kafka connector skipped records that replaced lost ones and then expired
 
-**Open.**
+**Fixed.**
 
-A broker loses records that the connector has read, and gives their offsets to new ones. If, before the connector looks
-again, the partition expires to exactly the offset that it had reached, it goes on, and does not say that those were
+A broker lost records that the connector had read, and gave their offsets to new ones. If, before the connector looked
+again, the partition expired to exactly the offset that it had reached, it went on, and did not say that those were
 never applied.
 
-**Cause.** The record whose fingerprint would show the loss is gone. Kafka drops the leader epochs of expired records
-too, so the partition looks like one that merely expired. Stopping there would stop the connector on every quiet topic.
+**Cause.** The record whose fingerprint would show the loss was gone. We had argued that stopping there would stop the
+connector on every quiet topic. But Kafka loses records only at an election, and counts those.
 
-**Test.** `test_known_bug_kafka_skips_records_that_replace_lost_ones_and_expire`.
+**Fix.** A round says in which leader epoch each partition's last record was last seen. The connector looks again as
+soon as it hears of an election. If it finds the record expired, it goes on only if there has been no election since, or
+if the next record was written before one. It then writes down that later elections no longer matter.
 
-**To avoid it,** replicate the topic, and keep records for longer than the connector is ever down.
+**Tests.** `test_records_that_replace_lost_ones_and_expire_stop_the_connector`,
+`test_an_expiry_after_an_election_that_was_seen_stops_nothing` and
+`test_an_election_and_an_expiry_that_were_both_missed_take_an_operators_word`.
+
+**Cost.** The connector also stops if nothing was lost, when it misses both an election and the expiry of a quiet
+partition's last record. `--nothing-lost-before` lets it go on. Each election costs a round.
+
+**Not chosen.** `OffsetForLeaderEpoch` would say where an election cut the log, but Kafka moves that answer up to the
+log's start when records expire, so both cases give the connector's own offset. Timestamps are the producers' to choose,
+and say nothing of an expiry by size or by `DeleteRecords`.

@@ -29,6 +29,7 @@ use tidewater::Target;
 
 use self::broker::Brokers;
 use self::intake::Intake;
+use self::source::Place;
 
 #[derive(clap::Args)]
 pub struct Kafka {
@@ -41,6 +42,9 @@ pub struct Kafka {
     /// Starts the names of the connector's own three topics. By default, the name of --topic.
     #[arg(long)]
     name: Option<String>,
+    /// Your word that a partition lost none of the records that have expired before this offset.
+    #[arg(long, value_name = "PARTITION:OFFSET")]
+    nothing_lost_before: Vec<Place>,
     #[command(flatten)]
     target: Target,
 }
@@ -51,7 +55,8 @@ impl Kafka {
         let (client, name) = (self.target.client()?, self.name.as_ref().unwrap_or(&self.topic));
         client.status().await.context("cannot reach the Tidewater cluster")?;
         let brokers = Brokers::connect(self.brokers).await?;
-        let mut intake = Intake::open(&brokers, &client, &self.topic, name).await?;
+        let mut intake =
+            Intake::open(&brokers, &client, &self.topic, name, &self.nothing_lost_before).await?;
         let announcements = brokers.own_topic(&format!("{name}.announcements")).await?;
         // Before any record is sent: the cluster may have taken back what was published.
         let next = publisher::resume(&client, &announcements).await?;

@@ -16,7 +16,9 @@ use kafka_protocol::messages::create_topics_request::{CreatableTopic, CreatableT
 use kafka_protocol::messages::fetch_request::{FetchPartition, FetchTopic};
 use kafka_protocol::messages::list_offsets_request::{ListOffsetsPartition, ListOffsetsTopic};
 use kafka_protocol::messages::metadata_request::MetadataRequestTopic;
-use kafka_protocol::messages::metadata_response::MetadataResponseTopic;
+use kafka_protocol::messages::metadata_response::{
+    MetadataResponsePartition, MetadataResponseTopic,
+};
 use kafka_protocol::messages::produce_request::{PartitionProduceData, TopicProduceData};
 use kafka_protocol::messages::{
     BrokerId, CreateTopicsRequest, FetchRequest, ListOffsetsRequest, MetadataRequest,
@@ -234,15 +236,29 @@ impl Brokers {
 impl Partition<'_> {
     /// The offsets of the records that Kafka holds.
     pub async fn offsets(&self) -> Result<Range<i64>> {
-        Ok(self.offset_at(EARLIEST).await?..self.end().await?)
+        Ok(self.offset_at(EARLIEST).await?.0..self.end().await?)
     }
 
     /// The offset that the next record will take.
     pub async fn end(&self) -> Result<i64> {
-        self.offset_at(LATEST).await
+        Ok(self.offset_at(LATEST).await?.0)
     }
 
-    async fn offset_at(&self, time: i64) -> Result<i64> {
+    /// How many elections the partition has had, by its leader's word.
+    pub async fn leader_epoch(&self) -> Result<i32> {
+        Ok(self.offset_at(LATEST).await?.1)
+    }
+
+    /// The same as of the last metadata, which takes no request, and may be too few.
+    pub async fn known_leader_epoch(&self) -> Result<i32> {
+        let attempt = async |silence| {
+            let routes = self.brokers.routes(&self.topic, silence).await?;
+            Ok(self.found_in(&routes)?.leader_epoch)
+        };
+        self.brokers.persist(attempt).await.with_context(|| format!("cannot read {self}"))
+    }
+
+    async fn offset_at(&self, time: i64) -> Result<(i64, i32)> {
         let partition =
             ListOffsetsPartition::default().with_partition_index(self.index).with_timestamp(time);
         let topic = ListOffsetsTopic::default()
@@ -254,7 +270,7 @@ impl Partition<'_> {
             .with_topics(vec![topic]);
         let offset = self.ask(&request, |reply| {
             let partition = only(&only(&reply.topics)?.partitions)?;
-            check(partition.error_code).map(|()| partition.offset)
+            check(partition.error_code).map(|()| (partition.offset, partition.leader_epoch))
         });
         offset.await.with_context(|| format!("cannot read {self}"))
     }
@@ -338,12 +354,18 @@ impl Partition<'_> {
     ) -> Result<T> {
         let attempt = async |silence| {
             let routes = self.brokers.routes(&self.topic, silence).await?;
-            let found =
-                topic_in(&routes)?.partitions.iter().find(|it| it.partition_index == self.index);
-            let leader = found.ok_or(Miss::Code(ResponseError::UnknownTopicOrPartition))?.leader_id;
+            let leader = self.found_in(&routes)?.leader_id;
             read(self.brokers.call(&address_of(&routes, leader)?, request, silence).await?)
         };
         self.brokers.persist(attempt).await
+    }
+
+    fn found_in<'r>(
+        &self,
+        routes: &'r MetadataResponse,
+    ) -> Result<&'r MetadataResponsePartition, Miss> {
+        let found = topic_in(routes)?.partitions.iter().find(|it| it.partition_index == self.index);
+        found.ok_or(Miss::Code(ResponseError::UnknownTopicOrPartition))
     }
 }
 

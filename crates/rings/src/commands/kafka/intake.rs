@@ -14,7 +14,7 @@ use super::broker::{Brokers, Partition};
 use super::change;
 use super::progress::{Entry, Link, Progress, Round};
 use super::record::Record;
-use super::source::{Records, Source};
+use super::source::{Place, Records, Source};
 use super::timings::{IDLE_PAUSE, REFRESH_EVERY};
 use crate::commands::batch::encode;
 
@@ -44,12 +44,13 @@ impl<'a> Intake<'a> {
         client: &'a Client,
         topic: &'a str,
         name: &'a str,
+        vouched: &'a [Place],
     ) -> Result<Self> {
         let intake = Self {
             client,
             cluster: client.cluster().context("the cluster did not give its id")?,
             brokers,
-            source: Source::open(brokers, topic).await?,
+            source: Source::open(brokers, topic, vouched).await?,
             progress: Progress::open(brokers.own_topic(&format!("{name}.progress")).await?).await?,
             batches: Batches::new(client, name),
             rejected: brokers.own_topic(&format!("{name}.rejected")).await?,

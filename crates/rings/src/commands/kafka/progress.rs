@@ -44,6 +44,8 @@ pub struct Span {
     pub offsets: Range<i64>,
     /// The fingerprint of the record just before the end, if any round has held that record.
     pub last: Option<u64>,
+    /// The partition's latest leader epoch in which that record was seen, until it is seen to expire.
+    pub seen_in: Option<i32>,
 }
 
 /// Names a record of the log. An offset would not, since Kafka reuses those that it has lost.

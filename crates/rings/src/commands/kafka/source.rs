@@ -2,11 +2,13 @@
 //!
 //! An offset does not identify a record: a topic can be made again, and a broker that loses its last
 //! records gives their offsets to others. So reading goes on from an offset only if the topic has
-//! the same id, and the record before that offset the same fingerprint.
+//! the same id, and the record before that offset the same fingerprint. If that record has expired,
+//! there must have been no election since it was last seen, as only an election loses records.
 
 use std::collections::VecDeque;
+use std::str::FromStr;
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 
 use super::advice::START_AFRESH;
@@ -21,26 +23,48 @@ const FETCHES_AT_ONCE: usize = 16;
 /// A round's records, by partition.
 pub type Records = Vec<Vec<Record>>;
 
+/// An offset of one partition, written `PARTITION:OFFSET`.
+#[derive(Clone, Copy)]
+pub struct Place {
+    partition: usize,
+    offset: i64,
+}
+
+impl FromStr for Place {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let (partition, offset) = text.split_once(':').context("write it as PARTITION:OFFSET")?;
+        Ok(Self { partition: partition.parse()?, offset: offset.parse()? })
+    }
+}
+
 pub struct Source<'a> {
     brokers: &'a Brokers,
     topic: &'a str,
     id: String,
+    vouched: &'a [Place],
     readers: Vec<Reader<'a>>,
 }
 
 struct Reader<'a> {
     partition: Partition<'a>,
+    index: usize,
+    vouched: &'a [Place],
     /// Records that were fetched, and that no round had room for.
     ahead: VecDeque<Record>,
     /// The fingerprint of the record before those.
     behind: Option<u64>,
+    /// The partition's leader epoch when they were fetched, or an earlier one.
+    fetched_in: i32,
     /// Whether the partition's last record has been compared since the last refresh.
     is_checked: bool,
 }
 
 impl<'a> Source<'a> {
-    pub async fn open(brokers: &'a Brokers, topic: &'a str) -> Result<Self> {
-        let mut source = Self { brokers, topic, id: String::new(), readers: Vec::new() };
+    /// An operator says that what has expired before each place that is `vouched` for is what was read.
+    pub async fn open(brokers: &'a Brokers, topic: &'a str, vouched: &'a [Place]) -> Result<Self> {
+        let mut source = Self { brokers, topic, id: String::new(), vouched, readers: Vec::new() };
         source.refresh().await?;
         Ok(source)
     }
@@ -57,8 +81,17 @@ impl<'a> Source<'a> {
     fn find_partitions(&mut self, count: usize) {
         for index in self.readers.len()..count {
             let partition = self.brokers.partition(self.topic, index);
-            let (ahead, behind) = Default::default();
-            self.readers.push(Reader { partition, ahead, behind, is_checked: false });
+            let (vouched, (ahead, behind, fetched_in, is_checked)) =
+                (self.vouched, Default::default());
+            self.readers.push(Reader {
+                partition,
+                index,
+                vouched,
+                ahead,
+                behind,
+                fetched_in,
+                is_checked,
+            });
         }
     }
 
@@ -68,7 +101,7 @@ impl<'a> Source<'a> {
         let mut spans = Vec::new();
         for reader in &self.readers {
             let earliest = reader.partition.offsets().await?.start;
-            spans.push(Span { offsets: earliest..earliest, last: None });
+            spans.push(Span { offsets: earliest..earliest, ..Span::default() });
         }
         Ok(Round {
             after: None,
@@ -128,34 +161,54 @@ impl Reader<'_> {
     }
 
     async fn read_after(&mut self, read: Span, most: usize) -> Result<(Span, Vec<Record>)> {
-        let from = read.offsets.end;
+        let (from, mut seen_in) = (read.offsets.end, read.seen_in);
         if self.ahead.front().is_none_or(|it| it.offset != from) || self.behind != read.last {
-            self.ahead = self.fetch_after(&read).await?.into();
-            self.is_checked = true;
+            self.ahead.clear();
+            self.fetched_in = self.partition.known_leader_epoch().await?;
+            let Some(records) = self.partition.fetch(from).await? else {
+                return Err(self.explain_loss(from).await?);
+            };
+            // A partition that has lost records, and taken as many others, looks just like a quiet one.
+            let has_had_election = seen_in.is_some_and(|it| it < self.fetched_in);
+            if !records.is_empty() || !self.is_checked || has_had_election {
+                // Checked afterwards, or the partition could have been replaced in between.
+                seen_in = self.check_last(&read, records.first()).await?;
+            }
+            (self.ahead, self.is_checked) = (records.into(), true);
         }
         let records = Vec::from_iter(self.ahead.drain(..most.min(self.ahead.len())));
         self.behind = records.last().map(Record::fingerprint).or(read.last);
-        Ok((Span { offsets: from..from + records.len() as i64, last: self.behind }, records))
+        let seen_in = records.last().map(|it| it.leader_epoch.max(self.fetched_in)).or(seen_in);
+        let offsets = from..from + records.len() as i64;
+        Ok((Span { offsets, last: self.behind, seen_in }, records))
     }
 
-    async fn fetch_after(&self, read: &Span) -> Result<Vec<Record>> {
-        let from = read.offsets.end;
-        match self.partition.fetch(from).await? {
-            // A partition that has lost records, and taken as many others, looks just like a quiet one.
-            Some(records) if records.is_empty() && self.is_checked => Ok(records),
-            // Checked afterwards, or the partition could have been replaced in between.
-            Some(records) if self.still_ends(read).await? => Ok(records),
-            _ => Err(self.explain_loss(from).await?),
+    /// Fails unless the last record that was read is still in its place, or has merely expired. Returns
+    /// what [`Span::seen_in`] now is. `next` is the record after it.
+    async fn check_last(&self, read: &Span, next: Option<&Record>) -> Result<Option<i32>> {
+        let (end, Some(last)) = (read.offsets.end, read.last) else { return Ok(None) };
+        match self.partition.record_at(end - 1).await? {
+            Some(record) if record.fingerprint() == last => {
+                Ok(read.seen_in.max(Some(self.fetched_in)))
+            }
+            None if self.partition.offsets().await?.start >= end => {
+                self.rule_out_replacement(read, next).await.map(|()| None)
+            }
+            _ => Err(self.explain_loss(end).await?),
         }
     }
 
-    /// Whether the last record that was read is still in its place, or has merely expired.
-    async fn still_ends(&self, read: &Span) -> Result<bool> {
-        let Some(last) = read.last else { return Ok(true) };
-        Ok(match self.partition.record_at(read.offsets.end - 1).await? {
-            Some(record) => record.fingerprint() == last,
-            None => self.partition.offsets().await?.start >= read.offsets.end,
-        })
+    /// Kafka drops the leader epochs of expired records, so it cannot say what an election cut off.
+    async fn rule_out_replacement(&self, read: &Span, next: Option<&Record>) -> Result<()> {
+        let (end, Some(seen_in)) = (read.offsets.end, read.seen_in) else { return Ok(()) };
+        let Self { partition, index, vouched, .. } = self;
+        ensure!(
+            next.is_some_and(|it| it.leader_epoch == seen_in)
+                || vouched.iter().any(|it| (it.partition, it.offset) == (*index, end))
+                || partition.leader_epoch().await? <= seen_in,
+            "{partition} has had an election, and has expired up to offset {end}, so unread records may have replaced the last that were read; if it lost none, give --nothing-lost-before {index}:{end}, and otherwise {START_AFRESH}"
+        );
+        Ok(())
     }
 
     async fn explain_loss(&self, needed: i64) -> Result<anyhow::Error> {
