@@ -140,3 +140,4 @@ def test_batches_with_made_up_ids_can_be_sent_again_after_a_salvage(start_cluste
     last = client.send([(3, 4, 1)], batch_id=tuple(lost.batch_id))
     client.close(last)
     assert sum(client.wait_for(epoch).changes for epoch in range(last + 1)) == 2
+    assert client.send([(5, 6, 1)]).batch_id[0].split("~")[2] == client.status()["cluster"]

@@ -135,14 +135,11 @@ One entry for each: how it showed, its cause, its fix, its test and what it cost
 | [Faults that land in checkpoints make each recovery longer than the last](bug-each-recovery-is-longer-than-the-last.md) | Open |
 | [A load in several epochs is repeated by a much later failure](bug-failure-after-a-load-in-several-epochs.md) | Open |
 | [A failure during a bulk load repeats all of it](bug-failure-repeats-a-bulk-load.md) | Open |
-| [The Kafka connector cannot tell whose rows a forgotten batch held](bug-kafka-cannot-tell-whose-forgotten-batch-it-is.md) | Open |
-| [The Kafka connector skips records that replace lost ones and then expire](bug-kafka-skips-records-that-replace-lost-ones-and-expire.md) | Open |
 | [One link that is lossy, or keeps resetting, stalls the cluster](bug-lossy-link-stalls-the-cluster.md) | Open |
 | [Two nodes of five that lose packets stop all announcements](bug-lossy-minority-stalls-every-epoch.md) | Open |
 | [A majority's disks that were only mislaid can count as lost once they are put back](bug-mislaid-disks-that-are-put-back-count-as-lost.md) | Open |
 | [An open epoch that takes half of the disks, with the last checkpoint, never completes](bug-open-epoch-outgrows-tight-disks.md) | Open |
 | [A salvage keeps a batch that was refused, so its rows can be in twice](bug-salvage-keeps-a-batch-that-was-refused.md) | Open |
-| [A salvaged cluster shuts out a session that began long after the surviving log ends](bug-salvaged-cluster-shuts-out-a-late-session.md) | Open |
 | [Shared load causes an election, or a new generation](bug-shared-load-causes-an-election-or-a-generation.md) | Open |
 | [A small node refuses input that would fit, with `429` for ever](bug-small-node-refuses-input-that-fits.md) | Open |
 | [A false upgrade that gives the same digests changes the answer to a look-up](bug-upgrade-changes-a-look-up.md) | Open |
@@ -174,6 +171,7 @@ One entry for each: how it showed, its cause, its fix, its test and what it cost
 | [Hung checkpoint writes stopped all checkpoints, unseen](bug-hung-checkpoint-writes-stop-checkpoints-unseen.md) | Fixed |
 | [A job that panics while being saved restarts for ever, and `status` says nothing](bug-job-that-cannot-be-saved-restarts-for-ever.md) | Fixed |
 | [A job that fails while replaying an announced epoch never halts, and cannot be replaced](bug-job-that-fails-in-a-replay-cannot-be-replaced.md) | Fixed |
+| [The Kafka connector could not tell whose rows a forgotten batch held](bug-kafka-cannot-tell-whose-forgotten-batch-it-is.md) | Fixed |
 | [Three Kafka connectors starved one another](bug-kafka-connectors-block-each-other.md) | Fixed |
 | [After a salvage, the Kafka connector's own advice doubled every record](bug-kafka-doubles-records-after-salvage.md) | Fixed |
 | [The Kafka connector dropped records from new brokers that had the same topic name](bug-kafka-drops-records-from-new-brokers.md) | Fixed |
@@ -182,6 +180,7 @@ One entry for each: how it showed, its cause, its fix, its test and what it cost
 | [The Kafka connector carried on over a cluster that was restored from a copy](bug-kafka-misses-restore-from-copy.md) | Fixed |
 | [The Kafka connector skipped the expired records of a new partition](bug-kafka-skips-expired-records-of-new-partition.md) | Fixed |
 | [The Kafka connector skipped the first records of a topic that was made again](bug-kafka-skips-records-of-recreated-topic.md) | Fixed |
+| [The Kafka connector skipped records that replaced lost ones and then expired](bug-kafka-skips-records-that-replace-lost-ones-and-expire.md) | Fixed |
 | [One valid record with a null header stopped the Kafka connector at every start](bug-kafka-stops-for-good-at-null-header.md) | Fixed |
 | [The Kafka connector took a replaced leader for a loss of records](bug-kafka-takes-a-replaced-leader-for-lost-records.md) | Fixed |
 | [Three large batches, sent at once, kill the nodes for memory at every replay](bug-large-batches-kill-the-nodes-at-every-replay.md) | Fixed |
@@ -218,6 +217,7 @@ One entry for each: how it showed, its cause, its fix, its test and what it cost
 | [`salvage` names too late an epoch to resend from](bug-salvage-names-too-late-an-epoch-to-resend.md) | Fixed |
 | [After `salvage --without-checkpoint`, resending doubles batches](bug-salvage-without-checkpoint-doubles-batches.md) | Fixed |
 | [A salvaged cluster refuses its missing batches after five minutes](bug-salvaged-cluster-refuses-its-missing-batches.md) | Fixed |
+| [A salvaged cluster shut out a session that began long after the surviving log ends](bug-salvaged-cluster-shuts-out-a-late-session.md) | Fixed |
 | [The same id with other, crafted rows is acknowledged](bug-same-id-with-other-rows-is-acknowledged.md) | Fixed |
 | [The job's secret and the cluster's public id came from one seed](bug-secret-follows-from-cluster-id.md) | Fixed |
 | [After a shrink to two nodes, one lost disk lost an acknowledged batch](bug-shrink-to-two-leaves-a-batch-on-half-of-each-disk.md) | Fixed |

@@ -22,7 +22,5 @@ trimmed. The stored state changed: a node refuses an older folder with one line,
 An id that the surviving logs never saw has the usual term. It must be sent again within 300 epochs of any later batch
 of its producer's.
 
-**A session that the logs never saw** was still shut out, as soon as any session of the new cluster had ended. Now the
-sessions that began up to 300 epochs after the salvage never end, at the cost of one record each, for good. The test is
-`there_is_no_deadline_for_a_session_that_no_survivor_saw`.
-[Later ones still do](bug-salvaged-cluster-shuts-out-a-late-session.md).
+**A session that the logs never saw** was still shut out, as soon as any session of the new cluster had ended.
+That is [fixed too](bug-salvaged-cluster-shuts-out-a-late-session.md).

@@ -1,17 +1,19 @@
-# A salvaged cluster shuts out a session that began long after the surviving log ends
+# A salvaged cluster shut out a session that began long after the surviving log ends
 
-**Open.**
+**Fixed.**
 
-If the survivor had been down for 300 epochs or more, a session that began after that gets `410` when it resends, once a
-session that began as late in the new cluster has ended. Its batches are refused, and `410` does not say whether they
-are applied.
+If the survivor had been down for 300 epochs or more, a session that began after that got `410` when it resent, once a
+session that began as late in the new cluster had ended.
 
-**Cause.** One number stands for all ended sessions, and a session's name does not say in which cluster it began.
+**Cause.** One number stood for all ended sessions, and a session's name did not say in which cluster it began.
 
-**Tried.** Sessions that began [within 300 epochs of the salvage](bug-salvaged-cluster-refuses-its-missing-batches.md)
-never end. No survivor knows how long the old cluster ran on, and sparing all sessions would grow without bound. A whole
-fix needs the cluster's id in a session's name.
+**Fix.** The name holds the cluster's id, and each cluster that a salvage makes has a number of its own. Any other
+session never ends there: it is kept, and rationed, like an ordinary name. That also protects clients which leave the id
+out. It replaces sparing the sessions that began within 300 epochs of the salvage, which was a guess at how long the old
+cluster had run on.
 
-**Test.** `known_bug_a_session_that_began_long_after_the_surviving_log_cannot_resend_late`.
+**Tests.** `nor_for_one_that_began_long_after_the_surviving_log`, and
+`the_sessions_of_each_salvaged_cluster_end_and_shut_out_only_its_own`.
 
-**To avoid it,** resend before any new session begins, or use producers with lasting names.
+**Cost.** Four more bytes in each id of a session. In a salvaged cluster, a client that leaves the id out uses up a name
+with each session, and after a million must wait for them.

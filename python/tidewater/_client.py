@@ -103,9 +103,11 @@ class Client:
         session = self._sessions.get(input)
         if session is None or session.may_have_ended():
             try:
-                session = self._sessions[input] = Session(began=self.status()["open_epoch"])
+                status = self.status()
             except Error as error:
                 raise Refused(str(error)) from error
+            cluster = status.get("cluster", "")
+            session = self._sessions[input] = Session(status["open_epoch"], cluster)
         return session
 
     def _leave_old_sessions(self, epoch: int) -> None:

@@ -23,10 +23,10 @@ def is_made_up(producer: str) -> bool:
 
 
 class Session:
-    """A producer for one input, whose name holds the epoch that was open when it began."""
+    """A producer for one input, whose name holds the epoch and the cluster in which it began."""
 
-    def __init__(self, began: int) -> None:
-        self._name = f"{PREFIX}{began}~{uuid.uuid4().hex}"
+    def __init__(self, began: int, cluster: str) -> None:
+        self._name = f"{PREFIX}{began}~{cluster}~{uuid.uuid4().hex}"
         self._sequences = itertools.count()
         self._alive_at = time.monotonic()
         self._last_epoch = began

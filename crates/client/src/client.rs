@@ -135,7 +135,8 @@ impl Client {
         let mut unique = [0; 16];
         getrandom::fill(&mut unique).expect("the system has random numbers");
         let (began, unique) = (self.status().await?.open_epoch, u128::from_le_bytes(unique));
-        Ok(self.producer(input, &format!("session~{began}~{unique:032x}")))
+        let cluster = self.cluster().unwrap_or_default();
+        Ok(self.producer(input, &format!("session~{began}~{cluster}~{unique:032x}")))
     }
 
     /// Fixes the contents of `epoch` for good.

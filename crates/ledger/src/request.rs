@@ -209,7 +209,8 @@ pub enum Failure {
     /// Producers' names are kept for good, so that no id is applied twice, and so are rationed.
     #[error(
         "so many producers' names have been used that new ones are rationed; wait {wait_seconds} s, \
-         reuse a name, or send in a session, as `session~E~ANYTHING` where E is the open epoch"
+         reuse a name, or send in a session, as `session~E~CLUSTER~ANYTHING` where E is the open epoch \
+         and CLUSTER the cluster's id"
     )]
     TooManyProducers {
         /// When the next name can be had, if no one else takes it.

@@ -223,8 +223,12 @@ impl Salvage {
         may_lose_checkpoint: bool,
         seed: u64,
     ) -> Result<(Vec<StoredLog>, SalvageReport), SalvageError> {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let folders = (0..self.config.nodes).map(|_| FolderId(rng.r#gen())).collect();
+        let formation = Formation { cluster: ClusterId(rng.r#gen()), folders, is_salvaged: true };
         let (last_seen_open, lost_checkpoint) = (self.committed_open, self.lost_checkpoint());
-        let missing_batches = self.state.drop_batches(|blob| !self.recoded.contains_key(&blob));
+        let missing_batches =
+            self.state.drop_batches(formation.cluster, |blob| !self.recoded.contains_key(&blob));
         let kept_batches = self.state.epochs().map(|(_, record)| record.batches.len()).sum();
         let has_checkpoint = self.state.checkpoint().is_some() && lost_checkpoint.is_none();
         let has_lost_any = lost_checkpoint.is_some() || !missing_batches.is_empty();
@@ -242,9 +246,6 @@ impl Salvage {
         }
         self.state.move_to_new_nodes(self.config.nodes, &self.recoded);
 
-        let mut rng = StdRng::seed_from_u64(seed);
-        let folders = (0..self.config.nodes).map(|_| FolderId(rng.r#gen())).collect();
-        let formation = Formation { cluster: ClusterId(rng.r#gen()), folders, is_salvaged: true };
         let report = SalvageReport {
             old_cluster: self.old_cluster,
             cluster: formation.cluster,

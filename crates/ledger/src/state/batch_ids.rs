@@ -7,39 +7,58 @@
 //!   kept for good, and so [new names are rationed](NameAllowance).
 //! - A *session's* name holds the epoch in which the session began. When its last id is forgotten,
 //!   the session ends and its record is dropped. One number then stands for all ended sessions:
-//!   none of them began in `earliest_new_session` or later.
+//!   none of them began in that epoch or later.
 //!
 //! A salvaged cluster never forgets an id that it inherits, be its batch kept or missing. Producers
 //! send those again whenever their operators get to it, and a highest forgotten sequence would not
-//! tell the batches that the cluster has from those that it lacks. Nor does it end the sessions that
-//! began around the salvage, since that would shut out those which only the lost disks knew of.
+//! tell the batches that the cluster has from those that it lacks. Nor may its own sessions shut out
+//! those which only the lost disks knew of. So it has a number of its own, for the sessions that have
+//! its id in their names, and keeps any other session like an ordinary name.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_progress::Epoch;
 
 use super::name_allowance::NameAllowance;
-use crate::Failure;
 use crate::strong_hash::strong_hash;
+use crate::{ClusterId, Failure};
 
-/// A session never ends if it began within so many epochs of a salvage.
-const SPARED_EPOCHS: u64 = 300;
+/// What the name `session~E~CLUSTER~…` says.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Session {
+    pub began: Epoch,
+    cluster: Mark,
+}
+
+/// A short hash of a cluster's id, or of whatever a session's name has in its place.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+struct Mark(u32);
+
+impl Mark {
+    fn of(cluster: &str) -> Self {
+        Self(strong_hash(&cluster) as u32)
+    }
+}
+
+impl Session {
+    fn named(producer: &str) -> Option<Self> {
+        let mut parts = producer.strip_prefix("session~")?.split('~');
+        Some(Self { began: Epoch(parts.next()?.parse().ok()?), cluster: Mark::of(parts.next()?) })
+    }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct BatchId {
     /// A hash of the input's and the producer's names, so that long names cost nothing to keep.
     pub producer: u128,
-    /// `E`, if the producer's name is a session's: `session~E~` and then anything.
-    pub session: Option<Epoch>,
+    pub session: Option<Session>,
     pub sequence: u64,
 }
 
 impl BatchId {
     pub fn new(input: &str, producer: &str, sequence: u64) -> Self {
-        let began = producer.strip_prefix("session~").and_then(|rest| rest.split_once('~'));
-        let session = began.and_then(|(epoch, _)| epoch.parse().ok()).map(Epoch);
+        let session = Session::named(producer);
         Self { producer: strong_hash(&(input, producer)), session, sequence }
     }
 }
@@ -95,16 +114,16 @@ struct Producer {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct BatchIds {
-    /// By the hash of the name and, for a session, the epoch in which it began.
-    producers: BTreeMap<(u128, Option<Epoch>), Producer>,
+    /// By the hash of the name and, for a session, what that says.
+    producers: BTreeMap<(u128, Option<Session>), Producer>,
     /// The ids of each recent epoch, in the order of its batches.
     by_epoch: BTreeMap<Epoch, Vec<BatchId>>,
     /// How many those are.
     remembered: u64,
     /// A session that began before this epoch, and has no record, may be one that has ended.
     earliest_new_session: Epoch,
-    /// For each salvage, the epochs whose sessions never end.
-    spared: Vec<Range<Epoch>>,
+    /// The same for the sessions of each cluster that a salvage has made. The last is this cluster.
+    salvaged: Vec<(Mark, Epoch)>,
     names: NameAllowance,
 }
 
@@ -112,8 +131,7 @@ impl BatchIds {
     /// The epoch that this batch has already joined, or `None` if its id is new.
     pub fn find(&self, id: BatchId, content_hash: u64) -> Result<Option<Epoch>, Failure> {
         let Some(producer) = self.producers.get(&(id.producer, id.session)) else {
-            let may_have_ended =
-                id.session.is_some_and(|it| it < self.earliest_new_session && !self.is_spared(it));
+            let may_have_ended = id.session.is_some_and(|it| self.may_have_ended(it));
             return if may_have_ended { Err(Failure::Forgotten) } else { Ok(None) };
         };
         match producer.remembered.get(&id.sequence) {
@@ -157,9 +175,11 @@ impl BatchIds {
         match id.session {
             _ if self.producers.contains_key(&key) => {}
             // When it ended, it would shut out the sessions that truly began before its epoch.
-            Some(began) if began > open => return Err(Failure::SessionAhead { began, open }),
-            Some(_) => {}
-            None => self.names.take(limit, clock)?,
+            Some(Session { began, .. }) if began > open => {
+                return Err(Failure::SessionAhead { began, open });
+            }
+            _ if !self.is_lasting(id) => {}
+            _ => self.names.take(limit, clock)?,
         }
         let records = &mut self.producers.entry(key).or_default().remembered;
         let was_missing = records.contains_key(&id.sequence);
@@ -202,13 +222,19 @@ impl BatchIds {
         epochs.find(|(epoch, ids)| !ids.iter().all(|&id| is_known(id, **epoch))).map(|it| *it.0)
     }
 
-    fn is_spared(&self, began: Epoch) -> bool {
-        self.spared.iter().any(|epochs| epochs.contains(&began))
+    /// Whether the name of this id's producer is kept for good.
+    pub fn is_lasting(&self, id: BatchId) -> bool {
+        id.session.is_none_or(|it| self.salvaged.last().is_some_and(|&(own, _)| own != it.cluster))
     }
 
-    /// For a salvage in the `open` epoch: keeps every id that is remembered now for good.
-    pub fn inherit(&mut self, open: Epoch) {
-        self.spared.push(self.earliest_new_session..Epoch(open.0 + SPARED_EPOCHS));
+    fn may_have_ended(&self, session: Session) -> bool {
+        let its_own = self.salvaged.iter().find(|(cluster, _)| *cluster == session.cluster);
+        session.began < its_own.map_or(self.earliest_new_session, |&(_, earliest)| earliest)
+    }
+
+    /// For a salvage that makes `cluster`: keeps every id that is remembered now for good.
+    pub fn inherit(&mut self, cluster: ClusterId) {
+        self.salvaged.push((Mark::of(&cluster.to_string()), Epoch(0)));
         let recent = self.records_mut().filter(|it| it.standing == Standing::Recent);
         recent.for_each(|record| record.standing = Standing::Inherited);
     }
@@ -240,6 +266,7 @@ impl BatchIds {
         kept.iter().for_each(|&id| self.record_mut(id).standing = Standing::Inherited);
         self.producers.values_mut().for_each(|producer| producer.highest_forgotten = None);
         self.producers.retain(|(_, session), it| session.is_none() || !it.remembered.is_empty());
+        self.salvaged.iter_mut().for_each(|(_, earliest)| *earliest = Epoch(0));
         let (remembered, by_epoch) = (kept.len() as u64, [(Epoch(0), kept)].into());
         Self { by_epoch, remembered, earliest_new_session: Epoch(0), ..self }
     }
@@ -273,7 +300,7 @@ impl BatchIds {
             return;
         }
         let key = (id.producer, id.session);
-        let ending_session = id.session.filter(|&began| !self.is_spared(began));
+        let ending_session = id.session.filter(|_| !self.is_lasting(id));
         let producer = self.producers.get_mut(&key).expect("a remembered id has a producer");
         let record = producer.remembered.remove(&id.sequence);
         if producer.highest_forgotten < Some(id.sequence) {
@@ -282,9 +309,11 @@ impl BatchIds {
         }
         match ending_session {
             _ if !producer.remembered.is_empty() => {}
-            Some(began) => {
+            Some(Session { began, .. }) => {
                 self.producers.remove(&key);
-                self.earliest_new_session = self.earliest_new_session.max(began.next());
+                let own = self.salvaged.last_mut().map(|(_, earliest)| earliest);
+                let earliest = own.unwrap_or(&mut self.earliest_new_session);
+                *earliest = began.next().max(*earliest);
             }
             // An emptied map keeps its last node, which is several times the size of the record.
             None => producer.remembered = BTreeMap::new(),

@@ -18,7 +18,7 @@ use super::batch_ids::{BatchId, BatchIds};
 use super::changes::{Batch, Changes, StateEvent};
 use super::command::{BatchHeader, ClusterSettings};
 use super::votes::{Part, Vote, Votes};
-use crate::{BlobId, Failure, MAX_EPOCHS_AHEAD, Room};
+use crate::{BlobId, ClusterId, Failure, MAX_EPOCHS_AHEAD, Room};
 
 /// Each close takes one part in this many off the largest epoch, which halves it in 710 epochs.
 const PEAK_FADES_BY: u64 = 1024;
@@ -269,10 +269,14 @@ impl Epochs {
 
     /// For a salvage: takes out the batches that are lost, and frees their ids to be sent again.
     /// The old nodes' votes and cuts go too.
-    pub fn salvage(&mut self, is_lost: impl Fn(BlobId) -> bool) -> Vec<MissingBatch> {
+    pub fn salvage(
+        &mut self,
+        cluster: ClusterId,
+        is_lost: impl Fn(BlobId) -> bool,
+    ) -> Vec<MissingBatch> {
         let mut missing = Vec::new();
         self.votes = None;
-        self.ids.inherit(self.open);
+        self.ids.inherit(cluster);
         for (&epoch, record) in &mut self.records {
             record.ids.iter().for_each(|&(id, contents)| self.ids.recall(id, epoch, contents));
             record.cut_for = None;

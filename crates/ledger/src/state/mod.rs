@@ -62,8 +62,8 @@ use crate::node_set::NodeSet;
 use crate::placement::{fragments_needed, is_readable_by};
 use crate::position::Position;
 use crate::{
-    BlobId, Computed, Cut, Failure, Incarnation, MAX_EPOCHS_AHEAD, Member, NewBatch, NewGeneration,
-    NodeId, Reply, Room, Urgency,
+    BlobId, ClusterId, Computed, Cut, Failure, Incarnation, MAX_EPOCHS_AHEAD, Member, NewBatch,
+    NewGeneration, NodeId, Reply, Room, Urgency,
 };
 
 /// All that the cluster has agreed on, as far as one node has applied it.
@@ -257,10 +257,9 @@ impl State {
     pub(crate) fn is_ready_for(&self, batch: &NewBatch) -> bool {
         let (id, open) = (BatchId::new(&batch.input, &batch.producer, 0), self.open_epoch());
         batch.epoch.is_none_or(|epoch| epoch.0 <= open.0 + MAX_EPOCHS_AHEAD)
-            && match id.session {
-                Some(began) => began <= open,
-                None => self.producer_names() < self.settings.max_remembered_batches,
-            }
+            && id.session.is_none_or(|it| it.began <= open)
+            && (!self.epochs.ids().is_lasting(id)
+                || self.producer_names() < self.settings.max_remembered_batches)
     }
 
     /// What is known of a batch's id, unless it is free or its session has ended.
@@ -785,10 +784,14 @@ impl State {
         self.epochs.ids().first_unknown_to(later.epochs.ids())
     }
 
-    /// Takes out the batches whose blobs are lost, and frees their ids to be sent again. Their
-    /// epochs, and all later ones, will have other digests than were announced.
-    pub(crate) fn drop_batches(&mut self, is_lost: impl Fn(BlobId) -> bool) -> Vec<MissingBatch> {
-        let missing = self.epochs.salvage(is_lost);
+    /// Takes out the batches that the new `cluster` will lack, and frees their ids to be sent again.
+    /// Their epochs, and all later ones, will have other digests than were announced.
+    pub(crate) fn drop_batches(
+        &mut self,
+        cluster: ClusterId,
+        is_lost: impl Fn(BlobId) -> bool,
+    ) -> Vec<MissingBatch> {
+        let missing = self.epochs.salvage(cluster, is_lost);
         if let Some(first) = missing.iter().map(|batch| batch.epoch).min() {
             self.announcements.retract_from(first);
             self.builds.forget_from(self.unannounced());

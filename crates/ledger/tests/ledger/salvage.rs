@@ -21,6 +21,16 @@ pub fn salvage(
     nodes: usize,
     may_lose_checkpoint: bool,
 ) -> Result<(World, SalvageReport), SalvageError> {
+    salvage_as(1, old, nodes, may_lose_checkpoint)
+}
+
+/// The `seed` decides the new cluster's id.
+fn salvage_as(
+    seed: u64,
+    old: &[MemoryDisk],
+    nodes: usize,
+    may_lose_checkpoint: bool,
+) -> Result<(World, SalvageReport), SalvageError> {
     let mut world = World::switched_off(nodes, 7);
     let logs = Vec::from_iter(old.iter().map(|disk| disk.log.clone()));
     let mut salvage = Salvage::begin(&logs, world.config.clone(), 2)?;
@@ -36,7 +46,7 @@ pub fn salvage(
             machine.disk.fragments.insert(blob, fragment);
         }
     }
-    let (logs, report) = salvage.finish(may_lose_checkpoint, 1)?;
+    let (logs, report) = salvage.finish(may_lose_checkpoint, seed)?;
     world.machines.iter_mut().zip(logs).for_each(|(machine, log)| machine.disk.log = log);
     (0..=nodes / 2).for_each(|node| world.start(node));
     world.settle();
@@ -443,9 +453,35 @@ fn there_is_no_deadline_for_a_session_that_no_survivor_saw() {
 }
 
 #[test]
-#[should_panic(expected = "the session is shut out")]
-fn known_bug_a_session_that_began_long_after_the_surviving_log_cannot_resend_late() {
+fn nor_for_one_that_began_long_after_the_surviving_log() {
     assert_eq!(resend_of_an_unseen_session(300), acknowledged(330), "the session is shut out");
+}
+
+#[test]
+fn the_sessions_of_each_salvaged_cluster_end_and_shut_out_only_its_own() {
+    let of = |cluster: ClusterId, began: u64, name| NewBatch {
+        producer: format!("session~{began}~{cluster}~{name}"),
+        ..batch(9, None)
+    };
+    let (mut world, first) =
+        salvage(&disks_of(&mut with_short_memory(3, 5), [1]), 3, false).unwrap();
+    let names = world.ledger(0).state().producer_names();
+    assert_eq!(world.submit(0, of(first.cluster, 3, "ended")), acknowledged(3));
+    (3..20).for_each(|epoch| finish(&mut world, epoch));
+    assert_eq!(world.ledger(0).state().producer_names(), names);
+    assert_eq!(world.submit(0, of(first.cluster, 3, "late")), Err(Failure::Forgotten));
+    assert_eq!(world.submit(0, of(first.old_cluster, 3, "unseen")), acknowledged(20));
+
+    let (mut world, second) = salvage_as(2, &disks_of(&mut world, [1]), 3, false).unwrap();
+    assert_eq!(world.submit(0, of(second.cluster, 20, "ended")), acknowledged(20));
+    (20..40).for_each(|epoch| finish(&mut world, epoch));
+    for (cluster, began) in [(first.cluster, 3), (second.cluster, 20)] {
+        assert_eq!(world.submit(0, of(cluster, began, "late")), Err(Failure::Forgotten));
+    }
+    for (cluster, began) in [(first.old_cluster, 3), (first.cluster, 20)] {
+        assert_eq!(world.submit(0, of(cluster, began, "later")), acknowledged(40));
+    }
+    assert_eq!(world.submit(0, of(first.old_cluster, 3, "unseen")), acknowledged(20));
 }
 
 #[test]
