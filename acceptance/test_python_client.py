@@ -1,5 +1,6 @@
 """The Python client, as installed by pip, against real nodes."""
 
+import re
 import socket
 import subprocess
 import sys
@@ -13,6 +14,7 @@ import pyarrow
 import pytest
 import tidewater
 from cluster import eventually
+from relay import Relay
 
 LARGEST = 2**64 - 1
 
@@ -178,3 +180,15 @@ def test_the_example_freezes_exactly_the_final_ring(start_cluster):
     example = Path(__file__).parent.parent / "python/examples/freeze.py"
     output = subprocess.check_output([sys.executable, example, addresses], text=True)
     assert output.splitlines() == ["freezing 1000", "freezing 1001", "freezing 1002"]
+
+
+def test_a_large_ring_is_listed_in_the_largest_pages(start_cluster):
+    """Each page is a pass over the ring, and all must be read before their epoch is gone."""
+    cluster = start_cluster()
+    client = cluster.client()
+    client.close(epoch := client.send([(0, to, 1) for to in range(1, 25_000)]))
+    client.wait_for(epoch)
+    with Relay(cluster.addresses[0]) as relay:
+        client = tidewater.Client(relay.address)
+        assert list(client.members(client.ring(0, epoch))) == list(range(25_000))
+    assert len(set(re.findall(rb"/members\S*", b"".join(relay.sent)))) == 3

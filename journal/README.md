@@ -200,6 +200,7 @@ One entry for each: how it showed, its cause, its fix, its test and what it cost
 | [One node on a timer closes a manual cluster's epochs](bug-one-node-on-a-timer-closes-manual-epochs.md) | Fixed |
 | [A paused and replaced leader vouches for a stale status](bug-paused-leader-vouches-for-stale-status.md) | Fixed |
 | [A power cut undid a folder that had just been copied](bug-power-cut-undoes-a-folder-that-was-just-copied.md) | Fixed |
+| [Python's `members()` could not list a ring of two million before its epoch was gone](bug-python-cannot-list-a-large-ring.md) | Fixed |
 | [Python's default `send` showed no id, so its batches could not be sent again after a salvage](bug-python-cannot-resend-after-salvage.md) | Fixed |
 | [Python sent a batch again under a new id after a `410`, and doubled it](bug-python-doubles-batch-after-410.md) | Fixed |
 | [Sending a batch again after `Unknown` misreported its fate](bug-python-resend-after-unknown-goes-wrong.md) | Fixed |

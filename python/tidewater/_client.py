@@ -19,6 +19,8 @@ from ._rows import Content, Rows, encode
 from ._session import Session
 
 FOREVER = float("inf")
+#: Each page costs a pass over its ring, and the last must be read before the epoch is gone.
+LARGEST_PAGE = 10_000
 
 
 class Receipt(int):
@@ -167,7 +169,7 @@ class Client:
 
     def members(self, ring: Ring) -> Iterator[int]:
         """The accounts in a ring, as of the epoch at which it was looked up."""
-        path = f"/v1/rings/{ring.id}/members{_at(ring.epoch)}"
+        path = f"/v1/rings/{ring.id}/members{_at(ring.epoch)}&limit={LARGEST_PAGE}"
         page = self.get(path)
         yield from map(int, page["members"])
         while page.get("next") is not None:
