@@ -21,7 +21,6 @@ use super::fragments::{Fragments, Tail};
 use super::log::Log;
 use super::log_file::{LogFile, Scan, is_corruption};
 use super::segment::{HEADER_BYTES, Segment};
-use super::stamp;
 
 /// Keeps any node from starting on a data folder, until the file is dropped.
 fn lock(path: &Path) -> Result<File> {
@@ -113,8 +112,6 @@ impl NewFolder {
     pub(crate) fn finish(mut self, log: BTreeMap<LogKey, Bytes>) -> Result<()> {
         self.flush()?;
         let changes = log.into_iter().map(|(key, value)| (key, Some(value)));
-        // The folder has yet to be copied to its node, whose first start stamps it.
-        let changes = changes.chain([(LogKey(stamp::KEY), None)]).collect();
-        Log::open(self.folder)?.0.write(changes).map_err(|error| anyhow!(error))
+        Log::open(self.folder)?.0.write(changes.collect()).map_err(|error| anyhow!(error))
     }
 }

@@ -72,8 +72,6 @@ pub(super) fn renew_a_witness(path: &Path) {
 /// Marks the `contents` of the log at `path` as a copy's, if the stamp that was `found` there is
 /// another file's, or an earlier time's. Returns the changes that record that, and stamp it, which
 /// must be one write.
-///
-/// A log with no stamp is one that a salvage made, to be copied to its node.
 pub(super) fn check(
     path: &Path,
     found: Option<Bytes>,
@@ -87,7 +85,7 @@ pub(super) fn check(
     let is_own =
         stamp.is_some_and(|it| it.place == own.place && older_witness <= it.younger_witness);
     let mut changes = vec![of(path)?];
-    if found.is_some() && !is_own && !contents.is_empty() {
+    if !is_own && !contents.is_empty() {
         contents.insert(LogKey::COPIED, Bytes::new());
         changes.push((LogKey::COPIED.0, Some(Bytes::new())));
     }

@@ -108,7 +108,12 @@ impl Salvage {
         match config.is_loopback() {
             true => writeln!(out, "Start the new cluster with: {} up {dir}", program()),
             false => {
-                writeln!(out, "Copy {dir}/node-I to host I as its --data, and start the nodes.")
+                writeln!(
+                    out,
+                    "Copy {dir}/node-I to host I as its --data, run `{} vouch` on it there, and start \
+                     the nodes. Never vouch for another copy once a node has run on one.",
+                    program()
+                )
             }
         }
     }

@@ -113,11 +113,18 @@ fn an_operator_vouches_for_one_copy_only_and_not_under_a_running_node() {
 }
 
 #[test]
-fn a_salvaged_folder_may_be_copied_to_its_node_and_is_stamped_there() {
+fn each_delivery_of_a_salvaged_folder_is_a_copy_until_it_is_vouched_for() {
     let made = TempDir::new().unwrap();
     let log = [(LogKey(0), Bytes::from("identity"))].into();
     NewFolder::create(made.path(), &owner()).unwrap().finish(log).unwrap();
     let delivered = copy_of(&made);
+    crate::disk::vouch(delivered.path()).unwrap();
     write(&delivered, LogKey(1), Some(vec![2]));
     assert!(!is_copy(&delivered) && is_copy(&copy_of(&delivered)));
+    assert!(is_copy(&copy_of(&made)), "a second delivery would vote without what the first took");
+    assert!(!is_copy(&made));
+
+    let another = Owner { node: NodeId(owner().node.0 + 1), ..owner() };
+    let refusal = NewFolder::create(copy_of(&made).path(), &another).err().unwrap();
+    assert!(format!("{refusal:#}").contains("check --id and --data"));
 }
