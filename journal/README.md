@@ -215,6 +215,7 @@ One entry for each: how it showed, its cause, its fix, its test and what it cost
 | [A returning minority exhausted the leader's memory](bug-returning-nodes-exhaust-the-leaders-memory.md) | Fixed |
 | [Rot in one log, and a disk replaced by the runbook, ended the cluster](bug-rot-in-one-log-and-a-disk-replacement-end-the-cluster.md) | Fixed |
 | [`salvage` picks one of two histories, and reports nothing missing](bug-salvage-drops-one-of-two-histories-unreported.md) | Fixed |
+| [A salvage during an upgrade's trial could let the new build pass untried](bug-salvage-lets-an-upgrade-pass-untried.md) | Fixed |
 | [`salvage` names too late an epoch to resend from](bug-salvage-names-too-late-an-epoch-to-resend.md) | Fixed |
 | [After `salvage --without-checkpoint`, resending doubles batches](bug-salvage-without-checkpoint-doubles-batches.md) | Fixed |
 | [A salvaged cluster refuses its missing batches after five minutes](bug-salvaged-cluster-refuses-its-missing-batches.md) | Fixed |

@@ -246,12 +246,17 @@ impl Builds {
         }
     }
 
-    /// For a salvage, which has taken back the announcements from `unannounced` on.
-    pub(super) fn forget_from(&mut self, unannounced: Epoch) {
+    /// For a salvage, which has taken back the announcements from some epoch on.
+    pub(super) fn forget_retracted(&mut self, context: &mut Context) {
+        let unannounced = context.announcements.unannounced();
         self.job_since = self.job_since.min(unannounced);
         self.feed_since = self.feed_since.min(unannounced);
         if self.is_on_trial() {
             self.fence = Some(unannounced);
+            if self.proves_nothing(context.first, unannounced) {
+                self.rejection = Some(BuildObjection::NothingToCompare.to_string());
+                self.resume(context);
+            }
         }
     }
 }

@@ -794,7 +794,8 @@ impl State {
         let missing = self.epochs.salvage(cluster, is_lost);
         if let Some(first) = missing.iter().map(|batch| batch.epoch).min() {
             self.announcements.retract_from(first);
-            self.builds.forget_from(self.unannounced());
+            let (builds, mut context) = self.builds_mut();
+            builds.forget_retracted(&mut context);
             self.epochs.age_ids(Epoch(0), self.unannounced());
         }
         missing

@@ -256,6 +256,22 @@ fn the_build_and_its_handover_are_kept_and_so_is_what_was_announced() {
     assert_eq!(after.announcements(), before.announcements());
 }
 
+#[test]
+fn a_trial_is_called_off_if_the_salvage_leaves_it_nothing_to_compare() {
+    let mut old = with_history(5);
+    announce(&mut old).unwrap();
+    let previous = old.ledger(0).state().builds().current;
+    let new = NewBuild { build: Build(7), gives_equal_answers: true, give_up: None };
+    old.call(0, |ledger, now| ledger.take_build_step(BuildStep::Request(new), now)).unwrap();
+    // The checkpoint is of epoch 0, so the trial replays epochs 1 and 2.
+    for (missing, build, fence) in [(2, Build(7), Some(Epoch(2))), (1, previous, None)] {
+        let (world, _) = salvage(&disks_without(&mut old, missing), 3, false).unwrap();
+        let builds = world.ledger(0).state().builds();
+        assert_eq!((builds.current, builds.fence), (build, fence));
+        assert_eq!(builds.is_on_trial(), builds.rejection.is_none());
+    }
+}
+
 /// Leaves two nodes with a history each, which part in epoch 1. Only node 1's has batch 1.
 fn with_two_histories(configure: impl FnOnce(&mut Config), hears_of_the_commit: bool) -> World {
     let mut world = World::with(3, 0, configure);
