@@ -24,7 +24,9 @@ use crate::raft::Log;
 use crate::rejoin::Identity;
 use crate::state::MissingBatch;
 use crate::survivors::{StoredLog, Survivor};
-use crate::{BlobId, ClusterId, Config, NodeId, State, Urgency, fragments_needed};
+use crate::{
+    Batch, BlobId, ClusterId, Config, NodeId, State, StateEvent, Urgency, fragments_needed,
+};
 
 /// Why nothing was salvaged.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -107,8 +109,10 @@ pub struct SalvageReport {
     pub lost_checkpoint: Option<LostCheckpoint>,
     /// How many batches after the checkpoint were kept.
     pub kept_batches: usize,
-    /// Those that the log names and that cannot be decoded.
+    /// Those that the log names, and that cannot be decoded or are unconfirmed.
     pub missing_batches: Vec<MissingBatch>,
+    /// How many of those can be decoded, and were left out as [unconfirmed](Salvage::keep_unconfirmed).
+    pub unconfirmed_batches: usize,
 }
 
 /// A salvage under way: [`begin`](Salvage::begin), [`recode`](Salvage::recode) each of the
@@ -122,6 +126,8 @@ pub struct Salvage {
     end: Position,
     /// The open epoch at the last entry that is known to have committed, and that no log disputes.
     committed_open: Epoch,
+    /// The pinned batches that are not known to have committed, by epoch and index.
+    unconfirmed: BTreeSet<(Epoch, u32)>,
     /// By name, the new coding of each blob that has been decoded.
     recoded: BTreeMap<BlobId, Coding>,
     /// By folder, the node whose fragments it seems to hold.
@@ -143,10 +149,18 @@ impl Salvage {
             return Err(SalvageError::TwoClusters(usable[0].cluster, other.cluster));
         }
         let (best, committed) = Survivor::best(&usable).ok_or(SalvageError::NoLog)?;
-        let mut committed_open = Epoch(0);
-        let state = best.replay(|state, _| {
+        let (mut committed_open, mut unconfirmed) = (Epoch(0), BTreeSet::new());
+        let pinned = best.pinned_after(committed);
+        let state = best.replay(|state, changes| {
             if state.applied() <= committed {
-                committed_open = state.open_epoch();
+                return committed_open = state.open_epoch();
+            }
+            for event in &changes.events {
+                if let StateEvent::Batch(batch) = event
+                    && pinned.contains(&(batch.blob, batch.offset, batch.len))
+                {
+                    unconfirmed.insert((batch.epoch, batch.index));
+                }
             }
         });
         let mut rivals = Vec::new();
@@ -170,7 +184,15 @@ impl Salvage {
         }
         let (recoded, owners) = Default::default();
         let (old_cluster, end) = (best.cluster, best.end());
-        Ok(Self { config, old_cluster, state, end, committed_open, recoded, owners })
+        Ok(Self { config, old_cluster, state, end, committed_open, unconfirmed, recoded, owners })
+    }
+
+    /// Keeps the *unconfirmed* batches: those pinned to an epoch, and not known to have committed.
+    ///
+    /// One may have been acknowledged, or else refused for good, and its rows sent under another id.
+    /// Only its producer knows, so it is otherwise reported as missing, for that to send again.
+    pub fn keep_unconfirmed(&mut self) {
+        self.unconfirmed.clear();
     }
 
     /// The blobs of the sealed checkpoint, and of every batch after it.
@@ -227,12 +249,16 @@ impl Salvage {
         let folders = (0..self.config.nodes).map(|_| FolderId(rng.r#gen())).collect();
         let formation = Formation { cluster: ClusterId(rng.r#gen()), folders, is_salvaged: true };
         let (last_seen_open, lost_checkpoint) = (self.committed_open, self.lost_checkpoint());
+        let is_decoded = |batch: &Batch| self.recoded.contains_key(&batch.blob);
+        let is_unconfirmed = |batch: &Batch| self.unconfirmed.contains(&(batch.epoch, batch.index));
+        let batches = self.state.epochs().flat_map(|(_, record)| &record.batches);
+        let unconfirmed_batches = batches.filter(|it| is_decoded(it) && is_unconfirmed(it)).count();
         let missing_batches =
-            self.state.drop_batches(formation.cluster, |blob| !self.recoded.contains_key(&blob));
+            self.state.drop_batches(formation.cluster, |it| !is_decoded(it) || is_unconfirmed(it));
         let kept_batches = self.state.epochs().map(|(_, record)| record.batches.len()).sum();
         let has_checkpoint = self.state.checkpoint().is_some() && lost_checkpoint.is_none();
         let has_lost_any = lost_checkpoint.is_some() || !missing_batches.is_empty();
-        if has_lost_any && !has_checkpoint && kept_batches == 0 {
+        if has_lost_any && !has_checkpoint && kept_batches + unconfirmed_batches == 0 {
             return Err(SalvageError::NothingReadable);
         }
         let mut unchanged_before =
@@ -255,6 +281,7 @@ impl Salvage {
             lost_checkpoint,
             kept_batches,
             missing_batches,
+            unconfirmed_batches,
         };
         Ok((self.new_logs(&formation), report))
     }

@@ -3,7 +3,7 @@
 //! The chosen log holds every entry that any survivor knows to have committed. If no log does, the
 //! cluster had two histories, and only an operator can choose between them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use tidewater_progress::Epoch;
@@ -12,8 +12,8 @@ use crate::disk::{key, load};
 use crate::position::Position;
 use crate::raft::Log;
 use crate::rejoin::Identity;
-use crate::state::{Changes, Command};
-use crate::{ClusterId, LogKey, NodeId, State, StateEvent};
+use crate::state::{Action, Changes, Command};
+use crate::{BlobId, ClusterId, LogKey, NodeId, State, StateEvent};
 
 /// All that one node's log store holds.
 pub(crate) type StoredLog = BTreeMap<LogKey, Bytes>;
@@ -69,11 +69,28 @@ impl Survivor {
         let mut state = self.snapshot.clone();
         watch(&state, &Changes::default());
         for (at, data) in self.log.entries_after_snapshot() {
-            let commands = Command::all_in(data).expect("an entry has passed its checksum");
-            let changes = state.apply(at, data, commands);
+            let changes = state.apply(at, data, commands_in(data));
             watch(&state, &changes);
         }
         state
+    }
+
+    /// Each batch that an entry after `index` pins to an epoch, by its blob, offset and length.
+    pub fn pinned_after(&self, index: u64) -> BTreeSet<(BlobId, u64, u64)> {
+        let later = self.log.entries_after_snapshot().filter(|(at, _)| at.index > index);
+        let mut pinned = BTreeSet::new();
+        for command in later.flat_map(|(_, data)| commands_in(data)) {
+            if let Command::Request { action: Action::Batches { descriptor, batches }, .. } =
+                command
+            {
+                let mut offset = 0;
+                for batch in batches {
+                    pinned.extend(batch.epoch.map(|_| (descriptor.blob, offset, batch.len)));
+                    offset += batch.len;
+                }
+            }
+        }
+        pinned
     }
 
     /// Whether it knows of a commit that `other` lacks.
@@ -107,4 +124,8 @@ impl Survivor {
         let epoch = found.iter().map(|it| it.epoch).min()?;
         Some(Divergence { epoch, is_committed: found.iter().any(|it| it.is_committed) })
     }
+}
+
+fn commands_in(entry: &[u8]) -> Vec<Command> {
+    Command::all_in(entry).expect("an entry has passed its checksum")
 }

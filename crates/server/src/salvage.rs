@@ -16,14 +16,23 @@ use crate::{Config, Job};
 /// How many bytes of fragments, over all the new nodes, share one round of syncs.
 const GROUP_BYTES: usize = 64 << 20;
 
+/// What only an operator can decide.
+#[derive(Clone, Copy)]
+pub struct SalvageOptions {
+    /// Whether to go on without a checkpoint that cannot be read.
+    pub may_lose_checkpoint: bool,
+    /// Whether to [keep unconfirmed batches](Salvage::keep_unconfirmed).
+    pub keeps_unconfirmed: bool,
+}
+
 /// Writes a data folder for every node of `config`, at `node-I` beside it, from the `survivors` of a
-/// lost cluster. Those are only read. `may_lose_checkpoint` lets it go on without an unreadable one.
+/// lost cluster. Those are only read.
 /// No folder gets its name until `record` has kept the report, which alone says what is missing.
 pub fn salvage(
     job: &Job,
     config: &Config,
     survivors: &[PathBuf],
-    may_lose_checkpoint: bool,
+    options: SalvageOptions,
     record: impl FnOnce(&SalvageReport) -> Result<()>,
 ) -> Result<SalvageReport> {
     let names = Vec::from_iter((0..config.nodes.len()).map(|id| format!("node-{id}")));
@@ -35,7 +44,7 @@ pub fn salvage(
         fs::remove_dir_all(&working)?;
     }
     let drafts = Vec::from_iter(names.iter().map(|name| working.join(name)));
-    let outcome = write(job, config, survivors, &working, &drafts, may_lose_checkpoint)
+    let outcome = write(job, config, survivors, &working, &drafts, options)
         .and_then(|report| record(&report).map(|()| report));
     if outcome.is_ok() {
         for (draft, name) in drafts.iter().zip(&names) {
@@ -53,7 +62,7 @@ fn write(
     survivors: &[PathBuf],
     working: &Path,
     drafts: &[PathBuf],
-    may_lose_checkpoint: bool,
+    options: SalvageOptions,
 ) -> Result<SalvageReport> {
     let open = |path: &PathBuf| {
         OldFolder::open(path).with_context(|| format!("cannot salvage {}", path.display()))
@@ -64,6 +73,9 @@ fn write(
     settings.fingerprint = fingerprint;
     let mut salvage = Salvage::begin(&logs, settings, config.workers)
         .map_err(|error| with_folders(error, survivors))?;
+    if options.keeps_unconfirmed {
+        salvage.keep_unconfirmed();
+    }
 
     let create = |(id, path): (u32, &PathBuf)| {
         let owner = Owner { cluster: config.name.clone(), fingerprint, node: NodeId(id) };
@@ -86,7 +98,8 @@ fn write(
             unwritten = 0;
         }
     }
-    let (logs, report) = salvage.finish(may_lose_checkpoint, u64::from_le_bytes(random_bytes()))?;
+    let (logs, report) =
+        salvage.finish(options.may_lose_checkpoint, u64::from_le_bytes(random_bytes()))?;
     for (folder, log) in new.into_iter().zip(logs) {
         folder.finish(log).with_context(cannot_write)?;
     }

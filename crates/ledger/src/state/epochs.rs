@@ -43,7 +43,7 @@ pub struct EpochRecord {
     pub is_bulk_load: bool,
 }
 
-/// A batch that was in the ledger, and that a salvage could not decode.
+/// A batch that was in the ledger, and that a salvage could not decode, or has left out.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct MissingBatch {
     /// The epoch that it was in.
@@ -272,7 +272,7 @@ impl Epochs {
     pub fn salvage(
         &mut self,
         cluster: ClusterId,
-        is_lost: impl Fn(BlobId) -> bool,
+        is_lost: impl Fn(&Batch) -> bool,
     ) -> Vec<MissingBatch> {
         let mut missing = Vec::new();
         self.votes = None;
@@ -281,7 +281,7 @@ impl Epochs {
             record.ids.iter().for_each(|&(id, contents)| self.ids.recall(id, epoch, contents));
             record.cut_for = None;
             // From the last, so that each still has the place in its epoch that its id has.
-            let lost = Vec::from_iter(record.batches.extract_if(.., |batch| is_lost(batch.blob)));
+            let lost = Vec::from_iter(record.batches.extract_if(.., |batch| is_lost(batch)));
             for Batch { epoch, index, input, rows, len, .. } in lost.into_iter().rev() {
                 let (id, contents) = record.ids.remove(index as usize);
                 self.ids.withdraw(id, epoch, index);

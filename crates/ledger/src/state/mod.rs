@@ -789,7 +789,7 @@ impl State {
     pub(crate) fn drop_batches(
         &mut self,
         cluster: ClusterId,
-        is_lost: impl Fn(BlobId) -> bool,
+        is_lost: impl Fn(&Batch) -> bool,
     ) -> Vec<MissingBatch> {
         let missing = self.epochs.salvage(cluster, is_lost);
         if let Some(first) = missing.iter().map(|batch| batch.epoch).min() {

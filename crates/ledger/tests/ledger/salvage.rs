@@ -419,8 +419,7 @@ fn a_missing_batch_is_taken_though_the_old_cluster_had_forgotten_its_id() {
 }
 
 #[test]
-#[should_panic(expected = "the rows are in twice")]
-fn known_bug_a_salvage_keeps_a_batch_that_was_refused_for_good() {
+fn a_salvage_keeps_no_batch_that_was_refused_for_good() {
     let mut old = World::new(3);
     let [leader, second, _] = old.leader_first()[..] else { unreachable!() };
     old.ask(leader, |ledger, now| ledger.submit(batch(1, Some(0)), now));
@@ -443,6 +442,31 @@ fn known_bug_a_salvage_keeps_a_batch_that_was_refused_for_good() {
     world.submit(0, under_a_new_id).unwrap();
     let batches = world.ledger(0).state().epochs().flat_map(|(_, record)| &record.batches);
     assert!(batches.count() < 2, "the rows are in twice");
+}
+
+#[test]
+fn a_pinned_batch_is_named_as_missing_until_its_commit_is_known_unless_it_is_to_be_kept() {
+    let mut old = World::new(3);
+    let [leader, survivor, absent] = old.leader_first()[..] else { unreachable!() };
+    old.kill(absent);
+    old.submit(leader, batch(1, Some(0))).unwrap();
+    old.run_for(seconds(3));
+    old.submit(leader, batch(2, Some(0))).unwrap();
+    let disks = [old.machines[survivor].disk.clone()];
+
+    let (mut world, report) = salvage(&disks, 3, false).unwrap();
+    let missing = MissingBatch { epoch: Epoch(0), input: "links".into(), sequence: 2, rows: 2 };
+    assert_eq!((report.missing_batches, report.unconfirmed_batches), (vec![missing], 1));
+    (1..=2).for_each(|it| assert_eq!(world.submit(0, batch(it, None)), acknowledged(0)));
+    assert_eq!(world.read_everything(0), [(1, 0), (2, 0)].into());
+
+    let mut salvage = Salvage::begin(&[disks[0].log.clone()], world.config.clone(), 2).unwrap();
+    salvage.keep_unconfirmed();
+    for blob in salvage.blobs() {
+        salvage.recode(blob, |it| vec![(0, disks[0].fragments[&it].clone())]).unwrap();
+    }
+    let (_, report) = salvage.finish(false, 1).unwrap();
+    assert_eq!((report.kept_batches, report.missing_batches), (2, vec![]));
 }
 
 /// A session begins so many epochs after the survivor's log ends. It resends in epoch 330, long after

@@ -5,7 +5,9 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use serde_json::{Value, json};
-use tidewater_server::{Config, LostCheckpoint, MissingBatch, SalvageReport, durable};
+use tidewater_server::{
+    Config, LostCheckpoint, MissingBatch, SalvageOptions, SalvageReport, durable,
+};
 
 use super::program::program;
 use crate::Job;
@@ -24,6 +26,9 @@ pub struct Salvage {
     /// If the checkpoint cannot be decoded, go on without it, and so without all that it covered
     #[arg(long)]
     without_checkpoint: bool,
+    /// Keep the last batches that were pinned to an epoch, though the cluster may have refused them
+    #[arg(long)]
+    keep_unconfirmed: bool,
     /// Print the report as one line of JSON
     #[arg(long)]
     json: bool,
@@ -45,7 +50,10 @@ impl Salvage {
             job,
             &config,
             &self.survivors,
-            self.without_checkpoint,
+            SalvageOptions {
+                may_lose_checkpoint: self.without_checkpoint,
+                keeps_unconfirmed: self.keep_unconfirmed,
+            },
             record,
         )?;
         note.leave()?;
@@ -83,10 +91,22 @@ impl Salvage {
             )?,
         }
         if !missing.is_empty() {
-            writeln!(out, "MISSING: {} batches that cannot be decoded:", missing.len())?;
+            writeln!(
+                out,
+                "MISSING: {} batches that cannot be decoded, or are unconfirmed:",
+                missing.len()
+            )?;
         }
         for MissingBatch { epoch, input, sequence, rows } in missing.iter().take(MISSING_SHOWN) {
             writeln!(out, "  epoch {epoch}, input {input}, sequence {sequence}, {rows} rows")?;
+        }
+        if report.unconfirmed_batches > 0 {
+            writeln!(
+                out,
+                "{} of them were left out only because the old cluster may have refused them. If their \
+                 producers cannot send them again, salvage anew with --keep-unconfirmed.",
+                report.unconfirmed_batches
+            )?;
         }
         writeln!(
             out,
@@ -132,5 +152,6 @@ fn as_json(report: &SalvageReport) -> Value {
         "lost_checkpoint": report.lost_checkpoint.map(lost),
         "kept_batches": report.kept_batches,
         "missing_batches": Vec::from_iter(report.missing_batches.iter().map(batch)),
+        "unconfirmed_batches": report.unconfirmed_batches,
     })
 }
