@@ -140,7 +140,6 @@ One entry for each: how it showed, its cause, its fix, its test and what it cost
 | [A majority's disks that were only mislaid can count as lost once they are put back](bug-mislaid-disks-that-are-put-back-count-as-lost.md) | Open |
 | [An open epoch that takes half of the disks, with the last checkpoint, never completes](bug-open-epoch-outgrows-tight-disks.md) | Open |
 | [Shared load causes an election, or a new generation](bug-shared-load-causes-an-election-or-a-generation.md) | Open |
-| [A small node refuses input that would fit, with `429` for ever](bug-small-node-refuses-input-that-fits.md) | Open |
 | [A false upgrade that gives the same digests changes the answer to a look-up](bug-upgrade-changes-a-look-up.md) | Open |
 | [False entries that were fetched left no leader](bug-fetched-false-entries-leave-no-leader.md) | Partly fixed |
 | [`form` with a stale file made a second cluster, which acknowledged input](bug-form-with-a-stale-file-makes-a-second-cluster.md) | Partly fixed |
@@ -224,6 +223,7 @@ One entry for each: how it showed, its cause, its fix, its test and what it cost
 | [The same id with other, crafted rows is acknowledged](bug-same-id-with-other-rows-is-acknowledged.md) | Fixed |
 | [The job's secret and the cluster's public id came from one seed](bug-secret-follows-from-cluster-id.md) | Fixed |
 | [After a shrink to two nodes, one lost disk lost an acknowledged batch](bug-shrink-to-two-leaves-a-batch-on-half-of-each-disk.md) | Fixed |
+| [A small node refuses input that would fit, with `429` for ever](bug-small-node-refuses-input-that-fits.md) | Fixed |
 | [Split votes made a sound node unready](bug-split-votes-make-a-sound-node-unready.md) | Fixed |
 | [A job that overflows its stack kills the nodes at every replay](bug-stack-overflow-kills-the-nodes-at-every-replay.md) | Fixed |
 | [`status` gets `503` while 4,096 requests wait for the log](bug-status-is-refused-while-proposals-pile-up.md) | Fixed |

@@ -29,9 +29,8 @@ state takes as little as a quarter as much input at a time.
 
 **Our own commands got `413`** on nodes of 256 MiB. `bench`, `replay` and the Kafka connector now send about 64,000 rows
 at most, where they sent 250,000 and 200,000: see `a_small_node_is_sent_no_batch_that_could_never_fit`. A load takes
-four times the commits, and a connector that is far behind three times the rounds. On such a node a load of 240,000 rows
-in one epoch may still wait for good with `429`, at a third of the budget, since the process's own buffers count as
-growth. It used to be taken only because its one batch was not counted.
+four times the commits, and a connector that is far behind three times the rounds. Such a node also
+[refused loads that fit](bug-small-node-refuses-input-that-fits.md), which is fixed.
 
 **Argued only.** Dividing the room among the nodes needs no change to the log, but would refuse on 128 nodes a batch of
 a 128th of what fits.

@@ -1,27 +1,31 @@
 # A small node refuses input that would fit, with `429` for ever
 
-**Open.**
+**Fixed.**
 
-**How it showed.** On one node of 256 MiB with two workers:
+**How it showed.** On one node of 256 MiB with two workers, `bench` waited for ever with a load of 240,000 rows, which
+cef0337 took. An empty cluster gave `413` above 225,000 rows, but `429` from 150,000. And adding and removing the same
+20,000 links, one batch in each epoch, was refused from epoch 5, where cef0337 went on to epoch 18.
 
-- `bench --scale 0.00024`, a load of 240,000 rows, waits for ever at a peak of 87 MiB. The load does fit: with a larger
-  budget it peaks at 114 MiB, as it does at cef0337, which took it within 256.
-- An empty cluster gives `413` above 225,000 rows, but took no batch from 150,000 to 220,000. Those get `429`, with
-  nothing to wait for.
-- Adding and removing the same 20,000 links, in one batch for each epoch, was refused from epoch 5, at a peak of 139
-  MiB. At cef0337 it was from epoch 18, at 187. With 60,000 links and 400 MiB, it was from epoch 2 and from epoch 5. We
-  tried each refused batch for 6 s.
+**Cause.** The forecast goes by the size of the whole process, so it took buffers for the job's growth, and multiplied
+them for the close. And since [a batch counts before it is taken](bug-large-batches-kill-the-nodes-at-every-replay.md),
+at its dearest, that worst case had to fit under a limit which already leaves a quarter of the budget for errors.
 
-**Cause.** The forecast goes by the size of the whole process, so it takes buffers for the job's growth. That includes
-those which have just read the batch in question. It multiplies them for the close, and expects as much again from the
-next rows. `413` is judged without any of that. Since
-[a batch counts before it is taken](bug-large-batches-kill-the-nodes-at-every-replay.md), the refusal comes a batch
-sooner. Nothing acknowledged is at risk.
+**Fix.** Three rules.
 
-**Tests.** `known_bug_a_small_node_refuses_the_rest_of_a_load_that_would_fit` and
-`known_bug_a_batch_just_under_the_largest_size_is_told_to_wait_by_an_empty_cluster`, in the cluster's stories.
+- Until the job has had input, nothing that the process has grown by is state. So an empty cluster takes every batch
+  that does not get `413`.
+- Up to the first 32 MiB of a process's growth count once, as buffers, as far as even cheap rows would not explain them.
+- An idle node has no measurement to wait for. While it is under the limit, the reservation for its next rows may borrow
+  a sixth of the budget, and at most 64 MiB.
 
-**Argued only.** To give `413` whenever an idle cluster refuses a batch would make a passing shortage final: reading one
-refused batch took the forecast of an empty node from 61 MiB to 183, of 191 allowed. To ignore the measurements until
-there is input cures only the first batch. What is left to try is to measure the node's buffers apart from its workers,
-which needs the sweep of every shape again.
+**Test.** Four stories in `memory.rs`, from `an_empty_cluster_tells_no_batch_to_wait`.
+
+**Result.** The load is taken, at a peak of 108 MiB, and so is every batch up to 215,000 rows, at 175. The 20,000 links
+go on to epoch 15, at 173. With 60,000 links and 400 MiB it is epoch 3; it was 2, and 5 at cef0337. Neither of those
+fits for long: the history of 300 epochs makes 20,000 such links take over 400 MiB. The dearest rows, which join old
+pairs, in the largest batches that were taken, peaked at 197 MiB of 256 and 319 of 400, replay included.
+
+**Cost.** A small node runs closer to its budget.
+
+**Not changed.** Once there is state, a batch that does not fit beside it gets `429`, for as long as that is so. To give
+`413` would make a passing shortage final.

@@ -77,7 +77,7 @@ pub(crate) fn reserve(
     }
     let Err(refusal) = state.check_room(batch) else { return Ok(()) };
     let (forecast, (node, budget)) = (cx.forecast(), cx.smallest_budget(news));
-    let most = forecast.at_best().room(limit_of(budget));
+    let most = forecast.at_best().room(budget);
     Err(match refusal {
         _ if bytes > most => Failure::TooLarge { bytes, most },
         ledger::Failure::NoRoom if cx.memory.knows() => {

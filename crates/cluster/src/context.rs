@@ -11,7 +11,7 @@ use crate::driver::{Effect, Task, Work};
 use crate::memory::{Forecast, Memory};
 use crate::placement::fewest_nodes;
 use crate::protocol::{
-    Body, Content, Failure, HeartbeatReply, MemoryStatus, Position, Reply, WrongBuild, limit_of,
+    Body, Content, Failure, HeartbeatReply, MemoryStatus, Position, Reply, WrongBuild,
 };
 use crate::timing::Timings;
 
@@ -118,7 +118,7 @@ impl Context {
     /// The input that fits in memory by this node's forecast, unless there is no limit.
     pub fn room(&self, news: &HeartbeatReply) -> Option<Room> {
         let (_, budget) = self.smallest_budget(news);
-        (budget < u64::MAX).then(|| self.state().room(self.forecast().room(limit_of(budget))))
+        (budget < u64::MAX).then(|| self.state().room(self.forecast().room(budget)))
     }
 
     pub fn position(&self) -> Position {

@@ -7,15 +7,20 @@
 //! it had as many workers as failures can leave it with:
 //!
 //! ```text
-//!   needed = empty + peak(most_workers × settled, most_workers × growth)
+//!   needed = empty + peak(most_workers × (settled + buffers), most_workers × growth)
 //! ```
 //!
 //! - `empty` is what the process takes with no workers.
 //! - `settled` is what one worker took when the latest epoch was complete.
+//! - `buffers` is its share of what a young process takes for itself, which no close multiplies.
 //! - `growth` is what the unfinished epochs add to one worker. For input that has been computed it is
 //!   measured. The rest is taken to cost as much for each byte as that did, and no less than the
 //!   usual, or than rows that each rework what earlier epochs made. Later epochs are left out, and
 //!   [admission](crate::admission) keeps them small instead.
+//!
+//! There is one exception. Rows are reserved for at their dearest, and a node that is idle has no
+//! measurement to wait for that could make room. So while it is within the limit, the reservation for
+//! its next rows may [borrow](Forecast::room) some of the margin.
 //!
 //! All of this rests on the size of the whole process, as the driver measures it. So it covers any
 //! job's state and its operators' queues, and the node's own, with no help from them.
@@ -25,7 +30,7 @@
 use tidewater_ledger::State;
 use tidewater_progress::Epoch;
 
-use crate::protocol::{MemoryStatus, worker_memory_of};
+use crate::protocol::{MemoryStatus, limit_of, worker_memory_of};
 
 /// What an open epoch's growth comes to once it closes, since operators put off work until then.
 const CLOSE_PERCENT: u64 = 175;
@@ -46,6 +51,15 @@ const MOST_REWORK: f64 = 3.0;
 /// Records that busy operators have taken in may not have reached their full size. So the expansion
 /// then falls only to this part of itself at each measurement, which halves it in about two seconds.
 const KEPT: f64 = 0.97;
+/// What a process takes for itself when its threads first meet input, however little there is.
+const OWN_BUFFER_BYTES: u64 = 32 << 20;
+/// If those are not buffers after all, the margin must cover the error.
+const OWN_BUFFERS_ONE_IN: u64 = 8;
+/// The growth of rows that cost only so much is never put down to buffers.
+const LOW_EXPANSION: u64 = 8;
+/// An idle node may borrow this part of its budget, but little where that is large, and so has less need.
+const BORROWED_ONE_IN: u64 = 6;
+const MOST_BORROWED_BYTES: u64 = 64 << 20;
 /// Room for more than a few terabytes is as good as any.
 const ROOM_BITS: u32 = 42;
 
@@ -102,7 +116,9 @@ struct Basis {
     unfinished: Epoch,
     /// As last measured.
     size: u64,
+    is_idle: bool,
     /// As last measured while that epoch was open, with the input that had been computed by then.
+    buffers: u64,
     growth: u64,
     computed: u64,
     expansion: f64,
@@ -115,9 +131,13 @@ impl Basis {
         Basis { settled, unfinished, expansion: MAX_EXPANSION, ..Basis::default() }
     }
 
-    /// Measures the open epoch, of which so many bytes have been `computed`.
-    fn learn(&mut self, computed: u64, activity: Activity) {
-        (self.growth, self.computed) = (self.size - self.settled, computed);
+    /// Measures the open epoch, of which so many bytes have been `computed`. The first `own_buffers`
+    /// of a worker's size may be the process's.
+    fn learn(&mut self, computed: u64, own_buffers: u64, activity: Activity) {
+        let grown = self.size - self.settled;
+        let unexplained = grown.saturating_sub(computed * LOW_EXPANSION);
+        self.buffers = unexplained.min(own_buffers.saturating_sub(self.settled));
+        (self.growth, self.computed) = (grown - self.buffers, computed);
         let measured = (self.growth as f64 + USUAL_EXPANSION * GUESS_WEIGHT_BYTES)
             / (computed as f64 + GUESS_WEIGHT_BYTES);
         let at_least = if activity == Activity::Idle { 0.0 } else { KEPT * self.expansion };
@@ -145,8 +165,14 @@ impl Memory {
         let Holding { unfinished, activity, .. } = *holding;
         self.defers = false;
         let basis = self.basis.get_or_insert_with(|| Basis::of_checkpoint(state, unfinished));
+        if !state.has_had_input() {
+            // Whatever the process has grown by, such as to read a batch that it refused, is not state.
+            *basis = Basis { unfinished, size, expansion: USUAL_EXPANSION, ..Basis::default() };
+            return;
+        }
         if std::mem::replace(&mut basis.unfinished, unfinished) < unfinished {
-            (basis.settled, basis.growth, basis.computed) = (basis.settled.max(size), 0, 0);
+            basis.settled = basis.settled.max(size);
+            (basis.buffers, basis.growth, basis.computed) = (0, 0, 0);
             if activity != Activity::Recovering {
                 basis.expansion = USUAL_EXPANSION;
             }
@@ -154,11 +180,13 @@ impl Memory {
         if activity != Activity::Recovering {
             basis.settled = basis.settled.min(size);
         }
-        basis.size = size;
+        (basis.size, basis.is_idle) = (size, activity == Activity::Idle);
         // What grows after the close has been allowed for already, and must not count twice.
         if activity != Activity::Recovering && unfinished >= state.open_epoch() {
             let input = state.batch_bytes_from(unfinished) / self.workers;
-            basis.learn(input.saturating_sub(holding.uncomputed), activity);
+            let own_buffers = OWN_BUFFER_BYTES.min(self.budget / OWN_BUFFERS_ONE_IN);
+            let own_buffers = own_buffers / u64::from(holding.workers);
+            basis.learn(input.saturating_sub(holding.uncomputed), own_buffers, activity);
         }
     }
 
@@ -212,7 +240,7 @@ impl Forecast {
 
     /// What the node would need with so many `more` bytes of input.
     pub fn needed(&self, more: u64) -> u64 {
-        let Basis { settled, size, growth, computed, expansion, .. } = self.basis;
+        let Basis { settled, size, buffers, growth, computed, expansion, .. } = self.basis;
         let uncomputed = self.input.saturating_sub(computed) as f64;
         let so_far =
             (self.input as f64 * expansion).max(growth as f64 + uncomputed * USUAL_EXPANSION);
@@ -226,7 +254,7 @@ impl Forecast {
             (unseen * MAX_EXPANSION).min(unseen * USUAL_EXPANSION + old_state * MOST_REWORK);
         let growth = likely.max(growth as f64 + dearest) as u64;
         let most = self.most_workers;
-        self.empty + peak(most * settled, most * growth).max(most * size)
+        self.empty + peak(most * (settled + buffers), most * growth).max(most * size)
     }
 
     /// What the node would need for its workers as they were last measured, with no guess in it.
@@ -234,8 +262,19 @@ impl Forecast {
         self.empty + peak(self.most_workers * self.basis.size, 0)
     }
 
+    /// The most bytes of further input that a node with this `budget` may take.
+    pub fn room(&self, budget: u64) -> u64 {
+        let limit = limit_of(budget);
+        let has_computed_all = self.closed == 0 && self.input <= self.basis.computed;
+        if !(self.basis.is_idle && has_computed_all) || self.needed(0) > limit {
+            return self.room_within(limit);
+        }
+        let borrowed = MOST_BORROWED_BYTES.min(budget / BORROWED_ONE_IN);
+        self.room_within(limit + borrowed).min(self.at_best().room_within(limit))
+    }
+
     /// The most bytes of further input with which the node needs no more than `limit`.
-    pub fn room(&self, limit: u64) -> u64 {
+    fn room_within(&self, limit: u64) -> u64 {
         let bits = (0..ROOM_BITS).rev().map(|bit| 1 << bit);
         bits.fold(0, |room, bit| if self.needed(room + bit) <= limit { room + bit } else { room })
     }

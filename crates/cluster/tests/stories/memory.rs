@@ -178,8 +178,7 @@ fn lone_node() -> World {
 }
 
 #[test]
-#[should_panic(expected = "is told to wait for ever")]
-fn known_bug_a_batch_just_under_the_largest_size_is_told_to_wait_by_an_empty_cluster() {
+fn an_empty_cluster_tells_no_batch_to_wait() {
     let mut world = lone_node();
     // What a real process takes to read such a batch.
     world.worker_bytes = MIB;
@@ -192,8 +191,7 @@ fn known_bug_a_batch_just_under_the_largest_size_is_told_to_wait_by_an_empty_clu
 
 /// The sizes are about those of `bench` with 240,000 rows, which peaks at under half of the budget.
 #[test]
-#[should_panic(expected = "is told to wait for ever")]
-fn known_bug_a_small_node_refuses_the_rest_of_a_load_that_would_fit() {
+fn a_small_node_takes_all_of_a_load_that_fits() {
     let mut world = lone_node();
     for sequence in 0..4 {
         insist(&mut world, 1024, sequence).unwrap();
@@ -201,6 +199,33 @@ fn known_bug_a_small_node_refuses_the_rest_of_a_load_that_would_fit() {
         world.worker_bytes = (4 + sequence) * MIB;
         world.run_for(seconds(1));
     }
+}
+
+#[test]
+fn a_process_that_has_grown_through_empty_epochs_still_takes_the_largest_batch() {
+    let mut world = lone_node();
+    world.worker_bytes = 5 * MIB;
+    world.close_empty_epochs(0, 3);
+    world.run_for(seconds(1));
+    let refusal = insist(&mut world, 8192, 0);
+    let Err(Failure::TooLarge { most, .. }) = refusal else { panic!("{refusal:?}") };
+    insist(&mut world, (most >> 10) - 1, 0).unwrap();
+}
+
+/// Each batch reserves 88 MiB and takes none, beside a state that needs 120 of the 192 allowed.
+#[test]
+fn steady_input_goes_on_while_one_batch_at_its_dearest_fits_in_the_budget() {
+    let mut world = lone_node();
+    grow_to(&mut world, 10);
+    for sequence in 0..5 {
+        insist(&mut world, 512, sequence).unwrap();
+        world.finish_epochs(0, 1);
+    }
+    world.run_for(seconds(1));
+    assert!(submit(&mut world, 0, job::ballast_of(768, 5)).is_err(), "it could pass the budget");
+    world.slow_down(0, u64::MAX, 1);
+    submit(&mut world, 0, job::ballast_of(512, 5)).unwrap();
+    assert!(submit(&mut world, 0, job::ballast_of(64, 6)).is_err(), "it borrows only when idle");
 }
 
 /// Rows that join old rings take four times what any rows take in an empty job.

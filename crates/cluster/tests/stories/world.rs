@@ -351,6 +351,14 @@ impl World {
         }
     }
 
+    /// Closes that many epochs of a job that has had no input.
+    pub fn close_empty_epochs(&mut self, node: u32, count: u64) {
+        for epoch in (0..count).map(Epoch) {
+            self.expected.push(0);
+            self.close(node, epoch);
+        }
+    }
+
     /// Sends that many epochs, each once `node` has announced the last.
     pub fn finish_epochs(&mut self, node: u32, count: usize) {
         for _ in 0..count {

@@ -68,7 +68,7 @@ pub(super) struct Epochs {
     bytes: u64,
     ids: BatchIds,
     unsaved_bulk_load: Option<Epoch>,
-    /// The bytes of the largest epoch so far, fading with its age.
+    /// The bytes of the largest epoch so far, fading with its age, but never to nothing.
     peak_bytes: u64,
 }
 
@@ -97,6 +97,10 @@ impl Epochs {
 
     pub fn bytes(&self) -> u64 {
         self.bytes
+    }
+
+    pub fn has_had_input(&self) -> bool {
+        self.bytes > 0 || self.peak_bytes > 0
     }
 
     pub fn ids(&self) -> &BatchIds {
@@ -243,7 +247,7 @@ impl Epochs {
         let is_first = !untrimmed().any(|record| record.is_bulk_load);
         let earlier = saved_bytes + untrimmed().map(|record| record.bytes).sum::<u64>();
         let (record, peak) = (self.records.entry(self.open).or_default(), self.peak_bytes);
-        self.peak_bytes = record.bytes.max(peak - peak.div_ceil(PEAK_FADES_BY));
+        self.peak_bytes = record.bytes.max(peak - peak.saturating_sub(1).div_ceil(PEAK_FADES_BY));
         if is_first && record.bytes >= least_bytes.max(earlier / 2) && record.bytes / 2 > peak {
             record.is_bulk_load = true;
             self.unsaved_bulk_load = Some(self.open);
@@ -339,6 +343,16 @@ mod tests {
             epochs.unsaved_bulk_load.take().map(|it| it.0)
         };
         megabytes.into_iter().filter_map(close).collect()
+    }
+
+    #[test]
+    fn input_is_remembered_however_long_ago_it_was_trimmed() {
+        let mut epochs = Epochs::starting_with(EpochRecord { bytes: 17, ..Default::default() });
+        for epoch in (0..100).map(Epoch) {
+            epochs.close(&ClusterSettings::default(), 1, 0, &mut Changes::default());
+            epochs.trim_through(epoch);
+        }
+        assert!(epochs.bytes() == 0 && epochs.has_had_input());
     }
 
     #[test]

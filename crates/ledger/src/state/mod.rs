@@ -227,6 +227,11 @@ impl State {
         batch.room.map_or(Ok(()), |room| self.epochs.check_room(room, epoch, len))
     }
 
+    /// Whether any epoch has ever held a row, trimmed or not.
+    pub fn has_had_input(&self) -> bool {
+        self.epochs.has_had_input()
+    }
+
     /// The bulk load that waits for its checkpoint. Neither it nor a later epoch may be announced.
     pub fn unsaved_bulk_load(&self) -> Option<Epoch> {
         self.epochs.unsaved_bulk_load()
