@@ -1,6 +1,6 @@
 # An open epoch that takes half of the disks, with the last checkpoint, never completes
 
-**Open.**
+**Partly fixed.**
 
 With 54 MiB of room on each of three nodes, a checkpoint of 22 MB and epochs of 7 MB, `bench` stalled at epoch 2 until
 that was closed by force. Every closed epoch had been saved. Nothing is lost, and `status` says what to do.
@@ -8,7 +8,17 @@ that was closed by force. Every closed epoch had been saved. Nothing is lost, an
 **Cause.** The other half is kept for the next checkpoint, which may be as large as the last and all input since. Only
 that checkpoint can trim the input, and it needs the close, which the producer holds back until its input is in.
 
-**Test.** `reproductions/open/open_epoch_outgrows_tight_disks.py`.
+**Fix.** A batch that names the open epoch can never be taken, since there is no room before the close, and it is too
+late after. It now gets `413`, which says what to do, so `bench` and `replay` end instead of waiting for ever. That
+takes 90 s of refusals, which outlasts the fragments that were never committed. It is not said while a node is away, or
+if the node's disk has no room at all, which is the mark of another program.
+
+**Still open.** The epoch does not complete. A batch that names no epoch waits, since anyone's close would let it in.
+
+**Test.** `a_batch_for_an_epoch_that_has_outgrown_the_disks_is_refused_for_good_until_they_grow` and the next story, and
+for what is open, `reproductions/open/open_epoch_outgrows_tight_disks.py`.
+
+**Cost.** An operator who grows the disks after those 90 s must run the producer again.
 
 **Argued only.** Keeping less room would let the disks fill so that no checkpoint fits, and then not even a close would
 help. Closing the epoch by ourselves would split what its producer meant as one. The cure is a checkpoint inside an

@@ -18,8 +18,8 @@ use crate::timing::Timings;
 /// Who is waiting for the answer to a request made of the ledger.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Waiter {
-    /// A client's batch, with its size and when it came.
-    Submit { client: Ticket, bytes: usize, at: Duration },
+    /// A client's batch, with its size, the epoch that it names, and when it came.
+    Submit { client: Ticket, bytes: usize, epoch: Option<Epoch>, at: Duration },
     /// A client's close.
     Close(Ticket, Epoch, Option<Part>),
     /// An operator's change of nodes.

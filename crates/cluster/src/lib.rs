@@ -34,7 +34,7 @@
 //! | `checkpoint` | Scheduling, saving and restoring, within a budget for background bytes |
 //! | `execution`, `query` | One member's work for its generation, and look-ups |
 //! | `health` | Which nodes are gone, cut off or slow |
-//! | `admission`, `builds`, `status` | Whether to take input, which build may run, and what to tell people |
+//! | `admission`, `full_epoch`, `builds`, `status` | Whether to take input, which build may run, and what to tell people |
 //! | `leader`, `node` | The leader's duties, and the whole |
 
 mod admission;
@@ -45,6 +45,7 @@ mod config;
 mod context;
 mod driver;
 mod execution;
+mod full_epoch;
 mod health;
 mod leader;
 mod memory;

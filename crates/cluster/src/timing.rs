@@ -96,6 +96,9 @@ pub(crate) const SHORTAGE_SHOWN: Duration = seconds(10);
 pub(crate) const WAIT_FOR_CLOSE: Duration = seconds(3);
 /// The same, if the last closed epoch could not be saved a moment ago. Each try interrupts look-ups.
 pub(crate) const RETRY_EARLIER_CUT: Duration = seconds(15);
+/// How long the disks must have refused an epoch's input before that is final. It outlasts the
+/// fragments of batches that were never committed, whose room comes back after a minute.
+pub(crate) const EPOCH_FULL_AFTER: Duration = seconds(90);
 
 // Health.
 

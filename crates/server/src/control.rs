@@ -329,6 +329,7 @@ impl Control {
             backpressure,
             is_behind: backpressure.is_some_and(Backpressure::is_transient)
                 && ledger.state().builds().fence.is_none(),
+            is_epoch_full: self.node.full_epoch().is_some(),
             refusal: self.node.refusal(),
         };
         let before = self.view.borrow().health;

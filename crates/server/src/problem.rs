@@ -179,7 +179,7 @@ impl From<Failure> for Problem {
             Failure::Ledger(Ledger::Overloaded) | Failure::Backpressure(_) => Code::Overloaded,
             Failure::Ledger(Ledger::NoRoom | Ledger::NoRoomAhead { .. }) => Code::Overloaded,
             Failure::TooManyLookUps(_) => Code::Overloaded,
-            Failure::TooLarge { .. } => Code::TooLarge,
+            Failure::TooLarge { .. } | Failure::EpochFull(_) => Code::TooLarge,
             Failure::Ledger(Ledger::EpochClosed { .. }) => Code::EpochClosed,
             Failure::Ledger(Ledger::TooManyProducers { .. }) => Code::Overloaded,
             Failure::Ledger(Ledger::EpochNotOpen { .. } | Ledger::SessionAhead { .. }) => {

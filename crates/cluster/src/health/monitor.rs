@@ -157,6 +157,12 @@ impl Monitor {
         if is_receiving { Signals { round_trip_micros: 0, ..signals } } else { signals }
     }
 
+    /// Whether input is being refused because the disks have no room.
+    pub fn finds_disks_full(&self, now: Duration) -> bool {
+        self.news.backpressure == Some(Backpressure::Disk)
+            || (self.found_disks_full && now < self.failing_until)
+    }
+
     /// Whether input is being refused for want of disks to put it on.
     fn cannot_store(&self, now: Duration) -> bool {
         self.news.backpressure == Some(Backpressure::Disk) || now < self.failing_until

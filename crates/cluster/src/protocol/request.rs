@@ -70,6 +70,12 @@ pub enum Failure {
         /// The most that could fit.
         most: u64,
     },
+    /// The batch names the open epoch, which the disks can hold no more of.
+    #[error(
+        "the disks have no room for more of epoch {0}, and only its close can free any; close it \
+         and send the rest in smaller epochs, or give the disks more room and send this again"
+    )]
+    EpochFull(Epoch),
     /// The look-up names an epoch that is not closed yet.
     #[error("epoch {} has not closed yet; wait for its announcement", .0)]
     NotAnnounced(Epoch),

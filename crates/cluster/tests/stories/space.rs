@@ -1,7 +1,7 @@
 //! Disks that fill because too few nodes are left for a checkpoint to fit.
 
 use tidewater_cluster::ledger::Resize;
-use tidewater_cluster::{Backpressure, Config, NewBatch, NodeId};
+use tidewater_cluster::{Backpressure, Config, Failure, NewBatch, NodeId};
 use tidewater_progress::Epoch;
 
 use crate::world::World;
@@ -58,6 +58,47 @@ fn input_that_would_fill_the_disks_is_refused_only_until_its_epoch_closes() {
         world.run_until(|world| world.node(0).admission().is_ok());
         assert_eq!(world.node(0).status().checkpoint.unwrap().epoch, epoch);
     }
+}
+
+/// Sends batches that name `epoch` for two minutes, or until one is refused for good.
+fn insist_on(world: &mut World, epoch: Epoch, kibibytes: u64) -> Option<NewBatch> {
+    let (began, mut sequence) = (world.now, 0);
+    while world.now < began + seconds(120) {
+        let batch = NewBatch { epoch: Some(epoch), ..job::ballast_of(kibibytes, sequence) };
+        match world.request(0, |node, now| node.submit(batch.clone(), now)) {
+            Ok(_) => sequence += 1,
+            Err(Failure::EpochFull(_)) => return Some(batch),
+            Err(_) => world.run_for(seconds(1)),
+        }
+    }
+    None
+}
+
+#[test]
+fn a_batch_for_an_epoch_that_has_outgrown_the_disks_is_refused_for_good_until_they_grow() {
+    // The last batch of 2,600 KiB that is taken leaves much less than the reserve.
+    for kibibytes in [512, 2600] {
+        let mut world = World::new(3, |_| {});
+        world.limit_disks(6 << 20);
+        world.finish_epochs(0, 1);
+        let epoch = world.send_rows(0);
+        let batch = insist_on(&mut world, epoch, kibibytes).expect("it waits for ever");
+
+        let for_any_epoch = NewBatch { epoch: None, ..batch.clone() };
+        let refusal = world.request(0, |node, now| node.submit(for_any_epoch, now)).unwrap_err();
+        assert_ne!(refusal, Failure::EpochFull(epoch), "a close would let this one in");
+        world.limit_disks(60 << 20);
+        world.run_for(seconds(2));
+        world.request(0, |node, now| node.submit(batch, now)).unwrap();
+    }
+}
+
+#[test]
+fn a_batch_goes_on_waiting_for_disks_that_another_program_has_filled() {
+    let mut world = World::new(3, |_| {});
+    let epoch = world.send_rows(0);
+    world.limit_disks(0);
+    assert!(insist_on(&mut world, epoch, 512).is_none());
 }
 
 #[test]

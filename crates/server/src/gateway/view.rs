@@ -38,6 +38,8 @@ pub(crate) struct Health {
     pub(crate) backpressure: Option<Backpressure>,
     /// Whether that backpressure will end by itself, once the job has worked through its input.
     pub(crate) is_behind: bool,
+    /// Whether it is final for batches that name the open epoch.
+    pub(crate) is_epoch_full: bool,
     /// The backpressure, or else why the latest batch did not fit.
     pub(crate) refusal: Option<Backpressure>,
 }
@@ -55,6 +57,7 @@ impl Default for Health {
             unready,
             backpressure: None,
             is_behind: false,
+            is_epoch_full: false,
             refusal: None,
         }
     }
