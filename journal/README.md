@@ -138,13 +138,13 @@ One entry for each: how it showed, its cause, its fix, its test and what it cost
 | [One link that is lossy, or keeps resetting, stalls the cluster](bug-lossy-link-stalls-the-cluster.md) | Open |
 | [Two nodes of five that lose packets stop all announcements](bug-lossy-minority-stalls-every-epoch.md) | Open |
 | [A majority's disks that were only mislaid can count as lost once they are put back](bug-mislaid-disks-that-are-put-back-count-as-lost.md) | Open |
-| [An open epoch that takes half of the disks, with the last checkpoint, never completes](bug-open-epoch-outgrows-tight-disks.md) | Open |
 | [Shared load causes an election, or a new generation](bug-shared-load-causes-an-election-or-a-generation.md) | Open |
 | [A false upgrade that gives the same digests changes the answer to a look-up](bug-upgrade-changes-a-look-up.md) | Open |
 | [False entries that were fetched left no leader](bug-fetched-false-entries-leave-no-leader.md) | Partly fixed |
 | [`form` with a stale file made a second cluster, which acknowledged input](bug-form-with-a-stale-file-makes-a-second-cluster.md) | Partly fixed |
 | [After a job change, an idle cluster answers no look-up of the latest epoch](bug-idle-cluster-answers-no-look-up-after-a-job-change.md) | Partly fixed |
 | [An old disk votes after 2 s, and an acknowledged batch is gone](bug-old-disk-votes-while-leader-is-paused.md) | Partly fixed |
+| [An open epoch that takes half of the disks, with the last checkpoint, never completes](bug-open-epoch-outgrows-tight-disks.md) | Partly fixed |
 | [`replay --part` hung if one part's rows ended early](bug-replay-hangs-when-one-part-ends-early.md) | Partly fixed |
 | [One machine, restored with its old `cluster.toml`, forks the cluster](bug-restored-founder-forks-the-cluster.md) | Partly fixed |
 | [A resumed leader and a thawed follower acknowledge two histories](bug-resumed-leader-acknowledges-two-histories.md) | Partly fixed |
@@ -230,6 +230,7 @@ One entry for each: how it showed, its cause, its fix, its test and what it cost
 | [The test of look-ups in a backlog fails on slow disks](bug-test-of-a-backlog-fails-on-slow-disks.md) | Fixed |
 | [The test of unfinished uploads failed one run in 33](bug-test-of-stalled-uploads-is-flaky.md) | Fixed |
 | [Two of the server's tests now and then drew the same port](bug-tests-of-the-server-draw-the-same-port.md) | Fixed |
+| [On tight disks, a bare majority refuses input for good though a checkpoint would fit](bug-tight-disks-stall-a-bare-majority.md) | Fixed |
 | [On tight disks, input waits for a checkpoint, that for a close, and the close for that input](bug-tight-disks-stall-an-epoch-for-good.md) | Fixed |
 | [Timer epochs pile up without bound during a stall](bug-timer-epochs-pile-up-during-a-stall.md) | Fixed |
 | [Two full disks of five stopped all checkpoints](bug-two-full-disks-of-five-stop-checkpoints.md) | Fixed |

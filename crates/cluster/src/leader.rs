@@ -148,7 +148,9 @@ impl Leader {
     /// some of it is split, or is heard only through the ledger's relays. And a leader with a slow
     /// network delays every acknowledgement and close, for every replica.
     fn should_resign(&mut self, cx: &Context, survey: &Survey) -> bool {
-        if !self.detector.heartbeats().any(|(_, heartbeat)| heartbeat.wants_another_leader) {
+        // Full disks may need a generation to free them, and each new leader would wait afresh to start it.
+        let is_starting = self.pending.as_ref().is_some_and(|pending| pending.is_urgent);
+        if is_starting || !self.detector.heartbeats().any(|(_, it)| it.wants_another_leader) {
             self.unopposed_at = cx.now;
         }
         if survey.has_connected_majority() {

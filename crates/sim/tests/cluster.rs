@@ -157,6 +157,23 @@ fn every_promise_holds_when_small_batches_are_forwarded_to_the_leader() {
     assert_ne!(fingerprint(&forwarding), fingerprint(&Arguments::default()));
 }
 
+/// In the first, no checkpoint was tried. In the second, each leader resigned before it had started one.
+#[test]
+fn seeds_that_once_failed_with_tight_disks_pass() {
+    let arguments = Arguments { tight_disks: true, edition: Some(10), ..Arguments::default() };
+    let results = [8, 301].map(|seed| run(arguments.scenario(seed, None)));
+    results.iter().for_each(|result| assert_eq!(result.violation, None));
+    for what in ["refusals for room", "refusals to run ahead"] {
+        assert!(results.iter().any(|it| it.coverage.runs_with(what) > 0), "no run had any {what}");
+    }
+}
+
+#[test]
+fn every_promise_holds_with_other_timeouts() {
+    let arguments = Arguments { timings: true, edition: Some(10), ..first_seeds(20) };
+    assert_eq!(explore(&arguments, None).0, []);
+}
+
 #[test]
 fn a_machine_that_is_resumed_from_a_snapshot_stops_and_harms_no_other() {
     let (failures, coverage) = explore(&Arguments { resume: true, ..first_seeds(24) }, None);

@@ -84,8 +84,10 @@ impl Scheduler {
                 || input_bytes > slack
         };
         // If input waits for it, it is tried however large it is expected to be. That is only a guess.
-        let holds_back_input =
-            input_bytes > 0 && (is_refused_by_disks || space.has_only_the_reserve(cx));
+        let input_waits = is_refused_by_disks
+            || space.has_only_the_reserve(cx)
+            || space.waits_on_a_guess(cx, announcer);
+        let holds_back_input = input_bytes > 0 && input_waits;
         (holds_back_input || space.slack(cx, announcer).is_some_and(is_due))
             .then(|| choose_saver(cx, announcer))?
     }

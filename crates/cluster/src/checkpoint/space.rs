@@ -40,6 +40,13 @@ impl DiskSpace {
         self.free_on(cx.majority()) >= MIN_FREE_DISK && !self.has_room_for_input(cx)
     }
 
+    /// Whether input is refused because no checkpoint is expected to fit, though one like the last would.
+    pub fn waits_on_a_guess(&self, cx: &Context, announcer: &Announcer) -> bool {
+        self.slack(cx, announcer).is_none()
+            && self.is_last_chance_to_shrink(cx)
+            && self.room(cx) >= (saved_bytes(cx) + saved_bytes(cx) / 8).max(MIN_FREE_DISK)
+    }
+
     /// The room that the next checkpoint would leave, if it would fit.
     pub fn slack(&self, cx: &Context, announcer: &Announcer) -> Option<u64> {
         // A little larger than the last, or more if much input has come since.

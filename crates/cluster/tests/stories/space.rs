@@ -39,6 +39,26 @@ fn a_bare_majority_warns_then_refuses_input_while_there_is_still_room_to_remove_
 }
 
 #[test]
+fn a_bare_majority_that_refuses_input_tries_the_checkpoint_that_it_guessed_would_not_fit() {
+    let mut world = World::new(7, |config| config.checkpoints.replay_budget = seconds(1000));
+    world.limit_disks(8 << 20);
+    let mut ballast = (0..).map(job::ballast);
+    let mut send_ballast = |world: &mut World| {
+        world.request(0, |node, now| node.submit(ballast.next().unwrap(), now)).unwrap();
+    };
+    let epoch = world.send_rows(0);
+    (0..12).for_each(|_| send_ballast(&mut world));
+    (4..7).for_each(|node| world.kill(node));
+    world.run_for(seconds(10));
+    while world.node(0).admission().is_ok() {
+        send_ballast(&mut world);
+        world.run_for(seconds(2));
+    }
+    world.close(0, epoch);
+    world.run_until(|world| world.node(0).admission().is_ok());
+}
+
+#[test]
 fn input_that_would_fill_the_disks_is_refused_only_until_its_epoch_closes() {
     let mut world = World::new(3, |_| {});
     world.limit_disks(6 << 20);

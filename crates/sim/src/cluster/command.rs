@@ -49,6 +49,12 @@ pub struct Arguments {
     /// Slow disks down during every fault phase, and restart the leader on slow disks after it
     #[arg(long)]
     pub slow_disks: bool,
+    /// Give the disks room for only a few epochs' input, and have a producer run ahead
+    #[arg(long, conflicts_with = "overload")]
+    pub tight_disks: bool,
+    /// Draw the timeouts and the latency target from all that a configuration allows
+    #[arg(long, conflicts_with = "overload")]
+    pub timings: bool,
     /// Have nodes talk over connections, and end each run by resuming a machine from a snapshot
     #[arg(long, conflicts_with_all = ["overload", "releases"])]
     pub resume: bool,
@@ -98,6 +104,12 @@ impl Arguments {
         if self.resume {
             drawn.has_releases = false;
             (drawn.faults.resumes_a_machine, drawn.faults.restores_cold_copy) = (true, false);
+        }
+        if self.tight_disks {
+            drawn.tighten_disks();
+        }
+        if self.timings {
+            drawn.draw_timings();
         }
         if self.sparse {
             drawn.config.ledger.mesh_up_to = 0;
@@ -154,6 +166,8 @@ pub fn simulate(arguments: &Arguments) -> Result<bool, String> {
         arguments.straggler.then(|| " --straggler".to_owned()),
         arguments.forward.then(|| " --forward".to_owned()),
         arguments.slow_disks.then(|| " --slow-disks".to_owned()),
+        arguments.tight_disks.then(|| " --tight-disks".to_owned()),
+        arguments.timings.then(|| " --timings".to_owned()),
         arguments.resume.then(|| " --resume".to_owned()),
         arguments.strangers.then(|| " --strangers".to_owned()),
         arguments.starved.then(|| " --starved".to_owned()),

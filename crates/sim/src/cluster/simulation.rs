@@ -17,9 +17,6 @@ use super::scenario::{Scenario, Trace};
 use super::strangers;
 use super::world::{Event, FOR_GOOD, Input, Packet, World};
 
-/// The fifth promise: how long anything may take once faults have stopped.
-pub const DEADLINE: Duration = seconds(30);
-
 /// How often to look whether a wait is over.
 pub const POLL_INTERVAL: Duration = millis(50);
 
@@ -59,9 +56,9 @@ impl Simulation {
         Ok(())
     }
 
-    /// Runs until `is_done`, which must be within the [`DEADLINE`].
+    /// Runs until `is_done`, which must be within the [deadline](Scenario::deadline).
     pub fn wait(&mut self, what: &str, is_done: impl Fn(&Simulation) -> bool) -> Verdict {
-        self.wait_until(self.now() + DEADLINE, what, is_done)
+        self.wait_until(self.now() + self.world.scenario.deadline(), what, is_done)
     }
 
     pub fn wait_until(
@@ -220,10 +217,11 @@ impl Simulation {
     }
 
     fn poll(&mut self, id: NodeId, local: Duration) -> Verdict {
-        let is_full = self.now() < self.world.machines[id.index()].disk.full_until;
+        let disk = &self.world.machines[id.index()].disk;
+        let room = if self.now() < disk.full_until { 0 } else { disk.room() };
         let is_starved = self.world.scenario.hardware.starved == Some(id);
         let process = self.world.process(id);
-        process.node.set_free_disk(if is_full { 0 } else { 1 << 40 });
+        process.node.set_free_disk(room);
         process.node.set_stolen_time(if is_starved { 70 } else { 0 });
         let effects = process.node.poll(local);
         process.spins = if process.node.wake_at() <= local { process.spins + 1 } else { 0 };

@@ -7,8 +7,8 @@ mod backfill;
 
 use std::time::Duration;
 
-use tidewater_cluster::ledger::{After, Vote};
-use tidewater_cluster::{Failure, NodeId, Part, Reply};
+use tidewater_cluster::ledger::{self, After, Vote};
+use tidewater_cluster::{Backpressure, Failure, NodeId, Part, Reply};
 use tidewater_dataflow::Epoch;
 
 use self::backfill::Backfill;
@@ -25,6 +25,9 @@ const MAX_ABANDONED: u32 = 3;
 
 /// For how many epochs look-ups are promised.
 const LOOKUP_EPOCHS: u64 = 20;
+
+/// How far a producer runs ahead. All those epochs must close within a recovery's deadline.
+const MOST_EPOCHS_AHEAD: u64 = 5;
 
 #[derive(Clone, Copy)]
 enum Role {
@@ -53,6 +56,7 @@ pub struct Clients {
     pub subscribed_from: Epoch,
     pub backfill: Backfill,
     load: Load,
+    disk_room: Option<u64>,
     abandoned: u32,
     random: Random,
 }
@@ -74,6 +78,7 @@ impl Clients {
             is_winding_down: false,
             subscribed_from: Epoch(0),
             load: scenario.load.clone(),
+            disk_room: scenario.hardware.disk_room,
             abandoned: 0,
             random: Random::new(scenario.seed, "clients"),
         }
@@ -260,7 +265,11 @@ impl Clients {
         });
         let tokens = tokens.collect();
         let pinned = random.one_in(4).then(|| Epoch(open.0 + random.u64(..3)));
-        history.batches.push(Sent::new(producer, tokens, pinned, open));
+        let mut sent = Sent::new(producer, tokens, pinned, open);
+        if let Some(room) = self.disk_room {
+            pad(&mut sent, room, history, random);
+        }
+        history.batches.push(sent);
         sequence
     }
 
@@ -346,6 +355,10 @@ impl Clients {
             Ok(Reply::Recorded) => ("handovers asked for or called off", seconds(1)),
             Ok(Reply::Refreshed(_)) => ("latest epochs told", self.random.up_to(millis(300))),
             Ok(Reply::Answers { .. }) => ("look-ups", self.random.up_to(seconds(1))),
+            Err(Failure::Backpressure(Backpressure::Disk)) => ("refusals for room", millis(100)),
+            Err(Failure::Ledger(ledger::Failure::NoRoomAhead { .. })) => {
+                ("refusals to run ahead", millis(100))
+            }
             Err(failure) if failure.is_refusal() => ("refusals", millis(100)),
             Err(_) => ("unknown outcomes", millis(100)),
         };
@@ -354,5 +367,20 @@ impl Clients {
             self.next_turn(world, call.client, rest);
         }
         Ok(())
+    }
+}
+
+/// Makes a batch large for disks of so much `room`. No epoch is sent more than they are promised to
+/// hold, but the first producer often runs ahead, and then only the cluster holds it back.
+fn pad(sent: &mut Sent, room: u64, history: &History, random: &mut Random) {
+    let open = sent.not_before;
+    let runs_ahead = sent.producer == 0 && random.bool();
+    if runs_ahead {
+        sent.pinned = Some(Epoch(open.0 + random.u64(1..=MOST_EPOCHS_AHEAD)));
+    }
+    let recent = history.batches.iter().rev().take_while(|it| it.not_before == open);
+    if runs_ahead || recent.map(Sent::bytes).sum::<u64>() < room / 8 {
+        let padding = (room / 16 / sent.tokens.len().max(1) as u64).min(u16::MAX.into());
+        sent.tokens.iter_mut().for_each(|token| token.padding = padding as u16);
     }
 }

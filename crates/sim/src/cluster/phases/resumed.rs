@@ -20,7 +20,7 @@ use crate::cluster::history::check_outputs;
 use crate::cluster::promise::{Verdict, Violation};
 use crate::cluster::random::{Random, millis, seconds};
 use crate::cluster::scenario::Scenario;
-use crate::cluster::simulation::{DEADLINE, Simulation};
+use crate::cluster::simulation::Simulation;
 use crate::cluster::world::{FOR_GOOD, World};
 
 /// The longest that a node which can tell takes to reach the machine: within the 2 s that it waits.
@@ -69,7 +69,7 @@ pub fn resume_a_machine(sim: &mut Simulation) -> Verdict {
         cut(&mut sim.world, informed, &stale_nodes, until);
     }
     sim.wait("the resumed machine to stop", |sim| !sim.world.machines[victim.index()].is_resumed)?;
-    finish_everything(sim, back_at + slowest + DEADLINE)?;
+    finish_everything(sim, back_at + slowest + sim.world.scenario.deadline())?;
     check_outputs(&sim.history, sim.world.scenario.load.cells)
 }
 
@@ -82,7 +82,7 @@ fn play_again(sim: &Simulation) -> Result<Simulation, Violation> {
 }
 
 /// A checkpoint of a large state outlasts many short epochs, but it must trim `epoch` within the
-/// [`DEADLINE`]. A copy of the run waits for that, so that the run itself goes on unchanged.
+/// deadline. A copy of the run waits for that, so that the run itself goes on unchanged.
 fn check_late_trim(sim: &mut Simulation, epoch: Epoch) -> Verdict {
     let mut copy = play_again(sim)?;
     copy.wait(&format!("epoch {epoch} to be trimmed"), |it| it.audit.first_epoch() > epoch)?;

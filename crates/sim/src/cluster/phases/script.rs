@@ -12,7 +12,7 @@ use super::slow_disks::{lose_the_leader_on_slow_disks, restart_on_slow_disks, sl
 use crate::cluster::promise::Verdict;
 use crate::cluster::random::seconds;
 use crate::cluster::scenario::FaultKind;
-use crate::cluster::simulation::{DEADLINE, POLL_INTERVAL, Simulation};
+use crate::cluster::simulation::{POLL_INTERVAL, Simulation};
 use crate::cluster::world::World;
 
 /// For how long all nodes work together after the backup that a rewound disk goes back to.
@@ -86,7 +86,7 @@ fn inject_faults(sim: &mut Simulation) -> Verdict {
 /// without which the sound disks are still a majority. It is no fault if one never comes.
 fn await_leader(sim: &mut Simulation) -> Verdict {
     sim.nemesis.enable(&mut sim.world, &[], Duration::ZERO);
-    let deadline = sim.now() + 2 * DEADLINE;
+    let deadline = sim.now() + 2 * sim.world.scenario.deadline();
     let can_be_lost = |sim: &Simulation, leader: NodeId| {
         let is_damaged = |node: NodeId| sim.world.machines[node.index()].disk.damage.is_some();
         sim.world.members.can_spare(|node| node == leader || is_damaged(node))
@@ -119,9 +119,9 @@ fn recover(sim: &mut Simulation) -> Verdict {
     }
     let healed_at = sim.now();
     if let Some(plan) = sim.world.scenario.overload.clone() {
-        catch_up(sim, &plan, healed_at + DEADLINE)?;
+        catch_up(sim, &plan, healed_at + sim.world.scenario.deadline())?;
     }
-    finish_everything(sim, healed_at + DEADLINE)?;
+    finish_everything(sim, healed_at + sim.world.scenario.deadline())?;
     sim.world.coverage.recovered_in(sim.now() - healed_at, sim.world.scenario.seed);
     Ok(())
 }

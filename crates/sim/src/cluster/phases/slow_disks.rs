@@ -11,7 +11,7 @@ use super::completion::finish_everything;
 use crate::cluster::promise::{Promise, Verdict};
 use crate::cluster::random::{Random, millis, seconds};
 use crate::cluster::scenario::FaultKind;
-use crate::cluster::simulation::{DEADLINE, Simulation};
+use crate::cluster::simulation::Simulation;
 use crate::cluster::world::{FOR_GOOD, Fault, World};
 
 /// How many syncs, one after another, a recovery may take on top of the usual deadline.
@@ -52,7 +52,10 @@ pub fn restart_on_slow_disks(sim: &mut Simulation) -> Verdict {
     sim.world.log(format_args!("RESTART {:?}", restart.victims));
     let back_at = sim.now() + restart.lasts;
     restart.victims.iter().for_each(|&node| sim.world.crash(node, back_at));
-    finish_everything(sim, sim.now() + DEADLINE + SYNCS_IN_A_RECOVERY * slowest)?;
+    finish_everything(
+        sim,
+        sim.now() + sim.world.scenario.deadline() + SYNCS_IN_A_RECOVERY * slowest,
+    )?;
     sim.world.coverage.count("restarts on slow disks");
 
     sim.world.machines.iter_mut().for_each(|machine| machine.disk.slow_syncs = None);

@@ -1,11 +1,12 @@
 //! Everything that a seed fixes before its run begins.
 //!
 //! Each seed turns on only some kinds of fault and has settings of its own. Many lopsided runs
-//! reach more corners than the same number of average ones. Timeouts are never changed: the
-//! 30 seconds are promised for the ones that ship.
+//! reach more corners than the same number of average ones. Timeouts are changed only on request:
+//! the 30 seconds are promised for the ones that ship.
 
 mod faults;
 mod overload;
+mod settings;
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -97,6 +98,8 @@ pub(in crate::cluster) struct Hardware {
     pub straggler: Option<NodeId>,
     /// A machine that reports stolen processor time, and so is dealt fewer workers.
     pub starved: Option<NodeId>,
+    /// The room for fragments on each disk, if it is tight. Batches and the state are then padded.
+    pub disk_room: Option<u64>,
 }
 
 impl Scenario {
@@ -231,6 +234,7 @@ impl Scenario {
             disk_time: millis(2),
             straggler: None,
             starved: None,
+            disk_room: None,
         };
         let (ending, faults) = (Ending::Destroyed, FaultPlan::default());
         Scenario {
@@ -275,7 +279,8 @@ impl Scenario {
 
     /// The job for a process that is starting.
     pub(in crate::cluster) fn job(&self) -> Variant {
-        let state_bytes = self.overload.as_ref().map_or(0, |plan| plan.state_bytes);
+        let state_bytes = self.overload.as_ref().map(|plan| plan.state_bytes);
+        let state_bytes = state_bytes.or(self.hardware.disk_room.map(|it| it / 8)).unwrap_or(0);
         Variant {
             cells: self.load.cells,
             has_early_input: self.load.has_early_input,
@@ -350,6 +355,7 @@ impl Hardware {
             disk_time: random.spread(micros(200), millis(50)),
             straggler: None,
             starved: None,
+            disk_room: None,
         }
     }
 }

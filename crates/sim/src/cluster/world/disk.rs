@@ -40,6 +40,8 @@ pub struct Disk {
     deleted: Vec<(BlobId, Bytes)>,
     /// Present until the node has rebuilt its log and its fragments.
     pub damage: Option<Damage>,
+    /// The room for fragments when it holds none, unless that is plenty.
+    capacity: Option<u64>,
     pub full_until: Duration,
     /// The log has a reserve of its own, so it runs out of room only in the worst cases.
     pub log_full_until: Duration,
@@ -51,6 +53,16 @@ pub struct Disk {
 }
 
 impl Disk {
+    pub fn new(capacity: Option<u64>) -> Disk {
+        Disk { capacity, ..Disk::default() }
+    }
+
+    /// How many more bytes of fragments fit.
+    pub fn room(&self) -> u64 {
+        let used = || self.image.stores.fragments.values().map(|it| it.len() as u64).sum();
+        self.capacity.map_or(1 << 40, |capacity| capacity.saturating_sub(used()))
+    }
+
     pub fn stored(&self) -> Stored {
         self.image.stores.stored()
     }
@@ -130,7 +142,9 @@ impl Disk {
             DiskRequest::PutFragment { .. } => self.full_until,
             _ => return self.apply(request),
         };
-        if now < full_until {
+        let lacks_room = matches!(&request, DiskRequest::PutFragment { bytes, reserve, .. }
+            if self.room() < (bytes.len() as u64).max(*reserve));
+        if now < full_until || lacks_room {
             Err(DiskError::Full)
         } else if now < self.failing_until && random.bool() {
             self.interrupt(request, random);

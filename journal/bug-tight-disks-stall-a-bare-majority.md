@@ -1,0 +1,21 @@
+# On tight disks, a bare majority refuses input for good though a checkpoint would fit
+
+**Fixed.**
+
+The simulator found two causes once its disks could be nearly full (`--tight-disks`).
+
+**Seed 8: no checkpoint was tried.** The leader guesses that a checkpoint is as large as the input since the last. If
+that would not fit, it refuses input while there is still room to remove the dead nodes. But input that waited for this
+reason did not count as waiting for a checkpoint, so one of a fifth the size was never tried. It is now, if one like the
+last would fit.
+
+**Seed 301: each leader resigned before it had started a generation.** Nodes want another leader if input cannot be
+stored and they hear a node that the leader does not. A node whose log has hung answers their pings, and no leader's
+messages. The leader gave way after 1.25 s, and waited 2.5 s for that node before it would start the generation whose
+checkpoint frees the disks. It no longer gives way for that reason while it has a generation to start.
+
+**Test.** `a_bare_majority_that_refuses_input_tries_the_checkpoint_that_it_guessed_would_not_fit`, and
+`seeds_that_once_failed_with_tight_disks_pass`. A story for the second cause did not fail without the fix, so only the
+seed shows it.
+
+**Cost.** A checkpoint that does not fit after all is tried every 5 s for as long as input is refused.
