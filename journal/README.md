@@ -138,6 +138,7 @@ One entry for each: how it showed, its cause, its fix, its test and what it cost
 | [One link that is lossy, or keeps resetting, stalls the cluster](bug-lossy-link-stalls-the-cluster.md) | Open |
 | [Two nodes of five that lose packets stop all announcements](bug-lossy-minority-stalls-every-epoch.md) | Open |
 | [A majority's disks that were only mislaid can count as lost once they are put back](bug-mislaid-disks-that-are-put-back-count-as-lost.md) | Open |
+| [The fragments of refused batches keep a tight disk full for a minute](bug-refused-batches-hold-their-room.md) | Open |
 | [Shared load causes an election, or a new generation](bug-shared-load-causes-an-election-or-a-generation.md) | Open |
 | [A false upgrade that gives the same digests changes the answer to a look-up](bug-upgrade-changes-a-look-up.md) | Open |
 | [False entries that were fetched left no leader](bug-fetched-false-entries-leave-no-leader.md) | Partly fixed |
@@ -159,6 +160,7 @@ One entry for each: how it showed, its cause, its fix, its test and what it cost
 | [`check --json FILE \| head -1` succeeded on a wrong digest](bug-check-succeeds-on-a-wrong-digest-in-a-pipe.md) | Fixed |
 | [A token without `--ca` was sent in the clear](bug-client-sends-token-in-the-clear.md) | Fixed |
 | [The configuration, keys and `salvage.json` are never synced](bug-configuration-is-never-synced.md) | Fixed |
+| [The copies for a change of nodes fill the disks, and then nothing can free them](bug-copies-for-a-resize-fill-the-disks.md) | Fixed |
 | [Text in CSV swallowed later rows, and lost its spaces](bug-csv-text-swallows-rows-and-loses-spaces.md) | Fixed |
 | [A feed that was cut off passed for complete](bug-cut-off-feed-passes-for-complete.md) | Fixed |
 | [Every user of a machine can read a node's data folder](bug-data-folders-are-readable-by-all-users.md) | Fixed |

@@ -25,6 +25,19 @@ go on to epoch 15, at 173. With 60,000 links and 400 MiB it is epoch 3; it was 2
 fits for long: the history of 300 epochs makes 20,000 such links take over 400 MiB. The dearest rows, which join old
 pairs, in the largest batches that were taken, peaked at 197 MiB of 256 and 319 of 400, replay included.
 
+`scripts/load_until_refused.py` was right for all 37 shapes at 256 MiB, in epoch 0 and in epoch 1, with a highest peak
+of 189 MiB. At 768 MiB we ran only some. These are millions of rows taken, and the peak in MiB;
+[the last figures](bug-acknowledged-chain-kills-nodes-for-memory-at-every-replay.md) were for 768.
+
+| Shape | 256 MiB, epoch 0 | Epoch 1 | 768 MiB, epoch 0 | Epoch 1 |
+|---|--:|--:|--:|--:|
+| `payments` | 0.45, 171 | 0.31, 164 | 2.60, 341 | 2.20, 343 |
+| `identity` | 0.36, 175 | 0.23, 163 | 1.89, 372 | 1.70, 397 |
+| `path` | 0.39, 180 | 0.19, 136 | 1.68, 393 | 1.55, 422 |
+| `caterpillar` | 0.49, 155 | 0.38, 159 | 2.62, 383 | 2.45, 399 |
+| `late-graph` | 0.35, 154 | 0.26, 146 | 2.13, 405 | 1.78, 421 |
+| `star` | 0.31, 137 | 0.31, 155 | 1.83, 370 | 2.05, 426 |
+
 **Cost.** A small node runs closer to its budget.
 
 **Not changed.** Once there is state, a batch that does not fit beside it gets `429`, for as long as that is so. To give

@@ -7,7 +7,7 @@ The simulator found two causes once its disks could be nearly full (`--tight-dis
 **Seed 8: no checkpoint was tried.** The leader guesses that a checkpoint is as large as the input since the last. If
 that would not fit, it refuses input while there is still room to remove the dead nodes. But input that waited for this
 reason did not count as waiting for a checkpoint, so one of a fifth the size was never tried. It is now, if one like the
-last would fit.
+last would fit. Nor was one tried with under 1 MiB of room, however small the state; now any room will do.
 
 **Seed 301: each leader resigned before it had started a generation.** Nodes want another leader if input cannot be
 stored and they hear a node that the leader does not. A node whose log has hung answers their pings, and no leader's

@@ -8,7 +8,7 @@ use crate::announce::Announcer;
 use crate::context::Context;
 use crate::timing::USUAL_PERIOD;
 
-/// A disk with less room than this has none.
+/// A disk with less room than this has none for input.
 const MIN_FREE_DISK: u64 = 1 << 20;
 
 /// The leader's picture of the voters' disks.
@@ -37,7 +37,7 @@ impl DiskSpace {
 
     /// Whether input waits for a checkpoint, for which there is still some room.
     pub fn has_only_the_reserve(&self, cx: &Context) -> bool {
-        self.free_on(cx.majority()) >= MIN_FREE_DISK && !self.has_room_for_input(cx)
+        self.free_on(cx.majority()) > 0 && !self.has_room_for_input(cx)
     }
 
     /// Whether input is refused because no checkpoint is expected to fit, though one like the last would.

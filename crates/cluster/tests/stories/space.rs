@@ -59,6 +59,23 @@ fn a_bare_majority_that_refuses_input_tries_the_checkpoint_that_it_guessed_would
 }
 
 #[test]
+fn copies_for_a_smaller_cluster_leave_room_for_the_checkpoint_unless_they_all_fit() {
+    let mut world = World::new(5, |_| {});
+    world.limit_disks(6 << 20);
+    let epoch = world.send_rows(0);
+    let mut ballast = (0..).map(|it| job::ballast_of(128, it));
+    while world.request(0, |node, now| node.submit(ballast.next().unwrap(), now)).is_ok() {}
+    let change = Resize { add: Vec::new(), remove: vec![NodeId(3), NodeId(4)] };
+    world.request(0, |node, now| node.resize(change, now)).unwrap();
+    world.run_for(seconds(20));
+    assert!(world.disk_room(0) > 1 << 20, "only {} bytes are left", world.disk_room(0));
+
+    world.close(0, epoch);
+    world.run_until(|world| world.node(0).status().nodes.len() == 3);
+    world.finish_epochs(0, 1);
+}
+
+#[test]
 fn input_that_would_fill_the_disks_is_refused_only_until_its_epoch_closes() {
     let mut world = World::new(3, |_| {});
     world.limit_disks(6 << 20);
@@ -220,6 +237,25 @@ fn closed_epochs_are_saved_for_a_large_batch_that_only_the_disks_know_does_not_f
     let (large, began) = (job::ballast_of(4200, 1), world.now);
     while world.request(0, |node, now| node.submit(large.clone(), now)).is_err() {
         assert!(world.now < began + seconds(30) && world.node(0).admission().is_ok());
+        world.run_for(seconds(1));
+    }
+}
+
+#[test]
+#[should_panic(expected = "is still refused")]
+fn known_bug_fragments_of_refused_batches_keep_a_tight_disk_full_for_a_minute() {
+    let mut world = World::new(3, |_| {});
+    world.limit_disks(6 << 20);
+    world.finish_epochs(0, 1);
+    // Node 0 alone stores its fragment of this.
+    (1..3).for_each(|node| world.limit_disk(node, 0));
+    world.request(0, |node, now| node.submit(job::ballast_of(5800, 0), now)).unwrap_err();
+
+    world.limit_disks(6 << 20);
+    world.kill(2);
+    let began = world.now;
+    while world.request(0, |node, now| node.submit(job::ballast(1), now)).is_err() {
+        assert!(world.now < began + seconds(30), "input is still refused");
         world.run_for(seconds(1));
     }
 }

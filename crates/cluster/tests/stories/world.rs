@@ -227,6 +227,11 @@ impl World {
         self.machines[node as usize].capacity = Some(bytes);
     }
 
+    pub fn disk_room(&self, node: u32) -> usize {
+        let machine = &self.machines[node as usize];
+        room_on(&machine.disk, machine.capacity)
+    }
+
     pub fn limit_disks(&mut self, bytes: usize) {
         self.machines.iter_mut().for_each(|machine| machine.capacity = Some(bytes));
     }
@@ -415,6 +420,11 @@ impl World {
     }
 }
 
+fn room_on(disk: &MemoryDisk, capacity: Option<usize>) -> usize {
+    let used = || disk.fragments.values().map(Bytes::len).sum();
+    capacity.map_or(usize::MAX, |capacity| capacity.saturating_sub(used()))
+}
+
 impl Machine {
     fn measure_memory(&mut self, worker_bytes: u64) {
         let setup = self.handle.as_ref().map(|handle| handle.engine.setup());
@@ -447,8 +457,7 @@ impl Machine {
                 sent.push((handle.node_of(rank), packet));
             }
         }
-        let used = || self.disk.fragments.values().map(Bytes::len).sum();
-        let room = self.capacity.map_or(usize::MAX, |capacity| capacity.saturating_sub(used()));
+        let room = room_on(&self.disk, self.capacity);
         node.set_free_disk(room as u64);
         while let Some((_, task)) = self.reads.pop_front_if(|(done_at, _)| *done_at <= now) {
             node.task_done(task.run(), now);

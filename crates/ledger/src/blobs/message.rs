@@ -11,6 +11,8 @@ pub(crate) enum FragmentMessage {
         blob: BlobId,
         urgency: Urgency,
         fragment: Bytes,
+        /// For a copy that a new set of nodes needs: each holder's share of all that are still to come.
+        still_to_copy: u64,
     },
     /// "Have you room for a fragment of this size?" A large one is not sent until it is invited.
     Offer {

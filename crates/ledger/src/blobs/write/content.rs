@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 
+use crate::code::Coding;
 use crate::node_set::NodeSet;
 use crate::placement::Placement;
 use crate::state::{Action, BatchHeader, BatchId, ChunkHeader, Descriptor};
@@ -27,6 +28,14 @@ impl Content {
         match self {
             Self::Replacement(..) => Placement::for_replacement(membership, usable),
             _ => Placement::for_new_data(membership, usable, self.urgency()),
+        }
+    }
+
+    /// If this is a copy, what each holder would store of `stale_bytes` more that are coded like it.
+    pub fn share_of_copies(&self, stale_bytes: u64, coding: &Coding) -> u64 {
+        match self {
+            Self::Replacement(..) => stale_bytes / u64::from(coding.needed),
+            _ => 0,
         }
     }
 

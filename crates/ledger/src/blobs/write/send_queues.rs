@@ -33,6 +33,7 @@ const MAX_LOSSES: u32 = 4;
 
 struct Fragment {
     bytes: Bytes,
+    still_to_copy: u64,
     status: Status,
     queued_at: Duration,
     sent_at: Duration,
@@ -71,6 +72,11 @@ impl Fragment {
         self.bytes.len() + FRAGMENT_OVERHEAD
     }
 
+    fn store(&self, blob: BlobId, urgency: Urgency) -> FragmentMessage {
+        let (fragment, still_to_copy) = (self.bytes.clone(), self.still_to_copy);
+        FragmentMessage::Store { blob, urgency, fragment, still_to_copy }
+    }
+
     fn offer(&self, blob: BlobId) -> FragmentMessage {
         FragmentMessage::Offer { blob, bytes: self.bytes.len() as u64 }
     }
@@ -106,7 +112,7 @@ impl Queue {
             Permission::Asked => return None,
             Permission::Given => first.remove_entry(),
         };
-        let message = FragmentMessage::Store { blob, urgency, fragment: fragment.bytes.clone() };
+        let message = fragment.store(blob, urgency);
         self.in_flight_bytes += fragment.weight();
         let fragment = Fragment { sent_at: context.now, first_probe: probes + 1, ..fragment };
         self.in_flight.insert(blob, fragment);
@@ -165,7 +171,7 @@ impl SendQueues {
     /// Queues a blob's fragments, and sends those that have room. Only `usable` nodes may relay.
     pub fn push(
         &mut self,
-        (blob, urgency): (BlobId, Urgency),
+        (blob, urgency, still_to_copy): (BlobId, Urgency, u64),
         fragments: impl Iterator<Item = (NodeId, Bytes)>,
         (peers, usable): (&Peers, &NodeSet),
         context: &mut Context,
@@ -178,7 +184,15 @@ impl SendQueues {
             let queue = self.queues.entry((holder, urgency)).or_default();
             queue.waiting.insert(
                 blob,
-                Fragment { bytes, status, queued_at, sent_at, first_probe: 0, permission },
+                Fragment {
+                    bytes,
+                    still_to_copy,
+                    status,
+                    queued_at,
+                    sent_at,
+                    first_probe: 0,
+                    permission,
+                },
             );
             if is_small
                 && permission == Permission::Given
@@ -331,8 +345,7 @@ fn resend_if_late(holder: NodeId, urgency: Urgency, queue: &mut Queue, context: 
     for (&blob, late) in &mut queue.in_flight {
         if context.now >= late.sent_at + 2 * context.config.heartbeat {
             late.sent_at = context.now;
-            let fragment = late.bytes.clone();
-            context.out.send(holder, FragmentMessage::Store { blob, urgency, fragment });
+            context.out.send(holder, late.store(blob, urgency));
         }
     }
 }

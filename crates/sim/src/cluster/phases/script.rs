@@ -19,7 +19,7 @@ use crate::cluster::world::World;
 const IN_TOUCH_AFTER_BACKUP: Duration = seconds(6);
 
 /// Time for a handover that the faults have left unfinished, and for another that cures its flaw.
-const RELEASED_WITHIN: Duration = seconds(120);
+const DEADLINES_FOR_RELEASES: u32 = 4;
 
 /// Takes a new simulation through every phase that its scenario has, except the cold copy.
 pub fn play(sim: &mut Simulation) -> Verdict {
@@ -101,6 +101,7 @@ fn recover(sim: &mut Simulation) -> Verdict {
     let healed = sim.nemesis.heal_a_bare_majority(&mut sim.world);
     sim.clients.healed = Some(healed.clone());
     sim.clients.wake_all(&mut sim.world);
+    let released_within = DEADLINES_FOR_RELEASES * sim.world.scenario.deadline();
     // A flawed job is a fault too, which stops only once the operator has replaced it.
     let is_sound = |sim: &Simulation| {
         !sim.world.scenario.has_releases || sim.operator.releases.is_sound(&sim.world, &healed)
@@ -108,14 +109,14 @@ fn recover(sim: &mut Simulation) -> Verdict {
     if sim.world.scenario.overload.is_some() {
         // Under caps a handover has no deadline. They stay on while it is likely to end, so that in
         // most runs the backlog which they have caused must be cleared within the recovery's.
-        let end = sim.now() + RELEASED_WITHIN;
+        let end = sim.now() + released_within;
         while sim.now() < end && !is_sound(sim) {
             sim.run_for(POLL_INTERVAL)?;
         }
         lift_caps(sim);
     }
     if sim.world.scenario.has_releases {
-        sim.wait_until(sim.now() + RELEASED_WITHIN, "a sound build", is_sound)?;
+        sim.wait_until(sim.now() + released_within, "a sound build", is_sound)?;
     }
     let healed_at = sim.now();
     if let Some(plan) = sim.world.scenario.overload.clone() {
