@@ -37,8 +37,8 @@ cluster grows after *t* and takes input, and those machines are then put back to
 see the same in both. By (3) they acknowledge the client's batch in the first, so they do in the second, where the
 majority never gets it. The test is `known_bug_a_founder_that_is_restored_without_a_trace_forks_the_cluster`.
 
-Assumption (2) is stronger than it need be for our own tools. The connector forgets the version when it restarts. Having
-it keep it is left to try.
+Assumption (2) is stronger than it need be for our own tools. The connector writes the version into its progress as soon
+as it hears of it, at the cost of a round: `test_a_restarted_connector_feeds_no_nodes_from_before_…`.
 
 The console now keeps the version for as long as its tab is open: `test_it_believes_no_node_that_has_gone_back_…`.
 `replay` and the other commands have nowhere to keep it, so each first asks every node that it was given, and goes by
