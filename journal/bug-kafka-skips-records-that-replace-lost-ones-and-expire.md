@@ -20,6 +20,6 @@ if the next record was written before one. It then writes down that later electi
 **Cost.** The connector also stops if nothing was lost, when it misses both an election and the expiry of a quiet
 partition's last record. `--nothing-lost-before` lets it go on. Each election costs a round.
 
-**Not chosen.** `OffsetForLeaderEpoch` would say where an election cut the log, but Kafka moves that answer up to the
-log's start when records expire, so both cases give the connector's own offset. Timestamps are the producers' to choose,
-and say nothing of an expiry by size or by `DeleteRecords`.
+**Not chosen,** and only argued. `OffsetForLeaderEpoch` would say where an election cut the log, but Kafka moves that
+answer up to the log's start when records expire, so both cases give the connector's own offset. Timestamps are the
+producers' to choose, and say nothing of an expiry by size or by `DeleteRecords`.
