@@ -19,6 +19,9 @@ use crate::outbox::Outbox;
 use crate::timing::PROBE_EVERY_PER_NODE;
 use crate::{Config, Failure, Incarnation, Membership, NodeId, Reply, Ticket};
 
+/// In the question of a run that has no incarnation yet. Its nonce stands in for the ticket.
+const STARTING: Incarnation = Incarnation(0);
+
 /// This node's reads. One question to the leader speaks for all that began before it.
 #[derive(Default)]
 pub(super) struct Reader {
@@ -27,6 +30,8 @@ pub(super) struct Reader {
     run: Option<Incarnation>,
     /// The question that has not been answered: its last read, and the leader that it went to.
     asked: Option<(Ticket, NodeId)>,
+    /// The question that this run has put before its start was recorded, and whether it is answered.
+    starting: Option<(ReadId, bool)>,
 }
 
 impl Reader {
@@ -35,8 +40,21 @@ impl Reader {
         self.reads.insert(ticket, (deadline, None));
     }
 
+    /// Asks only whether a majority follows `leader`, for the run with this `nonce`.
+    pub fn ask_for_majority(&mut self, nonce: u64, leader: NodeId, term: u64, out: &mut Outbox) {
+        let (id, _) =
+            *self.starting.get_or_insert((ReadId { run: STARTING, ticket: nonce }, false));
+        out.send(leader, RaftMessage { term, kind: Kind::AskCommit(id) });
+    }
+
+    pub fn has_seen_majority(&self) -> bool {
+        self.starting.is_some_and(|(_, is_answered)| is_answered)
+    }
+
     pub fn hear(&mut self, id: ReadId, commit: u64) {
-        if Some(id.run) == self.run {
+        if self.starting == Some((id, false)) {
+            self.starting = Some((id, true));
+        } else if Some(id.run) == self.run {
             let covered = self.reads.range_mut(..=Ticket(id.ticket));
             covered.for_each(|(_, (_, index))| _ = index.get_or_insert(commit));
             self.asked.take_if(|(last, _)| last.0 <= id.ticket);
@@ -111,6 +129,7 @@ impl Prober {
         out: &mut Outbox,
     ) {
         let term = driver.term();
+        self.end_round(driver, membership, config, out);
         if self.wake_at().is_some_and(|at| at <= now) {
             self.probing = mem::take(&mut self.waiting);
             self.confirmed = [config.node].into_iter().collect();
@@ -122,6 +141,19 @@ impl Prober {
             let silent = membership.nodes().filter(|&node| !self.confirmed.contains(node));
             out.spread(silent.map(|node| (node, probe.clone())).collect(), responsive);
         }
+        // A leader that is a majority by itself need wait for nobody.
+        self.end_round(driver, membership, config, out);
+    }
+
+    /// Answers the questions of the round that is under way, if a majority has confirmed it.
+    fn end_round(
+        &mut self,
+        driver: &RaftDriver,
+        membership: &Membership,
+        config: &Config,
+        out: &mut Outbox,
+    ) {
+        let term = driver.term();
         // A new leader does not know all that has committed until an entry of its own has.
         if !self.probing.is_empty()
             && driver.commit().term == term

@@ -122,8 +122,8 @@ pub(crate) struct Rejoin {
     later_nodes: LaterNodes,
     /// This node's latest start that anyone has reported, unless the leader has said otherwise since.
     recorded: Option<Start>,
-    /// The leader that was last asked to record this start, and when.
-    last_asked: Option<(NodeId, Duration)>,
+    /// The leader that was last asked about this start, whether that was to record it, and when.
+    last_asked: Option<((NodeId, bool), Duration)>,
 }
 
 impl Rejoin {
@@ -349,15 +349,21 @@ impl Rejoin {
         // Until the record is applied, it may yet prove to be in another history than the leader's.
         let Config { node, heartbeat, election_timeout, .. } = self.config;
         let pause = if self.is_start_committed() { election_timeout } else { heartbeat };
-        let asked_lately =
-            self.last_asked.is_some_and(|(asked, at)| asked == leader && context.now < at + pause);
+        // The record condemns the node's own disk, which may only be mislaid. A leader that has just
+        // lost its majority would log it for each of them, and they would commit it on their return.
+        let may_record = !self.abstains() || context.consensus.has_seen_majority();
+        let asked_lately = self
+            .last_asked
+            .is_some_and(|(asked, at)| asked == (leader, may_record) && context.now < at + pause);
         if asked_lately
             || matches!(self.phase, Phase::Unformed | Phase::Syncing { .. } | Phase::Joined(_))
         {
             return;
         }
-        self.last_asked = Some((leader, context.now));
-        if !self.is_start_committed() {
+        self.last_asked = Some(((leader, may_record), context.now));
+        if !may_record {
+            context.consensus.ask_for_majority(self.nonce, leader, context.out);
+        } else if !self.is_start_committed() {
             let (nonce, settings) = (self.nonce, self.proposed.1);
             let replaces = self.recorded.map(|start| start.incarnation);
             let start = Command::Start { node, nonce, replaces, settings };

@@ -267,11 +267,10 @@ fn a_node_that_restarts_with_damaged_fragments_does_not_look_whole_until_it_is()
     assert_eq!(world.read_everything(stale).len(), 200);
 }
 
-/// The leader outlasts its majority by a moment, and logs the starts on the empty folders. Those commit
-/// once the true disks are back, which may hear of them before their own starts have committed.
+/// The leader outlasts its majority by a moment. If it logged the starts on the empty folders, those
+/// would commit once the true disks were back.
 #[test]
-#[should_panic(expected = "the disks that were put back count as lost")]
-fn known_bug_mislaid_disks_that_are_put_back_count_as_lost_if_the_leader_saw_the_empty_ones() {
+fn mislaid_disks_that_are_put_back_are_sound_though_the_leader_saw_the_empty_ones() {
     let mut found = Vec::new();
     for (seed, survivors) in (0..60).flat_map(|seed| [(seed, 1), (seed, 3)]) {
         let mut world = World::with(9, seed, |_| {});
