@@ -1,6 +1,6 @@
 # A returning node has the leader quarantined, and nothing cures it
 
-**Partly fixed.** What is left takes a fork, and then restarts while the two histories meet.
+**Partly fixed.** What is left takes a fork, and a growth that is under way when the two histories meet.
 
 **How it showed.** A disk went back and forgot its vote, so one term had two leaders and two histories. A node of the
 first returned, and had the leader of the second give up its log. The two logs that were left refused each other for
@@ -32,9 +32,24 @@ heard of a later one in the history that was then given up. The leader's word no
 and a node asks for it once a second until it has applied the record. The test is
 `every_node_rejoins_though_nodes_restart_while_two_histories_meet`.
 
-**What is left** loses nothing more, but can need a salvage. If the cluster is growing in the shorter history, its nodes
-may hear of the longer one's commit just before that one is given up for having missed the change. They then elect no
-log that lacks it, and pass it on to one another. Forgetting a commit whose only source has proved to be forked is left
-to try. And in 3 of those 6,000 runs, a node that met another entry than its own under a later leader still became a
-second lost disk. Having it yield too is left to try. The test is
-`known_bug_restarts_while_two_histories_meet_can_leave_the_cluster_without_a_leader`.
+**A third reading** ran 30,000 such seeds, and mended three more stalls. Each has a test in `rivals.rs`.
+
+- **A commit outlived its history,** in 44 of 1,000 runs in which the shorter history was growing. Nodes heard of the
+  longer one's commit just before that one was given up for having missed the change, and then elected no log. Word of a
+  commit now names how far its first teller had applied the log. It is dropped once that point is seen to have missed a
+  change, as is a commit that the node has yielded to. This is safe because two points of one history never pass that
+  test. So nothing is dropped unless two histories have committed, and then only word from the one that is quarantined
+  anyway. A point after the change takes its place, which lies beyond all that the two share. The `committed` of
+  `cluster.toml` is never dropped. It costs 24 bytes in a hello and in a probe's reply.
+- **A leader that was killed as it yielded became a second lost disk,** in 5 of 7,000. It had forgotten that its term
+  had another leader, and so took itself for a machine that had gone back. That is now on its disk, under a new key. We
+  first had a node yield to any later leader, which cured none of the five, and undid that.
+- **A leader never recorded its own start,** in 1 of 30,000. It had heard of a later one in the other history, and only
+  another leader's word could replace that. Its own state now does.
+
+**What is left** loses nothing more, but needs a salvage, and says so. It came in 11 of 10,000 runs with a growth. The
+disk that went back is exposed before it has applied the change, or stops as it leads, and the returning node is
+quarantined for having missed the change. That is two of the three old voters. The returning node could yield instead,
+but it holds just what it would if *it* had gone back, after helping the absent node to commit a batch behind the
+change. Its vote would then lose that batch, so we keep the stall. The test is
+`known_bug_an_old_disk_and_a_node_that_missed_a_growth_can_be_two_lost_disks_of_three`.

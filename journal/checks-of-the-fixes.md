@@ -29,7 +29,7 @@ batch entered as unanswered, the record is clean.
 
 | Violation | Since |
 |---|---|
-| A majority's disks that were put back counted as lost, in four runs. | [Open](bug-mislaid-disks-that-are-put-back-count-as-lost.md) |
+| A majority's disks that were put back counted as lost, in four runs. | [Fixed](bug-mislaid-disks-that-are-put-back-count-as-lost.md) |
 | After `change-job` on an idle cluster, look-ups of the latest epoch got `503` for 90 s. | [Open](bug-idle-cluster-answers-no-look-up-after-a-job-change.md) |
 | Three lossy nodes of seven stopped announcements for over 90 s. | [Open](bug-lossy-minority-stalls-every-epoch.md) |
 | Blobs were listed as unreadable for 0.3 s. | Five nodes of nine had failed, which is outside the promise. Nobody else has read that record. |

@@ -25,6 +25,7 @@ pub(crate) mod key {
     // The next is `LogKey::COPIED`.
     pub const FOLLOWED: LogKey = LogKey(5);
     pub const YIELDED: LogKey = LogKey(6);
+    pub const SHARED_TERM: LogKey = LogKey(7);
 
     pub fn entry(index: u64) -> LogKey {
         LogKey(16 + index)

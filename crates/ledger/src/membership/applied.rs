@@ -15,7 +15,9 @@ pub(crate) const MISSED_A_CHANGE: &str = "this node's disk is from before a chan
                                           must be sent again; give it the current cluster.toml";
 
 /// How far a node has applied the log.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+)]
 pub(crate) struct Applied {
     pub through: Position,
     /// The version of the membership at that point.

@@ -56,13 +56,23 @@ pub struct Hello {
     pub(crate) log: LogSummary,
 }
 
+/// Word that an entry has committed, which may have passed through any number of nodes.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+)]
+pub(crate) struct ReportedCommit {
+    pub at: Position,
+    /// How far the first to say so had applied the log. The default is a point in every history.
+    pub source: Applied,
+}
+
 /// What a node's log proves to a peer that may have forgotten something.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct LogSummary {
     /// How far the peer is recorded to have synced the log.
     pub peer_synced: Position,
     /// The latest entry that the node knows to have committed.
-    pub commit: Position,
+    pub commit: ReportedCommit,
     /// The leader that wrote its last entry, if the node knows.
     pub author: Option<NodeId>,
     pub last: HashedPosition,

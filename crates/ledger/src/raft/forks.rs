@@ -42,8 +42,6 @@ pub(super) struct Forks {
     pub disputed: Option<Position>,
     /// The end of this node's log when it last met a rival, with neither known to have committed.
     pub tied: Option<Position>,
-    /// A term that this node led, and another node too, elected by disks that forgot their votes.
-    pub shared_term: Option<u64>,
     /// Where this node's log ended before it fetched a peer's, and after, if it has heard no leader since.
     pub fetched: Option<(Position, Position)>,
     /// Since when this node could have broken a tie by yielding.
@@ -53,11 +51,6 @@ pub(super) struct Forks {
 }
 
 impl Forks {
-    /// Whether every entry of that term, in any log, must be this node's work.
-    pub fn is_sole_author(&self, term: u64, driver: &RaftDriver) -> bool {
-        driver.log().led_in() == Some(term) && self.shared_term != Some(term)
-    }
-
     /// Whether a leader's message shows that history has forked, and so must go no further.
     pub fn examine(
         &self,
@@ -96,7 +89,7 @@ impl Forks {
     /// For a log whose entry at `place` is contradicted by a further `commit` than its own. A node that
     /// wrote both has gone back in time, and so has forgotten more than its log.
     pub fn give_way(&self, place: Position, commit: Position, driver: &RaftDriver) -> Fork {
-        match self.is_sole_author(place.term, driver) {
+        match driver.log().is_sole_author(place.term) {
             true => Fork::Ours(MISLED),
             false => Fork::Yield(commit),
         }

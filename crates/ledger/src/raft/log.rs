@@ -12,7 +12,7 @@ use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 use super::wire::{placeholder_voters, raft_id, snapshot_to_raft};
 use super::yielding::Yielded;
 use crate::disk::{Corrupt, LogWriter, key, load};
-use crate::message::StoredSnapshot;
+use crate::message::{ReportedCommit, StoredSnapshot};
 use crate::position::{HashedPosition, LogHash, Position};
 use crate::{LogKey, NodeId};
 
@@ -21,10 +21,12 @@ pub(crate) struct Log {
     hard_state: HardState,
     /// The latest term in which this node has led, and so written every entry.
     led_in: Option<u64>,
+    /// A term that it led, and another node too, elected by disks that forgot their votes.
+    shared_term: Option<u64>,
     /// The latest term in which it has taken entries from a leader, and that leader.
     followed: Option<(u64, NodeId)>,
     /// The commit that it last [yielded](super::yielding) to.
-    yielded_to: Position,
+    yielded_to: ReportedCommit,
     snapshot: StoredSnapshot,
     /// The position just before `entries`. It trails the snapshot, so that a follower that is only
     /// a little behind can be sent entries.
@@ -44,6 +46,7 @@ impl Log {
             node,
             hard_state,
             led_in,
+            shared_term: None,
             followed,
             yielded_to,
             snapshot,
@@ -58,6 +61,7 @@ impl Log {
         let mut log = Self::empty(node);
         log.snapshot = load(stored, key::SNAPSHOT)?.unwrap_or_default();
         log.led_in = load(stored, key::LED_IN)?;
+        log.shared_term = load(stored, key::SHARED_TERM)?;
         log.followed = load(stored, key::FOLLOWED)?;
         log.yielded_to = load::<Yielded>(stored, key::YIELDED)?.map(|it| it.to).unwrap_or_default();
         log.base = log.snapshot.at;
@@ -169,6 +173,19 @@ impl Log {
         }
     }
 
+    /// Whether every entry of that term, in any log, must be this node's work.
+    pub(super) fn is_sole_author(&self, term: u64) -> bool {
+        self.led_in == Some(term) && self.shared_term != Some(term)
+    }
+
+    /// Notes that another node has led `term`. Peers say so only while their logs end in that term.
+    pub(super) fn note_other_leader(&mut self, term: u64, writer: &mut LogWriter) {
+        if self.is_sole_author(term) {
+            self.shared_term = Some(term);
+            writer.put(key::SHARED_TERM, &term);
+        }
+    }
+
     /// The leader that wrote the last entry, unless this node fetched it from elsewhere.
     pub(super) fn last_author(&self) -> Option<NodeId> {
         let mut known = self.led_in.map(|term| (term, self.node)).into_iter().chain(self.followed);
@@ -186,14 +203,14 @@ impl Log {
         (self.hard_state.term, self.hard_state.vote) == (term, raft_id(node))
     }
 
-    pub(super) fn yielded_to(&self) -> Position {
+    pub(super) fn yielded_to(&self) -> ReportedCommit {
         self.yielded_to
     }
 
     /// Gives up all but this node's term and vote, as it has yielded.
     pub fn emptied(self, writer: &mut LogWriter) -> Self {
         let entries = (self.snapshot.at.index + 1..=self.last()).map(key::entry);
-        let others = [key::SNAPSHOT, key::LED_IN, key::FOLLOWED];
+        let others = [key::SNAPSHOT, key::LED_IN, key::SHARED_TERM, key::FOLLOWED];
         entries.chain(others).for_each(|key| writer.delete(key));
         let hard_state = HardState { commit: 0, ..self.hard_state };
         writer.put(key::VOTE, &(hard_state.term, hard_state.vote, hard_state.commit));

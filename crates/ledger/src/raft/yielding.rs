@@ -18,8 +18,8 @@ use bytes::Bytes;
 
 use crate::LogKey;
 use crate::disk::{LogWriter, Mark, key, load};
+use crate::message::ReportedCommit;
 use crate::outbox::Outbox;
-use crate::position::Position;
 
 /// Why the node has stopped, and why a copy of its log is kept.
 pub const YIELDED: &str = "the cluster has replaced an entry of this node's log, and gone further with \
@@ -30,7 +30,7 @@ pub const YIELDED: &str = "the cluster has replaced an entry of this node's log,
 /// What the disk holds, from the first step on.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Yielded {
-    pub to: Position,
+    pub to: ReportedCommit,
     /// Whether the log is still the one that is to be given up.
     pub is_due: bool,
 }
@@ -44,12 +44,12 @@ impl Yielded {
 
 /// The first step.
 pub(super) struct Yielding {
-    to: Position,
+    to: ReportedCommit,
     recorded: Option<Mark>,
 }
 
 impl Yielding {
-    pub fn to(commit: Position) -> Self {
+    pub fn to(commit: ReportedCommit) -> Self {
         Self { to: commit, recorded: None }
     }
 

@@ -54,7 +54,7 @@ use self::probes::Probes;
 use crate::config::planted;
 use crate::disk::{LogWriter, Mark, key};
 use crate::membership::{Folder, FolderId, FormError, Formation, MISSED_A_CHANGE};
-use crate::message::{Body, Hello, LogSummary, ProbeReply, RejoinMessage, Stamp};
+use crate::message::{Body, Hello, LogSummary, ProbeReply, RejoinMessage, ReportedCommit, Stamp};
 use crate::outbox::Outbox;
 use crate::position::Position;
 use crate::raft::{Consensus, GONE_BACK, Participation};
@@ -283,9 +283,11 @@ impl Rejoin {
             if let Some(known) =
                 self.config.committed.filter(|it| Some(it.cluster) == self.cluster())
             {
-                context.consensus.learn_commit(Position { term: known.term, index: known.index });
+                let at = Position { term: known.term, index: known.index };
+                context.consensus.learn_commit(ReportedCommit { at, ..Default::default() });
             }
-            self.recorded = self.recorded.max(context.state.start_of(node));
+            let leads = context.consensus.leader(context.now) == Some(node);
+            self.hear_of_start(context.state.start_of(node), leads);
             self.phase = self.next_phase(context);
             self.ask_to_record_start(context);
         }
@@ -446,7 +448,7 @@ impl Rejoin {
                 && !consensus.is_disputed()
                 && self.probes.membership().may_lead(self.config.node),
             term: consensus.term(),
-            log: summarize(to, state, consensus),
+            log: summarize(to, state, consensus, out),
             peer_start: state.start_of(to),
         });
         out.send(to, RejoinMessage::Reply { nonce, reply });
@@ -465,15 +467,16 @@ impl Rejoin {
         if self.probes.note_reply(from, reply.abstains) {
             self.peers_ahead.note(from, reply.log.last.at);
         }
-        // Another peer may have reported a start from a history that has since been given up.
-        self.recorded = match context.consensus.leader(context.now) == Some(from) {
-            true => reply.peer_start,
-            false => self.recorded.max(reply.peer_start),
-        };
+        self.hear_of_start(reply.peer_start, context.consensus.leader(context.now) == Some(from));
         if reply.peer_start.is_some_and(|start| self.identity.is_older_than(start)) {
             self.note_lost(context);
         }
         self.phase = self.next_phase(context);
+    }
+
+    /// The leader has the last word, since others may report a start from a history that is given up.
+    fn hear_of_start(&mut self, start: Option<Start>, is_from_leader: bool) {
+        self.recorded = if is_from_leader { start } else { self.recorded.max(start) };
     }
 
     /// What to say to a `peer` that connects now, from which this node last `heard` that stamp.
@@ -489,7 +492,7 @@ impl Rejoin {
             heard,
             cluster: self.cluster(),
             applied: out.applied,
-            log: summarize(peer, state, consensus),
+            log: summarize(peer, state, consensus, out),
         }
     }
 
@@ -504,7 +507,7 @@ impl Rejoin {
     fn hear_summary(&mut self, from: NodeId, log: LogSummary, context: &mut Context) -> bool {
         let lacks_entries = log.peer_synced > context.consensus.answers_for();
         let has_caught_up = matches!(self.phase, Phase::Syncing { .. } | Phase::Joined(_));
-        context.consensus.note_author(log.last.at.term, log.author);
+        context.consensus.note_author(log.last.at.term, log.author, context.writer);
         // A disk that lacks entries can be given them. A run that lacks them has lived twice.
         if (lacks_entries && has_caught_up) || context.consensus.has_forgotten_writing(log.last) {
             context.out.quarantine(GONE_BACK);
@@ -549,10 +552,10 @@ impl Rejoin {
     }
 }
 
-fn summarize(peer: NodeId, state: &State, consensus: &Consensus) -> LogSummary {
+fn summarize(peer: NodeId, state: &State, consensus: &Consensus, out: &Outbox) -> LogSummary {
     LogSummary {
         peer_synced: state.synced_by(peer),
-        commit: consensus.known_commit(),
+        commit: consensus.report_commit(out.applied),
         author: consensus.last_author(),
         last: consensus.hashed_last(),
     }

@@ -136,20 +136,38 @@ fn return_amid_restarts(
 fn every_node_rejoins_though_nodes_restart_while_two_histories_meet() {
     let times = [(2, 9), (9, 2), (3, 3), (3, 2), (3, 2), (99, 2), (2, 20)];
     for (seed, (first, second)) in (0..420).zip(times.into_iter().cycle()) {
-        // The two exceptions are the known bug below.
+        // The next tests have the growth in the shorter history.
         let grows = seed % 3 == 1 && first <= second;
-        let (mut world, reasons) = return_amid_restarts(seed, (first, second), grows);
-        if reasons.len() < 2 || !reasons.iter().any(|it| it.contains("replaced an entry")) {
-            let found = agreed(&mut world);
-            assert!(found.contains_key(&1) || found.contains_key(&2), "seed {seed}");
-        }
+        let found = agreed(&mut return_amid_restarts(seed, (first, second), grows).0);
+        assert!(found.contains_key(&1) || found.contains_key(&2), "seed {seed}");
     }
 }
 
-/// `journal/bug-returning-node-quarantines-the-leader-and-stalls.md` has what is left to try.
 #[test]
-#[should_panic(expected = "there is no leader")]
-fn known_bug_restarts_while_two_histories_meet_can_leave_the_cluster_without_a_leader() {
+fn a_leader_that_is_killed_as_it_yields_remembers_that_its_term_had_another() {
+    for seed in [673, 680, 1506, 5517, 5769] {
+        agreed(&mut return_amid_restarts(seed, (9, 2), false).0);
+    }
+}
+
+#[test]
+fn a_leader_records_its_start_though_it_has_heard_of_a_later_one_in_the_other_history() {
+    agreed(&mut return_amid_restarts(27395, (3, 2), false).0);
+}
+
+/// `journal/bug-returning-node-quarantines-the-leader-and-stalls.md` says why neither may vote.
+#[test]
+#[should_panic(expected = "too many disks are lost")]
+fn known_bug_an_old_disk_and_a_node_that_missed_a_growth_can_be_two_lost_disks_of_three() {
+    for seed in 0..10_000 {
+        let (world, _) = return_amid_restarts(seed, (9, 2), true);
+        let is_stuck = matches!(world.ledger(2).availability(), Availability::DisksLost { .. });
+        assert!(!is_stuck, "seed {seed}: too many disks are lost");
+    }
+}
+
+#[test]
+fn a_commit_of_a_history_that_missed_a_growth_does_not_leave_the_cluster_without_a_leader() {
     for seed in 0..1000 {
         let (world, _) = return_amid_restarts(seed, (20, 2), true);
         let has_leader = world.running().into_iter().any(|it| world.ledger(it).leader().is_some());

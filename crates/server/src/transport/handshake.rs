@@ -14,7 +14,7 @@ const MAGIC: [u8; 8] = *b"tidewatr";
 const WIRE_FORMAT: u32 = 20;
 pub(super) const GREETING_BYTES: usize = 28;
 /// A [`Hello`], padded with zeros, and its checksum.
-pub(super) const HELLO_BYTES: usize = 128;
+pub(super) const HELLO_BYTES: usize = 160;
 
 /// Its layout never changes, so that any two builds can tell each other that they differ.
 #[derive(BorshSerialize, BorshDeserialize)]
