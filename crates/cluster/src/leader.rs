@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tidewater_ledger::{Cut, GenerationRecord, Ledger, NewGeneration, NodeId, Ticket};
+use tidewater_ledger::{Cut, GenerationRecord, Ledger, NewGeneration, NodeId, Stage, Ticket};
 
 use crate::admission;
 use crate::announce::Announcer;
@@ -261,8 +261,12 @@ impl Leader {
         let is_saving = state.pending_checkpoint().is_some_and(|checkpoint| {
             checkpoint.cut().epoch < state.open_epoch() && waited < 2 * WAIT_FOR_CHECKPOINT
         });
-        let is_cheap = pending.is_cheap(cx, announcer)
-            || (waited >= WAIT_FOR_CHECKPOINT && cost::replay_time(cx, announcer) <= LONG_REPLAY);
+        // An operator waits for a removal, and the close that its checkpoint needs may never come.
+        let is_forced = state.membership().stage() == Stage::Leaving
+            && state.pending_checkpoint().is_some_and(|it| it.cut().epoch == state.open_epoch());
+        let is_bearable = is_forced || cost::replay_time(cx, announcer) <= LONG_REPLAY;
+        let is_cheap =
+            pending.is_cheap(cx, announcer) || (waited >= WAIT_FOR_CHECKPOINT && is_bearable);
         // Neither add to a backlog, nor restart one replica while another is still catching up.
         let has_backlog = announcer.backlog_from(cx).next() < state.open_epoch();
         let is_covered = (cx.generations().filter(|other| other.replica != pending.replica))

@@ -138,7 +138,8 @@ pub(crate) fn election_allowance(election_timeout: Duration) -> Duration {
 
 /// A replay this short is not worth taking a checkpoint to avoid.
 pub(crate) const SHORT_REPLAY: Duration = seconds(1);
-/// None is started if it would replay for longer, and the checkpoint after such a replay is hurried.
+/// None is started if it would replay for longer, unless a removal could otherwise wait for ever. The
+/// checkpoint after such a replay is hurried.
 pub(crate) const LONG_REPLAY: Duration = seconds(8);
 /// How long one waits for a checkpoint before it settles for a longer replay.
 pub(crate) const WAIT_FOR_CHECKPOINT: Duration = seconds(60);

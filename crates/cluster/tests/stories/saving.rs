@@ -162,3 +162,21 @@ fn a_node_that_has_lost_its_fragments_holds_up_no_change_of_a_small_cluster() {
         }
     }
 }
+
+/// Moving the workers waits for a checkpoint, to spare a long replay, and that waits for a close.
+#[test]
+fn a_node_is_removed_though_no_epoch_closes_and_the_replay_is_long() {
+    let mut world = World::new(4, |_| {});
+    world.finish_epochs(0, 1);
+    (0..4).for_each(|node| world.slow_down(node, u64::MAX, 1));
+    let epoch = world.send_epoch(0);
+    world.run_for(crate::seconds(9));
+    (0..4).for_each(|node| world.slow_down(node, 1, 1));
+    world.run_until(|world| world.node(0).ledger().state().unannounced() > epoch);
+
+    let change = Resize { add: Vec::new(), remove: vec![NodeId(3)] };
+    world.request(0, |node, now| node.resize(change, now)).unwrap();
+    world.run_for(crate::seconds(90));
+    assert_eq!(world.node(0).status().resizing, None);
+    world.finish_epochs(0, 1);
+}
