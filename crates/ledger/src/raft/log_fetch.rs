@@ -5,7 +5,8 @@
 //!
 //! Nothing is lost by that. A log that ends later than the asker's has every entry that the asker
 //! may have helped to commit, which is also why it could have had the asker's vote. And nothing
-//! commits by it, because a fetched log is acknowledged to nobody.
+//! commits by it, because a fetched log is acknowledged to nobody. A long one comes in parts, of which
+//! all but the last have committed.
 
 use std::time::Duration;
 

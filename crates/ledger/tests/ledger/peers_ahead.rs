@@ -2,7 +2,7 @@
 //! that had it goes back in time, and the others that have it are its only peers ahead.
 
 use tidewater_ledger::*;
-use tidewater_progress::Epoch;
+use tidewater_progress::{Epoch, Generation};
 
 use crate::world::*;
 
@@ -279,6 +279,36 @@ fn a_peer_ahead_that_cannot_win_has_its_log_fetched_and_a_sound_majority_carries
         world.run_for(seconds(15));
         assert_eq!(world.ledger(stale).state().open_epoch(), Epoch(40));
         assert_eq!(world.close(stale, 40), Ok(Reply::Done));
+    }
+}
+
+/// Its host encodes each answer apart, so one of any size would take that much memory for each asker.
+#[test]
+fn a_long_log_is_fetched_a_little_at_a_time_and_as_soon() {
+    for snapshot_every in [u64::MAX / 4, 4] {
+        let mut world = World::with(5, 0, |config| config.snapshot_every = snapshot_every);
+        let [informed, _dead, holder, bridge, stale] = world.leader_first().try_into().unwrap();
+        world.isolate(&[bridge, stale]);
+        // A request goes into the log even if it is then refused.
+        let cut_at = Cut { generation: Generation(1), epoch: Epoch(0) };
+        for _ in 0..512 {
+            let summary = vec![0; 64 << 10].into();
+            _ = world.call(informed, |it, now| it.summarize_checkpoint(cut_at, 1, summary, now));
+        }
+        assert_eq!(world.close(informed, 0), Ok(Reply::Done));
+        write_alone(&mut world, informed);
+        cut_the_power(&mut world);
+        cut(&mut world, informed, &[holder, stale]);
+        world.overheard = Some(Vec::new());
+        [informed, holder, bridge, stale].into_iter().for_each(|node| world.start(node));
+        world.run_for(seconds(15));
+        let sent = world.overheard.take().unwrap().into_iter().filter(|it| it.0 == informed);
+        for (.., message) in sent {
+            let shared = message.snapshot().map_or(&[][..], |it| it);
+            assert!(message.size() - shared.len() < 2 << 20, "{} bytes", message.size());
+            assert!(borsh::to_vec(&message).unwrap().ends_with(shared));
+        }
+        assert_eq!(world.close(stale, 1), Ok(Reply::Done));
     }
 }
 
