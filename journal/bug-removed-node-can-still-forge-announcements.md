@@ -24,4 +24,4 @@ until it had caught up. A node now also goes by the ids that its `cluster.toml` 
 
 **What is left.** A node cannot act on a removal that is in neither its log nor the file that it started with. The key
 of an id that was never added is believed by the ledger, which cannot tell it from a node that was added while this one
-was away.
+was away. So [no command writes such a key](bug-refused-addition-leaves-a-key-that-is-believed.md).

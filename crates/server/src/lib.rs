@@ -49,7 +49,7 @@ pub use os::{allow_many_connections, catch_stack_overflows};
 pub use problem::Problem;
 pub use rows::{Fields, Invalid, Row};
 pub use salvage::{SalvageOptions, salvage};
-pub use security::{certify, random_bytes, secure};
+pub use security::{NodeKey, certify, random_bytes, secure};
 pub use server::{Options, Server, Stopper};
 pub use tidewater_cluster::Shortage;
 pub use tidewater_cluster::ledger::Build;

@@ -16,7 +16,7 @@ use std::path::Path;
 
 use anyhow::Result;
 
-pub use self::authority::certify;
+pub use self::authority::{NodeKey, certify};
 pub(crate) use self::tls::{Stream, Tls};
 use crate::config::{Config, Role, TokenHashes};
 use crate::durable::write_private;

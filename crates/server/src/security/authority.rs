@@ -23,11 +23,29 @@ pub(super) fn issue(config: &Config) -> Result<()> {
     write(config, "ca", authority_template(config)?.self_signed(&key)?.pem(), &key)?;
     (0..config.nodes.len())
         .filter(|&id| !config.nodes[id].removed)
-        .try_for_each(|id| certify(config, id))
+        .try_for_each(|id| certify(config, id)?.save(config))
 }
 
-/// Writes a certificate and key for a node of the configuration, in place of any that it had.
-pub fn certify(config: &Config, id: usize) -> Result<()> {
+/// A node's certificate and key, which are only in memory so far.
+#[must_use]
+pub struct NodeKey {
+    id: usize,
+    certificate: String,
+    key: KeyPair,
+}
+
+impl NodeKey {
+    /// Writes both, in place of any that the node had. Its id must be the cluster's by now, since
+    /// nodes believe a key whose id they have yet to see added.
+    pub fn save(self, config: &Config) -> Result<()> {
+        let name = format!("node-{}", self.id);
+        fs::remove_file(config.dir.join(format!("{name}.key"))).ok();
+        write(config, &name, self.certificate, &self.key)
+    }
+}
+
+/// Makes a certificate and key for a node of the configuration.
+pub fn certify(config: &Config, id: usize) -> Result<NodeKey> {
     let path = config.dir.join("ca.key");
     let pem = fs::read_to_string(&path)
         .with_context(|| format!("cannot read {}, which signs certificates", path.display()))?;
@@ -43,8 +61,7 @@ pub fn certify(config: &Config, id: usize) -> Result<()> {
     params.extended_key_usages =
         vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
     let key = KeyPair::generate()?;
-    fs::remove_file(config.dir.join(format!("node-{id}.key"))).ok();
-    write(config, &format!("node-{id}"), params.signed_by(&key, &authority)?.pem(), &key)
+    Ok(NodeKey { id, certificate: params.signed_by(&key, &authority)?.pem(), key })
 }
 
 fn write(config: &Config, name: &str, certificate: String, key: &KeyPair) -> Result<()> {

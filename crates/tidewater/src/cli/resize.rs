@@ -88,13 +88,13 @@ impl AddNode {
             config.tokens.is_some() || config.insecure || config.is_loopback(),
             "this cluster has no TLS or tokens, so it can only grow on this machine"
         );
-        if config.tokens.is_some() {
-            (listed..config.nodes.len())
-                .try_for_each(|id| tidewater_server::certify(&config, id))?;
-        }
+        let secured = (listed..config.nodes.len()).filter(|_| config.tokens.is_some());
+        let keys = secured.map(|id| tidewater_server::certify(&config, id));
+        let keys = keys.collect::<Result<Vec<_>>>()?;
         let describe = |&id: &usize| json!({ "id": id, "address": config.nodes[id].http });
         let add = Vec::from_iter(ids.iter().map(describe));
         config.committed = Some(change(&client, &json!({ "add": add })).await?);
+        keys.into_iter().try_for_each(|key| key.save(&config))?;
         config.save()?;
         GrowthNote::leave(&config)?;
         drop(lock);
