@@ -163,9 +163,11 @@ One entry for each: how it showed, its cause, its fix, its test and what it cost
 | [Text in CSV swallowed later rows, and lost its spaces](bug-csv-text-swallows-rows-and-loses-spaces.md) | Fixed |
 | [A feed that was cut off passed for complete](bug-cut-off-feed-passes-for-complete.md) | Fixed |
 | [Every user of a machine can read a node's data folder](bug-data-folders-are-readable-by-all-users.md) | Fixed |
+| [A device that dropped out for a moment at a start cost its node the log](bug-device-that-drops-out-at-a-start-costs-its-log.md) | Fixed |
 | [After two digests differ, the cluster contradicts itself](bug-differing-digests-contradict-an-announcement.md) | Fixed |
 | [An epoch never ended after one large step](bug-epoch-never-ends-after-one-large-step.md) | Fixed |
 | [On Kubernetes, every pod could read every node's key](bug-every-pod-can-read-every-key.md) | Fixed |
+| [A fetched log came in one message of any size](bug-fetched-log-has-no-bound.md) | Fixed |
 | [`--force` contradicts an announcement, even when the operator's word is true](bug-honest-force-contradicts-an-announcement.md) | Fixed |
 | [Hung checkpoint writes stopped all checkpoints, unseen](bug-hung-checkpoint-writes-stop-checkpoints-unseen.md) | Fixed |
 | [A job that panics while being saved restarts for ever, and `status` says nothing](bug-job-that-cannot-be-saved-restarts-for-ever.md) | Fixed |
@@ -182,6 +184,7 @@ One entry for each: how it showed, its cause, its fix, its test and what it cost
 | [The Kafka connector skipped records that replaced lost ones and then expired](bug-kafka-skips-records-that-replace-lost-ones-and-expire.md) | Fixed |
 | [One valid record with a null header stopped the Kafka connector at every start](bug-kafka-stops-for-good-at-null-header.md) | Fixed |
 | [The Kafka connector took a replaced leader for a loss of records](bug-kafka-takes-a-replaced-leader-for-lost-records.md) | Fixed |
+| [A kill during a node's very first start raised an alarm about a quarantined copy](bug-kill-during-the-first-start-raises-an-alarm.md) | Fixed |
 | [Three large batches, sent at once, kill the nodes for memory at every replay](bug-large-batches-kill-the-nodes-at-every-replay.md) | Fixed |
 | [The feed of a large epoch could not be read on another node](bug-large-feed-cannot-be-read.md) | Fixed |
 | [Giving up an epoch a moment too late loses every earlier feed](bug-late-give-up-loses-every-feed.md) | Fixed |
@@ -205,7 +208,9 @@ One entry for each: how it showed, its cause, its fix, its test and what it cost
 | [Python sent a batch again under a new id after a `410`, and doubled it](bug-python-doubles-batch-after-410.md) | Fixed |
 | [Sending a batch again after `Unknown` misreported its fate](bug-python-resend-after-unknown-goes-wrong.md) | Fixed |
 | [`send` waited for hours on a dead connection, while its node was busy for others](bug-python-send-hangs-on-dead-connection.md) | Fixed |
+| [An `add-node` that was refused left a key which the cluster believed](bug-refused-addition-leaves-a-key-that-is-believed.md) | Fixed |
 | [`remove-node` removed a node of another cluster on the same ports](bug-remove-node-changes-another-cluster.md) | Fixed |
+| [`remove-node` waited for a close that never came](bug-remove-node-waits-for-a-close.md) | Fixed |
 | [A removed node's key could forge an announcement](bug-removed-node-can-still-forge-announcements.md) | Fixed |
 | [Repair filled the room that was kept for a checkpoint](bug-repair-fills-the-room-kept-for-a-checkpoint.md) | Fixed |
 | [A `replay --part` producer could not be restarted after epoch 300](bug-replay-cannot-restart-after-300-epochs.md) | Fixed |

@@ -15,5 +15,5 @@ as damaged too.
 
 **The test.** `a_block_that_cannot_be_read_is_damage_like_any_other`, in the server's `disk/tests/log.rs`.
 
-**The cost.** A device that fails two reads of a block during a start, and then recovers, has its log quarantined
-needlessly.
+**The cost.** A device that fails for [over 5 s](bug-device-that-drops-out-at-a-start-costs-its-log.md) during a start,
+and then recovers, has its log quarantined needlessly.

@@ -86,3 +86,11 @@ pub(crate) const HUNG_LOG_READ: Duration = Duration::from_secs(10);
 pub(crate) const RENEW_WITNESS_EVERY: Duration = Duration::from_millis(200);
 /// How far a file's time is put back after each write: more than any file system rounds it by.
 pub(crate) const BACKDATING: Duration = Duration::from_secs(3);
+
+/// How long a start goes on trying to read its log or its `owner` file, before it takes either for
+/// damaged. A device that drops out for a moment would otherwise cost the node its disk, and one that
+/// nodes share would cost them all. A node with a bad sector starts this much later.
+pub(crate) const RETRY_READS_FOR: Duration = Duration::from_secs(5);
+
+/// The pause between two of those tries.
+pub(crate) const RETRY_READS_EVERY: Duration = Duration::from_millis(100);

@@ -4,10 +4,16 @@ use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use crate::timings::RETRY_READS_EVERY;
 
 pub(super) const LOG: &str = "tidewater-log";
 /// Within that folder.
 pub(super) const LOG_FILE: &str = "log";
+/// The others there: the file that is to replace it, and the witnesses of its [stamp](super::stamp).
+pub(super) const LOG_DRAFT: &str = "log.new";
+pub(super) const WITNESSES: [&str; 2] = ["witness-1", "witness-2"];
 pub(super) const FRAGMENTS: &str = "tidewater-fragments";
 
 /// The unit in which a device is read, and fails.
@@ -23,6 +29,24 @@ pub(super) fn is_full(error: &io::Error) -> bool {
 /// Whether a read failed because the device, or the file system's checksum, has lost those bytes.
 pub(super) fn is_bad_block(error: &io::Error) -> bool {
     matches!(error.raw_os_error(), Some(libc::EIO | libc::EBADMSG | libc::ENODATA | libc::EILSEQ))
+}
+
+/// Tries `read` again for so long, while it fails as a bad block does.
+pub(super) fn read_patiently<T>(
+    patience: Duration,
+    mut read: impl FnMut() -> io::Result<T>,
+) -> io::Result<T> {
+    let mut deadline = None;
+    loop {
+        let result = read();
+        let now = Instant::now();
+        if !result.as_ref().is_err_and(is_bad_block)
+            || now >= *deadline.get_or_insert(now + patience)
+        {
+            return result;
+        }
+        std::thread::sleep(RETRY_READS_EVERY);
+    }
 }
 
 pub(super) fn read(path: &Path, offset: u64, len: usize) -> io::Result<Vec<u8>> {

@@ -9,9 +9,10 @@ use anyhow::{Context, Result, bail, ensure};
 use tidewater_ledger::NodeId;
 use tracing::warn;
 
-use super::files::{FRAGMENTS, LOG, LOG_FILE, is_bad_block, names_in, sync_dir};
+use super::files::{FRAGMENTS, LOG, LOG_FILE, is_bad_block, names_in, read_patiently, sync_dir};
 use super::quarantine;
 use crate::durable;
+use crate::timings::RETRY_READS_FOR;
 
 /// The version of every file in a data folder, and every record in them. Raise it when any changes.
 pub const DISK_FORMAT: u32 = 12;
@@ -51,7 +52,7 @@ impl Folder {
             other => other.with_context(|| format!("cannot lock the data folder {shown}"))?,
         }
         let folder = Folder { path: path.to_owned(), sealed_owner: seal(&owner.describe()), lock };
-        let found = match fs::read(path.join("owner")) {
+        let found = match read_patiently(RETRY_READS_FOR, || fs::read(path.join("owner"))) {
             Err(error) if error.kind() == io::ErrorKind::NotFound || is_bad_block(&error) => None,
             other => unseal(&other.with_context(|| format!("cannot read {shown}/owner"))?),
         };

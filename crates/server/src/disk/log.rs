@@ -15,7 +15,7 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use tidewater_ledger::{DiskError, LogKey};
 
-use super::files::{LOG_FILE, RESERVE_BYTES, is_full, sync_dir};
+use super::files::{LOG_DRAFT, LOG_FILE, RESERVE_BYTES, is_full, sync_dir};
 use super::folder::Folder;
 use super::log_file::{Changes, Contents, LogFile, Records, apply, is_corruption};
 use super::stamp;
@@ -46,7 +46,7 @@ impl Log {
             Ok((LogFile::create(&path, &Contents::new())?, Contents::new()))
         };
         // A crash may have left a replacement half written.
-        fs::remove_file(path.with_extension("new")).ok();
+        fs::remove_file(path.with_file_name(LOG_DRAFT)).ok();
         let opened = match LogFile::open(&path) {
             // The folder has already seen to a log that is missing.
             Err(error) if error.kind() == io::ErrorKind::NotFound => create(),

@@ -18,16 +18,18 @@ use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tidewater_ledger::LogKey;
 
-use super::files::{BLOCK_BYTES, is_bad_block, read_past_cache, sync_dir};
+use super::files::{
+    BLOCK_BYTES, LOG_DRAFT, is_bad_block, read_past_cache, read_patiently, sync_dir,
+};
 use super::fingerprint::{Fingerprint, backdate};
 use super::stamp;
-use crate::timings::RENEW_WITNESS_EVERY;
+use crate::timings::{RENEW_WITNESS_EVERY, RETRY_READS_FOR};
 
 /// Holds the entry of an epoch with a thousand batches. What a write does not fill is not written.
 pub(super) const SLOT_BYTES: u64 = 256 << 10;
@@ -68,15 +70,19 @@ pub(super) struct Scan {
 impl Scan {
     /// Reads a file without changing it. `InvalidData` means that it has lost something.
     pub(super) fn of(file: &mut File) -> io::Result<Scan> {
-        Scan::reading(file.metadata()?.len(), |bytes, at| file.read_exact_at(bytes, at))
+        Scan::reading(file.metadata()?.len(), RETRY_READS_FOR, |bytes, at| {
+            file.read_exact_at(bytes, at)
+        })
     }
 
-    /// The same for a file of `len` bytes. A block that cannot be read is as one that was zeroed.
+    /// The same for a file of `len` bytes. A block that cannot be read within the time of
+    /// `patience` is as one that was zeroed.
     pub(super) fn reading(
         len: u64,
+        patience: Duration,
         read: impl Fn(&mut [u8], u64) -> io::Result<()>,
     ) -> io::Result<Scan> {
-        let (bytes, bad_until) = read_around_bad_blocks(len, read)?;
+        let (bytes, bad_until) = read_around_bad_blocks(len, patience, read)?;
         let slots = [0, SLOT_BYTES].map(|at| unframe::<Slot>(&bytes, at).map(|(slot, _)| slot));
         let [first, second] = slots.each_ref().map(|slot| slot.as_ref().map(|slot| slot.end));
         let durable =
@@ -125,16 +131,17 @@ impl Scan {
 /// Also returns where the last block that could not be read ends, or 0.
 fn read_around_bad_blocks(
     len: u64,
+    patience: Duration,
     read: impl Fn(&mut [u8], u64) -> io::Result<()>,
 ) -> io::Result<(Vec<u8>, u64)> {
     let (mut bytes, mut bad_until) = (vec![0; len as usize], 0);
-    let is_read = |bytes: &mut [u8], at| match read(bytes, at) {
+    let is_read = |result| match result {
         Err(error) if is_bad_block(&error) => Ok(false),
-        other => other.map(|()| true),
+        other => io::Result::map(other, |()| true),
     };
-    if !is_read(&mut bytes, 0)? {
+    if !is_read(read_patiently(patience, || read(&mut bytes, 0)))? {
         for (at, block) in (0..).step_by(BLOCK_BYTES).zip(bytes.chunks_mut(BLOCK_BYTES)) {
-            if !is_read(block, at)? {
+            if !is_read(read(block, at))? {
                 block.fill(0);
                 bad_until = at + block.len() as u64;
             }
@@ -192,7 +199,7 @@ pub(super) struct LogFile {
 impl LogFile {
     /// Puts a file with these `contents` at `path` in one step, in place of any that is there.
     pub(super) fn create(path: &Path, contents: &Contents) -> io::Result<LogFile> {
-        let draft = path.with_extension("new");
+        let draft = path.with_file_name(LOG_DRAFT);
         let write = || {
             let file = File::create(&draft)?;
             let (path, left_as) = (draft.clone(), Fingerprint::of(&draft));

@@ -11,7 +11,7 @@ use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 
-use super::files::{FRAGMENTS, LOG, LOG_FILE, names_in, sync_dir};
+use super::files::{FRAGMENTS, LOG, LOG_DRAFT, LOG_FILE, WITNESSES, names_in, sync_dir};
 
 const QUARANTINE: &str = "quarantine";
 
@@ -23,7 +23,12 @@ pub(super) fn count(path: &Path) -> u64 {
 /// Makes a copy, unless there is nothing to keep. The log goes last, so a crash half way through
 /// leaves it where the next start will find the same fault in it.
 pub(super) fn keep(path: &Path, owner: &str, reason: &str) -> io::Result<()> {
-    if names_in(&path.join(FRAGMENTS))?.is_empty() && names_in(&path.join(LOG))?.is_empty() {
+    // These are made before the first log, so a kill during the first start leaves just them.
+    let is_prelude =
+        |name: &PathBuf| WITNESSES.iter().chain([&LOG_DRAFT]).any(|it| name == Path::new(it));
+    if names_in(&path.join(FRAGMENTS))?.is_empty()
+        && names_in(&path.join(LOG))?.iter().all(is_prelude)
+    {
         return Ok(());
     }
     let copy = keep_all_but_the_log(path, owner, reason)?;

@@ -22,6 +22,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tidewater_ledger::LogKey;
 
+use super::files::WITNESSES;
+
 /// Where the log holds its stamp. The ledger never sees this key.
 pub(super) const KEY: u64 = u64::MAX;
 
@@ -50,7 +52,7 @@ fn birth(file: &Metadata) -> Birth {
 
 /// Those of the log at `path`, the older first. One that is missing is the oldest.
 fn witnesses(path: &Path) -> [(Birth, PathBuf); 2] {
-    let mut witnesses = ["witness-1", "witness-2"]
+    let mut witnesses = WITNESSES
         .map(|name| path.with_file_name(name))
         .map(|path| (fs::metadata(&path).ok().as_ref().and_then(birth), path));
     witnesses.sort();

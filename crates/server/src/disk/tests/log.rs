@@ -1,5 +1,7 @@
 //! The log's file against torn writes, and against damage that looks like them.
 
+use std::time::Duration;
+
 use super::super::log_file::{FIRST_RECORD, SLOT_BYTES};
 use super::*;
 
@@ -265,7 +267,7 @@ fn a_block_that_cannot_be_read_is_damage_like_any_other() {
     (0..4).for_each(|key| _ = real.apply(long_entry(key)));
     let sound = fs::read(file(&dir)).unwrap();
     let found_without = |bad: &[u64]| {
-        let scan = log_file::Scan::reading(len(&dir), |bytes, at| {
+        let scan = log_file::Scan::reading(len(&dir), Duration::ZERO, |bytes, at| {
             if bad.iter().any(|place| (at..at + bytes.len() as u64).contains(place)) {
                 return Err(std::io::Error::from_raw_os_error(libc::EIO));
             }
@@ -283,6 +285,39 @@ fn a_block_that_cannot_be_read_is_damage_like_any_other() {
 }
 
 #[test]
+fn a_device_that_fails_a_few_reads_at_a_start_costs_no_log() {
+    let dir = TempDir::new().unwrap();
+    four_writes(&dir, entry(3));
+    let (log, failures) = (fs::File::open(file(&dir)).unwrap(), std::cell::Cell::new(0));
+    let read = |bytes: &mut [u8], at| {
+        if (at..at + bytes.len() as u64).contains(&FIRST_RECORD) && failures.get() < 3 {
+            failures.set(failures.get() + 1);
+            return Err(std::io::Error::from_raw_os_error(libc::EIO));
+        }
+        log.read_exact_at(bytes, at)
+    };
+    let scan = log_file::Scan::reading(len(&dir), Duration::from_secs(600), read);
+    assert_eq!(scan.unwrap().contents.len(), 4);
+}
+
+/// The log gets its name last, after the files that go with it have been made.
+#[test]
+fn a_kill_during_the_very_first_start_raises_no_alarm() {
+    for (witnesses, has_draft) in [(0, false), (1, false), (2, false), (2, true)] {
+        let dir = TempDir::new().unwrap();
+        drop(open(&dir));
+        match has_draft {
+            true => fs::rename(file(&dir), file(&dir).with_extension("new")).unwrap(),
+            false => fs::remove_file(file(&dir)).unwrap(),
+        }
+        for witness in &["witness-1", "witness-2"][witnesses..] {
+            fs::remove_file(file(&dir).with_file_name(witness)).unwrap();
+        }
+        assert_eq!(open(&dir).disk.quarantined_copies(), 0, "{witnesses} witnesses");
+    }
+}
+
+#[test]
 fn a_log_is_in_doubt_once_a_read_of_it_has_hung() {
     let dir = TempDir::new().unwrap();
     let real = open(&dir);
@@ -291,7 +326,7 @@ fn a_log_is_in_doubt_once_a_read_of_it_has_hung() {
     rustix::fs::mkfifoat(rustix::fs::CWD, &pipe, rustix::fs::Mode::RWXU).unwrap();
     fs::rename(pipe, file(&dir)).unwrap();
     real.disk.scrub_log(());
-    let (log, minute) = (&real.disk.store.log, std::time::Duration::from_secs(60));
+    let (log, minute) = (&real.disk.store.log, Duration::from_secs(60));
     let deadline = Instant::now() + minute;
     while !log.is_in_doubt(Instant::now() + minute) && Instant::now() < deadline {
         std::thread::sleep(minute / 6000);
