@@ -168,6 +168,7 @@ One entry for each: how it showed, its cause, its fix, its test and what it cost
 | [An epoch never ended after one large step](bug-epoch-never-ends-after-one-large-step.md) | Fixed |
 | [On Kubernetes, every pod could read every node's key](bug-every-pod-can-read-every-key.md) | Fixed |
 | [A fetched log came in one message of any size](bug-fetched-log-has-no-bound.md) | Fixed |
+| [A field after the fragment corrupted every fragment that was sent to a peer](bug-field-after-a-fragment-corrupts-it.md) | Fixed |
 | [`--force` contradicts an announcement, even when the operator's word is true](bug-honest-force-contradicts-an-announcement.md) | Fixed |
 | [Hung checkpoint writes stopped all checkpoints, unseen](bug-hung-checkpoint-writes-stop-checkpoints-unseen.md) | Fixed |
 | [A job that panics while being saved restarts for ever, and `status` says nothing](bug-job-that-cannot-be-saved-restarts-for-ever.md) | Fixed |

@@ -10,9 +10,10 @@ pub(crate) enum FragmentMessage {
     Store {
         blob: BlobId,
         urgency: Urgency,
-        fragment: Bytes,
         /// For a copy that a new set of nodes needs: each holder's share of all that are still to come.
         still_to_copy: u64,
+        /// It must come last: see [`FragmentMessage::fragment`].
+        fragment: Bytes,
     },
     /// "Have you room for a fragment of this size?" A large one is not sent until it is invited.
     Offer {
