@@ -23,9 +23,8 @@ use crate::cluster::world::FOR_GOOD;
 /// The ledger's bound applies to what waits for a machine's disk, and again to what it sends.
 const QUEUES_PER_MACHINE: u64 = 2;
 
-/// A fragment of any size fits an empty window, and 16 machines have a window each. So no limit
-/// holds a queue to fewer batches than this.
-const BATCHES_PER_QUEUE: u64 = 16;
+/// Larger clusters code their data more finely, and so are allowed no more.
+const MOST_WINDOWS_AT_ONCE: u32 = 16;
 
 /// Sends a backfill to a healthy cluster whose machines all have the same caps.
 pub fn backfill_under_shared_caps(sim: &mut Simulation, plan: &Overload) -> Verdict {
@@ -120,7 +119,9 @@ fn is_backfill_announced(sim: &Simulation) -> bool {
 pub fn run_under_uneven_caps(sim: &mut Simulation, plan: &Overload, time: Duration) -> Verdict {
     let (seed, end) = (sim.world.scenario.seed, sim.now() + time);
     let limit = sim.world.scenario.config.ledger.max_pending_bytes as u64;
-    let bound = QUEUES_PER_MACHINE * limit.max(BATCHES_PER_QUEUE * plan.batch_bytes);
+    // A fragment of any size fits an empty window, and each machine has a window.
+    let windows = u64::from(sim.world.scenario.machines().min(MOST_WINDOWS_AT_ONCE));
+    let bound = QUEUES_PER_MACHINE * limit.max(windows * plan.batch_bytes);
     let (mut random, mut period_ends, mut most_queued) =
         (Random::new(seed, "uneven caps"), sim.now(), 0);
     sim.clients.backfill.backlog_bytes += plan.backfill_bytes;
