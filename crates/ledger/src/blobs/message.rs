@@ -154,3 +154,25 @@ impl FragmentMessage {
         )
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The server sends a large fragment without copying it, in place of those last bytes.
+    #[test]
+    fn a_fragment_is_the_end_of_its_messages_encoding() {
+        let (blob, urgency, fragment) = (
+            BlobId::from_bytes(&[1; 28]).unwrap(),
+            Urgency::Bulk,
+            Bytes::from_static(b"a fragment"),
+        );
+        for message in [
+            FragmentMessage::Store { blob, urgency, still_to_copy: 1, fragment: fragment.clone() },
+            FragmentMessage::Fetched { blob, urgency, fragment: Some(fragment.clone()) },
+            FragmentMessage::FetchedVia { holder: NodeId(1), blob, urgency, fragment },
+        ] {
+            assert!(borsh::to_vec(&message).unwrap().ends_with(message.fragment().unwrap()));
+        }
+    }
+}
