@@ -48,7 +48,7 @@ pub use job::{Job, Snapshot, Workers, compute};
 pub use os::{allow_many_connections, catch_stack_overflows};
 pub use problem::Problem;
 pub use rows::{Fields, Invalid, Row};
-pub use salvage::{SalvageOptions, salvage};
+pub use salvage::{SalvageOptions, UNFINISHED_SALVAGE, salvage};
 pub use security::{NodeKey, certify, random_bytes, secure};
 pub use server::{Options, Server, Stopper};
 pub use tidewater_cluster::Shortage;

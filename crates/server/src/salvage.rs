@@ -13,6 +13,9 @@ use crate::disk::{NewFolder, OldFolder, Owner};
 use crate::security::random_bytes;
 use crate::{Config, Job};
 
+/// The working folder, beside `cluster.toml`. It is left behind only by a salvage that was killed.
+pub const UNFINISHED_SALVAGE: &str = "salvage.partial";
+
 /// How many bytes of fragments, over all the new nodes, share one round of syncs.
 const GROUP_BYTES: usize = 64 << 20;
 
@@ -39,7 +42,7 @@ pub fn salvage(
     for path in names.iter().map(|name| config.dir.join(name)) {
         ensure!(!path.exists(), "{} exists; run `init` in a new folder", path.display());
     }
-    let working = config.dir.join("salvage.partial");
+    let working = config.dir.join(UNFINISHED_SALVAGE);
     if working.exists() {
         fs::remove_dir_all(&working)?;
     }

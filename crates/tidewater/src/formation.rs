@@ -11,7 +11,7 @@ use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::join_all;
 use serde::Deserialize;
 use serde_json::json;
-use tidewater_server::{Config, durable};
+use tidewater_server::{Config, UNFINISHED_SALVAGE, durable};
 
 use crate::Target;
 use crate::client::{Client, Error};
@@ -61,6 +61,13 @@ pub(crate) struct Formation {
 
 impl Formation {
     pub(crate) fn new(config: &Config, is_forced: bool) -> Result<Formation> {
+        let unfinished = config.dir.join(UNFINISHED_SALVAGE);
+        ensure!(
+            !unfinished.exists(),
+            "a salvage into this folder did not finish; run it again, or delete {} to form an empty \
+             cluster",
+            unfinished.display()
+        );
         let listed = config.nodes.iter().enumerate().filter(|(_, node)| !node.removed);
         let nodes = listed
             .map(|(id, node)| Ok((id, Target::admin_of(config, vec![node.http.to_string()])?)));

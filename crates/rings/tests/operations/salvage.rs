@@ -92,3 +92,14 @@ fn two_disks_of_three_are_lost_and_the_third_becomes_a_new_cluster() {
         assert_eq!(found, json!({ "epoch": epoch, "ring": "1", "size": size }));
     }
 }
+
+#[test]
+fn no_empty_cluster_is_formed_where_a_salvage_was_killed() {
+    let site = Site::new();
+    site.run("init new --nodes 1 --workers 1 --port PORT");
+    fs::create_dir(site.path("new/salvage.partial")).unwrap();
+    for command in ["up new", "form new"] {
+        site.refuse(command, "did not finish; run it again");
+    }
+    assert!(!site.path("new/node-0").exists(), "that would keep the salvage from being run again");
+}

@@ -30,9 +30,9 @@ impl Up {
         let config = self.configure()?;
         let (stop, stopped) = mpsc::channel();
         super::signals::on_stop_signal(move || _ = stop.send(()))?;
-        let mut cluster = LocalCluster::supervise(&std::env::current_exe()?, config.clone())?;
         let (note, mut greeted) = (FormedNote::of(&config), false);
         let mut formation = (!note.exists()).then(|| Formation::new(&config, false)).transpose()?;
+        let mut cluster = LocalCluster::supervise(&std::env::current_exe()?, config.clone())?;
         let mut explain_at = note.exists().then(|| Instant::now() + USUAL_START);
         while stopped.recv_timeout(FORMING_POLL) == Err(RecvTimeoutError::Timeout) {
             if let Err(death) = cluster.check_alive() {

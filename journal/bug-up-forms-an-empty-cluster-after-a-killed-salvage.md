@@ -1,0 +1,10 @@
+# `up` forms an empty cluster after a salvage that was killed
+
+**How it showed.** `salvage new …` was killed, and `up new` then served a cluster without the old data, and said
+nothing. The old folders were unharmed.
+
+**The cause.** A salvage that has not finished leaves only `salvage.partial`, and the folder still has its permit.
+
+**The fix.** `up` and `form` refuse a folder that has `salvage.partial`, before any node is started.
+
+**The test** is `no_empty_cluster_is_formed_where_a_salvage_was_killed`.
