@@ -61,22 +61,26 @@ impl Signals {
             values.get(rank(values.len())).copied().unwrap_or(0)
         };
         let known = all.iter().map(|it| it.round_trip_micros).filter(|&micros| micros > 0);
+        let workers = all.iter().map(|it| u64::from(it.workers)).filter(|&count| count > 0);
         Signals {
             round_trip_micros: pick(known.collect()),
             queued_micros: pick(all.iter().map(|it| it.queued_micros).collect()),
             load_percent: pick(all.iter().map(|it| it.load_percent).collect()),
-            workers: 0,
+            workers: pick(workers.collect()) as u32,
             stolen_percent: pick(all.iter().map(|it| it.stolen_percent).collect()),
         }
     }
 
     /// How this node stands out from `others`, if it is both far worse and bad enough to matter.
     pub fn symptom(self, others: Signals) -> Option<Symptom> {
+        // Workers share their machine, so with more of them each is busy for longer.
+        let their_workers =
+            u64::from(if others.workers > 0 { others.workers } else { self.workers });
+        let dealt = u64::from(self.workers).max(their_workers);
+        let most_load = u64::from(FACTOR) * others.load_percent * dealt / their_workers.max(1);
         if self.is_far(others, ROUND_TRIP_JITTER) {
             Some(Symptom::SlowNetwork(self.round_trip() - others.round_trip()))
-        } else if self.workers >= FEWEST_WORKERS_TO_JUDGE
-            && self.load_percent > (u64::from(FACTOR) * others.load_percent).max(50)
-        {
+        } else if self.workers >= FEWEST_WORKERS_TO_JUDGE && self.load_percent > most_load.max(50) {
             Some(Symptom::BusyWorkers(self.load_percent))
         } else {
             (self.speed(others) < SLOWEST_PROCESSORS)

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tidewater_cluster::{Config, NodeStatus};
 
-use crate::world::World;
+use crate::world::{WORKERS, World};
 use crate::{job, members_after_a_minute, seconds};
 
 fn tight_target(config: &mut Config) {
@@ -76,4 +76,22 @@ fn heavy_input_that_is_steady_and_a_slow_client_shield_no_straggler() {
         run_until(&mut world, seconds(35));
         assert!(world.leader(gateway) != slow && !world.members(gateway).contains(&slow));
     }
+}
+
+/// Three nodes run two replicas, so node 1 has as many workers as the other two together. A machine
+/// must be three times slower than the rest to stand out.
+#[test]
+fn a_node_that_stands_out_only_for_having_twice_the_workers_is_no_straggler() {
+    let is_relieved = |paces: [u64; 3]| {
+        let mut world = World::new(3, |config| config.replicas = 2);
+        assert_eq!(world.node(0).status().nodes[1].workers, WORKERS);
+        (0..).zip(paces).for_each(|(node, every)| world.share_one_core(node, every));
+        for _ in 0..60 {
+            let next = world.now + seconds(1);
+            world.send_epoch(0);
+            world.run_until(|world| world.now >= next);
+        }
+        world.generations.len() > 2
+    };
+    assert_eq!([[12, 30, 12], [6, 60, 6]].map(is_relieved), [false, true]);
 }

@@ -42,6 +42,8 @@ struct Machine {
     /// See [`World::slow_down`].
     computes_every: u64,
     listens_every: u64,
+    /// See [`World::share_one_core`].
+    has_one_core: bool,
     /// See [`World::slow_reads`].
     read_takes: Duration,
     /// Each with the time at which it is done.
@@ -263,6 +265,12 @@ impl World {
         (machine.computes_every, machine.listens_every) = (computes_every, listens_every);
     }
 
+    /// Has all of a node's workers take turns, at one step of theirs in so many of the world's.
+    pub fn share_one_core(&mut self, node: u32, computes_every: u64) {
+        let machine = &mut self.machines[node as usize];
+        (machine.computes_every, machine.has_one_core) = (computes_every, true);
+    }
+
     /// Has a node answer one question at a time, each in this long.
     pub fn slow_reads(&mut self, node: u32, each: Duration) {
         self.machines[node as usize].read_takes = each;
@@ -451,7 +459,10 @@ impl Machine {
             }
         }
         if let Some(handle) = &self.handle {
-            while is_turn(self.computes_every) && handle.engine.work(&mut Scratch::default()) {}
+            while is_turn(self.computes_every)
+                && handle.engine.work(&mut Scratch::default())
+                && !self.has_one_core
+            {}
             for (rank, bytes) in handle.engine.flush(now).packets {
                 let packet = Packet::Dataflow([bytes, handle.trailer()].concat().into());
                 sent.push((handle.node_of(rank), packet));
