@@ -58,6 +58,10 @@ Each is blind alone: a collapse keeps every link busy, and a deadlock wastes not
 the ideal, where we wanted two. To calibrate the formula for bytes we ran 30 seeds with no cap: the median sent 97% of
 it, and the worst 126%.
 
+**On the grid, a relayed byte is needed twice.** The budget once left out the second hop, and so a quarter of the seeds
+with `--sparse` failed as `waste`. It now adds the share of a machine's peers that are not its neighbours. The median
+run sends 85% of that, and the worst of 100 sent 149%. Without `--sparse` nothing has changed.
+
 **Real bytes, not small ones that count as large.** With tiny batches and tiny speeds a seed would cost a tenth as much.
 But the product's windows, groups and chunks are sizes in bytes, and none would ever be reached. So records carry 4 KiB
 of padding, which is really coded, hashed and copied. A backfill is at most 64 MiB, and a seed takes about 1.5 s of CPU.

@@ -7,8 +7,8 @@
 use std::fmt;
 use std::time::Duration;
 
-use tidewater_cluster::ledger::fragments_needed;
-use tidewater_cluster::{Config, Urgency};
+use tidewater_cluster::ledger::{Grid, fragments_needed};
+use tidewater_cluster::{Config, NodeId, Urgency};
 
 use crate::cluster::coverage::Coverage;
 use crate::cluster::promise::{Promise, Verdict};
@@ -90,6 +90,8 @@ pub struct Budget {
     replicas: u64,
     /// The most that one node may have asked others to read for it.
     read_window: u64,
+    /// How many of its peers a machine reaches through a relay, at most, which doubles those bytes.
+    relayed_peers: u64,
     /// How many machines have been lost.
     lost: u32,
 }
@@ -98,7 +100,19 @@ impl Budget {
     pub fn new(plan: &Overload, config: &Config) -> Budget {
         let (machines, replicas) = (config.ledger.nodes, config.replicas);
         let read_window = config.ledger.max_pending_bytes as u64 / 8 + plan.batch_bytes;
-        Budget { plan: plan.clone(), machines, replicas: replicas.into(), read_window, lost: 0 }
+        let grid = Grid::new((0..machines).map(NodeId), config.ledger.mesh_up_to);
+        let apart =
+            |&node: &NodeId| u64::from(machines - 1) - grid.neighbours_of(node).count() as u64;
+        let relayed_peers =
+            grid.nodes().iter().map(apart).max().filter(|_| grid.is_sparse()).unwrap_or(0);
+        Budget {
+            plan: plan.clone(),
+            machines,
+            replicas: replicas.into(),
+            read_window,
+            relayed_peers,
+            lost: 0,
+        }
     }
 
     /// Allows for one recovery, and for the larger fragments that fewer machines must hold.
@@ -116,14 +130,11 @@ impl Budget {
             (offered + reading.repeated, in_flight + reading.unanswered_repeats);
         let item = |name, spent, needed, allowance| Item { name, spent, needed, allowance };
         let reads = self.reads(offered);
+        let messages = (machines - 1) * self.share(stored, saved) + reads;
+        let relayed = messages * self.relayed_peers / (machines - 1).max(1);
         let records = offered * u64::from(self.plan.hops) * self.replicas * (1 + self.recoveries());
         [
-            item(
-                "bytes of messages",
-                usage.messages,
-                (machines - 1) * self.share(stored, saved) + reads,
-                background,
-            ),
+            item("bytes of messages", usage.messages, messages + relayed, background),
             item("bytes of records", usage.records, records, background),
             item("bytes written", usage.written, machines * self.share(stored, saved), background),
             item(
