@@ -135,10 +135,10 @@ One entry for each: how it showed, its cause, its fix, its test and what it cost
 | [Faults that land in checkpoints make each recovery longer than the last](bug-each-recovery-is-longer-than-the-last.md) | Open |
 | [A load in several epochs is repeated by a much later failure](bug-failure-after-a-load-in-several-epochs.md) | Open |
 | [A failure during a bulk load repeats all of it](bug-failure-repeats-a-bulk-load.md) | Open |
+| [Links that are too slow for heartbeats cause elections and generations](bug-links-too-slow-for-heartbeats.md) | Open |
 | [One link that is lossy, or keeps resetting, stalls the cluster](bug-lossy-link-stalls-the-cluster.md) | Open |
 | [Two nodes of five that lose packets stop all announcements](bug-lossy-minority-stalls-every-epoch.md) | Open |
 | [The fragments of refused batches keep a tight disk full for a minute](bug-refused-batches-hold-their-room.md) | Open |
-| [Shared load causes an election, or a new generation](bug-shared-load-causes-an-election-or-a-generation.md) | Open |
 | [A false upgrade that gives the same digests changes the answer to a look-up](bug-upgrade-changes-a-look-up.md) | Open |
 | [False entries that were fetched left no leader](bug-fetched-false-entries-leave-no-leader.md) | Partly fixed |
 | [`form` with a stale file made a second cluster, which acknowledged input](bug-form-with-a-stale-file-makes-a-second-cluster.md) | Partly fixed |
@@ -230,6 +230,7 @@ One entry for each: how it showed, its cause, its fix, its test and what it cost
 | [A salvaged folder that was copied to its node a second time voted as an old disk](bug-salvaged-folder-delivered-twice-votes.md) | Fixed |
 | [The same id with other, crafted rows is acknowledged](bug-same-id-with-other-rows-is-acknowledged.md) | Fixed |
 | [The job's secret and the cluster's public id came from one seed](bug-secret-follows-from-cluster-id.md) | Fixed |
+| [Shared load causes an election, or a new generation](bug-shared-load-causes-an-election-or-a-generation.md) | Fixed |
 | [After a shrink to two nodes, one lost disk lost an acknowledged batch](bug-shrink-to-two-leaves-a-batch-on-half-of-each-disk.md) | Fixed |
 | [A small node refuses input that would fit, with `429` for ever](bug-small-node-refuses-input-that-fits.md) | Fixed |
 | [Split votes made a sound node unready](bug-split-votes-make-a-sound-node-unready.md) | Fixed |
@@ -244,4 +245,5 @@ One entry for each: how it showed, its cause, its fix, its test and what it cost
 | [Two full disks of five stopped all checkpoints](bug-two-full-disks-of-five-stop-checkpoints.md) | Fixed |
 | [In a long stall, an unknown outcome can never be settled](bug-unknown-cannot-be-settled-in-a-stall.md) | Fixed |
 | [A bad sector in the log was a crash loop](bug-unreadable-block-in-the-log-is-a-crash-loop.md) | Fixed |
+| [`up` forms an empty cluster after a salvage that was killed](bug-up-forms-an-empty-cluster-after-a-killed-salvage.md) | Fixed |
 | [A web page could read rings, close epochs and remove nodes](bug-web-page-can-remove-nodes.md) | Fixed |

@@ -111,6 +111,7 @@ impl Control {
                     Event::Arriving(from, answer) => {
                         self.node.answer_is_arriving(from, answer, now)
                     }
+                    Event::BackedUp(node) => self.node.link_is_backed_up(node, now),
                     Event::Refused(node) => self.node.refused(node),
                     Event::Form(folders, reply) => _ = reply.send(self.node.form(folders)),
                     Event::Hello(peer, reply) => _ = reply.send(self.node.ledger().hello(peer)),

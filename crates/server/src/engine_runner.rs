@@ -154,6 +154,10 @@ impl Inbox for Current {
         }
     }
 
+    fn backed_up(&self, peer: NodeId) {
+        self.signals.events.send(Event::BackedUp(peer));
+    }
+
     fn refused(&self, peer: NodeId) {
         self.signals.events.send(Event::Refused(peer));
     }

@@ -23,6 +23,8 @@ pub(crate) enum Event {
     Message(NodeId, Message, OwnedSemaphorePermit),
     /// A long answer to a look-up is on its way in from that node.
     Arriving(NodeId, ArrivingAnswer),
+    /// Bytes are crossing the link to that node, but only after long in its queues.
+    BackedUp(NodeId),
     /// Nothing is listening at that node's address.
     Refused(NodeId),
     /// Asks for the first thing to send on a new connection to that node.

@@ -242,10 +242,19 @@ fn the_job_is_changed_and_mended_with_finite_resources_too() {
     assert!(coverage.runs_with("job changes") > 0);
 }
 
-/// Slows every link of 16 sound machines to 2 Mbit/s as a backfill begins. Returns in how many of
-/// eight runs `what` happens, which is nearly all for each of the two bugs below.
+/// In the first, the budget once left out the second hop of what is relayed.
+#[test]
+fn on_the_grid_a_backfill_costs_no_more_than_its_relays_need() {
+    let mut arguments = Arguments { overload: true, sparse: true, forward: true, ..first_seeds(4) };
+    arguments.options.seed = Some(31_061_044);
+    assert_eq!(explore(&arguments, None).0, []);
+}
+
+/// Slows every link of 16 sound machines to 2 Mbit/s, unless `backfill` says less, as that begins.
+/// Returns in how many of eight runs `what` happens.
 fn runs_on_slowed_links_with(what: &str, backfill: Overrides) -> u64 {
-    let overrides = Overrides { link_mbit: Some(2), backfill_mib: Some(16), ..backfill };
+    let overrides =
+        Overrides { link_mbit: backfill.link_mbit.or(Some(2)), backfill_mib: Some(16), ..backfill };
     let mut arguments = Arguments { overrides, ..first_seeds(8) };
     (arguments.options.machines, arguments.options.workers) = (Some(16), Some(16));
     let (failures, coverage) = explore(&arguments, None);
@@ -255,8 +264,7 @@ fn runs_on_slowed_links_with(what: &str, backfill: Overrides) -> u64 {
 
 /// See `journal/bug-shared-load-causes-an-election-or-a-generation.md`, for the next test too.
 #[test]
-#[should_panic(expected = "shared load caused an election")]
-fn known_bug_links_that_all_slow_down_at_once_cause_an_election() {
+fn links_that_all_slow_down_at_once_cause_no_election() {
     let (batch_kib, streams, gateways, observe) = (Some(512), Some(16), Some(16), Some(15));
     let backfill = Overrides { batch_kib, streams, gateways, observe, ..Overrides::default() };
     let runs = runs_on_slowed_links_with("needless elections", backfill);
@@ -266,10 +274,30 @@ fn known_bug_links_that_all_slow_down_at_once_cause_an_election() {
 }
 
 #[test]
-#[should_panic(expected = "shared load caused a generation")]
-fn known_bug_uploads_that_fill_a_slow_link_cause_a_generation() {
+fn uploads_that_fill_a_slow_link_cause_no_generation() {
     let (batch_kib, streams, gateways, observe) = (Some(64), Some(64), Some(1), Some(30));
     let backfill = Overrides { batch_kib, streams, gateways, observe, ..Overrides::default() };
+    let runs = runs_on_slowed_links_with("needless generations", backfill);
+    assert!(runs == 0, "shared load caused a generation in {runs} runs");
+}
+
+/// See `journal/bug-links-too-slow-for-heartbeats.md`, for the next test too.
+#[test]
+#[should_panic(expected = "shared load caused an election")]
+fn known_bug_links_on_which_no_frame_arrives_for_a_second_cause_an_election() {
+    let (batch_kib, streams, gateways, observe) = (Some(512), Some(16), Some(16), Some(15));
+    let backfill = Overrides { batch_kib, streams, gateways, observe, ..Overrides::default() };
+    let backfill = Overrides { link_mbit: Some(1), ..backfill };
+    let runs = runs_on_slowed_links_with("needless elections", backfill);
+    assert!(runs == 0, "shared load caused an election in {runs} runs");
+}
+
+#[test]
+#[should_panic(expected = "shared load caused a generation")]
+fn known_bug_uploads_that_leave_no_room_for_heartbeats_cause_a_generation() {
+    let (batch_kib, streams, gateways, observe) = (Some(64), Some(256), Some(1), Some(40));
+    let backfill = Overrides { batch_kib, streams, gateways, observe, ..Overrides::default() };
+    let backfill = Overrides { link_mbit: Some(1), ..backfill };
     let runs = runs_on_slowed_links_with("needless generations", backfill);
     assert!(runs == 0, "shared load caused a generation in {runs} runs");
 }

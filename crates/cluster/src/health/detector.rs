@@ -38,6 +38,8 @@ struct Entry {
     reached_at: Duration,
     /// Whether it has refused a connection since its last heartbeat.
     has_refused: bool,
+    /// Since when producers' batches have filled its link or the leader's, as of the last tick.
+    full_since: Option<Duration>,
 }
 
 impl FailureDetector {
@@ -69,6 +71,7 @@ impl FailureDetector {
             awaited: (cx.position(), cx.now),
             reached_at: cx.now,
             has_refused: false,
+            full_since: None,
         });
     }
 
@@ -111,7 +114,12 @@ impl FailureDetector {
             .max(Signals::median(&signals).innocent_silence())
             .max(cx.config.failure_timeout + cx.ledger.slack())
             .min(cx.timings.longest_failure_timeout);
+        let is_link_full =
+            |heartbeat: Option<&Heartbeat>| heartbeat.is_some_and(|it| it.is_link_full);
+        let is_ours_full = is_link_full(self.heartbeat(cx.node()));
         for (node, entry) in cx.ids().zip(&mut self.entries) {
+            let is_full = is_ours_full || is_link_full(entry.heartbeat.as_ref());
+            entry.full_since = is_full.then(|| entry.full_since.unwrap_or(cx.now));
             let is_reached = cx.ledger.reaches(node) || entry.heartbeat.is_none();
             entry.reached_at = if is_reached { cx.now } else { entry.reached_at + excused };
             entry.heard_at = (entry.heard_at + excused).min(cx.now);
@@ -244,7 +252,9 @@ impl FailureDetector {
     }
 
     /// A complaint counts only if both nodes have been present for longer than it takes a ping to
-    /// clear it. Otherwise it may be left over from a time when one of them was simply down.
+    /// clear it. Otherwise it may be left over from a time when one of them was simply down. Nor does
+    /// it count while producers' batches fill either's link, if bytes get through or have yet to have
+    /// time to. On the leader's own links, the tests of presence show whether they do.
     fn broken_links(&self, cx: &Context) -> BTreeSet<(NodeId, NodeId)> {
         let is_settled = |node: NodeId| {
             self.entries.get(node.index()).is_some_and(|entry| {
@@ -252,9 +262,18 @@ impl FailureDetector {
                     && cx.now - entry.present_since >= cx.timings.complaints_clear
             })
         };
+        let full_since = |node: NodeId| self.entries.get(node.index())?.full_since;
+        let is_excused = move |node, other, heartbeat: &Heartbeat| {
+            full_since(node).max(full_since(other)).is_some_and(|since| {
+                heartbeat.backed_up.contains(&other)
+                    || [node, other].contains(&cx.node())
+                    || cx.now < since + cx.timings.longest_failure_timeout
+            })
+        };
         self.heartbeats()
             .flat_map(|(node, heartbeat)| {
-                heartbeat.unreachable.iter().map(move |&other| (node, other))
+                let others = heartbeat.unreachable.iter().map(move |&other| (node, other));
+                others.filter(move |&(node, other)| !is_excused(node, other, heartbeat))
             })
             .filter(|&(node, other)| is_settled(node) && is_settled(other))
             .map(|(node, other)| (node.min(other), node.max(other)))
@@ -264,7 +283,10 @@ impl FailureDetector {
 
 impl Entry {
     /// A node whose disk hangs still sends heartbeats, but reads no further in the ledger.
+    /// So does one whose link is full of batches, which therefore has as long as any node can.
     fn is_stuck(&self, cx: &Context, timeout: Duration) -> bool {
+        let timeout =
+            if self.full_since.is_some() { cx.timings.longest_failure_timeout } else { timeout };
         self.heartbeat.is_some()
             && (cx.now - self.awaited.1 >= 2 * timeout
                 || cx.now >= self.reached_at + timeout * 3 / 5)

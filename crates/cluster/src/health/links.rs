@@ -30,6 +30,8 @@ pub(super) struct LinkProber {
     next_round: Duration,
     /// For each node in the last round.
     unanswered: BTreeMap<NodeId, u32>,
+    /// Until when each link counts as alive, though pings may wait long in its queues.
+    backed_up_until: BTreeMap<NodeId, Duration>,
     /// Whether the next round is to go to everyone.
     pub must_sweep: bool,
     has_unswept_suspect: bool,
@@ -82,6 +84,20 @@ impl LinkProber {
 
     pub fn answered(&mut self, node: NodeId) {
         self.unanswered.entry(node).and_modify(|count| *count = 0);
+    }
+
+    pub fn link_is_backed_up(&mut self, cx: &Context, node: NodeId) {
+        self.backed_up_until.insert(node, cx.now + cx.timings.longest_failure_timeout);
+    }
+
+    pub fn is_any_backed_up(&self, now: Duration) -> bool {
+        self.backed_up_until.values().any(|&until| now < until)
+    }
+
+    /// The unreachable nodes whose links have lately carried bytes all the same.
+    pub fn backed_up(&self, now: Duration) -> Vec<NodeId> {
+        let is_alive = |node: &NodeId| self.backed_up_until.get(node).is_some_and(|&it| now < it);
+        self.unreachable().into_iter().filter(is_alive).collect()
     }
 
     pub fn unreachable(&self) -> Vec<NodeId> {

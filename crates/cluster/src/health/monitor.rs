@@ -24,6 +24,7 @@ pub(crate) struct Monitor {
     prober: LinkProber,
     aggregator: Aggregator,
     next_heartbeat: Duration,
+    last_leader: Option<NodeId>,
     /// The leader's latest news, and when it expires.
     news: HeartbeatReply,
     news_until: Duration,
@@ -33,6 +34,8 @@ pub(crate) struct Monitor {
     found_disks_full: bool,
     /// The bytes of late uploads that have come without a break, and when the last did.
     late_uploads: (usize, Duration),
+    /// Until when producers' batches count as filling this node's link.
+    link_full_until: Duration,
     /// Both are kept in case this node comes to lead. `refusals` says when each node last refused a
     /// connection.
     pub damping: FlapDamping,
@@ -57,6 +60,10 @@ impl Monitor {
         let (before, last_at) = self.late_uploads;
         self.late_uploads =
             (if now < last_at + SIGNALS_REMEMBERED { before + bytes } else { bytes }, now);
+    }
+
+    pub fn link_is_backed_up(&mut self, cx: &Context, node: NodeId) {
+        self.prober.link_is_backed_up(cx, node);
     }
 
     pub fn failed_to_store(&mut self, cx: &Context, disks_full: bool) {
@@ -102,9 +109,13 @@ impl Monitor {
 
     /// Sends a heartbeat if one is due.
     pub fn send_heartbeat(&mut self, cx: &mut Context, runtime: Option<&Runtime>) {
+        // The leader's own heartbeats may be waiting behind the batches.
+        let is_link_full = cx.now < self.link_full_until;
+        let presumed = self.last_leader.filter(|&it| it != cx.node() && is_link_full);
+        self.last_leader = cx.ledger.leader().or(presumed);
         if cx.now >= self.next_heartbeat
             && cx.wrong_build().is_none()
-            && let (Some(leader), Some(incarnation)) = (cx.ledger.leader(), cx.ledger.incarnation())
+            && let (Some(leader), Some(incarnation)) = (self.last_leader, cx.ledger.incarnation())
         {
             self.next_heartbeat = cx.now + cx.config.heartbeat_interval;
             let heartbeat = Heartbeat {
@@ -113,10 +124,14 @@ impl Monitor {
                 position: cx.position(),
                 member: runtime.map(|runtime| runtime.status(cx)),
                 unreachable: self.prober.unreachable(),
+                backed_up: self.prober.backed_up(cx.now),
                 wants_another_leader: self.cannot_store(cx.now)
                     && self.prober.hears_more_than_the_leader,
                 signals: self.signals(cx.now),
-                is_flooded: is_flooded(cx),
+                // Uploads that are late only for a slow client hold up no other bytes.
+                is_flooded: is_flooded(cx)
+                    || (is_link_full && self.prober.is_any_backed_up(cx.now)),
+                is_link_full,
                 free_disk: self.free_disk.unwrap_or(u64::MAX),
                 found_disks_full: self.found_disks_full && cx.now < self.failing_until,
                 has_damage: cx.ledger.has_damage(),
@@ -144,17 +159,29 @@ impl Monitor {
         }
         let (busy_workers, workers) = runtime.map_or((0, 0), Runtime::load);
         self.meter.sample_load(busy_workers, workers);
+        if self.is_link_full(cx) {
+            self.link_full_until = cx.now + SIGNALS_REMEMBERED;
+        }
         if cx.now >= self.news_until {
             self.news = HeartbeatReply::default();
         }
     }
 
+    /// Slow disks make a flood too, but do not lengthen round trips.
+    fn is_link_full(&self, cx: &Context) -> bool {
+        let silence = self.meter.signals().innocent_silence();
+        self.is_receiving(cx.now) || (silence > cx.config.failure_timeout && is_flooded(cx))
+    }
+
+    fn is_receiving(&self, now: Duration) -> bool {
+        let (uploaded, last_at) = self.late_uploads;
+        uploaded >= FLOOD_BYTES && now < last_at + SIGNALS_REMEMBERED
+    }
+
     /// While clients' uploads fill this node's link, its round trips say nothing of the link itself.
     fn signals(&self, now: Duration) -> Signals {
-        let (uploaded, last_at) = self.late_uploads;
-        let is_receiving = uploaded >= FLOOD_BYTES && now < last_at + SIGNALS_REMEMBERED;
         let signals = self.meter.signals();
-        if is_receiving { Signals { round_trip_micros: 0, ..signals } } else { signals }
+        if self.is_receiving(now) { Signals { round_trip_micros: 0, ..signals } } else { signals }
     }
 
     /// Whether input is being refused because the disks have no room.

@@ -18,11 +18,15 @@ pub(crate) struct Heartbeat {
     pub member: Option<MemberStatus>,
     /// The nodes that have stopped answering this node's pings.
     pub unreachable: Vec<NodeId>,
+    /// Those of them whose links have lately carried bytes all the same.
+    pub backed_up: Vec<NodeId>,
     /// This node cannot store input, though it is in touch with nodes that the leader is not.
     pub wants_another_leader: bool,
     pub signals: Signals,
     /// Producers are offering it more than the cluster can store in good time.
     pub is_flooded: bool,
+    /// Whether producers' batches fill its link, coming in or going out, so that it is late in all.
+    pub is_link_full: bool,
     pub free_disk: u64,
     /// A batch that it took has just been refused, because too many disks had no room for it.
     pub found_disks_full: bool,

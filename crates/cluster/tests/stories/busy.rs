@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use tidewater_cluster::Config;
+use tidewater_cluster::{Config, NodeId};
 
 use crate::world::World;
 use crate::{job, seconds};
@@ -121,4 +121,53 @@ fn a_restore_that_takes_over_a_minute_is_not_overtaken_by_the_other_replicas_che
     late_epochs(&mut world, leader, 30);
     assert_eq!(world.generations.len(), 3);
     assert!(world.node(leader).status().checkpoint.unwrap().epoch.0 > 80);
+}
+
+/// How long the two followers of a leader that is cut off take to elect another, if for so long
+/// they are told that bytes still come from it.
+fn time_to_replace_a_leader(trickles_for: Duration) -> Duration {
+    let mut world = World::new(3, |_| {});
+    let (leader, began) = (world.leader(0), world.now);
+    let followers = [(leader + 1) % 3, (leader + 2) % 3];
+    world.cuts.extend(followers.iter().flat_map(|&node| [(leader, node), (node, leader)]));
+    while world.node(followers[0]).ledger().leader().is_none_or(|it| it.0 == leader) {
+        assert!(world.now < began + seconds(30));
+        for node in
+            followers.into_iter().filter(|_| world.now < began + trickles_for).collect::<Vec<_>>()
+        {
+            world.act(node, |node, now| node.link_is_backed_up(NodeId(leader), now));
+        }
+        world.run_for(Duration::from_millis(50));
+    }
+    world.now - began
+}
+
+#[test]
+fn bytes_that_trickle_from_a_silent_leader_excuse_it_only_while_they_come_and_not_for_long() {
+    let [never, briefly, always] = [0, 2, 30].map(seconds).map(time_to_replace_a_leader);
+    assert!(never < seconds(2) && always < seconds(6), "{never:?}, {always:?}");
+    assert!(briefly > Duration::from_millis(2900) && briefly < seconds(4), "{briefly:?}");
+}
+
+#[test]
+fn uploads_that_never_end_hide_no_death_and_no_broken_link() {
+    for is_death in [true, false] {
+        let mut world = World::new(5, |_| {});
+        let leader = world.leader(0);
+        let (gateway, other) = ((leader + 1) % 5, (leader + 2) % 5);
+        world.trickle_upload(gateway, 100 << 10);
+        world.finish_epochs(leader, 2);
+        let began = world.now;
+        if is_death {
+            world.pause(gateway, true);
+        } else {
+            world.cuts.extend([(gateway, other), (other, gateway)]);
+        }
+        let epoch = world.send_epoch(leader);
+        while world.node(leader).announcements().get(epoch).is_none() {
+            assert!(world.now < began + seconds(if is_death { 4 } else { 12 }));
+            world.trickle_upload(gateway, 100 << 10);
+            world.run_for(Duration::from_millis(100));
+        }
+    }
 }

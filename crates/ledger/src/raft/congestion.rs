@@ -5,6 +5,9 @@
 //! So the leader measures the gaps between each follower's answers, and takes the slack from what
 //! **most** followers have lately shown. It is zero on a healthy cluster, whatever a minority does,
 //! so a real failure is noticed as soon as ever. Heartbeats carry it to every node.
+//!
+//! The first gap may itself outlast the timeout. So a gap counts before it has ended, if the transport
+//! sees meanwhile that bytes are crossing the link, slowly.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -46,6 +49,13 @@ impl Congestion {
         let gap = now - std::mem::replace(&mut follower.heard_at, now);
         if was_reachable {
             follower.longest_gap = follower.longest_gap.max(gap);
+        }
+    }
+
+    /// The link to `node` is alive and has a long queue, which accounts for the gap so far.
+    pub fn note_queue(&mut self, node: NodeId, now: Duration) {
+        if let Some(follower) = self.followers.get_mut(&node) {
+            follower.longest_gap = follower.longest_gap.max(now - follower.heard_at);
         }
     }
 

@@ -20,7 +20,7 @@ use crate::rows::{Format, Records};
 use crate::timings::{CLIENT_IDLE, LATE_UPLOAD};
 
 /// A client that sends a byte at a time does not wake the control thread for each.
-const LATE_BYTES_PER_EVENT: usize = 8 << 10;
+const LATE_BYTES_PER_EVENT: usize = 1 << 10;
 /// Parsing this much takes about as long as handing it to another thread would.
 const PARSE_IN_PLACE_BYTES: usize = 16 << 10;
 

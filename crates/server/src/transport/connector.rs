@@ -172,9 +172,10 @@ impl Connector {
             self.inbox.receive(self.id, lane, message)
         };
         let arriving = |start: &[u8]| self.inbox.arriving(self.id, start);
+        let backed_up = || self.inbox.backed_up(self.id);
         let idle = OptionFuture::from(upkeep.close_idle_after.map(|period| peer.idle_for(period)));
         let has_failed = tokio::select! {
-            error = peer.serve(connection.reader, upkeep.ping_every, &self.transport.silence, deliver, arriving) => {
+            error = peer.serve(connection.reader, upkeep.ping_every, &self.transport.silence, deliver, arriving, backed_up) => {
                 traffic.disconnected();
                 info!(peer = self.id.0, %error, "lost a connection");
                 // The peer may have been the one to find it idle.

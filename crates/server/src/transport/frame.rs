@@ -101,12 +101,13 @@ impl Framer {
         self.ping = true;
     }
 
-    /// Acts on what has come the other way.
-    pub(super) fn handle(&mut self, signal: Signal) {
+    /// Acts on what has come the other way. Returns whether it was an echo that shows a long queue.
+    pub(super) fn handle(&mut self, signal: Signal) -> bool {
         match signal {
             Signal::Mark(lane) => self.echoes_due.push(lane),
-            Signal::Echo(lane) => self.lanes[lane as usize].window.echoed(Instant::now()),
+            Signal::Echo(lane) => return self.lanes[lane as usize].window.echoed(Instant::now()),
         }
+        false
     }
 
     /// Whether there is nothing that may be sent now.
@@ -376,7 +377,7 @@ mod tests {
                 }
             }
             while framer.lanes.iter().any(|queue| !queue.messages.is_empty()) || !framer.is_idle() {
-                Lane::ALL.into_iter().for_each(|lane| framer.handle(Signal::Echo(lane)));
+                Lane::ALL.into_iter().for_each(|lane| _ = framer.handle(Signal::Echo(lane)));
                 framer.fill(&mut wire, usize::MAX);
             }
             let mut received = deframe(&wire, step).unwrap();

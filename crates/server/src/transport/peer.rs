@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep};
 use super::frame::{Deframer, Framer, Signal};
 use super::silence::Silence;
 use super::window::Senders;
-use crate::timings::{PEER_SILENCE, REPORT_ARRIVING_EVERY};
+use crate::timings::{LONGEST_QUEUE, PEER_SILENCE, REPORT_ARRIVING_EVERY};
 use tidewater_cluster::Lane;
 
 /// Frames are gathered into writes of about this size. Once gathered they cannot be overtaken.
@@ -161,7 +161,8 @@ impl Peer {
     }
 
     /// Moves bytes both ways until the connection breaks, and says why it did. Now and then,
-    /// `arriving` is shown what has come of an unfinished bulk message.
+    /// `arriving` is shown what has come of an unfinished bulk message, and `backed_up` is told if an
+    /// echo is late, or if a stretch is taking long to arrive.
     pub(super) async fn serve(
         &self,
         reader: impl AsyncRead + Unpin,
@@ -169,6 +170,7 @@ impl Peer {
         silence: &Silence,
         mut deliver: impl FnMut(Lane, Bytes) -> io::Result<()>,
         arriving: impl Fn(&[u8]),
+        backed_up: impl Fn(),
     ) -> io::Error {
         let deliver = |lane, message| {
             self.used.store(true, Relaxed);
@@ -177,16 +179,19 @@ impl Peer {
         tokio::select! {
             biased;
             error = poll_fn(|context| self.poll_backlog(context)) => error,
-            Err(error) = receive(reader, silence, deliver, arriving, self) => error,
+            Err(error) = receive(reader, silence, deliver, arriving, backed_up, self) => error,
             never = self.ping(ping_every) => match never {},
         }
     }
 
-    fn handle(&self, signals: Vec<Signal>) {
+    /// Returns whether any was a late echo.
+    fn handle(&self, signals: Vec<Signal>) -> bool {
+        let mut is_late = false;
         if let Some(half) = self.state.lock().half() {
-            signals.into_iter().for_each(|signal| half.framer.handle(signal));
+            signals.into_iter().for_each(|signal| is_late |= half.framer.handle(signal));
         }
         self.flush();
+        is_late
     }
 
     /// Makes one write if senders have left any. Ready only when the connection has failed.
@@ -246,12 +251,15 @@ async fn receive(
     silence: &Silence,
     mut deliver: impl FnMut(Lane, Bytes) -> io::Result<()>,
     arriving: impl Fn(&[u8]),
+    backed_up: impl Fn(),
     peer: &Peer,
 ) -> io::Result<()> {
     let (mut buffer, mut deframer) = (Vec::with_capacity(READ_BYTES), Deframer::default());
     // One timer, moved only when it fires, costs less than a timeout around every read.
     let mut alarm = std::pin::pin!(sleep(Duration::ZERO));
     let (mut heard_at, mut report_at) = (Instant::now(), Instant::now());
+    // When the first bytes came of the stretch that is arriving, if one is.
+    let (mut stretch_began, mut report_queue_at) = (None, Instant::now());
     loop {
         tokio::select! {
             biased;
@@ -267,8 +275,17 @@ async fn receive(
                     report_at = now + REPORT_ARRIVING_EVERY;
                     arriving(start);
                 }
+                let mut is_late = stretch_began.is_some_and(|began| now > began + LONGEST_QUEUE);
+                let has_mark = deframer.signals.iter().any(|it| matches!(it, Signal::Mark(_)));
+                let is_unfinished =
+                    !buffer.is_empty() || Lane::ALL.iter().any(|&it| deframer.unfinished(it).is_some());
+                stretch_began = is_unfinished.then(|| stretch_began.filter(|_| !has_mark).unwrap_or(now));
                 if !deframer.signals.is_empty() {
-                    peer.handle(std::mem::take(&mut deframer.signals));
+                    is_late |= peer.handle(std::mem::take(&mut deframer.signals));
+                }
+                if is_late && now >= report_queue_at {
+                    report_queue_at = now + REPORT_ARRIVING_EVERY;
+                    backed_up();
                 }
             }
             () = &mut alarm => {

@@ -29,6 +29,9 @@ pub(crate) trait Inbox: Send + Sync + 'static {
     /// A long bulk message is still on its way, and begins so.
     fn arriving(&self, _from: NodeId, _start: &[u8]) {}
 
+    /// Bytes are crossing the link to the peer, but only after long in its queues.
+    fn backed_up(&self, _peer: NodeId) {}
+
     /// The peer's machine has said that nothing is listening on its port.
     fn refused(&self, _peer: NodeId) {}
 

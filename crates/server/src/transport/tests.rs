@@ -1,5 +1,6 @@
 //! The transport over real sockets, with and without TLS.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::net::SocketAddr;
 use std::path::Path;
@@ -11,7 +12,7 @@ use bytes::Bytes;
 use tempfile::TempDir;
 use tidewater_ledger::Hello;
 use tidewater_ledger::NodeId;
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
@@ -219,6 +220,64 @@ async fn a_long_bulk_message_is_seen_coming() {
         }
     };
     timeout(600 * MOMENT, is_seen).await.expect("only whole messages were seen");
+}
+
+/// An inbox that gets word of a link that is backed up, and no messages.
+struct Watchful(mpsc::UnboundedSender<NodeId>);
+
+impl Inbox for Watchful {
+    fn receive(&self, _: NodeId, _: Lane, _: Bytes) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn backed_up(&self, peer: NodeId) {
+        self.0.send(peer).ok();
+    }
+
+    fn hello(&self, _: NodeId) -> oneshot::Receiver<Hello> {
+        ready(Hello::default())
+    }
+
+    fn connected(&self, _: NodeId, _: Hello, _: bool) -> oneshot::Receiver<()> {
+        ready(())
+    }
+}
+
+#[tokio::test]
+async fn both_ends_of_a_link_that_is_backed_up_are_told_so() {
+    let ((listener, socket), (proxy, proxied)) = (listen().await, listen().await);
+    tokio::spawn(async move {
+        loop {
+            let (mut near_in, mut near_out) = proxy.accept().await.unwrap().0.into_split();
+            let (far_in, mut far_out) = TcpStream::connect(socket).await.unwrap().into_split();
+            tokio::spawn(async move { tokio::io::copy(&mut near_in, &mut far_out).await });
+            tokio::spawn(async move {
+                let mut trickle = far_in.take(1 << 10);
+                while tokio::io::copy(&mut trickle, &mut near_out).await.is_ok_and(|it| it > 0) {
+                    sleep(MOMENT).await;
+                    trickle.set_limit(1 << 10);
+                }
+            });
+        }
+    });
+    let (inbox, mut told) = mpsc::unbounded_channel();
+    let start = |node, listener, other| {
+        let transport = Transport::new(plain(node), vec![address(other); 2], Traffic::default());
+        let (transport, inbox) = (Arc::new(transport), Arc::new(Watchful(inbox.clone())));
+        let room = StrangersRoom::within(u64::MAX);
+        tokio::spawn(super::run(transport.clone(), listener, inbox, room));
+        transport
+    };
+    let (sender, _receiver) = (start(0, listener, nowhere()), start(1, listen().await.0, proxied));
+    let are_told = async {
+        let mut peers = BTreeSet::new();
+        while peers.len() < 2 {
+            sender.send(NodeId(1), Lane::Payload, vec![0; 16 << 10].into());
+            sleep(MOMENT).await;
+            peers.extend(std::iter::from_fn(|| told.try_recv().ok()));
+        }
+    };
+    timeout(600 * MOMENT, are_told).await.expect("one end saw no queue");
 }
 
 #[tokio::test]

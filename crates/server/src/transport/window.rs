@@ -130,9 +130,10 @@ impl Window {
         is_due
     }
 
-    pub(super) fn echoed(&mut self, now: Instant) {
+    /// Returns whether the echo shows a long queue.
+    pub(super) fn echoed(&mut self, now: Instant) -> bool {
         let was_full = !self.is_open();
-        let Some(sent_at) = self.marks.pop_front() else { return };
+        let Some(sent_at) = self.marks.pop_front() else { return false };
         let took = now - sent_at;
         let path = self.path.update(took, now);
         let allowed = path + path / 2 + self.target;
@@ -152,6 +153,7 @@ impl Window {
             self.own_stretch = ((self.own_stretch as f64 * factor) as usize).max(SHORTEST_STRETCH);
             self.late_since = Some(now);
         }
+        took > LONGEST_QUEUE
     }
 }
 

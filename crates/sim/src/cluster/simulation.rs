@@ -175,6 +175,7 @@ impl Simulation {
             Input::Task(task) => process.node.task_done(task.run(), local),
             Input::DiskProgress(urgency) => process.node.disk_progressed(urgency, local),
             Input::LateUpload(bytes) => process.node.upload_is_late(bytes, local),
+            Input::BackedUp(peer) => process.node.link_is_backed_up(peer, local),
             Input::WorkersFree => process.are_workers_busy = false,
             Input::Call(call) => {
                 let (change, workers) =

@@ -62,6 +62,8 @@ pub enum Input {
     DiskProgress(tidewater_cluster::Urgency),
     /// So many bytes have come of a batch that is taking long to arrive.
     LateUpload(usize),
+    /// Bytes have come from that peer, after long in the network's queues.
+    BackedUp(NodeId),
     Task(Box<Task>),
     /// The processor has done the work of the workers' last steps.
     WorkersFree,

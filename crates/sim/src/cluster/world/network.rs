@@ -24,6 +24,12 @@ pub struct Path {
     last_arrival: Duration,
 }
 
+impl Path {
+    pub fn is_clear(&self, now: Duration) -> bool {
+        now >= self.cut_until.max(self.stalled_until)
+    }
+}
+
 pub struct Network {
     hardware: Hardware,
     machines: usize,

@@ -37,6 +37,18 @@ pub struct Frame<Message> {
     pub message: Option<Message>,
 }
 
+impl<Message> Frame<Message> {
+    /// Whether its sender will find the echo late, if it arrives `now`. Control messages have none.
+    pub fn is_echo_late(&self, now: Duration) -> bool {
+        self.lane != Lane::Control && now - self.sent_at > LONGEST_QUEUE
+    }
+
+    /// Whether its receiver can tell too. That sees only how long half of a window takes to come.
+    pub fn is_seen_to_be_late(&self, now: Duration) -> bool {
+        self.lane != Lane::Control && now - self.sent_at > 2 * LONGEST_QUEUE
+    }
+}
+
 /// One lane of one connection.
 struct Queue<Message> {
     /// Each with the number of its bytes that are still to be sent.

@@ -32,7 +32,7 @@ const MESSAGE_OVERHEAD_BYTES: u64 = 100;
 const SYNC_OVERHEAD_BYTES: u64 = 4 << 10;
 
 /// The server tells the node of each such part of a body that has been arriving for this long.
-const BODY_PART_BYTES: u64 = 8 << 10;
+const BODY_PART_BYTES: u64 = 1 << 10;
 const LATE_UPLOAD: Duration = Duration::from_millis(250);
 
 /// What things cost a processor at full speed, in nanoseconds. A frame's cost is that of both ends.
@@ -72,8 +72,13 @@ pub struct SliceEnd(NodeId, Device);
 
 /// Something that has had all the service that it needed.
 pub enum Served<Packet, Input> {
-    /// With its sender and its receiver.
-    Packet(NodeId, NodeId, Packet),
+    /// A frame, with the packet that it ends, if any, and whether it shows that the link is backed up.
+    Frame {
+        from: NodeId,
+        to: NodeId,
+        packet: Option<Packet>,
+        is_late: bool,
+    },
     Input(NodeId, Input),
     Disk(NodeId, Vec<DiskId>),
     PartOfAWrite(NodeId, tidewater_cluster::Urgency),
@@ -81,9 +86,15 @@ pub enum Served<Packet, Input> {
     LateUpload(NodeId, usize),
 }
 
+enum Message<Packet> {
+    Packet(Packet),
+    /// Only these are given a way back to queue for, since only their time of arrival matters.
+    LateEcho,
+}
+
 enum Job<Packet, Input> {
     /// With its sender and its receiver.
-    Frame(NodeId, NodeId, Frame<Packet>),
+    Frame(NodeId, NodeId, Frame<Message<Packet>>),
     /// With the bytes that are still to be parsed.
     Input(Input, u64),
     /// With the time at which its upload began.
@@ -94,7 +105,7 @@ enum Job<Packet, Input> {
 struct Machine<Packet, Input> {
     /// By [`Device`].
     devices: [FairQueue<Job<Packet, Input>>; 4],
-    connections: Connections<Packet>,
+    connections: Connections<Message<Packet>>,
     /// By [`Role`].
     disk_threads: [DiskThread; 5],
 }
@@ -148,7 +159,7 @@ impl<Packet, Input> Resources<Packet, Input> {
             to,
             lane,
             bytes as u64 + MESSAGE_OVERHEAD_BYTES,
-            packet,
+            Message::Packet(packet),
         );
         self.send_frames(from, to);
     }
@@ -221,7 +232,18 @@ impl<Packet, Input> Resources<Packet, Input> {
             (_, Job::Frame(from, to, frame)) => {
                 self.machines[from.index()].connections.acknowledge(to, &frame, self.now);
                 self.send_frames(from, to);
-                frame.message.map(|packet| Served::Packet(from, to, packet))
+                if frame.is_echo_late(self.now) {
+                    let back = &mut self.machines[to.index()].connections;
+                    back.push(from, Lane::Control, MESSAGE_OVERHEAD_BYTES, Message::LateEcho);
+                    self.send_frames(to, from);
+                }
+                let is_late = frame.is_seen_to_be_late(self.now);
+                let (packet, is_late) = match frame.message {
+                    Some(Message::Packet(packet)) => (Some(packet), is_late),
+                    Some(Message::LateEcho) => (None, true),
+                    None => (None, is_late),
+                };
+                Some(Served::Frame { from, to, packet, is_late })
             }
             (Device::Downlink, Job::Input(input, bytes)) => {
                 self.compute(id, Thread::Http, bytes * NANOS_PER_PARSED_BYTE, input);
