@@ -72,6 +72,9 @@ pub(crate) const COMPLAIN_EVERY: Duration = Duration::from_secs(30);
 pub(crate) const DISK_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
 /// How often the disk's room, stolen time and saturation are measured. They change slowly.
 pub(crate) const MEASURE_MACHINE_EVERY: Duration = Duration::from_millis(500);
+/// A node that has lost a thread to an overflow is ended if its control thread does not run for so long.
+#[cfg(target_os = "linux")]
+pub(crate) const STUCK_AFTER_OVERFLOW: Duration = Duration::from_secs(5);
 /// How often memory is measured. A load can add to it far faster.
 pub(crate) const MEASURE_MEMORY_EVERY: Duration = Duration::from_millis(100);
 /// Saturation is averaged over about this long, so that one epoch's burst does not count.

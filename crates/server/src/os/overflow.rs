@@ -2,7 +2,8 @@
 //!
 //! That cannot be caught as a panic can. If it ended the process at once, nothing would record it, and
 //! every replay would end the next. So the thread is put to sleep for good, with whatever locks it
-//! holds, and the node reports the job's failure before it stops.
+//! holds, and the node reports the job's failure before it stops. Should one of those locks hold the
+//! node up, an alarm ends it.
 
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
@@ -12,8 +13,19 @@ const NONE: u64 = u64::MAX;
 static OVERFLOWED: AtomicU64 = AtomicU64::new(NONE);
 
 /// The generation to which this process has lost a thread, if it has. That thread cannot be joined.
+/// From then on, the process ends unless this is asked every few seconds.
 pub(crate) fn overflowed_generation() -> Option<Generation> {
-    Some(OVERFLOWED.load(SeqCst)).filter(|&it| it != NONE).map(Generation)
+    let generation = Some(OVERFLOWED.load(SeqCst)).filter(|&it| it != NONE)?;
+    #[cfg(target_os = "linux")]
+    set_alarm();
+    Some(Generation(generation))
+}
+
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code, reason = "rustix does not wrap alarm")]
+fn set_alarm() {
+    // SAFETY: it touches no memory, and may be called in a handler.
+    unsafe { libc::alarm(crate::timings::STUCK_AFTER_OVERFLOW.as_secs() as u32) };
 }
 
 /// Makes an overflow of the stack in a job's operators or encodings that job's failure. Call it only
@@ -29,6 +41,7 @@ pub fn catch_stack_overflows() {
     extern "C" fn handle(signal: libc::c_int) {
         if let Some(generation) = tidewater_dataflow::generation_of_thread() {
             OVERFLOWED.compare_exchange(NONE, generation.0, SeqCst, SeqCst).ok();
+            set_alarm();
             loop {
                 // SAFETY: it has no arguments, and may be called in a handler.
                 unsafe { libc::pause() };

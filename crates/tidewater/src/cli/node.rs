@@ -1,7 +1,10 @@
 //! `node`: runs one node until it is told to stop.
 
+use std::fs::File;
 use std::io;
+use std::os::fd::AsFd;
 use std::path::PathBuf;
+use std::sync::Mutex;
 
 use anyhow::Result;
 use bytesize::ByteSize;
@@ -49,7 +52,7 @@ impl Node {
         let job = &self.name.apply_to(job);
         let mut config = Config::load(&self.config)?;
         config.insecure |= self.insecure;
-        self.start_logging();
+        self.start_logging()?;
         abort_on_panic();
         catch_stack_overflows();
         super::signals::ignore_hangups()?;
@@ -73,15 +76,22 @@ impl Node {
         server.wait()
     }
 
-    fn start_logging(&self) {
+    fn start_logging(&self) -> Result<()> {
         let filter = EnvFilter::try_from_env("TIDEWATER_LOG").unwrap_or_else(|_| "info".into());
         // A log that cannot be written, as on a full disk, must not stop the node.
         let logs = tracing_subscriber::fmt().with_target(false).log_internal_errors(false);
+        // Nor must a job that overflows its stack while it prints, and so keeps the stream's usual lock.
+        let stream = match self.json {
+            true => io::stdout().as_fd().try_clone_to_owned()?,
+            false => io::stderr().as_fd().try_clone_to_owned()?,
+        };
+        let logs = logs.with_env_filter(filter).with_writer(Mutex::new(File::from(stream)));
         if self.json {
-            logs.with_env_filter(filter).json().flatten_event(true).try_init().ok();
+            logs.json().flatten_event(true).try_init().ok();
         } else {
-            logs.with_env_filter(filter).with_writer(io::stderr).try_init().ok();
+            logs.try_init().ok();
         }
+        Ok(())
     }
 }
 

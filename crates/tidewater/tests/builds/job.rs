@@ -1,7 +1,7 @@
 //! A job that outputs the amount of each payment, in several versions.
 
 use std::time::UNIX_EPOCH;
-use std::{fs, io};
+use std::{fmt, fs, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater::axum::extract::State;
@@ -18,6 +18,8 @@ pub const ENDLESS: u64 = 99;
 pub const ENOUGH: &str = "enough";
 /// The first version overflows its stack on this amount.
 pub const BOTTOMLESS: u64 = 1 << 40;
+/// And on this one, while it is printing.
+pub const LOUD: u64 = BOTTOMLESS + 1;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Version {
@@ -83,6 +85,9 @@ impl Version {
             let is_flawed = self == Version::First;
             let amounts = scope.input::<Payment>("payments").map(move |Payment { cents }| {
                 assert!(!is_flawed || cents != POISON, "{cents} is unlucky");
+                if is_flawed && cents == LOUD {
+                    eprintln!("{:?}", fmt::from_fn(|f| write!(f, "{}", count_down(cents))));
+                }
                 if is_flawed && cents == BOTTOMLESS { count_down(cents) } else { cents }
             });
             amounts.iterate("for ever", Limit::Unlimited, |it| {

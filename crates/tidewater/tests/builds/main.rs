@@ -5,7 +5,7 @@ mod replays;
 mod site;
 
 use crate::job::Version::{Doubled, First, Mended, Mute};
-use crate::job::{BOTTOMLESS, ENDLESS, POISON, digests};
+use crate::job::{BOTTOMLESS, ENDLESS, LOUD, POISON, digests};
 use crate::site::{BROKEN_INVARIANT, Running, Site, wait_until};
 
 /// Waits for every node to stop by itself, with a last line that includes `expected`.
@@ -105,11 +105,20 @@ fn a_row_that_panics_the_job_leaves_the_nodes_up_and_is_cured_by_a_job_change() 
 
 #[test]
 fn a_row_that_overflows_the_stack_halts_the_job_and_is_cured_by_a_job_change() {
+    overflow_and_cure(BOTTOMLESS);
+}
+
+#[test]
+fn an_overflow_in_the_middle_of_printing_hangs_no_node() {
+    overflow_and_cure(LOUD);
+}
+
+fn overflow_and_cure(cents: u64) {
     let site = Site::new();
     let mut nodes = site.form(First);
     site.pay(0, 5);
     site.digests(1);
-    site.send_payment(1, BOTTOMLESS);
+    site.send_payment(1, cents);
     let mut stops = 0;
     wait_until("the failure is reported, and every node is up", || {
         site.send(0, reqwest::Method::POST, "/v1/epochs/1/close", "");
@@ -125,7 +134,7 @@ fn a_row_that_overflows_the_stack_halts_the_job_and_is_cured_by_a_job_change() {
     site.run(Mended, "change-job c");
     drop(nodes);
     let _nodes = site.start(Mended);
-    assert_eq!(site.digests(2), digests(&[5, BOTTOMLESS]));
+    assert_eq!(site.digests(2), digests(&[5, cents]));
 }
 
 #[test]
