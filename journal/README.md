@@ -132,14 +132,13 @@ One entry for each: how it showed, its cause, its fix, its test and what it cost
 
 | Bug | State |
 |---|---|
-| [Faults that land in checkpoints make each recovery longer than the last](bug-each-recovery-is-longer-than-the-last.md) | Open |
-| [A load in several epochs is repeated by a much later failure](bug-failure-after-a-load-in-several-epochs.md) | Open |
 | [A failure during a bulk load repeats all of it](bug-failure-repeats-a-bulk-load.md) | Open |
 | [Links that are too slow for heartbeats cause elections and generations](bug-links-too-slow-for-heartbeats.md) | Open |
 | [One link that is lossy, or keeps resetting, stalls the cluster](bug-lossy-link-stalls-the-cluster.md) | Open |
 | [Two nodes of five that lose packets stop all announcements](bug-lossy-minority-stalls-every-epoch.md) | Open |
 | [The fragments of refused batches keep a tight disk full for a minute](bug-refused-batches-hold-their-room.md) | Open |
 | [A false upgrade that gives the same digests changes the answer to a look-up](bug-upgrade-changes-a-look-up.md) | Open |
+| [A load in several epochs is repeated by a much later failure](bug-failure-after-a-load-in-several-epochs.md) | Partly fixed |
 | [False entries that were fetched left no leader](bug-fetched-false-entries-leave-no-leader.md) | Partly fixed |
 | [`form` with a stale file made a second cluster, which acknowledged input](bug-form-with-a-stale-file-makes-a-second-cluster.md) | Partly fixed |
 | [After a job change, an idle cluster answers no look-up of the latest epoch](bug-idle-cluster-answers-no-look-up-after-a-job-change.md) | Partly fixed |
@@ -165,6 +164,7 @@ One entry for each: how it showed, its cause, its fix, its test and what it cost
 | [Every user of a machine can read a node's data folder](bug-data-folders-are-readable-by-all-users.md) | Fixed |
 | [A device that dropped out for a moment at a start cost its node the log](bug-device-that-drops-out-at-a-start-costs-its-log.md) | Fixed |
 | [After two digests differ, the cluster contradicts itself](bug-differing-digests-contradict-an-announcement.md) | Fixed |
+| [Faults that land in checkpoints make each recovery longer than the last](bug-each-recovery-is-longer-than-the-last.md) | Fixed |
 | [An epoch never ended after one large step](bug-epoch-never-ends-after-one-large-step.md) | Fixed |
 | [On Kubernetes, every pod could read every node's key](bug-every-pod-can-read-every-key.md) | Fixed |
 | [A fetched log came in one message of any size](bug-fetched-log-has-no-bound.md) | Fixed |

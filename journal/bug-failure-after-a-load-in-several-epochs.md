@@ -1,22 +1,35 @@
 # A load in several epochs is repeated by a much later failure
 
-**Open.**
+**Partly fixed.**
 
-**How it shows.** 20M links are loaded as ten epochs, and all are announced. After 30 s of rest one node is killed, and
-the next epoch takes 28 to 59 s.
+20M links were loaded as ten epochs, and all were announced. After 30 s of rest one node was killed, and the next epoch
+took 28 to 59 s.
 
-**The cause.** Only the first of several like epochs counts as a bulk load, and waits for its checkpoint
-(`recognize_bulk_load` in `ledger/src/state/epochs.rs`). Any other checkpoint is cut at the epoch that is open when it
-is planned, so the rest stay unsaved until a later close.
+**Cause.** Only the first of several like epochs counts as a bulk load, and waits for its checkpoint. Any other
+checkpoint is cut at the epoch that is open when it is planned, so those that closed while one was pending stayed
+unsaved until a later close.
 
-**The test** is
-[`failure_after_a_load_in_several_epochs.py`](../reproductions/open/failure_after_a_load_in_several_epochs.py). A fast
-machine passes it.
+**Fix.** [The same rule](bug-each-recovery-is-longer-than-the-last.md) keeps such epochs from holding over 10 s of work.
+While a checkpoint's epoch is closed, the open epoch's input counts too, as far as it comes faster than it can be
+computed. So a large epoch waits to be filled until it has a cut of its own. Later epochs are limited alike, or they
+could all close at once. A producer that waits for each announcement is never behind, so for it the checkpoint is only
+hurried.
 
-**What was tried.** The earlier cut that was made for [tight disks](bug-tight-disks-stall-an-epoch-for-good.md) does
-save closed epochs, but it costs the very replay that this bug is about. Workers that have begun the open epoch cannot
-go back, so that cut starts a new generation, and the stall would then come with no failure at all.
+**Tests.** `a_load_in_several_epochs_is_not_left_unsaved` and the two after it, which assert on the unsaved input.
+The first reproduction took 6 s, but on that day passed without the fix too.
 
-**The fix to try.** Decide at each close, before the workers pass it: mark an epoch as a bulk load whenever the unsaved
-input up to it would take too long to replay. That slows a load by its checkpoints, and steady input must still never
-count as one.
+**What is left.** Input is reckoned at the speed of the last 16 epochs, or at 2.5 MB a second on each node if there is
+more of it than was timed. A load that is far slower for its size can be acknowledged whole before any of it has been
+timed: `known_bug_a_load_that_is_far_slower_than_earlier_input_can_stay_unsaved`. So can one that is sent ahead to a
+node that has timed nothing. And input waits only 15 s for a save, so with a state that takes longer, what comes during
+the rest of the last save stays unsaved.
+
+**What was rejected,** by argument.
+
+- The earlier cut that was made for [tight disks](bug-tight-disks-stall-an-epoch-for-good.md) costs the very replay that
+  this bug is about, with no failure at all.
+- Workers cannot cut at the last closed epoch once they are past it, even if the open one is empty: the main job begins
+  to compact as an epoch starts.
+- Marking each such epoch as a bulk load takes the cut from the last, since an engine keeps one at a time, so a run of
+  them would be neither saved nor announced. An engine that kept a second cut, at the newest complete epoch, would cure
+  what is left.

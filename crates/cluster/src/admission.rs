@@ -45,7 +45,7 @@ pub(crate) fn check(
 /// Whether the timer is to leave the open epoch open. Even an empty one costs a round of every worker,
 /// so it waits whenever input waits for the job. Input that has been acknowledged never waits for it.
 ///
-/// Nor does a checkpoint: one that is cut at the open epoch needs the backlog computed first.
+/// Nor does a checkpoint: one that is cut at the open epoch needs any backlog computed first.
 pub(crate) fn holds_epoch_timer(cx: &Context, announcer: &Announcer) -> bool {
     let state = cx.state();
     too_far_behind(cx, announcer).is_some() && state.batch_bytes_from(state.open_epoch()) == 0
@@ -54,13 +54,18 @@ pub(crate) fn holds_epoch_timer(cx: &Context, announcer: &Announcer) -> bool {
 /// Why a recovery would have too much to do if it were given more, if it would.
 fn too_far_behind(cx: &Context, announcer: &Announcer) -> Option<Backpressure> {
     let behind = cx.state().open_epoch().0.saturating_sub(announcer.backlog_from(cx).0);
-    (behind > cx.config.max_unannounced_epochs).then_some(Backpressure::Unannounced(behind))
+    if behind > cx.config.max_unannounced_epochs {
+        Some(Backpressure::Unannounced(behind))
+    } else {
+        announcer.unsaved.holds_input(cx).then_some(Backpressure::Unsaved)
+    }
 }
 
 /// Gives `batch` the room that it must fit in when it commits, unless it does not fit even now.
 /// `free_disk` is this node's.
 pub(crate) fn reserve(
     cx: &Context,
+    announcer: &Announcer,
     batch: &mut NewBatch,
     news: &HeartbeatReply,
     free_disk: Option<u64>,
@@ -71,6 +76,7 @@ pub(crate) fn reserve(
     let room = room.unwrap_or_else(|| state.room(u64::MAX));
     let spare_disk = free_disk.unwrap_or(u64::MAX).saturating_sub(state.checkpoint_reserve());
     let share = state.left_of(room).min(spare_disk) / AHEAD_ONE_IN;
+    let share = share.min(announcer.unsaved.most_ahead(cx));
     batch.room = (batch.rows > 0).then(|| room.with_ahead_at_most(share));
     if ledger_will_refuse(cx) || ahead.is_none_or(|ahead| ahead > MAX_EPOCHS_AHEAD) {
         return Ok(());

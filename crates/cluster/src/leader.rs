@@ -104,8 +104,15 @@ impl Leader {
         let change = next_change(&survey);
         self.note_pending(cx, change.as_ref());
         if let Some(change) = change.filter(|_| self.is_time_to_change(cx, announcer, &survey)) {
-            let new = self.new_generation(cx, change, straggler.map(|it| it.evidence));
-            return self.propose(cx, |ledger, now| ledger.start_generation(new, now));
+            // To cut at the open epoch would let in one more with each failure. But a sound replica
+            // has less to do before it can save.
+            let is_ending = |replica| replica == change.replica || survey.is_broken(replica);
+            let saves = announcer.unsaved.is_too_much()
+                && cx.generations().all(|it| is_ending(it.replica))
+                && space.slack(cx, announcer).is_some();
+            let new = self.new_generation(cx, announcer, change, straggler.map(|it| it.evidence));
+            let start = if saves { Ledger::start_saver } else { Ledger::start_generation };
+            return self.propose(cx, |ledger, now| start(ledger, new, now));
         }
         // A disk that has its reserve may still have no room for the batch at hand.
         let is_refused_by_disks = self.detector.heartbeats().any(|(_, it)| it.found_disks_full);
@@ -123,7 +130,7 @@ impl Leader {
                 blamed: Vec::new(),
                 reason: "saving the closed epochs, to make room on the disks".to_owned(),
             };
-            let new = self.new_generation(cx, change, None);
+            let new = self.new_generation(cx, announcer, change, None);
             return self.propose(cx, |ledger, now| ledger.cut_earlier(new, now));
         }
         let is_awaited = self
@@ -191,7 +198,9 @@ impl Leader {
         let (congested, nodes): (Vec<_>, Vec<_>) = cx.generations().filter_map(congestion).unzip();
         let is_saving = cx.state().pending_checkpoint().is_some();
         let cannot_checkpoint = !is_saving && space.slack(cx, announcer).is_none();
-        let backpressure = admission::verdict(cx, detector, space, cannot_checkpoint, &nodes);
+        // Each node judges by its own timings, and one that has just restarted has none.
+        let backpressure = admission::verdict(cx, detector, space, cannot_checkpoint, &nodes)
+            .or(announcer.unsaved.holds_input(cx).then_some(Backpressure::Unsaved));
         let quarantined = detector.heartbeats().filter(|(_, heartbeat)| heartbeat.has_quarantine);
         let saturated = detector.heartbeats().map(|(node, it)| (node, it.saturated.as_slice()));
         HeartbeatReply {
@@ -282,6 +291,7 @@ impl Leader {
     fn new_generation(
         &self,
         cx: &Context,
+        announcer: &Announcer,
         change: Change,
         evidence: Option<String>,
     ) -> NewGeneration {
@@ -300,11 +310,13 @@ impl Leader {
         let slow_nodes = shares::slow_nodes(&signals, &members, cx.config.workers);
         // The last ranks are leaves of the progress tree.
         members.sort_by_key(|member| slow_nodes.iter().any(|it| it.node == member.node));
+        let (live_from, has_too_much_to_replay) =
+            (cx.state().open_epoch(), announcer.unsaved.is_too_much());
         NewGeneration {
             replica,
             replaces: cx.state().generation(replica).map(|record| record.generation),
             members,
-            plan: Plan { live_from: cx.state().open_epoch(), blamed, reason, slow_nodes }.encode(),
+            plan: Plan { live_from, blamed, reason, slow_nodes, has_too_much_to_replay }.encode(),
         }
     }
 }

@@ -46,6 +46,8 @@ pub struct Status {
     pub checkpointing: Option<Epoch>,
     /// Whether the disks have no room for a checkpoint, so that no input can be trimmed.
     pub cannot_checkpoint: bool,
+    /// Whether a failure would repeat too much work, since no checkpoint could be sealed in time.
+    pub has_too_much_unsaved: bool,
     /// The nodes that are up and have a quarantined copy, which may be the last of something.
     pub quarantined: Vec<NodeId>,
     /// The resources that are saturated on any node that is up.
@@ -150,6 +152,7 @@ impl Status {
             }),
             checkpointing: state.pending_checkpoint().map(|pending| pending.cut().epoch),
             cannot_checkpoint: news.cannot_checkpoint,
+            has_too_much_unsaved: announcer.unsaved.is_unbounded(),
             quarantined: news.quarantined.clone(),
             bottlenecks: news.bottlenecks.clone(),
             holding_back,

@@ -99,6 +99,11 @@ pub(crate) const RETRY_EARLIER_CUT: Duration = seconds(15);
 /// How long the disks must have refused an epoch's input before that is final. It outlasts the
 /// fragments of batches that were never committed, whose room comes back after a minute.
 pub(crate) const EPOCH_FULL_AFTER: Duration = seconds(90);
+/// The unsaved work at which input waits. On a bare majority it takes up to twice as long, which leaves
+/// a third of a recovery's time for noticing the failure and restoring.
+pub(crate) const LONGEST_UNSAVED: Duration = seconds(10);
+/// How long input then waits for a save. With few nodes left, one can take minutes.
+pub(crate) const WAIT_FOR_SAVE: Duration = seconds(15);
 
 // Health.
 

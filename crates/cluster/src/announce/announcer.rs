@@ -10,6 +10,7 @@ use tidewater_progress::{Epoch, Generation};
 
 use super::idle::IdleWindow;
 use super::input::UsualInput;
+use super::unsaved::UnsavedWork;
 use crate::context::Context;
 use crate::driver::Effect;
 use crate::placement::first_epoch;
@@ -41,6 +42,7 @@ pub(crate) struct Announcer {
     last_completed_at: Duration,
     usual_input: UsualInput,
     pub idle: IdleWindow,
+    pub unsaved: UnsavedWork,
 }
 
 /// When this node learned that an epoch had closed, had fed it, and heard that it was complete.
@@ -98,6 +100,8 @@ impl Announcer {
             self.costs.retain(|&epoch, _| epoch >= first);
             self.clocks.retain(|&epoch, _| epoch >= first);
         }
+        let running = cx.generations().map(|record| (record, self.unfinished_in(record)));
+        self.unsaved.follow(cx, running.max_by_key(|&(_, unfinished)| unfinished));
     }
 
     fn announce(&mut self, cx: &mut Context, announcement: Announcement) {

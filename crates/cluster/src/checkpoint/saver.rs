@@ -76,6 +76,8 @@ pub(crate) struct Saver {
     began_at: Duration,
     taken_bytes: u64,
     urgent_until: Duration,
+    /// Whether too much work is unsaved just now. Whoever holds this saver keeps it up to date.
+    pub is_hurried: bool,
     /// Until when sealing waits for other replicas.
     waits_until: Duration,
     /// The workers with more to save, and the index of each one's next chunk.
@@ -109,6 +111,7 @@ impl Saver {
             began_at: cx.now,
             taken_bytes: 0,
             urgent_until: if is_last { Duration::MAX } else { Duration::ZERO },
+            is_hurried: false,
             waits_until: if is_last { cx.now } else { cx.now + WAIT_FOR_REPLICAS },
             unsaved: workers.iter().map(|&worker| (worker, 0)).collect(),
             is_taking: false,
@@ -153,7 +156,7 @@ impl Saver {
 
     fn priority(&self, now: Duration) -> Priority {
         let done = (self.taken_bytes as f64 / self.plan.bytes.max(1) as f64).min(1.0);
-        if now < self.urgent_until {
+        if now < self.urgent_until || self.is_hurried {
             Priority::Urgent
         } else if now > self.began_at + self.plan.deadline.mul_f64(done) + SAVE_SLACK {
             Priority::Overdue

@@ -80,6 +80,7 @@ impl Scheduler {
                 || state.open_epoch().next().0 - state.first_epoch().0 >= policy.every_epochs
                 || input_bytes >= input_worth_trimming(cx)
                 || announcer.cost_since_checkpoint().div_f64(left) >= policy.replay_budget
+                || announcer.unsaved.is_due(cx)
                 // Soon it will not fit, and then nothing could ever be trimmed.
                 || input_bytes > slack
         };

@@ -15,6 +15,8 @@ pub(crate) struct Plan {
     pub reason: String,
     /// The nodes that were slow at the time, members or not, the worst first.
     pub slow_nodes: Vec<SlowNode>,
+    /// Whether input is to wait for the next checkpoint. A node that has restarted could not tell.
+    pub has_too_much_to_replay: bool,
 }
 
 /// A slow node, of which little is to be asked.

@@ -27,12 +27,21 @@ pub enum Backpressure {
     /// With more input, the job's state might not fit on the nodes that failures could leave.
     #[error("{0}")]
     Memory(Shortage),
+    /// A failure would repeat too much work, until the pending checkpoint is sealed.
+    #[error(
+        "a recovery would take too long until the next checkpoint is saved; send the batch again \
+         shortly"
+    )]
+    Unsaved,
 }
 
 impl Backpressure {
     /// Whether it ends by itself as the job works, with no need of an operator or a close.
     pub fn is_transient(self) -> bool {
-        matches!(self, Backpressure::Backlog(_) | Backpressure::Unannounced(_))
+        matches!(
+            self,
+            Backpressure::Backlog(_) | Backpressure::Unannounced(_) | Backpressure::Unsaved
+        )
     }
 }
 

@@ -1,6 +1,8 @@
 //! A small job whose digest shows any row that is lost, fed twice, or forgotten by a checkpoint.
 
+use std::cell::Cell;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidewater_cluster::NewBatch;
 use tidewater_dataflow::{Dataflow, Epoch, Notificator, Scope, Watch, encode_batch};
@@ -8,6 +10,13 @@ use tidewater_dataflow::{Dataflow, Epoch, Notificator, Scope, Watch, encode_batc
 const BATCHES_PER_EPOCH: u64 = 3;
 const KEYS: u64 = 20;
 pub const ROWS_PER_EPOCH: u64 = BATCHES_PER_EPOCH * KEYS;
+const CHORE_ROWS: u32 = 1 << 15;
+
+thread_local! {
+    /// The time that the job's steps are said to take, and that has yet to pass. The machines share
+    /// one processor, so none sends its results until then.
+    pub static OWED: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+}
 
 /// Counts the rows of each key. The digest is the sum of the squares of the counts.
 /// The right `stride` is 1.
@@ -59,6 +68,35 @@ pub fn hearing_closes() -> Dataflow {
         counting_by(1)(scope);
         scope.epochs().unary::<()>("hear", Watch::Nothing, |input, _, _| input.for_each(drop));
     })
+}
+
+/// The same job, on which each [`chore`] takes a third of a second once its epoch closes.
+pub fn doing_chores() -> Dataflow {
+    Arc::new(|scope: &Scope| {
+        keeping_cargo()(scope);
+        let mut waiting = Notificator::<Vec<u64>>::default();
+        let rows = scope.input::<u64>("chores").exchange(|row| *row);
+        rows.unary::<()>("do", Watch::Exact, move |input, _, _| {
+            input.by_ref().for_each(|(capability, rows)| waiting.at(capability).extend(rows));
+            while let Some((_, rows)) = waiting.next_passed(&[&input.frontier()]) {
+                let time = Duration::from_secs(1) / 3 * rows.len() as u32 / CHORE_ROWS;
+                OWED.set(OWED.get() + time);
+            }
+        });
+    })
+}
+
+pub fn chore(sequence: u64) -> NewBatch {
+    let rows = Vec::from_iter(0..u64::from(CHORE_ROWS));
+    NewBatch {
+        input: "chores".into(),
+        producer: "chores".into(),
+        sequence,
+        epoch: None,
+        rows: rows.len() as u64,
+        payload: encode_batch(&rows),
+        room: None,
+    }
 }
 
 /// A quarter of a mebibyte, which makes twice as much state that cannot be compressed.

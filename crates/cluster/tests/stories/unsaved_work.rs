@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use tidewater_cluster::{Config, NewBatch};
+use tidewater_cluster::ledger::{After, Part, Vote};
+use tidewater_cluster::{Backpressure, Config, Failure, NewBatch};
 use tidewater_progress::Epoch;
 
 use crate::world::World;
@@ -56,4 +57,203 @@ fn a_timer_that_waits_holds_back_neither_acknowledged_input_nor_a_request_to_clo
     assert_eq!(open(&world), epoch.0 + 1);
     world.close(0, epoch.next());
     assert_eq!(open(&world), epoch.0 + 2);
+}
+
+fn with_chores(tune: fn(&mut Config)) -> World {
+    World::running(job::doing_chores(), 3, tune)
+}
+
+fn each_second(config: &mut Config) {
+    config.ledger.epoch_every = Some(seconds(1));
+}
+
+/// The chores that a failure would repeat.
+fn unsaved(world: &World) -> u64 {
+    world.node(0).status().retained_batch_bytes / job::chore(0).payload.len() as u64
+}
+
+/// Offers node 0 a chore at a steady rate, whatever became of the last.
+#[derive(Default)]
+struct Producer {
+    offered: u64,
+    refused: u64,
+}
+
+impl Producer {
+    /// Two a second, until `is_done` or for so many seconds. Returns whether it is done.
+    fn run(&mut self, world: &mut World, limit: u64, is_done: impl Fn(&World) -> bool) -> bool {
+        for _ in 0..2 * limit {
+            self.offered += 1;
+            self.refused += u64::from(world.node(0).admission().is_err());
+            world.act(0, |node, now| node.submit(job::chore(self.offered), now));
+            let end = world.now + seconds(1) / 2;
+            world.run_until(|world| world.now >= end || is_done(world));
+            if world.now < end {
+                return true;
+            }
+        }
+        false
+    }
+}
+
+/// Restarts a node during each of so many checkpoints. Returns what was unsaved at each, in chores
+/// and in epochs.
+fn fail_while_saving(world: &mut World, producer: &mut Producer, faults: u32) -> Vec<(u64, u64)> {
+    let fail = |fault| {
+        world.hang_saves(0, true);
+        assert!(producer.run(world, 30, |world| world.has_hung_save(0)));
+        world.kill(1 + fault % 2);
+        world.start(1 + fault % 2);
+        (unsaved(world), open(world))
+    };
+    (0..faults).map(fail).collect()
+}
+
+#[test]
+fn faults_that_land_in_every_checkpoint_stop_making_recoveries_longer() {
+    let (mut world, mut producer) = (with_chores(each_second), Producer::default());
+    let history = fail_while_saving(&mut world, &mut producer, 8);
+    assert!(world.node(0).status().checkpoint.is_none(), "every checkpoint was lost");
+    assert!(history[7].0 <= 40 && history[7] == history[4], "{history:?}");
+
+    world.hang_saves(0, false);
+    assert!(producer.run(&mut world, 30, |world| world.node(0).status().checkpoint.is_some()));
+    assert_eq!(unsaved(&world), 0);
+    producer.run(&mut world, 1, |_| false);
+    assert_eq!(world.node(0).admission(), Ok(()));
+}
+
+fn with_slow_saves(config: &mut Config) {
+    config.checkpoints.bytes_per_second = 1;
+    config.checkpoints.chunk_bytes = 64 << 10;
+    config.checkpoints.every_bytes_per_node = 1 << 20;
+}
+
+/// With a state that takes its whole 20 s to save, unless it is hurried.
+fn with_cargo(tune: fn(&mut Config)) -> World {
+    let mut world = with_chores(tune);
+    let offers = (0..24).map(|sequence| (0, job::cargo(sequence))).collect();
+    assert!(world.submit_at_once(offers).iter().all(Result::is_ok));
+    world
+}
+
+/// Sends each epoch's `chores` as fast as they are taken, and closes it.
+fn load(world: &mut World, epochs: u64, chores: u64) {
+    for _ in 0..epochs {
+        for sequence in (open(world) * 100..).take(chores as usize) {
+            let batch = job::chore(sequence);
+            while let Err(why) = world.request(0, |node, now| node.submit(batch.clone(), now)) {
+                assert_eq!(why, Failure::Backpressure(Backpressure::Unsaved));
+                world.run_until(|world| world.node(0).admission().is_ok());
+            }
+        }
+        world.send_epoch(0);
+    }
+}
+
+fn load_and_wait(world: &mut World, chores: u64) {
+    load(world, 1, chores);
+    world.run_until(|world| backlog(world) == 0);
+}
+
+/// However long the cluster rests, a failure is to repeat little more than 10 s of work.
+#[track_caller]
+fn expect_little_unsaved(world: &mut World) {
+    world.run_for(seconds(120));
+    let saved = world.node(0).status().checkpoint.map(|it| it.epoch);
+    assert!(unsaved(world) <= 36, "{} chores are unsaved, after {saved:?}", unsaved(world));
+    world.kill(2);
+    world.finish_epochs(0, 1);
+}
+
+#[test]
+fn a_load_in_several_epochs_is_not_left_unsaved() {
+    for (epochs, chores) in [(18, 12), (9, 20), (4, 45)] {
+        let mut world = with_chores(with_slow_saves);
+        load_and_wait(&mut world, chores);
+        load(&mut world, epochs, chores);
+        expect_little_unsaved(&mut world);
+    }
+}
+
+#[test]
+fn nor_is_one_whose_epochs_each_wait_for_the_last() {
+    for epochs in 4..8 {
+        let mut world = with_cargo(with_slow_saves);
+        world.finish_epochs(0, 1);
+        (0..epochs).for_each(|_| load_and_wait(&mut world, 12));
+        expect_little_unsaved(&mut world);
+    }
+}
+
+#[test]
+fn nor_can_a_load_be_sent_ahead_and_closed_all_at_once() {
+    let mut world = with_chores(with_slow_saves);
+    load_and_wait(&mut world, 12);
+    let mut is_taken = |sequence: u64| {
+        let batch = NewBatch { epoch: Some(Epoch(1 + sequence / 12)), ..job::chore(sequence) };
+        world.request(0, |node, now| node.submit(batch, now)).is_ok()
+    };
+    let taken = (12..200).take_while(|&sequence| is_taken(sequence)).count();
+    assert!((12..=36).contains(&taken), "{taken}");
+}
+
+#[test]
+#[should_panic(expected = "chores are unsaved")]
+fn known_bug_a_load_that_is_far_slower_than_earlier_input_can_stay_unsaved() {
+    let mut world = with_cargo(with_slow_saves);
+    world.finish_epochs(0, 1);
+    load(&mut world, 5, 45);
+    expect_little_unsaved(&mut world);
+}
+
+#[test]
+fn steady_input_is_never_refused_however_slow_the_checkpoints() {
+    let mut world = with_cargo(|config| {
+        each_second(config);
+        with_slow_saves(config);
+    });
+    let mut producer = Producer::default();
+    for _ in 0..3 {
+        assert!(producer.run(&mut world, 60, |world| unsaved(world) > 60));
+        assert!(producer.run(&mut world, 60, |world| unsaved(world) < 60));
+    }
+    assert_eq!(producer.refused, 0);
+}
+
+#[test]
+fn nor_is_it_if_each_epoch_takes_longer_than_a_replay_should() {
+    let mut world = with_chores(|config| config.ledger.epoch_every = Some(seconds(25)));
+    let mut producer = Producer::default();
+    producer.run(&mut world, 130, |_| false);
+    assert_eq!((producer.refused, open(&world)), (0, 5));
+}
+
+#[test]
+fn the_checkpoint_that_input_waits_for_holds_back_no_close_and_needs_no_vote() {
+    let (mut world, mut producer) = (with_chores(each_second), Producer::default());
+    fail_while_saving(&mut world, &mut producer, 5);
+    world.hang_saves(0, false);
+    let epoch = Epoch(open(&world));
+    world.close(0, epoch);
+    let vote = Vote::After(After::new("chores", "chores", 1));
+    let part = Part { index: 0, of: 1, vote };
+    world.request(0, |node, now| node.close(epoch.next(), Some(part), now)).unwrap();
+    assert_eq!(world.node(0).admission(), Err(Backpressure::Unsaved));
+    assert_eq!(open(&world), epoch.0 + 1);
+
+    world.run_until(|world| world.node(0).admission().is_ok());
+    assert_eq!(unsaved(&world), 0);
+}
+
+#[test]
+fn input_does_not_wait_for_checkpoints_that_cannot_be_sealed() {
+    let (mut world, mut producer) = (with_chores(each_second), Producer::default());
+    fail_while_saving(&mut world, &mut producer, 5);
+    assert_eq!(world.node(0).admission(), Err(Backpressure::Unsaved));
+    assert!(producer.run(&mut world, 45, |world| world.node(0).status().has_too_much_unsaved));
+    producer.run(&mut world, 1, |_| false);
+    producer.refused = 0;
+    producer.run(&mut world, 60, |_| false);
+    assert_eq!((producer.refused, world.node(0).status().checkpoint.is_some()), (0, false));
 }

@@ -44,6 +44,8 @@ struct Machine {
     listens_every: u64,
     /// See [`World::share_one_core`].
     has_one_core: bool,
+    /// See [`World::hang_saves`]. It counts them.
+    hung_saves: Option<usize>,
     /// See [`World::slow_reads`].
     read_takes: Duration,
     /// Each with the time at which it is done.
@@ -255,6 +257,16 @@ impl World {
         self.machines[node as usize].hangs_on = Some(which);
     }
 
+    /// Has a node's workers never give the chunks that they are asked for, or give them again.
+    pub fn hang_saves(&mut self, node: u32, hangs: bool) {
+        self.machines[node as usize].hung_saves = hangs.then_some(0);
+    }
+
+    /// Whether they have been asked for one since.
+    pub fn has_hung_save(&self, node: u32) -> bool {
+        self.machines[node as usize].hung_saves > Some(0)
+    }
+
     pub fn pause(&mut self, node: u32, paused: bool) {
         self.machines[node as usize].paused = paused;
     }
@@ -400,6 +412,7 @@ impl World {
 
     fn step(&mut self) {
         self.now += STEP;
+        job::OWED.set(job::OWED.get().saturating_sub(STEP));
         for (from, machine) in (0..).zip(&mut self.machines) {
             machine.measure_memory(self.worker_bytes);
             let expected = (!self.is_rival).then_some(&self.expected[..]);
@@ -463,6 +476,8 @@ impl Machine {
                 && handle.engine.work(&mut Scratch::default())
                 && !self.has_one_core
             {}
+        }
+        if let Some(handle) = self.handle.as_ref().filter(|_| job::OWED.get().is_zero()) {
             for (rank, bytes) in handle.engine.flush(now).packets {
                 let packet = Packet::Dataflow([bytes, handle.trailer()].concat().into());
                 sent.push((handle.node_of(rank), packet));
@@ -480,6 +495,12 @@ impl Machine {
                         && format!("{task:?}").starts_with("Task(Answer") =>
                 {
                     self.held_answers.get_or_insert_default().push(task);
+                }
+                Effect::Run(task)
+                    if self.hung_saves.is_some()
+                        && format!("{task:?}").starts_with("Task(Save") =>
+                {
+                    *self.hung_saves.get_or_insert(0) += 1;
                 }
                 Effect::Send { to, message, urgency } => {
                     sent.push((to, Packet::Control(message, urgency)))
@@ -505,7 +526,10 @@ impl Machine {
                     let expected = expected.map_or(digest, of_epoch);
                     assert_eq!(digest, expected, "the digest of epoch {epoch}");
                 }
-                Effect::Engine(handle) => self.handle = handle,
+                Effect::Engine(handle) => {
+                    job::OWED.take();
+                    self.handle = handle;
+                }
                 Effect::Stop(why) if why.contains("removed") => {
                     (self.node, self.handle) = (None, None);
                     return sent;

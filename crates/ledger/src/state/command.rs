@@ -95,6 +95,8 @@ pub(crate) enum Action {
         node: NodeId,
         through: u64,
     },
+    /// Starts a generation that cuts at the last closed epoch, unless a checkpoint is pending.
+    StartSaver(NewGeneration),
     /// A node of the new set has read back its fragments, and found them sound.
     ReadBack {
         node: NodeId,

@@ -150,7 +150,12 @@ impl State {
 
     /// Every epoch that has a record, in order.
     pub fn epochs(&self) -> impl Iterator<Item = (Epoch, &EpochRecord)> {
-        self.epochs.records().iter().map(|(&epoch, record)| (epoch, record))
+        self.epochs_from(Epoch(0))
+    }
+
+    /// The same, from `first` on.
+    pub fn epochs_from(&self, first: Epoch) -> impl Iterator<Item = (Epoch, &EpochRecord)> {
+        self.epochs.records().range(first..).map(|(&epoch, record)| (epoch, record))
     }
 
     /// Which build may run, and what is stopping it or replacing it.
@@ -499,6 +504,7 @@ impl State {
             Action::StartGeneration(new) => self.start_generation(new, changes),
             Action::Record(generation, list) => self.record(generation, list),
             Action::PlanCheckpoint(generation) => self.plan_checkpoint(generation, changes),
+            Action::StartSaver(new) => self.start_saver(new, changes),
             Action::CutEarlier(new) => self.cut_earlier(new, changes),
             Action::Chunk { descriptor, header } => {
                 let result = self.add_chunk(&descriptor, header, changes);
@@ -676,10 +682,19 @@ impl State {
     /// Workers that have begun the open epoch cannot go back, so new ones replay up to it.
     fn cut_earlier(&mut self, new: NewGeneration, changes: &mut Changes) -> Result<(), Failure> {
         let saver = self.saver_awaiting_close().filter(|it| Some(it.generation) == new.replaces);
-        let replica = saver.ok_or(Failure::Superseded)?.replica;
+        saver.ok_or(Failure::Superseded)?;
+        self.start_saver(new, changes)
+    }
+
+    /// A bulk load and a fence each have a cut of their own, which comes first.
+    fn start_saver(&mut self, new: NewGeneration, changes: &mut Changes) -> Result<(), Failure> {
+        let replica = new.replica;
         self.start_generation(new, changes)?;
         if let Some(generation) = self.generation(replica).map(|record| record.generation)
             && self.can_plan_checkpoint(generation)
+            && self.first_epoch() < self.open_epoch()
+            && self.unsaved_bulk_load().is_none()
+            && self.builds.fence.is_none()
         {
             let cut = Cut { generation, epoch: Epoch(self.open_epoch().0 - 1) };
             self.checkpoints.plan(cut, &mut self.epochs, changes);

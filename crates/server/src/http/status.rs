@@ -17,6 +17,8 @@ use crate::problem::Problem;
 
 const CANNOT_CHECKPOINT: &str = "no checkpoint fits on the disks, so they are filling and a recovery \
                                  takes ever longer; bring back or remove any dead nodes, or free some space";
+const TOO_MUCH_UNSAVED: &str = "checkpoints are failing or are too slow for the input, so a recovery \
+                                could take over 30 s; send less, or bring back any dead nodes";
 
 /// The cluster, as one node sees it.
 #[derive(Serialize, ToSchema)]
@@ -169,6 +171,7 @@ fn warning(status: &cluster::Status) -> Option<String> {
     };
     let mut warnings: Vec<String> = status.quarantined.iter().map(quarantine).collect();
     warnings.extend(status.cannot_checkpoint.then(|| CANNOT_CHECKPOINT.to_owned()));
+    warnings.extend(status.has_too_much_unsaved.then(|| TOO_MUCH_UNSAVED.to_owned()));
     (!warnings.is_empty()).then(|| warnings.join(". Also, "))
 }
 

@@ -1,0 +1,198 @@
+//! Bounds the work that a failure would repeat, which is every epoch since the checkpoint.
+//!
+//! A cluster that keeps up is left to the schedule of checkpoints. One that is *behind*, because it is
+//! replaying or its epochs close faster than it computes them, can outrun any schedule. So once too
+//! much of that work is unsaved, the checkpoint is hurried, and input waits for it.
+//!
+//! **Input waits only for a checkpoint whose epoch has closed.** That needs no batch and no close, so
+//! the wait cannot be what keeps it from ending. And if it does not end in good time, input goes on.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidewater_ledger::{Availability, Cut, GenerationRecord};
+use tidewater_progress::{Epoch, Generation};
+
+use super::speed::Speed;
+use crate::context::Context;
+use crate::placement::{Plan, first_epoch};
+use crate::timing::{LONGEST_UNSAVED, USUAL_PERIOD, WAIT_FOR_SAVE};
+
+#[derive(Default)]
+pub(crate) struct UnsavedWork {
+    speed: Speed,
+    front: Option<Front>,
+    /// The first epoch that was not recorded, and the open one with the time at which it opened.
+    unrecorded: Epoch,
+    open: (Epoch, Duration),
+    /// What each computed epoch took, if that was long or the cluster was behind with it.
+    slow: BTreeMap<Epoch, Took>,
+    wait: Wait,
+}
+
+/// The first epoch that no running generation has computed.
+struct Front {
+    /// The generation that has come so far.
+    generation: Generation,
+    epoch: Epoch,
+    /// Since when it could be worked on, unless it is open.
+    since: Option<Duration>,
+    /// Whether it had closed before that.
+    is_behind: bool,
+    /// Whether its time includes a restore, and so says nothing of the epoch.
+    follows_restore: bool,
+}
+
+struct Took {
+    time: Duration,
+    was_behind: bool,
+}
+
+/// The wait for the next seal. Whatever it has found holds until then, through any failure.
+#[derive(Default)]
+struct Wait {
+    /// The first epoch after the last seal.
+    first: Epoch,
+    is_hurried: bool,
+    is_too_much: bool,
+    /// A hurried checkpoint has failed, or has taken too long.
+    is_in_vain: bool,
+    /// The hurried checkpoint, and since when its epoch has been computed.
+    saving: Option<(Cut, Duration)>,
+}
+
+impl UnsavedWork {
+    /// `furthest` is the running generation that has come furthest, and its first unfinished epoch.
+    pub fn follow(&mut self, cx: &Context, furthest: Option<(&GenerationRecord, Epoch)>) {
+        let (first, open) = (cx.state().first_epoch(), cx.state().open_epoch());
+        if self.wait.first != first {
+            self.wait = Wait { first, ..Wait::default() };
+            self.slow = self.slow.split_off(&first);
+        }
+        if self.open.0 != open {
+            self.open = (open, cx.now);
+        }
+        self.follow_front(cx, furthest);
+        self.follow_save(cx);
+        if closed_cut(cx).is_some() && !self.wait.is_too_much {
+            self.wait.is_too_much = self.work_behind(cx) > LONGEST_UNSAVED;
+            self.wait.is_hurried |=
+                self.slow.values().map(|it| it.time).sum::<Duration>() > LONGEST_UNSAVED;
+        }
+        self.wait.is_hurried |= self.wait.is_too_much;
+    }
+
+    fn follow_front(&mut self, cx: &Context, furthest: Option<(&GenerationRecord, Epoch)>) {
+        let (state, open) = (cx.state(), cx.state().open_epoch());
+        let unrecorded = state.announcements().unrecorded();
+        let has_recorded = std::mem::replace(&mut self.unrecorded, unrecorded) != unrecorded;
+        let Some((record, heard)) = furthest else { return self.front = None };
+        let (generation, heard) = (record.generation, heard.max(state.first_epoch()).min(open));
+        let Some(mut front) = self.front.take().filter(|it| cx.generation(it.generation).is_some())
+        else {
+            self.slow.split_off(&heard);
+            self.wait.is_too_much |= first_epoch(record) == state.first_epoch()
+                && Plan::of(record).has_too_much_to_replay;
+            let follows_restore = record.base.is_some() && heard == first_epoch(record);
+            let (since, is_behind) = ((heard < open).then_some(cx.now), heard < open);
+            self.front =
+                Some(Front { generation, epoch: heard, since, is_behind, follows_restore });
+            return;
+        };
+        // A member's news may be lost, but only a running generation has an epoch recorded.
+        let reached = if has_recorded { heard.max(unrecorded) } else { heard };
+        if reached > front.epoch {
+            self.computed(cx, &front, reached);
+            let (since, is_behind) = (None, reached < open);
+            front = Front { generation, epoch: reached, since, is_behind, follows_restore: false };
+        }
+        front.since = front.since.or((front.epoch < open).then_some(cx.now));
+        self.front = Some(front);
+    }
+
+    /// The epochs from `front` up to `end` have just been computed.
+    fn computed(&mut self, cx: &Context, front: &Front, end: Epoch) {
+        let epochs = front.epoch.max(cx.state().first_epoch())..end;
+        if epochs.is_empty() {
+            return;
+        }
+        let time = match front.since.filter(|_| !front.follows_restore) {
+            Some(since) => {
+                self.speed.measured(cx, epochs, cx.now - since);
+                cx.now - since
+            }
+            None => self.speed.time_for(cx, epochs),
+        };
+        if front.is_behind || time > USUAL_PERIOD {
+            self.slow.insert(Epoch(end.0 - 1), Took { time, was_behind: front.is_behind });
+        }
+    }
+
+    fn follow_save(&mut self, cx: &Context) {
+        let is_computed = |cut: &Cut| self.front.as_ref().is_some_and(|it| it.epoch > cut.epoch);
+        let (wait, cut) = (&mut self.wait, closed_cut(cx));
+        let ended = wait.saving.take_if(|(saving, _)| Some(*saving) != cut);
+        wait.is_in_vain |=
+            cut.is_none() && ended.is_some_and(|(it, _)| cx.generation(it.generation).is_some());
+        if cx.ledger.availability() != Availability::Ready {
+            wait.saving = None;
+        } else if let Some(cut) = cut.filter(|cut| wait.is_hurried && is_computed(cut)) {
+            let (_, since) = *wait.saving.get_or_insert((cut, cx.now));
+            wait.is_in_vain |= cx.now > since + WAIT_FOR_SAVE + cx.ledger.backoff();
+        }
+    }
+
+    /// How long the unsaved work would take that the cluster has not kept up with. Input for epochs
+    /// that have not closed counts only as far as it has come faster than it can be computed.
+    fn work_behind(&self, cx: &Context) -> Duration {
+        let Some(front) = &self.front else { return Duration::ZERO };
+        let (open, opened_at) = self.open;
+        let computed: Duration =
+            self.slow.values().filter(|it| it.was_behind).map(|it| it.time).sum();
+        let waiting = if front.is_behind { front.epoch } else { front.epoch.next() };
+        let coming = self.speed.time_for(cx, open..Epoch(u64::MAX));
+        computed
+            + self.speed.time_for(cx, waiting..open)
+            + coming.saturating_sub(cx.now - opened_at)
+    }
+
+    /// Whether there is so much work since the checkpoint that another is due.
+    pub fn is_due(&self, cx: &Context) -> bool {
+        let uncomputed = self.front.as_ref().map_or(self.wait.first, |front| front.epoch);
+        let computed: Duration = self.slow.values().map(|it| it.time).sum();
+        self.wait.is_hurried
+            || computed + self.speed.time_for(cx, uncomputed..Epoch(u64::MAX)) > LONGEST_UNSAVED
+    }
+
+    /// Whether input is to wait for the next checkpoint, once that needs no close.
+    pub fn is_too_much(&self) -> bool {
+        self.wait.is_too_much && !self.wait.is_in_vain
+    }
+
+    /// Whether the next checkpoint comes before all else.
+    pub fn is_hurried(&self) -> bool {
+        self.wait.is_hurried && !self.wait.is_in_vain
+    }
+
+    /// Whether input waits for the pending checkpoint.
+    pub fn holds_input(&self, cx: &Context) -> bool {
+        self.is_too_much() && closed_cut(cx).is_some()
+    }
+
+    /// Whether the work is past its bound, and no checkpoint could be sealed in time to cut it short.
+    pub fn is_unbounded(&self) -> bool {
+        self.wait.is_in_vain
+    }
+
+    /// The input that the epochs after the open one may hold. They can all close at once, with no cut.
+    pub fn most_ahead(&self, cx: &Context) -> u64 {
+        let least = cx.config.checkpoints.every_bytes_per_node.saturating_mul(cx.voters().into());
+        self.speed.bytes_within(cx, LONGEST_UNSAVED).map_or(u64::MAX, |bytes| bytes.max(least))
+    }
+}
+
+/// The pending checkpoint, if its epoch has closed.
+fn closed_cut(cx: &Context) -> Option<Cut> {
+    let cut = cx.state().pending_checkpoint()?.cut();
+    (cut.epoch < cx.state().open_epoch()).then_some(cut)
+}
