@@ -134,8 +134,6 @@ One entry for each: how it showed, its cause, its fix, its test and what it cost
 |---|---|
 | [A failure during a bulk load repeats all of it](bug-failure-repeats-a-bulk-load.md) | Open |
 | [Links that are too slow for heartbeats cause elections and generations](bug-links-too-slow-for-heartbeats.md) | Open |
-| [One link that is lossy, or keeps resetting, stalls the cluster](bug-lossy-link-stalls-the-cluster.md) | Open |
-| [Two nodes of five that lose packets stop all announcements](bug-lossy-minority-stalls-every-epoch.md) | Open |
 | [The fragments of refused batches keep a tight disk full for a minute](bug-refused-batches-hold-their-room.md) | Open |
 | [A false upgrade that gives the same digests changes the answer to a look-up](bug-upgrade-changes-a-look-up.md) | Open |
 | [A load in several epochs is repeated by a much later failure](bug-failure-after-a-load-in-several-epochs.md) | Partly fixed |
@@ -194,6 +192,8 @@ One entry for each: how it showed, its cause, its fix, its test and what it cost
 | [A leaked key cannot be replaced once a node has been added](bug-leaked-key-cannot-be-replaced-after-resize.md) | Fixed |
 | [A look-up that names no epoch gets a final `410`](bug-look-up-of-latest-epoch-is-gone.md) | Fixed |
 | [A burst of look-ups stops all input, long after the last has timed out](bug-look-ups-that-timed-out-keep-input-stalled.md) | Fixed |
+| [One link that was lossy, or kept resetting, stalled the cluster](bug-lossy-link-stalls-the-cluster.md) | Fixed |
+| [Two nodes of five that lost packets stopped all announcements](bug-lossy-minority-stalls-every-epoch.md) | Fixed |
 | [A majority's disks that were only mislaid counted as lost once they were put back](bug-mislaid-disks-that-are-put-back-count-as-lost.md) | Fixed |
 | [With a longer `election_timeout`, a connected majority never elected a leader](bug-no-election-with-longer-timeout.md) | Fixed |
 | [No leader was elected after one death while the cluster grew](bug-no-leader-after-death-while-growing.md) | Fixed |

@@ -1,20 +1,37 @@
-# Two nodes of five that lose packets stop all announcements
+# Two nodes of five that lost packets stopped all announcements
 
-**Open.** No fix has been tried.
+**How it showed.** Every link of two nodes lost a fifth of its packets. The other three were a sound majority, but
+epochs waited for over a minute, and the leader took workers from sound nodes and left them on the lossy ones.
 
-**How it shows.** Every link of two nodes loses a fifth of its packets. The other three are a sound majority, but epochs
-wait for over a minute, and the leader takes workers from sound nodes and leaves them on the lossy ones. With a clean
-cut, the cluster recovers in seconds.
+**The cause.** A link was either up or down, and was judged by pings, which are small enough to get through. The rule
+for stragglers did not help: its baseline ignores only the worst eighth of the nodes. And a leader never blamed itself
+for its own broken links, but the nodes at their other ends.
 
-**The cause,** from reading. A link is either up or down, and is judged by pings, which are small enough to get through.
-The rule for stragglers does not help: its baseline ignores only the worst eighth of the nodes, so one of the two lossy
-nodes sets it, and their slowness passes for shared load.
+**The fix.** Nodes report [what their links lose](bug-lossy-link-stalls-the-cluster.md). The leader holds that against
+the loss at which a majority of the nodes each reach a majority (`cluster/src/health/poor_links.rs`), and drops the
+nodes with the most poor links, if a majority is left. If it is one of them it resigns, and such nodes stand last in
+elections. Reads and writes of fragments do without poor links. On real processes, with TLS, the longest wait was 4 to
+6 s for two nodes of five, and for three of seven in two replicas, with or without the leader among them.
 
-**The test** is [`lossy_minority_stalls_every_epoch.py`](../reproductions/open/lossy_minority_stalls_every_epoch.py).
-The simulator cannot show it, since it ends all loss of packets when it heals a majority.
+**What went wrong on the way.**
 
-**The fix to try** is that of [the lossy link](bug-lossy-link-stalls-the-cluster.md), after which the leader must blame
-the fewest nodes that explain all the bad links. While an epoch is stalled, the baseline should be what a majority
-achieves. The risk is that shared congestion then accuses a minority, as it
-[already can](bug-shared-load-causes-an-election-or-a-generation.md). First let the simulator's unhealed machines stay
-lossy.
+- Under 4% loss on every link, a quiet link often showed none, and so accused the busy ones. The links that another is
+  held against now carry ballast, and the threshold is 3% *plus* four times the usual.
+- A sound leader resigned every half minute as being slow, since half of its pings went to lossy nodes. Loss that all
+  shared did the same. Round trips no longer count against a node that shares its losses with others.
+- With 20 lossy nodes of 41, some sound ones had little but lossy neighbours, and set the usual. A large cluster now
+  takes it from fewer links and nodes.
+- A lossy leader that was cut off from two sound nodes kept a lossy majority for good (the simulator found it). A node
+  with a poor link to the leader now asks for another, if it hears nodes that the leader does not.
+
+**The tests** are the stories in `poor_links.rs`,
+[`lossy_minority_stalls_every_epoch.py`](../reproductions/fixed/lossy_minority_stalls_every_epoch.py), and the
+simulator's `--lossy`, which keeps the unhealed machines lossy while it times the recovery. One run in nine does so
+without the flag.
+
+**The limit.** At 5% loss most probes are on time, and the verdict took 20 to 50 s on an overloaded machine, while
+epochs went on completing.
+
+**The cost.** A node whose links lose 3% of their packets, and stall for it, loses its workers until 40 s after that
+ends. Input is meanwhile coded for fewer holders, and takes more disk. While every link stalls, an election takes up to
+one timeout longer. A slow node is not relieved for its round trips while its links and others lose over 1%.

@@ -95,7 +95,9 @@ impl Leader {
         self.news = self.gather_news(cx, announcer, &space);
         let straggler = self.stragglers.find(cx, announcer, &self.detector, damping);
         let survey = self.detector.survey(cx, damping, straggler.as_ref().map(|it| it.node));
-        if self.should_resign(cx, &survey) {
+        let poorly_linked = survey.poorly_linked();
+        self.detector.note_unsound(&poorly_linked, cx.now);
+        if self.should_resign(cx, &survey, &poorly_linked) {
             return cx.ledger.resign();
         }
         if self.is_proposing {
@@ -153,11 +155,19 @@ impl Leader {
     /// Whether another leader, which may reach more, should have a try. A majority is enough to
     /// lead, but not to store input if some of it is full or split, nor to start a generation if
     /// some of it is split, or is heard only through the ledger's relays. And a leader with a slow
-    /// network delays every acknowledgement and close, for every replica.
-    fn should_resign(&mut self, cx: &Context, survey: &Survey) -> bool {
+    /// or lossy network delays every acknowledgement and close, for every replica.
+    fn should_resign(
+        &mut self,
+        cx: &Context,
+        survey: &Survey,
+        poorly_linked: &BTreeSet<NodeId>,
+    ) -> bool {
+        let opposes = |(node, heartbeat): (NodeId, &Heartbeat)| {
+            heartbeat.wants_another_leader && !poorly_linked.contains(&node)
+        };
         // Full disks may need a generation to free them, and each new leader would wait afresh to start it.
         let is_starting = self.pending.as_ref().is_some_and(|pending| pending.is_urgent);
-        if is_starting || !self.detector.heartbeats().any(|(_, it)| it.wants_another_leader) {
+        if is_starting || !self.detector.heartbeats().any(opposes) {
             self.unopposed_at = cx.now;
         }
         if survey.has_connected_majority() {
@@ -171,6 +181,7 @@ impl Leader {
         now >= self.unopposed_at + cx.timings.opposition
             || now >= self.had_majority_at + self.detector.timeout()
             || cx.now > self.was_near_at + cx.config.heartbeat_interval
+            || poorly_linked.contains(&cx.node())
     }
 
     /// A node that the ledger hears but we do not may have a bad relay.

@@ -126,6 +126,10 @@ pub(crate) const LONGEST_BACKOFF: Duration = seconds(300);
 pub(crate) const FORGIVEN_AFTER: Duration = seconds(900);
 /// A member that has waited this long for one read says so, in case a broken link is the reason.
 pub(crate) const STUCK_READ: Duration = seconds(8);
+/// A link's losses are counted, and it is probed, in rounds of this length: about two of TCP's timeouts.
+pub(crate) const LOSS_ROUND: Duration = millis(500);
+/// A probe that takes longer may have waited for such a timeout, which is 200 ms at the least.
+pub(crate) const LATE_PROBE: Duration = millis(150);
 /// A node that has taken no step for this long is itself the one that failed.
 pub(crate) const PAUSE: Duration = seconds(1);
 

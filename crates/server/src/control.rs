@@ -34,7 +34,7 @@ use crate::os::Steal;
 use crate::os::{MemoryGauge, SnapshotWatch, cpu_demand, overflowed_generation};
 use crate::saturation::Saturation;
 use crate::threads::ThreadPool;
-use crate::timings::{MEASURE_MACHINE_EVERY, MEASURE_MEMORY_EVERY};
+use crate::timings::{COUNT_PACKETS_EVERY, MEASURE_MACHINE_EVERY, MEASURE_MEMORY_EVERY};
 use crate::transport::{HeldConnections, Transport};
 use tidewater_cluster::Lane;
 
@@ -73,7 +73,14 @@ impl Control {
     pub(crate) fn run(&mut self, events: &Receiver<(Instant, Event)>) -> Result<()> {
         let (mut inspections, mut measure_machine_at) = (Vec::<Inspection>::new(), Duration::ZERO);
         let (mut steal, mut measure_memory_at) = (Steal::default(), Duration::ZERO);
+        let mut count_packets_at = Duration::ZERO;
         loop {
+            if self.now() >= count_packets_at {
+                count_packets_at = self.now() + COUNT_PACKETS_EVERY;
+                for (peer, (sent, lost)) in self.transport.take_packets() {
+                    self.node.count_packets(peer, sent, lost);
+                }
+            }
             if self.now() >= measure_memory_at {
                 measure_memory_at = self.now() + MEASURE_MEMORY_EVERY;
                 if let Some(bytes) = self.gauge.used_bytes() {

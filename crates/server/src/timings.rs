@@ -63,6 +63,8 @@ pub(crate) const LONGEST_QUEUE: Duration = Duration::from_millis(200);
 pub(crate) const PATH_MEMORY: Duration = Duration::from_secs(10);
 /// How much longer that may have become. It is also the most queue that can pass for distance.
 pub(crate) const MOST_PATH_GROWTH: Duration = Duration::from_millis(100);
+/// How often the kernel is asked what each connection has lost: a few times in each of the node's rounds.
+pub(crate) const COUNT_PACKETS_EVERY: Duration = Duration::from_millis(200);
 /// How often the log repeats that a peer is misconfigured.
 pub(crate) const COMPLAIN_EVERY: Duration = Duration::from_secs(30);
 

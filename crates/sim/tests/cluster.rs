@@ -82,6 +82,13 @@ fn every_promise_holds_while_a_straggler_is_being_relieved() {
 }
 
 #[test]
+fn a_majority_recovers_in_time_while_the_rest_go_on_losing_packets() {
+    let (failures, coverage) = explore(&Arguments { lossy: true, ..first_seeds(80) }, None);
+    assert_eq!(failures, []);
+    assert!(coverage.runs_with("generations that leave poor links") > 0);
+}
+
+#[test]
 fn every_promise_holds_while_workers_are_dealt_unevenly() {
     assert_eq!(explore(&Arguments { starved: true, ..first_seeds(60) }, None).0, []);
 }

@@ -42,7 +42,11 @@ impl Penalty {
 impl FlapDamping {
     pub fn blame(&mut self, node: NodeId, cause: Cause, now: Duration) {
         // Without workers such a machine looks well, so only trying it again can tell. Wait longer.
-        let by = if matches!(cause, Cause::Slow | Cause::TooFewDisks) { 5 } else { 1 };
+        let by = if matches!(cause, Cause::Slow | Cause::TooFewDisks | Cause::PoorLinks) {
+            5
+        } else {
+            1
+        };
         self.nodes.entry(node).or_default().raise(by, now);
         if cause == Cause::Slow {
             self.reliefs.raise(1, now);

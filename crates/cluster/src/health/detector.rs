@@ -7,6 +7,7 @@ use tidewater_ledger::{GenerationRecord, NodeId};
 use tidewater_progress::Generation;
 
 use super::FlapDamping;
+use super::poor_links::{delayed_by_losses, poor_links};
 use crate::checkpoint::{DiskSpace, cost};
 use crate::context::Context;
 use crate::placement::{NodeHealth, Presence, Running, Survey};
@@ -40,6 +41,8 @@ struct Entry {
     has_refused: bool,
     /// Since when producers' batches have filled its link or the leader's, as of the last tick.
     full_since: Option<Duration>,
+    /// Whether lost packets explain its round trips, as of the last tick.
+    is_delayed_by_losses: bool,
 }
 
 impl FailureDetector {
@@ -72,6 +75,7 @@ impl FailureDetector {
             reached_at: cx.now,
             has_refused: false,
             full_since: None,
+            is_delayed_by_losses: false,
         });
     }
 
@@ -114,12 +118,14 @@ impl FailureDetector {
             .max(Signals::median(&signals).innocent_silence())
             .max(cx.config.failure_timeout + cx.ledger.slack())
             .min(cx.timings.longest_failure_timeout);
+        let delayed = delayed_by_losses(self.heartbeats());
         let is_link_full =
             |heartbeat: Option<&Heartbeat>| heartbeat.is_some_and(|it| it.is_link_full);
         let is_ours_full = is_link_full(self.heartbeat(cx.node()));
         for (node, entry) in cx.ids().zip(&mut self.entries) {
             let is_full = is_ours_full || is_link_full(entry.heartbeat.as_ref());
             entry.full_since = is_full.then(|| entry.full_since.unwrap_or(cx.now));
+            entry.is_delayed_by_losses = delayed.contains(&node);
             let is_reached = cx.ledger.reaches(node) || entry.heartbeat.is_none();
             entry.reached_at = if is_reached { cx.now } else { entry.reached_at + excused };
             entry.heard_at = (entry.heard_at + excused).min(cx.now);
@@ -189,7 +195,8 @@ impl FailureDetector {
 
     /// Whether the leader's own network is so slow that it delays every acknowledgement and close.
     pub fn is_leader_far(&self, cx: &Context) -> bool {
-        self.heartbeat(cx.node()).is_some_and(|own| own.signals.is_far(self.baseline, SLOW_LEADER))
+        let own = self.entries.get(cx.node().index()).and_then(Entry::signals);
+        own.is_some_and(|own| own.is_far(self.baseline, SLOW_LEADER))
     }
 
     /// How fast the median member has moved chunks, if any has.
@@ -245,10 +252,27 @@ impl FailureDetector {
             leader: cx.node(),
             nodes: cx.ids().zip(&self.entries).map(health).collect(),
             broken_links: self.broken_links(cx),
+            poor_links: self.poor_links(cx),
             straggler,
             has_unreadable: may_have_lost || cx.state().unreadable_blobs() > 0,
             replicas: (0..cx.config.replicas).map(running).collect(),
         }
+    }
+
+    /// Has these nodes wait for workers as though they had only now come back.
+    pub fn note_unsound(&mut self, nodes: &BTreeSet<NodeId>, now: Duration) {
+        nodes.iter().for_each(|node| self.entries[node.index()].sound_since = now);
+    }
+
+    fn poor_links(&self, cx: &Context) -> BTreeSet<(NodeId, NodeId)> {
+        if !self.heartbeats().any(|(_, it)| it.losses.iter().any(|link| link.stalls)) {
+            return BTreeSet::new();
+        }
+        let counts = |node: NodeId| {
+            cx.state().membership().is_voter(node)
+                && self.entries[node.index()].presence(cx, self.timeout) != Presence::Gone
+        };
+        poor_links(&self.heartbeats().filter(|&(node, _)| counts(node)).collect(), cx.majority())
     }
 
     /// A complaint counts only if both nodes have been present for longer than it takes a ping to
@@ -303,7 +327,14 @@ impl Entry {
     }
 
     fn symptom(&self, baseline: Signals) -> Option<Symptom> {
-        self.heartbeat.as_ref()?.signals.symptom(baseline)
+        self.signals()?.symptom(baseline)
+    }
+
+    /// Those that may be held against it.
+    fn signals(&self) -> Option<Signals> {
+        let signals = self.heartbeat.as_ref()?.signals;
+        let excused = Signals { round_trip_micros: 0, ..signals };
+        Some(if self.is_delayed_by_losses { excused } else { signals })
     }
 
     fn is_silent(&self, cx: &Context, timeout: Duration) -> bool {

@@ -1,10 +1,11 @@
 //! Finds the pairs of nodes that cannot talk, though both can reach the leader.
 //!
-//! A node pings only while it has cause: its epoch is stalled, it cannot store input, or it has no
-//! workers and must show that it deserves some. It then pings its neighbours, and any other node that
-//! it may be waiting for. One broken link seldom comes alone, and finding the rest one by one would
-//! cost a generation each. So at the first sign of one, a node pings everyone once; and it goes on
-//! pinging whoever does not answer, cause or no cause, so that what was found is not forgotten.
+//! A node pings only while it has cause: its epoch is stalled, it cannot store input, its link to the
+//! leader is poor, or it has no workers and must show that it deserves some. It then pings its
+//! neighbours, and any other node that it may be waiting for. One broken link seldom comes alone, and
+//! finding the rest one by one would cost a generation each. So at the first sign of one, a node pings
+//! everyone once; and it goes on pinging whoever does not answer, cause or no cause, so that what was
+//! found is not forgotten.
 //!
 //! Pings are never relayed, however large the cluster. The next generation may use any link.
 

@@ -3,6 +3,7 @@
 //! ```text
 //!   every node                                  the leader
 //!   Monitor ── meter: its own signals ──┐       FailureDetector: who is gone or cut off
+//!           ── losses: what links lose ─┤       poor_links: which lose far more than the rest
 //!           ── links: who misses pings ─┴─────▶ Stragglers: who is worth a generation to be rid of
 //!                                  heartbeats   shares: who gets fewer workers in the next one
 //! ```
@@ -17,9 +18,11 @@
 mod damping;
 mod detector;
 mod links;
+mod losses;
 mod meter;
 mod monitor;
 mod pauses;
+mod poor_links;
 mod readiness;
 pub(crate) mod shares;
 mod straggler;

@@ -7,6 +7,7 @@ use tidewater_ledger::NodeId;
 
 use super::FlapDamping;
 use super::links::LinkProber;
+use super::losses::Losses;
 use super::meter::Meter;
 use crate::context::{Context, Waiter};
 use crate::execution::Runtime;
@@ -22,6 +23,7 @@ const FLOOD_BYTES: usize = 64 << 10;
 pub(crate) struct Monitor {
     meter: Meter,
     prober: LinkProber,
+    pub losses: Losses,
     aggregator: Aggregator,
     next_heartbeat: Duration,
     last_leader: Option<NodeId>,
@@ -85,6 +87,8 @@ impl Monitor {
             Body::Ping { sent_micros } => cx.send(from, Body::Pong { sent_micros }),
             Body::Pong { sent_micros: None } => self.prober.answered(from),
             Body::Pong { sent_micros: Some(sent) } => self.meter.answered(cx, from, sent),
+            Body::Probe { sent_micros, .. } => cx.send(from, Body::ProbeReply { sent_micros }),
+            Body::ProbeReply { sent_micros } => self.losses.answered(from, sent_micros, cx.now),
             // A node that has not caught up takes no part in anything else.
             other if cx.ledger.incarnation().is_none() => return Some(other),
             Body::HeartbeatToRelay(heartbeat) => self.aggregator.gather(from, *heartbeat),
@@ -125,7 +129,9 @@ impl Monitor {
                 member: runtime.map(|runtime| runtime.status(cx)),
                 unreachable: self.prober.unreachable(),
                 backed_up: self.prober.backed_up(cx.now),
-                wants_another_leader: self.cannot_store(cx.now)
+                losses: self.losses.report(),
+                usual_loss: self.losses.usual(),
+                wants_another_leader: self.doubts_the_leader(cx)
                     && self.prober.hears_more_than_the_leader,
                 signals: self.signals(cx.now),
                 // Uploads that are late only for a slow client hold up no other bytes.
@@ -147,16 +153,17 @@ impl Monitor {
 
     /// Pinging everyone would add to an overload, so while `is_overloaded` that waits.
     pub fn tick(&mut self, cx: &mut Context, runtime: Option<&Runtime>, is_overloaded: bool) {
-        let cannot_store = self.cannot_store(cx.now);
+        let doubts_the_leader = self.doubts_the_leader(cx);
         // Only a leader can act on what the pings find.
         if cx.ledger.leader().is_some() {
             let silence = self.meter.signals().innocent_silence();
             self.prober.probe(cx, silence, is_overloaded, |cx| match runtime {
-                _ if cannot_store => Some(cx.state().membership().nodes().collect()),
+                _ if doubts_the_leader => Some(cx.state().membership().nodes().collect()),
                 Some(runtime) => runtime.is_stalled(cx).then(|| runtime.awaited_nodes(cx)),
                 None => Some(Vec::new()),
             });
         }
+        self.losses.tick(cx);
         let (busy_workers, workers) = runtime.map_or((0, 0), Runtime::load);
         self.meter.sample_load(busy_workers, workers);
         if self.is_link_full(cx) {
@@ -188,6 +195,11 @@ impl Monitor {
     pub fn finds_disks_full(&self, now: Duration) -> bool {
         self.news.backpressure == Some(Backpressure::Disk)
             || (self.found_disks_full && now < self.failing_until)
+    }
+
+    /// Whether it is worth finding out if another leader would reach more nodes.
+    fn doubts_the_leader(&self, cx: &Context) -> bool {
+        self.cannot_store(cx.now) || cx.ledger.leader().is_some_and(|it| self.losses.is_poor(it))
     }
 
     /// Whether input is being refused for want of disks to put it on.

@@ -39,6 +39,8 @@ pub(crate) enum Cause {
     Slow,
     #[error("reaches too few disks to read its share, or to save it")]
     TooFewDisks,
+    #[error("has a link that loses packets, or keeps breaking")]
+    PoorLinks,
 }
 
 impl Plan {

@@ -47,6 +47,8 @@ pub(crate) struct Survey {
     pub nodes: Vec<NodeHealth>,
     /// Pairs of present nodes that cannot talk, the lower id first.
     pub broken_links: BTreeSet<(NodeId, NodeId)>,
+    /// Those whose link loses far more than the usual one, or keeps breaking.
+    pub poor_links: BTreeSet<(NodeId, NodeId)>,
     /// A member that has made its replica late by more than moving its workers would.
     pub straggler: Option<NodeId>,
     /// Whether some saved data cannot be read, or no majority is free of damage. A generation that
@@ -117,6 +119,25 @@ pub(crate) fn next_change(survey: &Survey) -> Option<Change> {
     changes.into_iter().min_by_key(|change| !change.is_urgent)
 }
 
+/// A greedy vertex cover of `links`. `guilt` ranks a node, given how many of them it has left.
+fn cover<Guilt: Ord>(
+    mut links: BTreeSet<(NodeId, NodeId)>,
+    guilt: impl Fn(NodeId, usize) -> Guilt,
+) -> BTreeSet<NodeId> {
+    let mut nodes = BTreeSet::new();
+    loop {
+        let mut degrees = BTreeMap::<NodeId, usize>::new();
+        for node in links.iter().flat_map(|&(one, other)| [one, other]) {
+            *degrees.entry(node).or_default() += 1;
+        }
+        let Some((worst, _)) = degrees.into_iter().max_by_key(|&(node, it)| guilt(node, it)) else {
+            return nodes;
+        };
+        links.retain(|&(one, other)| one != worst && other != worst);
+        nodes.insert(worst);
+    }
+}
+
 impl Survey {
     /// Whether a member, or any node at the very start, is neither here nor gone.
     pub fn awaits_a_node(&self) -> bool {
@@ -171,36 +192,41 @@ impl Survey {
     /// so that it never displaces one that is working; but not if that leaves less than a majority,
     /// for then the members that were spared may be unable to read the ledger's fragments.
     fn partitioned(&self) -> BTreeSet<NodeId> {
-        let sparing_members = self.cover(|node| self.is_member(node));
+        let poorly_linked = self.poorly_linked();
+        if !poorly_linked.is_empty() {
+            return poorly_linked;
+        }
+        let cover_sparing = |spares_members: bool| {
+            cover(self.broken_links.clone(), |node, degree| {
+                let NodeHealth { lacks_disks, penalty, .. } = *self.health(node);
+                let is_spared = spares_members && self.is_member(node);
+                (node != self.leader, lacks_disks, !is_spared, degree, penalty)
+            })
+        };
+        let sparing_members = cover_sparing(true);
         if Some(sparing_members.len()) <= self.to_spare() {
             sparing_members
         } else {
-            self.cover(|_| false)
+            cover_sparing(false)
         }
+    }
+
+    /// The same if some links are poor, and otherwise empty. The nodes with the most bad links go
+    /// first, even the leader. None goes unless a majority is left, since a poor link is better than none.
+    pub fn poorly_linked(&self) -> BTreeSet<NodeId> {
+        if self.poor_links.is_empty() {
+            return BTreeSet::new();
+        }
+        let nodes = cover(&self.poor_links | &self.broken_links, |node, degree| {
+            let NodeHealth { lacks_disks, penalty, .. } = *self.health(node);
+            (degree, node != self.leader, lacks_disks, !self.is_member(node), penalty)
+        });
+        if Some(nodes.len()) <= self.to_spare() { nodes } else { BTreeSet::new() }
     }
 
     /// Whether a majority is there, and can all talk to each other.
     pub fn has_connected_majority(&self) -> bool {
         Some(self.partitioned().len()) <= self.to_spare()
-    }
-
-    /// A greedy vertex cover of the broken links.
-    fn cover(&self, is_spared: impl Fn(NodeId) -> bool) -> BTreeSet<NodeId> {
-        let (mut links, mut partitioned) = (self.broken_links.clone(), BTreeSet::new());
-        loop {
-            let mut degrees = BTreeMap::<NodeId, usize>::new();
-            for node in links.iter().flat_map(|&(one, other)| [one, other]) {
-                *degrees.entry(node).or_default() += 1;
-            }
-            let Some((worst, _)) = degrees.into_iter().max_by_key(|&(node, degree)| {
-                let NodeHealth { lacks_disks, penalty, .. } = *self.health(node);
-                (node != self.leader, lacks_disks, !is_spared(node), degree, penalty)
-            }) else {
-                return partitioned;
-            };
-            links.retain(|&(one, other)| one != worst && other != worst);
-            partitioned.insert(worst);
-        }
     }
 
     /// Whether the node is here, and can reach the others.
@@ -237,7 +263,8 @@ impl Survey {
             } else if self.is_cut_off_from_disks(node) {
                 blamed.push((node, Cause::TooFewDisks));
             } else if partitioned.contains(&node) {
-                blamed.push((node, Cause::Partitioned));
+                let is_poor = self.poor_links.iter().any(|link| link.0 == node || link.1 == node);
+                blamed.push((node, if is_poor { Cause::PoorLinks } else { Cause::Partitioned }));
             } else if self.relieved(partitioned) == Some(node) {
                 blamed.push((node, Cause::Slow));
             }

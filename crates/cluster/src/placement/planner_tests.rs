@@ -16,6 +16,7 @@ fn settled(nodes: usize, replicas: usize) -> Survey {
         leader: NodeId(0),
         nodes: vec![health; nodes],
         broken_links: BTreeSet::new(),
+        poor_links: BTreeSet::new(),
         straggler: None,
         has_unreadable: false,
         replicas: vec![Running::default(); replicas],

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_ledger::{Build, Incarnation, NodeId, Room, State};
 use tidewater_progress::{Epoch, Generation};
 
-use super::{Backpressure, Bottleneck, MemoryStatus, Resource, Signals};
+use super::{Backpressure, Bottleneck, LinkLoss, Loss, MemoryStatus, Resource, Signals};
 
 /// How one node is doing.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -20,7 +20,12 @@ pub(crate) struct Heartbeat {
     pub unreachable: Vec<NodeId>,
     /// Those of them whose links have lately carried bytes all the same.
     pub backed_up: Vec<NodeId>,
-    /// This node cannot store input, though it is in touch with nodes that the leader is not.
+    /// Its links that lose packets, or keep breaking.
+    pub losses: Vec<LinkLoss>,
+    /// The loss at which it reaches a majority, unless it reaches none.
+    pub usual_loss: Option<Loss>,
+    /// This node cannot store input, or has a poor link to the leader, though it is in touch with nodes
+    /// that the leader is not.
     pub wants_another_leader: bool,
     pub signals: Signals,
     /// Producers are offering it more than the cluster can store in good time.
@@ -38,6 +43,13 @@ pub(crate) struct Heartbeat {
     /// Its data folder has a quarantined copy that no operator has taken away.
     pub has_quarantine: bool,
     pub saturated: Vec<Resource>,
+}
+
+impl Heartbeat {
+    /// Whether producers may be filling its link. It withholds its round trips while uploads do.
+    pub fn has_flooded_link(&self) -> bool {
+        self.is_flooded || self.signals.round_trip_micros == 0
+    }
 }
 
 /// How a node's share of its generation is doing.

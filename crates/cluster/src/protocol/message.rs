@@ -56,6 +56,14 @@ pub(crate) enum Body {
     Question(Question),
     Answer(Answer),
     Notice(Notice),
+    /// Tests a link that has lost packets. The time is only echoed, and the ballast only takes room.
+    Probe {
+        sent_micros: u64,
+        ballast: Vec<u8>,
+    },
+    ProbeReply {
+        sent_micros: u64,
+    },
 }
 
 /// A member's news. It only steers look-ups and checkpoints, and announces nothing.
@@ -167,12 +175,13 @@ impl From<Content> for Message {
 }
 
 impl Content {
-    /// A ping is there to test a link, and a snapshot would be copied into each bundle.
+    /// A ping or a probe is there to test a link, and a snapshot would be copied into each bundle.
     pub(crate) fn must_go_direct(&self) -> bool {
         match self {
             Content::Ledger(message) => message.snapshot().is_some(),
             Content::Node(_, body) => match &**body {
                 Body::Answer(answer) => answer.size() >= DIRECT_BYTES,
+                Body::Probe { .. } | Body::ProbeReply { .. } => true,
                 body => matches!(body, Body::Ping { .. } | Body::Pong { .. }),
             },
         }
@@ -190,6 +199,8 @@ impl Body {
     pub(crate) fn size(&self) -> usize {
         match self {
             Body::Ping { .. } | Body::Pong { .. } | Body::BypassRelay => 10,
+            Body::Probe { ballast, .. } => 13 + ballast.len(),
+            Body::ProbeReply { .. } => 9,
             Body::HeartbeatToRelay(_) | Body::HeartbeatReply { .. } => 80,
             Body::Heartbeats(heartbeats) => 80 * heartbeats.len(),
             Body::Completed(_) => 16,

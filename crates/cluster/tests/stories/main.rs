@@ -3,10 +3,12 @@
 
 mod bulk_load;
 mod busy;
+mod half_working;
 mod hung_disks;
 mod job;
 mod long_answers;
 mod memory;
+mod poor_links;
 mod readers;
 mod saving;
 mod space;

@@ -10,6 +10,7 @@ use tidewater_cluster::*;
 use tidewater_dataflow::{Dataflow, Engine, Polled, Scratch};
 use tidewater_progress::{Epoch, Generation};
 
+use crate::half_working::{Connection, Flaw, SEGMENT_BYTES};
 use crate::job;
 
 const STEP: Duration = Duration::from_millis(2);
@@ -21,6 +22,22 @@ const SOCKET_BUFFER: Duration = Duration::from_millis(100);
 pub enum Packet {
     Control(Message, Urgency),
     Dataflow(Bytes),
+}
+
+impl Packet {
+    fn lane(&self) -> Lane {
+        match self {
+            Packet::Control(message, urgency) => message.lane(*urgency),
+            Packet::Dataflow(_) => Lane::Dataflow,
+        }
+    }
+
+    fn size(&self) -> usize {
+        match self {
+            Packet::Control(message, _) => message.size(),
+            Packet::Dataflow(bytes) => bytes.len(),
+        }
+    }
 }
 
 #[derive(Default)]
@@ -92,6 +109,8 @@ pub struct World {
     machines: Vec<Machine>,
     /// Packets with their senders and receivers, by when they arrive.
     in_flight: BTreeMap<Duration, Vec<(u32, u32, Packet)>>,
+    /// By sender and receiver. See [`World::spoil_link`].
+    spoilt: BTreeMap<(u32, u32), Connection<Packet>>,
     job: Dataflow,
     tune: fn(&mut Config),
     initial_nodes: u32,
@@ -138,6 +157,7 @@ impl World {
             generations: BTreeSet::new(),
             worker_bytes: 0,
             in_flight: BTreeMap::new(),
+            spoilt: BTreeMap::new(),
             machines: (0..nodes).map(|_| Machine::default()).collect(),
             job,
             tune,
@@ -304,6 +324,17 @@ impl World {
         self.machines[node as usize].uplink = Some(Uplink { bytes_per_second, idle_at: self.now });
     }
 
+    /// Has the link between two nodes only half work, in both directions.
+    pub fn spoil_link(&mut self, one: u32, other: u32, flaw: Flaw) {
+        for (from, to) in [(one, other), (other, one)].into_iter().filter(|_| one != other) {
+            self.spoilt.insert((from, to), Connection::new(flaw, (from << 16 | to).into()));
+        }
+    }
+
+    pub fn mend_links(&mut self) {
+        self.spoilt.clear();
+    }
+
     /// Tells a node that so many more bytes have come from a client whose upload is slow.
     pub fn trickle_upload(&mut self, node: u32, bytes: usize) {
         self.machines[node as usize].node.as_mut().unwrap().upload_is_late(bytes, self.now);
@@ -433,9 +464,44 @@ impl World {
         for (from, to, packet) in
             std::mem::replace(&mut self.in_flight, later).into_values().flatten()
         {
-            let machine = &mut self.machines[to as usize];
-            if machine.node.is_some() && !self.cuts.contains(&(from, to)) {
-                machine.inbox.push_back((NodeId(from), packet));
+            match self.spoilt.get_mut(&(from, to)) {
+                Some(connection) => connection.send(packet.lane(), packet.size(), packet),
+                None if self.cuts.contains(&(from, to)) => {}
+                None => {
+                    self.count_packets(from, to, packet.size().div_ceil(SEGMENT_BYTES) as u64, 0);
+                    self.arrive(from, to, packet);
+                }
+            }
+        }
+        self.step_spoilt_links();
+    }
+
+    fn arrive(&mut self, from: u32, to: u32, packet: Packet) {
+        let machine = &mut self.machines[to as usize];
+        if machine.node.is_some() && !self.cuts.contains(&(from, to)) {
+            machine.inbox.push_back((NodeId(from), packet));
+        }
+    }
+
+    fn count_packets(&mut self, from: u32, to: u32, sent: u64, lost: u64) {
+        let is_connected =
+            self.machines[to as usize].node.is_some() && !self.cuts.contains(&(from, to));
+        if is_connected && let Some(sender) = &mut self.machines[from as usize].node {
+            sender.count_packets(NodeId(to), sent, lost);
+        }
+    }
+
+    fn step_spoilt_links(&mut self) {
+        let steps = self.spoilt.iter_mut().map(|(&link, it)| (link, it.step(self.now)));
+        for ((from, to), step) in Vec::from_iter(steps) {
+            step.arrived.into_iter().for_each(|packet| self.arrive(from, to, packet));
+            self.count_packets(from, to, step.sent, step.lost);
+            for (node, peer) in [(from, to), (to, from)].into_iter().filter(|_| step.has_broken) {
+                let hello = self.node(peer).ledger().hello(NodeId(node));
+                let serial = self.now.as_millis() as u64;
+                let connection =
+                    ledger::NewConnection { peer: NodeId(peer), serial, follows_a_failure: true };
+                self.act(node, |node, now| node.connected(connection, &hello, now));
             }
         }
     }

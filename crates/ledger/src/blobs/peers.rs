@@ -11,6 +11,7 @@ use std::time::Duration;
 use super::average::Average;
 use super::context::Context;
 use super::message::{DiskWaits, FragmentMessage};
+use crate::node_set::NodeSet;
 use crate::{BlobId, NodeId};
 
 #[derive(Default)]
@@ -30,6 +31,8 @@ pub(super) struct Peers {
     peers: BTreeMap<NodeId, Peer>,
     /// Of pings. It grows when all the nodes are short of processor time.
     round_trip: Average,
+    /// Those whose links carry pings, and little else.
+    pub poorly_linked: NodeSet,
 }
 
 impl Peers {

@@ -21,6 +21,8 @@ pub(super) struct ElectionTimer {
     steepness: f64,
     yields: u32,
     retired_until: Duration,
+    /// Whether this node's turn is after every other's, since it would make a poor leader.
+    pub stands_last: bool,
     pub due: Duration,
 }
 
@@ -33,6 +35,7 @@ impl ElectionTimer {
             steepness,
             yields: 0,
             retired_until: now,
+            stands_last: false,
             due: now,
         };
         timer.arm_soon(now);
@@ -66,8 +69,9 @@ impl ElectionTimer {
         self.due = now.max(self.retired_until) + self.timeout.mul_f64(0.01 + self.turn() / 4.0);
     }
 
-    /// A number from 0 to 1.
+    /// A number from 0 to 1, or from 1 to 2 for a node that stands last.
     fn turn(&mut self) -> f64 {
-        (self.rng.gen_range(0.0..1.0) * self.steepness.exp_m1()).ln_1p() / self.steepness
+        let draw = (self.rng.gen_range(0.0..1.0) * self.steepness.exp_m1()).ln_1p();
+        draw / self.steepness + f64::from(self.stands_last)
     }
 }

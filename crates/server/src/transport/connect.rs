@@ -13,6 +13,7 @@ use tokio::time::{interval, timeout};
 
 use super::handshake::{Greeting, refusal};
 use crate::Address;
+use crate::os::PacketCounter;
 use crate::security::{Stream, Tls};
 use crate::timings::CONNECT_TIMEOUT;
 
@@ -20,6 +21,7 @@ use crate::timings::CONNECT_TIMEOUT;
 pub(super) struct Connection {
     pub(super) reader: Box<dyn AsyncRead + Send + Unpin>,
     pub(super) writer: Box<dyn AsyncWrite + Send + Unpin>,
+    pub(super) packets: PacketCounter,
 }
 
 /// What a node proves about itself to its peers, and demands of them.
@@ -39,8 +41,11 @@ impl Identity {
         let socket = timeout(CONNECT_TIMEOUT, reach(address, again)).await??;
         tune(&socket)?;
         let handshake = async {
+            let packets = PacketCounter::of(&socket);
             match &self.tls {
-                Some(tls) => Ok(self.greet(peer, tls.connect(peer, socket).await?).await?.into()),
+                Some(tls) => {
+                    Ok(secure(self.greet(peer, tls.connect(peer, socket).await?).await?, packets))
+                }
                 None => Ok(plain(self.greet(peer, socket).await?)),
             }
         };
@@ -53,12 +58,13 @@ impl Identity {
             let Some(tls) = &self.tls else {
                 return Ok((self.answer(&mut socket).await?, plain(socket)));
             };
+            let packets = PacketCounter::of(&socket);
             let mut stream = tls.accept_peer(socket).await?;
             let peer = self.answer(&mut stream).await?;
             if !Tls::is_from(&stream, peer) {
                 return Err(refusal("its certificate is another node's"));
             }
-            Ok((peer, stream.into()))
+            Ok((peer, secure(stream, packets)))
         };
         timeout(CONNECT_TIMEOUT, handshake).await?
     }
@@ -102,13 +108,12 @@ fn tune(socket: &TcpStream) -> io::Result<()> {
 
 /// Unlike those of a TLS stream, a socket's two directions need no lock between them.
 fn plain(socket: TcpStream) -> Connection {
+    let packets = PacketCounter::of(&socket);
     let (reader, writer) = socket.into_split();
-    Connection { reader: Box::new(reader), writer: Box::new(writer) }
+    Connection { reader: Box::new(reader), writer: Box::new(writer), packets }
 }
 
-impl<S: Stream> From<S> for Connection {
-    fn from(stream: S) -> Connection {
-        let (reader, writer) = tokio::io::split(stream);
-        Connection { reader: Box::new(reader), writer: Box::new(writer) }
-    }
+fn secure(stream: impl Stream, packets: PacketCounter) -> Connection {
+    let (reader, writer) = tokio::io::split(stream);
+    Connection { reader: Box::new(reader), writer: Box::new(writer), packets }
 }

@@ -166,7 +166,7 @@ impl Connector {
         }
         let (traffic, upkeep) = (&self.transport.traffic, self.transport.upkeep_for(self.id));
         let peer = self.peer();
-        peer.open(connection.writer).await;
+        peer.open(connection.writer, connection.packets).await;
         let deliver = |lane, message: Bytes| -> io::Result<()> {
             traffic.received(lane, message.len());
             self.inbox.receive(self.id, lane, message)

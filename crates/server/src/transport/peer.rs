@@ -19,6 +19,7 @@ use tokio::time::{Instant, sleep};
 use super::frame::{Deframer, Framer, Signal};
 use super::silence::Silence;
 use super::window::Senders;
+use crate::os::PacketCounter;
 use crate::timings::{LONGEST_QUEUE, PEER_SILENCE, REPORT_ARRIVING_EVERY};
 use tidewater_cluster::Lane;
 
@@ -58,6 +59,8 @@ impl State {
 
 struct SendHalf {
     writer: Box<dyn AsyncWrite + Send + Unpin>,
+    /// For the socket that `writer` keeps open.
+    packets: PacketCounter,
     /// Wakes the connection's task.
     waker: Waker,
     framer: Framer,
@@ -104,12 +107,21 @@ impl Peer {
         self.state.lock().half().map(|half| half.framer.time_held_back())
     }
 
+    /// The packets that the present connection has sent since the last call, and how many it lost.
+    pub(super) fn take_packets(&self) -> (u64, u64) {
+        self.state.lock().half().map_or((0, 0), |half| half.packets.take())
+    }
+
     pub(super) fn is_up(&self) -> bool {
         self.state.lock().half().is_some()
     }
 
     /// Starts to take messages for `writer`. Call it from the task that will [`Peer::serve`].
-    pub(super) async fn open(&self, writer: Box<dyn AsyncWrite + Send + Unpin>) {
+    pub(super) async fn open(
+        &self,
+        writer: Box<dyn AsyncWrite + Send + Unpin>,
+        packets: PacketCounter,
+    ) {
         let waker = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
         let mut state = self.state.lock();
         let framer = match &mut *state {
@@ -118,6 +130,7 @@ impl Peer {
         };
         *state = State::Up(SendHalf {
             writer,
+            packets,
             waker,
             framer,
             gathered: Vec::new(),

@@ -145,6 +145,12 @@ impl Transport {
         times.get(times.len() / 2).copied().unwrap_or_default()
     }
 
+    /// Each peer that was sent packets since the last call, with their number and how many were lost.
+    pub(crate) fn take_packets(&self) -> impl Iterator<Item = (NodeId, (u64, u64))> {
+        let counts = self.peers.iter().map(Peer::take_packets);
+        (0..).map(NodeId).zip(counts).filter(|&(_, counts)| counts != (0, 0))
+    }
+
     pub(crate) fn connected_peers(&self) -> u64 {
         self.peers.iter().filter(|peer| peer.is_up()).count() as u64
     }

@@ -210,6 +210,8 @@ fn count_progress(world: &mut World, id: NodeId, before: Outline, after: Outline
         let newest = running.iter().max_by_key(|it| it.generation);
         let relieves = newest.is_some_and(|it| it.reason.contains("slower"));
         world.coverage.add("generations that relieve a slow node", u64::from(relieves));
+        let is_for_loss = newest.is_some_and(|it| it.reason.contains("loses packets"));
+        world.coverage.add("generations that leave poor links", u64::from(is_for_loss));
         world.log(format_args!("generations: {running:?}"));
     }
     if after.unsaved_bulk_load.is_some() {

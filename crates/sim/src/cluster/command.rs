@@ -34,6 +34,9 @@ pub struct Arguments {
     /// Have the first machine report that other tenants take most of its processor time
     #[arg(long)]
     pub starved: bool,
+    /// End every run with a minority whose links go on losing packets [default: one in nine]
+    #[arg(long, conflicts_with = "ending")]
+    pub lossy: bool,
     /// Add and remove machines during every run [default: during one in six]
     #[arg(long)]
     pub resize: bool,
@@ -96,6 +99,9 @@ impl Arguments {
         drawn.has_strangers = self.strangers;
         drawn.faults.restores_cold_copy &= !self.strangers;
         drawn.faults.awaits_leader = self.await_leader;
+        if self.lossy {
+            (drawn.ending, drawn.faults.stays_lossy) = (Ending::Lingering, true);
+        }
         if self.forward {
             drawn.config.ledger.forward_from = 0;
         }
@@ -164,6 +170,7 @@ pub fn simulate(arguments: &Arguments) -> Result<bool, String> {
         arguments.resize.then(|| " --resize".to_owned()),
         arguments.releases.then(|| " --releases".to_owned()),
         arguments.straggler.then(|| " --straggler".to_owned()),
+        arguments.lossy.then(|| " --lossy".to_owned()),
         arguments.forward.then(|| " --forward".to_owned()),
         arguments.slow_disks.then(|| " --slow-disks".to_owned()),
         arguments.tight_disks.then(|| " --tight-disks".to_owned()),

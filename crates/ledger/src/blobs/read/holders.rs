@@ -46,7 +46,9 @@ impl Holders {
             let is_slow = self.slow_until.get(&node).is_some_and(|&until| context.now < until)
                 || peers.is_silent(node, context.config.heartbeat, context);
             let named = self.known_slow.iter().rev().position(|&it| it == node && !is_own);
-            (!(is_own && coding.needed == 1), !context.reachable.contains(node), is_slow, named)
+            let (is_down, is_poor) =
+                (!context.reachable.contains(node), peers.poorly_linked.contains(node));
+            (!(is_own && coding.needed == 1), is_down, is_poor, is_slow, named)
         });
         nodes.into()
     }

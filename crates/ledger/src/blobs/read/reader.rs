@@ -206,6 +206,7 @@ impl Read {
             }
             let is_quiet = peers.is_silent(holder, moment, context);
             let has_stalled = peers.is_silent(holder, timeout, context)
+                || peers.poorly_linked.contains(holder)
                 || (is_quiet && !context.reachable.contains(holder))
                 || peers.read_wait(holder) > context.hang_timeout() + usual;
             // A large read of a slow disk looks like a hung one at first, so that is only hedged.

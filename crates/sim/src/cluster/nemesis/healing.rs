@@ -95,17 +95,21 @@ fn heal(world: &mut World, random: &mut Random, id: NodeId) {
 }
 
 fn leave_broken(world: &mut World, random: &mut Random, id: NodeId) {
-    use FaultKind::{Crash, DiskFull, DiskHung, OneWay, Partial, Pause};
+    use FaultKind::{Crash, DiskFull, DiskHung, Lossy, OneWay, Partial, Pause};
     let is_running = world.machines[id.index()].process.is_some();
     let kind = match world.scenario.ending {
+        Ending::Lingering if is_running && world.scenario.faults.stays_lossy => {
+            world.coverage.count("machines left lossy");
+            Lossy
+        }
         Ending::Lingering if is_running => {
             random.pick(&[Crash, Pause, OneWay, Partial, Partial, DiskFull, DiskHung])
         }
         _ => Crash,
     };
     let has_hangs = world.scenario.faults.kinds.contains(&FaultKind::RequestHung);
-    let kind =
-        if has_hangs && kind != Crash && random.bool() { FaultKind::RequestHung } else { kind };
+    let hangs = has_hangs && !matches!(kind, Crash | Lossy) && random.bool();
+    let kind = if hangs { FaultKind::RequestHung } else { kind };
     world.log(format_args!("node {id} is left with {kind:?}"));
     inject(world, random, kind, &[id], FOR_GOOD);
     let (now, machine) = (world.now(), &mut world.machines[id.index()]);

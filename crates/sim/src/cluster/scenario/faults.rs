@@ -145,6 +145,8 @@ pub struct FaultPlan {
     pub slows_disks: bool,
     /// Whether the recovery is followed by a restart on slow disks.
     pub ends_on_slow_disks: bool,
+    /// Whether the machines that linger do so with links that lose packets.
+    pub stays_lossy: bool,
 }
 
 impl FaultPlan {
@@ -171,6 +173,7 @@ impl FaultPlan {
             awaits_leader: false,
             slows_disks: false,
             ends_on_slow_disks: false,
+            stays_lossy: false,
         }
     }
 }
@@ -182,7 +185,7 @@ pub enum Ending {
     Destroyed,
     /// They are destroyed, and the leader is among them if the others are enough.
     LeaderDestroyed,
-    /// Each stays broken in its own way: dead, paused, deaf, mute, or in touch with only some.
+    /// Each stays broken in its own way: dead, paused, deaf, mute, lossy, or in touch with only some.
     Lingering,
 }
 

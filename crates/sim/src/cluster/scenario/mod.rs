@@ -104,7 +104,7 @@ pub(in crate::cluster) struct Hardware {
 
 impl Scenario {
     /// The edition with every fault that there is.
-    pub const LATEST_EDITION: u32 = 10;
+    pub const LATEST_EDITION: u32 = 11;
 
     pub(in crate::cluster) const SPARES: u32 = 6;
 
@@ -163,6 +163,7 @@ impl Scenario {
         let mut slow = Random::new(seed, "which runs have slow disks");
         scenario.faults.slows_disks = edition >= 8 && slow.one_in(8);
         scenario.faults.ends_on_slow_disks = edition >= 8 && machines <= 16 && slow.one_in(16);
+        scenario.faults.stays_lossy = edition >= 11 && Random::new(seed, "stays lossy").one_in(3);
         scenario
     }
 
@@ -199,9 +200,16 @@ impl Scenario {
         // Connections are TCP's, and lose nothing until a fault is injected.
         scenario.hardware =
             Hardware { is_ordered: true, loss: 0.0, duplication: 0.0, ..scenario.hardware };
-        let FaultPlan { kinds, lasts, longest_gap, longest_fault, .. } = scenario.faults;
-        scenario.faults =
-            FaultPlan { kinds, lasts, longest_gap, longest_fault, ..FaultPlan::default() };
+        let FaultPlan { kinds, lasts, longest_gap, longest_fault, stays_lossy, .. } =
+            scenario.faults;
+        scenario.faults = FaultPlan {
+            kinds,
+            lasts,
+            longest_gap,
+            longest_fault,
+            stays_lossy,
+            ..FaultPlan::default()
+        };
         scenario
     }
 

@@ -1,0 +1,149 @@
+//! A link that half works is a broken link, unless all the others are as bad.
+
+use std::time::Duration;
+
+use tidewater_cluster::Config;
+
+use crate::half_working::Flaw;
+use crate::world::World;
+use crate::{job, seconds};
+
+fn start(nodes: u32, replicas: u32) -> World {
+    let tune: fn(&mut Config) = match replicas {
+        1 => |config| config.checkpoints.chunk_bytes = 4 << 20,
+        _ => |config| (config.checkpoints.chunk_bytes, config.replicas) = (4 << 20, 2),
+    };
+    let mut world = World::running(job::keeping_cargo(), nodes, tune);
+    world.finish_epochs(0, 2);
+    world
+}
+
+/// All the nodes, from the leader on.
+fn from_the_leader(world: &World, nodes: u32) -> Vec<u32> {
+    Vec::from_iter((0..nodes).map(|index| (world.leader(0) + index) % nodes))
+}
+
+fn spoil_all_links(world: &mut World, of: &[u32], to: &[u32], flaw: Flaw) {
+    of.iter().for_each(|&one| to.iter().for_each(|&other| world.spoil_link(one, other, flaw)));
+}
+
+/// Sends an epoch with more records than a poor link can carry, and says how long that took.
+fn heavy_epoch(world: &mut World, node: u32) -> Duration {
+    let began = world.now;
+    for batch in (0..4).map(|index| job::cargo(4 * began.as_millis() as u64 + index)) {
+        while world.request(node, |node, now| node.submit(batch.clone(), now)).is_err() {
+            assert!(world.now < began + seconds(30), "no input is taken");
+            world.run_for(Duration::from_millis(100));
+        }
+    }
+    world.finish_epochs(node, 1);
+    world.now - began
+}
+
+fn term(world: &World, node: u32) -> u64 {
+    world.node(node).ledger().statistics().term
+}
+
+/// Within the promised time the job must run well again, and it must go on doing so for longer
+/// than any back-off. Returns the nodes that it runs on.
+fn recovers_for_good(world: &mut World, node: u32) -> Vec<u32> {
+    let promised_by = world.now + seconds(30);
+    while heavy_epoch(world, node) > seconds(1) {
+        assert!(world.now < promised_by, "{:#?}", world.node(node).status());
+    }
+    world.run_for(promised_by.saturating_sub(world.now));
+    let before = (world.generations.len(), term(world, node));
+    for _ in 0..6 {
+        assert!(heavy_epoch(world, node) < seconds(1));
+        world.run_for(seconds(60));
+    }
+    assert_eq!((world.generations.len(), term(world, node)), before);
+    world.members(node)
+}
+
+#[test]
+fn a_link_that_is_lossy_or_keeps_breaking_is_got_round_until_it_is_mended() {
+    for (flaw, is_the_leaders) in [
+        (Flaw::Loses(15), false),
+        (Flaw::Loses(15), true),
+        (Flaw::BreaksAfter(20_000), false),
+        (Flaw::BreaksAfter(20_000), true),
+    ] {
+        let mut world = start(3, 1);
+        let mut nodes = from_the_leader(&world, 3);
+        nodes.rotate_left(is_the_leaders.into());
+        world.spoil_link(nodes[1], nodes[2], flaw);
+        let members = recovers_for_good(&mut world, nodes[2]);
+        assert!(members.len() == 2 && members.contains(&nodes[0]), "{members:?}");
+
+        world.mend_links();
+        world.run_for(seconds(60));
+        world.finish_epochs(nodes[0], 2);
+        world.run_until(|world| world.members(nodes[0]).len() == 3);
+    }
+}
+
+#[test]
+fn a_lossy_minority_loses_its_workers_and_the_lead_to_the_sound_majority() {
+    for (count, replicas, has_the_leader) in
+        [(5, 1, false), (5, 1, true), (7, 2, false), (7, 2, true)]
+    {
+        let mut world = start(count, replicas);
+        let mut nodes = from_the_leader(&world, count);
+        nodes.rotate_left(has_the_leader.into());
+        let (sound, lossy) = nodes.split_at(nodes.len() / 2 + 1);
+        spoil_all_links(&mut world, lossy, &nodes, Flaw::Loses(20));
+        let members = recovers_for_good(&mut world, sound[0]);
+        assert!(members.iter().all(|node| sound.contains(node)), "{members:?} of {sound:?}");
+        assert!(replicas > 1 || members.len() == sound.len(), "{members:?} of {sound:?}");
+        assert!(sound.contains(&world.leader(sound[0])));
+    }
+}
+
+#[test]
+fn a_lossy_leader_gives_way_to_a_sound_majority_that_it_cannot_see() {
+    let mut world = start(5, 1);
+    let nodes = from_the_leader(&world, 5);
+    let (lossy, sound) = nodes.split_at(2);
+    spoil_all_links(&mut world, lossy, &nodes, Flaw::Loses(10));
+    for (&one, &other) in lossy.iter().flat_map(|one| sound[1..].iter().map(move |it| (one, it))) {
+        world.cuts.extend([(one, other), (other, one)]);
+    }
+    let members = recovers_for_good(&mut world, sound[0]);
+    assert!(members.iter().all(|node| sound.contains(node)), "{members:?} of {sound:?}");
+}
+
+#[test]
+fn loss_that_all_links_share_costs_no_generation_and_no_election() {
+    for count in [3, 5] {
+        let mut world = start(count, 1);
+        let (nodes, before) = (from_the_leader(&world, count), term(&world, 0));
+        spoil_all_links(&mut world, &nodes, &nodes, Flaw::Loses(4));
+        (0..12).for_each(|_| _ = heavy_epoch(&mut world, nodes[0]));
+        let generations = world.node(0).status().generations;
+        assert_eq!((world.generations.len(), term(&world, 0)), (1, before), "{generations:?}");
+    }
+}
+
+#[test]
+fn loss_that_a_minority_adds_to_that_is_still_theirs() {
+    let mut world = start(5, 1);
+    let nodes = from_the_leader(&world, 5);
+    spoil_all_links(&mut world, &nodes, &nodes, Flaw::Loses(2));
+    spoil_all_links(&mut world, &nodes[3..], &nodes, Flaw::Loses(25));
+    world.send_epoch(nodes[0]);
+    world.run_until(|world| world.members(nodes[0]).iter().all(|it| nodes[..3].contains(it)));
+    world.finish_epochs(nodes[0], 2);
+}
+
+#[test]
+fn a_lossy_node_keeps_its_workers_while_it_is_needed_for_a_majority() {
+    let mut world = start(3, 1);
+    let nodes = from_the_leader(&world, 3);
+    spoil_all_links(&mut world, &nodes[2..], &nodes, Flaw::Loses(20));
+    world.run_until(|world| !world.members(nodes[0]).contains(&nodes[2]));
+    world.finish_epochs(nodes[0], 1);
+    world.kill(nodes[1]);
+    world.run_until(|world| world.members(nodes[0]).contains(&nodes[2]));
+    world.finish_epochs(nodes[0], 2);
+}
