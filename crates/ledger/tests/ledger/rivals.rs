@@ -145,14 +145,36 @@ fn every_node_rejoins_though_nodes_restart_while_two_histories_meet() {
 
 #[test]
 fn a_leader_that_is_killed_as_it_yields_remembers_that_its_term_had_another() {
-    for seed in [673, 680, 1506, 5517, 5769] {
-        agreed(&mut return_amid_restarts(seed, (9, 2), false).0);
+    let mut shared_terms = 0;
+    for seed in 0..60 {
+        let mut world = World::with(3, seed, |_| {});
+        if !fork(&mut world, 9, 2) {
+            continue;
+        }
+        world.kill(0);
+        world.start(1);
+        world.start(2);
+        let has_stopped = |world: &World| world.running().len() < 2;
+        world.run_until("node 1 to lead", |world| {
+            has_stopped(world) || world.ledger(1).leader() == Some(NodeId(1))
+        });
+        if has_stopped(&world) {
+            continue;
+        }
+        // The other log now ends in a later term, so nobody says again who wrote the rest of it.
+        world.start(2);
+        world.run_until("node 2 to give way", has_stopped);
+        assert!(Ledger::has_yielded(&world.machines[2].disk.stored()), "seed {seed}");
+        shared_terms += 1;
     }
+    assert!(shared_terms > 0);
 }
 
 #[test]
 fn a_leader_records_its_start_though_it_has_heard_of_a_later_one_in_the_other_history() {
-    agreed(&mut return_amid_restarts(27395, (3, 2), false).0);
+    for seed in [2253, 12146, 21236, 28153, 31796, 35991, 37802] {
+        agreed(&mut return_amid_restarts(seed, (3, 2), false).0);
+    }
 }
 
 /// `journal/bug-returning-node-quarantines-the-leader-and-stalls.md` says why neither may vote.
