@@ -12,7 +12,8 @@ last would fit. Nor was one tried with under 1 MiB of room, however small the st
 **Seed 301: each leader resigned before it had started a generation.** Nodes want another leader if input cannot be
 stored and they hear a node that the leader does not. A node whose log has hung answers their pings, and no leader's
 messages. The leader gave way after 1.25 s, and waited 2.5 s for that node before it would start the generation whose
-checkpoint frees the disks. It no longer gives way for that reason while it has a generation to start.
+checkpoint frees the disks. It no longer gives way for that reason while it has a generation to start, nor, after seeds
+520162 and 520269, while input waits for closed epochs to be trimmed.
 
 **Test.** `a_bare_majority_that_refuses_input_tries_the_checkpoint_that_it_guessed_would_not_fit`, and
 `seeds_that_once_failed_with_tight_disks_pass`. A story for the second cause did not fail without the fix, so only the

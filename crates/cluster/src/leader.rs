@@ -97,7 +97,7 @@ impl Leader {
         let survey = self.detector.survey(cx, damping, straggler.as_ref().map(|it| it.node));
         let poorly_linked = survey.poorly_linked();
         self.detector.note_unsound(&poorly_linked, cx.now);
-        if self.should_resign(cx, &survey, &poorly_linked) {
+        if self.should_resign(cx, &survey, &poorly_linked, &space) {
             return cx.ledger.resign();
         }
         if self.is_proposing {
@@ -161,13 +161,17 @@ impl Leader {
         cx: &Context,
         survey: &Survey,
         poorly_linked: &BTreeSet<NodeId>,
+        space: &DiskSpace,
     ) -> bool {
         let opposes = |(node, heartbeat): (NodeId, &Heartbeat)| {
             heartbeat.wants_another_leader && !poorly_linked.contains(&node)
         };
-        // Full disks may need a generation to free them, and each new leader would wait afresh to start it.
+        // Full disks may need a generation and a checkpoint, for which each new leader would wait afresh.
         let is_starting = self.pending.as_ref().is_some_and(|pending| pending.is_urgent);
-        if is_starting || !self.detector.heartbeats().any(opposes) {
+        let state = cx.state();
+        let can_trim = space.has_only_the_reserve(cx)
+            && state.retained_batch_bytes() > state.batch_bytes_from(state.open_epoch());
+        if is_starting || can_trim || !self.detector.heartbeats().any(opposes) {
             self.unopposed_at = cx.now;
         }
         if survey.has_connected_majority() {

@@ -164,11 +164,11 @@ fn every_promise_holds_when_small_batches_are_forwarded_to_the_leader() {
     assert_ne!(fingerprint(&forwarding), fingerprint(&Arguments::default()));
 }
 
-/// In the first, no checkpoint was tried. In the second, each leader resigned before it had started one.
+/// In the first, no checkpoint was tried. In the others, each leader resigned before it had made one.
 #[test]
 fn seeds_that_once_failed_with_tight_disks_pass() {
     let arguments = Arguments { tight_disks: true, edition: Some(10), ..Arguments::default() };
-    let results = [8, 301].map(|seed| run(arguments.scenario(seed, None)));
+    let results = [8, 301, 520_269].map(|seed| run(arguments.scenario(seed, None)));
     results.iter().for_each(|result| assert_eq!(result.violation, None));
     for what in ["refusals for room", "refusals to run ahead"] {
         assert!(results.iter().any(|it| it.coverage.runs_with(what) > 0), "no run had any {what}");
