@@ -191,3 +191,14 @@ The first and third rows found about one failure in 5,000 seeds, so a clean row 
   ready.
 - **320473 with `--slow-disks`: nodes of a replaced build were given seats.** They had been away through a job change,
   and reported before they had read of it. No checkpoint was sealed until they stopped. A report now names its build.
+
+## Tight disks and other timeouts
+
+`--timings` found nothing in 1,200 seeds, but for one wait of the simulator's own that had not been scaled with the
+timeouts. `--tight-disks` found [stalls of a bare majority](bug-tight-disks-stall-a-bare-majority.md), and
+[copies that fill the disks](bug-copies-for-a-resize-fill-the-disks.md), which are fixed. **It is not yet clean.**
+Before the last of those fixes 4 of 1,500 fresh seeds missed a deadline, two of which it cured, and after it 1 of 600.
+None lost data or gave a wrong answer. Seed 521495 looks like
+[the fragments of refused batches](bug-refused-batches-hold-their-room.md). We did not find the cause in 520414, nor in
+540591, where a bare majority had hardly the room for one checkpoint. So the test command runs only the seeds that were
+fixed.
