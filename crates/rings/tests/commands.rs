@@ -149,11 +149,22 @@ fn no_epoch_closes_without_a_part_whose_pipe_was_cut_off() {
 
 #[test]
 fn a_part_whose_framed_pipe_ends_early_holds_no_other_up() {
+    end_a_pipe_early(&format!("begin\n{}end\n", star(1, 0..3)));
+}
+
+/// It is the same input as a pipe that is cut off, which must hold them up.
+#[test]
+#[should_panic(expected = "the other part waits")]
+fn known_bug_a_part_whose_plain_pipe_ends_early_holds_the_others_up() {
+    end_a_pipe_early(&star(1, 0..3));
+}
+
+fn end_a_pipe_early(rows: &str) {
     let desk = Desk::new();
     desk.write("0.csv", star(0, 0..8));
     let mut other = desk.command("replay 0.csv --to NODES --part 0/2");
     let mut other = other.stdout(Stdio::null()).spawn().unwrap();
-    let piped = pipe_in(&desk, &format!("begin\n{}end\n", star(1, 0..3)));
+    let piped = pipe_in(&desk, rows);
     other.kill().and_then(|()| other.wait()).unwrap();
     succeeded(&piped);
     let status = succeeded(&desk.run("status --to NODES --json"));
