@@ -20,10 +20,11 @@ at its dearest, that worst case had to fit under a limit which already leaves a 
 
 **Test.** Four stories in `memory.rs`, from `an_empty_cluster_tells_no_batch_to_wait`.
 
-**Result.** The load is taken, at a peak of 108 MiB, and so is every batch up to 215,000 rows, at 175. The 20,000 links
-go on to epoch 15, at 173. With 60,000 links and 400 MiB it is epoch 3; it was 2, and 5 at cef0337. Neither of those
-fits for long: the history of 300 epochs makes 20,000 such links take over 400 MiB. The dearest rows, which join old
-pairs, in the largest batches that were taken, peaked at 197 MiB of 256 and 319 of 400, replay included.
+**Result.** The load is taken, at a peak of 108 MiB, and so is every batch up to 215,000 rows, at 175 to 222. The 20,000
+links go on to epoch 15, at 173. With 60,000 links and 400 MiB it is epoch 3; it was 2, and 5 at cef0337. Neither of
+those fits for long: the history of 300 epochs makes 20,000 such links take over 400 MiB. With 1 GiB they levelled off
+at 647, and were still taken at epoch 360, when we stopped. The dearest rows, which join old pairs, in the largest
+batches that were taken, peaked at 197 MiB of 256 and 319 of 400, replay included.
 
 `scripts/load_until_refused.py` was right for all 37 shapes at 256 MiB, in epoch 0 and in epoch 1, with a highest peak
 of 189 MiB. At 768 MiB we ran only some. These are millions of rows taken, and the peak in MiB;

@@ -194,7 +194,7 @@ The first and third rows found about one failure in 5,000 seeds, so a clean row 
 
 ## Tight disks and other timeouts
 
-`--timings` found nothing in 1,200 seeds, but for one wait of the simulator's own that had not been scaled with the
+`--timings` found nothing in 1,700 seeds, but for three waits of the simulator's own that had not been scaled with the
 timeouts. `--tight-disks` found [stalls of a bare majority](bug-tight-disks-stall-a-bare-majority.md), and
 [copies that fill the disks](bug-copies-for-a-resize-fill-the-disks.md), which are fixed. **It is not yet clean.**
 Before the last of those fixes 4 of 1,500 fresh seeds missed a deadline, two of which it cured, and after it 1 of 600.

@@ -19,7 +19,7 @@ pub fn replace_every_disk(sim: &mut Simulation) -> Verdict {
         return Ok(());
     }
     random.shuffle(&mut nodes);
-    let deadline = sim.now() + REBUILT_WITHIN;
+    let deadline = sim.now() + REBUILT_WITHIN + sim.world.scenario.extra_time();
     sim.wait_until(deadline, "every node to be ready", |sim| sim.world.all(is_ready))?;
     for (turn, &node) in nodes.iter().enumerate() {
         // Where the cluster can spare two nodes, another may happen to be down meanwhile.
@@ -41,7 +41,7 @@ pub fn replace_every_disk(sim: &mut Simulation) -> Verdict {
 }
 
 fn await_readiness_of(sim: &mut Simulation, down: &[NodeId]) -> Verdict {
-    let deadline = sim.now() + REBUILT_WITHIN;
+    let deadline = sim.now() + REBUILT_WITHIN + sim.world.scenario.extra_time();
     let unready_bystander = |sim: &Simulation| {
         let mut bystanders = sim.world.members.all().into_iter().filter(|it| !down.contains(it));
         bystanders.find_map(|node| Some((node, sim.world.readiness(node)?.err()?)))

@@ -51,7 +51,8 @@ pub fn bring_everything_back(sim: &mut Simulation) -> Verdict {
     sim.wait_until(began + REBUILT_WITHIN, "every disk to be rebuilt", |sim| {
         sim.world.all(|world, node| world.machines[node.index()].disk.damage.is_none())
     })?;
-    sim.wait_until(began + AT_WORK_WITHIN, "every node to have workers", |sim| {
+    let at_work_within = AT_WORK_WITHIN + sim.world.scenario.extra_time();
+    sim.wait_until(began + at_work_within, "every node to have workers", |sim| {
         sim.world.all(|world, node| world.has_engine(node))
     })?;
     sim.wait_until(sim.now() + SWEPT_WITHIN, "old fragments to be deleted", |sim| {

@@ -34,6 +34,11 @@ impl Scenario {
         config.latency_target = random.spread(millis(10), LONGEST_SETTING);
     }
 
+    /// What longer timeouts add to the deadline, and so to any wait that has a recovery in it.
+    pub(in crate::cluster) fn extra_time(&self) -> Duration {
+        self.deadline() - seconds(30)
+    }
+
     /// The fifth promise: how long anything may take once faults have stopped. That is 30 s with the
     /// timeouts that ship, and longer in proportion with longer ones.
     pub(in crate::cluster) fn deadline(&self) -> Duration {
