@@ -74,10 +74,6 @@ pub const STALLED_DISK_TIMEOUTS: u32 = 3;
 /// may know that it has forgotten something. Longer would delay every restart that has a node down.
 pub const WAIT_FOR_ALL_TIMEOUTS: u32 = 2;
 
-/// How long a node keeps fetched entries that tie with a rival's. They may be the true ones, and then
-/// an election may yet succeed without anyone's stopping.
-pub const BREAK_TIE_TIMEOUTS: u32 = 10;
-
 /// The least time between two rounds of probes: a round trip and a heartbeat's slack.
 pub const PROBE_HEARTBEATS: u32 = 2;
 

@@ -6,12 +6,12 @@
 //! [yields](super::yielding).
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use super::driver::RaftDriver;
-use crate::NodeId;
 use crate::message::RaftMessage;
+use crate::node_set::NodeSet;
 use crate::position::{HashedPosition, Position};
+use crate::{Membership, NodeId};
 
 pub(crate) const GONE_BACK: &str = "the others know of things done in this node's name that it \
                                     does not remember; either its machine has gone back in time, or \
@@ -44,8 +44,8 @@ pub(super) struct Forks {
     pub tied: Option<Position>,
     /// Where this node's log ended before it fetched a peer's, and after, if it has heard no leader since.
     pub fetched: Option<(Position, Position)>,
-    /// Since when this node could have broken a tie by yielding.
-    breakable_since: Option<Duration>,
+    /// The nodes that are known not to have confirmed what it fetched.
+    witnesses: NodeSet,
     /// Where each peer last said that its log ended.
     pub ends: BTreeMap<NodeId, HashedPosition>,
 }
@@ -99,20 +99,31 @@ impl Forks {
     pub fn note_fetch(&mut self, from: Position, to: Position) {
         let earlier = self.fetched.filter(|&(_, end)| end == from);
         self.fetched = Some((earlier.map_or(from, |(start, _)| start), to));
+        self.witnesses = NodeSet::default();
     }
 
-    /// Whether to yield in a tie that has lasted. If all of this node's log beyond its commit was
-    /// fetched, it has confirmed that to no leader, and can give it up even if it is the true history.
-    pub fn should_break_tie(
+    /// Notes a candidate that did not write its `tail`, and returns whether to yield to it.
+    ///
+    /// If all of this node's log beyond its commit was fetched, it has confirmed that to no leader. Nor
+    /// has a node with another entry in its place, unless that is their author, which may have forgotten.
+    /// Once those are a majority, the entry cannot have committed. Until then it may be the true one.
+    pub fn is_outvoted_with(
         &mut self,
+        (own, candidate): (NodeId, NodeId),
+        tail: &[HashedPosition],
         driver: &RaftDriver,
-        patience: Duration,
-        now: Duration,
+        membership: &Membership,
     ) -> bool {
+        let Some(place) = tail.iter().find(|it| driver.differs_from(it)) else { return false };
         let is_fetched = |(from, to)| from <= driver.commit() && to == driver.last();
-        let can_break = self.tied == Some(driver.last()) && self.fetched.is_some_and(is_fetched);
-        self.breakable_since = self.breakable_since.or(Some(now)).filter(|_| can_break);
-        self.breakable_since.is_some_and(|since| now >= since + patience)
+        if place.at <= driver.commit() || !self.fetched.is_some_and(is_fetched) {
+            return false;
+        }
+        self.witnesses.insert(candidate);
+        if driver.log().led_in() != Some(place.at.term) {
+            self.witnesses.insert(own);
+        }
+        membership.is_quorum(&self.witnesses)
     }
 
     /// Whether to refuse a log with these places. When two peers differ, a third cannot tell which has

@@ -218,9 +218,16 @@ fn fetch_false_entries(seed: u64, keepers_learn: bool, fetcher_restarts: bool) {
     }
 
     world.cuts.clear();
+    supervise(&mut world, &[frozen, stale]);
+    assert!(world.ledger(keepers[0]).leader().is_some(), "no leader in seed {seed}");
+    assert_eq!(what_is_kept(world, keepers[0]).1, Epoch(1));
+}
+
+/// Runs for 30 s, and starts these nodes again whenever they stop.
+fn supervise(world: &mut World, nodes: &[usize]) {
     for _ in 0..150 {
         world.run_for(millis(200));
-        for node in [frozen, stale] {
+        for &node in nodes {
             let machine = &mut world.machines[node];
             if machine.stopped.take().is_some() {
                 if machine.is_quarantined {
@@ -230,8 +237,39 @@ fn fetch_false_entries(seed: u64, keepers_learn: bool, fetcher_restarts: bool) {
             }
         }
     }
-    assert!(world.ledger(keepers[0]).leader().is_some(), "no leader in seed {seed}");
-    assert_eq!(what_is_kept(world, keepers[0]).1, Epoch(1));
+}
+
+/// The keepers are cut off, so only the node that fetched from one stands in the false entries' way.
+#[test]
+fn true_entries_that_were_fetched_are_not_given_up_for_a_tie() {
+    for seed in 0..10 {
+        let (mut world, mut snapshot, [victim, frozen, stale, keepers @ ..]) = twins::<5>(seed);
+        world.isolate(&[frozen, stale]);
+        assert_eq!(world.close(victim, 0), Ok(Reply::Done));
+        keepers.into_iter().for_each(|node| world.start(node));
+        world.cuts.clear();
+        world.isolate(&[victim, frozen]);
+        world.restore_machine(victim, snapshot.machines.swap_remove(victim));
+        world.ask(victim, Ledger::catch_up);
+        world.run_for(millis(10));
+        world.kill(victim);
+
+        world.cuts.clear();
+        world.isolate(&[keepers[0], stale]);
+        let entries = world.ledger(stale).statistics().log_entries;
+        send_summary(&mut world, keepers[0], stale);
+        world.run_for(seconds(20));
+        assert!(world.ledger(stale).statistics().log_entries > entries, "nothing was fetched");
+
+        world.cuts.clear();
+        world.isolate(&keepers);
+        supervise(&mut world, &[frozen, stale]);
+        world.start(victim);
+        supervise(&mut world, &[victim, frozen, stale]);
+        world.cuts.clear();
+        supervise(&mut world, &[victim, frozen, stale, keepers[0], keepers[1]]);
+        assert_eq!(what_is_kept(world, keepers[0]).1, Epoch(1), "seed {seed}");
+    }
 }
 
 #[test]
