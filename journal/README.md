@@ -137,7 +137,6 @@ One entry for each: how it showed, its cause, its fix, its test and what it cost
 | [The fragments of refused batches keep a tight disk full for a minute](bug-refused-batches-hold-their-room.md) | Open |
 | [A false upgrade that gives the same digests changes the answer to a look-up](bug-upgrade-changes-a-look-up.md) | Open |
 | [A load in several epochs is repeated by a much later failure](bug-failure-after-a-load-in-several-epochs.md) | Partly fixed |
-| [False entries that were fetched left no leader](bug-fetched-false-entries-leave-no-leader.md) | Partly fixed |
 | [`form` with a stale file made a second cluster, which acknowledged input](bug-form-with-a-stale-file-makes-a-second-cluster.md) | Partly fixed |
 | [After a job change, an idle cluster answers no look-up of the latest epoch](bug-idle-cluster-answers-no-look-up-after-a-job-change.md) | Partly fixed |
 | [An old disk votes after 2 s, and an acknowledged batch is gone](bug-old-disk-votes-while-leader-is-paused.md) | Partly fixed |
@@ -165,6 +164,7 @@ One entry for each: how it showed, its cause, its fix, its test and what it cost
 | [Faults that land in checkpoints make each recovery longer than the last](bug-each-recovery-is-longer-than-the-last.md) | Fixed |
 | [An epoch never ended after one large step](bug-epoch-never-ends-after-one-large-step.md) | Fixed |
 | [On Kubernetes, every pod could read every node's key](bug-every-pod-can-read-every-key.md) | Fixed |
+| [False entries that were fetched left no leader](bug-fetched-false-entries-leave-no-leader.md) | Fixed |
 | [A fetched log came in one message of any size](bug-fetched-log-has-no-bound.md) | Fixed |
 | [A field after the fragment corrupted every fragment that was sent to a peer](bug-field-after-a-fragment-corrupts-it.md) | Fixed |
 | [`--force` contradicts an announcement, even when the operator's word is true](bug-honest-force-contradicts-an-announcement.md) | Fixed |

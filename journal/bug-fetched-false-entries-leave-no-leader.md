@@ -1,7 +1,5 @@
 # False entries that were fetched left no leader
 
-**Partly fixed.**
-
 **How it showed,** in the ledger's simulated world. A leader of five committed with two nodes, which lost power before
 they learned of that. It was put back with its memory, gave a false entry to a frozen follower, and died. The fifth node
 met only that follower, and fetched its log. Two nodes then had each history, none knew of a commit, and no leader was
@@ -10,15 +8,20 @@ ever elected, though only two had failed. Nothing was lost. If the true side kno
 **The cause.** A tie is left to an operator, since either side may have committed. But a fetched entry is confirmed to
 no leader, so the node that fetched it has no stake in it.
 
-**The fix.** A node yields after 10 s of a tie if all of its log beyond its commit was fetched, and it has heard no
-leader since. The test is `false_entries_that_were_fetched_cost_neither_a_commit_nor_the_leader`, in `peers_ahead.rs`.
+**The fix.** The disk records where a fetch began, until the node next hears a leader. The node counts the candidates
+that have another entry in a place that it fetched, and share all that it had before. Neither they nor it can have
+confirmed its entry, unless one is the author, which is not counted. Once they are a majority, the entry cannot have
+committed, and the node yields. It goes on refusing any log that ends before what it had without the fetch.
 
-**The cost.** That node stops once, and keeps a copy of its log, even if it had fetched the true history.
+**The tests,** in `peers_ahead.rs`: `false_entries_that_were_fetched_cost_neither_a_commit_nor_the_leader`,
+`nor_do_they_if_the_node_that_fetched_them_has_restarted`, `nor_if_it_had_confirmed_an_entry_before_them` and
+`true_entries_that_were_fetched_are_not_given_up_for_a_tie`.
 
-**What is left.** It does not yield if it has restarted since the fetch, or had uncommitted entries before it:
-`known_bug_a_node_that_fetched_false_entries_and_restarted_can_leave_no_leader`. To try: keep on the disk where the
-fetch began, and cut the log back to there instead of yielding. 
+**The cost.** That node stops once, and keeps a copy of its log. The log's store has one more key, and the first answer
+to a leader after a fetch waits for a sync. If one of the nodes with the true entries is down as well, the tie may last
+until it returns.
 
-**What lost.** Yielding at once, which stopped a sound node that had fetched the true entries, and was about to elect a
-leader with them. Refusing to fetch is no way out: until the tie shows, the node sees just what it sees of a sound peer
-that cannot win.
+**What lost.** Yielding after any tie of 10 s. That lost an acknowledged entry: a node that had fetched the *true*
+entries gave them up while their other keepers were cut off, so it no longer exposed the restarted leader, and voted for
+the false ones. Refusing to fetch is no way out either: until the tie shows, the node sees just what it sees of a sound
+peer that cannot win.

@@ -26,6 +26,7 @@ pub(crate) mod key {
     pub const FOLLOWED: LogKey = LogKey(5);
     pub const YIELDED: LogKey = LogKey(6);
     pub const SHARED_TERM: LogKey = LogKey(7);
+    pub const FETCHED: LogKey = LogKey(8);
 
     pub fn entry(index: u64) -> LogKey {
         LogKey(16 + index)

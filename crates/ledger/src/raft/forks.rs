@@ -8,6 +8,7 @@
 use std::collections::BTreeMap;
 
 use super::driver::RaftDriver;
+use super::log::Log;
 use crate::message::RaftMessage;
 use crate::node_set::NodeSet;
 use crate::position::{HashedPosition, Position};
@@ -51,6 +52,10 @@ pub(super) struct Forks {
 }
 
 impl Forks {
+    pub fn new(log: &Log) -> Self {
+        Self { fetched: log.fetched(), ..Self::default() }
+    }
+
     /// Whether a leader's message shows that history has forked, and so must go no further.
     pub fn examine(
         &self,
@@ -102,28 +107,31 @@ impl Forks {
         self.witnesses = NodeSet::default();
     }
 
-    /// Notes a candidate that did not write its `tail`, and returns whether to yield to it.
+    /// Notes a candidate that did not write its `tail`. If this node is now to yield, returns how far it
+    /// must go on answering for the log.
     ///
-    /// If all of this node's log beyond its commit was fetched, it has confirmed that to no leader. Nor
-    /// has a node with another entry in its place, unless that is their author, which may have forgotten.
-    /// Once those are a majority, the entry cannot have committed. Until then it may be the true one.
-    pub fn is_outvoted_with(
+    /// It has confirmed to no leader what it only fetched. Nor has a node with another entry in that
+    /// place, unless that is their author, which may have forgotten. Once those are a majority, the
+    /// entry cannot have committed. Until then it may be the true one.
+    pub fn note_rival_candidate(
         &mut self,
         (own, candidate): (NodeId, NodeId),
         tail: &[HashedPosition],
         driver: &RaftDriver,
         membership: &Membership,
-    ) -> bool {
-        let Some(place) = tail.iter().find(|it| driver.differs_from(it)) else { return false };
-        let is_fetched = |(from, to)| from <= driver.commit() && to == driver.last();
-        if place.at <= driver.commit() || !self.fetched.is_some_and(is_fetched) {
-            return false;
+    ) -> Option<Position> {
+        let (before, _) = self.fetched.filter(|&(_, end)| end == driver.last())?;
+        let place = tail.iter().find(|it| driver.differs_from(it) && it.at > driver.commit())?;
+        // The logs must not part any earlier, among entries that this node may have confirmed.
+        let shared = tail.iter().filter(|it| driver.hash(it.at) == Some(it.hash)).map(|it| it.at);
+        if shared.fold(driver.commit(), Position::max) < before {
+            return None;
         }
         self.witnesses.insert(candidate);
         if driver.log().led_in() != Some(place.at.term) {
             self.witnesses.insert(own);
         }
-        membership.is_quorum(&self.witnesses)
+        membership.is_quorum(&self.witnesses).then(|| before.max(driver.commit()))
     }
 
     /// Whether to refuse a log with these places. When two peers differ, a third cannot tell which has

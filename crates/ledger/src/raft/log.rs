@@ -25,6 +25,8 @@ pub(crate) struct Log {
     shared_term: Option<u64>,
     /// The latest term in which it has taken entries from a leader, and that leader.
     followed: Option<(u64, NodeId)>,
+    /// What the disk has of [`Forks::fetched`](super::forks::Forks::fetched).
+    fetched: Option<(Position, Position)>,
     /// The commit that it last [yielded](super::yielding) to.
     yielded_to: ReportedCommit,
     snapshot: StoredSnapshot,
@@ -48,6 +50,7 @@ impl Log {
             led_in,
             shared_term: None,
             followed,
+            fetched: None,
             yielded_to,
             snapshot,
             base,
@@ -63,6 +66,7 @@ impl Log {
         log.led_in = load(stored, key::LED_IN)?;
         log.shared_term = load(stored, key::SHARED_TERM)?;
         log.followed = load(stored, key::FOLLOWED)?;
+        log.fetched = load(stored, key::FETCHED)?.flatten();
         log.yielded_to = load::<Yielded>(stored, key::YIELDED)?.map(|it| it.to).unwrap_or_default();
         log.base = log.snapshot.at;
         log.hashes = [log.snapshot.end().hash].into();
@@ -199,6 +203,22 @@ impl Log {
         }
     }
 
+    pub(super) fn fetched(&self) -> Option<(Position, Position)> {
+        self.fetched
+    }
+
+    /// Must come before Raft's messages are taken, so that no leader is told of the fetched entries
+    /// while the disk still says that none has been.
+    pub(super) fn set_fetched(
+        &mut self,
+        new: Option<(Position, Position)>,
+        writer: &mut LogWriter,
+    ) {
+        if std::mem::replace(&mut self.fetched, new) != new {
+            writer.put(key::FETCHED, &new);
+        }
+    }
+
     pub(super) fn voted_for(&self, node: NodeId, term: u64) -> bool {
         (self.hard_state.term, self.hard_state.vote) == (term, raft_id(node))
     }
@@ -210,7 +230,7 @@ impl Log {
     /// Gives up all but this node's term and vote, as it has yielded.
     pub fn emptied(self, writer: &mut LogWriter) -> Self {
         let entries = (self.snapshot.at.index + 1..=self.last()).map(key::entry);
-        let others = [key::SNAPSHOT, key::LED_IN, key::SHARED_TERM, key::FOLLOWED];
+        let others = [key::SNAPSHOT, key::LED_IN, key::SHARED_TERM, key::FOLLOWED, key::FETCHED];
         entries.chain(others).for_each(|key| writer.delete(key));
         let hard_state = HardState { commit: 0, ..self.hard_state };
         writer.put(key::VOTE, &(hard_state.term, hard_state.vote, hard_state.commit));

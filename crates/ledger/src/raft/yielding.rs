@@ -10,6 +10,10 @@
 //!
 //! Whatever the two histories share lies before that commit, so nothing of it is put at risk. And
 //! since a node yields only to a later leader or a further commit, two never yield to each other.
+//!
+//! A node also yields entries that it only fetched, once they are
+//! [shown not to have committed](super::forks::Forks::note_rival_candidate). What it records then is
+//! the end of all that it may have confirmed, so it votes as it would have before the fetch.
 
 use std::collections::BTreeMap;
 

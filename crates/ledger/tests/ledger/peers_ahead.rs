@@ -1,6 +1,8 @@
 //! An entry commits just before a power cut, so that no disk says that it did. Then one of the nodes
 //! that had it goes back in time, and the others that have it are its only peers ahead.
 
+use std::time::Duration;
+
 use tidewater_ledger::*;
 use tidewater_progress::{Epoch, Generation};
 
@@ -193,7 +195,15 @@ fn a_node_that_took_false_entries_from_a_resumed_leader_is_not_elected_for_them(
 /// Only two nodes of five have failed, and a third has the time to fetch the false entries from one.
 /// The other two learn of the true commit, or lose power first.
 fn fetch_false_entries(seed: u64, keepers_learn: bool, fetcher_restarts: bool) {
-    let (mut world, mut snapshot, [victim, frozen, stale, keepers @ ..]) = twins::<5>(seed);
+    fetch_from_twins(twins(seed), Ledger::catch_up, keepers_learn, fetcher_restarts);
+}
+
+fn fetch_from_twins(
+    (mut world, mut snapshot, [victim, frozen, stale, keepers @ ..]): (World, World, [usize; 5]),
+    write_false_entry: fn(&mut Ledger, Duration) -> Ticket,
+    keepers_learn: bool,
+    fetcher_restarts: bool,
+) {
     world.isolate(&[frozen, stale]);
     assert_eq!(world.close(victim, 0), Ok(Reply::Done));
     match keepers_learn {
@@ -203,7 +213,7 @@ fn fetch_false_entries(seed: u64, keepers_learn: bool, fetcher_restarts: bool) {
     world.cuts.clear();
     world.isolate(&[victim, frozen]);
     world.restore_machine(victim, snapshot.machines.swap_remove(victim));
-    world.ask(victim, Ledger::catch_up);
+    world.ask(victim, write_false_entry);
     world.run_for(millis(10));
     world.kill(victim);
 
@@ -219,7 +229,7 @@ fn fetch_false_entries(seed: u64, keepers_learn: bool, fetcher_restarts: bool) {
 
     world.cuts.clear();
     supervise(&mut world, &[frozen, stale]);
-    assert!(world.ledger(keepers[0]).leader().is_some(), "no leader in seed {seed}");
+    assert!(world.ledger(keepers[0]).leader().is_some(), "no leader");
     assert_eq!(what_is_kept(world, keepers[0]).1, Epoch(1));
 }
 
@@ -282,9 +292,29 @@ fn false_entries_that_were_fetched_cost_neither_a_commit_nor_the_leader() {
 }
 
 #[test]
-#[should_panic(expected = "no leader")]
-fn known_bug_a_node_that_fetched_false_entries_and_restarted_can_leave_no_leader() {
-    fetch_false_entries(0, false, true);
+fn nor_do_they_if_the_node_that_fetched_them_has_restarted() {
+    (0..20).for_each(|seed| fetch_false_entries(seed, false, true));
+}
+
+/// At the snapshot, every node has an entry that none knows to have committed. The keepers then get
+/// one more, or two.
+#[test]
+fn nor_if_it_had_confirmed_an_entry_before_them() {
+    for seed in 0..40 {
+        let (mut world, mut snapshot, nodes @ [victim, frozen, stale, ..]) = twins::<5>(seed);
+        for world in [&mut world, &mut snapshot] {
+            world.extra_sync = millis(3);
+            world.ask(victim, Ledger::catch_up);
+            world.run_for(millis(3));
+        }
+        // Only a close is sent while another entry is in flight.
+        let close_in_vain = |ledger: &mut Ledger, now| ledger.close(Epoch(9), None, now);
+        if seed % 2 == 1 {
+            world.isolate(&[frozen, stale]);
+            world.ask(victim, |ledger, now| ledger.close(Epoch(8), None, now));
+        }
+        fetch_from_twins((world, snapshot, nodes), close_in_vain, false, seed % 4 >= 2);
+    }
 }
 
 #[test]
