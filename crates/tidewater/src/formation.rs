@@ -103,7 +103,8 @@ impl Formation {
         }
         // The operator's word is enough where the folder is read-only.
         let used = self.permit.use_on(folders[0], &self.config);
-        used.or_else(|error| if self.is_forced { Ok(()) } else { Err(error) })?;
+        used.or_else(|error| if self.is_forced { Ok(()) } else { Err(error) })
+            .context("forming must use up the folder's permit, unless `form` is given --force")?;
         let request = json!({ "folders": folders });
         self.has_asked = true;
         let first = self.nodes[0].1.clone().with_stall_timeout(self.timeout);
