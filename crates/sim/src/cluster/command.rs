@@ -29,10 +29,10 @@ pub struct Arguments {
     #[arg(long, value_name = "N")]
     pub edition: Option<u32>,
     /// Make one machine of each run slow from start to finish
-    #[arg(long)]
+    #[arg(long, conflicts_with = "overload")]
     pub straggler: bool,
     /// Have the first machine report that other tenants take most of its processor time
-    #[arg(long)]
+    #[arg(long, conflicts_with = "overload")]
     pub starved: bool,
     /// End every run with a minority whose links go on losing packets [default: one in nine]
     #[arg(long, conflicts_with = "ending")]
