@@ -232,6 +232,7 @@ One entry for each: how it showed, its cause, its fix, its test and what it cost
 | [The job's secret and the cluster's public id came from one seed](bug-secret-follows-from-cluster-id.md) | Fixed |
 | [Shared load causes an election, or a new generation](bug-shared-load-causes-an-election-or-a-generation.md) | Fixed |
 | [After a shrink to two nodes, one lost disk lost an acknowledged batch](bug-shrink-to-two-leaves-a-batch-on-half-of-each-disk.md) | Fixed |
+| [With a long `election_timeout`, slow disks stop all input](bug-slow-disks-stop-input-with-a-long-election-timeout.md) | Fixed |
 | [A small node refuses input that would fit, with `429` for ever](bug-small-node-refuses-input-that-fits.md) | Fixed |
 | [Split votes made a sound node unready](bug-split-votes-make-a-sound-node-unready.md) | Fixed |
 | [A job that overflows its stack kills the nodes at every replay](bug-stack-overflow-kills-the-nodes-at-every-replay.md) | Fixed |

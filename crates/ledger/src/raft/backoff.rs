@@ -3,7 +3,7 @@
 //! A *round* begins when this node enters a term, or has an entry that is not known to be committed.
 //! It ends when that term's first entry or that entry commits, or when a later term begins. The one
 //! rule: **a round that takes over half of the timeout doubles it, and a commit in under a quarter
-//! halves it,** down to the configured timeout. There is no upper limit, so no disk is too slow.
+//! halves it,** down to the timeout that it began with. There is no upper limit, so no disk is too slow.
 //!
 //! The timeout changes only when a round ends, and by one step. So an outage of any length doubles
 //! it once, and nodes that cannot reach a majority, and so begin no terms, do not back off at all.

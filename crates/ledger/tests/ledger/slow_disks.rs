@@ -54,6 +54,19 @@ fn a_leader_is_elected_and_takes_input_however_long_a_sync_takes() {
 }
 
 #[test]
+fn a_long_election_timeout_does_not_keep_requests_from_waiting_for_slow_disks() {
+    let mut world = World::with(3, 0, |config| config.election_timeout = seconds(20));
+    let sync = seconds(4);
+    world.extra_sync = sync;
+    world.run_for(10 * sync);
+    for sequence in 0..5 {
+        let asked = world.ask(0, |ledger, now| ledger.submit(batch(sequence, None), now));
+        world.run_for(6 * sync);
+        assert_eq!(world.answers[&asked], acknowledged(0));
+    }
+}
+
+#[test]
 fn once_disks_are_quick_again_a_failed_leader_is_replaced_as_soon_as_ever() {
     for seed in 0..10 {
         let mut world = World::with(3, seed, |_| {});
