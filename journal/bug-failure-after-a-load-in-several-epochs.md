@@ -15,8 +15,17 @@ computed. So a large epoch waits to be filled until it has a cut of its own. Lat
 could all close at once. A producer that waits for each announcement is never behind, so for it the checkpoint is only
 hurried.
 
-**Tests.** `a_load_in_several_epochs_is_not_left_unsaved` and the two after it, which assert on the unsaved input.
-The first reproduction took 6 s, but on that day passed without the fix too.
+**Tests.** `a_load_in_several_epochs_is_not_left_unsaved` and the two after it, which assert on the unsaved input. The
+first reproduction passed that day even without the fix, so it was run again with an epoch every 200 ms, once each, on
+four busy cores:
+
+| | Saved, of 10 epochs | Recovery | Time to load |
+|---|--:|--:|--:|
+| Before | 2 | 45.3 s | 49 s |
+| After | 9 | 5.4 s | 77 s |
+
+**Cost.** That load took over half as long again, since the workers have no input while the last of each wait's
+checkpoint is saved. Its last batch waited 68 s to be taken, where it had waited 24.
 
 **What is left.** Input is reckoned at the speed of the last 16 epochs, or at 2.5 MB a second on each node if there is
 more of it than was timed. A load that is far slower for its size can be acknowledged whole before any of it has been
