@@ -14,10 +14,18 @@ and the report already asks it to send every acknowledged batch of that epoch ag
 pinned batches that are not known to have committed, and names them as missing. Following the report then applies each
 batch once, in either case. Other batches are kept as before.
 
-**Tests.** `a_salvage_keeps_no_batch_that_was_refused_for_good`, and
+**The first fix went too far, twice.** It kept the close that followed such a batch, which with `replay` is often in the
+same entry. The new cluster then announced the epoch without the batch, and `replay` stopped there for good. So the
+closes from that epoch on are now taken back. None is known to have committed either. It also left out batches that
+a majority of the logs held, as when a whole cluster is stopped just after its last batch. Those have committed, and are
+kept.
+
+**Tests.** `a_salvage_keeps_no_batch_that_was_refused_for_good`,
+`a_batch_that_is_left_out_as_unconfirmed_can_be_sent_to_its_own_epoch`,
+`a_pinned_batch_that_a_majority_of_the_logs_have_is_kept` and
 `a_pinned_batch_is_named_as_missing_until_its_commit_is_known_unless_it_is_to_be_kept`.
 
-**Cost.** A commit reaches the disk with the next write, so the last pinned batches of a busy cluster are reported as
+**Cost.** A commit reaches the disk with the next write, so from a minority of the logs the pinned batches of the last second or so are reported as
 missing though they were acknowledged and can be read. For a producer that cannot resend the argument stands, and the
 operator must choose: `--keep-unconfirmed` keeps them. The old folders are unchanged, so that can be a second salvage.
 

@@ -150,7 +150,7 @@ impl Salvage {
         }
         let (best, committed) = Survivor::best(&usable).ok_or(SalvageError::NoLog)?;
         let (mut committed_open, mut unconfirmed) = (Epoch(0), BTreeSet::new());
-        let pinned = best.pinned_after(committed);
+        let pinned = best.pinned_after(best.last_on_a_majority(&usable, committed));
         let state = best.replay(|state, changes| {
             if state.applied() <= committed {
                 return committed_open = state.open_epoch();
@@ -191,6 +191,7 @@ impl Salvage {
     ///
     /// One may have been acknowledged, or else refused for good, and its rows sent under another id.
     /// Only its producer knows, so it is otherwise reported as missing, for that to send again.
+    /// Its epoch is then left open, since no close that came after it is known to have committed.
     pub fn keep_unconfirmed(&mut self) {
         self.unconfirmed.clear();
     }
@@ -255,6 +256,9 @@ impl Salvage {
         let unconfirmed_batches = batches.filter(|it| is_decoded(it) && is_unconfirmed(it)).count();
         let missing_batches =
             self.state.drop_batches(formation.cluster, |it| !is_decoded(it) || is_unconfirmed(it));
+        if let Some(&(epoch, _)) = self.unconfirmed.first() {
+            self.state.reopen(epoch);
+        }
         let kept_batches = self.state.epochs().map(|(_, record)| record.batches.len()).sum();
         let has_checkpoint = self.state.checkpoint().is_some() && lost_checkpoint.is_none();
         let has_lost_any = lost_checkpoint.is_some() || !missing_batches.is_empty();

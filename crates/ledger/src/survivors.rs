@@ -23,6 +23,7 @@ pub(crate) struct Survivor {
     /// Its place among the logs that were given.
     pub number: usize,
     pub cluster: ClusterId,
+    node: NodeId,
     log: Log,
     /// The state that its entries follow.
     snapshot: State,
@@ -47,7 +48,7 @@ impl Survivor {
             Some(state) => borsh::from_slice(&state).ok()?,
             None => State::new(initial_nodes),
         };
-        Some(Survivor { number, cluster, log, snapshot })
+        Some(Survivor { number, cluster, node: identity.node(), log, snapshot })
     }
 
     /// The most up to date of the logs that hold the latest known commit, and that commit's index.
@@ -73,6 +74,24 @@ impl Survivor {
             watch(&state, &changes);
         }
         state
+    }
+
+    /// The last entry after `index` that a majority of `all` took in its own term, or else `index`.
+    /// Such an entry has committed, though no node may have written that down.
+    pub fn last_on_a_majority(&self, all: &[Survivor], index: u64) -> u64 {
+        let mut last = index;
+        let mut places = self.log.entries_after_snapshot().map(|(at, _)| at).peekable();
+        self.replay(|state, _| {
+            let Some(at) = places.next_if(|at| at.index == state.applied()) else { return };
+            let has_it = |it: &&Survivor| {
+                it.log.stored_term() == at.term && it.log.hash(at.index) == self.log.hash(at.index)
+            };
+            let holders = all.iter().filter(has_it).map(|it| it.node).collect();
+            if state.membership().is_quorum(&holders) {
+                last = last.max(at.index);
+            }
+        });
+        last
     }
 
     /// Each batch that an entry after `index` pins to an epoch, by its blob, offset and length.

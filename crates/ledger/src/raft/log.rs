@@ -114,6 +114,11 @@ impl Log {
         self.hard_state.commit
     }
 
+    /// The latest term that its node has entered.
+    pub fn stored_term(&self) -> u64 {
+        self.hard_state.term
+    }
+
     pub(super) fn stored_snapshot(&self) -> &StoredSnapshot {
         &self.snapshot
     }

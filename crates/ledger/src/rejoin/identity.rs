@@ -87,6 +87,10 @@ impl Identity {
         Some((self.cluster().filter(|_| self.format == FORMAT)?, self.initial_nodes))
     }
 
+    pub fn node(&self) -> NodeId {
+        self.node
+    }
+
     /// The format of the folder, if it is not one that this version can read.
     pub fn other_format(&self) -> Option<u32> {
         (self.format != FORMAT).then_some(self.format)

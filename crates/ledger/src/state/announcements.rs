@@ -141,6 +141,11 @@ impl Announcements {
         self.drop_withheld_from(first);
         self.announced.retain(|it| it.epoch < first);
     }
+
+    /// For a salvage that has made `open` the open epoch again: none ages from a later one.
+    pub(super) fn age_from(&mut self, open: Epoch) {
+        self.announced.iter_mut().for_each(|it| it.open_epoch = it.open_epoch.min(open));
+    }
 }
 
 #[cfg(test)]

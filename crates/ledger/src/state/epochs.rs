@@ -301,6 +301,16 @@ impl Epochs {
         missing
     }
 
+    /// For a salvage: makes `epoch` the open one again. Later ones keep their batches.
+    pub fn reopen(&mut self, epoch: Epoch) {
+        self.open = epoch;
+        self.records.range_mut(epoch..).for_each(|(_, record)| record.is_bulk_load = false);
+        if self.unsaved_bulk_load.take_if(|load| *load >= epoch).is_some() {
+            // Or it would be compared with itself when it closes again.
+            self.peak_bytes = 1;
+        }
+    }
+
     /// For a salvage: all the batches in the open epoch 0, and only their ids counted as applied.
     pub fn into_one_epoch(self) -> Self {
         let mut all = EpochRecord::default();

@@ -821,6 +821,16 @@ impl State {
         missing
     }
 
+    /// Takes back the closes of `epoch` and all later ones, none of which may be announced. A handover
+    /// keeps those before its fence.
+    pub(crate) fn reopen(&mut self, epoch: Epoch) {
+        let epoch = epoch.max(self.builds.fence.unwrap_or(epoch));
+        if epoch < self.open_epoch() {
+            self.epochs.reopen(epoch);
+            self.announcements.age_from(epoch);
+        }
+    }
+
     /// A state with nothing but this one's batches, all in the open epoch 0. Without the checkpoint
     /// their epochs would mean nothing, and the ids of the batches behind it must not count as applied.
     pub(crate) fn into_one_epoch(self) -> State {

@@ -469,6 +469,44 @@ fn a_pinned_batch_is_named_as_missing_until_its_commit_is_known_unless_it_is_to_
     assert_eq!((report.kept_batches, report.missing_batches), (2, vec![]));
 }
 
+#[test]
+fn a_batch_that_is_left_out_as_unconfirmed_can_be_sent_to_its_own_epoch() {
+    let mut old = World::new(3);
+    let [leader, survivor, absent] = old.leader_first()[..] else { unreachable!() };
+    old.kill(absent);
+    old.submit(leader, batch(1, Some(0))).unwrap();
+    old.close(leader, 0).unwrap();
+    let part = Part { index: 0, of: 1, vote: Vote::After(After::new("links", "test", 1)) };
+    old.call(leader, |ledger, now| ledger.close(Epoch(1), Some(part), now)).unwrap();
+    old.run_for(seconds(3));
+    assert_eq!(old.submit(leader, batch(2, Some(1))), acknowledged(1));
+    assert_eq!(old.ledger(leader).state().open_epoch(), Epoch(2));
+    let disk = old.machines[survivor].disk.clone();
+
+    let (mut world, report) = salvage(&[disk], 3, false).unwrap();
+    assert_eq!((report.unconfirmed_batches, report.unchanged_before), (1, Epoch(1)));
+    assert_eq!(world.submit(0, batch(2, Some(1))), acknowledged(1));
+    (0..3).for_each(|epoch| finish(&mut world, epoch));
+    assert_eq!(world.read_everything(0), [(1, 0), (2, 1)].into());
+}
+
+#[test]
+fn a_pinned_batch_that_a_majority_of_the_logs_have_is_kept() {
+    for nodes in [1, 3] {
+        let mut old = World::new(nodes);
+        let mut left = old.leader_first();
+        left.drain(nodes / 2 + 1..).for_each(|absent| old.kill(absent));
+        old.submit(left[0], batch(1, Some(0))).unwrap();
+        let disks = Vec::from_iter(left.iter().map(|&node| old.machines[node].disk.clone()));
+        let (mut world, report) = salvage(&disks, 3, false).unwrap();
+        assert_eq!(report.missing_batches, []);
+        assert_eq!(world.read_everything(0), [(1, 0)].into());
+
+        let (_, report) = salvage(&[disks[0].clone(), disks[0].clone()], 3, false).unwrap();
+        assert_eq!(report.unconfirmed_batches, nodes / 2, "copies of one log count once");
+    }
+}
+
 /// A session begins so many epochs after the survivor's log ends. It resends in epoch 330, long after
 /// one that began in the same epoch of the new cluster has fallen silent.
 fn resend_of_an_unseen_session(epochs: u64) -> Answer {
