@@ -647,6 +647,33 @@ def test_a_broker_that_does_not_know_it_was_replaced_does_not_stop_the_connector
             topic.disconnect()
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
+def test_known_bug_kafka_skips_records_that_replace_expired_ones_and_expire_too(start_cluster, topic):
+    tally = Tally(cluster := start_cluster())
+    topic.connect(cluster)
+    feed_in_rounds(topic, tally, [1])
+    older = topic.segment().read_bytes()
+    feed_in_rounds(topic, tally, [2])
+    wait_for_round(topic, start=2, end=2)
+    expire(topic, before=2)
+    eventually(lambda: topic.read(".progress")[-1]["spans"][0]["seen_in"] is None)
+    topic.disconnect()
+
+    # The partition becomes that of a replica which has missed the second record, and the expiry.
+    topic.broker.kill()
+    folder = topic.segment().parent
+    for path in set(folder.iterdir()) - {folder / "partition.metadata"}:
+        path.unlink()
+    topic.segment().write_bytes(older)
+    (folder.parent / "log-start-offset-checkpoint").write_text("0\n0\n")
+    topic.broker.start()
+    topic.open()
+    topic.write(star(3, 2), partition=0)
+    expire(topic, before=2)
+    if not stops_before_it_has(3, topic, tally):
+        pytest.fail("a record expired unread, and the connector went on")
+
+
 @pytest.fixture(scope="module")
 def cut_topics(broker, tmp_path_factory):
     """Five topics, each with a cluster, after one power cut of the broker, which is slow to start.

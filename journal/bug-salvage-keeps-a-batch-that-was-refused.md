@@ -25,9 +25,10 @@ kept.
 `a_pinned_batch_that_a_majority_of_the_logs_have_is_kept` and
 `a_pinned_batch_is_named_as_missing_until_its_commit_is_known_unless_it_is_to_be_kept`.
 
-**Cost.** A commit reaches the disk with the next write, so from a minority of the logs the pinned batches of the last second or so are reported as
-missing though they were acknowledged and can be read. For a producer that cannot resend the argument stands, and the
-operator must choose: `--keep-unconfirmed` keeps them. The old folders are unchanged, so that can be a second salvage.
+**Cost.** A commit reaches the disk with the next write, so from a minority of the logs the pinned batches of the last
+second or so are reported as missing though they were acknowledged and can be read. For a producer that cannot resend
+the argument stands, and the operator must choose: `--keep-unconfirmed` keeps them. The old folders are unchanged, so
+that can be a second salvage.
 
 **Not chosen.** Having our clients reuse a refused id would not help other clients, nor a producer that gives the rows
 up. Naming the batches but keeping them leaves a producer no way to take one out.
