@@ -366,6 +366,17 @@ mod tests {
     }
 
     #[test]
+    fn a_load_that_a_salvage_opens_again_is_one_only_once_it_closes_again() {
+        let mut epochs = Epochs::starting_with(EpochRecord { bytes: MB, ..Default::default() });
+        for _ in 0..2 {
+            epochs.close(&ClusterSettings::default(), 1, 0, &mut Changes::default());
+            assert_eq!(epochs.unsaved_bulk_load, Some(Epoch(0)));
+            epochs.reopen(Epoch(0));
+            assert!(epochs.unsaved_bulk_load.is_none() && !epochs.records[&Epoch(0)].is_bulk_load);
+        }
+    }
+
+    #[test]
     fn steady_input_is_no_bulk_load_however_small_the_state() {
         let steady = [34, 30, 0, 0, 45].into_iter().cycle().take(10_000);
         assert_eq!(bulk_loads([170].into_iter().chain(steady.clone())), [0]);
