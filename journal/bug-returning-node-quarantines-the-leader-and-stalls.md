@@ -49,7 +49,20 @@ and a node asks for it once a second until it has applied the record. The test i
 
 **What is left** loses nothing more, but needs a salvage, and says so. It came in 11 of 10,000 runs with a growth. The
 disk that went back is exposed before it has applied the change, or stops as it leads, and the returning node is
-quarantined for having missed the change. That is two of the three old voters. The returning node could yield instead,
-but it holds just what it would if *it* had gone back, after helping the absent node to commit a batch behind the
-change. Its vote would then lose that batch, so we keep the stall. The test is
+quarantined for having missed the change. That is two of the three old voters. The test is
 `known_bug_an_old_disk_and_a_node_that_missed_a_growth_can_be_two_lost_disks_of_three`.
+
+**What we tried.** We had the returning node yield to the change, and keep its vote. That cured the stall in 1,500 runs.
+But the cluster then went on without an acknowledged batch in the second story below, so we undid it.
+
+**Why no rule can do better.** Both stories begin with the same three disks, A, B and C.
+
+1. A and B commit. A goes back, and commits a growth with C. A's disk is then lost. This is the stall.
+2. A and C commit that growth. With C and the new nodes away, A and B commit a batch behind it. Both go back to the
+   beginning, and commit as in the first story. A's disk is then lost.
+
+B and C end with the same disks in both, and a lost disk's word proves nothing, since it may lack anything. So whatever
+serves after the first story serves after the second. There a majority of the disks is lost, and the cluster has seen
+as much, so it has promised to refuse: the batch is on no disk, and its epoch may have been announced. This assumes
+disks that go back without a trace, as the fork itself does. The second story is the test
+`a_node_that_missed_a_growth_does_not_vote_away_what_it_confirmed_before_it_went_back`.

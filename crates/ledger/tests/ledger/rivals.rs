@@ -188,6 +188,36 @@ fn known_bug_an_old_disk_and_a_node_that_missed_a_growth_can_be_two_lost_disks_o
     }
 }
 
+/// Nodes 1 and 2 end with disks like those of the known bug, but here a batch would go missing.
+#[test]
+fn a_node_that_missed_a_growth_does_not_vote_away_what_it_confirmed_before_it_went_back() {
+    let mut world = World::new(3);
+    world.run_for(seconds(2));
+    (0..3).for_each(|node| world.kill(node));
+    let old = [0, 1].map(|node| world.machines[node].disk.clone());
+    [0, 2].into_iter().for_each(|node| world.start(node));
+    world.settle();
+    let added = world.add_machine();
+    world.kill(added);
+    world.call(2, |ledger, now| ledger.resize(resize(&[added], &[]), now)).unwrap();
+    world.run_for(seconds(2));
+    world.kill(2);
+    // The first batch lies behind the growth, and the second in a history that has missed it.
+    for sequence in [1, 2] {
+        [0, 1].into_iter().for_each(|node| world.start(node));
+        world.settle();
+        assert_eq!(world.submit(0, batch(sequence, None)), acknowledged(0));
+        world.run_for(seconds(20));
+        if sequence == 1 {
+            (0..).zip(old.clone()).for_each(|(node, disk)| world.replace_disk(node, disk));
+        }
+    }
+    world.replace_disk(0, MemoryDisk::default());
+    (0..=added).for_each(|node| world.start(node));
+    assert_eq!(supervise(&mut world), [1]);
+    assert!(matches!(world.ledger(2).availability(), Availability::DisksLost { .. }));
+}
+
 #[test]
 fn a_commit_of_a_history_that_missed_a_growth_does_not_leave_the_cluster_without_a_leader() {
     for seed in 0..1000 {
