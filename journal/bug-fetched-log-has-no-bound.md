@@ -14,4 +14,9 @@ all the uncommitted entries, of which there are at most a few for each term, and
 
 **The test** is `a_long_log_is_fetched_a_little_at_a_time_and_as_soon`, in the ledger's `peers_ahead.rs`.
 
+**A second reading** found that a part said who wrote the end of the whole log. If the asker had heard of a false entry
+of an earlier leader, it then took the sender for that leader, refused the part for ever, and elected nobody. A part now
+names an author only if it reaches the log's last term. The test is
+`a_part_of_a_log_is_not_refused_for_false_entries_of_an_earlier_leader`.
+
 **The cost.** A round trip for each MiB. Two fields of the message changed places.

@@ -37,7 +37,9 @@ impl LogFetches {
         if self.0.take_turn(to, after, pauses, now)
             && let Some(tail) = driver.log_after(after)
         {
-            let is_author = driver.log().led_in() == Some(driver.last().term);
+            // Only the log's last term is in doubt, and a part may end before that.
+            let term = driver.last().term;
+            let is_author = driver.log().led_in() == Some(term) && tail.last_term() == term;
             let message =
                 RaftMessage { term: driver.term(), kind: Kind::FetchedLog { tail, is_author } };
             out.send_as(message.urgency(), to, message);

@@ -380,6 +380,33 @@ fn a_long_log_is_fetched_a_little_at_a_time_and_as_soon() {
     }
 }
 
+/// A log is refused if its sender wrote both it and a rival. The first part here is of an earlier term.
+#[test]
+fn a_part_of_a_log_is_not_refused_for_false_entries_of_an_earlier_leader() {
+    let (mut world, mut rival, [leader, second, third, bridge, stale]) = twins(0);
+    for (world, epoch) in [(&mut world, 0), (&mut rival, 1)] {
+        world.isolate(&[bridge, stale]);
+        _ = world.close(leader, epoch);
+    }
+    let cut_at = Cut { generation: Generation(1), epoch: Epoch(0) };
+    for _ in 0..4 {
+        let summary = vec![0; 512 << 10].into();
+        _ = world.call(leader, |it, now| it.summarize_checkpoint(cut_at, 1, summary, now));
+    }
+    let mut ahead = [leader, second, third];
+    ahead.into_iter().for_each(|node| world.start(node));
+    world.run_for(seconds(10));
+    ahead.sort_by_key(|&node| world.ledger(node).leader() != Some(NodeId(node as u32)));
+    let [informed, dead, holder] = ahead;
+    write_alone(&mut world, informed);
+    cut_the_power(&mut world);
+    cut(&mut world, informed, &[holder, stale]);
+    [informed, holder, bridge, stale].into_iter().for_each(|node| world.start(node));
+    world.connect(bridge, dead, rival.hello(dead, bridge), false);
+    world.run_for(seconds(15));
+    assert_eq!(world.close(stale, 1), Ok(Reply::Done));
+}
+
 /// Two of five have failed: the leader, and the victim.
 #[test]
 fn when_the_best_log_dies_the_next_best_is_still_insisted_on() {
