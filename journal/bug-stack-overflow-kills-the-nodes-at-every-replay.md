@@ -19,8 +19,8 @@ compute, since an overflow in a restore would come again at each start.
 **That fix at first hung the nodes** if the job was printing as it overflowed. The sleeping thread kept the lock on
 standard error, and the control thread waited for it at its next line of log. Two nodes of three stayed so for good, and
 no supervisor restarts a process that is alive. The log now has a lock of its own. In case of any other, a node that has
-lost a thread is ended by `SIGALRM` if its control thread does not run for 5 s. The test is
-`an_overflow_in_the_middle_of_printing_hangs_no_node`.
+lost a thread is ended by `SIGALRM` if its control thread does not run for 5 s. That has a handler, since the first
+process of a container ignores it otherwise. The test is `an_overflow_in_the_middle_of_printing_hangs_no_node`.
 
 **Cost.** Unlike a panic, each try costs the nodes that meet it a restart. It works only on Linux. An overflow in a
 look-up, or in reading a request, still aborts that node at once, but is in no log to be replayed.

@@ -52,6 +52,12 @@ pub fn catch_stack_overflows() {
         }
     }
 
+    // The first process of a container is not ended by a signal that it has no handler for.
+    extern "C" fn end(signal: libc::c_int) {
+        // SAFETY: it may be called in a handler.
+        unsafe { libc::_exit(128 + signal) }
+    }
+
     // SAFETY: zeroes are a valid action, and the handler only touches atomics and constant
     // thread-locals. It runs on the spare stack that the standard library gives every thread.
     PREVIOUS.get_or_init(|| unsafe {
@@ -59,6 +65,8 @@ pub fn catch_stack_overflows() {
         action.sa_sigaction = handle as *const () as libc::sighandler_t;
         action.sa_flags = libc::SA_ONSTACK;
         libc::sigaction(libc::SIGSEGV, &action, &mut previous);
+        action.sa_sigaction = end as *const () as libc::sighandler_t;
+        libc::sigaction(libc::SIGALRM, &action, ptr::null_mut());
         previous
     });
 }

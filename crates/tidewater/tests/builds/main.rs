@@ -114,7 +114,8 @@ fn an_overflow_in_the_middle_of_printing_hangs_no_node() {
 }
 
 fn overflow_and_cure(cents: u64) {
-    let site = Site::new();
+    let mut site = Site::new();
+    site.ignores_alarms = true;
     let mut nodes = site.form(First);
     site.pay(0, 5);
     site.digests(1);

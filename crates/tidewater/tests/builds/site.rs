@@ -52,6 +52,8 @@ pub struct Site {
     port: u16,
     /// The file to run. While there is none, the versions are told apart by `$TIDEWATER_BUILD`.
     pub executable: Option<PathBuf>,
+    /// Whether programs ignore an alarm that they do not handle, as the first in a container does.
+    pub ignores_alarms: bool,
 }
 
 /// A command in the background, with all its output in one file. It is killed when dropped.
@@ -63,7 +65,7 @@ pub struct Running {
 impl Site {
     pub fn new() -> Site {
         let (dir, port) = (TempDir::new().unwrap(), free_ports(4 * NODES).unwrap());
-        let site = Site { dir, port, executable: None };
+        let site = Site { dir, port, executable: None, ignores_alarms: false };
         let init = format!("init c --nodes {NODES} --port {port} --workers 3 --epoch-every manual");
         site.run(Version::First, &init);
         site
@@ -77,7 +79,12 @@ impl Site {
         let (file, output): (File, _) =
             tempfile::NamedTempFile::new_in(&self.dir).unwrap().keep().unwrap();
         let this = std::env::current_exe().unwrap();
-        let mut command = Command::new(self.executable.as_ref().unwrap_or(&this));
+        let program = self.executable.as_ref().unwrap_or(&this);
+        let mut command = Command::new(program);
+        if self.ignores_alarms {
+            command = Command::new("sh");
+            command.args(["-c", r#"trap '' ALRM; exec "$0" "$@""#]).arg(program);
+        }
         command.args(["--exact", "site::program", "--ignored", "--nocapture"]);
         command.env("VERSION", format!("{version:?}")).env("ARGUMENTS", arguments);
         if self.executable.is_none() {
