@@ -21,6 +21,12 @@ the rule:
   at the last closed one, which it must replay in any case.
 - At first each node went only by its own timings. After a few restarts the leader had none, and let input in again. So
   the generation's plan records the wait.
+- At first any epoch that closed before the last was computed counted. Over long links epochs overlap though the cluster
+  keeps up, and with slow saves a third of such input was refused. Now it must have waited a second:
+  `nor_if_the_links_are_so_long_that_epochs_overlap`. A cluster that lags steadily by more than that is taken to be
+  behind.
+- A node that returned after the replay heard of no progress, so its 15 s never began, and it refused input for as long
+  as the save took. Until it hears, it now takes the replay to be over.
 
 **Tests.** `faults_that_land_in_every_checkpoint_stop_making_recoveries_longer`, which asserts that the unsaved input
 and the open epoch stop growing. Beside it, in `cluster/tests/stories/unsaved_work.rs`, steady input is never refused,

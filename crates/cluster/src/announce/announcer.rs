@@ -101,7 +101,8 @@ impl Announcer {
             self.clocks.retain(|&epoch, _| epoch >= first);
         }
         let running = cx.generations().map(|record| (record, self.unfinished_in(record)));
-        self.unsaved.follow(cx, running.max_by_key(|&(_, unfinished)| unfinished));
+        let furthest = running.max_by_key(|&(_, unfinished)| unfinished);
+        self.unsaved.follow(cx, furthest, |epoch| Some(self.clocks.get(&epoch)?.closed_at));
     }
 
     fn announce(&mut self, cx: &mut Context, announcement: Announcement) {

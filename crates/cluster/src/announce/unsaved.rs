@@ -22,6 +22,7 @@ use crate::timing::{LONGEST_UNSAVED, USUAL_PERIOD, WAIT_FOR_SAVE};
 pub(crate) struct UnsavedWork {
     speed: Speed,
     front: Option<Front>,
+    has_followed: bool,
     /// The first epoch that was not recorded, and the open one with the time at which it opened.
     unrecorded: Epoch,
     open: (Epoch, Duration),
@@ -37,10 +38,21 @@ struct Front {
     epoch: Epoch,
     /// Since when it could be worked on, unless it is open.
     since: Option<Duration>,
-    /// Whether it had closed before that.
-    is_behind: bool,
+    arrival: Arrival,
     /// Whether its time includes a restore, and so says nothing of the epoch.
     follows_restore: bool,
+}
+
+/// How the front came to its epoch.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Arrival {
+    /// Before the close.
+    InTime,
+    /// Just after it. Epochs overlap so whenever their rounds take longer than their period.
+    Overlapping,
+    Behind,
+    /// The generation is older than this process, and may have computed everything long ago.
+    Unknown,
 }
 
 struct Took {
@@ -63,7 +75,12 @@ struct Wait {
 
 impl UnsavedWork {
     /// `furthest` is the running generation that has come furthest, and its first unfinished epoch.
-    pub fn follow(&mut self, cx: &Context, furthest: Option<(&GenerationRecord, Epoch)>) {
+    pub fn follow(
+        &mut self,
+        cx: &Context,
+        furthest: Option<(&GenerationRecord, Epoch)>,
+        closed_at: impl Fn(Epoch) -> Option<Duration>,
+    ) {
         let (first, open) = (cx.state().first_epoch(), cx.state().open_epoch());
         if self.wait.first != first {
             self.wait = Wait { first, ..Wait::default() };
@@ -72,7 +89,7 @@ impl UnsavedWork {
         if self.open.0 != open {
             self.open = (open, cx.now);
         }
-        self.follow_front(cx, furthest);
+        self.follow_front(cx, furthest, closed_at);
         self.follow_save(cx);
         if closed_cut(cx).is_some() && !self.wait.is_too_much {
             self.wait.is_too_much = self.work_behind(cx) > LONGEST_UNSAVED;
@@ -82,7 +99,13 @@ impl UnsavedWork {
         self.wait.is_hurried |= self.wait.is_too_much;
     }
 
-    fn follow_front(&mut self, cx: &Context, furthest: Option<(&GenerationRecord, Epoch)>) {
+    fn follow_front(
+        &mut self,
+        cx: &Context,
+        furthest: Option<(&GenerationRecord, Epoch)>,
+        closed_at: impl Fn(Epoch) -> Option<Duration>,
+    ) {
+        let has_followed = std::mem::replace(&mut self.has_followed, true);
         let (state, open) = (cx.state(), cx.state().open_epoch());
         let unrecorded = state.announcements().unrecorded();
         let has_recorded = std::mem::replace(&mut self.unrecorded, unrecorded) != unrecorded;
@@ -94,17 +117,26 @@ impl UnsavedWork {
             self.wait.is_too_much |= first_epoch(record) == state.first_epoch()
                 && Plan::of(record).has_too_much_to_replay;
             let follows_restore = record.base.is_some() && heard == first_epoch(record);
-            let (since, is_behind) = ((heard < open).then_some(cx.now), heard < open);
-            self.front =
-                Some(Front { generation, epoch: heard, since, is_behind, follows_restore });
+            let since = (heard < open).then_some(cx.now);
+            let arrival = match since {
+                None => Arrival::InTime,
+                Some(_) if has_followed => Arrival::Behind,
+                Some(_) => Arrival::Unknown,
+            };
+            self.front = Some(Front { generation, epoch: heard, since, arrival, follows_restore });
             return;
         };
         // A member's news may be lost, but only a running generation has an epoch recorded.
         let reached = if has_recorded { heard.max(unrecorded) } else { heard };
         if reached > front.epoch {
             self.computed(cx, &front, reached);
-            let (since, is_behind) = (None, reached < open);
-            front = Front { generation, epoch: reached, since, is_behind, follows_restore: false };
+            let arrival = match closed_at(reached) {
+                _ if reached >= open => Arrival::InTime,
+                Some(at) if cx.now <= at + USUAL_PERIOD => Arrival::Overlapping,
+                _ => Arrival::Behind,
+            };
+            front =
+                Front { generation, epoch: reached, since: None, arrival, follows_restore: false };
         }
         front.since = front.since.or((front.epoch < open).then_some(cx.now));
         self.front = Some(front);
@@ -113,7 +145,7 @@ impl UnsavedWork {
     /// The epochs from `front` up to `end` have just been computed.
     fn computed(&mut self, cx: &Context, front: &Front, end: Epoch) {
         let epochs = front.epoch.max(cx.state().first_epoch())..end;
-        if epochs.is_empty() {
+        if epochs.is_empty() || front.arrival == Arrival::Unknown {
             return;
         }
         let time = match front.since.filter(|_| !front.follows_restore) {
@@ -123,33 +155,40 @@ impl UnsavedWork {
             }
             None => self.speed.time_for(cx, epochs),
         };
-        if front.is_behind || time > USUAL_PERIOD {
-            self.slow.insert(Epoch(end.0 - 1), Took { time, was_behind: front.is_behind });
+        if front.arrival != Arrival::InTime || time > USUAL_PERIOD {
+            let was_behind = front.arrival == Arrival::Behind;
+            self.slow.insert(Epoch(end.0 - 1), Took { time, was_behind });
         }
     }
 
     fn follow_save(&mut self, cx: &Context) {
-        let is_computed = |cut: &Cut| self.front.as_ref().is_some_and(|it| it.epoch > cut.epoch);
+        let is_computed = |cut: &Cut| {
+            let is_past = |it: &Front| it.epoch > cut.epoch || it.arrival == Arrival::Unknown;
+            self.front.as_ref().is_some_and(is_past)
+        };
         let (wait, cut) = (&mut self.wait, closed_cut(cx));
         let ended = wait.saving.take_if(|(saving, _)| Some(*saving) != cut);
         wait.is_in_vain |=
             cut.is_none() && ended.is_some_and(|(it, _)| cx.generation(it.generation).is_some());
-        if cx.ledger.availability() != Availability::Ready {
-            wait.saving = None;
-        } else if let Some(cut) = cut.filter(|cut| wait.is_hurried && is_computed(cut)) {
+        let is_ready = cx.ledger.availability() == Availability::Ready;
+        if let Some(cut) = cut.filter(|cut| is_ready && wait.is_hurried && is_computed(cut)) {
             let (_, since) = *wait.saving.get_or_insert((cut, cx.now));
             wait.is_in_vain |= cx.now > since + WAIT_FOR_SAVE + cx.ledger.backoff();
+        } else {
+            wait.saving = None;
         }
     }
 
     /// How long the unsaved work would take that the cluster has not kept up with. Input for epochs
     /// that have not closed counts only as far as it has come faster than it can be computed.
     fn work_behind(&self, cx: &Context) -> Duration {
-        let Some(front) = &self.front else { return Duration::ZERO };
+        let front = self.front.as_ref().filter(|it| it.arrival != Arrival::Unknown);
+        let Some(front) = front else { return Duration::ZERO };
         let (open, opened_at) = self.open;
         let computed: Duration =
             self.slow.values().filter(|it| it.was_behind).map(|it| it.time).sum();
-        let waiting = if front.is_behind { front.epoch } else { front.epoch.next() };
+        let waiting =
+            if front.arrival == Arrival::Behind { front.epoch } else { front.epoch.next() };
         let coming = self.speed.time_for(cx, open..Epoch(u64::MAX));
         computed
             + self.speed.time_for(cx, waiting..open)

@@ -230,6 +230,22 @@ fn nor_is_it_if_each_epoch_takes_longer_than_a_replay_should() {
 }
 
 #[test]
+fn nor_if_the_links_are_so_long_that_epochs_overlap() {
+    let mut world = with_cargo(|config| {
+        on_a_timer(config);
+        with_slow_saves(config);
+    });
+    world.run_for(seconds(30));
+    (0..3).for_each(|node| world.slow_down(node, 1, 30));
+    for sequence in 0..600 {
+        assert_eq!(world.node(0).admission(), Ok(()), "with a backlog of {}", backlog(&world));
+        world.act(0, |node, now| node.submit(job::ballast_of(10, sequence), now));
+        world.run_for(seconds(1) / 10);
+    }
+    assert!((2..10).contains(&backlog(&world)));
+}
+
+#[test]
 fn the_checkpoint_that_input_waits_for_holds_back_no_close_and_needs_no_vote() {
     let (mut world, mut producer) = (with_chores(each_second), Producer::default());
     fail_while_saving(&mut world, &mut producer, 5);
@@ -256,4 +272,45 @@ fn input_does_not_wait_for_checkpoints_that_cannot_be_sealed() {
     producer.refused = 0;
     producer.run(&mut world, 60, |_| false);
     assert_eq!((producer.refused, world.node(0).status().checkpoint.is_some()), (0, false));
+}
+
+/// Epochs are closed by hand, and hold keys. Two followers fail in turn with 12 s of work unsaved, so
+/// that the replay is to end in a save, which hangs. Returns the second of them too.
+fn with_a_long_replay() -> (World, u32) {
+    let mut world = World::running(job::doing_chores(), 5, |_| {});
+    let followers = Vec::from_iter((1..5).filter(|&node| node != world.leader(0)));
+    world.hang_saves(0, true);
+    (0..4).for_each(|_| load_and_wait(&mut world, 9));
+    let fail = |world: &mut World, node| {
+        world.kill(node);
+        world.run_until(|world| !world.members(0).contains(&node));
+    };
+    fail(&mut world, followers[0]);
+    world.send_epoch(0);
+    world.run_until(|world| world.node(0).admission() == Err(Backpressure::Unsaved));
+    fail(&mut world, followers[1]);
+    assert_eq!(world.node(0).status().checkpointing, Some(Epoch(4)));
+    (world, followers[1])
+}
+
+#[test]
+fn a_cut_at_the_last_closed_epoch_restores_the_right_answers() {
+    let (mut world, node) = with_a_long_replay();
+    world.hang_saves(0, false);
+    world.run_until(|world| world.node(0).status().checkpoint.is_some());
+    world.start(node);
+    world.kill(0);
+    world.start(0);
+    world.finish_epochs(0, 2);
+    assert_eq!(world.node(0).status().generations[0].first_epoch, Epoch(5));
+}
+
+#[test]
+fn a_node_that_returns_after_the_replay_does_not_wait_for_the_save_without_end() {
+    let (mut world, node) = with_a_long_replay();
+    world.run_for(seconds(20));
+    world.start(node);
+    world.run_until(|world| world.node(node).admission() == Err(Backpressure::Unsaved));
+    world.run_until(|world| world.node(node).admission().is_ok());
+    assert!(!world.members(0).contains(&node) && world.node(0).status().checkpoint.is_none());
 }
