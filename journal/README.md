@@ -214,6 +214,7 @@ One entry for each: how it showed, its cause, its fix, its test and what it cost
 | [`remove-node` waited for a close that never came](bug-remove-node-waits-for-a-close.md) | Fixed |
 | [A removed node's key could forge an announcement](bug-removed-node-can-still-forge-announcements.md) | Fixed |
 | [Repair filled the room that was kept for a checkpoint](bug-repair-fills-the-room-kept-for-a-checkpoint.md) | Fixed |
+| [`replay` could not send again a batch that a salvage had lost](bug-replay-cannot-resend-a-batch-that-a-salvage-lost.md) | Fixed |
 | [A `replay --part` producer could not be restarted after epoch 300](bug-replay-cannot-restart-after-300-epochs.md) | Fixed |
 | [A forked minority halted the sound majority with "two digests differ"](bug-restored-minority-halts-the-cluster.md) | Fixed |
 | [A resumed node opened a connection on demand without a proof](bug-resumed-node-opens-a-connection-on-demand-without-proof.md) | Fixed |

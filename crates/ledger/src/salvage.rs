@@ -113,6 +113,9 @@ pub struct SalvageReport {
     pub missing_batches: Vec<MissingBatch>,
     /// How many of those can be decoded, and were left out as [unconfirmed](Salvage::keep_unconfirmed).
     pub unconfirmed_batches: usize,
+    /// The epoch that is open again, because a missing batch was pinned to it. Later ones keep their
+    /// batches, and must be closed again too.
+    pub reopened: Option<Epoch>,
 }
 
 /// A salvage under way: [`begin`](Salvage::begin), [`recode`](Salvage::recode) each of the
@@ -150,14 +153,15 @@ impl Salvage {
         }
         let (best, committed) = Survivor::best(&usable).ok_or(SalvageError::NoLog)?;
         let (mut committed_open, mut unconfirmed) = (Epoch(0), BTreeSet::new());
-        let pinned = best.pinned_after(best.last_on_a_majority(&usable, committed));
+        let confirmed = best.last_on_a_majority(&usable, committed);
         let state = best.replay(|state, changes| {
             if state.applied() <= committed {
                 return committed_open = state.open_epoch();
             }
             for event in &changes.events {
                 if let StateEvent::Batch(batch) = event
-                    && pinned.contains(&(batch.blob, batch.offset, batch.len))
+                    && batch.is_pinned
+                    && state.applied() > confirmed
                 {
                     unconfirmed.insert((batch.epoch, batch.index));
                 }
@@ -191,7 +195,6 @@ impl Salvage {
     ///
     /// One may have been acknowledged, or else refused for good, and its rows sent under another id.
     /// Only its producer knows, so it is otherwise reported as missing, for that to send again.
-    /// Its epoch is then left open, since no close that came after it is known to have committed.
     pub fn keep_unconfirmed(&mut self) {
         self.unconfirmed.clear();
     }
@@ -253,10 +256,14 @@ impl Salvage {
         let is_decoded = |batch: &Batch| self.recoded.contains_key(&batch.blob);
         let is_unconfirmed = |batch: &Batch| self.unconfirmed.contains(&(batch.epoch, batch.index));
         let batches = self.state.epochs().flat_map(|(_, record)| &record.batches);
-        let unconfirmed_batches = batches.filter(|it| is_decoded(it) && is_unconfirmed(it)).count();
-        let missing_batches =
-            self.state.drop_batches(formation.cluster, |it| !is_decoded(it) || is_unconfirmed(it));
-        if let Some(&(epoch, _)) = self.unconfirmed.first() {
+        let is_missing = |batch: &Batch| !is_decoded(batch) || is_unconfirmed(batch);
+        let missing = Vec::from_iter(batches.filter(|it| is_missing(it)));
+        let unconfirmed_batches = missing.iter().filter(|it| is_decoded(it)).count();
+        // A producer that pinned a batch can send it again only if that epoch is open.
+        let first_pinned = missing.iter().find(|it| it.is_pinned).map(|it| it.epoch);
+        let reopened = first_pinned.filter(|&epoch| epoch < self.state.open_epoch());
+        let missing_batches = self.state.drop_batches(formation.cluster, is_missing);
+        if let Some(epoch) = reopened {
             self.state.reopen(epoch);
         }
         let kept_batches = self.state.epochs().map(|(_, record)| record.batches.len()).sum();
@@ -286,6 +293,7 @@ impl Salvage {
             kept_batches,
             missing_batches,
             unconfirmed_batches,
+            reopened: reopened.filter(|_| lost_checkpoint.is_none()),
         };
         Ok((self.new_logs(&formation), report))
     }

@@ -3,7 +3,7 @@
 //! The chosen log holds every entry that any survivor knows to have committed. If no log does, the
 //! cluster had two histories, and only an operator can choose between them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use tidewater_progress::Epoch;
@@ -12,8 +12,8 @@ use crate::disk::{key, load};
 use crate::position::Position;
 use crate::raft::Log;
 use crate::rejoin::Identity;
-use crate::state::{Action, Changes, Command};
-use crate::{BlobId, ClusterId, LogKey, NodeId, State, StateEvent};
+use crate::state::{Changes, Command};
+use crate::{ClusterId, LogKey, NodeId, State, StateEvent};
 
 /// All that one node's log store holds.
 pub(crate) type StoredLog = BTreeMap<LogKey, Bytes>;
@@ -77,39 +77,30 @@ impl Survivor {
     }
 
     /// The last entry after `index` that a majority of `all` took in its own term, or else `index`.
-    /// Such an entry has committed, though no node may have written that down.
+    /// Such an entry has committed, though no node may have written that down. It takes a majority of
+    /// every membership since the last commit, as any of those might still elect a leader.
     pub fn last_on_a_majority(&self, all: &[Survivor], index: u64) -> u64 {
-        let mut last = index;
+        let (mut last, mut memberships) = (index, Vec::new());
         let mut places = self.log.entries_after_snapshot().map(|(at, _)| at).peekable();
         self.replay(|state, _| {
-            let Some(at) = places.next_if(|at| at.index == state.applied()) else { return };
-            let has_it = |it: &&Survivor| {
-                it.log.stored_term() == at.term && it.log.hash(at.index) == self.log.hash(at.index)
-            };
-            let holders = all.iter().filter(has_it).map(|it| it.node).collect();
-            if state.membership().is_quorum(&holders) {
-                last = last.max(at.index);
+            if memberships.last() != Some(state.membership()) {
+                memberships.push(state.membership().clone());
+            }
+            if let Some(at) = places.next_if(|at| at.index == state.applied()) {
+                let has_it = |it: &&Survivor| {
+                    it.log.has_taken_in_its_term(at)
+                        && it.log.hash(at.index) == self.log.hash(at.index)
+                };
+                let holders = all.iter().filter(has_it).map(|it| it.node).collect();
+                if memberships.iter().all(|it| it.is_quorum(&holders)) {
+                    last = last.max(at.index);
+                }
+            }
+            if state.applied() <= last {
+                memberships.drain(..memberships.len() - 1);
             }
         });
         last
-    }
-
-    /// Each batch that an entry after `index` pins to an epoch, by its blob, offset and length.
-    pub fn pinned_after(&self, index: u64) -> BTreeSet<(BlobId, u64, u64)> {
-        let later = self.log.entries_after_snapshot().filter(|(at, _)| at.index > index);
-        let mut pinned = BTreeSet::new();
-        for command in later.flat_map(|(_, data)| commands_in(data)) {
-            if let Command::Request { action: Action::Batches { descriptor, batches }, .. } =
-                command
-            {
-                let mut offset = 0;
-                for batch in batches {
-                    pinned.extend(batch.epoch.map(|_| (descriptor.blob, offset, batch.len)));
-                    offset += batch.len;
-                }
-            }
-        }
-        pinned
     }
 
     /// Whether it knows of a commit that `other` lacks.
@@ -147,4 +138,59 @@ impl Survivor {
 
 fn commands_in(entry: &[u8]) -> Vec<Command> {
     Command::all_in(entry).expect("an entry has passed its checksum")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::disk::{LogWriter, encode};
+    use crate::membership::Stage;
+    use crate::state::Action;
+    use crate::{Incarnation, Member, Resize};
+
+    type Entries = [(u64, Vec<Command>)];
+
+    /// A node of a cluster that began with `nodes`, which is in `term` and knows of no commit.
+    fn survivor(node: u32, nodes: u32, term: u64, entries: &Entries) -> Survivor {
+        let (node, mut writer) = (NodeId(node), LogWriter::default());
+        writer.put(key::VOTE, &(term, 0u64, 0u64));
+        for (index, (term, commands)) in (1..).zip(entries) {
+            let data = if commands.is_empty() { Vec::new() } else { encode(commands) };
+            writer.put(key::entry(index), &(term, data));
+        }
+        let log = Log::load(node, &writer.queued_values()).ok().unwrap();
+        Survivor { number: 0, cluster: ClusterId(1), node, log, snapshot: State::new(nodes) }
+    }
+
+    #[test]
+    fn the_empty_first_entries_of_two_leaders_are_not_counted_as_one() {
+        // Nodes 2 and 3 may also have elected node 4 for term 3, which can then still win.
+        let ending_in = |term| [(1, vec![Command::Tick]), (term, vec![])];
+        let all = |term| [(0, 4), (1, term), (2, 4)].map(|(n, t)| survivor(n, 5, 4, &ending_in(t)));
+        for (term, committed) in [(2, 0), (4, 2)] {
+            assert_eq!(all(term)[0].last_on_a_majority(&all(term), 0), committed);
+        }
+    }
+
+    #[test]
+    fn the_new_nodes_alone_do_not_commit_the_entry_that_ends_a_joint_stage() {
+        let (node, settings) = (NodeId(1), Default::default());
+        let origin = Member { node, incarnation: Incarnation(1) };
+        let request = |serial, action| Command::Request { origin, serial, floor: 0, action };
+        let resize = Resize { add: vec![], remove: vec![NodeId(0), NodeId(2)] };
+        let entries = [
+            Command::Start { node, nonce: 0, replaces: None, settings },
+            request(0, Action::Resize(resize)),
+            Command::AdvanceMembership { version: 1 },
+            request(1, Action::ReadBack { node, round: 3 }),
+            Command::AdvanceMembership { version: 2 },
+            Command::Tick,
+        ];
+        let entries = entries.map(|command| (1, vec![command]));
+        for (old_has, committed) in [(4, 4), (5, 6)] {
+            let all = [survivor(1, 3, 1, &entries), survivor(0, 3, 1, &entries[..old_has])];
+            assert_eq!(all[0].replay(|_, _| {}).membership().stage(), Stage::Leaving);
+            assert_eq!(all[0].last_on_a_majority(&all, 0), committed);
+        }
+    }
 }

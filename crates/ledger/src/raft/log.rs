@@ -114,9 +114,9 @@ impl Log {
         self.hard_state.commit
     }
 
-    /// The latest term that its node has entered.
-    pub fn stored_term(&self) -> u64 {
-        self.hard_state.term
+    /// Whether it has an entry of that very term there, and its node has entered no later term.
+    pub fn has_taken_in_its_term(&self, at: Position) -> bool {
+        self.hard_state.term == at.term && self.term(at.index) == Ok(at.term)
     }
 
     pub(super) fn stored_snapshot(&self) -> &StoredSnapshot {

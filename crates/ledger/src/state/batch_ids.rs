@@ -205,12 +205,6 @@ impl BatchIds {
         self.names.taken()
     }
 
-    /// How many of `producer`'s batches are in an epoch that has not closed.
-    pub fn count(&self, epoch: Epoch, producer: u128) -> u32 {
-        self.by_epoch.get(&epoch).into_iter().flatten().filter(|id| id.producer == producer).count()
-            as u32
-    }
-
     /// The earliest epoch with an id that `later` has neither in that epoch nor forgotten.
     pub fn first_unknown_to(&self, later: &BatchIds) -> Option<Epoch> {
         let is_known = |id: BatchId, epoch| {
@@ -248,11 +242,13 @@ impl BatchIds {
         producer.remembered.insert(id.sequence, record);
     }
 
-    /// For a salvage: treats a recalled batch, the one at `index` of `epoch`, as never applied.
-    pub fn withdraw(&mut self, id: BatchId, epoch: Epoch, index: u32) {
+    /// For a salvage: treats a recalled batch of `epoch` as never applied.
+    pub fn withdraw(&mut self, id: BatchId, epoch: Epoch) {
         self.record_mut(id).standing = Standing::Missing;
-        if let Some(ids) = self.by_epoch.get_mut(&epoch) {
-            ids.remove(index as usize);
+        if let Some(ids) = self.by_epoch.get_mut(&epoch)
+            && let Some(place) = ids.iter().rposition(|&it| it == id)
+        {
+            ids.remove(place);
             self.remembered -= 1;
         }
     }

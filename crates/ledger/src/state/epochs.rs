@@ -123,7 +123,7 @@ impl Epochs {
         changes: &mut Changes,
     ) -> Result<Epoch, Failure> {
         let BatchHeader { input, id, epoch, rows, len, content_hash, room } = header;
-        let (open, epoch) = (self.open, epoch.unwrap_or(self.open));
+        let (open, is_pinned, epoch) = (self.open, epoch.is_some(), epoch.unwrap_or(self.open));
         if epoch < open {
             return Err(Failure::EpochClosed { epoch });
         }
@@ -145,7 +145,7 @@ impl Epochs {
         }
         let record = self.records.entry(epoch).or_default();
         let index = record.batches.len() as u32;
-        let batch = Batch { epoch, index, input, rows, blob, offset, len };
+        let batch = Batch { epoch, index, input, rows, blob, offset, len, is_pinned };
         record.batches.push(batch.clone());
         record.ids.push((id, content_hash));
         record.rows = record.rows.saturating_add(rows);
@@ -197,7 +197,8 @@ impl Epochs {
             return Err(Failure::PartsDisagree { of });
         }
         let votes = self.votes.get_or_insert_with(|| Votes::new(of));
-        votes.cast(part, |producer| self.ids.count(epoch, producer));
+        let ids = self.records.get(&epoch).map_or(&[][..], |record| &record.ids);
+        votes.cast(part, |from| ids.iter().filter(|(id, _)| id.producer == from).count() as u32);
         Ok(self.is_voted_closed())
     }
 
@@ -288,7 +289,7 @@ impl Epochs {
             let lost = Vec::from_iter(record.batches.extract_if(.., |batch| is_lost(batch)));
             for Batch { epoch, index, input, rows, len, .. } in lost.into_iter().rev() {
                 let (id, contents) = record.ids.remove(index as usize);
-                self.ids.withdraw(id, epoch, index);
+                self.ids.withdraw(id, epoch);
                 record.batches_hash = record.batches_hash.wrapping_sub(batch_hash(id, contents));
                 record.rows = record.rows.saturating_sub(rows);
                 record.bytes -= len;

@@ -821,14 +821,12 @@ impl State {
         missing
     }
 
-    /// Takes back the closes of `epoch` and all later ones, none of which may be announced. A handover
-    /// keeps those before its fence.
+    /// Takes back the closes of `epoch` and all later ones, none of which may be announced. A fence
+    /// comes back with them, since none is ever beyond the open epoch.
     pub(crate) fn reopen(&mut self, epoch: Epoch) {
-        let epoch = epoch.max(self.builds.fence.unwrap_or(epoch));
-        if epoch < self.open_epoch() {
-            self.epochs.reopen(epoch);
-            self.announcements.age_from(epoch);
-        }
+        self.builds.fence = self.builds.fence.map(|fence| fence.min(epoch));
+        self.epochs.reopen(epoch);
+        self.announcements.age_from(epoch);
     }
 
     /// A state with nothing but this one's batches, all in the open epoch 0. Without the checkpoint

@@ -412,6 +412,8 @@ fn a_missing_batch_is_taken_though_the_old_cluster_had_forgotten_its_id() {
     let mut old = add_history(old);
     announce(&mut old).unwrap();
     let (mut world, _) = salvage(&disks_without(&mut old, 1), 3, false).unwrap();
+    // It was pinned, so its epoch is open again.
+    (1..3).for_each(|epoch| _ = world.close(0, epoch).unwrap());
     assert_eq!(world.submit(0, of_session(11)), acknowledged(3));
     assert_eq!(world.submit(0, batch(1, None)), acknowledged(1));
     assert_eq!(world.submit(0, of_session(10)), Err(Failure::Forgotten), "it is in the checkpoint");
@@ -488,6 +490,47 @@ fn a_batch_that_is_left_out_as_unconfirmed_can_be_sent_to_its_own_epoch() {
     assert_eq!(world.submit(0, batch(2, Some(1))), acknowledged(1));
     (0..3).for_each(|epoch| finish(&mut world, epoch));
     assert_eq!(world.read_everything(0), [(1, 0), (2, 1)].into());
+}
+
+/// As `replay` does: batch `epoch` is pinned to that epoch, and a vote closes the epoch after it.
+fn send_and_close(world: &mut World, epoch: u64) {
+    assert_eq!(world.submit(0, batch(epoch, Some(epoch))), acknowledged(epoch));
+    let part = Part { index: 0, of: 1, vote: Vote::After(After::new("links", "test", 1)) };
+    world.call(0, |ledger, now| ledger.close(Epoch(epoch), Some(part), now)).unwrap();
+    assert!(world.ledger(0).state().open_epoch() > Epoch(epoch));
+}
+
+#[test]
+fn a_pinned_batch_that_cannot_be_decoded_can_be_sent_to_its_own_epoch() {
+    // With the shorter memory, the old cluster has forgotten most of the ids.
+    for memory in [300, 2] {
+        let mut world = World::with(5, 0, |config| config.retained_epochs = memory);
+        for epoch in 0..30 {
+            send_and_close(&mut world, epoch);
+            finish(&mut world, epoch);
+        }
+        for missing in [2, 1, 2] {
+            world = salvage_as(missing, &disks_without(&mut world, missing), 5, false).unwrap().0;
+            (0..30).for_each(|epoch| send_and_close(&mut world, epoch));
+            (missing..30).for_each(|epoch| finish(&mut world, epoch));
+            assert_eq!(world.read_everything(0), BTreeMap::from_iter((0..30).map(|it| (it, it))));
+            assert_eq!(world.ledger(0).state().unannounced(), Epoch(30));
+        }
+    }
+}
+
+#[test]
+fn a_handover_does_not_keep_closed_the_epoch_of_a_pinned_batch_that_is_missing() {
+    for gives_equal_answers in [false, true] {
+        let mut old = World::new(5);
+        (0..4).for_each(|epoch| send_and_close(&mut old, epoch));
+        (0..2).for_each(|epoch| finish(&mut old, epoch));
+        let new = NewBuild { build: Build(7), gives_equal_answers, give_up: None };
+        old.call(0, |ledger, now| ledger.take_build_step(BuildStep::Request(new), now)).unwrap();
+        let (mut world, _) = salvage(&disks_without(&mut old, 2), 3, false).unwrap();
+        assert!(world.ledger(0).state().builds().fence <= Some(Epoch(2)));
+        (0..4).for_each(|epoch| send_and_close(&mut world, epoch));
+    }
 }
 
 #[test]

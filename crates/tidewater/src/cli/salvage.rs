@@ -121,6 +121,13 @@ impl Salvage {
             "Have producers send every batch of epoch {} or later again, under the same ids.",
             report.unchanged_before
         )?;
+        if let Some(epoch) = report.reopened {
+            writeln!(
+                out,
+                "Epoch {epoch} is open again, since a missing batch was pinned to it. Later epochs keep \
+                 their batches, and must be closed again too, as the same `replay` will do."
+            )?;
+        }
         writeln!(
             out,
             "The old folders are unchanged; keep them. This report is in {dir}/salvage.json."
@@ -153,5 +160,6 @@ fn as_json(report: &SalvageReport) -> Value {
         "kept_batches": report.kept_batches,
         "missing_batches": Vec::from_iter(report.missing_batches.iter().map(batch)),
         "unconfirmed_batches": report.unconfirmed_batches,
+        "reopened_epoch": report.reopened.map(|epoch| epoch.0),
     })
 }
