@@ -647,8 +647,7 @@ def test_a_broker_that_does_not_know_it_was_replaced_does_not_stop_the_connector
             topic.disconnect()
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
-def test_known_bug_kafka_skips_records_that_replace_expired_ones_and_expire_too(start_cluster, topic):
+def test_records_that_replace_expired_ones_and_expire_too_stop_the_connector(start_cluster, topic):
     tally = Tally(cluster := start_cluster())
     topic.connect(cluster)
     feed_in_rounds(topic, tally, [1])
@@ -670,8 +669,28 @@ def test_known_bug_kafka_skips_records_that_replace_expired_ones_and_expire_too(
     topic.open()
     topic.write(star(3, 2), partition=0)
     expire(topic, before=2)
-    if not stops_before_it_has(3, topic, tally):
-        pytest.fail("a record expired unread, and the connector went on")
+    assert stops_before_it_has(3, topic, tally), "a record expired unread, and the connector went on"
+
+
+def test_records_that_take_the_offsets_of_ones_from_before_its_time_stop_the_connector(start_cluster, topic):
+    tally = Tally(cluster := start_cluster())
+    topic.write(star(1, 1), partition=0)
+    expire(topic, before=1)
+    topic.connect(cluster)
+    topic.write(star(2, 1), partition=1)
+    tally.reaches(1)
+    topic.disconnect()
+
+    # The partition becomes that of a replica which has missed its only record, and the expiry.
+    topic.broker.kill()
+    folder = topic.segment().parent
+    for path in set(folder.iterdir()) - {folder / "partition.metadata"}:
+        path.unlink()
+    (folder.parent / "log-start-offset-checkpoint").write_text("0\n0\n")
+    topic.broker.start()
+    topic.open()
+    topic.write(star(3, 2), partition=0)
+    assert stops_before_it_has(2, topic, tally), "a record was skipped, and the connector went on"
 
 
 @pytest.fixture(scope="module")

@@ -139,7 +139,6 @@ One entry for each: how it showed, its cause, its fix, its test and what it cost
 | [A load in several epochs is repeated by a much later failure](bug-failure-after-a-load-in-several-epochs.md) | Partly fixed |
 | [`form` with a stale file made a second cluster, which acknowledged input](bug-form-with-a-stale-file-makes-a-second-cluster.md) | Partly fixed |
 | [After a job change, an idle cluster answers no look-up of the latest epoch](bug-idle-cluster-answers-no-look-up-after-a-job-change.md) | Partly fixed |
-| [The Kafka connector skipped records that replaced lost ones and then expired](bug-kafka-skips-records-that-replace-lost-ones-and-expire.md) | Partly fixed |
 | [An old disk votes after 2 s, and an acknowledged batch is gone](bug-old-disk-votes-while-leader-is-paused.md) | Partly fixed |
 | [An open epoch that takes half of the disks, with the last checkpoint, never completes](bug-open-epoch-outgrows-tight-disks.md) | Partly fixed |
 | [`replay --part` hung if one part's rows ended early](bug-replay-hangs-when-one-part-ends-early.md) | Partly fixed |
@@ -181,6 +180,7 @@ One entry for each: how it showed, its cause, its fix, its test and what it cost
 | [The Kafka connector carried on over a cluster that was restored from a copy](bug-kafka-misses-restore-from-copy.md) | Fixed |
 | [The Kafka connector skipped the expired records of a new partition](bug-kafka-skips-expired-records-of-new-partition.md) | Fixed |
 | [The Kafka connector skipped the first records of a topic that was made again](bug-kafka-skips-records-of-recreated-topic.md) | Fixed |
+| [The Kafka connector skipped records that replaced lost ones and then expired](bug-kafka-skips-records-that-replace-lost-ones-and-expire.md) | Fixed |
 | [One valid record with a null header stopped the Kafka connector at every start](bug-kafka-stops-for-good-at-null-header.md) | Fixed |
 | [The Kafka connector took a replaced leader for a loss of records](bug-kafka-takes-a-replaced-leader-for-lost-records.md) | Fixed |
 | [A kill during a node's very first start raised an alarm about a quarantined copy](bug-kill-during-the-first-start-raises-an-alarm.md) | Fixed |

@@ -1,6 +1,6 @@
 # The Kafka connector skipped records that replaced lost ones and then expired
 
-**Partly fixed.**
+**Fixed.**
 
 A broker lost records that the connector had read, and gave their offsets to new ones. If, before the connector looked
 again, the partition expired to exactly the offset that it had reached, it went on, and did not say that those were
@@ -11,20 +11,26 @@ connector on every quiet topic. But Kafka loses records only at an election, and
 
 **Fix.** A round says in which leader epoch each partition's last record was last seen. The connector looks again as
 soon as it hears of an election. If it finds the record expired, it goes on only if there has been no election since, or
-if the next record was written before one. It then writes down that it saw the expiry, and heeds no later election.
+if the next record was written before one.
+
+**That was not enough.** Once it had seen the expiry it heeded no later election, and neither did it on a partition that
+had expired before it began. But a replica that has missed both a record and its expiry can be elected. So a round now
+keeps a leader epoch for such a partition too, and the same rule holds there.
 
 **Tests.** `test_records_that_replace_lost_ones_and_expire_stop_the_connector`,
+`test_records_that_replace_expired_ones_and_expire_too_stop_the_connector`,
+`test_records_that_take_the_offsets_of_ones_from_before_its_time_stop_the_connector`,
 `test_an_expiry_after_an_election_that_was_seen_stops_nothing` and
 `test_an_election_and_an_expiry_that_were_both_missed_take_an_operators_word`.
 
-**Cost.** The connector also stops if nothing was lost, when it misses both an election and the expiry of a quiet
-partition's last record. `--nothing-lost-before` lets it go on. Each election costs a round.
+**Cost.** The connector also stops if nothing was lost, at an election of a partition that has expired up to just its
+offset. `--nothing-lost-before` lets it go on. A partition that still holds its last record, or never had one, stops
+nothing. Each election costs a round.
 
-**What is left.** A replica that has missed the expiry too can still be elected. If it then takes records up to just the
-connector's offset, and those expire while the connector is down, nothing is said. The test is
-`known_bug_kafka_skips_records_that_replace_expired_ones_and_expire_too`. The partition then has the same start, end and
-leader epoch as after a harmless election. So the only cure that we see is to stop at every election of a partition
-whose records have all expired, which any restart of a broker would cause. We have not tried that.
+**Why looking promptly does not help.** Take two runs. In one the new leader has everything. In the other it lacks the
+last record, takes a new one, and is told to delete it. Both end with the same start, end and leader epoch, and no
+record. Assume that the connector sees only those, and that producers and `DeleteRecords` do not wait for it. Then the
+second run fits between any two looks, so whatever goes on in the first skips a record in the second.
 
 **Not chosen,** and only argued. `OffsetForLeaderEpoch` would say where an election cut the log, but Kafka moves that
 answer up to the log's start when records expire, so both cases give the connector's own offset. Timestamps are the

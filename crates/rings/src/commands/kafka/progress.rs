@@ -46,6 +46,8 @@ pub struct Span {
     pub last: Option<u64>,
     /// The partition's latest leader epoch in which that record was seen, until it is seen to expire.
     pub seen_in: Option<i32>,
+    /// From then on, the latest in which the partition is known to have lost nothing before the end.
+    pub expired_in: Option<i32>,
 }
 
 /// Names a record of the log. An offset would not, since Kafka reuses those that it has lost.
@@ -65,6 +67,13 @@ pub struct Entry {
 pub struct Progress<'a> {
     log: Partition<'a>,
     head: Option<Entry>,
+}
+
+impl Span {
+    /// A later leader epoch than this may have given the offsets before the end to other records.
+    pub fn checked_in(&self) -> i32 {
+        self.seen_in.or(self.expired_in).unwrap_or(0)
+    }
 }
 
 impl Round {

@@ -3,7 +3,8 @@
 //! An offset does not identify a record: a topic can be made again, and a broker that loses its last
 //! records gives their offsets to others. So reading goes on from an offset only if the topic has
 //! the same id, and the record before that offset the same fingerprint. If that record has expired,
-//! there must have been no election since it was last seen, as only an election loses records.
+//! there must have been no election since it was last seen, as only an election loses records. That
+//! holds even once it was seen to expire, since the replica that is elected may have missed that too.
 
 use std::collections::VecDeque;
 use std::str::FromStr;
@@ -100,8 +101,10 @@ impl<'a> Source<'a> {
     pub async fn first_round(&self, cluster: &str) -> Result<Round> {
         let mut spans = Vec::new();
         for reader in &self.readers {
+            let leader_epoch = reader.partition.leader_epoch().await?;
             let earliest = reader.partition.offsets().await?.start;
-            spans.push(Span { offsets: earliest..earliest, ..Span::default() });
+            let expired_in = (earliest > 0).then_some(leader_epoch);
+            spans.push(Span { offsets: earliest..earliest, expired_in, ..Span::default() });
         }
         Ok(Round {
             after: None,
@@ -160,8 +163,8 @@ impl Reader<'_> {
         }
     }
 
-    async fn read_after(&mut self, read: Span, most: usize) -> Result<(Span, Vec<Record>)> {
-        let (from, mut seen_in) = (read.offsets.end, read.seen_in);
+    async fn read_after(&mut self, mut read: Span, most: usize) -> Result<(Span, Vec<Record>)> {
+        let from = read.offsets.end;
         if self.ahead.front().is_none_or(|it| it.offset != from) || self.behind != read.last {
             self.ahead.clear();
             self.fetched_in = self.partition.known_leader_epoch().await?;
@@ -169,46 +172,54 @@ impl Reader<'_> {
                 return Err(self.explain_loss(from).await?);
             };
             // A partition that has lost records, and taken as many others, looks just like a quiet one.
-            let has_had_election = seen_in.is_some_and(|it| it < self.fetched_in);
-            if !records.is_empty() || !self.is_checked || has_had_election {
+            let has_had_election = read.checked_in() < self.fetched_in;
+            if from > 0 && (!records.is_empty() || !self.is_checked || has_had_election) {
                 // Checked afterwards, or the partition could have been replaced in between.
-                seen_in = self.check_last(&read, records.first()).await?;
+                read = self.check_last(read, records.first()).await?;
             }
             (self.ahead, self.is_checked) = (records.into(), true);
         }
         let records = Vec::from_iter(self.ahead.drain(..most.min(self.ahead.len())));
-        self.behind = records.last().map(Record::fingerprint).or(read.last);
-        let seen_in = records.last().map(|it| it.leader_epoch.max(self.fetched_in)).or(seen_in);
-        let offsets = from..from + records.len() as i64;
-        Ok((Span { offsets, last: self.behind, seen_in }, records))
+        if let Some(record) = records.last() {
+            let seen_in = Some(record.leader_epoch.max(self.fetched_in));
+            read = Span { last: Some(record.fingerprint()), seen_in, ..Span::default() };
+        }
+        self.behind = read.last;
+        Ok((Span { offsets: from..from + records.len() as i64, ..read }, records))
     }
 
-    /// Fails unless the last record that was read is still in its place, or has merely expired. Returns
-    /// what [`Span::seen_in`] now is. `next` is the record after it.
-    async fn check_last(&self, read: &Span, next: Option<&Record>) -> Result<Option<i32>> {
-        let (end, Some(last)) = (read.offsets.end, read.last) else { return Ok(None) };
-        match self.partition.record_at(end - 1).await? {
-            Some(record) if record.fingerprint() == last => {
-                Ok(read.seen_in.max(Some(self.fetched_in)))
-            }
+    /// Fails unless the record before the span's end is still in its place, or has merely expired.
+    /// Returns the span with what was seen. `next` is the record after it.
+    async fn check_last(&self, read: Span, next: Option<&Record>) -> Result<Span> {
+        let (end, checked_in) = (read.offsets.end, read.checked_in());
+        let is_in_place = |record: &Record| match read.last {
+            Some(last) => record.fingerprint() == last,
+            // It had expired when the connector began, so it will do if it is as old as that.
+            None => record.leader_epoch <= checked_in,
+        };
+        let (seen_in, expired_in) = match self.partition.record_at(end - 1).await? {
+            Some(record) if is_in_place(&record) => (Some(checked_in.max(self.fetched_in)), None),
             None if self.partition.offsets().await?.start >= end => {
-                self.rule_out_replacement(read, next).await.map(|()| None)
+                (None, Some(self.rule_out_replacement(&read, next).await?))
             }
-            _ => Err(self.explain_loss(end).await?),
-        }
+            _ => return Err(self.explain_loss(end).await?),
+        };
+        Ok(Span { seen_in, expired_in, ..read })
     }
 
     /// Kafka drops the leader epochs of expired records, so it cannot say what an election cut off.
-    async fn rule_out_replacement(&self, read: &Span, next: Option<&Record>) -> Result<()> {
-        let (end, Some(seen_in)) = (read.offsets.end, read.seen_in) else { return Ok(()) };
+    /// Returns what [`Span::expired_in`] now is.
+    async fn rule_out_replacement(&self, read: &Span, next: Option<&Record>) -> Result<i32> {
+        let (end, checked_in) = (read.offsets.end, read.checked_in());
         let Self { partition, index, vouched, .. } = self;
+        let leader_epoch = partition.leader_epoch().await?;
         ensure!(
-            next.is_some_and(|it| it.leader_epoch == seen_in)
-                || vouched.iter().any(|it| (it.partition, it.offset) == (*index, end))
-                || partition.leader_epoch().await? <= seen_in,
+            leader_epoch <= checked_in
+                || next.is_some_and(|it| it.leader_epoch == checked_in)
+                || vouched.iter().any(|it| (it.partition, it.offset) == (*index, end)),
             "{partition} has had an election, and has expired up to offset {end}, so unread records may have replaced the last that were read; if it lost none, give --nothing-lost-before {index}:{end}, and otherwise {START_AFRESH}"
         );
-        Ok(())
+        Ok(leader_epoch.max(checked_in))
     }
 
     async fn explain_loss(&self, needed: i64) -> Result<anyhow::Error> {
