@@ -647,6 +647,43 @@ def test_a_broker_that_does_not_know_it_was_replaced_does_not_stop_the_connector
             topic.disconnect()
 
 
+def test_an_expired_partition_may_elect_a_replica_that_was_seen_to_have_it_all_and_no_other(start_cluster, tmp_path):
+    tally = Tally(cluster := start_cluster())
+    with contextlib.ExitStack() as stack:
+        (tmp_path / "second").mkdir()
+        (first := Broker(tmp_path)).start()
+        stack.callback(first.kill)
+        (second := SecondBroker(tmp_path / "second", first)).start()
+        stack.callback(second.kill)
+
+        def move_to(replicas):
+            with first.admin() as admin:
+                admin.alter_partition_reassignments({kafka.TopicPartition("idle", 0): replicas})
+
+        with first.admin() as admin:
+            eventually(lambda: sum(not it.get("is_fenced") for it in admin.describe_cluster()["brokers"]) == 2)
+            homes = {"": [2, 1], ".progress": [1], ".rejected": [1], ".announcements": [1]}
+            admin.create_topics([kafka.admin.NewTopic(f"idle{it}", -1, -1, {0: homes[it]}) for it in homes])
+        topic = stack.enter_context(contextlib.closing(Topic(first, "idle")))
+        topic.connect(cluster)
+        feed_in_rounds(topic, tally, [1])
+        wait_for_round(topic, start=1, end=1)
+        topic.disconnect()
+        expire(topic, before=1)
+        connector = topic.connect(cluster, stderr=subprocess.PIPE, text=True)
+
+        def expired_in():
+            return topic.read(".progress")[-1]["spans"][0]["expired_in"]
+
+        eventually(lambda: expired_in() is not None)
+        before = expired_in()
+        move_to([1])
+        eventually(lambda: connector.poll() is not None or expired_in() > before)
+        assert connector.poll() is None, connector.stderr.read()
+        move_to([2])
+        assert "--nothing-lost-before 0:1" in why_it_stops(connector)
+
+
 def test_records_that_replace_expired_ones_and_expire_too_stop_the_connector(start_cluster, topic):
     tally = Tally(cluster := start_cluster())
     topic.connect(cluster)

@@ -23,8 +23,8 @@ kept.
 **That count of a majority had two holes.** It compared hashes, which leave out terms, so the empty first entries of two
 leaders passed for one. And it let the new nodes alone commit the entry that ends a joint stage, which the old ones
 could still overwrite. Either way a batch that was later refused could be kept. It now compares terms too, and wants a
-majority of every membership since the last commit. Both were found by reading, and shown on logs that were made by hand:
-`the_empty_first_entries_of_two_leaders_are_not_counted_as_one` and
+majority of every membership since the last commit. Both were found by reading, and shown on logs that were made by
+hand: `the_empty_first_entries_of_two_leaders_are_not_counted_as_one` and
 `the_new_nodes_alone_do_not_commit_the_entry_that_ends_a_joint_stage`.
 
 **Tests.** `a_salvage_keeps_no_batch_that_was_refused_for_good`,

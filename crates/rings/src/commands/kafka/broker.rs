@@ -25,9 +25,10 @@ use kafka_protocol::messages::{
     MetadataResponse, ProduceRequest, TopicName,
 };
 use kafka_protocol::protocol::Request;
+use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::connection::Connection;
+use super::connection::{Connection, Line};
 use super::record::{self, Record};
 use super::timings::{
     BROKER_TIMEOUT, COMPLAIN_EVERY, CONNECT_TIMEOUT, FIRST_BACKOFF, FIRST_SILENCE, IDLE_PAUSE,
@@ -47,6 +48,8 @@ pub struct Brokers {
     /// Whom to ask for metadata, in turn.
     addresses: RefCell<VecDeque<String>>,
     idle: RefCell<HashMap<String, Vec<Connection>>>,
+    /// By address, to the brokers that have been witnesses.
+    lines: Mutex<HashMap<String, Line>>,
     /// By topic, the last metadata.
     routes: RefCell<HashMap<TopicName, Rc<MetadataResponse>>>,
 }
@@ -74,8 +77,8 @@ enum Miss {
 impl Brokers {
     pub async fn connect(addresses: Vec<String>) -> Result<Self> {
         let unreachable = format!("cannot reach a Kafka broker at {}", addresses.join(","));
-        let (idle, routes) = Default::default();
-        let brokers = Self { addresses: RefCell::new(addresses.into()), idle, routes };
+        let (idle, lines, routes) = Default::default();
+        let brokers = Self { addresses: RefCell::new(addresses.into()), idle, lines, routes };
         let greeting = brokers.persist(async |silence| brokers.metadata(None, silence).await);
         timeout(CONNECT_TIMEOUT, greeting).await.context(unreachable)??;
         Ok(brokers)
@@ -84,6 +87,7 @@ impl Brokers {
     pub async fn topic(&self, topic: &str) -> Result<Topic> {
         let name = topic_name(topic);
         self.routes.borrow_mut().clear();
+        self.lines.lock().await.retain(|_, line| !line.is_broken());
         let describe = async |silence| {
             let routes = self.routes(&name, silence).await?;
             let found = topic_in(&routes)?;
@@ -178,6 +182,16 @@ impl Brokers {
         })
     }
 
+    /// One that breaks is replaced only at the next look at a [`topic`](Self::topic), so that a silent
+    /// broker is not waited for once for each partition.
+    async fn line(&self, address: String) -> Line {
+        let mut lines = self.lines.lock().await;
+        if !lines.contains_key(&address) {
+            lines.insert(address.clone(), Line::open(&address, FIRST_SILENCE).await);
+        }
+        lines[&address].clone()
+    }
+
     fn pass_over(&self, address: &str) {
         let mut addresses = self.addresses.borrow_mut();
         addresses.retain(|other| other != address);
@@ -258,16 +272,53 @@ impl Partition<'_> {
         self.brokers.persist(attempt).await.with_context(|| format!("cannot read {self}"))
     }
 
-    async fn offset_at(&self, time: i64) -> Result<(i64, i32)> {
+    /// The replicas in sync that say, in that leader `epoch`, that they have everything before `end`.
+    pub async fn witnesses(&self, end: i64, epoch: i32) -> Vec<Line> {
+        let Ok(routes) = self.brokers.routes(&self.topic, FIRST_SILENCE).await else {
+            return Vec::new();
+        };
+        let found = self.found_in(&routes).ok().filter(|it| it.leader_epoch == epoch);
+        let in_sync = found.into_iter().flat_map(|it| &it.isr_nodes);
+        let (mut request, mut witnesses) = (self.fetch_request(1, end), Vec::new());
+        request.topics[0].partitions[0].current_leader_epoch = epoch;
+        for address in in_sync.filter_map(|&id| address_of(&routes, id).ok()) {
+            let line = self.brokers.line(address).await;
+            let topics = line.call(&request, FIRST_SILENCE).await.map(|it| it.responses);
+            let mut answers = topics.into_iter().flatten().flat_map(|it| it.partitions);
+            if answers.any(|it| it.error_code == 0 && it.high_watermark >= end) {
+                witnesses.push(line);
+            }
+        }
+        witnesses
+    }
+
+    /// Whether one of these brokers says that it leads the partition, in that leader `epoch`.
+    pub async fn is_led_by_one_of(&self, lines: &[Line], epoch: i32) -> bool {
+        let request = self.offset_request(LATEST);
+        for line in lines {
+            let topics = line.call(&request, FIRST_SILENCE).await.map(|it| it.topics);
+            let mut answers = topics.into_iter().flatten().flat_map(|it| it.partitions);
+            if answers.any(|it| it.error_code == 0 && it.leader_epoch == epoch) {
+                return true;
+            }
+        }
+        false
+    }
+
+    fn offset_request(&self, time: i64) -> ListOffsetsRequest {
         let partition =
             ListOffsetsPartition::default().with_partition_index(self.index).with_timestamp(time);
         let topic = ListOffsetsTopic::default()
             .with_name(self.topic.clone())
             .with_partitions(vec![partition]);
-        let request = ListOffsetsRequest::default()
+        ListOffsetsRequest::default()
             .with_replica_id(BrokerId(-1))
             .with_timeout_ms(BROKER_TIMEOUT.as_millis() as i32)
-            .with_topics(vec![topic]);
+            .with_topics(vec![topic])
+    }
+
+    async fn offset_at(&self, time: i64) -> Result<(i64, i32)> {
+        let request = self.offset_request(time);
         let offset = self.ask(&request, |reply| {
             let partition = only(&only(&reply.topics)?.partitions)?;
             check(partition.error_code).map(|()| (partition.offset, partition.leader_epoch))
@@ -306,14 +357,18 @@ impl Partition<'_> {
     }
 
     /// A broker sends its first record batch whole, however few `bytes` were asked for.
-    async fn fetch_at_most(&self, bytes: i32, offset: i64) -> Result<Option<Vec<Record>>> {
+    fn fetch_request(&self, bytes: i32, offset: i64) -> FetchRequest {
         let partition = FetchPartition::default()
             .with_partition(self.index)
             .with_fetch_offset(offset)
             .with_partition_max_bytes(bytes);
         let topic =
             FetchTopic::default().with_topic(self.topic.clone()).with_partitions(vec![partition]);
-        let request = FetchRequest::default().with_topics(vec![topic]);
+        FetchRequest::default().with_topics(vec![topic])
+    }
+
+    async fn fetch_at_most(&self, bytes: i32, offset: i64) -> Result<Option<Vec<Record>>> {
+        let request = self.fetch_request(bytes, offset);
         let fetched = self.ask(&request, |reply| {
             check(reply.error_code)?;
             let partition = only(&only(&reply.responses)?.partitions)?;

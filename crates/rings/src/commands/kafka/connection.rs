@@ -1,6 +1,7 @@
 //! One connection to one broker, with one request at a time. Nothing here waits for ever.
 
 use std::io;
+use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -10,6 +11,7 @@ use kafka_protocol::messages::{ApiVersionsRequest, RequestHeader, ResponseHeader
 use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio::sync::Mutex;
 use tokio::time::timeout;
 
 /// From the next version on, requests name a topic by its id, and not by its name.
@@ -20,6 +22,30 @@ pub struct Connection {
     stream: TcpStream,
     versions: Vec<ApiVersion>,
     requests: i32,
+}
+
+/// A connection that is never opened again, so whatever answers on it has not restarted.
+#[derive(Clone)]
+pub struct Line(Rc<Mutex<Option<Connection>>>);
+
+impl Line {
+    /// If the broker cannot be reached, the line is broken from the start.
+    pub async fn open(address: &str, silence: Duration) -> Self {
+        Self(Rc::new(Mutex::new(Connection::open(address, silence).await.ok())))
+    }
+
+    pub fn is_broken(&self) -> bool {
+        self.0.try_lock().is_ok_and(|it| it.is_none())
+    }
+
+    /// A call that fails, or is dropped, breaks the line for good.
+    pub async fn call<R: Request>(&self, request: &R, silence: Duration) -> Option<R::Response> {
+        let mut kept = self.0.lock().await;
+        let mut connection = kept.take()?;
+        let reply = connection.call(request, silence).await.ok()?;
+        *kept = Some(connection);
+        Some(reply)
+    }
 }
 
 impl Connection {

@@ -5,6 +5,8 @@
 //! the same id, and the record before that offset the same fingerprint. If that record has expired,
 //! there must have been no election since it was last seen, as only an election loses records. That
 //! holds even once it was seen to expire, since the replica that is elected may have missed that too.
+//! The one exception is the election of a *witness*: a replica that had it all just before, and has
+//! not restarted since.
 
 use std::collections::VecDeque;
 use std::str::FromStr;
@@ -14,6 +16,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 
 use super::advice::START_AFRESH;
 use super::broker::{Brokers, Partition};
+use super::connection::Line;
 use super::progress::{Round, Span};
 use super::record::Record;
 use crate::commands::batch::BATCH_ROWS;
@@ -60,6 +63,8 @@ struct Reader<'a> {
     fetched_in: i32,
     /// Whether the partition's last record has been compared since the last refresh.
     is_checked: bool,
+    /// The latest span whose last record was found to have merely expired, and its witnesses then.
+    expired: (Span, Vec<Line>),
 }
 
 impl<'a> Source<'a> {
@@ -82,7 +87,7 @@ impl<'a> Source<'a> {
     fn find_partitions(&mut self, count: usize) {
         for index in self.readers.len()..count {
             let partition = self.brokers.partition(self.topic, index);
-            let (vouched, (ahead, behind, fetched_in, is_checked)) =
+            let (vouched, (ahead, behind, fetched_in, is_checked, expired)) =
                 (self.vouched, Default::default());
             self.readers.push(Reader {
                 partition,
@@ -92,6 +97,7 @@ impl<'a> Source<'a> {
                 behind,
                 fetched_in,
                 is_checked,
+                expired,
             });
         }
     }
@@ -190,33 +196,51 @@ impl Reader<'_> {
 
     /// Fails unless the record before the span's end is still in its place, or has merely expired.
     /// Returns the span with what was seen. `next` is the record after it.
-    async fn check_last(&self, read: Span, next: Option<&Record>) -> Result<Span> {
+    async fn check_last(&mut self, read: Span, next: Option<&Record>) -> Result<Span> {
         let (end, checked_in) = (read.offsets.end, read.checked_in());
         let is_in_place = |record: &Record| match read.last {
             Some(last) => record.fingerprint() == last,
             // It had expired when the connector began, so it will do if it is as old as that.
             None => record.leader_epoch <= checked_in,
         };
-        let (seen_in, expired_in) = match self.partition.record_at(end - 1).await? {
-            Some(record) if is_in_place(&record) => (Some(checked_in.max(self.fetched_in)), None),
+        match self.partition.record_at(end - 1).await? {
+            Some(record) if is_in_place(&record) => Ok(Span {
+                seen_in: Some(checked_in.max(self.fetched_in)),
+                expired_in: None,
+                ..read
+            }),
             None if self.partition.offsets().await?.start >= end => {
-                (None, Some(self.rule_out_replacement(&read, next).await?))
+                let epoch = self.rule_out_replacement(&read, next).await?;
+                let span = Span { seen_in: None, expired_in: Some(epoch), ..read };
+                let witnesses = self.partition.witnesses(end, epoch).await;
+                // An election at this very moment hides them, just when they are needed.
+                let earlier = self.expired.1.iter().filter(|it| !it.is_broken());
+                if span != self.expired.0 || witnesses.len() >= earlier.count() {
+                    self.expired = (span.clone(), witnesses);
+                }
+                Ok(span)
             }
-            _ => return Err(self.explain_loss(end).await?),
-        };
-        Ok(Span { seen_in, expired_in, ..read })
+            _ => Err(self.explain_loss(end).await?),
+        }
     }
 
     /// Kafka drops the leader epochs of expired records, so it cannot say what an election cut off.
     /// Returns what [`Span::expired_in`] now is.
     async fn rule_out_replacement(&self, read: &Span, next: Option<&Record>) -> Result<i32> {
-        let (end, checked_in) = (read.offsets.end, read.checked_in());
-        let Self { partition, index, vouched, .. } = self;
+        let Self { partition, index, vouched, expired: (known, witnesses), .. } = self;
+        let end = read.offsets.end;
+        // What this process has found may not have reached the progress log.
+        let known_in =
+            known.expired_in.filter(|_| (known.offsets.end, known.last) == (end, read.last));
+        let checked_in = read.checked_in().max(known_in.unwrap_or(0));
         let leader_epoch = partition.leader_epoch().await?;
         ensure!(
             leader_epoch <= checked_in
                 || next.is_some_and(|it| it.leader_epoch == checked_in)
-                || vouched.iter().any(|it| (it.partition, it.offset) == (*index, end)),
+                || vouched.iter().any(|it| (it.partition, it.offset) == (*index, end))
+                // Any leader in between could have had a witness cut its log.
+                || known_in == Some(leader_epoch - 1)
+                    && partition.is_led_by_one_of(witnesses, leader_epoch).await,
             "{partition} has had an election, and has expired up to offset {end}, so unread records may have replaced the last that were read; if it lost none, give --nothing-lost-before {index}:{end}, and otherwise {START_AFRESH}"
         );
         Ok(leader_epoch.max(checked_in))
