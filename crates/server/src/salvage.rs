@@ -7,7 +7,8 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use tidewater_ledger::{NodeId, Salvage, SalvageError, SalvageReport};
+use bytes::Bytes;
+use tidewater_ledger::{LogKey, NodeId, Salvage, SalvageError, SalvageReport};
 
 use crate::disk::{NewFolder, OldFolder, Owner};
 use crate::security::random_bytes;
@@ -103,7 +104,9 @@ fn write(
     }
     let (logs, report) =
         salvage.finish(options.may_lose_checkpoint, u64::from_le_bytes(random_bytes()))?;
-    for (folder, log) in new.into_iter().zip(logs) {
+    for (folder, mut log) in new.into_iter().zip(logs) {
+        // One that is to be copied to its host stays behind, and could not tell that it had grown old.
+        log.extend((!config.is_loopback()).then(|| (LogKey::COPIED, Bytes::new())));
         folder.finish(log).with_context(cannot_write)?;
     }
     Ok(report)

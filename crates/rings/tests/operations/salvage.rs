@@ -103,3 +103,30 @@ fn no_empty_cluster_is_formed_where_a_salvage_was_killed() {
     }
     assert!(!site.path("new/node-0").exists(), "that would keep the salvage from being run again");
 }
+
+#[test]
+fn a_salvaged_folder_that_was_made_for_another_host_has_no_vote_where_it_was_left() {
+    let site = Site::new();
+    site.run("init c --nodes 1 --workers 1 --port PORT --epoch-every manual");
+    let old = site.node(0);
+    site.wait_until_ready(0);
+    drop(old);
+    site.run("init new --nodes 1 --workers 1 --port PORT --epoch-every manual");
+    let (file, local) = (site.path("new/cluster.toml"), site.read("new/cluster.toml"));
+    fs::write(&file, local.replace("127.0.0.1", "192.0.2.1")).unwrap();
+    site.run("salvage new data-0");
+    fs::write(&file, local).unwrap();
+
+    // For all that this folder can tell, its node has long been running on a copy of it.
+    let start = || site.spawn("node --config new/cluster.toml --id 0 --data new/node-0");
+    let serves = || status(site.request(0, Method::GET, "/servingz")) == 200;
+    let node = start();
+    wait_until("it says what it waits for", || {
+        assert!(!serves(), "it serves without what the copy has taken");
+        get(&site, 0, "/v1/status").to_string().contains("vouch")
+    });
+    drop(node);
+    site.run("vouch new/node-0");
+    let _node = start();
+    wait_until("it serves", serves);
+}
