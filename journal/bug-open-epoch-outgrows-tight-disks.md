@@ -13,6 +13,9 @@ late after. It now gets `413`, which says what to do, so `bench` and `replay` en
 takes 90 s of refusals, which outlasts the fragments that were never committed. It is not said while a node is away, or
 if the node's disk has no room at all, which is the mark of another program.
 
+At first two passing refusals, 100 s apart, were enough. The count now begins again after 30 s without one:
+`two_passing_refusals_that_are_far_apart_do_not_show_that_an_epoch_has_outgrown_the_disks`.
+
 **Still open.** The epoch does not complete. A batch that names no epoch waits, since anyone's close would let it in.
 
 **Test.** `a_batch_for_an_epoch_that_has_outgrown_the_disks_is_refused_for_good_until_they_grow` and the next story, and

@@ -39,7 +39,8 @@ of 189 MiB. At 768 MiB we ran only some. These are millions of rows taken, and t
 | `late-graph` | 0.35, 154 | 0.26, 146 | 2.13, 405 | 1.78, 421 |
 | `star` | 0.31, 137 | 0.31, 155 | 1.83, 370 | 2.05, 426 |
 
-**Cost.** A small node runs closer to its budget.
+**Cost.** A small node runs closer to its budget. The smallest
+[passed it](bug-tiny-node-acknowledges-more-than-it-can-close.md), so the largest batch is now smaller than above.
 
 **Not changed.** Once there is state, a batch that does not fit beside it gets `429`, for as long as that is so. To give
 `413` would make a passing shortage final.

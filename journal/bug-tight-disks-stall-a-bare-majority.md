@@ -15,6 +15,11 @@ messages. The leader gave way after 1.25 s, and waited 2.5 s for that node befor
 checkpoint frees the disks. It no longer gives way for that reason while it has a generation to start, nor, after seeds
 520162 and 520269, while input waits for closed epochs to be trimmed.
 
+**That fix at first had no limit,** and so made a stall of its own. A leader that reached only a bare majority, one of
+them with 100 KiB of room, waited for ever for a checkpoint that did not fit there, while another leader would have
+reached a sound majority. It now stays for at most four failure timeouts, so that case takes 11 s, where it took 1.4:
+`a_leader_gives_way_if_its_only_majority_has_a_disk_that_is_too_full_for_a_checkpoint`.
+
 **Test.** `a_bare_majority_that_refuses_input_tries_the_checkpoint_that_it_guessed_would_not_fit`, and
 `seeds_that_once_failed_with_tight_disks_pass`. A story for the second cause did not fail without the fix, so only the
 seed shows it.

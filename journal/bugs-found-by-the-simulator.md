@@ -199,6 +199,8 @@ timeouts. `--tight-disks` found [stalls of a bare majority](bug-tight-disks-stal
 [copies that fill the disks](bug-copies-for-a-resize-fill-the-disks.md), which are fixed. **It is not yet clean.**
 Before the last of those fixes 4 of 1,500 fresh seeds missed a deadline, two of which it cured, and after it 1 of 600.
 None lost data or gave a wrong answer. Seed 521495 looks like
-[the fragments of refused batches](bug-refused-batches-hold-their-room.md). We did not find the cause in 520414, nor in
-540591, where a bare majority had hardly the room for one checkpoint. So the test command runs only the seeds that were
-fixed.
+[the fragments of refused batches](bug-refused-batches-hold-their-room.md). Of another 1,500, five missed it for that
+reason. Seeds 540591 and 700651 never recover, since
+[a bare majority has no room for a checkpoint](bug-bare-majority-has-no-room-for-a-checkpoint.md). Seed 520414 has
+passed since other changes altered its run, and we never found its cause. So the test command runs only the seeds that
+were fixed.

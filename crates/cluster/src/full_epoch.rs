@@ -12,12 +12,13 @@ use tidewater_progress::Epoch;
 
 use crate::context::Context;
 use crate::protocol::{Backpressure, Failure};
-use crate::timing::EPOCH_FULL_AFTER;
+use crate::timing::{EPOCH_FULL_AFTER, REFUSALS_APART};
 
 #[derive(Default)]
 pub(crate) struct FullEpoch {
     /// The open epoch and its bytes, and since when the disks have had no room to add to them.
     stuck: Option<((Epoch, u64), Duration)>,
+    refused_at: Duration,
 }
 
 impl FullEpoch {
@@ -31,7 +32,9 @@ impl FullEpoch {
             && state.membership().target_nodes().all(|node| cx.ledger.reaches(node))
             // With none at all, or plenty, it is another program that has the room, here or elsewhere.
             && free_disk.is_some_and(|free| (1..2 * reserve).contains(&free));
-        let ongoing = self.stuck.filter(|stuck| stuck.0 == input);
+        let is_unbroken = cx.now < self.refused_at + REFUSALS_APART;
+        self.refused_at = if disks_refuse { cx.now } else { self.refused_at };
+        let ongoing = self.stuck.filter(|stuck| stuck.0 == input && is_unbroken);
         let stuck = ongoing.or(disks_refuse.then_some((input, cx.now)));
         self.stuck = stuck.filter(|_| nothing_will_free_room);
     }

@@ -33,6 +33,8 @@ pub(crate) struct Leader {
     /// The nodes whose last reply had any news, and which must be told when it is over.
     told: BTreeSet<NodeId>,
     next_chase_at: Duration,
+    /// The last time that this node was unopposed, or had a reason to stay though it was not.
+    excused_at: Duration,
     /// The last time that no node wanted another leader, that a majority was connected, and that
     /// this node's network was not far slower than the rest.
     unopposed_at: Duration,
@@ -61,6 +63,7 @@ impl Leader {
             told: BTreeSet::new(),
             next_chase_at: cx.now,
             unopposed_at: cx.now,
+            excused_at: cx.now,
             had_majority_at: cx.now,
             was_near_at: cx.now,
         }
@@ -171,8 +174,12 @@ impl Leader {
         let state = cx.state();
         let can_trim = space.has_only_the_reserve(cx)
             && state.retained_batch_bytes() > state.batch_bytes_from(state.open_epoch());
-        if is_starting || can_trim || !self.detector.heartbeats().any(opposes) {
-            self.unopposed_at = cx.now;
+        if !self.detector.heartbeats().any(opposes) {
+            (self.unopposed_at, self.excused_at) = (cx.now, cx.now);
+        } else if is_starting || can_trim {
+            // But not for ever: the nodes that this leader reaches may have no room for that checkpoint.
+            let limit = self.unopposed_at + cx.timings.longest_failure_timeout;
+            self.excused_at = cx.now.min(limit + cx.ledger.backoff());
         }
         if survey.has_connected_majority() {
             self.had_majority_at = cx.now;
@@ -182,7 +189,7 @@ impl Leader {
         }
         // On slow disks, mending the first two takes longer, and so would electing another leader.
         let now = cx.now.saturating_sub(cx.ledger.backoff());
-        now >= self.unopposed_at + cx.timings.opposition
+        now >= self.excused_at + cx.timings.opposition
             || now >= self.had_majority_at + self.detector.timeout()
             || cx.now > self.was_near_at + cx.config.heartbeat_interval
             || poorly_linked.contains(&cx.node())

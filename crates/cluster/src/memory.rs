@@ -55,6 +55,9 @@ const KEPT: f64 = 0.97;
 const OWN_BUFFER_BYTES: u64 = 32 << 20;
 /// If those are not buffers after all, the margin must cover the error.
 const OWN_BUFFERS_ONE_IN: u64 = 8;
+/// At a close or a replay it takes twice what it does when empty on top, but no more than this. On a
+/// small node, the margin that the limit leaves cannot hold both that and the forecast's errors.
+const OWN_PEAK_BYTES: u64 = 40 << 20;
 /// The growth of rows that cost only so much is never put down to buffers.
 const LOW_EXPANSION: u64 = 8;
 /// An idle node may borrow this part of its budget, but little where that is large, and so has less need.
@@ -264,13 +267,16 @@ impl Forecast {
 
     /// The most bytes of further input that a node with this `budget` may take.
     pub fn room(&self, budget: u64) -> u64 {
+        let own_peak = (2 * self.empty).min(OWN_PEAK_BYTES);
         let limit = limit_of(budget);
+        // A first batch is the largest, and nothing has yet shown what the process will take for itself.
+        let largest = self.at_best().room_within(limit.saturating_sub(own_peak));
         let has_computed_all = self.closed == 0 && self.input <= self.basis.computed;
-        if !(self.basis.is_idle && has_computed_all) || self.needed(0) > limit {
-            return self.room_within(limit);
-        }
-        let borrowed = MOST_BORROWED_BYTES.min(budget / BORROWED_ONE_IN);
-        self.room_within(limit + borrowed).min(self.at_best().room_within(limit))
+        let may_borrow = self.basis.is_idle && has_computed_all && self.needed(0) <= limit;
+        let borrowed =
+            if may_borrow { MOST_BORROWED_BYTES.min(budget / BORROWED_ONE_IN) } else { 0 };
+        self.room_within(limit.saturating_add(borrowed).min(budget.saturating_sub(own_peak)))
+            .min(largest)
     }
 
     /// The most bytes of further input with which the node needs no more than `limit`.

@@ -99,6 +99,8 @@ pub(crate) const RETRY_EARLIER_CUT: Duration = seconds(15);
 /// How long the disks must have refused an epoch's input before that is final. It outlasts the
 /// fragments of batches that were never committed, whose room comes back after a minute.
 pub(crate) const EPOCH_FULL_AFTER: Duration = seconds(90);
+/// After so long without a refusal, that count begins again.
+pub(crate) const REFUSALS_APART: Duration = seconds(30);
 /// The unsaved work at which input waits. On a bare majority it takes up to twice as long, which leaves
 /// a third of a recovery's time for noticing the failure and restoring.
 pub(crate) const LONGEST_UNSAVED: Duration = seconds(10);

@@ -189,6 +189,19 @@ fn an_empty_cluster_tells_no_batch_to_wait() {
     assert!(matches!(answer, Ok(()) | Err(Failure::TooLarge { .. })), "{answer:?}");
 }
 
+/// A real node of this size took a batch of 1.1 MiB, and peaked at 129 MiB.
+#[test]
+fn a_tiny_node_keeps_the_room_that_the_process_itself_needs_for_a_close() {
+    let mut world = World::new(1, |config| config.memory_budget = 112 * MIB);
+    world.process_bytes = 26 * MIB;
+    world.kill(0);
+    world.start(0);
+    world.run_for(seconds(5));
+    let refusal = insist(&mut world, 1024, 0);
+    assert!(matches!(refusal, Err(Failure::TooLarge { .. })), "{refusal:?}");
+    insist(&mut world, 256, 0).unwrap();
+}
+
 /// The sizes are about those of `bench` with 240,000 rows, which peaks at under half of the budget.
 #[test]
 fn a_small_node_takes_all_of_a_load_that_fits() {

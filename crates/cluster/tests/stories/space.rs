@@ -259,3 +259,73 @@ fn known_bug_fragments_of_refused_batches_keep_a_tight_disk_full_for_a_minute() 
         world.run_for(seconds(1));
     }
 }
+
+#[test]
+fn a_leader_gives_way_if_its_only_majority_has_a_disk_that_is_too_full_for_a_checkpoint() {
+    for room in [0, 100 << 10] {
+        let mut world = World::running(job::keeping_cargo(), 5, |_| {});
+        world.request(0, |node, now| node.submit(job::cargo(0), now)).unwrap();
+        world.finish_epochs(0, 1);
+        let leader = world.leader(0);
+        let [full, sound, unheard @ ..] = [1, 2, 3, 4].map(|it| (leader + it) % 5);
+        world.leave_room(full, room);
+        world.cuts.extend(unheard.iter().flat_map(|&node| [(leader, node), (node, leader)]));
+        world.run_for(seconds(4));
+        world.finish_epochs(sound, 1);
+    }
+}
+
+#[test]
+fn two_passing_refusals_that_are_far_apart_do_not_show_that_an_epoch_has_outgrown_the_disks() {
+    let mut world = World::new(3, |_| {});
+    let epoch = world.send_rows(0);
+    let batch = |sequence| NewBatch { epoch: Some(epoch), ..job::ballast(sequence) };
+    for sequence in 0..8 {
+        world.request(0, |node, now| node.submit(batch(sequence), now)).unwrap();
+    }
+    for _ in 0..2 {
+        world.limit_disks(11 << 20);
+        world.run_for(seconds(100));
+        (1..3).for_each(|node| world.limit_disk(node, 0));
+        world.run_for(seconds(1));
+        let refusal = world.request(0, |node, now| node.submit(batch(8), now)).unwrap_err();
+        assert_ne!(refusal, Failure::EpochFull(epoch));
+    }
+}
+
+#[test]
+#[should_panic(expected = "a majority takes no input")]
+fn known_bug_a_bare_majority_that_has_no_room_for_a_whole_checkpoint_takes_no_input() {
+    let mut world = World::running(job::keeping_cargo(), 7, crate::frequent_checkpoints);
+    for batch in (0..4).map(job::cargo) {
+        world.request(0, |node, now| node.submit(batch, now)).unwrap();
+    }
+    world.finish_epochs(0, 5);
+    world.run_for(seconds(10));
+    // That is enough for each node's share of the 2 MiB of state, while all are up.
+    (0..7).for_each(|node| world.leave_room(node, 1100 << 10));
+    world.finish_epochs(0, 5);
+    world.run_for(seconds(10));
+    assert!(world.node(0).admission().is_ok() && !world.node(0).status().cannot_checkpoint);
+
+    (4..7).for_each(|node| world.kill(node));
+    world.run_for(seconds(120));
+    assert_ne!(world.node(0).admission(), Err(Backpressure::Disk), "a majority takes no input");
+}
+
+#[test]
+#[should_panic(expected = "input is refused for good")]
+fn known_bug_a_state_that_grows_faster_than_its_input_outgrows_the_disks() {
+    let mut world = World::running(job::keeping_cargo(), 3, |_| {});
+    world.limit_disks(6 << 20);
+    for batch in (0..40).map(job::cargo) {
+        world.send_epoch(0);
+        let _ = world.request(0, |node, now| node.submit(batch, now));
+        let began = world.now;
+        world.run_for(seconds(1));
+        while world.node(0).admission().is_err() {
+            assert!(world.now < began + seconds(100), "input is refused for good");
+            world.run_for(seconds(1));
+        }
+    }
+}

@@ -102,6 +102,8 @@ pub struct World {
     pub generations: BTreeSet<Generation>,
     /// The memory that a process is said to take for each worker that it holds.
     pub worker_bytes: u64,
+    /// And what it takes without any.
+    pub process_bytes: u64,
     /// While present, it gets every packet that is sent, with its sender and receiver.
     pub overheard: Option<Vec<(u32, u32, Packet)>>,
     /// While present, it gets the answers to look-ups, and their receivers do not.
@@ -156,6 +158,7 @@ impl World {
             cuts: BTreeSet::new(),
             generations: BTreeSet::new(),
             worker_bytes: 0,
+            process_bytes: 0,
             in_flight: BTreeMap::new(),
             spoilt: BTreeMap::new(),
             machines: (0..nodes).map(|_| Machine::default()).collect(),
@@ -249,6 +252,12 @@ impl World {
 
     pub fn limit_disk(&mut self, node: u32, bytes: usize) {
         self.machines[node as usize].capacity = Some(bytes);
+    }
+
+    /// Has a node's disk hold so many bytes more than it does now.
+    pub fn leave_room(&mut self, node: u32, bytes: usize) {
+        let fragments = self.machines[node as usize].disk.fragments.values();
+        self.limit_disk(node, fragments.map(Bytes::len).sum::<usize>() + bytes);
     }
 
     pub fn disk_room(&self, node: u32) -> usize {
@@ -445,7 +454,7 @@ impl World {
         self.now += STEP;
         job::OWED.set(job::OWED.get().saturating_sub(STEP));
         for (from, machine) in (0..).zip(&mut self.machines) {
-            machine.measure_memory(self.worker_bytes);
+            machine.measure_memory(self.process_bytes, self.worker_bytes);
             let expected = (!self.is_rival).then_some(&self.expected[..]);
             for (to, packet) in machine.step(self.now, expected) {
                 self.overheard.iter_mut().for_each(|it| it.push((from, to.0, packet.clone())));
@@ -513,11 +522,12 @@ fn room_on(disk: &MemoryDisk, capacity: Option<usize>) -> usize {
 }
 
 impl Machine {
-    fn measure_memory(&mut self, worker_bytes: u64) {
+    fn measure_memory(&mut self, process_bytes: u64, worker_bytes: u64) {
         let setup = self.handle.as_ref().map(|handle| handle.engine.setup());
         let held =
             setup.map_or(0, |it| it.placement.iter().filter(|&&rank| rank == it.rank).count());
-        self.node.iter_mut().for_each(|node| node.set_used_memory(held as u64 * worker_bytes));
+        let used = process_bytes + held as u64 * worker_bytes;
+        self.node.iter_mut().for_each(|node| node.set_used_memory(used));
     }
 
     fn step(&mut self, now: Duration, expected: Option<&[u64]>) -> Vec<(NodeId, Packet)> {
