@@ -4,7 +4,8 @@
 between epochs.
 
 **How it shows.** Three nodes load 30M links as one epoch, and one is killed just before its checkpoint is sealed. The
-announcement comes 36 to 49 s later. That grows with the load, without bound.
+announcement comes 36 to 49 s later. That grows with the load, without bound. With seven nodes on 32 cores it took
+[15 s at scale 0.04, and 36 to 39 s at 0.1](worst-recovery.md).
 
 **The cause.** A checkpoint is of a complete epoch, and nothing else outlives a generation. So the two sound nodes
 compute everything again.

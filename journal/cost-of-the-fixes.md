@@ -45,6 +45,9 @@ send the input to a new cluster.
 - Nothing is announced without a leader, even with two replicas.
 - Status, and whatever asks for "the latest epoch", waits for a round trip to a majority.
 - A data folder that was copied has no vote until it has caught up. If that leaves no majority, it takes `vouch`.
+- After two faults in a checkpoint, input was
+  [refused for 8 to 9 s at scale 0.04, and 16 to 19 s at 0.1](worst-recovery.md). A load without a fault met no refusal
+  that `status` showed.
 - Input for later epochs gets an eighth of the room, and a batch that could never fit gets `413`.
 - Small nodes [refuse input sooner](bug-small-node-refuses-input-that-fits.md) than they did, and some of it would fit.
 - The Kafka connector stops where it cannot prove what was applied.
