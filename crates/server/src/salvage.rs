@@ -12,7 +12,7 @@ use tidewater_ledger::{LogKey, NodeId, Salvage, SalvageError, SalvageReport};
 
 use crate::disk::{NewFolder, OldFolder, Owner};
 use crate::security::random_bytes;
-use crate::{Config, Job};
+use crate::{Config, Job, durable};
 
 /// The working folder, beside `cluster.toml`. It is left behind only by a salvage that was killed.
 pub const UNFINISHED_SALVAGE: &str = "salvage.partial";
@@ -47,6 +47,8 @@ pub fn salvage(
     if working.exists() {
         fs::remove_dir_all(&working)?;
     }
+    // Before the long reading of the survivors, since it also keeps an empty cluster from forming here.
+    durable::create_dir_all(&working)?;
     let drafts = Vec::from_iter(names.iter().map(|name| working.join(name)));
     let outcome = write(job, config, survivors, &working, &drafts, options)
         .and_then(|report| record(&report).map(|()| report));

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 
 use reqwest::Method;
 use serde_json::{Value, json};
@@ -102,6 +103,18 @@ fn no_empty_cluster_is_formed_where_a_salvage_was_killed() {
         site.refuse(command, "did not finish; run it again");
     }
     assert!(!site.path("new/node-0").exists(), "that would keep the salvage from being run again");
+}
+
+#[test]
+fn nor_if_it_was_still_reading_the_old_folders() {
+    let site = Site::new();
+    site.run("init new --nodes 1 --workers 1 --port PORT");
+    // To open a pipe that nobody writes to takes for ever.
+    assert!(Command::new("mkfifo").arg(site.path("old")).status().unwrap().success());
+    let salvage = site.spawn("salvage new old");
+    wait_until("the salvage has left its mark", || site.path("new/salvage.partial").exists());
+    drop(salvage);
+    site.refuse("up new", "did not finish; run it again");
 }
 
 #[test]
