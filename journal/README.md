@@ -128,7 +128,8 @@ own moment; for how things work now, see [docs/](../docs/README.md).
 
 One entry for each: how it showed, its cause, its fix, its test and what it cost.
 [cost-of-the-fixes](cost-of-the-fixes.md) adds up the costs, and [worst-recovery](worst-recovery.md) times two faults at
-their worst moments. What is not wholly fixed is among the README's [known issues](../README.md#known-issues).
+their worst moments. What is not wholly fixed, unless it is only in a test, is among the README's
+[known issues](../README.md#known-issues).
 
 | Bug | State |
 |---|---|

@@ -40,6 +40,13 @@ commit costs more on many machines, or on slower disks, and that has not been me
 untouched. So does the Kafka connector its progress. Nodes of the two builds do not connect. There is no upgrade but to
 send the input to a new cluster.
 
+The log, the ledger's state, the hello, heartbeats and the connector's rounds have all changed again since their format
+numbers were raised, so builds from in between must not be mixed either.
+
+The API has gained `?follows=` with `409 batch-ahead`, `same_rows` in a `410`, and the votes `idle=starting` and
+`idle=left`. A session's name now holds the cluster's id. A workload may be framed, and `init` leaves a permit for
+`form`.
+
 ## Availability
 
 - Nothing is announced without a leader, even with two replicas.
@@ -49,5 +56,25 @@ send the input to a new cluster.
   [refused for 8 to 9 s at scale 0.04, and 16 to 19 s at 0.1](worst-recovery.md). A load without a fault met no refusal
   that `status` showed.
 - Input for later epochs gets an eighth of the room, and a batch that could never fit gets `413`.
-- Small nodes [refuse input sooner](bug-small-node-refuses-input-that-fits.md) than they did, and some of it would fit.
-- The Kafka connector stops where it cannot prove what was applied.
+- Small nodes still [refuse input somewhat sooner](bug-small-node-refuses-input-that-fits.md) than they did, and run
+  closer to their budget.
+- Input waits for a checkpoint once [10 s of work is unsaved](bug-each-recovery-is-longer-than-the-last.md): for the
+  rest of a replay, and up to 15 s more. [One load](bug-failure-after-a-load-in-several-epochs.md) took 77 s, where it
+  had taken 49. Epoch numbers stop following the clock in a stall.
+- A node with [lossy links](bug-lossy-minority-stalls-every-epoch.md) has no workers until 40 s after they recover, and
+  sends up to 1 MB a second of test traffic meanwhile.
+- On [links that are backed up](bug-shared-load-causes-an-election-or-a-generation.md), a hung leader is replaced up to
+  4 s later. While a node takes late uploads, a hung disk shows after 6 s and not 1.5, and a broken link after 10 s and
+  not 3.5.
+- A lost disk rejoins two round trips later. A start syncs all that it finds, and waits 5 s for a block that cannot be
+  read.
+- A change of nodes waits until its copies have been read back, and on tight disks for a checkpoint.
+- To form again, or from a copy of the folder, takes `form --force`. Folders that `salvage` makes for other hosts take
+  `vouch`.
+- `salvage` [leaves out the last pinned batches](bug-salvage-keeps-a-batch-that-was-refused.md) that it cannot confirm,
+  even if they were acknowledged, and opens their epoch again. A salvaged cluster rations sessions that lack its id.
+- A node stops, and needs a restart, when its job overflows the stack or its hypervisor reports a snapshot.
+- A command waits up to 1 s for a silent node. A `replay --part` that is run again alone takes 10 s longer.
+- The Kafka connector stops where it cannot prove what was applied. That includes
+  [some elections](bug-kafka-skips-records-that-replace-lost-ones-and-expire.md) that lost nothing, of a partition whose
+  records have all expired.
