@@ -23,14 +23,26 @@ elections. Reads and writes of fragments do without poor links. On real processe
   takes it from fewer links and nodes.
 - A lossy leader that was cut off from two sound nodes kept a lossy majority for good (the simulator found it). A node
   with a poor link to the leader now asks for another, if it hears nodes that the leader does not.
+- That caused 14 elections in two minutes when the node that it heard had a hung disk, and so answered pings but no
+  leader. A pong now says so. The test is `a_node_with_a_hung_disk_is_no_reason_to_replace_a_leader_over_a_poor_link`.
+- Where two lossy nodes of five each had two poor links, and shared a neighbour, that neighbour could be dropped first.
+  No majority was then left, so nobody was dropped at all. The leader now also tries keeping the nodes with the fewest
+  poor links. The test is `whichever_links_of_two_nodes_in_five_are_poor_the_rest_get_a_generation_without_any`. Both
+  ways are greedy: they are checked for every pattern among five nodes, and may miss a sound majority among more.
+- At 4 or 5% loss most probes were on time, so the verdict took 20 to 50 s, and under heavy input an epoch waited up to
+  42 s. A round is now also bad if the link lost packets and any bytes crossed it late. The verdict then took 6 to 9 s,
+  and the longest wait was 13 s. The test is
+  `a_link_whose_losses_hold_up_its_records_is_poor_though_every_probe_is_on_time`.
 
 **The tests** are the stories in `poor_links.rs`,
 [`lossy_minority_stalls_every_epoch.py`](../reproductions/fixed/lossy_minority_stalls_every_epoch.py), and the
 simulator's `--lossy`, which keeps the unhealed machines lossy while it times the recovery. One run in nine does so
 without the flag.
 
-**The limit.** At 5% loss most probes are on time, and the verdict took 20 to 50 s on an overloaded machine, while
-epochs went on completing.
+**The limits.** Near the threshold of 3% a link is poor only at times. The verdict may then blame a sound node first,
+and batches are still sent over such links. With 3 to 5% lost and heavy input, up to half of the batches were not taken
+within 10 s, and an epoch waited up to 18 s. A clean cut of a few seconds can pass for loss once it has healed, and so
+cost a node its workers for 40 s.
 
 **The cost.** A node whose links lose 3% of their packets, and stall for it, loses its workers until 40 s after that
 ends. Input is meanwhile coded for fewer holders, and takes more disk. While every link stalls, an election takes up to

@@ -9,7 +9,7 @@
 //!
 //! Pings are never relayed, however large the cluster. The next generation may use any link.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidewater_ledger::NodeId;
@@ -31,6 +31,8 @@ pub(super) struct LinkProber {
     next_round: Duration,
     /// For each node in the last round.
     unanswered: BTreeMap<NodeId, u32>,
+    /// Those that have answered it, but whose disks keep them from answering any leader.
+    stalled: BTreeSet<NodeId>,
     /// Until when each link counts as alive, though pings may wait long in its queues.
     backed_up_until: BTreeMap<NodeId, Duration>,
     /// Whether the next round is to go to everyone.
@@ -62,8 +64,9 @@ impl LinkProber {
         let (before, reachable) = (std::mem::take(&mut self.unanswered), cx.ledger.reachable());
         let is_there = |node: &NodeId| reachable.binary_search(node).is_ok();
         let (heard, missed): (Vec<_>, Vec<_>) = before.keys().partition(|node| before[node] == 0);
-        self.hears_more_than_the_leader =
-            heard.len() + 1 >= cx.majority() && !heard.iter().all(is_there);
+        let stalled = std::mem::take(&mut self.stalled);
+        self.hears_more_than_the_leader = heard.len() + 1 >= cx.majority()
+            && heard.iter().any(|node| !is_there(node) && !stalled.contains(node));
 
         let mut targets: Vec<NodeId> = missed.into_iter().filter(is_there).collect();
         let missed_pings = || targets.iter().map(|node| before[node]);
@@ -83,7 +86,8 @@ impl LinkProber {
         self.unanswered.keys().for_each(|&node| cx.send(node, Body::Ping { sent_micros: None }));
     }
 
-    pub fn answered(&mut self, node: NodeId) {
+    pub fn answered(&mut self, node: NodeId, has_stalled_log: bool) {
+        self.stalled.extend(has_stalled_log.then_some(node));
         self.unanswered.entry(node).and_modify(|count| *count = 0);
     }
 

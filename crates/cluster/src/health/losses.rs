@@ -59,6 +59,8 @@ struct Round {
     has_broken: bool,
     /// Whether a probe was sent, and has not been answered in time.
     is_late: bool,
+    /// Whether other bytes crossed it late. Under load they show the waits that one probe misses.
+    was_backed_up: bool,
 }
 
 impl Losses {
@@ -69,6 +71,10 @@ impl Losses {
 
     pub fn connection_broke(&mut self, peer: NodeId) {
         self.links.entry(peer).or_default().current.has_broken = true;
+    }
+
+    pub(super) fn link_is_backed_up(&mut self, peer: NodeId) {
+        self.links.entry(peer).and_modify(|link| link.current.was_backed_up = true);
     }
 
     pub(super) fn answered(&mut self, peer: NodeId, sent_micros: u64, now: Duration) {
@@ -181,7 +187,7 @@ impl Round {
     /// A link that loses a fifth of its packets holds them up, whatever became of the one probe.
     fn badness(&self) -> u32 {
         let is_heavy = self.lost > 1 && 5 * self.lost >= self.sent;
-        let is_bad = is_heavy || (self.is_late && self.lost > 0);
+        let is_bad = is_heavy || ((self.is_late || self.was_backed_up) && self.lost > 0);
         if self.has_broken { BAD_ROUNDS_PER_BREAK } else { is_bad.into() }
     }
 }

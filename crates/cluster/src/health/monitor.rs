@@ -66,6 +66,7 @@ impl Monitor {
 
     pub fn link_is_backed_up(&mut self, cx: &Context, node: NodeId) {
         self.prober.link_is_backed_up(cx, node);
+        self.losses.link_is_backed_up(node);
     }
 
     pub fn failed_to_store(&mut self, cx: &Context, disks_full: bool) {
@@ -84,9 +85,14 @@ impl Monitor {
     /// Takes a message that concerns it, and gives back any other.
     pub fn receive(&mut self, cx: &mut Context, from: NodeId, body: Body) -> Option<Body> {
         match body {
-            Body::Ping { sent_micros } => cx.send(from, Body::Pong { sent_micros }),
-            Body::Pong { sent_micros: None } => self.prober.answered(from),
-            Body::Pong { sent_micros: Some(sent) } => self.meter.answered(cx, from, sent),
+            Body::Ping { sent_micros } => {
+                let has_stalled_log = cx.ledger.has_stalled_log();
+                cx.send(from, Body::Pong { sent_micros, has_stalled_log });
+            }
+            Body::Pong { sent_micros: None, has_stalled_log } => {
+                self.prober.answered(from, has_stalled_log);
+            }
+            Body::Pong { sent_micros: Some(sent), .. } => self.meter.answered(cx, from, sent),
             Body::Probe { sent_micros, .. } => cx.send(from, Body::ProbeReply { sent_micros }),
             Body::ProbeReply { sent_micros } => self.losses.answered(from, sent_micros, cx.now),
             // A node that has not caught up takes no part in anything else.

@@ -119,23 +119,41 @@ pub(crate) fn next_change(survey: &Survey) -> Option<Change> {
     changes.into_iter().min_by_key(|change| !change.is_urgent)
 }
 
+/// How many of `links` each of their ends has.
+fn degrees(links: &BTreeSet<(NodeId, NodeId)>) -> impl Iterator<Item = (NodeId, usize)> + use<> {
+    let mut degrees = BTreeMap::<NodeId, usize>::new();
+    for node in links.iter().flat_map(|&(one, other)| [one, other]) {
+        *degrees.entry(node).or_default() += 1;
+    }
+    degrees.into_iter()
+}
+
 /// A greedy vertex cover of `links`. `guilt` ranks a node, given how many of them it has left.
 fn cover<Guilt: Ord>(
     mut links: BTreeSet<(NodeId, NodeId)>,
     guilt: impl Fn(NodeId, usize) -> Guilt,
 ) -> BTreeSet<NodeId> {
     let mut nodes = BTreeSet::new();
-    loop {
-        let mut degrees = BTreeMap::<NodeId, usize>::new();
-        for node in links.iter().flat_map(|&(one, other)| [one, other]) {
-            *degrees.entry(node).or_default() += 1;
-        }
-        let Some((worst, _)) = degrees.into_iter().max_by_key(|&(node, it)| guilt(node, it)) else {
-            return nodes;
-        };
+    while let Some((worst, _)) = degrees(&links).max_by_key(|&(node, it)| guilt(node, it)) {
         links.retain(|&(one, other)| one != worst && other != worst);
         nodes.insert(worst);
     }
+    nodes
+}
+
+/// Another, which keeps the least guilty node and takes the far ends of its links. The first may begin
+/// with a sound node that has as many bad links as the nodes that cause them.
+fn cover_around_the_best<Guilt: Ord>(
+    mut links: BTreeSet<(NodeId, NodeId)>,
+    guilt: impl Fn(NodeId, usize) -> Guilt,
+) -> BTreeSet<NodeId> {
+    let mut nodes = BTreeSet::new();
+    while let Some((best, _)) = degrees(&links).min_by_key(|&(node, it)| guilt(node, it)) {
+        let ends = links.iter().flat_map(|&(one, other)| [(one, other), (other, one)]);
+        nodes.extend(ends.filter(|&(near, _)| near == best).map(|(_, far)| far));
+        links.retain(|(one, other)| !nodes.contains(one) && !nodes.contains(other));
+    }
+    nodes
 }
 
 impl Survey {
@@ -217,11 +235,15 @@ impl Survey {
         if self.poor_links.is_empty() {
             return BTreeSet::new();
         }
-        let nodes = cover(&self.poor_links | &self.broken_links, |node, degree| {
+        let links = || &self.poor_links | &self.broken_links;
+        let guilt = |node, degree| {
             let NodeHealth { lacks_disks, penalty, .. } = *self.health(node);
             (degree, node != self.leader, lacks_disks, !self.is_member(node), penalty)
-        });
-        if Some(nodes.len()) <= self.to_spare() { nodes } else { BTreeSet::new() }
+        };
+        let if_few = |nodes: BTreeSet<_>| (Some(nodes.len()) <= self.to_spare()).then_some(nodes);
+        if_few(cover(links(), guilt))
+            .or_else(|| if_few(cover_around_the_best(links(), guilt)))
+            .unwrap_or_default()
     }
 
     /// Whether a majority is there, and can all talk to each other.

@@ -64,6 +64,22 @@ fn a_partial_partition_costs_only_the_node_at_its_centre() {
 }
 
 #[test]
+fn whichever_links_of_two_nodes_in_five_are_poor_the_rest_get_a_generation_without_any() {
+    let pairs = Vec::from_iter((0..5).flat_map(|one| (one + 1..5).map(move |other| (one, other))));
+    for (lossy, chosen) in pairs.iter().flat_map(|it| (1..1 << 7).map(move |chosen| (it, chosen))) {
+        let theirs = pairs
+            .iter()
+            .filter(|it| [it.0, it.1].iter().any(|&end| end == lossy.0 || end == lossy.1));
+        let poor = (0..).zip(theirs).filter(|(bit, _)| chosen >> bit & 1 == 1);
+        let mut survey = settled(5, 1);
+        survey.poor_links = poor.map(|(_, &(one, other))| (NodeId(one), NodeId(other))).collect();
+        settle(&mut survey);
+        let is_idle = |node| !survey.is_member(node);
+        assert!(survey.poor_links.iter().all(|it| is_idle(it.0) || is_idle(it.1)), "{survey:?}");
+    }
+}
+
+#[test]
 fn a_member_gives_way_to_the_nodes_it_cannot_reach_when_a_majority_needs_them() {
     let mut survey = settled(5, 1);
     set(&mut survey, &[3, 4], Presence::Gone);

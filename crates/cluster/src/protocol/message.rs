@@ -50,6 +50,8 @@ pub(crate) enum Body {
     },
     Pong {
         sent_micros: Option<u64>,
+        /// No leader would then reach the sender, however sound its links.
+        has_stalled_log: bool,
     },
     /// From a member to a node outside its generation: how far that generation has come.
     Completed(Completed),

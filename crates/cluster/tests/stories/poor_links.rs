@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_cluster::Config;
+use tidewater_cluster::{Config, DiskRequest, NodeId};
 
 use crate::half_working::Flaw;
 use crate::world::World;
@@ -146,4 +146,38 @@ fn a_lossy_node_keeps_its_workers_while_it_is_needed_for_a_majority() {
     world.kill(nodes[1]);
     world.run_until(|world| world.members(nodes[0]).contains(&nodes[2]));
     world.finish_epochs(nodes[0], 2);
+}
+
+#[test]
+fn a_node_with_a_hung_disk_is_no_reason_to_replace_a_leader_over_a_poor_link() {
+    let mut world = start(3, 1);
+    let nodes = from_the_leader(&world, 3);
+    world.hang(nodes[2], |it| matches!(it, DiskRequest::WriteLog(_)));
+    world.finish_epochs(nodes[0], 2);
+    world.run_for(seconds(10));
+    let (before, end) =
+        ((world.generations.len(), term(&world, nodes[0])), world.now + seconds(120));
+    world.spoil_link(nodes[0], nodes[1], Flaw::Loses(8));
+    while world.now < end {
+        world.finish_epochs(nodes[0], 1);
+    }
+    assert_eq!((world.generations.len(), term(&world, nodes[0])), before);
+}
+
+#[test]
+fn a_link_whose_losses_hold_up_its_records_is_poor_though_every_probe_is_on_time() {
+    for (lost, is_backed_up, members) in [(50, true, 2), (50, false, 3), (0, true, 3)] {
+        let mut world = start(3, 1);
+        let nodes = from_the_leader(&world, 3);
+        for _ in 0..40 {
+            world.act(nodes[1], |node, now| {
+                node.count_packets(NodeId(nodes[2]), 1000, lost);
+                if is_backed_up {
+                    node.link_is_backed_up(NodeId(nodes[2]), now);
+                }
+            });
+            world.run_for(seconds(1) / 4);
+        }
+        assert_eq!(world.members(nodes[0]).len(), members, "{lost} lost, {is_backed_up}");
+    }
 }
