@@ -9,19 +9,30 @@ ever elected, though only two had failed. Nothing was lost. If the true side kno
 no leader, so the node that fetched it has no stake in it.
 
 **The fix.** The disk records where a fetch began, until the node next hears a leader. The node counts the candidates
-that have another entry in a place that it fetched, and share all that it had before. Neither they nor it can have
-confirmed its entry, unless one is the author, which is not counted. Once they are a majority, the entry cannot have
-committed, and the node yields. It goes on refusing any log that ends before what it had without the fetch.
+that took another entry from a leader in a place that it fetched, and share all that it had before. Neither they nor it
+can have confirmed its entry, unless one is the author, which is not counted. Once they are a majority, the entry cannot
+have committed, and the node yields. It goes on refusing any log that ends before what it had without the fetch.
+
+**What that assumes:** that only the author has forgotten. If another has too, the node may give up a committed entry.
+But the candidates and the author are then a majority that had the rival entry from its author, so that has committed as
+well. That is the case of [two histories](bug-resumed-leader-acknowledges-two-histories.md), of which one is lost in any
+event.
+
+**Under random faults.** We ran 1,200 stories of one resumed leader, with random partitions and restarts. Without the
+rule 569 stalled and 13 lost the entry. With it none stalled, and 9 lost the entry, all among those 13. In each of them
+the resumed leader had been started again.
 
 **The tests,** in `peers_ahead.rs`: `false_entries_that_were_fetched_cost_neither_a_commit_nor_the_leader`,
-`nor_do_they_if_the_node_that_fetched_them_has_restarted`, `nor_if_it_had_confirmed_an_entry_before_them` and
-`true_entries_that_were_fetched_are_not_given_up_for_a_tie`.
+`nor_do_they_if_the_node_that_fetched_them_has_restarted`, `nor_if_it_had_confirmed_an_entry_before_them`,
+`true_entries_that_were_fetched_are_not_given_up_for_a_tie` and
+`nor_for_a_second_resumed_node_and_one_that_fetched_from_it`.
 
 **The cost.** That node stops once, and keeps a copy of its log. The log's store has one more key, and the first answer
-to a leader after a fetch waits for a sync. If one of the nodes with the true entries is down as well, the tie may last
-until it returns.
+to a leader after a fetch waits for a sync. A request for a vote has one more byte. If one of the nodes with the true
+entries is down as well, the tie may last until it returns. If two nodes were resumed, it may take a `salvage`.
 
 **What lost.** Yielding after any tie of 10 s. That lost an acknowledged entry: a node that had fetched the *true*
 entries gave them up while their other keepers were cut off, so it no longer exposed the restarted leader, and voted for
-the false ones. Refusing to fetch is no way out either: until the tie shows, the node sees just what it sees of a sound
-peer that cannot win.
+the false ones. So did counting candidates that had only fetched their entries, in about half of the runs with two
+resumed nodes of five. Refusing to fetch is no way out either: until the tie shows, the node sees just what it sees of a
+sound peer that cannot win.

@@ -43,7 +43,8 @@ pub(super) struct Forks {
     pub disputed: Option<Position>,
     /// The end of this node's log when it last met a rival, with neither known to have committed.
     pub tied: Option<Position>,
-    /// Where this node's log ended before it fetched a peer's, and after, if it has heard no leader since.
+    /// Where this node's log ended before it fetched a peer's, and after. Both are the latter once it
+    /// has heard a leader, to which it may have confirmed what it fetched.
     pub fetched: Option<(Position, Position)>,
     /// The nodes that are known not to have confirmed what it fetched.
     witnesses: NodeSet,
@@ -107,12 +108,19 @@ impl Forks {
         self.witnesses = NodeSet::default();
     }
 
-    /// Notes a candidate that did not write its `tail`. If this node is now to yield, returns how far it
-    /// must go on answering for the log.
+    pub fn note_leader(&mut self) {
+        self.fetched = self.fetched.map(|(_, end)| (end, end));
+    }
+
+    /// Notes a candidate that took its `tail` from a leader. If this node is now to yield, returns how far
+    /// it must go on answering for the log.
     ///
     /// It has confirmed to no leader what it only fetched. Nor has a node with another entry in that
     /// place, unless that is their author, which may have forgotten. Once those are a majority, the
     /// entry cannot have committed. Until then it may be the true one.
+    ///
+    /// A candidate may have forgotten too. But the candidates and the author are then a majority that had
+    /// the rival entry from its author, so both have committed. One that only fetched it shows no such thing.
     pub fn note_rival_candidate(
         &mut self,
         (own, candidate): (NodeId, NodeId),

@@ -39,6 +39,7 @@ pub(super) fn from_raft(
     mut message: Message,
     hash: impl Fn(Position) -> Option<LogHash>,
     led_in: Option<u64>,
+    fetched_to: Option<Position>,
 ) -> Option<RaftMessage> {
     use MessageType::*;
     let at = Position { term: message.log_term, index: message.index };
@@ -46,7 +47,13 @@ pub(super) fn from_raft(
         let places = (at.index.saturating_sub(1)..=at.index).map(|index| Position { index, ..at });
         places.filter_map(|at| Some(HashedPosition { at, hash: hash(at)? })).collect()
     };
-    let is_author = led_in == Some(at.term);
+    let ask_vote = |is_pre_vote| Kind::AskVote {
+        is_pre_vote,
+        last: at,
+        tail: tail(),
+        is_author: led_in == Some(at.term),
+        is_fetched: fetched_to == Some(at),
+    };
     let kind = match message.msg_type {
         MsgAppend => {
             let entries = message.take_entries().into_iter();
@@ -63,8 +70,8 @@ pub(super) fn from_raft(
         }
         MsgAppendResponse => Kind::Appended { index: message.index },
         MsgSnapshot => Kind::Snapshot(snapshot_from_raft(message.get_snapshot())),
-        MsgRequestVote => Kind::AskVote { is_pre_vote: false, last: at, tail: tail(), is_author },
-        MsgRequestPreVote => Kind::AskVote { is_pre_vote: true, last: at, tail: tail(), is_author },
+        MsgRequestVote => ask_vote(false),
+        MsgRequestPreVote => ask_vote(true),
         MsgRequestVoteResponse => Kind::Vote { is_pre_vote: false, granted: !message.reject },
         MsgRequestPreVoteResponse => Kind::Vote { is_pre_vote: true, granted: !message.reject },
         _ => return None,

@@ -282,6 +282,63 @@ fn true_entries_that_were_fetched_are_not_given_up_for_a_tie() {
     }
 }
 
+/// The leader and a follower go back together, so a node that confirmed the true entry takes a false one.
+/// The leader then dies. Returns that follower, the keeper, and the two nodes that have neither entry.
+fn resume_two_of_five(seed: u64) -> (World, [usize; 4]) {
+    let (mut world, mut snapshot, [victim, twin, keeper, misled, stale]) = twins::<5>(seed);
+    world.isolate(&[misled, stale]);
+    assert_eq!(world.close(victim, 0), Ok(Reply::Done));
+    [victim, twin, keeper].into_iter().for_each(|node| world.kill(node));
+    world.run_for(millis(10));
+    world.isolate(&[victim, twin]);
+    world.start(keeper);
+    for node in [victim, twin] {
+        world.restore_machine(node, std::mem::take(&mut snapshot.machines[node]));
+    }
+    world.ask(victim, Ledger::catch_up);
+    world.run_for(millis(10));
+    world.kill(victim);
+    world.cuts.clear();
+    (world, [twin, keeper, misled, stale])
+}
+
+/// Either history may be the true one, so there need be no leader.
+fn has_lost_the_close(world: &World, node: usize) -> bool {
+    let ledger = world.ledger(node);
+    ledger.leader().is_some() && ledger.state().open_epoch() == Epoch(0)
+}
+
+#[test]
+fn nor_for_a_second_resumed_node_and_one_that_fetched_from_it() {
+    for seed in 0..20 {
+        let (mut world, nodes @ [twin, keeper, misled, stale]) = resume_two_of_five(seed);
+        world.isolate(&[twin, misled]);
+        send_summary(&mut world, twin, misled);
+        send_summary(&mut world, keeper, stale);
+        world.run_for(seconds(20));
+        let entries = |node| world.ledger(node).statistics().log_entries;
+        assert_eq!(nodes.map(entries), [entries(keeper); 4], "nothing was fetched");
+
+        world.cuts.clear();
+        supervise(&mut world, &nodes);
+        assert!(!has_lost_the_close(&world, stale), "seed {seed}");
+    }
+}
+
+/// See `journal/bug-two-resumed-nodes-elect-a-false-entry.md`.
+#[test]
+#[should_panic(expected = "an acknowledged close was lost")]
+fn known_bug_two_resumed_nodes_get_a_false_entry_elected_while_its_keeper_restarts() {
+    let (mut world, nodes @ [.., stale]) = resume_two_of_five(0);
+    for (from, to) in nodes.into_iter().flat_map(|from| nodes.map(|to| (from, to))) {
+        if from != to {
+            send_summary(&mut world, from, to);
+        }
+    }
+    supervise(&mut world, &nodes);
+    assert!(!has_lost_the_close(&world, stale), "an acknowledged close was lost");
+}
+
 #[test]
 fn false_entries_that_were_fetched_cost_neither_a_commit_nor_the_leader() {
     for seed in 0..20 {
