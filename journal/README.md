@@ -239,6 +239,7 @@ their worst moments. What is not wholly fixed, unless it is only in a test, is a
 | [After a shrink to two nodes, one lost disk lost an acknowledged batch](bug-shrink-to-two-leaves-a-batch-on-half-of-each-disk.md) | Fixed |
 | [With a long `election_timeout`, slow disks stop all input](bug-slow-disks-stop-input-with-a-long-election-timeout.md) | Fixed |
 | [A small node refuses input that would fit, with `429` for ever](bug-small-node-refuses-input-that-fits.md) | Fixed |
+| [With a long `election_timeout`, one node's crash makes a sound node unready](bug-sound-node-is-unready-with-a-long-election-timeout.md) | Fixed |
 | [Split votes made a sound node unready](bug-split-votes-make-a-sound-node-unready.md) | Fixed |
 | [A job that overflows its stack kills the nodes at every replay](bug-stack-overflow-kills-the-nodes-at-every-replay.md) | Fixed |
 | [`status` gets `503` while 4,096 requests wait for the log](bug-status-is-refused-while-proposals-pile-up.md) | Fixed |

@@ -123,6 +123,9 @@ pub const FORWARD_LATE_TIMEOUTS: u32 = 2;
 
 // Blobs.
 
+/// The most of an election timeout that may pass between two probes of a holder. A rebuild may wait
+/// for four such gaps, and must begin within the 15 s for which a fragment may be late.
+pub const LONGEST_PROBE_GAP: Duration = Duration::from_secs(3);
 /// In a large cluster, each node stretches the longest gap between two probes of a holder by this
 /// much. All may be probing all others at once, and this holds each to 250 probes a second.
 pub const PROBE_INTERVAL_PER_NODE: Duration = Duration::from_millis(4);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::message::FragmentMessage;
 use super::task::Task;
 use crate::node_set::NodeSet;
-use crate::timing::{HUNG_REQUEST_TIMEOUTS, PROBE_INTERVAL_PER_NODE};
+use crate::timing::{HUNG_REQUEST_TIMEOUTS, LONGEST_PROBE_GAP, PROBE_INTERVAL_PER_NODE};
 use crate::{Config, DiskId, DiskRequest, Failure, Incarnation, NodeId, Reply, State, Ticket};
 
 /// The parts of the ledger that blobs work with.
@@ -38,7 +38,8 @@ impl Context<'_> {
 
     /// The longest gap between two probes of one peer. All nodes may be probing all others.
     pub(super) fn longest_probe_interval(&self) -> Duration {
-        self.config.election_timeout.max(PROBE_INTERVAL_PER_NODE * self.config.nodes)
+        let usual = self.config.election_timeout.min(LONGEST_PROBE_GAP);
+        usual.max(PROBE_INTERVAL_PER_NODE * self.config.nodes)
     }
 
     /// When to probe next about something that has `waited` so long: ever more seldom.

@@ -37,6 +37,19 @@ fn a_node_that_always_trails_the_writes_becomes_whole_and_stays_so() {
 }
 
 #[test]
+fn a_late_fragment_is_rebuilt_in_time_however_long_the_election_timeout() {
+    let mut world = World::with(3, 0, |config| config.election_timeout = seconds(10));
+    let [_, writer, node] = world.leader_first()[..] else { unreachable!() };
+    world.cuts.insert((writer, node));
+    assert_eq!(world.submit(writer, batch(1, None)), acknowledged(0));
+    for _ in 0..60 {
+        world.run_for(seconds(1));
+        assert!(world.ledger(node).is_whole());
+    }
+    assert_eq!(world.machines[node].disk.fragments.len(), 1);
+}
+
+#[test]
 fn a_node_that_goes_on_lacking_a_fragment_is_not_whole() {
     let mut world = World::new(3);
     world.machines[1].fragments_fail = Some(DiskError::Full);

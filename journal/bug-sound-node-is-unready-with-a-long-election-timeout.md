@@ -1,0 +1,13 @@
+# With a long `election_timeout`, one node's crash makes a sound node unready
+
+**How it showed.** `cargo xtask sim cluster --lossy --timings --seed 77115019`: with an election timeout of 10 s, a node
+that nothing had been done to said that it was rebuilding, 15 s after another had crashed.
+
+**The cause.** The node that crashed had still to deliver a fragment. Its holder waits two election timeouts for that
+before it rebuilds it, but a fragment may be only 15 s late, whatever the setting.
+
+**The fix.** The gap between probes of a holder, which that wait follows, grows with the setting only up to 3 s.
+
+**The test** is `a_late_fragment_is_rebuilt_in_time_however_long_the_election_timeout`.
+
+**The cost.** None up to 3 s. Beyond that, a slow holder is probed more often than before, though less than by default.
