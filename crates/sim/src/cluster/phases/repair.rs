@@ -44,11 +44,10 @@ pub fn bring_everything_back(sim: &mut Simulation) -> Verdict {
     (sim.clients.healed, sim.clients.is_winding_down) = (None, false);
     let old_garbage = garbage(sim);
     let began = sim.now();
-    sim.wait_until(began + REBUILT_WITHIN, "the resizing to end", |sim| {
-        !sim.world.members.is_changing()
-    })?;
+    let rebuilt_by = began + REBUILT_WITHIN + sim.world.scenario.extra_time();
+    sim.wait_until(rebuilt_by, "the resizing to end", |sim| !sim.world.members.is_changing())?;
     sim.wait("every node to catch up", |sim| sim.world.all(World::is_serving))?;
-    sim.wait_until(began + REBUILT_WITHIN, "every disk to be rebuilt", |sim| {
+    sim.wait_until(rebuilt_by, "every disk to be rebuilt", |sim| {
         sim.world.all(|world, node| world.machines[node.index()].disk.damage.is_none())
     })?;
     let at_work_within = AT_WORK_WITHIN + sim.world.scenario.extra_time();
