@@ -1,0 +1,20 @@
+# On the grid, a machine's queues outgrow their bound
+
+**Open.**
+
+**How it showed,** in the simulator only, with `--overload --sparse`, which keeps a small cluster to the grid of one of
+over 128. While the machines' caps differ, one has up to a fifth more queued than twice `max_pending_bytes`. That is
+rare among all seeds, but with `--machines 9 --batch-kib 512` it is 2 in 24. Nothing was lost, and no answer was wrong.
+
+**The cause** has not been settled. It seems that a slow relay holds what its neighbours' windows let through, beside
+its own, and that only the lanes' limits bound that. No fix has been tried. To try: have a relay drop fragments beyond a
+share of `max_pending_bytes`.
+
+**The test** is `known_bug_on_the_grid_a_machine_queues_more_than_its_bound`.
+
+**What else 300 seeds of that mode showed.** These have no test, and any change to the ledger deals the seeds afresh.
+
+- Three failed as `waste`, with 155 to 165% of the bytes that are needed, where about 150% are allowed.
+- One missed the 30 s of a recovery, with 7 of 16 machines left lossy, the leader among them. Five sound nodes did not
+  hear the leader, which kept a bare majority and began a generation every 2 s, each without one more node that could
+  not reach the rest. 24 seeds of `--sparse --lossy --machines 16` did not show it again.
