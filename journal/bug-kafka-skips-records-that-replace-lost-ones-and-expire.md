@@ -29,6 +29,9 @@ goes on.
 `test_an_expiry_after_an_election_that_was_seen_stops_nothing` and
 `test_an_election_and_an_expiry_that_were_both_missed_take_an_operators_word`.
 
+Once each, by hand, it went on when the leader was killed and a witness won, and when a witness was paused for 45 s. It
+stopped when a broker came back without its log while the connector was paused.
+
 **Cost.** The connector also stops if nothing was lost, at an election of a partition that has expired up to just its
 offset, unless a witness wins. That is so when the connector was down, when the partition's only broker restarts, and
 when a broker is elected within 30 s of rejoining, as in a quick rolling restart. `--nothing-lost-before` lets it go on.

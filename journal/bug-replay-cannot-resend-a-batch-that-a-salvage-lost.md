@@ -17,7 +17,8 @@ been forgotten, and a vote would then wait for ever.
 `a_handover_does_not_keep_closed_the_epoch_of_a_pinned_batch_that_is_missing`.
 
 **Cost.** A byte for each batch in the ledger's state. The later epochs must be closed again before their batches show
-in any answer, which on a timer takes as long as it first did.
+in any answer, which on a timer takes as long as it first did. There it gains little, since the epoch closes again at
+the first tick. A job change that was under way takes effect at the reopened epoch, which is earlier than was asked.
 
 **Not chosen.** `replay` could send the batch to the open epoch. Every epoch in between would then differ from the file,
 and the batch would count towards the vote that closes the open one.
