@@ -53,7 +53,7 @@ The API has gained `?follows=` with `409 batch-ahead`, `same_rows` in a `410`, a
 - Status, and whatever asks for "the latest epoch", waits for a round trip to a majority.
 - A data folder that was copied has no vote until it has caught up. If that leaves no majority, it takes `vouch`.
 - After two faults in a checkpoint, input was
-  [refused for 8 to 9 s at scale 0.04, and 16 to 19 s at 0.1](worst-recovery.md). A load without a fault met no refusal
+  [refused for 8 to 9 s at scale 0.04, and 16 to 24 s at 0.1](worst-recovery.md). A load without a fault met no refusal
   that `status` showed.
 - Input for later epochs gets an eighth of the room, and a batch that could never fit gets `413`.
 - Small nodes still [refuse input somewhat sooner](bug-small-node-refuses-input-that-fits.md) than they did, and run

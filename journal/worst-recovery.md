@@ -11,10 +11,11 @@ scripts/worst-recovery.py --scale 0.1 --during steady     # or --during load
 These are three runs of each at a0a74c4, in seconds. In every run the checkpoint was still unsealed at the last fault,
 and every digest was right.
 
-| Checkpoint | Scale | Last fault until the closed epochs are announced | Until epochs are on time | Refusing input | Load without a fault |
+| Checkpoint | Scale | Last fault until the closed epochs are announced | Until an epoch takes under 1 s | Refusing input | Load without a fault |
 |---|--:|--:|--:|--:|--:|
 | Under steady input | 0.04 | 7.1, 7.4, 6.8 | 11 to 13 | 8 to 9 | 13.7 to 13.9 |
 | Under steady input | 0.1 | 10.9, 10.5, 11.8 | 21 to 24 | 16 to 19 | 33.6 to 35.7 |
+| The same, at ef36341, after a change to the bound | 0.1 | 10.9, 10.8, 11.7 | 21 to 29 | 17 to 24 | 32.6 to 36.4 |
 | The load's | 0.04 | 15.4, 15.4, 14.6 | 16 to 17 | 14 | 12.1 to 13.8 |
 | The load's | 0.1 | **39.2, 36.4, 35.9** | 37 to 40 | 35 to 38 | 30.7 to 32.8 |
 
