@@ -19,7 +19,7 @@ tidewater bench --nodes 3 --shape SHAPE --scale 0.02 --epochs 25
 | `identity`, worst epoch in ms | 28 (23 to 39) | 25 (25 to 30) |
 | `identity`, load in s | 3.5 (3.3 to 3.7) | 3.6 (3.0 to 3.7) |
 
-And after the last fix, with `--scale 0.05`:
+Later, with `--scale 0.05`:
 
 | Median (range) | cef0337 | 7c720d3 |
 |---|--:|--:|
@@ -30,7 +30,19 @@ And after the last fix, with `--scale 0.05`:
 | `identity`, worst epoch in ms | 32 (32 to 35) | 40 (38 to 40) |
 | `identity`, load in s | 7.6 (7.6 to 7.7) | 7.6 (7.4 to 8.4) |
 
-So an epoch takes 2 to 5 ms longer. Part of that is the
+And with nearly all of the fixes, at the same scale. The host was short of CPU in the first run of c356d10, which gave
+its slowest loads and worst epochs.
+
+| Median (range) | cef0337 | c356d10 |
+|---|--:|--:|
+| `payments`, p50 in ms | 19.7 (18.4 to 20.9) | 20.7 (19.2 to 23.9) |
+| `payments`, worst epoch in ms | 25 (22 to 26) | 27 (26 to 49) |
+| `payments`, load in s | 17.7 (17.3 to 18.7) | 16.4 (15.3 to 25.0) |
+| `identity`, p50 in ms | 24.7 (23.7 to 30.7) | 28.7 (27.9 to 29.8) |
+| `identity`, worst epoch in ms | 38 (28 to 49) | 42 (37 to 50) |
+| `identity`, load in s | 7.6 (7.3 to 8.4) | 8.0 (7.2 to 11.9) |
+
+So an epoch takes 1 to 5 ms longer. Part of that is the
 [commit of its announcement](bug-honest-force-contradicts-an-announcement.md), but we did not time the fixes apart. A
 commit costs more on many machines, or on slower disks, and that has not been measured.
 
