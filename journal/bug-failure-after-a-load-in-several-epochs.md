@@ -30,8 +30,10 @@ checkpoint is saved. Its last batch waited 68 s to be taken, where it had waited
 **What is left.** Input is reckoned at the speed of the last 16 epochs, or at 2.5 MB a second on each node if there is
 more of it than was timed. A load that is far slower for its size can be acknowledged whole before any of it has been
 timed: `known_bug_a_load_that_is_far_slower_than_earlier_input_can_stay_unsaved`. So can one that is sent ahead to a
-node that has timed nothing. And input waits only 15 s for a save, so with a state that takes longer, what comes during
-the rest of the last save stays unsaved.
+node that has timed nothing: `known_bug_a_load_that_is_all_sent_ahead_of_the_first_close_can_stay_unsaved`. And input
+waits only 15 s for a save, so with a state that takes longer, what comes during the rest of the last save stays
+unsaved: `known_bug_a_load_can_stay_unsaved_if_a_save_takes_over_15_s`. These two leave 36 and 32 s of work unsaved,
+where 12 are allowed. The first passes if an epoch is timed beforehand, and the second if a save takes 8 s and not 24.
 
 **What was rejected,** by argument.
 

@@ -207,6 +207,41 @@ fn known_bug_a_load_that_is_far_slower_than_earlier_input_can_stay_unsaved() {
     expect_little_unsaved(&mut world);
 }
 
+/// Had one epoch been timed first, most of the load would be refused.
+#[test]
+#[should_panic(expected = "chores are unsaved")]
+fn known_bug_a_load_that_is_all_sent_ahead_of_the_first_close_can_stay_unsaved() {
+    let mut world = with_chores(with_slow_saves);
+    let mut is_taken = |sequence: u64| {
+        let batch = NewBatch { epoch: Some(Epoch(sequence / 12)), ..job::chore(sequence) };
+        world.request(0, |node, now| node.submit(batch, now)).is_ok()
+    };
+    let taken = (0..120).take_while(|&sequence| is_taken(sequence)).count();
+    let epochs = Vec::from_iter((0..taken.div_ceil(12)).map(|_| world.send_rows(0)));
+    epochs.into_iter().for_each(|epoch| world.close(0, epoch));
+    expect_little_unsaved(&mut world);
+}
+
+/// A node has up to four workers, with one chunk each. So a save takes four times `chunk_takes`.
+fn load_while_each_chunk_takes(chunk_takes: Duration) -> World {
+    let mut world = with_chores(with_slow_saves);
+    (0..3).for_each(|node| world.slow_saves(node, chunk_takes));
+    load_and_wait(&mut world, 12);
+    load(&mut world, 9, 12);
+    world
+}
+
+#[test]
+fn a_load_waits_for_saves_that_take_8_s() {
+    expect_little_unsaved(&mut load_while_each_chunk_takes(seconds(2)));
+}
+
+#[test]
+#[should_panic(expected = "chores are unsaved")]
+fn known_bug_a_load_can_stay_unsaved_if_a_save_takes_over_15_s() {
+    expect_little_unsaved(&mut load_while_each_chunk_takes(seconds(6)));
+}
+
 #[test]
 fn steady_input_is_never_refused_however_slow_the_checkpoints() {
     let mut world = with_cargo(|config| {

@@ -63,6 +63,10 @@ struct Machine {
     has_one_core: bool,
     /// See [`World::hang_saves`]. It counts them.
     hung_saves: Option<usize>,
+    /// See [`World::slow_saves`].
+    chunk_takes: Duration,
+    /// Each with the time at which it is done.
+    chunks: VecDeque<(Duration, Task)>,
     /// See [`World::slow_reads`].
     read_takes: Duration,
     /// Each with the time at which it is done.
@@ -294,6 +298,11 @@ impl World {
     /// Whether they have been asked for one since.
     pub fn has_hung_save(&self, node: u32) -> bool {
         self.machines[node as usize].hung_saves > Some(0)
+    }
+
+    /// Has a node's workers give one chunk at a time, each in this long.
+    pub fn slow_saves(&mut self, node: u32, each: Duration) {
+        self.machines[node as usize].chunk_takes = each;
     }
 
     pub fn pause(&mut self, node: u32, paused: bool) {
@@ -561,8 +570,10 @@ impl Machine {
         }
         let room = room_on(&self.disk, self.capacity);
         node.set_free_disk(room as u64);
-        while let Some((_, task)) = self.reads.pop_front_if(|(done_at, _)| *done_at <= now) {
-            node.task_done(task.run(), now);
+        for tasks in [&mut self.reads, &mut self.chunks] {
+            while let Some((_, task)) = tasks.pop_front_if(|(done_at, _)| *done_at <= now) {
+                node.task_done(task.run(), now);
+            }
         }
         for effect in node.poll(now) {
             match effect {
@@ -577,6 +588,13 @@ impl Machine {
                         && format!("{task:?}").starts_with("Task(Save") =>
                 {
                     *self.hung_saves.get_or_insert(0) += 1;
+                }
+                Effect::Run(task)
+                    if !self.chunk_takes.is_zero()
+                        && format!("{task:?}").starts_with("Task(Save") =>
+                {
+                    let begins_at = self.chunks.back().map_or(now, |(done_at, _)| *done_at);
+                    self.chunks.push_back((begins_at + self.chunk_takes, task));
                 }
                 Effect::Send { to, message, urgency } => {
                     sent.push((to, Packet::Control(message, urgency)))
