@@ -15,6 +15,4 @@ share of `max_pending_bytes`.
 **What else 300 seeds of that mode showed.** These have no test, and any change to the ledger deals the seeds afresh.
 
 - Three failed as `waste`, with 155 to 165% of the bytes that are needed, where about 150% are allowed.
-- One missed the 30 s of a recovery, with 7 of 16 machines left lossy, the leader among them. Five sound nodes did not
-  hear the leader, which kept a bare majority and began a generation every 2 s, each without one more node that could
-  not reach the rest. 24 seeds of `--sparse --lossy --machines 16` did not show it again.
+- One [missed the 30 s of a recovery](bug-lossy-minority-on-the-grid-recovers-late.md), which now has a test.

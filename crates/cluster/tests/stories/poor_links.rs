@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tidewater_cluster::{Config, DiskRequest, NodeId};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::half_working::Flaw;
 use crate::world::World;
@@ -111,6 +112,40 @@ fn a_lossy_leader_gives_way_to_a_sound_majority_that_it_cannot_see() {
     }
     let members = recovers_for_good(&mut world, sound[0]);
     assert!(members.iter().all(|node| sound.contains(node)), "{members:?} of {sound:?}");
+}
+
+/// Seven nodes of 16, the leader among them, lose a third of their packets, and four of the nine sound
+/// ones do not hear them at all. It stops at the first choice of those nodes that shows the bug. See
+/// `journal/bug-lossy-minority-on-the-grid-recovers-late.md`.
+#[test]
+#[should_panic(expected = "no sound node has announced the epoch after 30 s")]
+fn known_bug_on_the_grid_recovery_from_a_lossy_minority_of_nearly_half_can_take_over_30_s() {
+    for choice in 1..=200_u64 {
+        let mut world = World::running(job::keeping_cargo(), 16, |config| {
+            (config.checkpoints.chunk_bytes, config.ledger.mesh_up_to) = (4 << 20, 0);
+        });
+        world.finish_epochs(0, 2);
+        let epoch = world.send_rows(0);
+        let mut nodes = from_the_leader(&world, 16);
+        nodes[1..].sort_by_key(|&node| xxh3_64(&(choice << 8 | u64::from(node)).to_le_bytes()));
+        let (lossy, sound) = nodes.split_at(7);
+        spoil_all_links(&mut world, lossy, &nodes, Flaw::Loses(33));
+        for &deaf in &sound[5..] {
+            world.cuts.extend(lossy.iter().map(|&from| (from, deaf)));
+        }
+
+        let promised_by = world.now + seconds(30);
+        while sound.iter().all(|&node| world.node(node).announcements().get(epoch).is_none()) {
+            assert!(
+                world.now < promised_by,
+                "no sound node has announced the epoch after 30 s, with {lossy:?} lossy"
+            );
+            for &node in sound {
+                world.act(node, |node, now| node.close(epoch, None, now));
+            }
+            world.run_for(seconds(1));
+        }
+    }
 }
 
 #[test]
