@@ -133,6 +133,7 @@ their worst moments. What is not wholly fixed, unless it is only in a test, is a
 
 | Bug | State |
 |---|---|
+| [On the grid, a backfill sends more than its budget](bug-backfill-on-the-grid-sends-too-much.md) | Open |
 | [A bare majority that has no room for a whole checkpoint takes no input](bug-bare-majority-has-no-room-for-a-checkpoint.md) | Open |
 | [A failure during a bulk load repeats all of it](bug-failure-repeats-a-bulk-load.md) | Open |
 | [Links that are too slow for heartbeats cause elections and generations](bug-links-too-slow-for-heartbeats.md) | Open |

@@ -12,7 +12,5 @@ share of `max_pending_bytes`.
 
 **The test** is `known_bug_on_the_grid_a_machine_queues_more_than_its_bound`.
 
-**What else 300 seeds of that mode showed.** These have no test, and any change to the ledger deals the seeds afresh.
-
-- Three failed as `waste`, with 155 to 165% of the bytes that are needed, where about 150% are allowed.
-- One [missed the 30 s of a recovery](bug-lossy-minority-on-the-grid-recovers-late.md), which now has a test.
+**That mode showed two more bugs:** [a backfill that sends too much](bug-backfill-on-the-grid-sends-too-much.md), and
+[a late recovery from a lossy minority](bug-lossy-minority-on-the-grid-recovers-late.md).

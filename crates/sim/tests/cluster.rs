@@ -270,6 +270,27 @@ fn known_bug_on_the_grid_a_machine_queues_more_than_its_bound() {
     }
 }
 
+/// See `journal/bug-backfill-on-the-grid-sends-too-much.md`. It stops at the first seed to show that.
+#[test]
+#[should_panic(expected = "bytes of messages where")]
+fn known_bug_on_the_grid_a_backfill_through_every_node_sends_more_than_its_budget() {
+    let overrides = Overrides {
+        link_mbit: Some(10),
+        backfill_mib: Some(18),
+        batch_kib: Some(2048),
+        streams: Some(9),
+        gateways: Some(4),
+        hops: Some(2),
+        ..Overrides::default()
+    };
+    let mut arguments = Arguments { sparse: true, overrides, ..Arguments::default() };
+    arguments.options.machines = Some(4);
+    for seed in 3..100 {
+        let violation = run(arguments.scenario(seed, None)).violation.map(|it| it.to_string());
+        assert_eq!(violation.filter(|it| it.contains("bytes of messages")), None);
+    }
+}
+
 /// Slows every link of 16 sound machines to 2 Mbit/s, unless `backfill` says less, as that begins.
 /// Returns in how many of eight runs `what` happens.
 fn runs_on_slowed_links_with(what: &str, backfill: Overrides) -> u64 {
