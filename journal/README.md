@@ -140,8 +140,9 @@ their worst moments. What is not wholly fixed, unless it is only in a test, is a
 | [On the grid, recovery from a lossy minority of nearly half can take over 30 s](bug-lossy-minority-on-the-grid-recovers-late.md) | Open |
 | [On the grid, a machine's queues outgrow their bound](bug-queues-on-the-grid-outgrow-their-bound.md) | Open |
 | [The fragments of refused batches keep a tight disk full for a minute](bug-refused-batches-hold-their-room.md) | Open |
+| [A true and a false entry that were both fetched leave no leader](bug-rival-entries-that-were-both-fetched-leave-no-leader.md) | Open |
 | [A state that grows faster than its input outgrows the disks, with no warning](bug-state-outgrows-the-disks-unannounced.md) | Open |
-| [Two resumed nodes get a false entry elected while its keeper restarts](bug-two-resumed-nodes-elect-a-false-entry.md) | Open |
+| [Two resumed nodes get a false entry elected](bug-two-resumed-nodes-elect-a-false-entry.md) | Open |
 | [A false upgrade that gives the same digests changes the answer to a look-up](bug-upgrade-changes-a-look-up.md) | Open |
 | [A load in several epochs is repeated by a much later failure](bug-failure-after-a-load-in-several-epochs.md) | Partly fixed |
 | [`form` with a stale file made a second cluster, which acknowledged input](bug-form-with-a-stale-file-makes-a-second-cluster.md) | Partly fixed |

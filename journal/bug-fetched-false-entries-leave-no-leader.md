@@ -18,18 +18,24 @@ But the candidates and the author are then a majority that had the rival entry f
 well. That is the case of [two histories](bug-resumed-leader-acknowledges-two-histories.md), of which one is lost in any
 event.
 
+**A second reading** found that a candidate went uncounted if it had fetched only its *last* entry, though it took the
+rival one before that from the leader. So the stall came back if one keeper had fetched from the other. A candidate now
+says how many of its last entries it fetched, and counts as it did before that fetch.
+
 **Under random faults.** We ran 1,200 stories of one resumed leader, with random partitions and restarts. Without the
 rule 569 stalled and 13 lost the entry. With it none stalled, and 9 lost the entry, all among those 13. In each of them
 the resumed leader had been started again.
 
 **The tests,** in `peers_ahead.rs`: `false_entries_that_were_fetched_cost_neither_a_commit_nor_the_leader`,
 `nor_do_they_if_the_node_that_fetched_them_has_restarted`, `nor_if_it_had_confirmed_an_entry_before_them`,
-`true_entries_that_were_fetched_are_not_given_up_for_a_tie` and
+`true_entries_that_were_fetched_are_not_given_up_for_a_tie`,
+`a_keeper_still_counts_against_a_false_entry_once_it_has_fetched_a_later_one` and
 `nor_for_a_second_resumed_node_and_one_that_fetched_from_it`.
 
 **The cost.** That node stops once, and keeps a copy of its log. The log's store has one more key, and the first answer
 to a leader after a fetch waits for a sync. A request for a vote has one more byte. If one of the nodes with the true
-entries is down as well, the tie may last until it returns. If two nodes were resumed, it may take a `salvage`.
+entries is down as well, the tie may last until it returns. If
+[both entries were fetched](bug-rival-entries-that-were-both-fetched-leave-no-leader.md), it may take a `salvage`.
 
 **What lost.** Yielding after any tie of 10 s. That lost an acknowledged entry: a node that had fetched the *true*
 entries gave them up while their other keepers were cut off, so it no longer exposed the restarted leader, and voted for

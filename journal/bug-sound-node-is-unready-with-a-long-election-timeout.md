@@ -11,3 +11,7 @@ before it rebuilds it, but a fragment may be only 15 s late, whatever the settin
 **The test** is `a_late_fragment_is_rebuilt_in_time_however_long_the_election_timeout`.
 
 **The cost.** None up to 3 s. Beyond that, a slow holder is probed more often than before, though less than by default.
+
+**What is left.** The wait runs from the writer's last ping. If a slow link has held the fragment up for over 6 s when
+its writer dies, it is late after all, and the holder is unready for about 4 s. By default 12 s were not enough for
+that.

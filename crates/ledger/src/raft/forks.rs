@@ -7,6 +7,8 @@
 
 use std::collections::BTreeMap;
 
+use borsh::{BorshDeserialize, BorshSerialize};
+
 use super::driver::RaftDriver;
 use super::log::Log;
 use crate::message::RaftMessage;
@@ -35,6 +37,16 @@ pub(super) enum Fork {
     Undecided,
 }
 
+/// How much of a log came from leaders, and how much from a peer.
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct Fetched {
+    /// Where the log ended before the fetch.
+    pub taken: Position,
+    /// How far the node may have confirmed it: as far as `taken`, until it hears a leader.
+    pub confirmed: Position,
+    pub end: Position,
+}
+
 #[derive(Default)]
 pub(super) struct Forks {
     /// The latest term of any node that has told this one of a commit.
@@ -43,9 +55,8 @@ pub(super) struct Forks {
     pub disputed: Option<Position>,
     /// The end of this node's log when it last met a rival, with neither known to have committed.
     pub tied: Option<Position>,
-    /// Where this node's log ended before it fetched a peer's, and after. Both are the latter once it
-    /// has heard a leader, to which it may have confirmed what it fetched.
-    pub fetched: Option<(Position, Position)>,
+    /// This node's last fetch of a peer's log. It counts only while the log ends where that did.
+    pub fetched: Option<Fetched>,
     /// The nodes that are known not to have confirmed what it fetched.
     witnesses: NodeSet,
     /// Where each peer last said that its log ended.
@@ -103,13 +114,14 @@ impl Forks {
 
     /// Notes that a fetch has taken the end of this node's log `from` one place `to` another.
     pub fn note_fetch(&mut self, from: Position, to: Position) {
-        let earlier = self.fetched.filter(|&(_, end)| end == from);
-        self.fetched = Some((earlier.map_or(from, |(start, _)| start), to));
+        let earlier = self.fetched.filter(|it| it.end == from);
+        let (taken, confirmed) = earlier.map_or((from, from), |it| (it.taken, it.confirmed));
+        self.fetched = Some(Fetched { taken, confirmed, end: to });
         self.witnesses = NodeSet::default();
     }
 
     pub fn note_leader(&mut self) {
-        self.fetched = self.fetched.map(|(_, end)| (end, end));
+        self.fetched = self.fetched.map(|it| Fetched { confirmed: it.end, ..it });
     }
 
     /// Notes a candidate that took its `tail` from a leader. If this node is now to yield, returns how far
@@ -128,7 +140,7 @@ impl Forks {
         driver: &RaftDriver,
         membership: &Membership,
     ) -> Option<Position> {
-        let (before, _) = self.fetched.filter(|&(_, end)| end == driver.last())?;
+        let before = self.fetched.filter(|it| it.end == driver.last())?.confirmed;
         let place = tail.iter().find(|it| driver.differs_from(it) && it.at > driver.commit())?;
         // The logs must not part any earlier, among entries that this node may have confirmed.
         let shared = tail.iter().filter(|it| driver.hash(it.at) == Some(it.hash)).map(|it| it.at);

@@ -330,13 +330,105 @@ fn nor_for_a_second_resumed_node_and_one_that_fetched_from_it() {
 #[should_panic(expected = "an acknowledged close was lost")]
 fn known_bug_two_resumed_nodes_get_a_false_entry_elected_while_its_keeper_restarts() {
     let (mut world, nodes @ [.., stale]) = resume_two_of_five(0);
-    for (from, to) in nodes.into_iter().flat_map(|from| nodes.map(|to| (from, to))) {
-        if from != to {
-            send_summary(&mut world, from, to);
-        }
-    }
+    connect_all(&mut world, &nodes);
     supervise(&mut world, &nodes);
     assert!(!has_lost_the_close(&world, stale), "an acknowledged close was lost");
+}
+
+/// It only misses the news of the commit. It has no stamp to show, as the follower sent it nothing.
+#[test]
+#[should_panic(expected = "an acknowledged close was lost")]
+fn known_bug_two_resumed_nodes_get_a_false_entry_elected_though_its_keeper_stays_up() {
+    for seed in 0..20 {
+        let (mut world, mut snapshot, all @ [victim, twin, keeper, misled, stale]) = twins(seed);
+        for world in [&mut world, &mut snapshot] {
+            connect_all(world, &all);
+            world.run_for(millis(500));
+        }
+        world.isolate(&[misled, stale]);
+        let asked = world.ask(victim, |ledger, now| ledger.close(Epoch(0), None, now));
+        world.cuts.insert((victim, keeper));
+        assert_eq!(world.await_answer(asked), Ok(Reply::Done));
+        write_false_entry_with(&mut world, &mut snapshot, [victim, twin], &[victim, twin]);
+
+        let nodes = [twin, keeper, misled, stale];
+        connect_all(&mut world, &nodes);
+        supervise(&mut world, &nodes);
+        assert!(!has_lost_the_close(&world, stale), "an acknowledged close was lost");
+    }
+}
+
+fn connect_all(world: &mut World, nodes: &[usize]) {
+    for &from in nodes {
+        for &to in nodes.iter().filter(|&&to| to != from) {
+            send_summary(world, from, to);
+        }
+    }
+}
+
+/// Puts back the `resumed` nodes. The leader gives the follower a false entry, and dies.
+fn write_false_entry_with(
+    world: &mut World,
+    snapshot: &mut World,
+    [leader, follower]: [usize; 2],
+    resumed: &[usize],
+) {
+    resumed.iter().for_each(|&node| world.kill(node));
+    world.run_for(millis(10));
+    world.cuts.clear();
+    world.isolate(&[leader, follower]);
+    for &node in resumed {
+        world.restore_machine(node, std::mem::take(&mut snapshot.machines[node]));
+    }
+    world.ask(leader, Ledger::catch_up);
+    world.run_for(millis(10));
+    world.kill(leader);
+    world.cuts.clear();
+}
+
+/// Splits four nodes into two pairs, in each of which the second fetches from the first, and heals that.
+fn fetch_in_pairs(world: &mut World, nodes @ [one, its_peer, other, others_peer]: [usize; 4]) {
+    world.isolate(&[one, its_peer]);
+    send_summary(world, one, its_peer);
+    send_summary(world, other, others_peer);
+    world.run_for(seconds(20));
+    let entries = |node| world.ledger(node).statistics().log_entries;
+    assert_eq!([its_peer, others_peer].map(entries), [one, other].map(entries), "no fetch");
+    world.cuts.clear();
+    supervise(world, &nodes);
+}
+
+/// Only the leader is resumed. Both keepers had the true entry from it, and one fetches the next.
+#[test]
+fn a_keeper_still_counts_against_a_false_entry_once_it_has_fetched_a_later_one() {
+    for seed in 0..20 {
+        let (mut world, mut snapshot, [victim, frozen, stale, ahead, behind]) = twins(seed);
+        world.isolate(&[frozen, stale]);
+        let asked = world.ask(victim, |ledger, now| ledger.close(Epoch(0), None, now));
+        world.cuts.insert((victim, behind));
+        world.ask(victim, |ledger, now| ledger.close(Epoch(0), None, now));
+        assert_eq!(world.await_answer(asked), Ok(Reply::Done));
+        world.start(ahead);
+        write_false_entry_with(&mut world, &mut snapshot, [victim, frozen], &[victim]);
+
+        fetch_in_pairs(&mut world, [frozen, stale, ahead, behind]);
+        assert!(world.ledger(ahead).leader().is_some(), "no leader with seed {seed}");
+        assert_eq!(what_is_kept(world, ahead).1, Epoch(1));
+    }
+}
+
+/// Only the leader is resumed, and neither entry has committed.
+/// See `journal/bug-rival-entries-that-were-both-fetched-leave-no-leader.md`.
+#[test]
+#[should_panic(expected = "no leader")]
+fn known_bug_a_true_and_a_false_entry_that_were_both_fetched_leave_no_leader() {
+    let (mut world, mut snapshot, [victim, frozen, misled, keeper, stale]) = twins(0);
+    world.isolate(&[victim, keeper]);
+    world.ask(victim, |ledger, now| ledger.close(Epoch(0), None, now));
+    write_false_entry_with(&mut world, &mut snapshot, [victim, frozen], &[victim]);
+
+    fetch_in_pairs(&mut world, [frozen, misled, keeper, stale]);
+    assert!(world.ledger(stale).leader().is_some(), "no leader");
 }
 
 #[test]
