@@ -135,6 +135,7 @@ their worst moments. What is not wholly fixed, unless it is only in a test, is a
 |---|---|
 | [On the grid, a backfill sends more than its budget](bug-backfill-on-the-grid-sends-too-much.md) | Open |
 | [A bare majority that has no room for a whole checkpoint takes no input](bug-bare-majority-has-no-room-for-a-checkpoint.md) | Open |
+| [Each leader in turn waits for a checkpoint that cannot fit](bug-each-leader-waits-for-a-checkpoint-that-cannot-fit.md) | Open |
 | [A failure during a bulk load repeats all of it](bug-failure-repeats-a-bulk-load.md) | Open |
 | [Links that are too slow for heartbeats cause elections and generations](bug-links-too-slow-for-heartbeats.md) | Open |
 | [On the grid, recovery from a lossy minority of nearly half can take over 30 s](bug-lossy-minority-on-the-grid-recovers-late.md) | Open |
@@ -146,6 +147,7 @@ their worst moments. What is not wholly fixed, unless it is only in a test, is a
 | [A false upgrade that gives the same digests changes the answer to a look-up](bug-upgrade-changes-a-look-up.md) | Open |
 | [A load in several epochs is repeated by a much later failure](bug-failure-after-a-load-in-several-epochs.md) | Partly fixed |
 | [`form` with a stale file made a second cluster, which acknowledged input](bug-form-with-a-stale-file-makes-a-second-cluster.md) | Partly fixed |
+| [A greedy choice misses the sound majority, and leaves workers on lossy links](bug-greedy-choice-misses-the-sound-majority.md) | Partly fixed |
 | [After a job change, an idle cluster answers no look-up of the latest epoch](bug-idle-cluster-answers-no-look-up-after-a-job-change.md) | Partly fixed |
 | [An old disk votes after 2 s, and an acknowledged batch is gone](bug-old-disk-votes-while-leader-is-paused.md) | Partly fixed |
 | [An open epoch that takes half of the disks, with the last checkpoint, never completes](bug-open-epoch-outgrows-tight-disks.md) | Partly fixed |

@@ -28,7 +28,8 @@ elections. Reads and writes of fragments do without poor links. On real processe
 - Where two lossy nodes of five each had two poor links, and shared a neighbour, that neighbour could be dropped first.
   No majority was then left, so nobody was dropped at all. The leader now also tries keeping the nodes with the fewest
   poor links. The test is `whichever_links_of_two_nodes_in_five_are_poor_the_rest_get_a_generation_without_any`. Both
-  ways are greedy: they are checked for every pattern among five nodes, and may miss a sound majority among more.
+  ways are greedy: they are checked for every pattern among five nodes, and
+  [can miss a sound majority](bug-greedy-choice-misses-the-sound-majority.md) among more.
 - At 4 or 5% loss most probes were on time, so the verdict took 20 to 50 s, and under heavy input an epoch waited up to
   42 s. A round is now also bad if the link lost packets and any bytes crossed it late. The verdict then took 6 to 9 s,
   and the longest wait was 13 s. The test is

@@ -10,6 +10,9 @@ use tidewater_ledger::{Incarnation, Member, NodeId};
 
 use super::plan::{Cause, fewest_in_home};
 
+/// The search for a cover takes up to twice as long for each node more.
+const LARGEST_EXACT_COVER: usize = 7;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Presence {
     Present,
@@ -156,6 +159,24 @@ fn cover_around_the_best<Guilt: Ord>(
     nodes
 }
 
+/// A cover of at most so many nodes, if there is any. Each has the worst node, or all its far ends.
+fn cover_within<Guilt: Ord>(
+    links: BTreeSet<(NodeId, NodeId)>,
+    most: usize,
+    guilt: &impl Fn(NodeId, usize) -> Guilt,
+) -> Option<BTreeSet<NodeId>> {
+    let Some((worst, _)) = degrees(&links).max_by_key(|&(node, it)| guilt(node, it)) else {
+        return Some(BTreeSet::new());
+    };
+    let ends = links.iter().flat_map(|&(one, other)| [(one, other), (other, one)]);
+    let far_ends = ends.filter(|&(near, _)| near == worst).map(|(_, far)| far).collect();
+    [BTreeSet::from([worst]), far_ends].into_iter().find_map(|taken| {
+        let more = most.checked_sub(taken.len())?;
+        let left = links.iter().filter(|it| !taken.contains(&it.0) && !taken.contains(&it.1));
+        Some(&taken | &cover_within(left.copied().collect(), more, guilt)?)
+    })
+}
+
 impl Survey {
     /// Whether a member, or any node at the very start, is neither here nor gone.
     pub fn awaits_a_node(&self) -> bool {
@@ -243,6 +264,7 @@ impl Survey {
         let if_few = |nodes: BTreeSet<_>| (Some(nodes.len()) <= self.to_spare()).then_some(nodes);
         if_few(cover(links(), guilt))
             .or_else(|| if_few(cover_around_the_best(links(), guilt)))
+            .or_else(|| cover_within(links(), self.to_spare()?.min(LARGEST_EXACT_COVER), &guilt))
             .unwrap_or_default()
     }
 

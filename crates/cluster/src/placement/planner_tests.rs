@@ -79,6 +79,31 @@ fn whichever_links_of_two_nodes_in_five_are_poor_the_rest_get_a_generation_witho
     }
 }
 
+/// Whether workers keep off the poor links of three nodes in every seven, which mislead both greedy covers.
+fn avoids_misleading_links(sevens: u32) -> bool {
+    let links = [(1, 2), (1, 5), (1, 6), (2, 4), (2, 6), (3, 4), (3, 5)];
+    (0..7).all(|shift| {
+        let mut survey = settled(7 * sevens as usize, 1);
+        for (seven, (one, other)) in (0..sevens).flat_map(|it| links.map(|link| (it, link))) {
+            let [one, other] = [one, other].map(|end| NodeId(7 * seven + (end + shift) % 7));
+            survey.poor_links.insert((one.min(other), one.max(other)));
+        }
+        settle(&mut survey);
+        survey.poor_links.iter().all(|it| !survey.is_member(it.0) || !survey.is_member(it.1))
+    })
+}
+
+#[test]
+fn a_sound_majority_is_found_where_no_greedy_choice_leaves_one() {
+    assert!(avoids_misleading_links(1) && avoids_misleading_links(2));
+}
+
+#[test]
+#[should_panic(expected = "workers stay on poor links")]
+fn known_bug_a_sound_majority_can_be_missed_if_over_seven_nodes_must_be_dropped() {
+    assert!(avoids_misleading_links(3), "workers stay on poor links");
+}
+
 #[test]
 fn a_member_gives_way_to_the_nodes_it_cannot_reach_when_a_majority_needs_them() {
     let mut survey = settled(5, 1);

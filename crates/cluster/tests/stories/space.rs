@@ -275,6 +275,32 @@ fn a_leader_gives_way_if_its_only_majority_has_a_disk_that_is_too_full_for_a_che
     }
 }
 
+/// It takes three such leaders in a row, which is a matter of luck. So the faults come at many moments.
+#[test]
+#[should_panic(expected = "input is still refused")]
+fn known_bug_leaders_that_reach_too_few_disks_with_room_each_wait_before_they_give_way() {
+    for moment in 0..100 {
+        let mut world = World::running(job::keeping_cargo(), 7, |_| {});
+        world.request(0, |node, now| node.submit(job::cargo(0), now)).unwrap();
+        world.finish_epochs(0, 1);
+        world.run_for(seconds(moment) / 7);
+        let mut nodes = Vec::from_iter((0..7).map(|it| (world.leader(0) + it) % 7));
+        nodes[1..].rotate_left(moment as usize % 6);
+        // Three nodes reach only each other and one of the sound four. The disk of one is nearly full.
+        let (faulty, sound) = nodes.split_at(3);
+        world.leave_room(faulty[1], 100 << 10);
+        for &one in faulty {
+            world.cuts.extend(sound[1..].iter().flat_map(|&other| [(one, other), (other, one)]));
+        }
+        let began = world.now;
+        world.run_for(seconds(4));
+        while world.request(sound[0], |node, now| node.submit(job::cargo(1), now)).is_err() {
+            assert!(world.now < began + seconds(30), "input is still refused");
+            world.run_for(seconds(1));
+        }
+    }
+}
+
 #[test]
 fn two_passing_refusals_that_are_far_apart_do_not_show_that_an_epoch_has_outgrown_the_disks() {
     let mut world = World::new(3, |_| {});
