@@ -135,6 +135,7 @@ their worst moments. What is not wholly fixed, unless it is only in a test, is a
 |---|---|
 | [On the grid, a backfill sends more than its budget](bug-backfill-on-the-grid-sends-too-much.md) | Open |
 | [A bare majority that has no room for a whole checkpoint takes no input](bug-bare-majority-has-no-room-for-a-checkpoint.md) | Open |
+| [Congestion passes for a lossy node](bug-congestion-passes-for-a-lossy-node.md) | Open |
 | [Each leader in turn waits for a checkpoint that cannot fit](bug-each-leader-waits-for-a-checkpoint-that-cannot-fit.md) | Open |
 | [A failure during a bulk load repeats all of it](bug-failure-repeats-a-bulk-load.md) | Open |
 | [Links that are too slow for heartbeats cause elections and generations](bug-links-too-slow-for-heartbeats.md) | Open |
