@@ -22,18 +22,56 @@ connector, the Python client, and the jobs `hops` and `cycles`. The slowest reco
 One more report was the recorder's own mistake: it left out a `PUT` that was still waiting when the run ended. With that
 batch entered as unanswered, the record is clean.
 
-## After the last fix
+## On 7c720d3
 
-47 runs on 7c720d3, with 428 faults and 105,918 batches, and 20 more on e3c0e70 just before. The load average was 7 to
+47 runs, with 428 faults and 105,918 batches, and 20 more on e3c0e70 just before. The load average was 7 to
 260. The three losses above that are open showed again. No other run lost a batch or gave a wrong answer.
 
 | Violation | Since |
 |---|---|
 | A majority's disks that were put back counted as lost, in four runs. | [Fixed](bug-mislaid-disks-that-are-put-back-count-as-lost.md) |
 | After `change-job` on an idle cluster, look-ups of the latest epoch got `503` for 90 s. | [Open](bug-idle-cluster-answers-no-look-up-after-a-job-change.md) |
-| Three lossy nodes of seven stopped announcements for over 90 s. | [Open](bug-lossy-minority-stalls-every-epoch.md) |
+| Three lossy nodes of seven stopped announcements for over 90 s. | [Fixed](bug-lossy-minority-stalls-every-epoch.md) |
 | Blobs were listed as unreadable for 0.3 s. | Five nodes of nine had failed, which is outside the promise. Nobody else has read that record. |
 
 Two reproductions passed, but slowly: at load averages of 95 to 181, their one large epoch took 31 to 66 s. One of a
 returning minority once took the leader to 989 MiB of its 1,024. The simulator ran 10,000 fresh seeds on 346df95, from
 27010200, with no violation.
+
+## On 780e26e and 5262533
+
+52 runs on the first, with 278 faults and 20 salvages, and 126 runs and scripts on the second, with 371 faults, 14
+salvages and 43,047 batches. The load average was 80 to 195. Three of the 126 could not be set up at first, and held
+when they were.
+
+| Violation | Since |
+|---|---|
+| A power cut undid a folder that had just been copied, and a batch was lost. | [Fixed](bug-power-cut-undoes-a-folder-that-was-just-copied.md) |
+| A salvaged folder that was delivered twice lost a batch. | [Fixed](bug-salvaged-folder-delivered-twice-votes.md) |
+| So did the original of such a folder. | [Fixed](bug-salvaged-folder-delivered-twice-votes.md), unless it was made for this machine |
+| A state outgrew its disks, and all input was refused. | [Open](bug-state-outgrows-the-disks-unannounced.md) |
+| Recovery from a failure during a bulk load took 202 s. | [Open](bug-failure-repeats-a-bulk-load.md) |
+
+One reproduction of unsaved work took 59 s on the first, which was then fixed. That of a look-up among chosen account
+ids missed its limit once, with 5.3 s at a load average of 169.
+
+## On c356d10
+
+47 runs, with 589 faults and 210,603 batches, at load averages of 21 to 128. They included 549 power cuts, and five
+fresh seeds of each fault that restores or resumes a machine. The slowest recovery took 9.5 s. Beside them, 24 salvages
+under load kept 130,515 batches exactly once, and the Kafka connector 87,428 records through 174 faults. Nothing new was
+found, but six known issues showed:
+
+| Violation | Since |
+|---|---|
+| A disk that was put back to a snapshot of its blocks lost batches. | [Open](bug-old-disk-votes-while-leader-is-paused.md) |
+| So restored, a founder forked the cluster, for clients that returned no membership. | [Open](bug-restored-founder-forks-the-cluster.md) |
+| `form --force` made a second cluster, which acknowledged a batch. | [Open](bug-form-with-a-stale-file-makes-a-second-cluster.md) |
+| `replay` closed an epoch whose plain CSV was cut off in a pipe. | [Open](bug-replay-hangs-when-one-part-ends-early.md) |
+| Recovery from a failure during a bulk load took 50 s. | [Open](bug-failure-repeats-a-bulk-load.md) |
+| After `change-job` on an idle cluster, look-ups of the latest epoch got `503`. | [Open](bug-idle-cluster-answers-no-look-up-after-a-job-change.md) |
+
+Of the 66 scripts that first showed the bugs of cef0337, 58 held as they were, though one of those is tied to the old
+wire format and proves nothing. One is the bulk load above. Five follow steps that now need `vouch` or `replace-keys`,
+and held with those. Two could not be set up at first, and held when they were. The simulator ran 10,000 fresh seeds,
+from 27020100, with no violation.
