@@ -70,7 +70,9 @@ impl Congestion {
         let most = MOST_SLACK_TIMEOUTS * config.election_timeout;
         // Whole milliseconds, so that it fades to nothing.
         let faded = Duration::from_millis(fade(self.slack).as_millis() as u64);
-        self.slack = (SLACK_PER_GAP * excess).min(most).max(faded);
+        // The longest gaps are rare, so it must not fade between them while the shorter ones go on.
+        let kept = if excess.is_zero() { faded } else { self.slack };
+        self.slack = (SLACK_PER_GAP * excess).min(most).max(kept);
     }
 }
 
