@@ -171,7 +171,7 @@ impl Losses {
         let enough = if near.has_relays() { neighbours.len() / 4 + 1 } else { cx.majority() };
         let is_up =
             |&node: &NodeId| cx.ledger.reaches(node) || link(node).is_some_and(Link::is_in_use);
-        let loss = |node| link(node).map_or(Loss::NONE, Link::loss);
+        let loss = |node| link(node).map_or(Loss::NONE, Link::loss_as_yardstick);
         let losses = neighbours.into_iter().filter(is_up).map(loss);
         Loss::of_best(enough, losses.chain([Loss::NONE]).collect())
     }
@@ -208,6 +208,11 @@ impl Link {
         }
         let breaks = self.past.iter().filter(|round| round.has_broken).count();
         Loss::share(lost / sent.max(1.0)).max(LOSS_PER_BREAK.times(breaks as u16))
+    }
+
+    /// What another link is held against. This one may only have had too few packets to lose any.
+    fn loss_as_yardstick(&self) -> Loss {
+        self.loss().max(Loss::hidden_among(self.past.iter().map(|round| round.sent).sum()))
     }
 
     /// One mishap is not worth a probe.

@@ -38,6 +38,12 @@ impl Loss {
         Loss((1000.0 * share.min(1.0)) as u16)
     }
 
+    /// The least that may be taken for usual after so many `packets`. No loss that they could well have
+    /// missed [dwarfs](Self::dwarfs) it.
+    pub fn hidden_among(packets: u64) -> Loss {
+        Loss(1000_u64.checked_div(packets * u64::from(FACTOR)).unwrap_or(0) as u16)
+    }
+
     pub fn times(self, factor: u16) -> Loss {
         Loss(self.0.saturating_mul(factor))
     }
