@@ -19,6 +19,8 @@ pub(crate) const MISSED_A_CHANGE: &str = "this node's disk is from before a chan
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
 )]
 pub(crate) struct Applied {
+    /// This counts entries that have committed and are not final, as far as the first that may change
+    /// the membership. Word of a commit must show which history it is from.
     pub through: Position,
     /// The version of the membership at that point.
     pub membership: u64,

@@ -2,7 +2,8 @@
 //! clock and the epoch timer, and notice who is there.
 //!
 //! News of a commit rides on the next entry if one is leaving. If not, it goes at once to the nodes
-//! that wait for it, and to the rest with the next heartbeat.
+//! that wait for it, and to the rest with the next heartbeat. An entry that needs a record of its commit
+//! to be [final](super::finality) gets that at once, in an entry of its own if no other is due.
 
 use std::collections::BTreeMap;
 use std::mem;
@@ -25,6 +26,9 @@ use crate::{Config, Membership, NodeId, StateEvent};
 /// Entries that come to no more than this, for all followers together, cost little to send twice.
 const CHEAP_RESEND_BYTES: usize = 256 << 10;
 
+/// A request for a vote shows no more entries than this, so no more may be in doubt.
+const MOST_IN_FLIGHT: u64 = 2;
+
 pub(super) struct Leader {
     pub term: u64,
     since: Duration,
@@ -37,6 +41,8 @@ pub(super) struct Leader {
     responsive: NodeSet,
     /// The nodes that wait to hear of what has been applied.
     audience: NodeSet,
+    /// The commit that its latest entry records.
+    recorded: u64,
     next_tick: Duration,
     /// Where the log ended at the last two ticks, the earlier first.
     ends: [u64; 2],
@@ -71,6 +77,7 @@ impl Leader {
             waiting: GroupCommit::default(),
             responsive: NodeSet::default(),
             audience: NodeSet::default(),
+            recorded: 0,
             next_tick: now + TICK,
             ends: [0; 2],
             recent_ends: [u64::MAX; 2],
@@ -203,16 +210,21 @@ impl Leader {
         }
     }
 
-    /// Proposes what is waiting, if it is time, and tells the followers of any new commit.
+    /// Proposes what is waiting, if it is time, and tells the followers of any new commit. The entry
+    /// at `awaited` has committed, and is not final.
     pub fn advance(
         &mut self,
         driver: &mut RaftDriver,
+        awaited: u64,
         config: &Config,
         now: Duration,
         out: &mut Outbox,
     ) {
         let audience = mem::take(&mut self.audience);
-        if let Some(mut commands) = self.waiting.take_if_due(driver.in_flight(), now) {
+        let owes_record = awaited > self.recorded && driver.in_flight() < MOST_IN_FLIGHT;
+        let due = self.waiting.take_if_due(driver.in_flight(), now);
+        if let Some(mut commands) = due.or(owes_record.then(Vec::new)) {
+            self.recorded = driver.commit().index;
             commands.push(synced_record(driver.commit(), driver));
             driver.propose(encode(&commands), &self.responsive);
         } else if audience.len() > 0 {
@@ -221,16 +233,16 @@ impl Leader {
         }
     }
 
-    /// Tells readers of the commit, once a majority has shown that this node still leads.
+    /// Tells readers how much it has applied, once a majority has shown that this node still leads.
     pub fn answer_reads(
         &mut self,
-        driver: &RaftDriver,
+        log: (&RaftDriver, u64),
         membership: &Membership,
         config: &Config,
         now: Duration,
         out: &mut Outbox,
     ) {
-        self.prober.advance(driver, membership, &self.responsive, config, now, out);
+        self.prober.advance(log, membership, &self.responsive, config, now, out);
     }
 
     /// A batch matters at once only to the node that took it. Any other event matters to all.

@@ -5,8 +5,9 @@
 //! ```
 //!
 //! A majority that still follows the leader *after* the read began shows that no later leader had
-//! committed anything by then. So the leader's commit covers all that any client had been told. No
-//! clock comes into it, which is what a node needs that may have been paused.
+//! committed anything by then. So all that any client had been told is [final](super::finality) in
+//! the leader's log, and applied there. No clock comes into it, which is what a node needs that may
+//! have been paused.
 
 use std::collections::BTreeMap;
 use std::mem;
@@ -121,7 +122,7 @@ impl Prober {
 
     pub fn advance(
         &mut self,
-        driver: &RaftDriver,
+        log @ (driver, _): (&RaftDriver, u64),
         membership: &Membership,
         responsive: &NodeSet,
         config: &Config,
@@ -129,7 +130,7 @@ impl Prober {
         out: &mut Outbox,
     ) {
         let term = driver.term();
-        self.end_round(driver, membership, config, out);
+        self.end_round(log, membership, config, out);
         if self.wake_at().is_some_and(|at| at <= now) {
             self.probing = mem::take(&mut self.waiting);
             self.confirmed = [config.node].into_iter().collect();
@@ -142,13 +143,13 @@ impl Prober {
             out.spread(silent.map(|node| (node, probe.clone())).collect(), responsive);
         }
         // A leader that is a majority by itself need wait for nobody.
-        self.end_round(driver, membership, config, out);
+        self.end_round(log, membership, config, out);
     }
 
     /// Answers the questions of the round that is under way, if a majority has confirmed it.
     fn end_round(
         &mut self,
-        driver: &RaftDriver,
+        (driver, applied): (&RaftDriver, u64),
         membership: &Membership,
         config: &Config,
         out: &mut Outbox,
@@ -164,7 +165,7 @@ impl Prober {
                     let kind = Kind::Commit(driver.hashed_commit());
                     out.send(reader, RaftMessage { term, kind });
                 }
-                let kind = Kind::CommitFor(id, driver.commit().index);
+                let kind = Kind::CommitFor(id, applied);
                 out.send(reader, RaftMessage { term, kind });
             }
         }

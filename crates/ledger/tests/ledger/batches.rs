@@ -253,8 +253,8 @@ fn nothing_waits_for_a_timer_between_a_batch_and_every_node_knowing_its_close() 
         world.run_until("the close", |world| {
             (0..16).all(|node| world.ledger(node).state().open_epoch() > Epoch(epoch))
         });
-        // Ten hops of 1 ms and three syncs of up to 2 ms, perhaps behind one of the clock's ticks.
-        assert!(world.now - began < millis(21), "took {:?}", world.now - began);
+        // Fourteen hops of 1 ms and five syncs of up to 2 ms, perhaps behind one of the clock's ticks.
+        assert!(world.now - began < millis(29), "took {:?}", world.now - began);
     }
 }
 

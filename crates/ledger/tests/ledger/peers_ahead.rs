@@ -3,6 +3,9 @@
 
 use std::time::Duration;
 
+use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
 use tidewater_ledger::*;
 use tidewater_progress::{Epoch, Generation};
 
@@ -19,11 +22,15 @@ fn twins<const N: usize>(seed: u64) -> (World, World, [usize; N]) {
     (world, snapshot, nodes)
 }
 
-/// Commits a batch without the stale nodes, and cuts everyone's power at the acknowledgement.
+/// Commits a batch without the stale nodes, and cuts everyone's power at the commit.
 fn commit_and_cut_the_power(world: &mut World, leader: usize, stale_nodes: &[usize]) {
     world.isolate(stale_nodes);
-    assert_eq!(world.submit(leader, batch(1, None)), acknowledged(0));
+    world.commit_unheard(leader, |ledger, now| ledger.submit(batch(1, None), now));
     cut_the_power(world);
+}
+
+fn close(ledger: &mut Ledger, now: Duration) -> Ticket {
+    ledger.close(Epoch(0), None, now)
 }
 
 fn cut_the_power(world: &mut World) {
@@ -155,7 +162,7 @@ fn a_restarted_leaders_false_entries_are_not_borrowed_by_a_node_that_has_heard_a
     for seed in 0..10 {
         let (mut world, mut snapshot, [victim, stale, dead, keepers @ ..]) = twins::<5>(seed);
         world.isolate(&[stale, dead]);
-        assert_eq!(world.close(victim, 0), Ok(Reply::Done));
+        world.commit_unheard(victim, close);
         cut_the_power(&mut world);
         world.restore_machine(victim, snapshot.machines.swap_remove(victim));
         write_false_entries(&mut world, victim, 2);
@@ -205,10 +212,14 @@ fn fetch_from_twins(
     fetcher_restarts: bool,
 ) {
     world.isolate(&[frozen, stale]);
-    assert_eq!(world.close(victim, 0), Ok(Reply::Done));
-    match keepers_learn {
-        true => world.run_for(millis(10)),
-        false => keepers.into_iter().for_each(|node| world.start(node)),
+    if keepers_learn {
+        assert_eq!(world.close(victim, 0), Ok(Reply::Done));
+        world.run_for(millis(10));
+    } else {
+        world.commit_unheard(victim, close);
+        // That commit may have been of an earlier entry.
+        world.run_for(millis(20));
+        keepers.into_iter().for_each(|node| world.start(node));
     }
     world.cuts.clear();
     world.isolate(&[victim, frozen]);
@@ -255,7 +266,7 @@ fn true_entries_that_were_fetched_are_not_given_up_for_a_tie() {
     for seed in 0..10 {
         let (mut world, mut snapshot, [victim, frozen, stale, keepers @ ..]) = twins::<5>(seed);
         world.isolate(&[frozen, stale]);
-        assert_eq!(world.close(victim, 0), Ok(Reply::Done));
+        world.commit_unheard(victim, close);
         keepers.into_iter().for_each(|node| world.start(node));
         world.cuts.clear();
         world.isolate(&[victim, frozen]);
@@ -302,7 +313,6 @@ fn resume_two_of_five(seed: u64) -> (World, [usize; 4]) {
     (world, [twin, keeper, misled, stale])
 }
 
-/// Either history may be the true one, so there need be no leader.
 fn has_lost_the_close(world: &World, node: usize) -> bool {
     let ledger = world.ledger(node);
     ledger.leader().is_some() && ledger.state().open_epoch() == Epoch(0)
@@ -317,7 +327,7 @@ fn nor_for_a_second_resumed_node_and_one_that_fetched_from_it() {
         send_summary(&mut world, keeper, stale);
         world.run_for(seconds(20));
         let entries = |node| world.ledger(node).statistics().log_entries;
-        assert_eq!(nodes.map(entries), [entries(keeper); 4], "nothing was fetched");
+        assert_eq!([misled, stale].map(entries), [twin, keeper].map(entries), "no fetch");
 
         world.cuts.clear();
         supervise(&mut world, &nodes);
@@ -325,20 +335,17 @@ fn nor_for_a_second_resumed_node_and_one_that_fetched_from_it() {
     }
 }
 
-/// See `journal/bug-two-resumed-nodes-elect-a-false-entry.md`.
 #[test]
-#[should_panic(expected = "an acknowledged close was lost")]
-fn known_bug_two_resumed_nodes_get_a_false_entry_elected_while_its_keeper_restarts() {
-    let (mut world, nodes @ [.., stale]) = resume_two_of_five(0);
-    connect_all(&mut world, &nodes);
-    supervise(&mut world, &nodes);
-    assert!(!has_lost_the_close(&world, stale), "an acknowledged close was lost");
+fn two_resumed_nodes_get_no_false_entry_elected_while_its_keeper_restarts() {
+    for seed in 0..20 {
+        let (world, nodes) = resume_two_of_five(seed);
+        the_close_is_kept(world, nodes);
+    }
 }
 
-/// It only misses the news of the commit. It has no stamp to show, as the follower sent it nothing.
+/// It hears nothing from the acknowledgement on. It has no stamp to show, as the follower sent it nothing.
 #[test]
-#[should_panic(expected = "an acknowledged close was lost")]
-fn known_bug_two_resumed_nodes_get_a_false_entry_elected_though_its_keeper_stays_up() {
+fn two_resumed_nodes_get_no_false_entry_elected_though_its_keeper_misses_the_news() {
     for seed in 0..20 {
         let (mut world, mut snapshot, all @ [victim, twin, keeper, misled, stale]) = twins(seed);
         for world in [&mut world, &mut snapshot] {
@@ -346,22 +353,35 @@ fn known_bug_two_resumed_nodes_get_a_false_entry_elected_though_its_keeper_stays
             world.run_for(millis(500));
         }
         world.isolate(&[misled, stale]);
-        let asked = world.ask(victim, |ledger, now| ledger.close(Epoch(0), None, now));
-        world.cuts.insert((victim, keeper));
-        assert_eq!(world.await_answer(asked), Ok(Reply::Done));
+        assert_eq!(world.close(victim, 0), Ok(Reply::Done));
+        // What is on its way to the keeper takes a hop to arrive, and it is deaf for that long.
+        let deaf = world.machines[keeper].ledger.take();
+        world.kill(victim);
+        world.run_for(world.hop);
+        world.machines[keeper].ledger = deaf;
+        world.ask(keeper, Ledger::refresh);
+        assert_eq!(world.ledger(keeper).state().open_epoch(), Epoch(0), "it has heard");
         write_false_entry_with(&mut world, &mut snapshot, [victim, twin], &[victim, twin]);
-
-        let nodes = [twin, keeper, misled, stale];
-        connect_all(&mut world, &nodes);
-        supervise(&mut world, &nodes);
-        assert!(!has_lost_the_close(&world, stale), "an acknowledged close was lost");
+        the_close_is_kept(world, [twin, keeper, misled, stale]);
     }
+}
+
+/// Connects the follower that has the false entry to the keeper and the rest, which must carry on.
+fn the_close_is_kept(mut world: World, nodes @ [twin, .., stale]: [usize; 4]) {
+    let entries = |node| world.ledger(node).statistics().log_entries;
+    assert!(entries(twin) > entries(stale), "no false entry was taken");
+    connect_all(&mut world, &nodes);
+    supervise(&mut world, &nodes);
+    assert!(!has_lost_the_close(&world, stale), "an acknowledged close was lost");
+    assert_eq!(world.ledger(stale).state().open_epoch(), Epoch(1), "no leader");
 }
 
 fn connect_all(world: &mut World, nodes: &[usize]) {
     for &from in nodes {
         for &to in nodes.iter().filter(|&&to| to != from) {
-            send_summary(world, from, to);
+            if [from, to].iter().all(|&node| world.machines[node].ledger.is_some()) {
+                world.connect(to, from, world.hello(from, to), false);
+            }
         }
     }
 }
@@ -404,10 +424,12 @@ fn a_keeper_still_counts_against_a_false_entry_once_it_has_fetched_a_later_one()
     for seed in 0..20 {
         let (mut world, mut snapshot, [victim, frozen, stale, ahead, behind]) = twins(seed);
         world.isolate(&[frozen, stale]);
-        let asked = world.ask(victim, |ledger, now| ledger.close(Epoch(0), None, now));
+        let before = world.ledger(victim).known_commit();
+        world.ask(victim, close);
         world.cuts.insert((victim, behind));
-        world.ask(victim, |ledger, now| ledger.close(Epoch(0), None, now));
-        assert_eq!(world.await_answer(asked), Ok(Reply::Done));
+        world.ask(victim, close);
+        world.cuts.insert((victim, ahead));
+        world.run_until("the commit", |world| world.ledger(victim).known_commit() != before);
         world.start(ahead);
         write_false_entry_with(&mut world, &mut snapshot, [victim, frozen], &[victim]);
 
@@ -471,7 +493,7 @@ fn a_peer_ahead_that_cannot_win_is_waited_for_as_long_as_it_answers() {
     for (seed, runs) in (0..10).zip([false, true].into_iter().cycle()) {
         let (mut world, snapshot, [leader, holder, victim, stale_nodes @ ..]) = twins::<5>(seed);
         world.isolate(&stale_nodes);
-        assert_eq!(world.close(leader, 0), Ok(Reply::Done));
+        world.commit_unheard(leader, close);
         cut_the_power(&mut world);
         cut(&mut world, holder, &stale_nodes);
         stale_nodes.into_iter().chain([holder]).for_each(|node| world.start(node));
@@ -562,11 +584,12 @@ fn when_the_best_log_dies_the_next_best_is_still_insisted_on() {
     for (seed, runs) in (0..20).zip([false, true].into_iter().cycle()) {
         let (mut world, snapshot, [leader, holder, victim, stale_nodes @ ..]) = twins::<5>(seed);
         world.isolate(&stale_nodes);
-        let asked = world.ask(leader, |ledger, now| ledger.close(Epoch(0), None, now));
+        let before = world.ledger(leader).known_commit();
+        world.ask(leader, close);
         // Another entry follows that one into the leader's log, and gets no further.
         world.cuts.extend([(leader, holder), (leader, victim)]);
-        world.ask(leader, |ledger, now| ledger.close(Epoch(0), None, now));
-        assert_eq!(world.await_answer(asked), Ok(Reply::Done));
+        world.ask(leader, close);
+        world.run_until("the commit", |world| world.ledger(leader).known_commit() != before);
         cut_the_power(&mut world);
         stale_nodes.into_iter().chain([leader, holder]).for_each(|node| world.start(node));
         go_back(&mut world, snapshot, victim, &[leader, holder], runs);
@@ -668,4 +691,91 @@ fn a_peer_ahead_that_answers_now_and_then_does_not_stall_a_sound_majority() {
         }
     }
     assert!(stalled.is_empty(), "no leader after 60 s: {stalled:?}");
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Ending {
+    Sound,
+    /// Two were resumed, and the only other node with the entry was cut off from the rest.
+    LostByAMajority,
+    Stalled,
+    Lost,
+}
+
+/// A close is acknowledged, or else only reaches one follower. The leader, and perhaps a follower, go
+/// back, and the leader writes false entries and dies. Random partitions and restarts follow, in which
+/// no side has more than `largest_side` nodes.
+fn random_story(seed: u64, resumed: usize, is_acknowledged: bool, largest_side: usize) -> Ending {
+    let mut rng = StdRng::seed_from_u64(seed);
+    let (mut world, mut snapshot, all @ [victim, twin, keeper, frozen, stale]) = twins(seed);
+    if rng.r#gen() {
+        for world in [&mut world, &mut snapshot] {
+            connect_all(world, &all);
+            world.run_for(millis(400));
+        }
+    }
+    if is_acknowledged {
+        world.isolate(&[frozen, stale]);
+        assert_eq!(world.close(victim, 0), Ok(Reply::Done));
+    } else {
+        world.isolate(&[victim, keeper]);
+        world.ask(victim, close);
+    }
+    let (back, misled) = if resumed == 1 { (&all[..1], frozen) } else { (&all[..2], twin) };
+    back.iter().for_each(|&node| world.kill(node));
+    let restarted =
+        Vec::from_iter(all[resumed..3].iter().filter(|_| is_acknowledged && rng.r#gen()));
+    restarted.iter().for_each(|&&node| world.kill(node));
+    world.run_for(millis(10));
+    world.cuts.clear();
+    world.isolate(&[victim, misled]);
+    restarted.iter().for_each(|&&node| world.start(node));
+    for &node in back {
+        world.restore_machine(node, std::mem::take(&mut snapshot.machines[node]));
+    }
+    world.ask(victim, Ledger::catch_up);
+    if rng.r#gen() {
+        world.ask(victim, |ledger, now| ledger.close(Epoch(9), None, now));
+    }
+    world.run_for(millis(10));
+    world.kill(victim);
+
+    let mut nodes = [twin, keeper, frozen, stale];
+    let mut has_majority_failed = false;
+    for _ in 0..rng.gen_range(0..4) {
+        nodes.shuffle(&mut rng);
+        world.cuts.clear();
+        let sides = Vec::from_iter(nodes.chunks(rng.gen_range(2..=largest_side)));
+        sides.iter().for_each(|side| world.isolate(side));
+        has_majority_failed |= resumed == 2 && sides[1] == [keeper];
+        if rng.gen_bool(0.3) && world.machines[nodes[0]].stopped.is_none() {
+            world.start(nodes[0]);
+        }
+        sides.iter().for_each(|side| connect_all(&mut world, side));
+        world.run_for(millis(rng.gen_range(500..15_000)));
+    }
+    world.cuts.clear();
+    connect_all(&mut world, &nodes);
+    supervise(&mut world, &nodes);
+    let mut ledgers = nodes.iter().flat_map(|&node| &world.machines[node].ledger);
+    match ledgers.find(|it| it.availability() == Availability::Ready) {
+        None => Ending::Stalled,
+        Some(it) if is_acknowledged && it.state().open_epoch() == Epoch(0) => {
+            if has_majority_failed { Ending::LostByAMajority } else { Ending::Lost }
+        }
+        Some(_) => Ending::Sound,
+    }
+}
+
+/// The journal's figures are of 600 seeds.
+const STORIES: std::ops::Range<u64> = 0..40;
+
+#[test]
+fn under_random_partitions_resumed_nodes_lose_nothing_unless_a_majority_fails() {
+    for seed in STORIES {
+        for (resumed, largest_side) in [(1, 2), (1, 3), (2, 2), (2, 3)] {
+            let ending = random_story(seed, resumed, true, largest_side);
+            assert!(ending <= Ending::LostByAMajority, "{ending:?}: {seed}, {resumed} resumed");
+        }
+    }
 }

@@ -152,7 +152,7 @@ fn a_batch_that_a_survivor_has_is_kept_though_it_never_heard_of_the_commit() {
     let [leader, survivor, absent] = old.leader_first()[..] else { unreachable!() };
     old.kill(absent);
     old.submit(leader, batch(1, None)).unwrap();
-    old.close(leader, 0).unwrap();
+    old.commit_unheard(leader, |ledger, now| ledger.close(Epoch(0), None, now));
     let (mut world, report) = salvage(&[old.machines[survivor].disk.clone()], 3, false).unwrap();
     assert_eq!(world.read_everything(0), [(1, 0)].into());
     assert_eq!((report.last_seen_open, report.unchanged_before), (Epoch(0), Epoch(0)));
@@ -276,12 +276,19 @@ fn a_trial_is_called_off_if_the_salvage_leaves_it_nothing_to_compare() {
 fn with_two_histories(configure: impl FnOnce(&mut Config), hears_of_the_commit: bool) -> World {
     let mut world = World::with(3, 0, configure);
     world.close(0, 0).unwrap();
-    let copy = disks_of(&mut world, [0]).remove(0);
+    let mut copy = disks_of(&mut world, [0]).remove(0);
     world.kill(2);
     world.settle();
-    assert_eq!(world.submit(0, batch(1, None)), acknowledged(1));
     if hears_of_the_commit {
+        assert_eq!(world.submit(0, batch(1, None)), acknowledged(1));
         world.run_for(seconds(3));
+    } else {
+        // No tick may commit between the copy and the batch.
+        world.run_for(millis(300));
+        copy = world.machines[0].disk.clone();
+        let leader = world.leader_first()[0];
+        world.commit_unheard(leader, |ledger, now| ledger.submit(batch(1, None), now));
+        world.cuts.clear();
     }
     world.kill(1);
     world.replace_disk(0, copy);
@@ -452,8 +459,8 @@ fn a_pinned_batch_is_named_as_missing_until_its_commit_is_known_unless_it_is_to_
     let [leader, survivor, absent] = old.leader_first()[..] else { unreachable!() };
     old.kill(absent);
     old.submit(leader, batch(1, Some(0))).unwrap();
-    old.run_for(seconds(3));
-    old.submit(leader, batch(2, Some(0))).unwrap();
+    old.run_for(millis(3300));
+    old.commit_unheard(leader, |ledger, now| ledger.submit(batch(2, Some(0)), now));
     let disks = [old.machines[survivor].disk.clone()];
 
     let (mut world, report) = salvage(&disks, 3, false).unwrap();
@@ -472,6 +479,18 @@ fn a_pinned_batch_is_named_as_missing_until_its_commit_is_known_unless_it_is_to_
 }
 
 #[test]
+fn a_pinned_batch_that_was_acknowledged_is_kept_from_any_log_that_made_it_final() {
+    let mut old = World::new(3);
+    let [leader, survivor, absent] = old.leader_first()[..] else { unreachable!() };
+    old.kill(absent);
+    old.submit(leader, batch(1, Some(0))).unwrap();
+    for node in [leader, survivor] {
+        let (_, report) = salvage(&[old.machines[node].disk.clone()], 3, false).unwrap();
+        assert_eq!((report.kept_batches, report.missing_batches), (1, vec![]));
+    }
+}
+
+#[test]
 fn a_batch_that_is_left_out_as_unconfirmed_can_be_sent_to_its_own_epoch() {
     let mut old = World::new(3);
     let [leader, survivor, absent] = old.leader_first()[..] else { unreachable!() };
@@ -481,9 +500,10 @@ fn a_batch_that_is_left_out_as_unconfirmed_can_be_sent_to_its_own_epoch() {
     let part = Part { index: 0, of: 1, vote: Vote::After(After::new("links", "test", 1)) };
     old.call(leader, |ledger, now| ledger.close(Epoch(1), Some(part), now)).unwrap();
     old.run_for(seconds(3));
-    assert_eq!(old.submit(leader, batch(2, Some(1))), acknowledged(1));
-    assert_eq!(old.ledger(leader).state().open_epoch(), Epoch(2));
+    old.commit_unheard(leader, |ledger, now| ledger.submit(batch(2, Some(1)), now));
     let disk = old.machines[survivor].disk.clone();
+    old.cuts.clear();
+    old.run_until("the close", |old| old.ledger(leader).state().open_epoch() == Epoch(2));
 
     let (mut world, report) = salvage(&[disk], 3, false).unwrap();
     assert_eq!((report.unconfirmed_batches, report.unchanged_before), (1, Epoch(1)));
@@ -539,7 +559,7 @@ fn a_pinned_batch_that_a_majority_of_the_logs_have_is_kept() {
         let mut old = World::new(nodes);
         let mut left = old.leader_first();
         left.drain(nodes / 2 + 1..).for_each(|absent| old.kill(absent));
-        old.submit(left[0], batch(1, Some(0))).unwrap();
+        old.commit_unheard(left[0], |ledger, now| ledger.submit(batch(1, Some(0)), now));
         let disks = Vec::from_iter(left.iter().map(|&node| old.machines[node].disk.clone()));
         let (mut world, report) = salvage(&disks, 3, false).unwrap();
         assert_eq!(report.missing_batches, []);
