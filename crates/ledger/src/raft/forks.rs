@@ -7,8 +7,6 @@
 
 use std::collections::BTreeMap;
 
-use borsh::{BorshDeserialize, BorshSerialize};
-
 use super::driver::RaftDriver;
 use super::log::Log;
 use crate::message::RaftMessage;
@@ -37,16 +35,6 @@ pub(super) enum Fork {
     Undecided,
 }
 
-/// How much of a log came from leaders, and how much from a peer.
-#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(super) struct Fetched {
-    /// Where the log ended before the fetch.
-    pub taken: Position,
-    /// How far the node may have confirmed it: as far as `taken`, until it hears a leader.
-    pub confirmed: Position,
-    pub end: Position,
-}
-
 #[derive(Default)]
 pub(super) struct Forks {
     /// The latest term of any node that has told this one of a commit.
@@ -55,8 +43,9 @@ pub(super) struct Forks {
     pub disputed: Option<Position>,
     /// The end of this node's log when it last met a rival, with neither known to have committed.
     pub tied: Option<Position>,
-    /// This node's last fetch of a peer's log. It counts only while the log ends where that did.
-    pub fetched: Option<Fetched>,
+    /// Where this node's log ended before it fetched a peer's, and after. Both are the latter once it
+    /// has heard a leader, to which it may have confirmed what it fetched.
+    pub fetched: Option<(Position, Position)>,
     /// The nodes that are known not to have confirmed what it fetched.
     witnesses: NodeSet,
     /// Where each peer last said that its log ended.
@@ -114,25 +103,24 @@ impl Forks {
 
     /// Notes that a fetch has taken the end of this node's log `from` one place `to` another.
     pub fn note_fetch(&mut self, from: Position, to: Position) {
-        let earlier = self.fetched.filter(|it| it.end == from);
-        let (taken, confirmed) = earlier.map_or((from, from), |it| (it.taken, it.confirmed));
-        self.fetched = Some(Fetched { taken, confirmed, end: to });
+        let earlier = self.fetched.filter(|&(_, end)| end == from);
+        self.fetched = Some((earlier.map_or(from, |(start, _)| start), to));
         self.witnesses = NodeSet::default();
     }
 
     pub fn note_leader(&mut self) {
-        self.fetched = self.fetched.map(|it| Fetched { confirmed: it.end, ..it });
+        self.fetched = self.fetched.map(|(_, end)| (end, end));
     }
 
-    /// Notes a candidate that took its `tail` from a leader. If this node is now to yield, returns how far
+    /// Notes a candidate whose `tail` is in dispute. If this node is now to yield, returns how far
     /// it must go on answering for the log.
     ///
     /// It has confirmed to no leader what it only fetched. Nor has a node with another entry in that
     /// place, unless that is their author, which may have forgotten. Once those are a majority, the
     /// entry cannot have committed. Until then it may be the true one.
     ///
-    /// A candidate may have forgotten too. But the candidates and the author are then a majority that had
-    /// the rival entry from its author, so both have committed. One that only fetched it shows no such thing.
+    /// A candidate may have forgotten too. But if the entry is [final](super::finality), the other nodes
+    /// that had it know of its commit, and can show that without this one.
     pub fn note_rival_candidate(
         &mut self,
         (own, candidate): (NodeId, NodeId),
@@ -140,7 +128,7 @@ impl Forks {
         driver: &RaftDriver,
         membership: &Membership,
     ) -> Option<Position> {
-        let before = self.fetched.filter(|it| it.end == driver.last())?.confirmed;
+        let (before, _) = self.fetched.filter(|&(_, end)| end == driver.last())?;
         let place = tail.iter().find(|it| driver.differs_from(it) && it.at > driver.commit())?;
         // The logs must not part any earlier, among entries that this node may have confirmed.
         let shared = tail.iter().filter(|it| driver.hash(it.at) == Some(it.hash)).map(|it| it.at);

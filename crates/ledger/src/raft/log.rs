@@ -9,7 +9,6 @@ use bytes::Bytes;
 use raft::eraftpb::{Entry, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 
-use super::forks::Fetched;
 use super::wire::{placeholder_voters, raft_id, snapshot_to_raft};
 use super::yielding::Yielded;
 use crate::disk::{Corrupt, LogWriter, key, load};
@@ -27,7 +26,7 @@ pub(crate) struct Log {
     /// The latest term in which it has taken entries from a leader, and that leader.
     followed: Option<(u64, NodeId)>,
     /// What the disk has of [`Forks::fetched`](super::forks::Forks::fetched).
-    fetched: Option<Fetched>,
+    fetched: Option<(Position, Position)>,
     /// The commit that it last [yielded](super::yielding) to.
     yielded_to: ReportedCommit,
     snapshot: StoredSnapshot,
@@ -209,13 +208,17 @@ impl Log {
         }
     }
 
-    pub(super) fn fetched(&self) -> Option<Fetched> {
+    pub(super) fn fetched(&self) -> Option<(Position, Position)> {
         self.fetched
     }
 
     /// Must come before Raft's messages are taken, so that no leader is told of the fetched entries
     /// while the disk still says that none has been.
-    pub(super) fn set_fetched(&mut self, new: Option<Fetched>, writer: &mut LogWriter) {
+    pub(super) fn set_fetched(
+        &mut self,
+        new: Option<(Position, Position)>,
+        writer: &mut LogWriter,
+    ) {
         if std::mem::replace(&mut self.fetched, new) != new {
             writer.put(key::FETCHED, &new);
         }

@@ -2,7 +2,6 @@
 
 use raft::eraftpb::{ConfState, Entry, Message, MessageType, Snapshot};
 
-use super::forks::Fetched;
 use crate::NodeId;
 use crate::message::{Kind, RaftMessage, StoredSnapshot};
 use crate::position::{HashedPosition, LogHash, Position};
@@ -40,7 +39,6 @@ pub(super) fn from_raft(
     mut message: Message,
     hash: impl Fn(Position) -> Option<LogHash>,
     led_in: Option<u64>,
-    fetched: Option<Fetched>,
 ) -> Option<RaftMessage> {
     use MessageType::*;
     let at = Position { term: message.log_term, index: message.index };
@@ -48,12 +46,8 @@ pub(super) fn from_raft(
         let places = (at.index.saturating_sub(1)..=at.index).map(|index| Position { index, ..at });
         places.filter_map(|at| Some(HashedPosition { at, hash: hash(at)? })).collect()
     };
-    let ask_vote = |is_pre_vote| {
-        let tail: Vec<_> = tail();
-        let taken = fetched.filter(|it| it.end == at).map_or(at, |it| it.taken);
-        let fetched = tail.iter().filter(|it| it.at > taken).count() as u8;
-        Kind::AskVote { is_pre_vote, last: at, tail, is_author: led_in == Some(at.term), fetched }
-    };
+    let is_author = led_in == Some(at.term);
+    let ask_vote = |is_pre_vote| Kind::AskVote { is_pre_vote, last: at, tail: tail(), is_author };
     let kind = match message.msg_type {
         MsgAppend => {
             let entries = message.take_entries().into_iter();

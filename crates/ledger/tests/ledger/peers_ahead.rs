@@ -440,17 +440,17 @@ fn a_keeper_still_counts_against_a_false_entry_once_it_has_fetched_a_later_one()
 }
 
 /// Only the leader is resumed, and neither entry has committed.
-/// See `journal/bug-rival-entries-that-were-both-fetched-leave-no-leader.md`.
 #[test]
-#[should_panic(expected = "no leader")]
-fn known_bug_a_true_and_a_false_entry_that_were_both_fetched_leave_no_leader() {
-    let (mut world, mut snapshot, [victim, frozen, misled, keeper, stale]) = twins(0);
-    world.isolate(&[victim, keeper]);
-    world.ask(victim, |ledger, now| ledger.close(Epoch(0), None, now));
-    write_false_entry_with(&mut world, &mut snapshot, [victim, frozen], &[victim]);
+fn a_true_and_a_false_entry_that_were_both_fetched_still_leave_a_leader() {
+    for seed in 0..20 {
+        let (mut world, mut snapshot, [victim, frozen, misled, keeper, stale]) = twins(seed);
+        world.isolate(&[victim, keeper]);
+        world.ask(victim, |ledger, now| ledger.close(Epoch(0), None, now));
+        write_false_entry_with(&mut world, &mut snapshot, [victim, frozen], &[victim]);
 
-    fetch_in_pairs(&mut world, [frozen, misled, keeper, stale]);
-    assert!(world.ledger(stale).leader().is_some(), "no leader");
+        fetch_in_pairs(&mut world, [frozen, misled, keeper, stale]);
+        assert!(world.ledger(stale).leader().is_some(), "no leader with seed {seed}");
+    }
 }
 
 #[test]
@@ -776,6 +776,15 @@ fn under_random_partitions_resumed_nodes_lose_nothing_unless_a_majority_fails() 
         for (resumed, largest_side) in [(1, 2), (1, 3), (2, 2), (2, 3)] {
             let ending = random_story(seed, resumed, true, largest_side);
             assert!(ending <= Ending::LostByAMajority, "{ending:?}: {seed}, {resumed} resumed");
+        }
+    }
+}
+
+#[test]
+fn nor_do_rival_entries_of_which_neither_has_committed_leave_them_without_a_leader() {
+    for seed in STORIES {
+        for largest_side in [2, 3] {
+            assert_eq!(random_story(seed, 1, false, largest_side), Ending::Sound, "seed {seed}");
         }
     }
 }
