@@ -9,18 +9,14 @@ ever elected, though only two had failed. Nothing was lost. If the true side kno
 no leader, so the node that fetched it has no stake in it.
 
 **The fix.** The disk records where a fetch began, until the node next hears a leader. The node counts the candidates
-that took another entry from a leader in a place that it fetched, and share all that it had before. Neither they nor it
+that have another entry in a place that it fetched, and share all that it had before. Neither they nor it
 can have confirmed its entry, unless one is the author, which is not counted. Once they are a majority, the entry cannot
 have committed, and the node yields. It goes on refusing any log that ends before what it had without the fetch.
 
 **What that assumes:** that only the author has forgotten. If another has too, the node may give up a committed entry.
-But the candidates and the author are then a majority that had the rival entry from its author, so that has committed as
-well. That is the case of [two histories](bug-resumed-leader-acknowledges-two-histories.md), of which one is lost in any
-event.
-
-**A second reading** found that a candidate went uncounted if it had fetched only its *last* entry, though it took the
-rival one before that from the leader. So the stall came back if one keeper had fetched from the other. A candidate now
-says how many of its last entries it fetched, and counts as it did before that fetch.
+But if a client has heard of that, it is [final](bug-two-resumed-nodes-elect-a-false-entry.md), and its keepers show its
+commit. Before that rule, only candidates that took their entry from a leader could be counted, which
+[left a stall](bug-rival-entries-that-were-both-fetched-leave-no-leader.md).
 
 **Under random faults.** We ran 1,200 stories of one resumed leader, with random partitions and restarts. Without the
 rule 569 stalled and 13 lost the entry. With it none stalled, and 9 lost the entry, all among those 13. In each of them
@@ -33,12 +29,11 @@ the resumed leader had been started again.
 `nor_for_a_second_resumed_node_and_one_that_fetched_from_it`.
 
 **The cost.** That node stops once, and keeps a copy of its log. The log's store has one more key, and the first answer
-to a leader after a fetch waits for a sync. A request for a vote has one more byte. If one of the nodes with the true
-entries is down as well, the tie may last until it returns. If
-[both entries were fetched](bug-rival-entries-that-were-both-fetched-leave-no-leader.md), it may take a `salvage`.
+to a leader after a fetch waits for a sync. If one of the nodes with the true
+entries is down as well, the tie may last until it returns.
 
 **What lost.** Yielding after any tie of 10 s. That lost an acknowledged entry: a node that had fetched the *true*
 entries gave them up while their other keepers were cut off, so it no longer exposed the restarted leader, and voted for
-the false ones. So did counting candidates that had only fetched their entries, in about half of the runs with two
-resumed nodes of five. Refusing to fetch is no way out either: until the tie shows, the node sees just what it sees of a
-sound peer that cannot win.
+the false ones. So, until entries had to be final, did counting candidates that had only fetched theirs, in about half
+of the runs with two resumed nodes of five. Refusing to fetch is no way out either: until the tie shows, the node sees
+just what it sees of a sound peer that cannot win.

@@ -46,13 +46,9 @@ same time as in the first, restored to *t*. By (1) and (2), B and C see the same
 at once, which is outside the promises. The test is
 `known_bug_a_disk_that_goes_back_without_a_trace_votes_while_every_witness_is_away`.
 
-## Nor can the loss always be reported
+## The loss is reported
 
 If A returns, it keeps its log and says so, provided that its disk knows that the batch had committed. If A lost power
-at the acknowledgement, its disk does not, and the entry is overwritten in silence:
-`known_bug_a_last_copy_is_overwritten_unreported_if_its_holder_lost_power_at_the_commit`.
-
-Take a third run, in which A's entry never reaches B, so that nothing is acknowledged, and both crash. All three disks
-are then as in the second run. So a node must either raise the alarm after every leader that dies with an entry under
-way, which would make it worthless, or sync the commit before it acknowledges, which puts a second sync in the path of
-every batch. We built neither: the second would not save the batch from the cluster's history, only report it.
+at the acknowledgement, its disk once did not, and the entry was overwritten in silence. A batch is now acknowledged
+only once [a majority has synced its commit](bug-two-resumed-nodes-elect-a-false-entry.md). The test is
+`a_last_copy_is_reported_though_its_holder_lost_power_at_the_acknowledgement`.

@@ -1,6 +1,4 @@
-# Two resumed nodes get a false entry elected
-
-**Open,** with a fix left to try.
+# Two resumed nodes got a false entry elected
 
 **How it showed,** in the ledger's simulated world only. A leader of five committed with a follower and a third node,
 the keeper, which lost power before it learned of that. The leader and the follower were put back with their memory. The
@@ -18,13 +16,38 @@ back all that a node can read, which VMClock denies; (2) promise 5 is kept; and 
 leader knows of the commit.
 
 **What lost.** Voting for neither of two rivals denies (2). It turned the loss into a stall, but it also stalls where
-only a leader was resumed, and failed eight tests that pass now.
+only a leader was resumed, and failed eight tests.
 
-**Left to try** is to deny (3): to acknowledge and announce only once a majority has synced the *commit* of an entry.
-The keeper then knows of it, even after a restart. We imitated that by taking a close as acknowledged only once one more
-entry had committed. It was then kept in 160 runs of 160, with and without the restart and with one or two false
-entries. Without that wait it was lost in 137. It is not built. It would cost every acknowledgement another round trip
-and another sync, and does nothing for [a false entry that commits](bug-resumed-leader-acknowledges-two-histories.md).
+**The fix** denies (3). Each entry already recorded how far the log had committed. An entry is now *final* once such a
+record of it has committed, and [only final entries are applied](../crates/ledger/src/raft/finality.rs), on any node.
+The keeper then has the commit on its disk before any client hears of the entry. The leader sends the record at once,
+alone if nothing else is due. What is final follows from the log, so restarts, snapshots, fetched logs, new leaders and
+relays need nothing more. Two things did:
 
-**The tests** are `known_bug_two_resumed_nodes_get_a_false_entry_elected_while_its_keeper_restarts` and
-`known_bug_two_resumed_nodes_get_a_false_entry_elected_though_its_keeper_stays_up`.
+- A read waits for what the leader has applied, and not for what it has committed.
+- A message says how far its sender has got, so that a history that has missed a change of nodes shows. That still
+  counts committed entries, but stops before one that may change the membership and is not final.
+
+**Under random faults,** with random partitions and restarts after one or two false entries, in 600 stories each:
+
+| Resumed | Largest side | Lost, before | Stalled, before | Lost, after | Stalled, after |
+|---|--:|--:|--:|--:|--:|
+| The leader | 2 or 3 | 0 | 0 | 0 | 0 |
+| The leader and a follower | 2 | 144 | 117 | 0 | 0 |
+| The leader and a follower | 3 | 213 | 48 | 63 | 0 |
+
+In all 63 the keeper was cut off from the other three, so three of five had failed at once. That is
+[the case that cannot be fixed](bug-old-disk-votes-while-leader-is-paused.md). Nor does the fix do anything for
+[a false entry that commits](bug-resumed-leader-acknowledges-two-histories.md).
+
+**The tests** are `two_resumed_nodes_get_no_false_entry_elected_while_its_keeper_restarts`,
+`two_resumed_nodes_get_no_false_entry_elected_though_its_keeper_misses_the_news` and
+`under_random_partitions_resumed_nodes_lose_nothing_unless_a_majority_fails`. Older stories that need a commit of which
+no follower has heard used to stop at the acknowledgement. They now stop at the commit, with `commit_unheard`.
+
+**The cost.** Whatever goes through the log takes another round trip and another sync, even on one node. An epoch has
+three such steps: its last batch, its close and its announcement. A quiet cluster writes twice as many entries. The
+bound on a batch and its close, in the ledger's world of 16 nodes, went from 21 ms to 29. No format changed, but an
+older leader would send no record, so the wire's number was raised.
+
+**The extra entries showed** [three older faults](bug-three-tests-passed-by-luck.md).

@@ -46,6 +46,10 @@ So an epoch takes 1 to 5 ms longer. Part of that is the
 [commit of its announcement](bug-honest-force-contradicts-an-announcement.md), but we did not time the fixes apart. A
 commit costs more on many machines, or on slower disks, and that has not been measured.
 
+Since those runs, each entry waits until
+[a majority has synced its commit](bug-two-resumed-nodes-elect-a-false-entry.md). That is another round trip and another
+sync for a batch, for a close and for an announcement.
+
 ## Formats
 
 **Nothing that cef0337 wrote is read.** A node, and `salvage`, refuse its data folders with one line and leave them
@@ -76,8 +80,8 @@ The API has gained `?follows=` with `409 batch-ahead`, `same_rows` in a `410`, a
 - A node with [lossy links](bug-lossy-minority-stalls-every-epoch.md) has no workers until 40 s after they recover, and
   sends up to 1 MB a second of test traffic meanwhile. A clean cut of a few seconds can pass for such loss.
 - On [links that are backed up](bug-shared-load-causes-an-election-or-a-generation.md), a hung leader is replaced up to
-  4 s later. While a node takes late uploads, a hung disk shows after 6 s and not 1.5, and a broken link after 10 s and
-  not 3.5.
+  4 s later, and that lasts [longer after them](bug-three-tests-passed-by-luck.md). While a node takes late uploads, a
+  hung disk shows after 6 s and not 1.5, and a broken link after 10 s and not 3.5.
 - A lost disk rejoins two round trips later. A start syncs all that it finds, and waits 5 s for a block that cannot be
   read.
 - A change of nodes waits until its copies have been read back, and on tight disks for a checkpoint.

@@ -140,8 +140,8 @@ pub struct Salvage {
 impl Salvage {
     /// Takes the best of `logs`, for a new cluster with these settings and so many `workers`.
     ///
-    /// Entries that are not known to have committed are applied too. A follower learns of a commit
-    /// only after the client has, so they may well have been acknowledged.
+    /// Entries that are not known to have committed are applied too. Only a majority learns of a
+    /// commit before the client does, so they may well have been acknowledged.
     pub fn begin(logs: &[StoredLog], config: Config, workers: u32) -> Result<Self, SalvageError> {
         let identity = |log| load::<Identity>(log, key::IDENTITY).ok()?;
         if let Some(format) = logs.iter().find_map(|log| identity(log)?.other_format()) {
