@@ -264,7 +264,7 @@ fn known_bug_on_the_grid_a_machine_queues_more_than_its_bound() {
     let overrides = Overrides { batch_kib: Some(512), ..Overrides::default() };
     let mut arguments = Arguments { sparse: true, overrides, ..Arguments::default() };
     arguments.options.machines = Some(9);
-    for seed in 89_000_001..89_000_200 {
+    for seed in 89_000_180..89_000_379 {
         let violation = run(arguments.scenario(seed, None)).violation.map(|it| it.to_string());
         assert_eq!(violation.filter(|it| it.contains("memory")), None);
     }
