@@ -19,4 +19,10 @@ must lose somewhat more to be blamed. That mends the run in which
 `loss_that_all_links_share_costs_no_generation_and_no_election` failed, but not its rate: of 80 seeds, 5 failed before
 either change and 6 do now.
 
+**Two of the simulator's seeds were dealt afresh.** The planted bug `copy-votes` showed in 5 seeds of 2,000 and now
+shows in 6 of 5,000, so its search begins at seed 4,000. And between these changes, seed 213 kept a lossy leader for 28
+s, with 7 of 15 nodes failed, and missed its 30 s. That is like
+[the late recovery on the grid](bug-lossy-minority-on-the-grid-recovers-late.md). It passes now, and so do 300 seeds of
+`--lossy`, but we have not shown that its cause is gone.
+
 **What is left.** With those other seeds, lossy links still cost an election or a generation, and nothing worse.

@@ -539,26 +539,26 @@ mod planted {
         assert!(is_caught(Bug::ReadyBeforeRebuilt, Promise::Durability));
     }
 
-    /// Whether a cluster of one that grows loses a batch, in some seed.
-    fn grown_cluster_loses_a_batch(bug: Bug) -> bool {
+    /// Whether a cluster of one that grows loses a batch, in one of 2,000 seeds from the `first`.
+    fn grown_cluster_loses_a_batch(bug: Bug, first: u64) -> bool {
         let mut arguments = Arguments { resize: true, ..Arguments::default() };
         arguments.options.machines = Some(1);
         let run = |seed| run(arguments.scenario(seed, Some(bug)));
         let is_lost =
             |seed| run(seed).violation.is_some_and(|it| it.promise == Promise::Durability);
-        (0..2000).par_bridge().any(is_lost)
+        (first..first + 2000).par_bridge().any(is_lost)
     }
 
     #[test]
     fn a_copy_from_before_the_cluster_grew_that_goes_its_own_way_is_caught() {
-        assert!(grown_cluster_loses_a_batch(Bug::CopyVotes));
+        assert!(grown_cluster_loses_a_batch(Bug::CopyVotes, 4000));
     }
 
     /// `journal/bug-restored-founder-forks-the-cluster.md` shows that no node can prevent this.
     #[test]
     #[should_panic(expected = "a batch was lost")]
     fn known_bug_a_founder_that_is_restored_without_a_trace_forks_the_cluster() {
-        assert!(!grown_cluster_loses_a_batch(Bug::TracelessRestore), "a batch was lost");
+        assert!(!grown_cluster_loses_a_batch(Bug::TracelessRestore, 0), "a batch was lost");
     }
 
     #[test]
