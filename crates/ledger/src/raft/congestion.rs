@@ -99,4 +99,12 @@ mod tests {
         assert!(slack_after(&mut congestion, 600, [1, 7, 9, 9]) > Duration::from_secs(2));
         assert_eq!(slack_after(&mut congestion, 1200, [1; 4]), Duration::ZERO);
     }
+
+    #[test]
+    fn the_slack_of_a_long_gap_is_kept_until_the_shorter_gaps_end_too() {
+        let mut congestion = Congestion::default();
+        let after_long_gaps = slack_after(&mut congestion, 0, [9; 4]);
+        assert_eq!(slack_after(&mut congestion, 600, [3; 4]), after_long_gaps);
+        assert_eq!(slack_after(&mut congestion, 1200, [2; 4]), Duration::ZERO);
+    }
 }

@@ -242,19 +242,23 @@ fn the_epoch_timer_outlives_its_leader() {
     assert!((16..=20).contains(&(open(&world) - before)));
 }
 
+/// It takes fourteen hops of 1 ms and five syncs, and the batch lingers for less than a hop.
 #[test]
 fn nothing_waits_for_a_timer_between_a_batch_and_every_node_knowing_its_close() {
-    let mut world = World::new(16);
-    let follower = world.leader_first()[1];
-    for epoch in 0..20 {
-        let began = world.now;
-        world.submit(follower, batch(epoch, None)).unwrap();
-        world.ask(follower, |ledger, now| ledger.close(Epoch(epoch), None, now));
-        world.run_until("the close", |world| {
-            (0..16).all(|node| world.ledger(node).state().open_epoch() > Epoch(epoch))
-        });
-        // Fourteen hops of 1 ms and five syncs of up to 2 ms, perhaps behind one of the clock's ticks.
-        assert!(world.now - began < millis(29), "took {:?}", world.now - began);
+    for slowest_sync in [millis(0), millis(2)] {
+        let mut world = World::new(16);
+        world.slowest_sync = slowest_sync;
+        let follower = world.leader_first()[1];
+        for epoch in 0..20 {
+            let began = world.now;
+            world.submit(follower, batch(epoch, None)).unwrap();
+            world.ask(follower, |ledger, now| ledger.close(Epoch(epoch), None, now));
+            world.run_until("the close", |world| {
+                (0..16).all(|node| world.ledger(node).state().open_epoch() > Epoch(epoch))
+            });
+            let took = world.now - began;
+            assert!(took < 15 * world.hop + 5 * slowest_sync, "took {took:?}");
+        }
     }
 }
 

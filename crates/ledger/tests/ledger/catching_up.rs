@@ -50,6 +50,26 @@ fn a_follower_that_is_far_behind_is_sent_entries_only_as_fast_as_it_syncs_them()
     }
 }
 
+/// The leader only asks after a message that is on its way, so it must notice when that one is lost.
+#[test]
+fn it_catches_up_though_whole_messages_are_lost_or_it_restarts_meanwhile() {
+    for (after, restarts) in (1..=8).flat_map(|after| [(after, false), (after, true)]) {
+        let (mut world, behind) = with_one_behind(u64::MAX / 4);
+        world.extra_sync = millis(300);
+        let leader = world.leader_first()[0];
+        world.run_until("some entries", |world| copied_for(world, behind) > after * MIB);
+        if restarts {
+            world.start(behind);
+        } else {
+            world.cuts.insert((leader, behind));
+            let sent = copied_for(&world, behind);
+            world.run_until("a lost message", |world| copied_for(world, behind) > sent + MIB / 2);
+            world.cuts.clear();
+        }
+        world.run_until("catching up", |world| world.ledger(behind).incarnation().is_some());
+    }
+}
+
 #[test]
 fn a_snapshot_need_not_be_copied_for_each_follower() {
     let (mut world, behind) = with_one_behind(4);

@@ -22,10 +22,33 @@ fn twins<const N: usize>(seed: u64) -> (World, World, [usize; N]) {
     (world, snapshot, nodes)
 }
 
-/// Commits a batch without the stale nodes, and cuts everyone's power at the commit.
-fn commit_and_cut_the_power(world: &mut World, leader: usize, stale_nodes: &[usize]) {
+/// How far a request gets before the faults begin.
+#[derive(Clone, Copy, PartialEq)]
+enum Stage {
+    /// Only the leader knows of that.
+    Committed,
+    Acknowledged,
+}
+
+impl Stage {
+    const ALL: [Stage; 2] = [Stage::Committed, Stage::Acknowledged];
+
+    fn reach(self, world: &mut World, leader: usize, ask: fn(&mut Ledger, Duration) -> Ticket) {
+        match self {
+            Stage::Committed => world.commit_unheard(leader, ask),
+            Stage::Acknowledged => _ = world.call(leader, ask).unwrap(),
+        }
+    }
+}
+
+fn at_each_stage<T: Copy>(cases: impl Iterator<Item = T>) -> impl Iterator<Item = (T, Stage)> {
+    cases.flat_map(|case| Stage::ALL.map(|stage| (case, stage)))
+}
+
+/// Commits a batch without the stale nodes, and cuts everyone's power at that `stage`.
+fn commit_and_cut_the_power(world: &mut World, leader: usize, stale_nodes: &[usize], stage: Stage) {
     world.isolate(stale_nodes);
-    world.commit_unheard(leader, |ledger, now| ledger.submit(batch(1, None), now));
+    stage.reach(world, leader, |ledger, now| ledger.submit(batch(1, None), now));
     cut_the_power(world);
 }
 
@@ -78,9 +101,9 @@ fn what_is_kept(mut world: World, informed: usize) -> (usize, Epoch) {
 
 #[test]
 fn a_resumed_follower_does_not_vote_away_an_entry_that_nobody_knows_to_have_committed() {
-    for seed in 0..20 {
+    for (seed, stage) in at_each_stage(0..20) {
         let (mut world, snapshot, [holder, victim, stale]) = twins(seed);
-        commit_and_cut_the_power(&mut world, holder, &[stale]);
+        commit_and_cut_the_power(&mut world, holder, &[stale], stage);
         cut(&mut world, holder, &[stale]);
         [holder, stale].into_iter().for_each(|node| world.start(node));
         go_back(&mut world, snapshot, victim, &[holder], true);
@@ -92,9 +115,11 @@ fn a_resumed_follower_does_not_vote_away_an_entry_that_nobody_knows_to_have_comm
 /// It fills the forgotten places again, so its log soon looks better than the peer ahead's.
 #[test]
 fn a_resumed_leader_does_not_pass_off_its_new_entries_for_those_that_it_forgot() {
-    for (seed, informed_comes_at) in (0..21).zip([0, 1, 14].into_iter().cycle()) {
+    for ((seed, informed_comes_at), stage) in
+        at_each_stage((0..21).zip([0, 1, 14].into_iter().cycle()))
+    {
         let (mut world, mut snapshot, [victim, holder, stale]) = twins(seed);
-        commit_and_cut_the_power(&mut world, victim, &[stale]);
+        commit_and_cut_the_power(&mut world, victim, &[stale], stage);
         [holder, stale].into_iter().for_each(|node| world.start(node));
         // The transport lets nothing out until it has left office.
         world.isolate(&[victim]);
@@ -120,9 +145,9 @@ fn a_resumed_leader_does_not_pass_off_its_new_entries_for_those_that_it_forgot()
 /// so the holder may answer it without connecting.
 #[test]
 fn a_resumed_leader_that_is_restarted_is_not_elected_for_its_false_entries() {
-    for (seed, connects) in (0..20).zip([true, false].into_iter().cycle()) {
+    for ((seed, connects), stage) in at_each_stage((0..20).zip([true, false].into_iter().cycle())) {
         let (mut world, mut snapshot, nodes @ [victim, holder, stale]) = twins(seed);
-        commit_and_cut_the_power(&mut world, victim, &[stale]);
+        commit_and_cut_the_power(&mut world, victim, &[stale], stage);
         world.restore_machine(victim, snapshot.machines.swap_remove(victim));
         write_false_entries(&mut world, victim, 1 + seed / 2 % 2);
         cut_the_power(&mut world);
@@ -141,9 +166,9 @@ fn a_resumed_leader_that_is_restarted_is_not_elected_for_its_false_entries() {
 /// The holder and the stale node are a sound majority, and only the stale node can tell the leader.
 #[test]
 fn a_restarted_leaders_false_entries_are_refused_by_a_voter_that_has_heard_the_keeper() {
-    for (seed, false_entries) in (0..40).zip([1, 2].into_iter().cycle()) {
+    for ((seed, false_entries), stage) in at_each_stage((0..40).zip([1, 2].into_iter().cycle())) {
         let (mut world, mut snapshot, nodes @ [victim, holder, stale]) = twins(seed);
-        commit_and_cut_the_power(&mut world, victim, &[stale]);
+        commit_and_cut_the_power(&mut world, victim, &[stale], stage);
         world.restore_machine(victim, snapshot.machines.swap_remove(victim));
         write_false_entries(&mut world, victim, false_entries);
         cut_the_power(&mut world);
@@ -159,10 +184,10 @@ fn a_restarted_leaders_false_entries_are_refused_by_a_voter_that_has_heard_the_k
 /// It reaches too few nodes to stand, and the keepers need the vote of the one that it does reach.
 #[test]
 fn a_restarted_leaders_false_entries_are_not_borrowed_by_a_node_that_has_heard_a_keeper() {
-    for seed in 0..10 {
+    for (seed, stage) in at_each_stage(0..10) {
         let (mut world, mut snapshot, [victim, stale, dead, keepers @ ..]) = twins::<5>(seed);
         world.isolate(&[stale, dead]);
-        world.commit_unheard(victim, close);
+        stage.reach(&mut world, victim, close);
         cut_the_power(&mut world);
         world.restore_machine(victim, snapshot.machines.swap_remove(victim));
         write_false_entries(&mut world, victim, 2);
@@ -200,26 +225,28 @@ fn a_node_that_took_false_entries_from_a_resumed_leader_is_not_elected_for_them(
 }
 
 /// Only two nodes of five have failed, and a third has the time to fetch the false entries from one.
-/// The other two learn of the true commit, or lose power first.
-fn fetch_false_entries(seed: u64, keepers_learn: bool, fetcher_restarts: bool) {
-    fetch_from_twins(twins(seed), Ledger::catch_up, keepers_learn, fetcher_restarts);
+/// The other two lose power at some stage of the true entry, or else learn that it is final.
+fn fetch_false_entries(seed: u64, power_cut: Option<Stage>, fetcher_restarts: bool) {
+    fetch_from_twins(twins(seed), Ledger::catch_up, power_cut, fetcher_restarts);
 }
 
 fn fetch_from_twins(
     (mut world, mut snapshot, [victim, frozen, stale, keepers @ ..]): (World, World, [usize; 5]),
     write_false_entry: fn(&mut Ledger, Duration) -> Ticket,
-    keepers_learn: bool,
+    power_cut: Option<Stage>,
     fetcher_restarts: bool,
 ) {
     world.isolate(&[frozen, stale]);
-    if keepers_learn {
+    if let Some(stage) = power_cut {
+        stage.reach(&mut world, victim, close);
+        if stage == Stage::Committed {
+            // That commit may have been of an earlier entry.
+            world.run_for(millis(20));
+        }
+        keepers.into_iter().for_each(|node| world.start(node));
+    } else {
         assert_eq!(world.close(victim, 0), Ok(Reply::Done));
         world.run_for(millis(10));
-    } else {
-        world.commit_unheard(victim, close);
-        // That commit may have been of an earlier entry.
-        world.run_for(millis(20));
-        keepers.into_iter().for_each(|node| world.start(node));
     }
     world.cuts.clear();
     world.isolate(&[victim, frozen]);
@@ -263,10 +290,10 @@ fn supervise(world: &mut World, nodes: &[usize]) {
 /// The keepers are cut off, so only the node that fetched from one stands in the false entries' way.
 #[test]
 fn true_entries_that_were_fetched_are_not_given_up_for_a_tie() {
-    for seed in 0..10 {
+    for (seed, stage) in at_each_stage(0..10) {
         let (mut world, mut snapshot, [victim, frozen, stale, keepers @ ..]) = twins::<5>(seed);
         world.isolate(&[frozen, stale]);
-        world.commit_unheard(victim, close);
+        stage.reach(&mut world, victim, close);
         keepers.into_iter().for_each(|node| world.start(node));
         world.cuts.clear();
         world.isolate(&[victim, frozen]);
@@ -313,25 +340,22 @@ fn resume_two_of_five(seed: u64) -> (World, [usize; 4]) {
     (world, [twin, keeper, misled, stale])
 }
 
-fn has_lost_the_close(world: &World, node: usize) -> bool {
-    let ledger = world.ledger(node);
-    ledger.leader().is_some() && ledger.state().open_epoch() == Epoch(0)
-}
-
 #[test]
 fn nor_for_a_second_resumed_node_and_one_that_fetched_from_it() {
     for seed in 0..20 {
         let (mut world, nodes @ [twin, keeper, misled, stale]) = resume_two_of_five(seed);
+        let before = world.ledger(misled).statistics().log_entries;
         world.isolate(&[twin, misled]);
         send_summary(&mut world, twin, misled);
         send_summary(&mut world, keeper, stale);
         world.run_for(seconds(20));
         let entries = |node| world.ledger(node).statistics().log_entries;
         assert_eq!([misled, stale].map(entries), [twin, keeper].map(entries), "no fetch");
+        assert!(entries(misled) > before, "no false entry was taken");
 
         world.cuts.clear();
         supervise(&mut world, &nodes);
-        assert!(!has_lost_the_close(&world, stale), "seed {seed}");
+        assert_eq!(world.ledger(stale).state().open_epoch(), Epoch(1), "seed {seed}");
     }
 }
 
@@ -372,8 +396,8 @@ fn the_close_is_kept(mut world: World, nodes @ [twin, .., stale]: [usize; 4]) {
     assert!(entries(twin) > entries(stale), "no false entry was taken");
     connect_all(&mut world, &nodes);
     supervise(&mut world, &nodes);
-    assert!(!has_lost_the_close(&world, stale), "an acknowledged close was lost");
-    assert_eq!(world.ledger(stale).state().open_epoch(), Epoch(1), "no leader");
+    assert!(world.ledger(stale).leader().is_some(), "no leader");
+    assert_eq!(world.ledger(stale).state().open_epoch(), Epoch(1), "the close was lost");
 }
 
 fn connect_all(world: &mut World, nodes: &[usize]) {
@@ -456,22 +480,22 @@ fn a_true_and_a_false_entry_that_were_both_fetched_still_leave_a_leader() {
 #[test]
 fn false_entries_that_were_fetched_cost_neither_a_commit_nor_the_leader() {
     for seed in 0..20 {
-        fetch_false_entries(seed, false, false);
-        fetch_false_entries(seed, true, false);
-        fetch_false_entries(seed, true, true);
+        Stage::ALL.into_iter().for_each(|stage| fetch_false_entries(seed, Some(stage), false));
+        fetch_false_entries(seed, None, false);
+        fetch_false_entries(seed, None, true);
     }
 }
 
 #[test]
 fn nor_do_they_if_the_node_that_fetched_them_has_restarted() {
-    (0..20).for_each(|seed| fetch_false_entries(seed, false, true));
+    at_each_stage(0..20).for_each(|(seed, stage)| fetch_false_entries(seed, Some(stage), true));
 }
 
 /// At the snapshot, every node has an entry that none knows to have committed. The keepers then get
 /// one more, or two.
 #[test]
 fn nor_if_it_had_confirmed_an_entry_before_them() {
-    for seed in 0..40 {
+    for (seed, stage) in at_each_stage(0..40) {
         let (mut world, mut snapshot, nodes @ [victim, frozen, stale, ..]) = twins::<5>(seed);
         for world in [&mut world, &mut snapshot] {
             world.extra_sync = millis(3);
@@ -484,16 +508,16 @@ fn nor_if_it_had_confirmed_an_entry_before_them() {
             world.isolate(&[frozen, stale]);
             world.ask(victim, |ledger, now| ledger.close(Epoch(8), None, now));
         }
-        fetch_from_twins((world, snapshot, nodes), close_in_vain, false, seed % 4 >= 2);
+        fetch_from_twins((world, snapshot, nodes), close_in_vain, Some(stage), seed % 4 >= 2);
     }
 }
 
 #[test]
 fn a_peer_ahead_that_cannot_win_is_waited_for_as_long_as_it_answers() {
-    for (seed, runs) in (0..10).zip([false, true].into_iter().cycle()) {
+    for ((seed, runs), stage) in at_each_stage((0..10).zip([false, true].into_iter().cycle())) {
         let (mut world, snapshot, [leader, holder, victim, stale_nodes @ ..]) = twins::<5>(seed);
         world.isolate(&stale_nodes);
-        world.commit_unheard(leader, close);
+        stage.reach(&mut world, leader, close);
         cut_the_power(&mut world);
         cut(&mut world, holder, &stale_nodes);
         stale_nodes.into_iter().chain([holder]).for_each(|node| world.start(node));

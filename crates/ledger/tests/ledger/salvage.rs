@@ -1,6 +1,7 @@
 //! A majority of the disks is lost: the nodes say so, and what is left becomes a new cluster.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use tidewater_ledger::*;
 use tidewater_progress::{Epoch, WorkerId};
@@ -272,16 +273,17 @@ fn a_trial_is_called_off_if_the_salvage_leaves_it_nothing_to_compare() {
     }
 }
 
-/// Leaves two nodes with a history each, which part in epoch 1. Only node 1's has batch 1.
-fn with_two_histories(configure: impl FnOnce(&mut Config), hears_of_the_commit: bool) -> World {
+/// Leaves two nodes with a history each, which part in epoch 1. Only node 1's has batch 1, and
+/// that history `lasts` so long after the acknowledgement, if it gets that far.
+fn with_two_histories(configure: impl FnOnce(&mut Config), lasts: Option<Duration>) -> World {
     let mut world = World::with(3, 0, configure);
     world.close(0, 0).unwrap();
     let mut copy = disks_of(&mut world, [0]).remove(0);
     world.kill(2);
     world.settle();
-    if hears_of_the_commit {
+    if let Some(lasts) = lasts {
         assert_eq!(world.submit(0, batch(1, None)), acknowledged(1));
-        world.run_for(seconds(3));
+        world.run_for(lasts);
     } else {
         // No tick may commit between the copy and the batch.
         world.run_for(millis(300));
@@ -304,8 +306,11 @@ fn with_two_histories(configure: impl FnOnce(&mut Config), hears_of_the_commit: 
 #[test]
 fn two_histories_are_refused_and_either_alone_is_salvaged() {
     // The fork is among both logs' entries, or behind the snapshot of one or both.
-    for (snapshot_every, latest) in [(4096, 1..=1), (30, 1..=1), (1, 0..=1)] {
-        let mut old = with_two_histories(|config| config.snapshot_every = snapshot_every, true);
+    for (snapshot_every, latest, lasts) in
+        [(4096, 1..=1, 3), (30, 1..=1, 3), (1, 0..=1, 3), (4096, 1..=1, 0), (30, 1..=1, 0)]
+    {
+        let lasts = Some(seconds(lasts));
+        let mut old = with_two_histories(|config| config.snapshot_every = snapshot_every, lasts);
         let disks = disks_of(&mut old, 0..3);
         let Err(SalvageError::TwoHistories { these, those, from }) = salvage(&disks, 3, false)
         else {
@@ -321,7 +326,7 @@ fn two_histories_are_refused_and_either_alone_is_salvaged() {
 #[test]
 fn a_batch_at_the_end_of_another_history_is_reported_though_its_commit_is_not_known() {
     for snapshot_every in [4096, 30] {
-        let mut old = with_two_histories(|config| config.snapshot_every = snapshot_every, false);
+        let mut old = with_two_histories(|config| config.snapshot_every = snapshot_every, None);
         let (_, report) = salvage(&disks_of(&mut old, 1..3), 3, false).unwrap();
         assert_eq!((report.last_seen_open, report.unchanged_before), (Epoch(1), Epoch(1)));
     }
@@ -476,6 +481,20 @@ fn a_pinned_batch_is_named_as_missing_until_its_commit_is_known_unless_it_is_to_
     }
     let (_, report) = salvage.finish(false, 1).unwrap();
     assert_eq!((report.kept_batches, report.missing_batches), (2, vec![]));
+}
+
+#[test]
+fn a_close_that_was_acknowledged_is_known_to_any_log_that_made_it_final() {
+    let mut old = World::new(3);
+    let [leader, survivor, absent] = old.leader_first()[..] else { unreachable!() };
+    old.kill(absent);
+    old.submit(leader, batch(1, None)).unwrap();
+    old.close(leader, 0).unwrap();
+    for node in [leader, survivor] {
+        let (mut world, report) = salvage(&[old.machines[node].disk.clone()], 3, false).unwrap();
+        assert_eq!(world.read_everything(0), [(1, 0)].into());
+        assert_eq!((report.last_seen_open, report.unchanged_before), (Epoch(1), Epoch(1)));
+    }
 }
 
 #[test]
