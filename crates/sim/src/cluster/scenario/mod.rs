@@ -167,6 +167,12 @@ impl Scenario {
         scenario
     }
 
+    /// The same run, in which the only faults are partitions and machines restored from a backup.
+    pub fn with_only_restores_and_partitions(mut self) -> Scenario {
+        self.faults.kinds = vec![FaultKind::Restored, FaultKind::Partition];
+        self
+    }
+
     /// The run with finite resources that `seed` stands for. It has the faults of the run without,
     /// but none of the later phases, and the settings that ship.
     pub fn overloaded(
