@@ -148,7 +148,7 @@ their worst moments. What is not wholly fixed, unless it is only in a test, is a
 | [`form` with a stale file made a second cluster, which acknowledged input](bug-form-with-a-stale-file-makes-a-second-cluster.md) | Partly fixed |
 | [A greedy choice misses the sound majority, and leaves workers on lossy links](bug-greedy-choice-misses-the-sound-majority.md) | Partly fixed |
 | [After a job change, an idle cluster answers no look-up of the latest epoch](bug-idle-cluster-answers-no-look-up-after-a-job-change.md) | Partly fixed |
-| [Three tests passed by luck](bug-three-tests-passed-by-luck.md) | Partly fixed |
+| [Lossy links cost a needless election or generation](bug-lossy-links-cost-a-needless-election-or-generation.md) | Partly fixed |
 | [An old disk votes after 2 s, and an acknowledged batch is gone](bug-old-disk-votes-while-leader-is-paused.md) | Partly fixed |
 | [An open epoch that takes half of the disks, with the last checkpoint, never completes](bug-open-epoch-outgrows-tight-disks.md) | Partly fixed |
 | [`replay --part` hung if one part's rows ended early](bug-replay-hangs-when-one-part-ends-early.md) | Partly fixed |
@@ -175,6 +175,7 @@ their worst moments. What is not wholly fixed, unless it is only in a test, is a
 | [Faults that land in checkpoints make each recovery longer than the last](bug-each-recovery-is-longer-than-the-last.md) | Fixed |
 | [An epoch never ended after one large step](bug-epoch-never-ends-after-one-large-step.md) | Fixed |
 | [On Kubernetes, every pod could read every node's key](bug-every-pod-can-read-every-key.md) | Fixed |
+| [A follower that was far behind caught up at two entries a sync](bug-follower-far-behind-catches-up-slowly.md) | Fixed |
 | [Two resumed nodes got a false entry elected](bug-two-resumed-nodes-elect-a-false-entry.md) | Fixed |
 | [A true and a false entry that were both fetched left no leader](bug-rival-entries-that-were-both-fetched-leave-no-leader.md) | Fixed |
 | [False entries that were fetched left no leader](bug-fetched-false-entries-leave-no-leader.md) | Fixed |

@@ -43,11 +43,16 @@ In all 63 the keeper was cut off from the other three, so three of five had fail
 **The tests** are `two_resumed_nodes_get_no_false_entry_elected_while_its_keeper_restarts`,
 `two_resumed_nodes_get_no_false_entry_elected_though_its_keeper_misses_the_news` and
 `under_random_partitions_resumed_nodes_lose_nothing_unless_a_majority_fails`. Older stories that need a commit of which
-no follower has heard used to stop at the acknowledgement. They now stop at the commit, with `commit_unheard`.
+no follower has heard used to stop at the acknowledgement. They now stop at the commit, with `commit_unheard`, and those
+that can are also told from the acknowledgement on.
 
 **The cost.** Whatever goes through the log takes another round trip and another sync, even on one node. An epoch has
 three such steps: its last batch, its close and its announcement. A quiet cluster writes twice as many entries. The
-bound on a batch and its close, in the ledger's world of 16 nodes, went from 21 ms to 29. No format changed, but an
-older leader would send no record, so the wire's number was raised.
+bound on a batch and its close, in the ledger's world of 16 nodes, went from ten hops and three syncs to fourteen and
+five, or from 21 ms to 25. No format changed, but an older leader would send no record, so the wire's number was raised.
 
-**The extra entries showed** [three older faults](bug-three-tests-passed-by-luck.md).
+**The extra entries showed** older faults:
+[needless elections and generations](bug-lossy-links-cost-a-needless-election-or-generation.md) over lossy links, and
+[a slow catching up](bug-follower-far-behind-catches-up-slowly.md). They also dealt the simulator's seeds afresh, and
+none of the first 2,000 caught the planted bug `copy-votes` any more. Its test keeps those seeds, and now draws only the
+two faults that the bug needs, which caught it in 2 seeds of 400, against 6 of 5,000.

@@ -80,8 +80,8 @@ The API has gained `?follows=` with `409 batch-ahead`, `same_rows` in a `410`, a
 - A node with [lossy links](bug-lossy-minority-stalls-every-epoch.md) has no workers until 40 s after they recover, and
   sends up to 1 MB a second of test traffic meanwhile. A clean cut of a few seconds can pass for such loss.
 - On [links that are backed up](bug-shared-load-causes-an-election-or-a-generation.md), a hung leader is replaced up to
-  4 s later, and that lasts [longer after them](bug-three-tests-passed-by-luck.md). While a node takes late uploads, a
-  hung disk shows after 6 s and not 1.5, and a broken link after 10 s and not 3.5.
+  4 s later, and that lasts [longer after them](bug-lossy-links-cost-a-needless-election-or-generation.md). While a node
+  takes late uploads, a hung disk shows after 6 s and not 1.5, and a broken link after 10 s and not 3.5.
 - A lost disk rejoins two round trips later. A start syncs all that it finds, and waits 5 s for a block that cannot be
   read.
 - A change of nodes waits until its copies have been read back, and on tight disks for a checkpoint.

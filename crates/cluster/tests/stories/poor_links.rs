@@ -148,15 +148,30 @@ fn known_bug_on_the_grid_recovery_from_a_lossy_minority_of_nearly_half_can_take_
     }
 }
 
+/// How many generations and terms are begun while all links lose one packet in 25.
+fn cost_of_shared_loss(count: u32, loss_seed: u64) -> (usize, u64) {
+    let mut world = start(count, 1);
+    world.loss_seed = loss_seed;
+    let (nodes, before) = (from_the_leader(&world, count), term(&world, 0));
+    spoil_all_links(&mut world, &nodes, &nodes, Flaw::Loses(4));
+    (0..12).for_each(|_| _ = heavy_epoch(&mut world, nodes[0]));
+    (world.generations.len() - 1, term(&world, 0) - before)
+}
+
 #[test]
 fn loss_that_all_links_share_costs_no_generation_and_no_election() {
     for count in [3, 5] {
-        let mut world = start(count, 1);
-        let (nodes, before) = (from_the_leader(&world, count), term(&world, 0));
-        spoil_all_links(&mut world, &nodes, &nodes, Flaw::Loses(4));
-        (0..12).for_each(|_| _ = heavy_epoch(&mut world, nodes[0]));
-        let generations = world.node(0).status().generations;
-        assert_eq!((world.generations.len(), term(&world, 0)), (1, before), "{generations:?}");
+        assert_eq!(cost_of_shared_loss(count, 0), (0, 0), "{count} nodes");
+    }
+}
+
+/// See `journal/bug-lossy-links-cost-a-needless-election-or-generation.md`. It stops at the first seed
+/// to show that.
+#[test]
+#[should_panic(expected = "needless generations and terms")]
+fn known_bug_loss_that_all_links_share_can_cost_a_generation_or_an_election() {
+    for seed in 1..200 {
+        assert_eq!(cost_of_shared_loss(5, seed), (0, 0), "needless generations and terms: {seed}");
     }
 }
 
@@ -183,9 +198,10 @@ fn a_lossy_node_keeps_its_workers_while_it_is_needed_for_a_majority() {
     world.finish_epochs(nodes[0], 2);
 }
 
-#[test]
-fn a_node_with_a_hung_disk_is_no_reason_to_replace_a_leader_over_a_poor_link() {
+/// How many generations and terms are begun while the only two nodes whose disks work have a lossy link.
+fn cost_of_a_poor_link_beside_a_hung_disk(loss_seed: u64) -> (usize, u64) {
     let mut world = start(3, 1);
+    world.loss_seed = loss_seed;
     let nodes = from_the_leader(&world, 3);
     world.hang(nodes[2], |it| matches!(it, DiskRequest::WriteLog(_)));
     world.finish_epochs(nodes[0], 2);
@@ -196,7 +212,23 @@ fn a_node_with_a_hung_disk_is_no_reason_to_replace_a_leader_over_a_poor_link() {
     while world.now < end {
         world.finish_epochs(nodes[0], 1);
     }
-    assert_eq!((world.generations.len(), term(&world, nodes[0])), before);
+    (world.generations.len() - before.0, term(&world, nodes[0]) - before.1)
+}
+
+#[test]
+fn a_node_with_a_hung_disk_is_no_reason_to_replace_a_leader_over_a_poor_link() {
+    assert_eq!(cost_of_a_poor_link_beside_a_hung_disk(0), (0, 0));
+}
+
+/// See `journal/bug-lossy-links-cost-a-needless-election-or-generation.md`. It stops at the first seed
+/// to show that.
+#[test]
+#[should_panic(expected = "needless generations and terms")]
+fn known_bug_a_poor_link_that_the_majority_needs_can_cost_an_election() {
+    for seed in 1..200 {
+        let cost = cost_of_a_poor_link_beside_a_hung_disk(seed);
+        assert_eq!(cost, (0, 0), "needless generations and terms: {seed}");
+    }
 }
 
 #[test]

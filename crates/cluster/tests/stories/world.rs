@@ -112,6 +112,8 @@ pub struct World {
     pub overheard: Option<Vec<(u32, u32, Packet)>>,
     /// While present, it gets the answers to look-ups, and their receivers do not.
     pub withheld: Option<Vec<(u32, u32, Packet)>>,
+    /// Decides which packets are lost on the links that are spoilt from now on.
+    pub loss_seed: u64,
     machines: Vec<Machine>,
     /// Packets with their senders and receivers, by when they arrive.
     in_flight: BTreeMap<Duration, Vec<(u32, u32, Packet)>>,
@@ -157,6 +159,7 @@ impl World {
         World {
             overheard: None,
             withheld: None,
+            loss_seed: 0,
             is_rival: false,
             now: Duration::ZERO,
             cuts: BTreeSet::new(),
@@ -345,7 +348,8 @@ impl World {
     /// Has the link between two nodes only half work, in both directions.
     pub fn spoil_link(&mut self, one: u32, other: u32, flaw: Flaw) {
         for (from, to) in [(one, other), (other, one)].into_iter().filter(|_| one != other) {
-            self.spoilt.insert((from, to), Connection::new(flaw, (from << 16 | to).into()));
+            let seed = self.loss_seed << 32 | u64::from(from << 16 | to);
+            self.spoilt.insert((from, to), Connection::new(flaw, seed));
         }
     }
 
