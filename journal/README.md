@@ -177,6 +177,8 @@ their worst moments. What is not wholly fixed, unless it is only in a test, is a
 | [On Kubernetes, every pod could read every node's key](bug-every-pod-can-read-every-key.md) | Fixed |
 | [A follower that was far behind caught up at two entries a sync](bug-follower-far-behind-catches-up-slowly.md) | Fixed |
 | [Two resumed nodes got a false entry elected](bug-two-resumed-nodes-elect-a-false-entry.md) | Fixed |
+| [Requests timed out on slow disks, once entries had to be final](bug-requests-time-out-on-slow-disks.md) | Fixed |
+| [A new leader answered a read before an entry was final](bug-new-leader-reads-before-an-entry-is-final.md) | Fixed |
 | [A true and a false entry that were both fetched left no leader](bug-rival-entries-that-were-both-fetched-leave-no-leader.md) | Fixed |
 | [False entries that were fetched left no leader](bug-fetched-false-entries-leave-no-leader.md) | Fixed |
 | [A fetched log came in one message of any size](bug-fetched-log-has-no-bound.md) | Fixed |

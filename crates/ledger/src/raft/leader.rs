@@ -233,7 +233,7 @@ impl Leader {
         }
     }
 
-    /// Tells readers how much it has applied, once a majority has shown that this node still leads.
+    /// Tells readers how much they must apply, once a majority has shown that this node still leads.
     pub fn answer_reads(
         &mut self,
         log: (&RaftDriver, u64),

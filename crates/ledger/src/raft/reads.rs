@@ -6,8 +6,8 @@
 //!
 //! A majority that still follows the leader *after* the read began shows that no later leader had
 //! committed anything by then. So all that any client had been told is [final](super::finality) in
-//! the leader's log, and applied there. No clock comes into it, which is what a node needs that may
-//! have been paused.
+//! the leader's log, and applied there, or else is from an earlier term and about to be. No clock
+//! comes into it, which is what a node needs that may have been paused.
 
 use std::collections::BTreeMap;
 use std::mem;
@@ -149,7 +149,7 @@ impl Prober {
     /// Answers the questions of the round that is under way, if a majority has confirmed it.
     fn end_round(
         &mut self,
-        (driver, applied): (&RaftDriver, u64),
+        (driver, index): (&RaftDriver, u64),
         membership: &Membership,
         config: &Config,
         out: &mut Outbox,
@@ -165,7 +165,7 @@ impl Prober {
                     let kind = Kind::Commit(driver.hashed_commit());
                     out.send(reader, RaftMessage { term, kind });
                 }
-                let kind = Kind::CommitFor(id, applied);
+                let kind = Kind::CommitFor(id, index);
                 out.send(reader, RaftMessage { term, kind });
             }
         }

@@ -390,6 +390,31 @@ fn two_resumed_nodes_get_no_false_entry_elected_though_its_keeper_misses_the_new
     }
 }
 
+/// The follower goes back to when it had the close, and not the record of its commit.
+#[test]
+fn a_new_leader_that_has_forgotten_a_record_answers_no_stale_read() {
+    for seed in 0..5 {
+        let (mut world, mut snapshot, [victim, twin, keeper, misled, stale]) = twins(seed);
+        let [asked, _] = [&mut world, &mut snapshot].map(|world| {
+            world.isolate(&[misled, stale]);
+            let commit = |world: &World| world.ledger(victim).known_commit().unwrap().index;
+            let (before, asked) = (commit(world), world.ask(victim, close));
+            world.run_until("its commit", |world| commit(world) > before);
+            asked
+        });
+        assert_eq!(world.await_answer(asked), Ok(Reply::Done));
+        [victim, twin, keeper].into_iter().for_each(|node| world.kill(node));
+        world.run_for(millis(10));
+        world.cuts.clear();
+        world.restore_machine(twin, std::mem::take(&mut snapshot.machines[twin]));
+        // That has it polled.
+        world.ask(twin, Ledger::refresh);
+        world.run_until("its election", |it| it.ledger(twin).leader() == Some(NodeId(twin as u32)));
+        assert_eq!(world.call(twin, Ledger::refresh), Ok(Reply::Done));
+        assert_eq!(world.ledger(twin).state().open_epoch(), Epoch(1), "seed {seed}");
+    }
+}
+
 /// Connects the follower that has the false entry to the keeper and the rest, which must carry on.
 fn the_close_is_kept(mut world: World, nodes @ [twin, .., stale]: [usize; 4]) {
     let entries = |node| world.ledger(node).statistics().log_entries;

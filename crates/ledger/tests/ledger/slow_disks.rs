@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tidewater_ledger::*;
+use tidewater_progress::Epoch;
 
 use crate::world::*;
 
@@ -92,5 +93,24 @@ fn a_long_time_without_a_majority_does_not_delay_the_election_after_it() {
             (0..3).all(|node| world.ledger(node).availability() == Availability::Ready),
             "seed {seed}"
         );
+    }
+}
+
+/// Each of these takes just under half of a timeout that has backed off.
+#[test]
+fn requests_wait_for_their_entries_to_be_final_however_long_a_sync_takes() {
+    for nodes in [1, 3] {
+        for sync in [1900, 3400, 3900, 7000, 7900, 15_000].map(millis) {
+            let mut world = World::new(nodes);
+            world.extra_sync = sync;
+            world.run_for(40 * sync);
+            for epoch in 0..10 {
+                let asked = world.ask(0, |ledger, now| ledger.close(Epoch(epoch), None, now));
+                while world.owes(&asked) {
+                    world.run_for(millis(50));
+                }
+                assert_eq!(world.answers[&asked], Ok(Reply::Done), "{nodes} nodes, {sync:?}");
+            }
+        }
     }
 }
