@@ -30,7 +30,7 @@ Later, with `--scale 0.05`:
 | `identity`, worst epoch in ms | 32 (32 to 35) | 40 (38 to 40) |
 | `identity`, load in s | 7.6 (7.6 to 7.7) | 7.6 (7.4 to 8.4) |
 
-And with nearly all of the fixes, at the same scale. The host was short of CPU in the first run of c356d10, which gave
+Later still, at the same scale. The host was short of CPU in the first run of c356d10, which gave
 its slowest loads and worst epochs.
 
 | Median (range) | cef0337 | c356d10 |
@@ -42,13 +42,21 @@ its slowest loads and worst epochs.
 | `identity`, worst epoch in ms | 38 (28 to 49) | 42 (37 to 50) |
 | `identity`, load in s | 7.6 (7.3 to 8.4) | 8.0 (7.2 to 11.9) |
 
-So an epoch takes 1 to 5 ms longer. Part of that is the
+Since then, each entry waits until [a majority has synced its commit](bug-two-resumed-nodes-elect-a-false-entry.md).
+That is another round trip and another sync for a batch, for a close and for an announcement:
+
+| Median (range) | cef0337 | da3ce09 |
+|---|--:|--:|
+| `payments`, p50 in ms | 19.0 (17.8 to 19.4) | 23.6 (22.7 to 24.2) |
+| `payments`, worst epoch in ms | 26 (24 to 27) | 34 (33 to 34) |
+| `payments`, load in s | 15.5 (15.4 to 18.6) | 15.5 (15.3 to 17.1) |
+| `identity`, p50 in ms | 23.0 (22.7 to 24.4) | 30.3 (28.0 to 31.9) |
+| `identity`, worst epoch in ms | 29 (29 to 30) | 39 (37 to 45) |
+| `identity`, load in s | 7.5 (7.1 to 7.6) | 7.4 (7.4 to 7.9) |
+
+So an epoch now takes 5 to 7 ms longer. Part of that is the
 [commit of its announcement](bug-honest-force-contradicts-an-announcement.md), but we did not time the fixes apart. A
 commit costs more on many machines, or on slower disks, and that has not been measured.
-
-Since those runs, each entry waits until
-[a majority has synced its commit](bug-two-resumed-nodes-elect-a-false-entry.md). That is another round trip and another
-sync for a batch, for a close and for an announcement.
 
 ## Formats
 
