@@ -21,9 +21,9 @@ it has applied the record of its start. `vouch` removes the mark. It is a comman
 cannot put a birth time back. Two empty *witnesses* beside the log are now made afresh in turn, at most every 0.2 s,
 each before a write that stamps the log with its birth. A crash leaves at most one that the stamp has not seen, so two
 mark a copy. That costs an unlink, a create and about 100 bytes of log each time, and no sync. It misses a restore that
-undoes less than two renewals, and a file system with no birth times. The test is
-`a_log_that_is_overwritten_in_place_…`, and the tests of the older guards now vouch, or remove the witnesses. A
-salvage's folder has no stamp, so delivering it to its node a second time is also a restore without a trace.
+[undoes less than two renewals](bug-folder-overwritten-after-a-burst-votes.md), and a file system with no birth times.
+The test is `a_log_that_is_overwritten_in_place_…`, and the tests of the older guards now vouch, or remove the
+witnesses.
 
 **What it cost.** Copies that leave the rest no majority wait for an operator. That includes a cluster of one, a whole
 cluster that is moved at once, and a file system whose inode numbers change. No format changed: a log with no stamp is

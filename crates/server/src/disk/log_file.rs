@@ -188,8 +188,9 @@ pub(super) struct LogFile {
     repairs: Option<Vec<(u64, Changes)>>,
     /// What is to go with the next write, because the file's [stamp] is not up to date.
     restamping: Changes,
-    /// Since when no witness has been renewed. A draft renews none, since it may never be the log.
-    witnessed_at: Option<Instant>,
+    /// Since when each witness has not been renewed, the older first. A draft renews none, since it may
+    /// never be the log.
+    witnessed_at: Option<[Instant; 2]>,
     /// Of all the records up to `end`.
     checksum: crc32fast::Hasher,
     /// Whether a start may be unable to read it. It must then be replaced, and not appended to.
@@ -227,7 +228,7 @@ impl LogFile {
         let folder = path.parent().expect("the log is in a folder");
         sync_dir(folder)
             .map_err(|error| invalid(format!("its folder cannot be synced: {error}")))?;
-        Ok(LogFile { path: path.to_owned(), witnessed_at: Some(Instant::now()), ..log })
+        Ok(LogFile { path: path.to_owned(), witnessed_at: Some([Instant::now(); 2]), ..log })
     }
 
     /// Opens the file and reads all of it.
@@ -258,7 +259,7 @@ impl LogFile {
                 older_slot,
                 repairs,
                 restamping,
-                witnessed_at: Some(Instant::now()),
+                witnessed_at: Some([Instant::now(); 2]),
                 checksum,
                 is_damaged,
             },
@@ -279,11 +280,13 @@ impl LogFile {
     /// Returns once the write is durable. After a failure it may be there, whole, or not at all.
     pub(super) fn append(&mut self, changes: Changes) -> io::Result<()> {
         self.check_is_intact()?;
-        let is_due = self.witnessed_at.is_some_and(|at| at.elapsed() >= RENEW_WITNESS_EVERY);
-        if is_due && self.restamping.is_empty() {
+        if let Some([older, younger]) = self.witnessed_at
+            && older.elapsed() >= RENEW_WITNESS_EVERY
+            && self.restamping.is_empty()
+        {
             stamp::renew_a_witness(&self.path);
             self.restamping = vec![stamp::of(&self.path)?];
-            self.witnessed_at = Some(Instant::now());
+            self.witnessed_at = Some([younger, Instant::now()]);
         }
         let changes = self.restamping.iter().cloned().chain(changes).collect();
         let result = self.repair().and_then(|()| self.write(changes));

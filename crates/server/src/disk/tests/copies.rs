@@ -94,6 +94,33 @@ fn a_log_that_is_overwritten_in_place_is_a_copy_unless_a_crash_could_have_left_i
     }
 }
 
+/// Whether it shows that a quiet node's log is overwritten with a backup from before so many quick writes.
+fn is_seen_after_a_burst_of(writes: u8) -> bool {
+    let dir = used();
+    let (path, opened) = (dir.path().join("tidewater-log/log"), open(&dir));
+    let backup = fs::read(&path).unwrap();
+    std::thread::sleep(crate::timings::RENEW_WITNESS_EVERY);
+    for value in 0..writes {
+        opened.apply(DiskRequest::WriteLog(vec![(LogKey(1), Some(vec![value].into()))]));
+    }
+    drop(opened);
+    fs::write(&path, &backup).unwrap();
+    is_copy(&dir)
+}
+
+/// A batch takes two writes: its entry, and the record of its commit.
+#[test]
+fn a_log_that_is_overwritten_in_place_is_a_copy_though_the_writes_it_lost_came_at_once() {
+    let born = fs::metadata(used().path()).unwrap().created();
+    assert_eq!(is_seen_after_a_burst_of(2), born.is_ok_and(|it| it > std::time::UNIX_EPOCH));
+}
+
+#[test]
+#[should_panic(expected = "it passes for the original")]
+fn known_bug_a_log_that_is_overwritten_in_place_and_loses_only_its_last_write_is_no_copy() {
+    assert!(is_seen_after_a_burst_of(1), "it passes for the original");
+}
+
 #[test]
 fn a_backup_made_of_hard_links_is_a_copy() {
     assert!(is_copy(&back_up(&used(), |from, to| fs::hard_link(from, to).unwrap())));
