@@ -256,6 +256,7 @@ their worst moments. What is not wholly fixed, unless it is only in a test, is a
 | [Split votes made a sound node unready](bug-split-votes-make-a-sound-node-unready.md) | Fixed |
 | [A job that overflows its stack kills the nodes at every replay](bug-stack-overflow-kills-the-nodes-at-every-replay.md) | Fixed |
 | [`status` gets `503` while 4,096 requests wait for the log](bug-status-is-refused-while-proposals-pile-up.md) | Fixed |
+| [The simulator timed a recovery from before a flawed upgrade took effect](bug-simulator-times-a-recovery-from-before-a-flawed-upgrade.md) | Fixed |
 | [The test of look-ups in a backlog fails on slow disks](bug-test-of-a-backlog-fails-on-slow-disks.md) | Fixed |
 | [The test of unfinished uploads failed one run in 33](bug-test-of-stalled-uploads-is-flaky.md) | Fixed |
 | [Two of the server's tests now and then drew the same port](bug-tests-of-the-server-draw-the-same-port.md) | Fixed |

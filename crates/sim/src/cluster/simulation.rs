@@ -67,7 +67,18 @@ impl Simulation {
         what: &str,
         is_done: impl Fn(&Simulation) -> bool,
     ) -> Verdict {
+        self.wait_by(|_| deadline, what, is_done)
+    }
+
+    /// The same for a deadline that a new fault may put off.
+    pub fn wait_by(
+        &mut self,
+        deadline: impl Fn(&Simulation) -> Duration,
+        what: &str,
+        is_done: impl Fn(&Simulation) -> bool,
+    ) -> Verdict {
         while !is_done(self) {
+            let deadline = deadline(self);
             let is_in_time = self.now() < deadline;
             Promise::Completion.require(is_in_time, || format!("waited in vain for {what}"))?;
             self.run_for(POLL_INTERVAL.min(deadline - self.now()))?;

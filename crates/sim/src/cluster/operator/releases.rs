@@ -5,6 +5,7 @@
 //! that were only slow, or were announced long ago.
 
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use tidewater_cluster::ledger::{Build, Builds, FailureKind, JobFailure, NewBuild};
 use tidewater_cluster::{NodeId, NotServing};
@@ -31,6 +32,10 @@ pub struct Releases {
     flaws: &'static [Option<Flaw>],
     /// What the operator is asking for, until it has happened or been rejected.
     request: Option<NewBuild>,
+    /// An upgrade that the operator has stopped asking for. An earlier attempt may yet take effect.
+    abandoned: Option<Build>,
+    /// When that build was last seen to be the current one, and flawed or failing its trial.
+    abandoned_flaw_seen_at: Duration,
     random: Random,
 }
 
@@ -49,6 +54,8 @@ impl Releases {
             unannounced,
             flaws,
             request: None,
+            abandoned: None,
+            abandoned_flaw_seen_at: Duration::ZERO,
             random,
         }
     }
@@ -114,7 +121,9 @@ impl Releases {
         }
         // An upgrade is refused if giving that epoch up would leave it nothing to match.
         let is_refused = !is_wanted || endless.is_some_and(|it| !self.builds.is_fenced(it));
-        self.request.take_if(|new| !is_in_fault_phase && new.gives_equal_answers && is_refused);
+        let abandoned =
+            self.request.take_if(|new| !is_in_fault_phase && new.gives_equal_answers && is_refused);
+        self.abandoned = abandoned.map(|new| new.build).or(self.abandoned);
         let is_due = match is_in_fault_phase {
             // Nothing is wrong with such a job, to the operator, until a second run halts it.
             true if flaw.is_some_and(|it| it.1 == Flaw::Differs) && fence.is_none() => false,
@@ -179,6 +188,11 @@ impl Releases {
         let state = world.node(id).ledger().state();
         let (builds, first_epoch) = (state.builds().clone(), state.first_epoch());
         self.unannounced = state.unannounced();
+        let fails_its_trial = self.builds.is_on_trial() && builds.rejection.is_some();
+        if self.abandoned == Some(self.builds.current) && (self.flaw().is_some() || fails_its_trial)
+        {
+            self.abandoned_flaw_seen_at = world.now();
+        }
         if let Some(failure @ JobFailure { operator, epoch, message, kind, .. }) =
             builds.halting_failure()
         {
@@ -209,6 +223,19 @@ impl Releases {
             }
         }
         Ok(())
+    }
+
+    /// Until when a flawed build has run because of an upgrade that was abandoned while in doubt.
+    pub fn abandoned_flaw_seen_at(&self) -> Duration {
+        self.abandoned_flaw_seen_at
+    }
+
+    /// Makes the first build sound, and has the operator want an upgrade to this one.
+    #[cfg(test)]
+    pub fn want_upgrade(&mut self, release: Release) -> NewBuild {
+        self.all[0].flaw = None;
+        self.all.push(Release { is_upgrade: true, ..release });
+        *self.request.insert(NewBuild { build: Build(1), gives_equal_answers: true, give_up: None })
     }
 
     /// Whether a sound build runs on the `healed` machines.

@@ -69,7 +69,7 @@ pub fn resume_a_machine(sim: &mut Simulation) -> Verdict {
         cut(&mut sim.world, informed, &stale_nodes, until);
     }
     sim.wait("the resumed machine to stop", |sim| !sim.world.machines[victim.index()].is_resumed)?;
-    finish_everything(sim, back_at + slowest + sim.world.scenario.deadline())?;
+    finish_everything(sim, |sim| back_at + slowest + sim.world.scenario.deadline())?;
     check_outputs(&sim.history, sim.world.scenario.load.cells)
 }
 

@@ -122,7 +122,73 @@ fn recover(sim: &mut Simulation) -> Verdict {
     if let Some(plan) = sim.world.scenario.overload.clone() {
         catch_up(sim, &plan, healed_at + sim.world.scenario.deadline())?;
     }
-    finish_everything(sim, healed_at + sim.world.scenario.deadline())?;
-    sim.world.coverage.recovered_in(sim.now() - healed_at, sim.world.scenario.seed);
+    // An upgrade that was in doubt may bring in a flawed job only now, which is then the last fault.
+    let last_fault = |sim: &Simulation| {
+        let flawed_until = sim.operator.releases.abandoned_flaw_seen_at();
+        flawed_until.clamp(healed_at, healed_at + released_within)
+    };
+    finish_everything(sim, |sim| last_fault(sim) + sim.world.scenario.deadline())?;
+    sim.world.coverage.recovered_in(sim.now() - last_fault(sim), sim.world.scenario.seed);
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_dataflow::Epoch;
+
+    use super::*;
+    use crate::cluster::history::{Call, Request};
+    use crate::cluster::job::{Flaw, Release};
+    use crate::cluster::random::millis;
+    use crate::cluster::scenario::{Ending, Scenario};
+    use crate::cluster::world::{Event, FOR_GOOD, Input};
+
+    /// The leader sends out an upgrade to a flawed build, hears no answer, and is destroyed.
+    fn with_an_upgrade_in_doubt(seed: u64, release: Release) -> Simulation {
+        let drawn = Scenario::with_faults(seed, 11, Some(10), Some(10));
+        let ending = Ending::LeaderDestroyed;
+        let mut scenario = Scenario { has_releases: true, spares: 0, ending, ..drawn };
+        scenario.faults.starts_while_forming = false;
+        // With these, two handovers take about as long as a recovery may.
+        (scenario.hardware.latency, scenario.hardware.disk_time) = (millis(30), millis(100));
+        let mut sim = Simulation::new(scenario);
+        let request = Request::NewBuild(sim.operator.releases.want_upgrade(release));
+        form(&mut sim).unwrap();
+        sim.run_for(seconds(3)).unwrap();
+        let leader = sim.world.leader().unwrap();
+        for node in sim.world.scenario.nodes().filter(|&node| node != leader) {
+            sim.world.network.path(node, leader).cut_until = FOR_GOOD;
+        }
+        let call = Call { client: 0, turn: 0, request, open: sim.history.open };
+        sim.world.events.after(Duration::ZERO, Event::Input(leader, None, Input::Call(call)));
+        sim.run_for(millis(600)).unwrap();
+        sim
+    }
+
+    #[test]
+    fn a_flawed_upgrade_that_takes_effect_after_the_healing_is_the_last_fault() {
+        recovers_from(Release { flaw: Some((Epoch(10), Flaw::Panics)), ..Release::default() });
+    }
+
+    #[test]
+    fn an_upgrade_that_fails_its_trial_after_the_healing_is_the_last_fault() {
+        recovers_from(Release { salt: 1, ..Release::default() });
+    }
+
+    fn recovers_from(release: Release) {
+        let mut outlasted_a_deadline = 0;
+        for seed in 0..60 {
+            let mut sim = with_an_upgrade_in_doubt(seed, release.clone());
+            let healed_at = sim.now();
+            assert_eq!(recover(&mut sim), Ok(()), "seed {seed}");
+            eprintln!(
+                "DBG {seed} {:?} {:?}",
+                sim.now() - healed_at,
+                sim.operator.releases.abandoned_flaw_seen_at().saturating_sub(healed_at)
+            );
+            let is_late = sim.now() > healed_at + sim.world.scenario.deadline() + POLL_INTERVAL;
+            outlasted_a_deadline += u32::from(is_late);
+        }
+        assert!(outlasted_a_deadline > 0, "no run needed its deadline put off");
+    }
 }

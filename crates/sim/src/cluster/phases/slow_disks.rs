@@ -52,10 +52,8 @@ pub fn restart_on_slow_disks(sim: &mut Simulation) -> Verdict {
     sim.world.log(format_args!("RESTART {:?}", restart.victims));
     let back_at = sim.now() + restart.lasts;
     restart.victims.iter().for_each(|&node| sim.world.crash(node, back_at));
-    finish_everything(
-        sim,
-        sim.now() + sim.world.scenario.deadline() + SYNCS_IN_A_RECOVERY * slowest,
-    )?;
+    let deadline = sim.now() + sim.world.scenario.deadline() + SYNCS_IN_A_RECOVERY * slowest;
+    finish_everything(sim, |_| deadline)?;
     sim.world.coverage.count("restarts on slow disks");
 
     sim.world.machines.iter_mut().for_each(|machine| machine.disk.slow_syncs = None);
