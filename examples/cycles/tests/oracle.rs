@@ -88,5 +88,5 @@ fn a_node_killed_in_the_middle_of_an_inner_loop_changes_no_answer() {
         let bodies = vec![("payments", format!("from,to,delta\n{rows}"))];
         killed_mid_loop::Epoch { bodies, expected: world.cycles() }
     });
-    killed_mid_loop::check(env!("CARGO_BIN_EXE_cycles"), 2, epochs);
+    killed_mid_loop::check(env!("CARGO_BIN_EXE_trapped-cycles"), 2, epochs);
 }

@@ -100,5 +100,5 @@ fn a_node_killed_in_the_middle_of_the_loop_changes_no_answer() {
         let expected = world.hops().into_iter().map(|(account, hops)| (account, hops.into()));
         killed_mid_loop::Epoch { bodies, expected: expected.collect() }
     });
-    killed_mid_loop::check(env!("CARGO_BIN_EXE_hops"), 1, epochs);
+    killed_mid_loop::check(env!("CARGO_BIN_EXE_trapped-hops"), 1, epochs);
 }

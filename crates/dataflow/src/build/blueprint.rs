@@ -99,6 +99,8 @@ pub(crate) struct Blueprint {
     pub channels: Vec<Box<dyn Arrivals>>,
     pub watchers: Vec<Watcher>,
     pub limits: BTreeMap<ScopeId, LoopLimit>,
+    /// See [`crate::Scope::trap_loops`].
+    pub trap: Option<fn(&crate::Time) -> bool>,
     pub error: Option<BuildError>,
 }
 
@@ -128,6 +130,7 @@ impl Blueprint {
             channels: Vec::new(),
             watchers: Vec::new(),
             limits: BTreeMap::new(),
+            trap: None,
             error: None,
         }
     }

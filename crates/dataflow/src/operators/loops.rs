@@ -17,7 +17,7 @@ use std::sync::Arc;
 use tidewater_progress::{ScopeId, Summary};
 
 use crate::worker::{Queue, ScopeEdge};
-use crate::{Limit, Scope, Stream};
+use crate::{Limit, Scope, Stream, Time};
 
 /// The open end of a feedback edge.
 #[must_use = "nothing goes round the loop until its feedback is connected"]
@@ -47,6 +47,13 @@ impl Scope {
         (Feedback(queue), stream)
     }
 
+    /// For tests of faults: the feedback edges that are built from now on keep, for ever, each batch
+    /// whose time `is_caught`. Its loop then cannot end until this worker has been replaced.
+    #[doc(hidden)]
+    pub fn trap_loops(&self, is_caught: fn(&Time) -> bool) {
+        self.blueprint().trap = Some(is_caught);
+    }
+
     /// An operator in this scope that passes on records from the scope `from`, changing their time.
     fn edge<T: Clone + Send + 'static>(
         &self,
@@ -60,12 +67,17 @@ impl Scope {
         let queue = input.queue.clone();
         let is_feedback = matches!(edge, ScopeEdge::Within(_));
         let limit = self.blueprint().limits.get(&self.id).filter(|_| is_feedback).cloned();
+        let (trap, mut caught) = (self.blueprint().trap.filter(|_| is_feedback), Vec::new());
         operator.build(move |_| {
             for (capability, batch) in &mut input {
                 if let Some(limit) = &limit {
                     limit.enforce(capability.time());
                 }
-                output.send(&capability, batch);
+                if trap.is_some_and(|is_caught| is_caught(capability.time())) {
+                    caught.push(capability);
+                } else {
+                    output.send(&capability, batch);
+                }
             }
         });
         (queue, stream)
