@@ -114,3 +114,27 @@ fn requests_wait_for_their_entries_to_be_final_however_long_a_sync_takes() {
         }
     }
 }
+
+/// The close's entry and its record go ahead of the batch's.
+#[test]
+fn so_does_a_followers_batch_that_comes_with_a_close() {
+    for nodes in [3, 5] {
+        for sync in [1900, 3400, 3900, 7000, 7900, 15_000].map(millis) {
+            let mut world = World::new(nodes);
+            let follower = world.leader_first()[1];
+            world.extra_sync = sync;
+            world.run_for(40 * sync);
+            for epoch in 0..8 {
+                let asked = [
+                    world.ask(follower, |ledger, now| ledger.submit(batch(epoch, None), now)),
+                    world.ask(follower, |ledger, now| ledger.close(Epoch(epoch), None, now)),
+                ];
+                while asked.iter().any(|it| world.owes(it)) {
+                    world.run_for(millis(50));
+                }
+                let answers = asked.map(|it| world.answers[&it].clone());
+                assert!(answers.iter().all(Result::is_ok), "{nodes} nodes, {sync:?}: {answers:?}");
+            }
+        }
+    }
+}
