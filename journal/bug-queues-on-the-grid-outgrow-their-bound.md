@@ -16,6 +16,5 @@ share of `max_pending_bytes`.
 [a late recovery from a lossy minority](bug-lossy-minority-on-the-grid-recovers-late.md).
 
 **Wider runs** with those options found it in 2 seeds of 294, and in 1 of 294 once entries had to be
-[final](bug-two-resumed-nodes-elect-a-false-entry.md), so the test now begins at that seed. In 1 and 2 more, with four
-of nine machines left broken, the backfill's last batches were still being refused after 30 s. That has no test yet.
-Seeds 89000181 and 89000220 show it.
+[final](bug-two-resumed-nodes-elect-a-false-entry.md), so the test now begins at that seed. They also showed
+[a backfill that is refused for over 30 s](bug-backfill-on-the-grid-is-refused-for-long.md).

@@ -271,6 +271,20 @@ fn known_bug_on_the_grid_a_machine_queues_more_than_its_bound() {
     }
 }
 
+/// See `journal/bug-backfill-on-the-grid-is-refused-for-long.md`. It stops at the first seed to show that.
+#[test]
+#[should_panic(expected = "waited in vain for batches in doubt")]
+fn known_bug_on_the_grid_a_bare_majority_refuses_a_backfill_for_over_30_s() {
+    let overrides = Overrides { batch_kib: Some(512), ..Overrides::default() };
+    let mut arguments = Arguments { sparse: true, overrides, ..Arguments::default() };
+    arguments.options.machines = Some(9);
+    // Only the order is chosen, to save time.
+    for seed in [89_000_181, 89_000_220].into_iter().chain(89_000_001..89_000_300) {
+        let violation = run(arguments.scenario(seed, None)).violation.map(|it| it.to_string());
+        assert_eq!(violation.filter(|it| it.contains("batches in doubt")), None);
+    }
+}
+
 /// See `journal/bug-backfill-on-the-grid-sends-too-much.md`. It stops at the first seed to show that.
 #[test]
 #[should_panic(expected = "bytes of messages where")]
