@@ -105,6 +105,13 @@ pub const LOST_DISK_NOTICE_TIMEOUTS: u32 = 2;
 /// For how long such a notice is believed, so that a few lost ones change nothing.
 pub const LOST_DISK_BELIEVED_TIMEOUTS: u32 = 4 * LOST_DISK_NOTICE_TIMEOUTS;
 
+/// How long a node that is joining or leaving goes without a leader before it asks whether it has been
+/// removed. An ordinary election is over by then.
+pub const NON_VOTER_ASKS_TIMEOUTS: u32 = 1;
+
+/// The same for a voter that lacks a commit. It knows of no change, so an outage is far more likely.
+pub const LAGGING_VOTER_ASKS_TIMEOUTS: u32 = 30;
+
 // Forwarding.
 
 /// The least time between two blobs of forwarded batches. It is under a tenth of the latency target,

@@ -157,7 +157,7 @@ impl Handshakes {
         self.answered.insert(peer);
     }
 
-    fn ping(&self, peer: NodeId, now: Duration, out: &mut Outbox) {
+    pub fn ping(&self, peer: NodeId, now: Duration, out: &mut Outbox) {
         out.send(peer, Body::Ping(Ping { run: self.run, nanos: now.as_nanos() as u64 }));
     }
 

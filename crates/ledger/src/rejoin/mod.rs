@@ -35,6 +35,7 @@
 mod handshake;
 mod identity;
 mod later_nodes;
+mod left_out;
 mod lost_disks;
 mod peers_ahead;
 mod probes;
@@ -48,6 +49,7 @@ pub(crate) use self::handshake::Handshakes;
 pub(crate) use self::identity::Identity;
 pub use self::identity::StartError;
 use self::later_nodes::{LaterNodes, SECOND_CLUSTER};
+use self::left_out::LeftOut;
 use self::lost_disks::LostDisks;
 use self::peers_ahead::PeersAhead;
 use self::probes::Probes;
@@ -120,6 +122,7 @@ pub(crate) struct Rejoin {
     peers_ahead: PeersAhead,
     lost_disks: LostDisks,
     later_nodes: LaterNodes,
+    left_out: LeftOut,
     /// This node's latest start that anyone has reported, unless the leader has said otherwise since.
     recorded: Option<Start>,
     /// The leader that was last asked about this start, whether that was to record it, and when.
@@ -161,6 +164,7 @@ impl Rejoin {
             peers_ahead: PeersAhead::default(),
             lost_disks: LostDisks::new(config),
             later_nodes: LaterNodes::default(),
+            left_out: LeftOut::default(),
             recorded: None,
             last_asked: None,
         }
@@ -320,6 +324,15 @@ impl Rejoin {
                 out.send(peer, RejoinMessage::DiskLost);
             }
         }
+    }
+
+    /// Whom to ping at this heartbeat, in case this node has been [left out](left_out).
+    pub fn due_to_ping(&mut self, context: &Context) -> Option<NodeId> {
+        let Context { now, state, consensus, out, .. } = context;
+        let may_stand = state.membership().may_lead(self.config.node)
+            && consensus.last() >= consensus.known_commit();
+        let is_mute = out.cluster.is_some() && consensus.leader(*now).is_none() && !may_stand;
+        self.left_out.on_heartbeat(is_mute, self.probes.membership(), &self.config, *now)
     }
 
     fn probe(&self, peer: NodeId, out: &mut Outbox) {

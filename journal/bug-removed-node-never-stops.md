@@ -1,0 +1,18 @@
+# A removed node ran on for ever, saying that it had no majority
+
+**How it showed.** `every_node_is_replaced_under_load_and_every_answer_is_right` now and then gave up waiting for a
+removed node to stop. `remove-node` had finished, and the other nodes served as they should.
+
+**The cause.** A leader sends a node no entry or heartbeat once its removal is applied. So the node had two chances to
+learn of it: one bare word of the commit, which is not sent if an entry is leaving, and the reply to any message of its
+own that was still on its way. If it missed both, it had no vote, never stood for election, and so never spoke again. A
+lost packet could always do that. Since entries wait to be [final](bug-two-resumed-nodes-elect-a-false-entry.md), a
+leader under load more often has an entry to send at that moment.
+
+**The fix.** A node that hears no leader and cannot stand pings one other node in every election timeout, and any that
+knows of its removal tells it to stop. That covers a node that is leaving, one whose addition was called off, and a
+voter that lacks a commit. The tests are `nodes_that_are_removed_under_load_stop` and the three with `removed_unheard`
+in their names.
+
+**The cost.** A node that missed the news stops about two seconds late, or thirty if it never heard that the change had
+begun. No message or format changes.
