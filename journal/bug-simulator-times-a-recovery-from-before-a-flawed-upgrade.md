@@ -15,9 +15,9 @@ commit longer. In the first seed the upgrade had committed and was not final. In
 27003125, in which the late upgrade failed its trial and was undone.
 
 **The fix.** If an upgrade that the operator has abandoned brings in a build that is flawed or fails its trial, the 30 s
-count from when that was last the current one. Its cure has the same time as any other. Every other run keeps its
-deadline, no run's events change before it, and the product is unchanged. Both seeds pass at `da3ce09` with this. The
-tests are `a_flawed_upgrade_that_takes_effect_after_the_healing_is_the_last_fault` and
+count from when that was last the current one. Its cure must come within the same 120 s of the healing as any other.
+Every other run keeps its deadline, no run's events change before it, and the product is unchanged. Both seeds pass at
+`da3ce09` with this. The tests are `a_flawed_upgrade_that_takes_effect_after_the_healing_is_the_last_fault` and
 `an_upgrade_that_fails_its_trial_after_the_healing_is_the_last_fault`.
 
 **What was not done.** Waiting for requests in doubt to settle before starting the clock would leave the election out of

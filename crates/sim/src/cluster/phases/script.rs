@@ -9,7 +9,7 @@ use super::disk_replacement::replace_every_disk;
 use super::overload::{backfill_under_shared_caps, catch_up, lift_caps, run_under_uneven_caps};
 use super::repair::repair_everything;
 use super::slow_disks::{lose_the_leader_on_slow_disks, restart_on_slow_disks, slow_some_disks};
-use crate::cluster::promise::Verdict;
+use crate::cluster::promise::{Promise, Verdict};
 use crate::cluster::random::seconds;
 use crate::cluster::scenario::FaultKind;
 use crate::cluster::simulation::{POLL_INTERVAL, Simulation};
@@ -115,19 +115,20 @@ fn recover(sim: &mut Simulation) -> Verdict {
         }
         lift_caps(sim);
     }
+    let released_by = sim.now() + released_within;
     if sim.world.scenario.has_releases {
-        sim.wait_until(sim.now() + released_within, "a sound build", is_sound)?;
+        sim.wait_until(released_by, "a sound build", is_sound)?;
     }
     let healed_at = sim.now();
     if let Some(plan) = sim.world.scenario.overload.clone() {
         catch_up(sim, &plan, healed_at + sim.world.scenario.deadline())?;
     }
     // An upgrade that was in doubt may bring in a flawed job only now, which is then the last fault.
-    let last_fault = |sim: &Simulation| {
-        let flawed_until = sim.operator.releases.abandoned_flaw_seen_at();
-        flawed_until.clamp(healed_at, healed_at + released_within)
-    };
+    let flawed_until = |sim: &Simulation| sim.operator.releases.abandoned_flaw_seen_at();
+    let last_fault = |sim: &Simulation| flawed_until(sim).min(released_by).max(healed_at);
     finish_everything(sim, |sim| last_fault(sim) + sim.world.scenario.deadline())?;
+    let is_cured_in_time = flawed_until(sim) <= released_by;
+    Promise::Completion.require(is_cured_in_time, || "waited in vain for a sound build".into())?;
     sim.world.coverage.recovered_in(sim.now() - last_fault(sim), sim.world.scenario.seed);
     Ok(())
 }
@@ -181,11 +182,6 @@ mod tests {
             let mut sim = with_an_upgrade_in_doubt(seed, release.clone());
             let healed_at = sim.now();
             assert_eq!(recover(&mut sim), Ok(()), "seed {seed}");
-            eprintln!(
-                "DBG {seed} {:?} {:?}",
-                sim.now() - healed_at,
-                sim.operator.releases.abandoned_flaw_seen_at().saturating_sub(healed_at)
-            );
             let is_late = sim.now() > healed_at + sim.world.scenario.deadline() + POLL_INTERVAL;
             outlasted_a_deadline += u32::from(is_late);
         }
