@@ -250,6 +250,8 @@ impl LogFile {
         } = Scan::of(&mut file)?;
         let restamping = stamp::check(path, stamp, &mut contents)?;
         let (path, left_as, repairs) = (path.to_owned(), Fingerprint::of(path), Some(repairs));
+        // A backup may have been made while the node was down, so both witnesses are due.
+        let due = Instant::now().checked_sub(RENEW_WITNESS_EVERY).unwrap_or_else(Instant::now);
         Ok((
             LogFile {
                 path,
@@ -259,7 +261,7 @@ impl LogFile {
                 older_slot,
                 repairs,
                 restamping,
-                witnessed_at: Some([Instant::now(); 2]),
+                witnessed_at: Some([due; 2]),
                 checksum,
                 is_damaged,
             },

@@ -116,6 +116,20 @@ fn a_log_that_is_overwritten_in_place_is_a_copy_though_the_writes_it_lost_came_a
 }
 
 #[test]
+fn a_log_that_is_overwritten_in_place_is_a_copy_though_the_writes_it_lost_came_at_a_start() {
+    let dir = used();
+    let path = dir.path().join("tidewater-log/log");
+    let backup = fs::read(&path).unwrap();
+    std::thread::sleep(crate::timings::RENEW_WITNESS_EVERY);
+    write(&dir, LogKey(1), Some(vec![1]));
+    write(&dir, LogKey(1), Some(vec![2]));
+    assert!(!is_copy(&dir));
+    fs::write(&path, &backup).unwrap();
+    let born = fs::metadata(&path).unwrap().created();
+    assert_eq!(is_copy(&dir), born.is_ok_and(|it| it > std::time::UNIX_EPOCH));
+}
+
+#[test]
 #[should_panic(expected = "it passes for the original")]
 fn known_bug_a_log_that_is_overwritten_in_place_and_loses_only_its_last_write_is_no_copy() {
     assert!(is_seen_after_a_burst_of(1), "it passes for the original");
