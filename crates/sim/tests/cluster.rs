@@ -257,20 +257,6 @@ fn on_the_grid_a_backfill_costs_no_more_than_its_relays_need() {
     assert_eq!(explore(&arguments, None).0, []);
 }
 
-/// See `journal/bug-queues-on-the-grid-outgrow-their-bound.md`. It stops at the first seed to show that.
-#[test]
-#[should_panic(expected = "memory: a machine has")]
-fn known_bug_on_the_grid_a_machine_queues_more_than_its_bound() {
-    let overrides = Overrides { batch_kib: Some(512), ..Overrides::default() };
-    let mut arguments = Arguments { sparse: true, overrides, ..Arguments::default() };
-    arguments.options.machines = Some(9);
-    // Only the order is chosen, to save time.
-    for seed in (89_000_180..89_000_200).chain(89_000_001..89_000_180) {
-        let violation = run(arguments.scenario(seed, None)).violation.map(|it| it.to_string());
-        assert_eq!(violation.filter(|it| it.contains("memory")), None);
-    }
-}
-
 /// See `journal/bug-backfill-on-the-grid-is-refused-for-long.md`. It stops at the first seed to show that.
 #[test]
 #[should_panic(expected = "waited in vain for batches in doubt")]

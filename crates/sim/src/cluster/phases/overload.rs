@@ -161,3 +161,47 @@ pub fn catch_up(sim: &mut Simulation, plan: &Overload, deadline: Duration) -> Ve
 fn set_speeds(sim: &mut Simulation, mut speeds: impl FnMut() -> Speeds) {
     sim.world.scenario.nodes().for_each(|node| sim.world.resources().set_speeds(node, speeds()));
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::cluster::scenario::FaultKind;
+    use crate::cluster::{Arguments, Overrides, run};
+
+    /// See `journal/bug-queues-on-the-grid-outgrow-their-bound.md`, for the next test too.
+    #[test]
+    #[should_panic(expected = "memory: a machine has")]
+    fn known_bug_on_the_grid_a_machine_queues_more_than_its_bound() {
+        crash_machines_under_uneven_caps(true);
+    }
+
+    #[test]
+    #[should_panic(expected = "memory: a machine has")]
+    fn known_bug_off_the_grid_a_machine_queues_more_than_its_bound() {
+        crash_machines_under_uneven_caps(false);
+    }
+
+    /// About half of the seeds pass the bound, and it stops at the first.
+    fn crash_machines_under_uneven_caps(sparse: bool) {
+        let overrides = Overrides {
+            link_mbit: Some(6),
+            backfill_mib: Some(16),
+            batch_kib: Some(448),
+            streams: Some(64),
+            gateways: Some(9),
+            hops: Some(1),
+            ..Overrides::default()
+        };
+        let mut arguments = Arguments { sparse, overrides, ..Arguments::default() };
+        arguments.options.machines = Some(9);
+        let scenarios = (0..).map(|seed| arguments.scenario(seed, None));
+        for mut scenario in scenarios.filter(|it| it.has_small_queues).take(16) {
+            scenario.overload.as_mut().unwrap().state_bytes = 16 << 20;
+            let faults = &mut scenario.faults;
+            (faults.kinds, faults.lasts) = (vec![FaultKind::Crash], seconds(60));
+            (faults.longest_gap, faults.longest_fault) = (seconds(8), seconds(8));
+            let violation = run(scenario).violation.map(|it| it.to_string());
+            assert_eq!(violation.filter(|it| it.contains("memory")), None);
+        }
+    }
+}
