@@ -231,7 +231,7 @@ their worst moments. What is not wholly fixed, unless it is only in a test, is a
 | [`remove-node` removed a node of another cluster on the same ports](bug-remove-node-changes-another-cluster.md) | Fixed |
 | [`remove-node` waited for a close that never came](bug-remove-node-waits-for-a-close.md) | Fixed |
 | [A removed node's key could forge an announcement](bug-removed-node-can-still-forge-announcements.md) | Fixed |
-| [A removed node ran on for ever, saying that it had no majority](bug-removed-node-never-stops.md) | Fixed |
+| [A removed node ran on for ever, saying that it had no majority](bug-removed-node-never-stops.md) | Partly fixed |
 | [Repair filled the room that was kept for a checkpoint](bug-repair-fills-the-room-kept-for-a-checkpoint.md) | Fixed |
 | [`replay` could not send again a batch that a salvage had lost](bug-replay-cannot-resend-a-batch-that-a-salvage-lost.md) | Fixed |
 | [A `replay --part` producer could not be restarted after epoch 300](bug-replay-cannot-restart-after-300-epochs.md) | Fixed |
@@ -261,6 +261,7 @@ their worst moments. What is not wholly fixed, unless it is only in a test, is a
 | [The simulator timed a recovery from before a flawed upgrade took effect](bug-simulator-times-a-recovery-from-before-a-flawed-upgrade.md) | Fixed |
 | [The test of look-ups in a backlog fails on slow disks](bug-test-of-a-backlog-fails-on-slow-disks.md) | Fixed |
 | [The test of a kill inside a loop could miss its case, or pass without it](bug-test-of-a-kill-in-a-loop-is-flaky.md) | Fixed |
+| [The test of replacing every node gave an election only 3 s](bug-test-of-replacing-nodes-is-flaky.md) | Fixed |
 | [The test of unfinished uploads failed one run in 33](bug-test-of-stalled-uploads-is-flaky.md) | Fixed |
 | [Two of the server's tests now and then drew the same port](bug-tests-of-the-server-draw-the-same-port.md) | Fixed |
 | [On tight disks, a bare majority refuses input for good though a checkpoint would fit](bug-tight-disks-stall-a-bare-majority.md) | Fixed |

@@ -1,11 +1,27 @@
 //! A cluster grows and shrinks while it runs.
 
+use std::time::{Duration, Instant};
+
 use reqwest::Method;
 use serde_json::Value;
 
 use crate::program::{Site, status, wait_until};
 
 const CREDENTIALS: &str = "--ca c/ca.pem --token-file c/admin.token";
+
+/// The node may have led, and no status is given until another does. That can outlast the patience of
+/// one `status` command, but not the 30 s in which a cluster promises to recover.
+fn wait_until_death_is_noticed(site: &Site, to: &str, node: usize) {
+    let deadline = Instant::now() + Duration::from_secs(30);
+    wait_until("its death is noticed", || {
+        let mut command = site.spawn(&format!("status --json {to}"));
+        let (is_answered, output) = (command.wait().success(), command.output());
+        assert!(is_answered || output.contains("no node answered within"), "{output}");
+        assert!(Instant::now() < deadline, "no status showed the death within 30 s: {output}");
+        is_answered
+            && serde_json::from_str::<Value>(&output).unwrap()["nodes"][node]["state"] == "down"
+    });
+}
 
 #[test]
 fn every_node_is_replaced_under_load_and_every_answer_is_right() {
@@ -32,7 +48,7 @@ fn every_node_is_replaced_under_load_and_every_answer_is_right() {
     );
 
     nodes[2].signal("KILL");
-    wait_until("its death is noticed", || status()["nodes"][2]["state"] == "down");
+    wait_until_death_is_noticed(&site, &to, 2);
     site.refuse("remove-node c 0 1 3 4", "only 1 of the 2 nodes that would remain are up");
     assert!(site.run("remove-node c 0 1 2").contains("has 3 nodes"));
     for node in &mut nodes[..2] {
@@ -80,7 +96,7 @@ fn a_cluster_of_one_grows_and_its_first_node_alone_with_an_old_or_empty_disk_ser
     let readiness = || status(site.request(0, Method::GET, "/servingz"));
     let restored = site.spawn("node --config image/cluster.toml --id 0 --data old-copy");
     wait_until("it says why it waits", || restored.output().contains("is a copy"));
-    std::thread::sleep(std::time::Duration::from_secs(4));
+    std::thread::sleep(Duration::from_secs(4));
     assert_eq!(readiness(), 503, "{}", restored.output());
 
     // If it cannot tell that it is a copy, the current configuration still holds it back.
@@ -88,14 +104,14 @@ fn a_cluster_of_one_grows_and_its_first_node_alone_with_an_old_or_empty_disk_ser
     site.run("vouch old-copy");
     let restored = site.spawn("node --config c/cluster.toml --id 0 --data old-copy");
     wait_until("it is listening", || readiness() != 0);
-    std::thread::sleep(std::time::Duration::from_secs(4));
+    std::thread::sleep(Duration::from_secs(4));
     assert_eq!(readiness(), 503, "{}", restored.output());
 
     // Without that too, it serves, but not a client that has heard of the growth.
     drop(restored);
     let restored = site.spawn("node --config image/cluster.toml --id 0 --data old-copy");
     site.wait_until_ready(0);
-    let impatient = client.with_stall_timeout(std::time::Duration::from_secs(2));
+    let impatient = client.with_stall_timeout(Duration::from_secs(2));
     let refusal = runtime.block_on(impatient.close(1)).unwrap_err().to_string();
     assert!(refusal.contains("change of nodes"), "{refusal}");
 
@@ -104,7 +120,7 @@ fn a_cluster_of_one_grows_and_its_first_node_alone_with_an_old_or_empty_disk_ser
     let mut rebuilt = site.spawn("node --config image/cluster.toml --id 0 --data empty");
     wait_until("it is listening", || readiness() != 0);
     let form = site.spawn("form c");
-    std::thread::sleep(std::time::Duration::from_secs(4));
+    std::thread::sleep(Duration::from_secs(4));
     assert_eq!(readiness(), 503, "{}", form.output());
 
     let added = [site.node(1), site.node(2)];
@@ -128,7 +144,7 @@ fn a_cluster_of_one_grows_and_its_first_node_alone_with_an_old_or_empty_disk_ser
     drop(added);
     let revived = site.spawn("node --config image/cluster.toml --id 0 --data empty-once-more");
     wait_until("it is listening", || readiness() != 0);
-    std::thread::sleep(std::time::Duration::from_secs(4));
+    std::thread::sleep(Duration::from_secs(4));
     assert_eq!(readiness(), 503, "{}", revived.output());
 
     // Its machine comes back under an id that the first configuration does not have.
