@@ -257,6 +257,14 @@ fn on_the_grid_a_backfill_costs_no_more_than_its_relays_need() {
     assert_eq!(explore(&arguments, None).0, []);
 }
 
+/// See `journal/bug-workers-return-to-a-lossy-minority.md`.
+#[test]
+#[should_panic(expected = "waited in vain for a majority to announce")]
+fn known_bug_a_bare_majority_on_lossy_links_can_take_over_30_s_to_drop_a_lossy_minority() {
+    let arguments = Arguments { resize: true, resume: true, ..Arguments::default() };
+    assert_eq!(run(arguments.scenario(720_029, None)).violation.map(|it| it.to_string()), None);
+}
+
 /// See `journal/bug-backfill-on-the-grid-is-refused-for-long.md`. It stops at the first seed to show that.
 #[test]
 #[should_panic(expected = "waited in vain for batches in doubt")]
