@@ -1,10 +1,11 @@
-# On the grid, a machine's queues outgrow their bound
+# A machine's queues outgrow their bound
 
 **Open.**
 
-**How it showed,** in the simulator only, with `--overload --sparse`, which keeps a small cluster to the grid of one of
-over 128. While the machines' caps differ, one has up to a fifth more queued than twice `max_pending_bytes`. That is
-rare among all seeds, but with `--machines 9 --batch-kib 512` it is 2 in 24. Nothing was lost, and no answer was wrong.
+**How it showed,** in the simulator only, and first with `--overload --sparse`, which keeps a small cluster to the grid
+of one of over 128. While the machines' caps differ, one has up to a fifth more queued than twice `max_pending_bytes`.
+That is rare among all seeds, but with `--machines 9 --batch-kib 512` it is 2 in 24. Nothing was lost, and no answer was
+wrong.
 
 **The cause** has not been settled. It seems that a slow relay holds what its neighbours' windows let through, beside
 its own, and that only the lanes' limits bound that. No fix has been tried. To try: have a relay drop fragments beyond a

@@ -464,3 +464,25 @@ fn a_node_stays_ready_through_any_number_of_split_votes_but_not_once_it_is_cut_o
     world.run_for(seconds(30));
     assert!(survivors.iter().all(|&node| !is_ready(&world, node)));
 }
+
+/// See `journal/bug-one-replica-runs-though-all-nodes-are-ready.md`.
+#[test]
+#[should_panic(expected = "the loss of one follower stalled an epoch")]
+fn known_bug_a_follower_that_fails_soon_after_another_has_returned_stalls_both_replicas() {
+    let mut world = World::new(6, two_replicas);
+    world.finish_epochs(0, 2);
+    let leader = world.leader(0);
+    let [returned, lost] = [1, 2].map(|it| (leader + it) % 6);
+    for _ in 0..4 {
+        world.pause(returned, true);
+        world.run_for(seconds(6));
+        world.pause(returned, false);
+        world.run_for(seconds(9));
+    }
+    let epoch = world.send_rows(leader);
+    world.pause(lost, true);
+    let began = world.now;
+    world.close(leader, epoch);
+    world.run_until(|world| world.node(leader).announcements().get(epoch).is_some());
+    assert!(world.now - began < seconds(1), "the loss of one follower stalled an epoch");
+}
