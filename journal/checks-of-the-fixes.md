@@ -75,3 +75,37 @@ Of the 66 scripts that first showed the bugs of cef0337, 58 held as they were, t
 wire format and proves nothing. One is the bulk load above. Five follow steps that now need `vouch` or `replace-keys`,
 and held with those. Two could not be set up at first, and held when they were. The simulator ran 10,000 fresh seeds,
 from 27020100, with no violation.
+
+## After the last fix
+
+The same check, on fresh seeds, on three builds since entries must be
+[final](bug-two-resumed-nodes-elect-a-false-entry.md). The last has every fix.
+
+| Build | Cores | Runs | Faults | Batches | Load average | Slowest recovery |
+|---|--:|--:|--:|--:|--:|--:|
+| da3ce09 | 16 | 41 | 487 | 163,345 | 28 to 128 | 18.6 s |
+| 17f8db3 | 16 | 41 | 460 | 148,885 | 20 to 183 | 13.7 s |
+| e043a25 | 32 | 41 | 508 | 171,837 | 14 to 117 | 10.5 s |
+
+Those are the runs that the verifier reads. Each check also had the salvages, the clients and the 66 scripts. The six
+known issues above showed each time, the bulk load with 60, 77 and 33 s. These were new:
+
+| Build | Violation | Since |
+|---|---|---|
+| da3ce09 | A folder that was overwritten in place lost batches. | [Partly fixed](bug-folder-overwritten-after-a-burst-votes.md). That seed then held five times, as did five fresh ones. |
+| 17f8db3 | With two replicas, the loss of a follower stalled announcements for 1.2 s. | [Open](bug-one-replica-runs-though-all-nodes-are-ready.md) |
+| 17f8db3 | One recovery of a script took 32.6 s. On e043a25 that script held. | [Open](bug-recovery-is-late-on-a-busy-machine.md) |
+| e043a25 | Small nodes refused input for good, in three runs of five. | [Open](bug-many-cores-make-a-small-node-refuse-input.md) |
+
+Two cases were wrong, and were replaced and read by somebody else. One counted batches as lost that were pinned to a
+later epoch, and one counted logs as given up that it had damaged itself. The script of timer epochs could not set up
+its case on 17f8db3 or e043a25, at loads of about 100. It held on the first at a load of 34, and was not run again on
+the second.
+
+On e043a25 the verifier once reported that a removed node still ran after 30 s. The record shows that the recorder had
+started that node again 50 ms before, and that it stopped by itself within another millisecond. Nobody else has read
+that record.
+
+The simulator ran 10,000 fresh seeds on da3ce09, of which
+[two failed](bug-simulator-times-a-recovery-from-before-a-flawed-upgrade.md), and 10,000 on 17f8db3, from 27040100, with
+no violation.
