@@ -1,26 +1,50 @@
 # A folder that was overwritten in place after a burst of writes lost batches
 
-**Partly fixed.**
+**Fixed** for a folder. The log's file alone can still be put back by one write, after a power cut.
 
 **How it showed,** on real processes, in a check from outside. A node was backed up, wrote nothing for a second, and
 then helped to acknowledge nine batches and announce an epoch, all within 60 ms. Its files were overwritten with the
 backup, and the other holder was killed. It voted, and that epoch was announced again without them.
 
-**The cause.** It takes [two renewed witnesses](bug-old-disk-votes-while-leader-is-paused.md) to show that a log has
-gone back, and only one was renewed in each 0.2 s. So a burst renewed one, however long after the backup it came.
+**The cause.** Two empty files were made afresh in turn, at most every 0.2 s, and it took two new births to show that
+the log had gone back. Renewing both after a lull still missed a restore that undid one write.
 
-**The fix.** Each witness is renewed when it is 0.2 s old, so the first two writes after a lull renew both. A batch
-takes two: its entry, and the record of its commit. Both are due at a start too, since a backup may be made while the
-node is down. At first they were not, and no write in the 0.2 s after a start left a trace.
+**The fix.** There is one [witness](../crates/server/src/disk/witness.rs), and it is *renamed* for every write. Its name
+holds the random ids of the last durable write and of the one under way, and is synced beside the log before the write
+is confirmed. Each write stamps the log with the same two ids, and with the witness's inode and birth. After any crash,
+name and stamp share an id. A backup from before the write has another name, so putting it back makes another file,
+whether or not it deletes the first. Once the sync is done, the name drops the older id, which exposes a log that is put
+back alone. No clock is read. Where a file system keeps no births, the inode's generation stands in.
 
-**The tests** are `a_log_that_is_overwritten_in_place_is_a_copy_though_the_writes_it_lost_came_at_once` and
-`…_came_at_a_start`.
+**The tests** are in `copies.rs` of the server's disk tests: above all
+`a_log_that_is_overwritten_in_place_and_loses_only_its_last_write_is_a_copy`, `a_folder_that_is_overwritten_in_place_…`
+and `a_power_cut_at_any_step_of_a_write_leaves_no_copy`. On real file systems, nine ways of restoring a folder with
+`cp`, `rsync` and `tar` each undid one write. Before, one of the nine was noticed. Now all are, on ext4 with and without
+births, XFS and Btrfs, with and without a power cut, and on tmpfs and overlayfs. Of 650 power cuts under load and during
+starts, some followed by a `chown`, none passed for a restore.
 
-**The cost.** Up to ten empty files are made each second, and not five.
+**The cost.** Each write to the log takes two syncs side by side where it took one (for 50 batches on one node, 261
+syncs in all and not 156), and two renames, a short-lived thread and about 120 bytes more. On three nodes, with
+`payments` at scale 0.01, in three runs each of a debug build on a very busy machine, the median acknowledgement took
+6.4, 6.9 and 7.7 ms before, and 7.4, 7.7 and 17.3 after. The median epoch took 17, 22 and 23 ms, and then 20, 23 and 54.
+With syncs of 1.2 s, a restart of the leader took 19.3 s, and then 19.7. A log whose witness is deleted counts as a
+copy, and stops a running node. A tool that copies the folder of a running node may report that the witness has
+vanished. The stamp's format changed.
 
-**What is left.** A restore still leaves no trace if the node made at most one write more than 0.2 s after the backup:
-`known_bug_a_log_that_is_overwritten_in_place_and_loses_only_its_last_write_is_no_copy`. A follower that lags may take
-an entry and its record in one write. A write that must first make up for a stamp, as after a power cut that undid a
-renewal, renews nothing and may not count. **Left to try:** to renew a witness at every write, and to stamp it in a
-write of its own before anything is confirmed. That would cost a sync more for each, and birth times are only as fine as
-the kernel's tick.
+**What lost.** Syncing the log first and the name afterwards leaves nothing open, but that restart then took 35.6 s,
+which breaks the promise of 30. The change time cannot be forged, but a `chown` of every volume would make copies of a
+majority. A new file for each write is told from the last only once the kernel's clock has ticked.
+
+## What is left
+
+A restore leaves no trace if it puts back the log but leaves the witness as it is, and undoes just one write, and a
+power cut came after that write and before the next sync.
+`known_bug_a_log_that_is_put_back_alone_by_one_write_after_a_power_cut_is_no_copy` shows it.
+
+Assume that (1) a write waits for one round of syncs, as slow disks require; (2) a power cut during that round may keep
+any part of what it syncs; and (3) change times say nothing. Whatever a write leaves outside the log by the time that it
+is confirmed, it syncs in that round. By (2), a power cut can keep all of that and nothing of the write, and the node
+must then vote. By (3), it sees the same if the write was confirmed, the power was cut, and the log was put back.
+
+A file system that uses inode numbers again, and has neither births nor generations, cannot tell a new file from a
+deleted one. There, a restore that deletes first is [one without a trace](bug-old-disk-votes-while-leader-is-paused.md).

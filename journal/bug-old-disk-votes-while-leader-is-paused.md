@@ -18,12 +18,9 @@ it has applied the record of its start. `vouch` removes the mark. It is a comman
 `a_copied_folder_does_not_help_a_stale_node_…` on processes.
 
 **A second reading** found that `cp -a backup/. data` was counted among the restores that leave no trace, though it
-cannot put a birth time back. Two empty *witnesses* beside the log are now made afresh in turn, at most every 0.2 s,
-each before a write that stamps the log with its birth. A crash leaves at most one that the stamp has not seen, so two
-mark a copy. That costs an unlink, a create and about 100 bytes of log each time, and no sync. It misses a restore that
-[undoes less than two renewals](bug-folder-overwritten-after-a-burst-votes.md), and a file system with no birth times.
-The test is `a_log_that_is_overwritten_in_place_…`, and the tests of the older guards now vouch, or remove the
-witnesses.
+cannot put a birth time back. A *witness* beside the log now
+[exposes that](bug-folder-overwritten-after-a-burst-votes.md). The tests of the older guards vouch, or give the witness
+its old name.
 
 **What it cost.** Copies that leave the rest no majority wait for an operator. That includes a cluster of one, a whole
 cluster that is moved at once, and a file system whose inode numbers change. No format changed: a log with no stamp is

@@ -92,6 +92,8 @@ The API has gained `?follows=` with `409 batch-ahead`, `same_rows` in a `410`, a
   takes late uploads, a hung disk shows after 6 s and not 1.5, and a broken link after 10 s and not 3.5.
 - A lost disk rejoins two round trips later. A start syncs all that it finds, and waits 5 s for a block that cannot be
   read.
+- Each write to the log [syncs its folder too](bug-folder-overwritten-after-a-burst-votes.md), beside the file. That
+  adds about 1 ms to an acknowledgement.
 - A change of nodes waits until its copies have been read back, and on tight disks for a checkpoint.
 - To form again, or from a copy of the folder, takes `form --force`. Folders that `salvage` makes for other hosts take
   `vouch`.

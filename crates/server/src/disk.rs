@@ -16,6 +16,7 @@ mod segment;
 mod stamp;
 #[cfg(test)]
 mod tests;
+mod witness;
 
 use std::path::Path;
 use std::sync::Arc;

@@ -87,8 +87,6 @@ pub(crate) const LOG_SCRUB_EVERY: Duration = Duration::from_secs(10);
 pub(crate) const SHORTEST_LOG_SCRUB_REST: Duration = Duration::from_millis(500);
 /// One read of that file has hung after this long, as one of a fragment has.
 pub(crate) const HUNG_LOG_READ: Duration = Duration::from_secs(10);
-/// A log that is overwritten with an earlier self is noticed if two writes came at least this much later.
-pub(crate) const RENEW_WITNESS_EVERY: Duration = Duration::from_millis(200);
 /// How far a file's time is put back after each write: more than any file system rounds it by.
 pub(crate) const BACKDATING: Duration = Duration::from_secs(3);
 

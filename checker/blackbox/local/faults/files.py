@@ -12,7 +12,11 @@ def under(folder: Path) -> list[Path]:
 
 
 def back_up(folder: Path) -> None:
-    subprocess.run(["cp", "-a", folder, f"{folder}.old"], check=True)
+    """A node goes on for a moment after SIGSTOP, and may rename a file that `cp` has listed."""
+    command = ["cp", "-a", folder, f"{folder}.old"]
+    if subprocess.run(command, capture_output=True).returncode:
+        shutil.rmtree(f"{folder}.old")
+        subprocess.run(command, check=True)
 
 
 def restore(folder: Path) -> None:
@@ -21,13 +25,13 @@ def restore(folder: Path) -> None:
 
 
 def restore_in_place(folder: Path) -> None:
-    """Overwrites the files that are still there and removes the witnesses, so that the node cannot tell."""
+    """Overwrites the files that are still there under the names that they had, so that the node cannot tell."""
     backup = Path(f"{folder}.old")
     shutil.rmtree(folder / "tidewater-fragments", ignore_errors=True)
+    for now, then in zip(folder.glob("tidewater-log/witness-*"), backup.glob("tidewater-log/witness-*")):
+        now.rename(folder / then.relative_to(backup))
     shutil.copytree(backup, folder, dirs_exist_ok=True)
     shutil.rmtree(backup)
-    for witness in folder.glob("tidewater-log/witness-*"):
-        witness.unlink()
 
 
 def used_length(path: Path) -> int:

@@ -43,7 +43,9 @@ pub fn wait_for(what: &str, mut is_done: impl FnMut() -> bool) {
 /// Copies a running node's folder as it is at one instant.
 pub fn snapshot(cluster: &LocalCluster, node: u16) -> PathBuf {
     let (pid, copy) = (cluster.pid(node).unwrap(), cluster.dir().join("snapshot"));
-    let script = format!(r#"kill -STOP {pid} && cp -a "$0" "$1" && kill -CONT {pid}"#);
+    // Threads go on for a moment after the signal, and may rename a file that `cp` has listed.
+    let wait = format!("while grep -qs '^State:.[RSD]' /proc/{pid}/task/*/status; do :; done");
+    let script = format!(r#"kill -STOP {pid} && {wait} && cp -a "$0" "$1" && kill -CONT {pid}"#);
     let status =
         Command::new("sh").args(["-c", &script]).arg(cluster.data_dir(node)).arg(&copy).status();
     assert!(status.unwrap().success());

@@ -11,9 +11,9 @@ use crate::timings::RETRY_READS_EVERY;
 pub(super) const LOG: &str = "tidewater-log";
 /// Within that folder.
 pub(super) const LOG_FILE: &str = "log";
-/// The others there: the file that is to replace it, and the witnesses of its [stamp](super::stamp).
+/// The others there: the file that is to replace it, and how the name of its [witness](super::witness) begins.
 pub(super) const LOG_DRAFT: &str = "log.new";
-pub(super) const WITNESSES: [&str; 2] = ["witness-1", "witness-2"];
+pub(super) const WITNESS: &str = "witness-";
 pub(super) const FRAGMENTS: &str = "tidewater-fragments";
 
 /// The unit in which a device is read, and fails.
@@ -21,6 +21,10 @@ pub(super) const BLOCK_BYTES: usize = 4096;
 
 /// Fragments are refused when they would leave less than this free, so that the log has room.
 pub(super) const RESERVE_BYTES: u64 = 128 << 20;
+
+pub(super) fn is_witness(name: &Path) -> bool {
+    name.to_str().is_some_and(|name| name.starts_with(WITNESS))
+}
 
 pub(super) fn is_full(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)

@@ -18,7 +18,7 @@ use tidewater_ledger::{DiskError, LogKey};
 use super::files::{LOG_DRAFT, LOG_FILE, RESERVE_BYTES, is_full, sync_dir};
 use super::folder::Folder;
 use super::log_file::{Changes, Contents, LogFile, Records, apply, is_corruption};
-use super::stamp;
+use super::witness::Witness;
 
 /// Space held back for the day when something else fills the disk. With it the node goes on
 /// voting, and so learns which fragments it may delete.
@@ -41,9 +41,8 @@ impl Log {
         let path = folder.log().join(LOG_FILE);
         let create = || {
             fs::create_dir_all(folder.log())?;
-            // Every backup is to have both, or putting one back could delete them.
-            (0..2).for_each(|_| stamp::renew_a_witness(&path));
-            Ok((LogFile::create(&path, &Contents::new())?, Contents::new()))
+            let witness = Witness::create(&folder.log())?;
+            Ok((LogFile::create(&path, witness, &Contents::new())?, Contents::new()))
         };
         // A crash may have left a replacement half written.
         fs::remove_file(path.with_file_name(LOG_DRAFT)).ok();
@@ -56,8 +55,8 @@ impl Log {
             other => other,
         };
         let (file, contents) = opened.with_context(|| format!("cannot open {}", path.display()))?;
-        // A killed process may have replaced the file, and not yet synced its name.
-        sync_dir(&folder.log()).and_then(|()| sync_dir(&folder.path))?;
+        // A killed process may have made the log's folder, and not yet synced its name.
+        sync_dir(&folder.path)?;
         let has_ballast = folder.path.join("ballast").exists();
         let mut log = Log { file, contents: contents.clone(), has_ballast, folder };
         log.make_room(0);

@@ -18,7 +18,7 @@ use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -28,8 +28,9 @@ use super::files::{
     BLOCK_BYTES, LOG_DRAFT, is_bad_block, read_past_cache, read_patiently, sync_dir,
 };
 use super::fingerprint::{Fingerprint, backdate};
-use super::stamp;
-use crate::timings::{RENEW_WITNESS_EVERY, RETRY_READS_FOR};
+use super::stamp::{self, Place};
+use super::witness::{Witness, Writes};
+use crate::timings::RETRY_READS_FOR;
 
 /// Holds the entry of an epoch with a thousand batches. What a write does not fill is not written.
 pub(super) const SLOT_BYTES: u64 = 256 << 10;
@@ -186,11 +187,10 @@ pub(super) struct LogFile {
     /// Present until the first write, and after one that failed, when rubbish may follow `end`. The
     /// work is left for the next write, since the disk may be full now.
     repairs: Option<Vec<(u64, Changes)>>,
-    /// What is to go with the next write, because the file's [stamp] is not up to date.
-    restamping: Changes,
-    /// Since when each witness has not been renewed, the older first. A draft renews none, since it may
-    /// never be the log.
-    witnessed_at: Option<[Instant; 2]>,
+    /// Whether it is a copy that does not say so yet. The write that gives it a true [stamp] must.
+    is_unmarked_copy: bool,
+    place: Place,
+    witness: Witness,
     /// Of all the records up to `end`.
     checksum: crc32fast::Hasher,
     /// Whether a start may be unable to read it. It must then be replaced, and not appended to.
@@ -199,12 +199,17 @@ pub(super) struct LogFile {
 
 impl LogFile {
     /// Puts a file with these `contents` at `path` in one step, in place of any that is there.
-    pub(super) fn create(path: &Path, contents: &Contents) -> io::Result<LogFile> {
+    pub(super) fn create(
+        path: &Path,
+        witness: Witness,
+        contents: &Contents,
+    ) -> io::Result<LogFile> {
         let draft = path.with_file_name(LOG_DRAFT);
         let write = || {
             let file = File::create(&draft)?;
             let (path, left_as) = (draft.clone(), Fingerprint::of(&draft));
-            let restamping = vec![stamp::of(&draft)?];
+            let place = Place::of(&draft, &witness)?;
+            let stamp = place.stamp(witness.last_write())?;
             let mut log = LogFile {
                 path,
                 file,
@@ -212,14 +217,17 @@ impl LogFile {
                 end: FIRST_RECORD,
                 older_slot: 0,
                 repairs: None,
-                restamping,
-                witnessed_at: None,
+                is_unmarked_copy: false,
+                place,
+                witness,
                 checksum: crc32fast::Hasher::new(),
                 is_damaged: false,
             };
-            log.append(contents.iter().map(|(key, value)| (key.0, Some(value.clone()))).collect())?;
+            let changes = contents.iter().map(|(key, value)| (key.0, Some(value.clone())));
+            // The witness is left alone, since a draft may never be the log.
+            log.write(changes.chain([stamp]).collect(), None)?;
             // Otherwise the first slot could pass for the whole log once the second had been used and lost.
-            log.append(Changes::new())?;
+            log.write(Changes::new(), None)?;
             Ok(log)
         };
         let log = write().and_then(|log| fs::rename(&draft, path).map(|()| log));
@@ -228,7 +236,7 @@ impl LogFile {
         let folder = path.parent().expect("the log is in a folder");
         sync_dir(folder)
             .map_err(|error| invalid(format!("its folder cannot be synced: {error}")))?;
-        Ok(LogFile { path: path.to_owned(), witnessed_at: Some([Instant::now(); 2]), ..log })
+        Ok(LogFile { path: path.to_owned(), ..log })
     }
 
     /// Opens the file and reads all of it.
@@ -248,10 +256,14 @@ impl LogFile {
             checksum,
             has_bad_blocks: is_damaged,
         } = Scan::of(&mut file)?;
-        let restamping = stamp::check(path, stamp, &mut contents)?;
+        // This syncs the folder too, where a killed process may have replaced the file.
+        let (witness, is_own) = stamp::check(path, stamp)?;
+        let place = Place::of(path, &witness)?;
+        let is_unmarked_copy = !is_own && !contents.is_empty();
+        if is_unmarked_copy {
+            contents.insert(LogKey::COPIED, Bytes::new());
+        }
         let (path, left_as, repairs) = (path.to_owned(), Fingerprint::of(path), Some(repairs));
-        // A backup may have been made while the node was down, so both witnesses are due.
-        let due = Instant::now().checked_sub(RENEW_WITNESS_EVERY).unwrap_or_else(Instant::now);
         Ok((
             LogFile {
                 path,
@@ -260,8 +272,9 @@ impl LogFile {
                 end,
                 older_slot,
                 repairs,
-                restamping,
-                witnessed_at: Some([due; 2]),
+                is_unmarked_copy,
+                place,
+                witness,
                 checksum,
                 is_damaged,
             },
@@ -282,21 +295,16 @@ impl LogFile {
     /// Returns once the write is durable. After a failure it may be there, whole, or not at all.
     pub(super) fn append(&mut self, changes: Changes) -> io::Result<()> {
         self.check_is_intact()?;
-        if let Some([older, younger]) = self.witnessed_at
-            && older.elapsed() >= RENEW_WITNESS_EVERY
-            && self.restamping.is_empty()
-        {
-            stamp::renew_a_witness(&self.path);
-            self.restamping = vec![stamp::of(&self.path)?];
-            self.witnessed_at = Some([younger, Instant::now()]);
-        }
-        let changes = self.restamping.iter().cloned().chain(changes).collect();
-        let result = self.repair().and_then(|()| self.write(changes));
+        let writes = self.witness.next_write();
+        let stamp = self.place.stamp(writes)?;
+        let mark = self.is_unmarked_copy.then(|| (LogKey::COPIED.0, Some(Bytes::new())));
+        let changes = [stamp].into_iter().chain(mark).chain(changes).collect();
+        let result = self.repair().and_then(|()| self.write(changes, Some(writes)));
         if result.as_ref().is_err_and(|error| !is_corruption(error)) {
             self.note_own_write();
             self.repairs.get_or_insert_default();
         } else if result.is_ok() {
-            self.restamping.clear();
+            self.is_unmarked_copy = false;
         }
         result
     }
@@ -306,7 +314,7 @@ impl LogFile {
         if self.left_as.is_replaced_by(Fingerprint::of(&self.path)) {
             return Err(invalid("something else has replaced its file"));
         }
-        *self = LogFile::create(&self.path, contents)?;
+        *self = LogFile::create(&self.path, self.witness.clone(), contents)?;
         Ok(())
     }
 
@@ -324,9 +332,12 @@ impl LogFile {
     }
 
     /// A busy node is nearly always in a sync, so a change during one must not pass for its own.
-    fn sync(&mut self) -> io::Result<()> {
+    fn sync(&mut self, witnessed: Option<Writes>) -> io::Result<()> {
         self.note_own_write();
-        self.file.sync_data()?;
+        match witnessed {
+            Some(writes) => self.witness.sync_with(&self.file, writes)?,
+            None => self.file.sync_data()?,
+        }
         self.check_is_intact()
     }
 
@@ -337,12 +348,12 @@ impl LogFile {
             self.file.write_all_at(&frame(changes, *at)?, *at)?;
         }
         self.file.set_len(self.end)?;
-        self.sync()?;
+        self.sync(None)?;
         self.repairs = None;
         Ok(())
     }
 
-    fn write(&mut self, changes: Changes) -> io::Result<()> {
+    fn write(&mut self, changes: Changes, witnessed: Option<Writes>) -> io::Result<()> {
         let (start, record) = (self.end, frame(&changes, self.end)?);
         let mut end = start + record.len() as u64;
         self.file.write_all_at(&record, start)?;
@@ -352,12 +363,12 @@ impl LogFile {
         if FRAME_BYTES + borsh::object_length(&slot)? as u64 > SLOT_BYTES {
             let copy = frame(&slot.copy.take().expect("it was set above"), end)?;
             self.file.write_all_at(&copy, end)?;
-            self.sync()?;
+            self.sync(None)?;
             checksum.update(&copy);
             end += record.len() as u64;
         }
         self.file.write_all_at(&frame(&slot, self.older_slot)?, self.older_slot)?;
-        self.sync()?;
+        self.sync(witnessed)?;
         self.checksum = checksum;
         (self.end, self.older_slot) = (end, SLOT_BYTES - self.older_slot);
         Ok(())

@@ -11,7 +11,7 @@ use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 
-use super::files::{FRAGMENTS, LOG, LOG_DRAFT, LOG_FILE, WITNESSES, names_in, sync_dir};
+use super::files::{FRAGMENTS, LOG, LOG_DRAFT, LOG_FILE, is_witness, names_in, sync_dir};
 
 const QUARANTINE: &str = "quarantine";
 
@@ -24,8 +24,7 @@ pub(super) fn count(path: &Path) -> u64 {
 /// leaves it where the next start will find the same fault in it.
 pub(super) fn keep(path: &Path, owner: &str, reason: &str) -> io::Result<()> {
     // These are made before the first log, so a kill during the first start leaves just them.
-    let is_prelude =
-        |name: &PathBuf| WITNESSES.iter().chain([&LOG_DRAFT]).any(|it| name == Path::new(it));
+    let is_prelude = |name: &PathBuf| is_witness(name) || name == Path::new(LOG_DRAFT);
     if names_in(&path.join(FRAGMENTS))?.is_empty()
         && names_in(&path.join(LOG))?.iter().all(is_prelude)
     {

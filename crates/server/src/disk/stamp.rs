@@ -1,95 +1,82 @@
 //! Tells the log that a node left from a copy of it, which may be of any age.
 //!
-//! The log holds a *stamp*: the inode and birth time of its own file, and of the folder that it is
-//! in. A copy has the original's stamp, and another inode or birth time. Renaming keeps both. The
-//! change time and the device number are left out, since a `chown` or a reboot alters those.
+//! The log holds a *stamp*: the inode and birth time of its own file, of the folder that it is in, and
+//! of its [witness](super::witness). A copy has the original's stamp, and another inode or birth time.
+//! Renaming keeps both. The change time and the device number are left out, since a `chown` or a reboot
+//! alters those.
 //!
-//! Overwriting the file in place keeps both too. So two empty files lie beside it, the *witnesses*,
-//! which are made afresh in turn as it is written to, and the stamp says when the younger was born.
-//! Overwriting cannot put a birth time back. A crash leaves at most one witness that the stamp has
-//! not seen, so two of them show that the log has gone back.
+//! Overwriting a file in place keeps both too. But every write renames the witness, and stamps the log
+//! with the name. An overwrite leaves that name as it is, or makes another file under the old one.
 //!
 //! A snapshot of the whole file system keeps the stamp true. Only the other nodes can expose that.
 
-use std::collections::BTreeMap;
-use std::fs::{self, File, Metadata};
+use std::fs::File;
 use std::io;
 use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::time::UNIX_EPOCH;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use tidewater_ledger::LogKey;
 
-use super::files::WITNESSES;
+use super::witness::{Witness, Writes};
 
 /// Where the log holds its stamp. The ledger never sees this key.
 pub(super) const KEY: u64 = u64::MAX;
 
-/// In nanoseconds. Some file systems keep none.
-type Birth = Option<u128>;
+/// The inode and birth of the log's file, of its folder and of its witness.
+#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(super) struct Place([(u64, Option<u128>); 3]);
 
-#[derive(PartialEq, BorshSerialize, BorshDeserialize)]
-struct Stamp {
-    /// The inode and birth of the log's file, and of its folder.
-    place: [(u64, Birth); 2],
-    younger_witness: Birth,
-}
+impl Place {
+    pub(super) fn of(path: &Path, witness: &Witness) -> io::Result<Place> {
+        Ok(Place([identify(path)?, identify(folder_of(path))?, identify(&witness.path())?]))
+    }
 
-impl Stamp {
-    fn of(path: &Path) -> io::Result<Stamp> {
-        let identify = |path: &Path| fs::metadata(path).map(|file| (file.ino(), birth(&file)));
-        let folder = path.parent().expect("the log is in a folder");
-        let [_, (younger_witness, _)] = witnesses(path);
-        Ok(Stamp { place: [identify(path)?, identify(folder)?], younger_witness })
+    /// The change that stamps the log which is here.
+    pub(super) fn stamp(self, writes: Writes) -> io::Result<(u64, Option<Bytes>)> {
+        Ok((KEY, Some(borsh::to_vec(&(self, writes))?.into())))
     }
 }
 
-fn birth(file: &Metadata) -> Birth {
-    Some(file.created().ok()?.duration_since(UNIX_EPOCH).ok()?.as_nanos())
+fn folder_of(path: &Path) -> &Path {
+    path.parent().expect("the log is in a folder")
 }
 
-/// Those of the log at `path`, the older first. One that is missing is the oldest.
-fn witnesses(path: &Path) -> [(Birth, PathBuf); 2] {
-    let mut witnesses = WITNESSES
-        .map(|name| path.with_file_name(name))
-        .map(|path| (fs::metadata(&path).ok().as_ref().and_then(birth), path));
-    witnesses.sort();
-    witnesses
+/// An inode's number is used again at once. Where no births are kept, its generation stands in.
+fn identify(path: &Path) -> io::Result<(u64, Option<u128>)> {
+    let file = File::open(path)?;
+    let metadata = file.metadata()?;
+    let birth = metadata.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
+    let birth = birth.map(|it| it.as_nanos()).filter(|&it| it > 0);
+    Ok((metadata.ino(), birth.or_else(|| generation(&file))))
 }
 
-/// The change that gives the log at `path` the stamp that is true of it.
-pub(super) fn of(path: &Path) -> io::Result<(u64, Option<Bytes>)> {
-    Ok((KEY, Some(borsh::to_vec(&Stamp::of(path)?)?.into())))
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code, reason = "rustix does not wrap FS_IOC_GETVERSION")]
+fn generation(file: &File) -> Option<u128> {
+    use std::os::fd::AsRawFd;
+    let mut generation: libc::c_ulong = 0;
+    // SAFETY: the call writes at most a long, to one that outlives it.
+    let result = unsafe { libc::ioctl(file.as_raw_fd(), libc::FS_IOC_GETVERSION, &mut generation) };
+    (result == 0).then_some(generation.into())
 }
 
-/// Makes the older witness afresh, if there is room. The log must be stamped before the next.
-pub(super) fn renew_a_witness(path: &Path) {
-    let [(_, older), _] = witnesses(path);
-    fs::remove_file(&older).ok();
-    File::create(older).ok();
+#[cfg(not(target_os = "linux"))]
+fn generation(_: &File) -> Option<u128> {
+    None
 }
 
-/// Marks the `contents` of the log at `path` as a copy's, if the stamp that was `found` there is
-/// another file's, or an earlier time's. Returns the changes that record that, and stamp it, which
-/// must be one write.
-pub(super) fn check(
-    path: &Path,
-    found: Option<Bytes>,
-    contents: &mut BTreeMap<LogKey, Bytes>,
-) -> io::Result<Vec<(u64, Option<Bytes>)>> {
-    let (own, [(older_witness, _), _]) = (Stamp::of(path)?, witnesses(path));
-    let stamp = found.as_ref().and_then(|found| borsh::from_slice::<Stamp>(found).ok());
-    if stamp.as_ref() == Some(&own) {
-        return Ok(Vec::new());
+/// The witness of the durable log at `path`, and whether the stamp that was `found` there is its own.
+/// One that is not will stay so, until it is replaced.
+pub(super) fn check(path: &Path, found: Option<Bytes>) -> io::Result<(Witness, bool)> {
+    if let Some(Ok((place, writes))) = found.map(|it| borsh::from_slice::<(Place, Writes)>(&it))
+        && let Some(mut witness) = Witness::find(folder_of(path))?
+        && witness.agrees_with(writes)
+        && place == Place::of(path, &witness)?
+    {
+        witness.settle(writes)?;
+        return Ok((witness, true));
     }
-    let is_own =
-        stamp.is_some_and(|it| it.place == own.place && older_witness <= it.younger_witness);
-    let mut changes = vec![of(path)?];
-    if !is_own && !contents.is_empty() {
-        contents.insert(LogKey::COPIED, Bytes::new());
-        changes.push((LogKey::COPIED.0, Some(Bytes::new())));
-    }
-    Ok(changes)
+    Ok((Witness::create(folder_of(path))?, false))
 }

@@ -98,6 +98,30 @@ fn files(dir: &Path) -> Vec<PathBuf> {
     paths.flat_map(|path| if path.is_dir() { files(&path) } else { vec![path] }).collect()
 }
 
+/// In the same order for folders that were written alike, though their witnesses' names differ.
+fn files_but_the_ballast(dir: &TempDir) -> Vec<PathBuf> {
+    let mut files = files(dir.path());
+    files.retain(|path| !path.ends_with("ballast"));
+    files.sort();
+    files
+}
+
+fn witnesses(dir: &TempDir) -> Vec<PathBuf> {
+    let is_witness = |path: &PathBuf| files::is_witness(path.file_name().unwrap().as_ref());
+    files(&dir.path().join("tidewater-log")).into_iter().filter(is_witness).collect()
+}
+
+fn witness(dir: &TempDir) -> PathBuf {
+    let [only] = witnesses(dir).try_into().unwrap();
+    only
+}
+
+/// The name that the witness had during the write that took it from the one to the other.
+fn name_between(before: &Path, after: &Path) -> PathBuf {
+    let [before, after] = [before, after].map(|it| it.to_str().unwrap().rsplit_once('-').unwrap());
+    format!("{}-{}", before.0, after.1).into()
+}
+
 /// `None` is a restart.
 fn step() -> impl Strategy<Value = Option<DiskRequest>> {
     let bytes = || vec(any::<u8>(), 1..99);
@@ -175,12 +199,12 @@ fn a_damaged_folder_opens_as_an_old_or_lost_disk_and_never_as_a_wrong_one() {
     };
     let sample = TempDir::new().unwrap();
     write(&sample);
-    let names = files(sample.path()).into_iter().filter(|path| !path.ends_with("ballast"));
-    for name in names.map(|path| path.strip_prefix(sample.path()).unwrap().to_owned()) {
+    for nth in 0..files_but_the_ballast(&sample).len() {
         for eighth in 0..=8 {
             let dir = TempDir::new().unwrap();
             write(&dir);
-            let path = dir.path().join(&name);
+            let path = files_but_the_ballast(&dir).remove(nth);
+            let is_witness = path == witness(&dir);
             let mut bytes = fs::read(&path).unwrap();
             // Zeros are mostly padding, which no harm could show in.
             let used = Vec::from_iter((0..bytes.len()).filter(|&at| bytes[at] != 0));
@@ -189,8 +213,10 @@ fn a_damaged_folder_opens_as_an_old_or_lost_disk_and_never_as_a_wrong_one() {
                 Some(byte) => (*byte ^= 0x10, fs::write(&path, bytes).unwrap()).1,
                 None => fs::remove_file(&path).unwrap(),
             }
-            for (index, (LogKey(key), value)) in (0..).zip(open(&dir).stored.log) {
-                assert!(key == index && value == vec![key as u8; 50], "{}", name.display());
+            let mut log = open(&dir).stored.log;
+            assert_eq!(log.remove(&LogKey::COPIED).is_some(), is_witness, "{}", path.display());
+            for (index, (LogKey(key), value)) in (0..).zip(log) {
+                assert!(key == index && value == vec![key as u8; 50], "{}", path.display());
             }
         }
     }
@@ -306,15 +332,15 @@ fn a_patrol_reports_each_change_by_others_once_and_writes_go_elsewhere() {
 fn a_log_that_goes_on_taking_writes_is_one_that_a_start_would_find_whole() {
     let sample = TempDir::new().unwrap();
     drop(open(&sample));
-    let names = files(sample.path()).into_iter().filter(|path| !path.ends_with("ballast"));
-    let names = names.map(|path| path.strip_prefix(sample.path()).unwrap().to_owned());
+    let count = files_but_the_ballast(&sample).len();
     let damages: [fn(PathBuf) -> std::io::Result<()>; 2] =
         [fs::remove_file, |it| fs::write(it, [])];
-    let trial = |name: PathBuf, damage: fn(PathBuf) -> std::io::Result<()>| {
+    let trial = |nth: usize, damage: fn(PathBuf) -> std::io::Result<()>| {
         let dir = TempDir::new().unwrap();
         let real = open(&dir);
         real.apply(entry(0));
-        damage(dir.path().join(&name)).unwrap();
+        let name = files_but_the_ballast(&dir).remove(nth);
+        damage(name.clone()).unwrap();
         std::thread::sleep(std::time::Duration::from_millis(600));
         real.disk.submit(DiskId(0), entry(1));
         let result = real.results.recv().unwrap();
@@ -323,8 +349,8 @@ fn a_log_that_goes_on_taking_writes_is_one_that_a_start_would_find_whole() {
         assert!(matches!(result, Err(DiskError::Failed(_))) || is_whole(), "{}", name.display());
     };
     std::thread::scope(|threads| {
-        for (name, damage) in names.flat_map(|name| damages.map(|it| (name.clone(), it))) {
-            threads.spawn(move || trial(name, damage));
+        for (nth, damage) in (0..count).flat_map(|nth| damages.map(|it| (nth, it))) {
+            threads.spawn(move || trial(nth, damage));
         }
     });
 }

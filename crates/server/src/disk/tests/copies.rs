@@ -59,39 +59,124 @@ fn a_log_that_is_rewritten_or_renamed_is_no_copy() {
     assert!(!is_copy(&renamed));
 }
 
-/// Each of so many writes renews a witness.
-fn write_slowly(dir: &TempDir, count: u8) {
-    let opened = open(dir);
+/// Longer than the kernel's tick, by which births are told. It once took this long to leave a trace.
+const LULL: std::time::Duration = std::time::Duration::from_millis(200);
+
+fn log(dir: &TempDir) -> PathBuf {
+    dir.path().join("tidewater-log/log")
+}
+
+fn write_to(opened: &Opened, count: u8) {
     for value in 0..count {
-        std::thread::sleep(crate::timings::RENEW_WITNESS_EVERY);
         opened.apply(DiskRequest::WriteLog(vec![(LogKey(1), Some(vec![value].into()))]));
     }
 }
 
-/// One write that is undone is as a crash between renewing a witness and stamping the log.
-#[test]
-fn a_log_that_is_overwritten_in_place_is_a_copy_unless_a_crash_could_have_left_it_so() {
-    for (earlier, undone) in [(0, 1), (3, 1), (0, 2), (3, 2), (2, 3)] {
-        let dir = used();
-        write_slowly(&dir, earlier);
-        let path = dir.path().join("tidewater-log/log");
-        let backup = fs::read(&path).unwrap();
-        assert!(path.with_file_name("witness-1").exists(), "a restore may delete what it lacks");
-        write_slowly(&dir, undone);
-        assert!(!is_copy(&dir));
-        fs::write(&path, &backup).unwrap();
-        // Without birth times there is nothing to go by.
-        let born = fs::metadata(&path).unwrap().created();
-        let is_seen = undone > 1 && born.is_ok_and(|it| it > std::time::UNIX_EPOCH);
-        assert_eq!(is_copy(&dir), is_seen, "{earlier} and {undone}");
+/// Puts the log's folder back as `cp` does, or as `rsync --inplace --delete` if it `deletes`.
+fn overwrite_with(backup: &TempDir, dir: &TempDir, deletes: bool) {
+    let name = dir.path().join(witness(backup).strip_prefix(backup).unwrap());
+    if deletes {
+        witnesses(dir).iter().filter(|&it| *it != name).for_each(|it| fs::remove_file(it).unwrap());
+    }
+    fs::write(name, []).unwrap();
+    fs::copy(log(backup), log(dir)).unwrap();
+}
 
-        // The next run records the witnesses before it renews one, however many crashes there are.
-        write_slowly(&dir, 1);
-        fs::write(&path, &backup).unwrap();
-        assert_eq!(is_copy(&dir), is_seen);
+#[test]
+fn a_log_that_is_overwritten_in_place_is_a_copy_if_it_has_lost_any_write() {
+    for (earlier, undone) in [(0, 0), (3, 0), (0, 1), (3, 1), (0, 2), (3, 2), (2, 3)] {
+        let dir = used();
+        write_to(&open(&dir), earlier);
+        let backup = fs::read(log(&dir)).unwrap();
+        write_to(&open(&dir), undone);
+        assert!(!is_copy(&dir));
+        fs::write(log(&dir), &backup).unwrap();
+        assert_eq!([is_copy(&dir), is_copy(&dir)], [undone > 0; 2], "{earlier} and {undone}");
+
+        write_to(&open(&dir), 1);
+        fs::write(log(&dir), &backup).unwrap();
+        assert!(is_copy(&dir));
         vouch(dir.path()).unwrap();
         assert!(!is_copy(&dir));
+        fs::write(log(&dir), &backup).unwrap();
+        assert!(is_copy(&dir));
     }
+}
+
+/// A folder that has confirmed one write since its backup. A power cut may have undone the last renaming.
+fn one_write_after_a_backup(has_lost_power: bool) -> (TempDir, TempDir) {
+    let dir = used();
+    let (opened, backup, before) = (open(&dir), copy_of(&dir), witness(&dir));
+    write_to(&opened, 1);
+    drop(opened);
+    if has_lost_power {
+        fs::rename(witness(&dir), name_between(&before, &witness(&dir))).unwrap();
+    }
+    (dir, backup)
+}
+
+#[test]
+fn a_folder_that_is_overwritten_in_place_is_a_copy_whatever_is_deleted_and_after_a_power_cut() {
+    for (deletes, has_lost_power) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (dir, backup) = one_write_after_a_backup(has_lost_power);
+        std::thread::sleep(LULL);
+        overwrite_with(&backup, &dir, deletes);
+        assert!(is_copy(&dir), "{deletes}, {has_lost_power}");
+        assert_eq!(witnesses(&dir).len(), 1);
+    }
+}
+
+#[test]
+fn a_folder_that_is_overwritten_with_what_it_holds_is_no_copy() {
+    let dir = used();
+    overwrite_with(&copy_of(&dir), &dir, true);
+    assert!(!is_copy(&dir));
+}
+
+/// The write may be there or not, under any name since the last that was synced, at each start in a row.
+#[test]
+fn a_power_cut_at_any_step_of_a_write_leaves_no_copy() {
+    let dir = used();
+    for (is_written, step) in [true, false].into_iter().flat_map(|it| [0, 1, 2].map(|at| (it, at)))
+    {
+        let (opened, first) = (open(&dir), witness(&dir));
+        write_to(&opened, 1);
+        let (before, second) = (fs::read(log(&dir)).unwrap(), witness(&dir));
+        write_to(&opened, 1);
+        drop(opened);
+        let third = witness(&dir);
+        let names = [name_between(&first, &second), second.clone(), name_between(&second, &third)];
+        fs::rename(third, &names[step]).unwrap();
+        if !is_written {
+            fs::write(log(&dir), before).unwrap();
+        }
+        assert!(!is_copy(&dir) && !is_copy(&dir), "{is_written} at step {step}");
+    }
+}
+
+/// The node may confirm such a write without making another.
+#[test]
+fn a_write_that_a_start_finds_leaves_a_trace_too() {
+    let (dir, backup) = one_write_after_a_backup(true);
+    assert!(!is_copy(&dir));
+    fs::copy(log(&backup), log(&dir)).unwrap();
+    assert!(is_copy(&dir));
+}
+
+#[test]
+fn a_log_that_has_lost_its_witness_is_a_copy() {
+    let dir = used();
+    fs::remove_file(witness(&dir)).unwrap();
+    assert!(is_copy(&dir));
+}
+
+/// `a_power_cut_at_any_step_of_a_write_leaves_no_copy` leaves the very same files.
+#[test]
+#[should_panic(expected = "it passes for the original")]
+fn known_bug_a_log_that_is_put_back_alone_by_one_write_after_a_power_cut_is_no_copy() {
+    let (dir, backup) = one_write_after_a_backup(true);
+    fs::copy(log(&backup), log(&dir)).unwrap();
+    assert!(is_copy(&dir), "it passes for the original");
 }
 
 /// Whether it shows that a quiet node's log is overwritten with a backup from before so many quick writes.
@@ -99,7 +184,7 @@ fn is_seen_after_a_burst_of(writes: u8) -> bool {
     let dir = used();
     let (path, opened) = (dir.path().join("tidewater-log/log"), open(&dir));
     let backup = fs::read(&path).unwrap();
-    std::thread::sleep(crate::timings::RENEW_WITNESS_EVERY);
+    std::thread::sleep(LULL);
     for value in 0..writes {
         opened.apply(DiskRequest::WriteLog(vec![(LogKey(1), Some(vec![value].into()))]));
     }
@@ -111,8 +196,7 @@ fn is_seen_after_a_burst_of(writes: u8) -> bool {
 /// A batch takes two writes: its entry, and the record of its commit.
 #[test]
 fn a_log_that_is_overwritten_in_place_is_a_copy_though_the_writes_it_lost_came_at_once() {
-    let born = fs::metadata(used().path()).unwrap().created();
-    assert_eq!(is_seen_after_a_burst_of(2), born.is_ok_and(|it| it > std::time::UNIX_EPOCH));
+    assert!(is_seen_after_a_burst_of(2));
 }
 
 #[test]
@@ -120,18 +204,16 @@ fn a_log_that_is_overwritten_in_place_is_a_copy_though_the_writes_it_lost_came_a
     let dir = used();
     let path = dir.path().join("tidewater-log/log");
     let backup = fs::read(&path).unwrap();
-    std::thread::sleep(crate::timings::RENEW_WITNESS_EVERY);
+    std::thread::sleep(LULL);
     write(&dir, LogKey(1), Some(vec![1]));
     write(&dir, LogKey(1), Some(vec![2]));
     assert!(!is_copy(&dir));
     fs::write(&path, &backup).unwrap();
-    let born = fs::metadata(&path).unwrap().created();
-    assert_eq!(is_copy(&dir), born.is_ok_and(|it| it > std::time::UNIX_EPOCH));
+    assert!(is_copy(&dir));
 }
 
 #[test]
-#[should_panic(expected = "it passes for the original")]
-fn known_bug_a_log_that_is_overwritten_in_place_and_loses_only_its_last_write_is_no_copy() {
+fn a_log_that_is_overwritten_in_place_and_loses_only_its_last_write_is_a_copy() {
     assert!(is_seen_after_a_burst_of(1), "it passes for the original");
 }
 

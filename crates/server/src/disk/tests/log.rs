@@ -82,9 +82,10 @@ fn a_power_cut_in_the_middle_of_a_write_leaves_all_of_it_or_none_however_often_i
         assert_eq!(real.stored.log.len(), held);
         // The first write makes any repair, and the second is the one that is cut off.
         real.apply(entry(held as u64));
-        let before = fs::read(file(&dir)).unwrap();
+        let (before, name) = (fs::read(file(&dir)).unwrap(), witness(&dir));
         real.apply(entry(held as u64 + 1));
         drop(real);
+        fs::rename(witness(&dir), name_between(&name, &witness(&dir))).unwrap();
         let mut after = fs::read(file(&dir)).unwrap();
         let changed = Vec::from_iter((0..before.len()).filter(|&at| before[at] != after[at]));
         changed[changed.len() * slot_share / 2..].iter().for_each(|&at| after[at] = before[at]);
@@ -303,17 +304,17 @@ fn a_device_that_fails_a_few_reads_at_a_start_costs_no_log() {
 /// The log gets its name last, after the files that go with it have been made.
 #[test]
 fn a_kill_during_the_very_first_start_raises_no_alarm() {
-    for (witnesses, has_draft) in [(0, false), (1, false), (2, false), (2, true)] {
+    for (has_witness, has_draft) in [(false, false), (true, false), (true, true)] {
         let dir = TempDir::new().unwrap();
         drop(open(&dir));
         match has_draft {
             true => fs::rename(file(&dir), file(&dir).with_extension("new")).unwrap(),
             false => fs::remove_file(file(&dir)).unwrap(),
         }
-        for witness in &["witness-1", "witness-2"][witnesses..] {
-            fs::remove_file(file(&dir).with_file_name(witness)).unwrap();
+        if !has_witness {
+            fs::remove_file(witness(&dir)).unwrap();
         }
-        assert_eq!(open(&dir).disk.quarantined_copies(), 0, "{witnesses} witnesses");
+        assert_eq!(open(&dir).disk.quarantined_copies(), 0, "{has_witness} and {has_draft}");
     }
 }
 
