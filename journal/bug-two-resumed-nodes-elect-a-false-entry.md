@@ -37,8 +37,10 @@ relays need nothing more. Two things did:
 | The leader and a follower | 3 | 213 | 48 | 63 | 0 |
 
 In all 63 the keeper was cut off from the other three, so three of five had failed at once. That is
-[the case that cannot be fixed](bug-old-disk-votes-while-leader-is-paused.md). Nor does the fix do anything for
-[a false entry that commits](bug-resumed-leader-acknowledges-two-histories.md).
+[the case that cannot be fixed](bug-old-disk-votes-while-leader-is-paused.md). Given (1), those three see the same as if
+nobody had been resumed, the false entry were the only one, and the leader and the keeper had just failed. There, (2)
+obliges them to go on. `known_bug_two_resumed_nodes_get_a_false_entry_elected_while_its_keeper_is_cut_off` shows it. Nor
+does the fix do anything for [a false entry that commits](bug-resumed-leader-acknowledges-two-histories.md).
 
 **The tests** are `two_resumed_nodes_get_no_false_entry_elected_while_its_keeper_restarts`,
 `two_resumed_nodes_get_no_false_entry_elected_though_its_keeper_misses_the_news` and

@@ -367,6 +367,21 @@ fn two_resumed_nodes_get_no_false_entry_elected_while_its_keeper_restarts() {
     }
 }
 
+/// `journal/bug-two-resumed-nodes-elect-a-false-entry.md` shows that no node can prevent this.
+#[test]
+#[should_panic(expected = "the close was lost")]
+fn known_bug_two_resumed_nodes_get_a_false_entry_elected_while_its_keeper_is_cut_off() {
+    let (mut world, nodes @ [twin, keeper, misled, stale]) = resume_two_of_five(0);
+    world.isolate(&[keeper]);
+    connect_all(&mut world, &[twin, misled, stale]);
+    supervise(&mut world, &nodes);
+    world.cuts.clear();
+    connect_all(&mut world, &nodes);
+    supervise(&mut world, &nodes);
+    assert!(world.ledger(stale).leader().is_some(), "no leader");
+    assert_eq!(world.ledger(stale).state().open_epoch(), Epoch(1), "the close was lost");
+}
+
 /// It hears nothing from the acknowledgement on. It has no stamp to show, as the follower sent it nothing.
 #[test]
 fn two_resumed_nodes_get_no_false_entry_elected_though_its_keeper_misses_the_news() {
