@@ -20,15 +20,29 @@ back alone. No clock is read. Where a file system keeps no births, the inode's g
 `a_log_that_is_overwritten_in_place_and_loses_only_its_last_write_is_a_copy`, `a_folder_that_is_overwritten_in_place_…`
 and `a_power_cut_at_any_step_of_a_write_leaves_no_copy`. On real file systems, nine ways of restoring a folder with
 `cp`, `rsync` and `tar` each undid one write. Before, one of the nine was noticed. Now all are, on ext4 with and without
-births, XFS and Btrfs, with and without a power cut, and on tmpfs and overlayfs. Of 650 power cuts under load and during
-starts, some followed by a `chown`, none passed for a restore.
+births, XFS and Btrfs, with and without a power cut, and on tmpfs and overlayfs. Of 650 power cuts while batches were
+being sent and during starts, some followed by a `chown`, none passed for a restore. In 387 of them the batches were
+being refused, so those were not under load.
+
+**What an attempt to break it found,** each now mended and tested:
+
+- A full disk can refuse the renaming, when the write's slot is already in the log. The next write cleared away the
+  record and left the slot, and a kill just then quarantined the log. A failed sync could always do that. The slot is
+  now erased first, at the cost of a sync after a failed write.
+- Such a disk also kept a node from starting. It now spends its ballast.
+- A node that stops writes its log afresh if that was deleted or overwritten, but could not once the witness had gone
+  too. It now mends the witness first.
+- A witness that was listed but could not be opened passed for a missing log, and an empty log took the real one's
+  place, with no quarantine. That start now fails.
+- The write that replaces the log's file renamed no witness, so a hard link to the old file could be put back unseen.
+  An empty write now follows it.
 
 **The cost.** Each write to the log takes two syncs side by side where it took one (for 50 batches on one node, 261
 syncs in all and not 156), and two renames, a short-lived thread and about 120 bytes more. On three nodes, with
 `payments` at scale 0.01, in three runs each of a debug build on a very busy machine, the median acknowledgement took
 6.4, 6.9 and 7.7 ms before, and 7.4, 7.7 and 17.3 after. The median epoch took 17, 22 and 23 ms, and then 20, 23 and 54.
 With syncs of 1.2 s, a restart of the leader took 19.3 s, and then 19.7. A log whose witness is deleted counts as a
-copy, and stops a running node. A tool that copies the folder of a running node may report that the witness has
+copy, unless its node is running: that stops, and mends it. A tool that copies the folder of a running node may report that the witness has
 vanished. The stamp's format changed.
 
 **What lost.** Syncing the log first and the name afterwards leaves nothing open, but that restart then took 35.6 s,
@@ -45,6 +59,9 @@ Assume that (1) a write waits for one round of syncs, as slow disks require; (2)
 any part of what it syncs; and (3) change times say nothing. Whatever a write leaves outside the log by the time that it
 is confirmed, it syncs in that round. By (2), a power cut can keep all of that and nothing of the write, and the node
 must then vote. By (3), it sees the same if the write was confirmed, the power was cut, and the log was put back.
+
+Hard links to a live folder's files are those very files, as in a snapshot of the disk. If the log and the witness are
+both linked back, and the log's file was replaced at the next write after the backup, that leaves no trace either.
 
 A file system that uses inode numbers again, and has neither births nor generations, cannot tell a new file from a
 deleted one. There, a restore that deletes first is [one without a trace](bug-old-disk-votes-while-leader-is-paused.md).

@@ -3,6 +3,8 @@
 mod commands;
 mod durable_files;
 mod forming;
+#[cfg(target_os = "linux")]
+mod full_disk;
 mod hostile;
 mod idle_connections;
 mod memory;

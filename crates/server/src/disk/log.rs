@@ -46,7 +46,12 @@ impl Log {
         };
         // A crash may have left a replacement half written.
         fs::remove_file(path.with_file_name(LOG_DRAFT)).ok();
-        let opened = match LogFile::open(&path) {
+        // Even to rename the witness can take room.
+        let opened = LogFile::open(&path).or_else(|error| {
+            let has_made_room = is_full(&error) && remove_ballast(&folder.path).is_ok();
+            if has_made_room { LogFile::open(&path) } else { Err(error) }
+        });
+        let opened = match opened {
             // The folder has already seen to a log that is missing.
             Err(error) if error.kind() == io::ErrorKind::NotFound => create(),
             Err(error) if is_corruption(&error) => folder
@@ -149,10 +154,13 @@ impl Log {
     fn drop_ballast(&mut self) {
         if std::mem::take(&mut self.has_ballast) {
             tracing::warn!("the disk is full; using the space held back for the log");
-            let path = &self.folder.path;
-            fs::remove_file(path.join("ballast")).and_then(|()| sync_dir(path)).ok();
+            remove_ballast(&self.folder.path).ok();
         }
     }
+}
+
+fn remove_ballast(folder: &Path) -> io::Result<()> {
+    fs::remove_file(folder.join("ballast")).and_then(|()| sync_dir(folder))
 }
 
 fn write_ballast(path: &Path) -> io::Result<()> {

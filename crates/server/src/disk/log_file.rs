@@ -187,6 +187,8 @@ pub(super) struct LogFile {
     /// Present until the first write, and after one that failed, when rubbish may follow `end`. The
     /// work is left for the next write, since the disk may be full now.
     repairs: Option<Vec<(u64, Changes)>>,
+    /// Whether the older slot may tell of a write that failed.
+    has_stray_slot: bool,
     /// Whether it is a copy that does not say so yet. The write that gives it a true [stamp] must.
     is_unmarked_copy: bool,
     place: Place,
@@ -217,6 +219,7 @@ impl LogFile {
                 end: FIRST_RECORD,
                 older_slot: 0,
                 repairs: None,
+                has_stray_slot: false,
                 is_unmarked_copy: false,
                 place,
                 witness,
@@ -257,8 +260,10 @@ impl LogFile {
             has_bad_blocks: is_damaged,
         } = Scan::of(&mut file)?;
         // This syncs the folder too, where a killed process may have replaced the file.
-        let (witness, is_own) = stamp::check(path, stamp)?;
-        let place = Place::of(path, &witness)?;
+        // Trouble with the witness must not pass for a log that is missing or corrupt.
+        let blame = |error| if is_corruption(&error) { io::Error::other(error) } else { error };
+        let (witness, is_own) = stamp::check(path, stamp).map_err(blame)?;
+        let place = Place::of(path, &witness).map_err(blame)?;
         let is_unmarked_copy = !is_own && !contents.is_empty();
         if is_unmarked_copy {
             contents.insert(LogKey::COPIED, Bytes::new());
@@ -272,6 +277,7 @@ impl LogFile {
                 end,
                 older_slot,
                 repairs,
+                has_stray_slot: false,
                 is_unmarked_copy,
                 place,
                 witness,
@@ -314,15 +320,20 @@ impl LogFile {
         if self.left_as.is_replaced_by(Fingerprint::of(&self.path)) {
             return Err(invalid("something else has replaced its file"));
         }
+        self.witness.mend()?;
         *self = LogFile::create(&self.path, self.witness.clone(), contents)?;
-        Ok(())
+        // This renames the witness, which a hard link to the old file would still agree with.
+        self.append(Changes::new())
     }
 
     /// Writes to a file that has been deleted would succeed, and be gone at the next start.
     pub(super) fn check_is_intact(&self) -> io::Result<()> {
-        match Fingerprint::of(&self.path) == self.left_as {
-            true => Ok(()),
-            false => Err(invalid("something else has changed or replaced its file")),
+        if Fingerprint::of(&self.path) != self.left_as {
+            Err(invalid("something else has changed or replaced its file"))
+        } else if self.witness.is_missing() {
+            Err(invalid("something else has deleted or renamed its witness"))
+        } else {
+            Ok(())
         }
     }
 
@@ -342,7 +353,13 @@ impl LogFile {
     }
 
     /// Has a sync of its own, because the next write may take the slot that a repair comes from.
-    fn repair(&mut self) -> io::Result<()> {
+    pub(super) fn repair(&mut self) -> io::Result<()> {
+        // First, since a slot that outlived its record would show that the file has lost something.
+        if self.has_stray_slot {
+            self.file.write_all_at(&[0; FRAME_BYTES as usize], self.older_slot)?;
+            self.sync(None)?;
+            self.has_stray_slot = false;
+        }
         let Some(repairs) = &self.repairs else { return Ok(()) };
         for (at, changes) in repairs {
             self.file.write_all_at(&frame(changes, *at)?, *at)?;
@@ -367,8 +384,10 @@ impl LogFile {
             checksum.update(&copy);
             end += record.len() as u64;
         }
+        self.has_stray_slot = true;
         self.file.write_all_at(&frame(&slot, self.older_slot)?, self.older_slot)?;
         self.sync(witnessed)?;
+        self.has_stray_slot = false;
         self.checksum = checksum;
         (self.end, self.older_slot) = (end, SLOT_BYTES - self.older_slot);
         Ok(())

@@ -61,6 +61,20 @@ impl Witness {
         self.folder.join(name_for(self.writes))
     }
 
+    pub(super) fn is_missing(&self) -> bool {
+        fs::exists(self.path()).is_ok_and(|exists| !exists)
+    }
+
+    /// Makes it the one witness in its folder again, for a log that is about to be written afresh.
+    pub(super) fn mend(&self) -> io::Result<()> {
+        let others = witnesses_in(&self.folder)?.into_iter().map(|name| self.folder.join(name));
+        others.filter(|path| *path != self.path()).try_for_each(fs::remove_file)?;
+        if self.is_missing() {
+            File::create(self.path())?.sync_all()?;
+        }
+        Ok(())
+    }
+
     /// Whether a crash can have left it beside a log that is stamped with these.
     pub(super) fn agrees_with(&self, writes: Writes) -> bool {
         writes.iter().any(|id| self.writes.contains(id))
@@ -77,7 +91,7 @@ impl Witness {
         [self.writes[0], new_id()]
     }
 
-    /// What to stamp a new file with. Being another file, it needs no id to tell it from the old one.
+    /// What to stamp a new file with, so that it agrees with the name whichever file a crash leaves.
     pub(super) fn last_write(&self) -> Writes {
         [self.writes[0]; 2]
     }

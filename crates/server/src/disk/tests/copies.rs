@@ -170,6 +170,45 @@ fn a_log_that_has_lost_its_witness_is_a_copy() {
     assert!(is_copy(&dir));
 }
 
+#[test]
+fn a_running_log_is_saved_from_memory_whatever_becomes_of_its_witness() {
+    let harms: [fn(&TempDir, &TempDir); 4] = [
+        |dir, _| fs::remove_file(witness(dir)).unwrap(),
+        |dir, _| [witness(dir), log(dir)].iter().try_for_each(fs::remove_file).unwrap(),
+        |dir, backup| overwrite_with(backup, dir, true),
+        |dir, backup| overwrite_with(backup, dir, false),
+    ];
+    let found = harms.map(|harm| {
+        let dir = used();
+        let (opened, backup) = (open(&dir), copy_of(&dir));
+        write_to(&opened, 1);
+        harm(&dir, &backup);
+        drop(opened);
+        Vec::from_iter(open(&dir).stored.log.into_keys())
+    });
+    assert_eq!(found, [[LogKey(0), LogKey(1)]; 4]);
+}
+
+#[test]
+fn a_witness_that_cannot_be_opened_costs_no_log() {
+    let dir = used();
+    let name = witness(&dir);
+    fs::remove_file(&name).and_then(|()| std::os::unix::fs::symlink("nowhere", &name)).unwrap();
+    drop(open_as(dir.path(), &owner()));
+    fs::remove_file(witness(&dir)).unwrap();
+    assert!(open(&dir).stored.log.contains_key(&LogKey(0)));
+}
+
+#[test]
+fn a_write_that_replaces_the_file_leaves_a_trace_too() {
+    let dir = used();
+    write(&dir, LogKey(20), Some(vec![7; 2 << 20]));
+    let backup = back_up(&dir, |from, to| fs::hard_link(from, to).unwrap());
+    write(&dir, LogKey(20), None);
+    fs::rename(log(&backup), log(&dir)).unwrap();
+    assert!(is_copy(&dir));
+}
+
 /// `a_power_cut_at_any_step_of_a_write_leaves_no_copy` leaves the very same files.
 #[test]
 #[should_panic(expected = "it passes for the original")]

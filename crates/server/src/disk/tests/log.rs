@@ -174,6 +174,33 @@ fn a_log_goes_on_through_the_replacing_of_its_file_and_stays_small() {
     assert!(found.keys().map(|key| key.0).eq([0, 1, 39]) && found[&LogKey(39)] == noise);
 }
 
+/// A full disk can refuse to rename the witness, when the write's record and slot are in the file.
+#[test]
+fn a_kill_while_a_failed_write_is_being_cleared_away_costs_no_log() {
+    for bytes in [50, SLOT_BYTES as usize] {
+        let dir = TempDir::new().unwrap();
+        let (path, folder, aside) = ["log", "a", "b"].map(|it| dir.path().join(it)).into();
+        fs::create_dir(&folder).unwrap();
+        let witness = witness::Witness::create(&folder).unwrap();
+        let mut log = log_file::LogFile::create(&path, witness, &Default::default()).unwrap();
+        let change = |key, bytes| vec![(key, Some(vec![7; bytes].into()))];
+        log.append(change(0, 50)).unwrap();
+
+        // With a file in the place of its folder, the witness can be neither renamed nor seen to be gone.
+        fs::rename(&folder, &aside).and_then(|()| fs::write(&folder, [])).unwrap();
+        log.append(change(1, bytes)).unwrap_err();
+        fs::remove_file(&folder).and_then(|()| fs::rename(&aside, &folder)).unwrap();
+        log.repair().unwrap();
+        let mut cleared = fs::read(&path).unwrap();
+        assert!(found_in(&cleared).is_some(), "before the next record, after {bytes} bytes");
+
+        log.append(change(2, 1)).unwrap();
+        let written = fs::read(&path).unwrap();
+        cleared.extend(&written[cleared.len()..]);
+        assert_eq!([found_in(&cleared), found_in(&written)], [Some(2); 2], "after {bytes} bytes");
+    }
+}
+
 /// Damages the file, and leaves no other sign.
 fn rot(dir: &TempDir, at: u64) {
     let log = fs::File::options().write(true).open(file(dir)).unwrap();
