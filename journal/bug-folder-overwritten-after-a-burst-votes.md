@@ -42,8 +42,8 @@ syncs in all and not 156), and two renames, a short-lived thread and about 120 b
 `payments` at scale 0.01, in three runs each of a debug build on a very busy machine, the median acknowledgement took
 6.4, 6.9 and 7.7 ms before, and 7.4, 7.7 and 17.3 after. The median epoch took 17, 22 and 23 ms, and then 20, 23 and 54.
 With syncs of 1.2 s, a restart of the leader took 19.3 s, and then 19.7. A log whose witness is deleted counts as a
-copy, unless its node is running: that stops, and mends it. A tool that copies the folder of a running node may report that the witness has
-vanished. The stamp's format changed.
+copy, unless its node is running: that stops, and mends it. A tool that copies the folder of a running node may report
+that the witness has vanished. The stamp's format changed.
 
 **What lost.** Syncing the log first and the name afterwards leaves nothing open, but that restart then took 35.6 s,
 which breaks the promise of 30. The change time cannot be forged, but a `chown` of every volume would make copies of a
