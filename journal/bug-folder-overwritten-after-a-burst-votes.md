@@ -34,8 +34,9 @@ being refused, so those were not under load.
   too. It now mends the witness first.
 - A witness that was listed but could not be opened passed for a missing log, and an empty log took the real one's
   place, with no quarantine. That start now fails.
-- The write that replaces the log's file renamed no witness, so a hard link to the old file could be put back unseen.
-  An empty write now follows it.
+- The write that replaces the log's file renamed no witness, so a hard link to the old file could be put back unseen. An
+  empty write now follows it. Linked back together with the witness, it still passed, so a replaced file that a link
+  keeps is also marked as a copy.
 
 **The cost.** Each write to the log takes two syncs side by side where it took one (for 50 batches on one node, 261
 syncs in all and not 156), and two renames, a short-lived thread and about 120 bytes more. On three nodes, with
@@ -59,9 +60,6 @@ Assume that (1) a write waits for one round of syncs, as slow disks require; (2)
 any part of what it syncs; and (3) change times say nothing. Whatever a write leaves outside the log by the time that it
 is confirmed, it syncs in that round. By (2), a power cut can keep all of that and nothing of the write, and the node
 must then vote. By (3), it sees the same if the write was confirmed, the power was cut, and the log was put back.
-
-Hard links to a live folder's files are those very files, as in a snapshot of the disk. If the log and the witness are
-both linked back, and the log's file was replaced at the next write after the backup, that leaves no trace either.
 
 A file system that uses inode numbers again, and has neither births nor generations, cannot tell a new file from a
 deleted one. There, a restore that deletes first is [one without a trace](bug-old-disk-votes-while-leader-is-paused.md).

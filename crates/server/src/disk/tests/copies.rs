@@ -209,6 +209,19 @@ fn a_write_that_replaces_the_file_leaves_a_trace_too() {
     assert!(is_copy(&dir));
 }
 
+#[test]
+fn a_replaced_log_that_is_linked_back_with_its_witness_is_a_copy() {
+    let dir = used();
+    write(&dir, LogKey(20), Some(vec![7; 2 << 20]));
+    let backup = back_up(&dir, |from, to| fs::hard_link(from, to).unwrap());
+    write(&dir, LogKey(20), None);
+    fs::remove_file(witness(&dir)).unwrap();
+    for file in [log(&backup), witness(&backup)] {
+        fs::rename(&file, log(&dir).with_file_name(file.file_name().unwrap())).unwrap();
+    }
+    assert!(is_copy(&dir));
+}
+
 /// `a_power_cut_at_any_step_of_a_write_leaves_no_copy` leaves the very same files.
 #[test]
 #[should_panic(expected = "it passes for the original")]
