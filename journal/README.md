@@ -142,7 +142,6 @@ their worst moments. What is not wholly fixed, unless it is only in a test, is a
 | [Links that are too slow for heartbeats cause elections and generations](bug-links-too-slow-for-heartbeats.md) | Open |
 | [On the grid, recovery from a lossy minority of nearly half can take over 30 s](bug-lossy-minority-on-the-grid-recovers-late.md) | Open |
 | [A machine's queues outgrow their bound](bug-queues-on-the-grid-outgrow-their-bound.md) | Open |
-| [Many cores make a small node refuse input that fits](bug-many-cores-make-a-small-node-refuse-input.md) | Open |
 | [Only one replica runs, though every node is ready](bug-one-replica-runs-though-all-nodes-are-ready.md) | Open |
 | [Recovery from restarts in every checkpoint is late on a busy machine](bug-recovery-is-late-on-a-busy-machine.md) | Open |
 | [The fragments of refused batches keep a tight disk full for a minute](bug-refused-batches-hold-their-room.md) | Open |
@@ -216,6 +215,7 @@ their worst moments. What is not wholly fixed, unless it is only in a test, is a
 | [A burst of look-ups stops all input, long after the last has timed out](bug-look-ups-that-timed-out-keep-input-stalled.md) | Fixed |
 | [One link that was lossy, or kept resetting, stalled the cluster](bug-lossy-link-stalls-the-cluster.md) | Fixed |
 | [Two nodes of five that lost packets stopped all announcements](bug-lossy-minority-stalls-every-epoch.md) | Fixed |
+| [Many cores make a small node refuse input that fits](bug-many-cores-make-a-small-node-refuse-input.md) | Fixed |
 | [A majority's disks that were only mislaid counted as lost once they were put back](bug-mislaid-disks-that-are-put-back-count-as-lost.md) | Fixed |
 | [With a longer `election_timeout`, a connected majority never elected a leader](bug-no-election-with-longer-timeout.md) | Fixed |
 | [No leader was elected after one death while the cluster grew](bug-no-leader-after-death-while-growing.md) | Fixed |

@@ -1,16 +1,30 @@
 # Many cores make a small node refuse input that fits
 
-**Open.**
+**Fixed.**
 
 **How it showed,** in a check from outside, with the script of
 [a producer that runs ahead](bug-later-epochs-starve-the-open-one.md). Three nodes of 1 GiB refused its last few epochs
 for good, as short of memory, while each used about 400 MiB. That was in 6 runs of 8 where the nodes saw 32 cores, and
-in none of 12 where they saw 16. It also came in one run of two with no pause, so it is not that bug. c356d10 does the
-same, in 3 runs of 3. Nothing was lost.
+in none of 12 where they saw 16. Nothing was lost.
 
-**The cause** has not been settled. The forecast starts from the memory that the process uses, and the checkpoint had
-only 20 MB. A node starts more threads on more cores, and we suspect what the allocator keeps for each. No fix has been
-tried. To try first: let the budget bound the number of the network's threads.
+**Cause.** mimalloc keeps pages for each thread, and only that thread can free them. A node that was short of memory
+gave back only what no thread owned. We stopped a node of 294 MiB in a debugger, and had each of its threads collect. It
+fell to 177: 64 MiB came from the 11 threads that run workers, 23 from the network's, and 11 from the background's. The
+forecast took all that for state, and multiplied it for failures and for the close.
 
-**The test** is
-[`many_cores_make_a_small_node_refuse_input.py`](../reproductions/open/many_cores_make_a_small_node_refuse_input.py).
+**The refusal lasted** because a thread collects by itself only as it allocates, and with input refused none did. The
+work that would have freed the memory was waiting for the input that its lack kept out.
+
+**Fix.** While input is refused for want of memory, every thread of the pools gives back what it holds, as a
+[chore](../crates/pool/src/chore.rs) when it has nothing else to do. The network's threads do so when they next go to
+sleep. The control thread and the disk's writers, which held 4 MiB between them, do not.
+
+**Test.** [`many_cores_make_a_small_node_refuse_input.py`](../reproductions/fixed/many_cores_make_a_small_node_refuse_input.py),
+which needs 32 cores, and on any machine `threads_that_have_no_work_each_do_a_chore` and
+`threads_that_have_no_task_each_do_a_chore`. That script and the first one each held five times in a row on 32 cores. A
+lone node of 1 GiB with 32 workers took 800,000 pairs in an epoch, where it took 200,000, and peaked at 535 MiB.
+
+**Cost.** An idle thread wakes once a second. After a shortage, threads must fault their pages in again.
+
+**Not chosen.** To let the budget bound the number of threads would leave cores idle, and the memory of the others
+would still be kept for good.

@@ -95,7 +95,7 @@ known issues above showed each time, the bulk load with 60, 77 and 33 s. These w
 | da3ce09 | A folder that was overwritten in place lost batches. | [Fixed](bug-folder-overwritten-after-a-burst-votes.md), at first in part. That seed then held five times, as did five fresh ones. |
 | 17f8db3 | With two replicas, the loss of a follower stalled announcements for 1.2 s. | [Open](bug-one-replica-runs-though-all-nodes-are-ready.md) |
 | 17f8db3 | One recovery of a script took 32.6 s. On e043a25 that script held. | [Open](bug-recovery-is-late-on-a-busy-machine.md) |
-| e043a25 | Small nodes refused input for good, in three runs of five. | [Open](bug-many-cores-make-a-small-node-refuse-input.md) |
+| e043a25 | Small nodes refused input for good, in three runs of five. | [Fixed](bug-many-cores-make-a-small-node-refuse-input.md) |
 
 Two cases were wrong, and were replaced and read by somebody else. One counted batches as lost that were pinned to a
 later epoch, and one counted logs as given up that it had damaged itself. The script of timer epochs could not set up

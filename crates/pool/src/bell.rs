@@ -13,6 +13,8 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 
+use crate::chore;
+
 /// How long an idle thread listens before it sleeps. Any longer takes cores from the network on a
 /// small machine.
 const LISTEN: Duration = Duration::from_micros(30);
@@ -109,7 +111,9 @@ impl Bell {
             return;
         }
         beds.sleepers += 1;
-        alarm.wait_while(&mut beds, |beds| beds.called == 0);
+        while beds.called == 0 {
+            chore::wait(alarm, &mut beds);
+        }
         beds.called -= 1;
     }
 

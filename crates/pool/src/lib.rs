@@ -5,6 +5,7 @@
 //! ledger and no network, for benchmarks and experiments.
 
 mod bell;
+pub mod chore;
 mod pool;
 mod standalone;
 

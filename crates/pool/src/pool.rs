@@ -86,3 +86,28 @@ impl Drop for Pool {
         self.threads.drain(..).for_each(|thread| _ = thread.join());
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::{Duration, Instant};
+
+    use super::*;
+    use crate::chore;
+
+    #[test]
+    fn threads_that_have_no_work_each_do_a_chore() {
+        static DONE_BY: Mutex<Vec<thread::ThreadId>> = Mutex::new(Vec::new());
+        let pool = Pool::new(3);
+        let times = |it: &JoinHandle<()>| {
+            DONE_BY.lock().iter().filter(|&&id| id == it.thread().id()).count()
+        };
+        for round in 1..=2 {
+            chore::ask_of_every_thread(|| DONE_BY.lock().push(thread::current().id()));
+            let asked = Instant::now();
+            while pool.threads.iter().any(|it| times(it) != round) {
+                assert!(asked.elapsed() < Duration::from_secs(30), "round {round}");
+                thread::sleep(Duration::from_millis(10));
+            }
+        }
+    }
+}

@@ -54,3 +54,4 @@ pub use server::{Options, Server, Stopper};
 pub use tidewater_cluster::Shortage;
 pub use tidewater_cluster::ledger::Build;
 pub use tidewater_ledger::{LostCheckpoint, MissingBatch, SalvageReport};
+pub use tidewater_pool::chore::ask_of_every_thread;

@@ -10,6 +10,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use tidewater_cluster::{Backpressure, Node, NodeId, Shortage, Stored};
 use tidewater_dataflow::Engine;
 use tidewater_dataflow::Reads;
+use tidewater_pool::chore;
 use tokio::net::TcpListener;
 use tokio::runtime::{self, Runtime};
 use tokio::sync::watch;
@@ -306,7 +307,11 @@ fn build_node(
 
 fn runtime(name: &str, threads: usize) -> Result<Runtime> {
     let mut builder = runtime::Builder::new_multi_thread();
-    builder.thread_name(name).worker_threads(threads).enable_all();
+    builder
+        .thread_name(name)
+        .worker_threads(threads)
+        .on_thread_park(chore::do_if_asked)
+        .enable_all();
     builder.build().context("cannot start the network's threads")
 }
 

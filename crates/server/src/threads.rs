@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
 use parking_lot::{Condvar, Mutex};
+use tidewater_pool::chore;
 
 use crate::os::Priority;
 
@@ -48,7 +49,7 @@ impl Queue {
             if let Some(task) = waiting.as_mut()?.pop_front() {
                 return Some(task);
             }
-            self.changed.wait(&mut waiting);
+            chore::wait(&self.changed, &mut waiting);
         }
     }
 }
@@ -72,4 +73,29 @@ pub(crate) fn spawn<T: Send + 'static>(
         body()
     };
     thread::Builder::new().name(name.to_owned()).spawn(body).expect("a thread can be started")
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicUsize, Ordering};
+    use std::time::{Duration, Instant};
+
+    use super::*;
+
+    #[test]
+    fn threads_that_have_no_task_each_do_a_chore() {
+        static DONE: AtomicUsize = AtomicUsize::new(0);
+        let _pool = ThreadPool::spawn("idle", 3, Priority::Normal);
+        for round in 1..=2 {
+            chore::ask_of_every_thread(|| {
+                let is_ours = thread::current().name() == Some("idle");
+                DONE.fetch_add(is_ours.into(), Ordering::SeqCst);
+            });
+            let asked = Instant::now();
+            while DONE.load(Ordering::SeqCst) != 3 * round {
+                assert!(asked.elapsed() < Duration::from_secs(30), "{DONE:?} in round {round}");
+                thread::sleep(Duration::from_millis(10));
+            }
+        }
+    }
 }

@@ -5,13 +5,17 @@
 //! fault them in again all the time. What comes back is in small pages instead of huge ones, which on
 //! a virtual machine can halve the job's speed for good. So a node keeps its free memory until that
 //! matters: when the process is large for its budget, or input is being refused for want of memory.
+//!
+//! mimalloc also keeps megabytes for each thread, which only that thread can give up. The forecast takes
+//! them for the job's, and a thread that has no input never comes to them by itself. So while input
+//! is refused, every thread is asked to.
 
 use std::ffi::c_long;
 use std::time::Duration;
 use std::{env, fs, thread};
 
 use libmimalloc_sys::{mi_collect, mi_option_set, mi_option_t};
-use tidewater_server::Shortage;
+use tidewater_server::{Shortage, ask_of_every_thread};
 
 use crate::timing::{LASTING_SHORTAGE, MEMORY_POLL};
 
@@ -33,7 +37,7 @@ pub(crate) struct FreeMemory {
     short_for: Duration,
 }
 
-#[allow(unsafe_code, reason = "the bindings wrap neither call")]
+#[allow(unsafe_code, reason = "the bindings do not wrap it")]
 impl FreeMemory {
     /// Takes the decision over from mimalloc, unless an operator has set `MIMALLOC_PURGE_DELAY`, or
     /// this system does not say how large a process is.
@@ -64,11 +68,20 @@ impl FreeMemory {
         let has_grown = size > self.kept + self.kept / GROWTH_DIVISOR;
         let is_large = size > budget / LARGE_DIVISOR;
         if self.short_for >= LASTING_SHORTAGE || is_large && (is_short || has_grown) {
-            // SAFETY: any thread may call it at any time, and it touches only free memory.
-            unsafe { mi_collect(true) };
+            give_back();
             self.kept = resident().unwrap_or(size);
+            if is_short {
+                ask_of_every_thread(give_back);
+            }
         }
     }
+}
+
+/// Gives back the free memory that no thread owns, and that which this one does.
+#[allow(unsafe_code, reason = "the bindings do not wrap it")]
+fn give_back() {
+    // SAFETY: any thread may call it at any time, and it touches only free memory.
+    unsafe { mi_collect(true) };
 }
 
 /// The process's size in bytes.

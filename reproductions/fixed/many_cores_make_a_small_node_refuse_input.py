@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 # Needs 4 GiB.
-# Racy: the forecast passes its limit only just, in the last few epochs.
-"""Three nodes of 1 GiB refuse a load for good if they see 32 cores, though they take it if they see 16.
+# Needs 32 cores.
+"""Three nodes of 1 GiB refused a load for good if they saw 32 cores, though they took it if they saw 16.
 
-They are using about 400 MiB each by then, and their checkpoint has 20 MB. There is no fault.
+They were using about 400 MiB each by then, much of it kept by the allocator for idle threads. There is no fault.
 With --control they are kept to 16 cores.
 """
 
