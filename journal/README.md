@@ -161,7 +161,6 @@ their worst moments. What is not wholly fixed, unless it is only in a test, is a
 | [A resumed leader and a thawed follower acknowledge two histories](bug-resumed-leader-acknowledges-two-histories.md) | Partly fixed |
 | [A returning node has the leader quarantined, and nothing cures it](bug-returning-node-quarantines-the-leader-and-stalls.md) | Partly fixed |
 | [Three tests could pass without reaching their case](bug-tests-can-pass-without-testing.md) | Partly fixed |
-| [A node of under 256 MiB acknowledges a first batch that takes it over its budget](bug-tiny-node-acknowledges-more-than-it-can-close.md) | Partly fixed |
 | [Readers who hang up take a node past its memory budget](bug-abandoned-reads-exhaust-memory.md) | Fixed |
 | [A graph that is loaded until refused, in an epoch after 0, kills the nodes for memory at every replay](bug-acknowledged-chain-kills-nodes-for-memory-at-every-replay.md) | Fixed |
 | [Two `add-node`s at once dropped a node from `cluster.toml`](bug-add-node-drops-a-node-from-the-file.md) | Fixed |
@@ -271,6 +270,7 @@ their worst moments. What is not wholly fixed, unless it is only in a test, is a
 | [On tight disks, a bare majority refuses input for good though a checkpoint would fit](bug-tight-disks-stall-a-bare-majority.md) | Fixed |
 | [On tight disks, input waits for a checkpoint, that for a close, and the close for that input](bug-tight-disks-stall-an-epoch-for-good.md) | Fixed |
 | [Timer epochs pile up without bound during a stall](bug-timer-epochs-pile-up-during-a-stall.md) | Fixed |
+| [A node of under 256 MiB acknowledges a first batch that takes it over its budget](bug-tiny-node-acknowledges-more-than-it-can-close.md) | Fixed |
 | [Two full disks of five stopped all checkpoints](bug-two-full-disks-of-five-stop-checkpoints.md) | Fixed |
 | [In a long stall, an unknown outcome can never be settled](bug-unknown-cannot-be-settled-in-a-stall.md) | Fixed |
 | [A bad sector in the log was a crash loop](bug-unreadable-block-in-the-log-is-a-crash-loop.md) | Fixed |

@@ -1,6 +1,6 @@
 # A node of under 256 MiB acknowledges a first batch that takes it over its budget
 
-**Partly fixed.**
+**Fixed,** in two steps.
 
 **How it showed.** Once
 [an empty cluster took any batch under the `413` size](bug-small-node-refuses-input-that-fits.md), we sent lone nodes
@@ -19,12 +19,29 @@ MiB stayed within the budget. The closest, with one worker, was 220 of 224; peak
 
 **Tried.** A margin of at least 56 MiB for all input, with no other limit on a batch, left 8 of 56 runs over the budget.
 
-**Still open.** The 40 MiB under the limit hold only for one batch. A second may borrow, and the first 24 MiB of growth
-count as buffers. A lone node of 192 MiB with one worker took 100,000 pairs and then 50,000 in the same epoch, and
-peaked at up to 220 at the close or the replay. Of 26 runs with one worker at 192 or 208 MiB, 7 passed the budget. None
-did at 224 MiB or more, or with more workers, but those had few runs.
-`known_bug_a_tiny_node_takes_a_second_batch_that_it_cannot_close_within_its_budget` shows that the batch is taken, and
-not the peak. We did not try to widen the margin again, since that
-[refuses input that fits](bug-small-node-refuses-input-that-fits.md).
-
 A node of 80 MiB or less now gives `413` to every batch, even of one row.
+
+## Several batches still passed the budget
+
+A lone node of 192 MiB with one worker took 100,000 pairs and then 50,000 in the same epoch, and peaked at up to 220 at
+the close or the replay. We had blamed what a second batch may borrow.
+
+**Cause.** The forecast, of about 130 MiB, was right. The rest was free memory, which a node
+[keeps](node-memory.md#huge-pages) until it next looks at its size, four times a second. A small node's whole close can
+fall between two looks. With `MIMALLOC_PURGE_DELAY=0` the same rows peaked at 119 to 122.
+
+**Fix.** A node with a budget of under 1 GiB gives memory back as soon as it is free. Admission has not changed.
+
+**Test.** `a_tiny_node_closes_and_replays_several_large_batches_well_within_its_budget`, on a real process, which failed
+five runs in six without the fix. It replaces a story which demanded that the second batch be refused, though it fits.
+
+**Result.** We loaded lone nodes of 96 to 400 MiB until they refused, with 1, 2 and 8 workers, in epochs 0 and 1, then
+closed and restarted them. Of 48 runs, three passed the budget without the fix, by up to 24%. With it the highest peak
+was 76% of the budget, and they took more rows: 244,000 at 192 MiB, where it was 215,000. With 32 threads it was 88%.
+`scripts/load_until_refused.py` was right for all 37 shapes at 256 MiB on 32 cores, with a highest peak of 165 MiB.
+
+**Cost.** Such a node faults its buffers in again and again. `bench` with `payments` at 768 MiB took about a fifth more
+CPU: 14.7 to 16.8 s in three runs on a busy machine, where it took 12.2 to 12.5.
+
+**Tried.** To draw the line at 512 MiB left a node of that size, with 32 threads, peaking at 460. At 1 GiB the highest
+was 823 MiB. To do without huge pages saved 20 MiB more, but alone it still left peaks of 177.

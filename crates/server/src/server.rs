@@ -29,7 +29,7 @@ use crate::security::{Tls, random_bytes};
 use crate::strangers::StrangersRoom;
 use crate::threads::{self, ThreadPool};
 use crate::transport::{self, Identity, Transport};
-use crate::{Config, Job, os};
+use crate::{Config, Job, NodeAddresses, os};
 
 /// About the most bytes that one client's connection may have on their way to this node. Uploads share
 /// its link with the peers' votes, and left to itself TCP fills that link's queue until it overflows.
@@ -49,11 +49,25 @@ pub struct Options {
     pub memory: Option<u64>,
 }
 
+impl Options {
+    /// The most memory that the process may take, in bytes, whether or not that was given.
+    pub fn memory_budget(&self, config: &Config) -> Result<u64> {
+        match self.memory {
+            Some(bytes) => Ok(bytes),
+            None => Ok(MemoryGauge::new()?.default_budget(config, self.addresses(config)?)),
+        }
+    }
+
+    fn addresses<'a>(&self, config: &'a Config) -> Result<&'a NodeAddresses> {
+        let last = config.nodes.len() - 1;
+        config.nodes.get(self.id as usize).with_context(|| format!("--id must be from 0 to {last}"))
+    }
+}
+
 /// A running node. Dropping it stops the node at once, which is always safe.
 pub struct Server {
     stopper: Stopper,
     view: watch::Receiver<View>,
-    memory_budget: u64,
     thread: Option<JoinHandle<Result<()>>>,
 }
 
@@ -75,7 +89,7 @@ impl Server {
         let handles = stopper.clone();
         let thread = threads::spawn("control", Priority::Prompt, move || {
             let mut parts = Parts::assemble(job, config, &options, handles)?;
-            started.send((parts.control.view.subscribe(), parts.memory_budget)).ok();
+            started.send(parts.control.view.subscribe()).ok();
             let outcome = parts.control.run(&queue);
             if crate::os::overflowed_generation().is_some() {
                 // To drop them would wait for ever for that thread.
@@ -84,9 +98,7 @@ impl Server {
             outcome
         });
         match outcome.recv() {
-            Ok((view, memory_budget)) => {
-                Ok(Server { stopper, view, memory_budget, thread: Some(thread) })
-            }
+            Ok(view) => Ok(Server { stopper, view, thread: Some(thread) }),
             Err(_) => Err(join(thread).err().unwrap_or_else(|| anyhow!("the node did not start"))),
         }
     }
@@ -94,11 +106,6 @@ impl Server {
     /// For stopping the node while another thread [waits](Server::wait).
     pub fn stopper(&self) -> Stopper {
         self.stopper.clone()
-    }
-
-    /// The most memory that the process may take, in bytes.
-    pub fn memory_budget(&self) -> u64 {
-        self.memory_budget
     }
 
     /// A function that tells any thread whether input is being refused for want of memory, and why.
@@ -144,16 +151,13 @@ struct Parts {
     _clients: Runtime,
     _peers: Runtime,
     control: Control,
-    memory_budget: u64,
 }
 
 impl Parts {
     fn assemble(job: Job, config: Config, options: &Options, stopper: Stopper) -> Result<Parts> {
         let (id, Stopper { stopping, events }) = (NodeId(options.id), stopper);
         let view = watch::Sender::<View>::default();
-        let last = config.nodes.len() - 1;
-        let addresses = config.nodes.get(id.0 as usize);
-        let addresses = addresses.with_context(|| format!("--id must be from 0 to {last}"))?;
+        let addresses = options.addresses(&config)?;
         ensure!(
             !addresses.removed,
             "this node has been removed from the cluster; delete its service"
@@ -164,8 +168,7 @@ impl Parts {
             options.threads.unwrap_or(cores.div_ceil(config.neighbours(addresses))).max(1);
         // Before the folder is read, so that nothing which this process knows is older than the count.
         let snapshots = os::SnapshotWatch::new()?;
-        let mut gauge = MemoryGauge::new()?;
-        let memory = options.memory.unwrap_or_else(|| gauge.default_budget(&config, addresses));
+        let (gauge, memory) = (MemoryGauge::new()?, options.memory_budget(&config)?);
 
         let (metrics, fingerprint) = (Arc::new(Metrics::new()), config.fingerprint(&job.name));
         let owner = Owner { cluster: config.name.clone(), fingerprint, node: id };
@@ -246,7 +249,7 @@ impl Parts {
             http::serve(listener, tls, api).await;
             events.send(Event::Stop);
         });
-        Ok(Parts { _clients: clients, _peers: peers, control, memory_budget: memory })
+        Ok(Parts { _clients: clients, _peers: peers, control })
     }
 }
 

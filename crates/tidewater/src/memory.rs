@@ -9,6 +9,9 @@
 //! mimalloc also keeps megabytes for each thread, which only that thread can give up. The forecast takes
 //! them for the job's, and a thread that has no input never comes to them by itself. So while input
 //! is refused, every thread is asked to.
+//!
+//! A small node keeps no free memory at all. Its whole close can fall between two looks at its size, and
+//! leave more behind than the margin of its budget holds.
 
 use std::ffi::c_long;
 use std::time::Duration;
@@ -24,6 +27,8 @@ const PURGE_DELAY: mi_option_t = 15;
 /// A day. With "never", mimalloc would not even note what could be given back.
 const LONG_DELAY_MS: c_long = 86_400_000;
 
+/// A node with less than this gives memory back as soon as it is free.
+const SMALL_BUDGET_BYTES: u64 = 1 << 30;
 /// A process is large once it is over this part of its budget.
 const LARGE_DIVISOR: u64 = 3;
 /// A large process gives memory back each time that it has grown by this part.
@@ -31,6 +36,7 @@ const GROWTH_DIVISOR: u64 = 16;
 
 /// The right to decide when free memory is given back.
 pub(crate) struct FreeMemory {
+    budget: u64,
     /// The process's size when that was last done.
     kept: u64,
     /// For how long input has been refused for want of memory.
@@ -41,32 +47,32 @@ pub(crate) struct FreeMemory {
 impl FreeMemory {
     /// Takes the decision over from mimalloc, unless an operator has set `MIMALLOC_PURGE_DELAY`, or
     /// this system does not say how large a process is.
-    pub(crate) fn take_over() -> Option<FreeMemory> {
+    pub(crate) fn take_over(budget: u64) -> Option<FreeMemory> {
         let kept = resident().filter(|_| env::var_os("MIMALLOC_PURGE_DELAY").is_none())?;
+        let delay_ms = if budget < SMALL_BUDGET_BYTES { 0 } else { LONG_DELAY_MS };
         // SAFETY: it only stores a number, and a node calls this before it starts any other thread.
-        unsafe { mi_option_set(PURGE_DELAY, LONG_DELAY_MS) };
-        Some(FreeMemory { kept, short_for: Duration::ZERO })
+        unsafe { mi_option_set(PURGE_DELAY, delay_ms) };
+        Some(FreeMemory { budget, kept, short_for: Duration::ZERO })
     }
 
     /// Starts the thread that does it.
     pub(crate) fn give_back_seldom(
         mut self,
-        budget: u64,
         shortage: impl Fn() -> Option<Shortage> + Send + 'static,
     ) {
         thread::spawn(move || {
             loop {
                 thread::sleep(MEMORY_POLL);
-                self.look(budget, shortage().is_some());
+                self.look(shortage().is_some());
             }
         });
     }
 
-    fn look(&mut self, budget: u64, is_short: bool) {
+    fn look(&mut self, is_short: bool) {
         let Some(size) = resident() else { return };
         self.short_for = if is_short { self.short_for + MEMORY_POLL } else { Duration::ZERO };
         let has_grown = size > self.kept + self.kept / GROWTH_DIVISOR;
-        let is_large = size > budget / LARGE_DIVISOR;
+        let is_large = size > self.budget / LARGE_DIVISOR;
         if self.short_for >= LASTING_SHORTAGE || is_large && (is_short || has_grown) {
             give_back();
             self.kept = resident().unwrap_or(size);

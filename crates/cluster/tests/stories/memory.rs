@@ -202,21 +202,6 @@ fn a_tiny_node_keeps_the_room_that_the_process_itself_needs_for_a_close() {
     insist(&mut world, 256, 0).unwrap();
 }
 
-/// A real node of this size, with one worker, took both batches and peaked at up to 220 MiB.
-#[test]
-#[should_panic(expected = "it could pass the budget")]
-fn known_bug_a_tiny_node_takes_a_second_batch_that_it_cannot_close_within_its_budget() {
-    let mut world = World::new(1, |config| config.memory_budget = 192 * MIB);
-    world.process_bytes = 26 * MIB;
-    world.kill(0);
-    world.start(0);
-    world.run_for(seconds(5));
-    insist(&mut world, 1660, 0).unwrap();
-    world.worker_bytes = 4 * MIB;
-    world.run_for(seconds(2));
-    assert!(submit(&mut world, 0, job::ballast_of(830, 1)).is_err(), "it could pass the budget");
-}
-
 /// The sizes are about those of `bench` with 240,000 rows, which peaks at under half of the budget.
 #[test]
 fn a_small_node_takes_all_of_a_load_that_fits() {

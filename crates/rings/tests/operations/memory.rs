@@ -1,6 +1,7 @@
 //! More input than the nodes have memory for.
 
 use std::fmt::Write;
+use std::ops::Range;
 
 use reqwest::Method;
 use reqwest::blocking::Response;
@@ -15,10 +16,14 @@ fn node(site: &Site, id: u16, budget_mib: u64) -> Running {
     site.spawn(&format!("node --config c/cluster.toml --id {id} {flags}"))
 }
 
-/// Every link joins two new accounts, which costs the most memory for each row.
 fn send(site: &Site, sequence: u64) -> Response {
+    send_links(site, sequence, sequence * ROWS_PER_BATCH..(sequence + 1) * ROWS_PER_BATCH)
+}
+
+/// Every link joins two new accounts, which costs the most memory for each row.
+fn send_links(site: &Site, sequence: u64, links: Range<u64>) -> Response {
     let mut body = String::from("from,to,delta\n");
-    for link in sequence * ROWS_PER_BATCH..(sequence + 1) * ROWS_PER_BATCH {
+    for link in links {
         writeln!(body, "{},{},1", 2 * link, 2 * link + 1).unwrap();
     }
     let path = format!("/v1/inputs/links/batches/test/{sequence}");
@@ -70,6 +75,34 @@ fn input_is_refused_in_time_for_a_majority_to_finish_it_and_a_larger_budget_clea
     site.wait_until_ready(0);
     for sequence in taken..2 * taken {
         wait_until("input is taken", || send(&site, sequence).status() == 200);
+    }
+}
+
+/// A node that kept its free memory passed its budget only now and then, so the bound here is the 75%
+/// within which it has forecast these rows to fit.
+#[test]
+#[cfg_attr(not(target_os = "linux"), ignore = "it reads the node's peak from /proc")]
+fn a_tiny_node_closes_and_replays_several_large_batches_well_within_its_budget() {
+    let site = Site::new();
+    site.run("init c --nodes 1 --workers 1 --port PORT --epoch-every manual");
+    let finish = |node: Running| {
+        let look_up = || get(&site, "/v1/accounts/299999?epoch=0");
+        wait_until("the last row is seen", || look_up().contains(r#""size":2"#));
+        let peak_mib = node.peak_memory_kib() >> 10;
+        assert!(peak_mib <= 144, "the node has taken {peak_mib} MiB");
+    };
+    let first = node(&site, 0, 192);
+    site.wait_until_ready(0);
+    for sequence in 0..3 {
+        let links = sequence * 50_000..(sequence + 1) * 50_000;
+        wait_until("input is taken", || send_links(&site, sequence, links.clone()).status() == 200);
+    }
+    wait_until("the close", || status(site.request(0, Method::POST, "/v1/epochs/0/close")) == 200);
+    finish(first);
+    for _ in 0..3 {
+        let restarted = node(&site, 0, 192);
+        site.wait_until_ready(0);
+        finish(restarted);
     }
 }
 

@@ -48,21 +48,22 @@ pub struct Node {
 
 impl Node {
     pub(super) fn run(self, job: &Job) -> Result<()> {
-        let free_memory = FreeMemory::take_over();
         let job = &self.name.apply_to(job);
         let mut config = Config::load(&self.config)?;
         config.insecure |= self.insecure;
+        let threads = self.threads.map(usize::from);
+        let options =
+            Options { id: self.id, data: self.data.clone(), threads, memory: self.memory };
+        let free_memory = FreeMemory::take_over(options.memory_budget(&config)?);
         self.start_logging()?;
         abort_on_panic();
         catch_stack_overflows();
         super::signals::ignore_hangups()?;
         allow_many_connections();
 
-        let threads = self.threads.map(usize::from);
-        let options = Options { id: self.id, data: self.data, threads, memory: self.memory };
         let server = Server::start(job, &config, &options)?;
         if let Some(free_memory) = free_memory {
-            free_memory.give_back_seldom(server.memory_budget(), server.memory_shortage());
+            free_memory.give_back_seldom(server.memory_shortage());
         }
         let stopper = server.stopper();
         super::signals::on_stop_signal(move || stopper.stop())?;
