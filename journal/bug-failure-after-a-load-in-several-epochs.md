@@ -27,20 +27,27 @@ four busy cores:
 **Cost.** That load took over half as long again, since the workers have no input while the last of each wait's
 checkpoint is saved. Its last batch waited 68 s to be taken, where it had waited 24.
 
-**What is left.** Input is reckoned at the speed of the last 16 epochs, or at 2.5 MB a second on each node if there is
-more of it than was timed. A load that is far slower for its size can be acknowledged whole before any of it has been
-timed: `known_bug_a_load_that_is_far_slower_than_earlier_input_can_stay_unsaved`. So can one that is sent ahead to a
-node that has timed nothing: `known_bug_a_load_that_is_all_sent_ahead_of_the_first_close_can_stay_unsaved`. And input
-waits only 15 s for a save, so with a state that takes longer, what comes during the rest of the last save stays
-unsaved: `known_bug_a_load_can_stay_unsaved_if_a_save_takes_over_15_s`. These two leave 36 and 32 s of work unsaved,
-where 12 are allowed. The first passes if an epoch is timed beforehand, and the second if a save takes 8 s and not 24.
+**A second fix, for what that forecast missed.** A load was still acknowledged whole if it was far slower for its size
+than earlier input, if it was sent ahead to a node that had timed nothing, or if it came during the rest of a save that
+took over 15 s. The last two left 36 and 32 s of work unsaved. One rule covers all three, since it goes by what the
+epochs have taken: [a quiet cluster saves its last closed epoch](../docs/recovery.md#a-bound-on-the-replay)
+(`cluster/src/execution/pause.rs`). Workers cannot cut at an epoch once they have begun the next, even an empty one,
+since the main job compacts as an epoch starts. So they no longer begin it until they know that little is unsaved. The
+tests are `a_load_that_is_far_slower_than_earlier_input_is_not_left_unsaved` and its like for the other two cases, and
+three from `a_quiet_cluster_saves_its_last_closed_epoch_with_no_replay_and_no_close`.
+
+It costs a new command in the log, and a field in heartbeats. Work at the start of an empty epoch waits for the one
+before to complete, and for the cut if there is to be one. Input that comes during that save may wait for it. We have
+not measured this on real processes.
+
+**What is left.** A batch ends the pause, or the producer could be held up by a checkpoint that is never planned. So if
+such a load is followed by an epoch that is begun and left open, it stays unsaved until that one closes:
+`known_bug_a_load_can_stay_unsaved_if_the_next_epoch_is_begun_and_left_open`.
 
 **What was rejected,** by argument.
 
 - The earlier cut that was made for [tight disks](bug-tight-disks-stall-an-epoch-for-good.md) costs the very replay that
   this bug is about, with no failure at all.
-- Workers cannot cut at the last closed epoch once they are past it, even if the open one is empty: the main job begins
-  to compact as an epoch starts.
 - Marking each such epoch as a bulk load takes the cut from the last, since an engine keeps one at a time, so a run of
   them would be neither saved nor announced. An engine that kept a second cut, at the newest complete epoch, would cure
-  what is left.
+  what is left, but would keep old values all the time.

@@ -138,6 +138,11 @@ impl Leader {
             let new = self.new_generation(cx, announcer, change, None);
             return self.propose(cx, |ledger, now| ledger.cut_earlier(new, now));
         }
+        let offer = (cx.generations().filter_map(|record| self.detector.offered_cut(record)))
+            .find(|&cut| cx.state().can_cut_late(cut));
+        if let Some(cut) = offer.filter(|_| space.slack(cx, announcer).is_some()) {
+            return self.propose(cx, |ledger, now| ledger.cut_late(cut, now));
+        }
         let is_awaited = self
             .pending
             .as_ref()

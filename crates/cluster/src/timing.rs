@@ -93,6 +93,7 @@ pub(crate) fn share_of_period(period: Duration) -> Duration {
 /// A batch that did not fit shows in a node's status for so long. Its client tries the others first.
 pub(crate) const SHORTAGE_SHOWN: Duration = seconds(10);
 /// How long input waits for the close that its checkpoint needs, before a replay is spent to do without.
+/// Work that is unsaved waits as long for a close, before the last closed epoch is saved instead.
 pub(crate) const WAIT_FOR_CLOSE: Duration = seconds(3);
 /// The same, if the last closed epoch could not be saved a moment ago. Each try interrupts look-ups.
 pub(crate) const RETRY_EARLIER_CUT: Duration = seconds(15);

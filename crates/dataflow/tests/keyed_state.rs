@@ -107,3 +107,44 @@ fn a_misplaced_key_is_found_when_it_is_added_and_not_only_by_the_next_restore() 
     run.feed("pairs", &Vec::from_iter((0..100u8).map(|n| (n, !n))));
     run.finish_epoch();
 }
+
+#[test]
+fn a_cut_that_is_made_after_a_pause_has_nothing_of_the_next_epoch() {
+    fn noting_starts(scope: &Scope) {
+        let started = scope.local::<Epoch, ()>("started");
+        let asked = started.clone();
+        scope.answer("starts", move |_, (): ()| asked.lock().iter().count() as u64);
+        scope.epoch_starts().unary::<()>("note", Watch::Nothing, move |input, _, _| {
+            input.for_each(|(capability, _)| _ = started.lock().insert(capability.epoch(), ()));
+        });
+    }
+    let run = |engine: &Engine, from: u64| {
+        for now in (from..from + 100).map(std::time::Duration::from_millis) {
+            while engine.work(&mut Scratch::default()) {}
+            engine.flush(now);
+        }
+    };
+    let starts = |engine: &Engine| {
+        u64::try_from_slice(&engine.ask(WorkerId(0), "starts", Epoch(0), &[]).unwrap()).unwrap()
+    };
+    let paused = engine(noting_starts, 0);
+    paused.start();
+    paused.pause_after(Epoch(0));
+    paused.close(Epoch(0), false);
+    run(&paused, 0);
+    assert_eq!((paused.take_completed().len(), starts(&paused)), (1, 1));
+
+    paused.resume(true);
+    run(&paused, 100);
+    assert_eq!(starts(&paused), 2);
+
+    let usual = engine(noting_starts, 0);
+    usual.start();
+    usual.close(Epoch(0), true);
+    run(&usual, 0);
+    let [late, usual] = [paused, usual].map(|it| match it.save(WorkerId(0), Epoch(0), 1 << 20) {
+        Saved::Chunk { bytes, last: true } => bytes,
+        other => panic!("{other:?}"),
+    });
+    assert_eq!(late, usual);
+}

@@ -6,6 +6,7 @@
 mod cutoff;
 mod feeder;
 mod job_watch;
+mod pause;
 mod recorder;
 mod runtime;
 

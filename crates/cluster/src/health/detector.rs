@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidewater_ledger::{GenerationRecord, NodeId};
+use tidewater_ledger::{Cut, GenerationRecord, NodeId};
 use tidewater_progress::Generation;
 
 use super::FlapDamping;
@@ -173,6 +173,15 @@ impl FailureDetector {
     ) -> Option<NodeId> {
         let mut nodes = record.members.iter().map(|member| member.node);
         nodes.find(|&node| self.member(node, record.generation).is_some_and(&test))
+    }
+
+    /// The cut that every member of a generation offers to make, if there is one.
+    pub fn offered_cut(&self, record: &GenerationRecord) -> Option<Cut> {
+        let generation = record.generation;
+        let mut offers =
+            record.members.iter().map(|it| self.member(it.node, generation)?.offers_cut);
+        let epoch = offers.next()??;
+        offers.all(|other| other == Some(epoch)).then_some(Cut { generation, epoch })
     }
 
     pub fn is_heartbeat_overdue(&self, cx: &Context, node: NodeId) -> bool {

@@ -67,6 +67,8 @@ pub(crate) struct MemberStatus {
     pub cannot_read: bool,
     /// It has long had chunks of a checkpoint to store, and has got nowhere with them.
     pub cannot_save: bool,
+    /// Too much work is unsaved, and it has paused after this epoch so that it can still cut there.
+    pub offers_cut: Option<Epoch>,
     /// How fast it has been seen to move chunks over the network, once it has moved any.
     pub bytes_per_second: Option<u64>,
     /// From the root of the progress tree alone, while an epoch is stalled.

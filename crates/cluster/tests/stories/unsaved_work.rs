@@ -199,8 +199,7 @@ fn nor_can_a_load_be_sent_ahead_and_closed_all_at_once() {
 }
 
 #[test]
-#[should_panic(expected = "chores are unsaved")]
-fn known_bug_a_load_that_is_far_slower_than_earlier_input_can_stay_unsaved() {
+fn a_load_that_is_far_slower_than_earlier_input_is_not_left_unsaved() {
     let mut world = with_cargo(with_slow_saves);
     world.finish_epochs(0, 1);
     load(&mut world, 5, 45);
@@ -209,8 +208,7 @@ fn known_bug_a_load_that_is_far_slower_than_earlier_input_can_stay_unsaved() {
 
 /// Had one epoch been timed first, most of the load would be refused.
 #[test]
-#[should_panic(expected = "chores are unsaved")]
-fn known_bug_a_load_that_is_all_sent_ahead_of_the_first_close_can_stay_unsaved() {
+fn a_load_that_is_all_sent_ahead_of_the_first_close_is_not_left_unsaved() {
     let mut world = with_chores(with_slow_saves);
     let mut is_taken = |sequence: u64| {
         let batch = NewBatch { epoch: Some(Epoch(sequence / 12)), ..job::chore(sequence) };
@@ -237,9 +235,72 @@ fn a_load_waits_for_saves_that_take_8_s() {
 }
 
 #[test]
-#[should_panic(expected = "chores are unsaved")]
-fn known_bug_a_load_can_stay_unsaved_if_a_save_takes_over_15_s() {
+fn a_load_is_not_left_unsaved_if_a_save_takes_over_15_s() {
     expect_little_unsaved(&mut load_while_each_chunk_takes(seconds(6)));
+}
+
+/// Five epochs of 4 s each have just closed, and all but the first did so during its checkpoint.
+fn with_an_unsaved_load(nodes: u32, tune: fn(&mut Config)) -> World {
+    let mut world = World::running(job::doing_chores(), nodes, tune);
+    for sequence in 0..60 {
+        let batch = NewBatch { epoch: Some(Epoch(sequence / 12)), ..job::chore(sequence) };
+        world.request(0, |node, now| node.submit(batch, now)).unwrap();
+    }
+    let epochs = Vec::from_iter((0..5).map(|_| world.send_rows(0)));
+    epochs.into_iter().for_each(|epoch| world.close(0, epoch));
+    world
+}
+
+fn is_saving_the_load(world: &World) -> bool {
+    world.node(0).status().checkpointing == Some(Epoch(4))
+}
+
+#[test]
+fn a_quiet_cluster_saves_its_last_closed_epoch_with_no_replay_and_no_close() {
+    let mut world = with_an_unsaved_load(3, with_slow_saves);
+    let generation = |world: &World| world.node(0).status().generations[0].generation;
+    let before = generation(&world);
+    world.run_until(is_saving_the_load);
+    world.run_until(|world| unsaved(world) == 0);
+    assert_eq!((generation(&world), open(&world)), (before, 5));
+    world.kill(2);
+    world.finish_epochs(0, 2);
+    assert_eq!(world.node(0).status().generations[0].first_epoch, Epoch(5));
+}
+
+#[test]
+fn so_does_one_with_two_replicas_whose_leader_fails_before_the_cut() {
+    let mut world = with_an_unsaved_load(5, |config| config.replicas = 2);
+    // The replicas share one processor, so they take twice as long.
+    world.run_for(seconds(20));
+    world.run_until(|world| backlog(world) == 0);
+    let leader = world.leader(0);
+    world.kill(leader);
+    world.start(leader);
+    expect_little_unsaved(&mut world);
+}
+
+#[test]
+fn an_epoch_that_comes_just_before_or_after_such_a_cut_is_not_in_it() {
+    let mut world = with_an_unsaved_load(3, with_slow_saves);
+    world.run_until(is_saving_the_load);
+    let planned_at = world.now;
+    for early in [0, 2, 10, 50, 200].map(Duration::from_millis) {
+        let mut world = with_an_unsaved_load(3, with_slow_saves);
+        world.run_until(|world| world.now + early >= planned_at);
+        world.finish_epochs(0, 1);
+        world.run_until(|world| unsaved(world) == 0);
+        world.kill(2);
+        world.finish_epochs(0, 1);
+    }
+}
+
+#[test]
+#[should_panic(expected = "chores are unsaved")]
+fn known_bug_a_load_can_stay_unsaved_if_the_next_epoch_is_begun_and_left_open() {
+    let mut world = with_an_unsaved_load(3, with_slow_saves);
+    world.request(0, |node, now| node.submit(job::ballast_of(1, 1000), now)).unwrap();
+    expect_little_unsaved(&mut world);
 }
 
 #[test]

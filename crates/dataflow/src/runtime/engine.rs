@@ -287,6 +287,20 @@ impl Engine {
         self.slot(worker).map_or(Saved::Abandoned, |it| it.exports.states.save(epoch, max_bytes))
     }
 
+    /// Begins no epoch after `epoch` until [`Engine::resume`], so that it may yet be made a checkpoint.
+    ///
+    /// # Panics
+    /// If this rank has closed `epoch`.
+    pub fn pause_after(&self, epoch: Epoch) {
+        self.core.progress.lock().pause_after(epoch);
+    }
+
+    /// Ends the pause. Its epoch becomes a `checkpoint` if so wished, in place of any earlier one. For
+    /// that it must be complete, and must not have been closed as one.
+    pub fn resume(&self, checkpoint: bool) {
+        self.core.progress.lock().resume(checkpoint);
+    }
+
     /// Stops keeping old values for the checkpoint that is being saved.
     pub fn abandon_checkpoint(&self) {
         self.environment.cut.store(NO_CUT, Ordering::Release);

@@ -2,7 +2,8 @@
 //!
 //! It also decides which epochs are *admitted*. A worker handles the records of an epoch only once
 //! this rank has closed the one before, and so knows whether that one is to be a checkpoint. If it
-//! is, the records wait until it is complete and has been cut.
+//! is, the records wait until it is complete and has been cut. If that is yet to be decided, the rank
+//! is *paused* after it, and they wait for the decision.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -43,6 +44,8 @@ pub(super) struct Progress {
     unfinished: Epoch,
     /// Closed epochs that are to be checkpoints and are not complete yet.
     cuts_ahead: VecDeque<Epoch>,
+    /// See [`Engine::pause_after`](crate::Engine::pause_after).
+    paused_after: Option<Epoch>,
     /// See [`Engine::run_singly_through`](crate::Engine::run_singly_through).
     singly_through: Option<Epoch>,
     timeline: Timeline,
@@ -68,6 +71,7 @@ impl Progress {
             is_cut_off: false,
             unfinished: first,
             cuts_ahead: VecDeque::new(),
+            paused_after: None,
             singly_through: None,
             timeline: Timeline::default(),
             completed: Vec::new(),
@@ -80,6 +84,20 @@ impl Progress {
 
     pub fn run_singly_through(&mut self, last: Epoch) {
         self.singly_through = Some(last);
+    }
+
+    pub fn pause_after(&mut self, epoch: Epoch) {
+        assert!(epoch >= self.open, "the epoch after {epoch} has been admitted");
+        self.paused_after = Some(epoch);
+    }
+
+    pub fn resume(&mut self, checkpoint: bool) {
+        let epoch = self.paused_after.take().expect("the engine is paused");
+        if checkpoint {
+            assert!(epoch < self.unfinished, "epoch {epoch} is not complete");
+            self.cut.store(epoch.0, Ordering::Release);
+        }
+        self.tell_workers(BTreeMap::new());
     }
 
     /// Counts the record that each local worker is about to get because `epoch` has opened.
@@ -242,6 +260,7 @@ impl Progress {
     /// The last epoch whose records may be handled.
     fn admitted(&self) -> Epoch {
         let admitted = self.cuts_ahead.front().copied().unwrap_or(self.open);
+        let admitted = self.paused_after.map_or(admitted, |last| last.min(admitted));
         if Some(self.unfinished) <= self.singly_through { self.unfinished } else { admitted }
     }
 

@@ -102,6 +102,8 @@ pub(crate) enum Action {
         node: NodeId,
         round: u64,
     },
+    /// Plans a cut at the last closed epoch, for a generation that has not begun the open one.
+    CutLate(Cut),
 }
 
 /// The claim that a blob's fragments are on disk.

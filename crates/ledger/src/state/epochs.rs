@@ -37,7 +37,8 @@ pub struct EpochRecord {
     /// A hash of their ids and contents. It is a sum, so the order of their commits is not in it.
     pub batches_hash: u64,
     /// The generation that is to save a checkpoint when this epoch completes. For a running
-    /// generation it is fixed by the close, even if the checkpoint is dropped later.
+    /// generation it is fixed by the close, even if the checkpoint is dropped later, unless that
+    /// generation has offered to [cut late](crate::Ledger::cut_late).
     pub cut_for: Option<Generation>,
     /// Whether it closed as a [bulk load](crate::State::unsaved_bulk_load), where every generation cuts.
     pub is_bulk_load: bool,

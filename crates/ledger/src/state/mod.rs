@@ -200,6 +200,25 @@ impl State {
         self.generations.record_of(cut.generation).filter(|_| could_cut_earlier)
     }
 
+    /// The last closed epoch, if it is not saved and the open one has no batch.
+    pub fn last_closed_if_quiet(&self) -> Option<Epoch> {
+        let open = self.open_epoch();
+        let is_quiet = self.epoch(open).is_some_and(|record| record.batches.is_empty());
+        (is_quiet && self.first_epoch() < open).then(|| Epoch(open.0 - 1))
+    }
+
+    /// Whether [`Ledger::cut_late`](crate::Ledger::cut_late) would plan `cut` now. No generation gets
+    /// a second try at one epoch, since the chunks of the two could not be told apart.
+    pub fn can_cut_late(&self, cut: Cut) -> bool {
+        let earlier_try = self.epoch(cut.epoch).and_then(|record| record.cut_for);
+        self.last_closed_if_quiet() == Some(cut.epoch)
+            && self.generations.is_running(cut.generation)
+            && earlier_try.is_none_or(|it| !self.generations.is_running(it))
+            && self.pending_checkpoint().is_none_or(|it| it.cut().epoch > cut.epoch)
+            && self.unsaved_bulk_load().is_none()
+            && self.builds.fence.is_none()
+    }
+
     /// How much input has not been trimmed, before coding.
     pub fn retained_batch_bytes(&self) -> u64 {
         self.epochs.bytes()
@@ -506,6 +525,7 @@ impl State {
             Action::PlanCheckpoint(generation) => self.plan_checkpoint(generation, changes),
             Action::StartSaver(new) => self.start_saver(new, changes),
             Action::CutEarlier(new) => self.cut_earlier(new, changes),
+            Action::CutLate(cut) => self.cut_late(cut, changes),
             Action::Chunk { descriptor, header } => {
                 let result = self.add_chunk(&descriptor, header, changes);
                 self.catalog.release_if_unused(descriptor.blob, changes);
@@ -684,6 +704,15 @@ impl State {
         let saver = self.saver_awaiting_close().filter(|it| Some(it.generation) == new.replaces);
         saver.ok_or(Failure::Superseded)?;
         self.start_saver(new, changes)
+    }
+
+    fn cut_late(&mut self, cut: Cut, changes: &mut Changes) -> Result<(), Failure> {
+        if !self.can_cut_late(cut) {
+            return Err(Failure::Superseded);
+        }
+        self.checkpoints.drop_pending(&mut self.epochs, &mut self.catalog, changes);
+        self.checkpoints.plan(cut, &mut self.epochs, changes);
+        Ok(())
     }
 
     /// A bulk load and a fence each have a cut of their own, which comes first.

@@ -134,3 +134,27 @@ fn disks_level_off_under_steady_load() {
         }
     }
 }
+
+#[test]
+fn a_late_cut_is_planned_only_while_nothing_follows_its_epoch_and_only_once() {
+    let mut world = World::new(3);
+    start_generation(&mut world, None).unwrap();
+    let cut = |epoch| Cut { generation: Generation(1), epoch: Epoch(epoch) };
+    let cut_late = |world: &mut World, epoch| world.call(0, |it, now| it.cut_late(cut(epoch), now));
+    finish(&mut world, 0);
+    finish(&mut world, 1);
+    assert_eq!(cut_late(&mut world, 0), Err(Failure::Superseded));
+
+    world.call(0, |ledger, now| ledger.plan_checkpoint(Generation(1), now)).unwrap();
+    cut_late(&mut world, 1).unwrap();
+    let state = world.ledger(0).state();
+    assert_eq!(state.pending_checkpoint().map(Checkpoint::cut), Some(cut(1)));
+    assert_eq!(state.epoch(Epoch(2)).unwrap().cut_for, None);
+    world.call(0, |ledger, now| ledger.abandon_checkpoint(cut(1), now)).unwrap();
+    assert_eq!(cut_late(&mut world, 1), Err(Failure::Superseded));
+
+    finish(&mut world, 2);
+    assert!(world.ledger(0).state().can_cut_late(cut(2)));
+    world.submit(0, batch(1, None)).unwrap();
+    assert_eq!(cut_late(&mut world, 2), Err(Failure::Superseded));
+}
