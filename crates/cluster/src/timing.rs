@@ -107,6 +107,9 @@ pub(crate) const REFUSALS_APART: Duration = seconds(30);
 pub(crate) const LONGEST_UNSAVED: Duration = seconds(10);
 /// How long input then waits for a save. With few nodes left, one can take minutes.
 pub(crate) const WAIT_FOR_SAVE: Duration = seconds(15);
+/// How far input may then run ahead of the workers. The next wait is for that, a few more epochs and a
+/// save, and should end within a recovery's time.
+pub(crate) const LONGEST_BACKLOG: Duration = seconds(5);
 
 // Health.
 

@@ -5,7 +5,8 @@
 //! much of that work is unsaved, the checkpoint is hurried, and input waits for it.
 //!
 //! **Input waits only for a checkpoint whose epoch has closed.** That needs no batch and no close, so
-//! the wait cannot be what keeps it from ending. And if it does not end in good time, input goes on.
+//! the wait cannot be what keeps it from ending. And if it does not end in good time, input goes on,
+//! as fast as it is computed.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -16,7 +17,7 @@ use tidewater_progress::{Epoch, Generation};
 use super::speed::Speed;
 use crate::context::Context;
 use crate::placement::{Plan, first_epoch};
-use crate::timing::{LONGEST_UNSAVED, USUAL_PERIOD, WAIT_FOR_SAVE};
+use crate::timing::{LONGEST_BACKLOG, LONGEST_UNSAVED, USUAL_PERIOD, WAIT_FOR_SAVE};
 
 #[derive(Default)]
 pub(crate) struct UnsavedWork {
@@ -182,17 +183,25 @@ impl UnsavedWork {
     /// How long the unsaved work would take that the cluster has not kept up with. Input for epochs
     /// that have not closed counts only as far as it has come faster than it can be computed.
     fn work_behind(&self, cx: &Context) -> Duration {
-        let front = self.front.as_ref().filter(|it| it.arrival != Arrival::Unknown);
-        let Some(front) = front else { return Duration::ZERO };
+        if self.front.as_ref().is_none_or(|it| it.arrival == Arrival::Unknown) {
+            return Duration::ZERO;
+        }
         let (open, opened_at) = self.open;
         let computed: Duration =
             self.slow.values().filter(|it| it.was_behind).map(|it| it.time).sum();
-        let waiting =
-            if front.arrival == Arrival::Behind { front.epoch } else { front.epoch.next() };
         let coming = self.speed.time_for(cx, open..Epoch(u64::MAX));
-        computed
-            + self.speed.time_for(cx, waiting..open)
-            + coming.saturating_sub(cx.now - opened_at)
+        computed + self.backlog(cx) + coming.saturating_sub(cx.now - opened_at)
+    }
+
+    /// How long the closed epochs will take that have had to wait for an earlier one.
+    fn backlog(&self, cx: &Context) -> Duration {
+        let waiting = self.front.as_ref().and_then(|front| match front.arrival {
+            Arrival::Unknown => None,
+            Arrival::Behind => Some(front.epoch),
+            Arrival::InTime | Arrival::Overlapping => Some(front.epoch.next()),
+        });
+        let open = cx.state().open_epoch();
+        waiting.map_or(Duration::ZERO, |first| self.speed.time_for(cx, first..open))
     }
 
     /// Whether there is so much work since the checkpoint that another is due.
@@ -213,9 +222,11 @@ impl UnsavedWork {
         self.wait.is_hurried && !self.wait.is_in_vain
     }
 
-    /// Whether input waits for the pending checkpoint.
+    /// Whether input waits for the pending checkpoint. Once that wait has been given up, it still may
+    /// not outrun the workers, or the next wait would be for all that it had piled up.
     pub fn holds_input(&self, cx: &Context) -> bool {
-        self.is_too_much() && closed_cut(cx).is_some()
+        closed_cut(cx).is_some()
+            && (self.is_too_much() || (self.wait.is_in_vain && self.backlog(cx) > LONGEST_BACKLOG))
     }
 
     /// Whether the work is past its bound, and no checkpoint could be sealed in time to cut it short.

@@ -239,6 +239,13 @@ fn a_load_is_not_left_unsaved_if_a_save_takes_over_15_s() {
     expect_little_unsaved(&mut load_while_each_chunk_takes(seconds(6)));
 }
 
+#[test]
+fn input_that_goes_on_during_a_slow_save_does_not_wait_over_30_s_for_the_next() {
+    for chunk_takes in [4000, 4500, 5000, 6000].map(Duration::from_millis) {
+        load(&mut load_while_each_chunk_takes(chunk_takes), 12, 12);
+    }
+}
+
 /// Five epochs of 4 s each have just closed, and all but the first did so during its checkpoint.
 fn with_an_unsaved_load(nodes: u32, tune: fn(&mut Config)) -> World {
     let mut world = World::running(job::doing_chores(), nodes, tune);
