@@ -38,7 +38,12 @@ three from `a_quiet_cluster_saves_its_last_closed_epoch_with_no_replay_and_no_cl
 
 It costs a new command in the log, and a field in heartbeats. Work at the start of an empty epoch waits for the one
 before to complete, and for the cut if there is to be one. Input that comes during that save may wait for it. We have
-not measured this on real processes.
+not measured what it does to latency.
+
+On real processes that shared one busy core, 4M links were sent ahead as ten epochs. One node was killed after a rest,
+and the next epoch took 38.7 s before this fix and 6.2 s after it, with the same digest. The simulator seldom has so
+much unsaved, so we also ran it with the 10 s and the 3 s set to nothing. In 1,600 seeds members made 45,000 such cuts.
+One seed with tight disks stalled, as it does without the fix.
 
 **What is left.** A batch ends the pause, or the producer could be held up by a checkpoint that is never planned. So if
 such a load is followed by an epoch that is begun and left open, it stays unsaved until that one closes:
