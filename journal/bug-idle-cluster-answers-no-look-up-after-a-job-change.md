@@ -23,4 +23,17 @@ test, 60 would become 120. To give up (2) would refuse the rest of an epoch to p
 cluster cannot know that none will come. To put off the change until the next close would leave a halted job, or the
 command, waiting just as long. So the operator decides.
 
-The test of that is `known_bug_after_a_job_change_an_idle_cluster_answers_no_look_up_of_the_latest_epoch`.
+**What we tried.** The ledger closed the open epoch in the very command that passed to the new build, but only if no
+epoch from there on had a batch or a vote. So no epoch got two answers, and none was closed half filled. But a producer
+that is between two epochs looks just like none at all:
+
+- Six of the 22 tests of builds failed. In each, the next batch was pinned to that epoch, and refused for good.
+- In one run of 100 with `--releases`, the simulator found an epoch announced without batches that were meant for it.
+- `replay` cannot go on with a longer file once such an epoch has closed. Tried with `--close`, every run ended with
+  `409` at that epoch, and no command opens it again.
+
+An epoch would also be announced that nobody had asked to close. That is worse than a `503` which names its cure, so we
+undid it. To wait first, or until a reader asks, would only move the harm to slower producers. To spare those that pin
+their batches leaves those that count their closes, whose input would land one epoch late with no error.
+
+The test of what is left is `known_bug_after_a_job_change_an_idle_cluster_answers_no_look_up_of_the_latest_epoch`.
