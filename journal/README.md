@@ -265,6 +265,7 @@ their worst moments. What is not wholly fixed, unless it is only in a test, is a
 | [The simulator timed a recovery from before a flawed upgrade took effect](bug-simulator-times-a-recovery-from-before-a-flawed-upgrade.md) | Fixed |
 | [The test of look-ups in a backlog fails on slow disks](bug-test-of-a-backlog-fails-on-slow-disks.md) | Fixed |
 | [The test of a kill inside a loop could miss its case, or pass without it](bug-test-of-a-kill-in-a-loop-is-flaky.md) | Fixed |
+| [The test of how `bench` times a stall could stop the node too late](bug-test-of-a-stall-in-bench-is-flaky.md) | Fixed |
 | [The test of replacing every node gave an election only 3 s](bug-test-of-replacing-nodes-is-flaky.md) | Fixed |
 | [The test of unfinished uploads failed one run in 33](bug-test-of-stalled-uploads-is-flaky.md) | Fixed |
 | [Two of the server's tests now and then drew the same port](bug-tests-of-the-server-draw-the-same-port.md) | Fixed |

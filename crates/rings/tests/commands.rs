@@ -1,9 +1,11 @@
 //! The job's own subcommands, run as a user would run them.
 
 use std::fs;
-use std::io::{BufRead, BufReader, Write};
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
 use std::path::Path;
 use std::process::{Command, Output, Stdio};
+use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use serde_json::Value;
@@ -314,25 +316,59 @@ fn replay_stops_at_a_bad_row_and_leaves_its_epoch_open() {
     assert_eq!(succeeded(&desk.run("status --to NODES --json"))[0]["open_epoch"], 2);
 }
 
+/// Returns an address that leads to `node`. Each piece of a request waits there until `inspect` has seen it.
+fn relay(node: String, inspect: impl Fn(&str) + Clone + Send + 'static) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    std::thread::spawn(move || {
+        for mut near in listener.incoming().flatten() {
+            let Ok(mut far) = TcpStream::connect(&node) else { continue };
+            let (mut replies, mut back) = (far.try_clone().unwrap(), near.try_clone().unwrap());
+            std::thread::spawn(move || {
+                _ = std::io::copy(&mut replies, &mut back);
+                back.shutdown(Shutdown::Both)
+            });
+            let inspect = inspect.clone();
+            std::thread::spawn(move || {
+                let mut piece = [0; 1 << 16];
+                while let Ok(len @ 1..) = near.read(&mut piece) {
+                    inspect(&String::from_utf8_lossy(&piece[..len]));
+                    _ = far.write_all(&piece[..len]);
+                }
+                far.shutdown(Shutdown::Both)
+            });
+        }
+    });
+    address
+}
+
 #[test]
 fn a_stall_counts_against_every_epoch_that_was_due_during_it() {
     let desk = Desk::new();
-    let signal = |name: &str| {
-        let node = desk.cluster.pid(1).unwrap().to_string();
-        assert!(
-            Command::new("sh").args(["-c", "kill $0 $1", name, &node]).status().unwrap().success()
-        );
+    let node = desk.cluster.pid(1).unwrap();
+    let signal = move |name: &str| {
+        let words = ["-c", "kill $0 $1", name, &node.to_string()];
+        assert!(Command::new("sh").args(words).status().unwrap().success());
     };
-    let bench =
-        "bench --to NODES --scale 0.00001 --epochs 40 --epoch-every 50ms --settle 1s --json";
-    let lines = std::thread::scope(|scope| {
-        let bench = scope.spawn(|| succeeded(&desk.run(bench)));
-        while succeeded(&desk.run("status --to NODES --json"))[0]["announced_epoch"].is_null() {}
-        signal("-STOP");
-        std::thread::sleep(std::time::Duration::from_secs(6));
-        signal("-CONT");
-        bench.join().unwrap()
-    });
+    // The node stops before any request to close epoch 1 gets through, however late this process runs.
+    let stall = Arc::new(Once::new());
+    let inspect = move |piece: &str| {
+        if piece.contains("/v1/epochs/1/close") {
+            stall.call_once(|| {
+                signal("-STOP");
+                std::thread::spawn(move || {
+                    std::thread::sleep(Duration::from_secs(5));
+                    signal("-CONT");
+                });
+            });
+        }
+    };
+    let relays = desk.cluster.addresses().into_iter().map(|node| relay(node, inspect.clone()));
+    let to = Vec::from_iter(relays).join(",");
+    let bench = format!(
+        "bench --to {to} --scale 0.00001 --epochs 40 --epoch-every 50ms --settle 1s --json"
+    );
+    let lines = succeeded(&desk.run(&bench));
     // A closed loop would blame one epoch. The last was due three seconds before the stall ended.
     assert!(lines[41]["latency_ms"].as_f64().unwrap() > 1000.0);
     assert_eq!(counts(&lines), [40, 40, 0]);
