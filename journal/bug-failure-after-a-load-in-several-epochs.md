@@ -45,6 +45,11 @@ and the next epoch took 38.7 s before this fix and 6.2 s after it, with the same
 much unsaved, so we also ran it with the 10 s and the 3 s set to nothing. In 1,600 seeds members made 45,000 such cuts.
 One seed with tight disks stalled, as it does without the fix.
 
+A review found that it could save a wrong checkpoint. A generation that retries a failure admits epochs by a rule of its
+own, which overrode the pause. So if the failure was in the open epoch, the cut held that epoch's start, and the next
+restore did it again and announced a wrong digest. The pause now comes last:
+`nor_is_one_whose_start_has_failed_and_is_being_tried_again`.
+
 **What is left.** A batch ends the pause, or the producer could be held up by a checkpoint that is never planned. So if
 such a load is followed by an epoch that is begun and left open, it stays unsaved until that one closes:
 `known_bug_a_load_can_stay_unsaved_if_the_next_epoch_is_begun_and_left_open`.

@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use tidewater_cluster::NewBatch;
@@ -81,6 +82,29 @@ pub fn doing_chores() -> Dataflow {
             while let Some((_, rows)) = waiting.next_passed(&[&input.frontier()]) {
                 let time = Duration::from_secs(1) / 3 * rows.len() as u32 / CHORE_ROWS;
                 OWED.set(OWED.get() + time);
+            }
+        });
+    })
+}
+
+/// The plain job, whose digest is wrong if an epoch is begun twice. It panics the first time that any
+/// worker begins `fails_at`.
+pub fn counting_starts(fails_at: Epoch) -> Dataflow {
+    let has_failed = Arc::new(AtomicBool::new(false));
+    Arc::new(move |scope: &Scope| {
+        counting_by(1)(scope);
+        let (begun, has_failed) = (scope.keyed::<u32, Vec<Epoch>>("begun"), has_failed.clone());
+        let worker = scope.worker().0;
+        let starts = scope.epoch_starts().map(move |()| worker).exchange(|worker| *worker);
+        starts.unary::<()>("begin", Watch::Nothing, move |input, _, step| {
+            for (capability, workers) in input {
+                let (epoch, mut begun) = (capability.epoch(), begun.lock());
+                assert!(epoch != fails_at || has_failed.swap(true, Ordering::Relaxed), "by chance");
+                for worker in workers {
+                    let epochs = begun.get_or_insert_with(worker, Vec::new);
+                    step.add_to_digest(&capability, epochs.contains(&epoch).into());
+                    epochs.push(epoch);
+                }
             }
         });
     })

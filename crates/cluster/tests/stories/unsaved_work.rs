@@ -303,6 +303,21 @@ fn an_epoch_that_comes_just_before_or_after_such_a_cut_is_not_in_it() {
 }
 
 #[test]
+fn nor_is_one_whose_start_has_failed_and_is_being_tried_again() {
+    let mut world = World::running(job::counting_starts(Epoch(2)), 3, |_| {});
+    world.finish_epochs(0, 1);
+    world.send_epoch(0);
+    world.run_until(|world| world.node(0).ledger().state().builds().failure.is_some());
+    // The second try is so slow that its replay is worth saving.
+    stall(&mut world, true);
+    world.run_for(seconds(13));
+    stall(&mut world, false);
+    world.run_until(|world| world.node(0).status().checkpoint.is_some_and(|it| it.epoch.0 == 1));
+    world.kill(2);
+    world.finish_epochs(0, 1);
+}
+
+#[test]
 #[should_panic(expected = "chores are unsaved")]
 fn known_bug_a_load_can_stay_unsaved_if_the_next_epoch_is_begun_and_left_open() {
     let mut world = with_an_unsaved_load(3, with_slow_saves);

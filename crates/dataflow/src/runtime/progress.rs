@@ -259,9 +259,11 @@ impl Progress {
 
     /// The last epoch whose records may be handled.
     fn admitted(&self) -> Epoch {
-        let admitted = self.cuts_ahead.front().copied().unwrap_or(self.open);
-        let admitted = self.paused_after.map_or(admitted, |last| last.min(admitted));
-        if Some(self.unfinished) <= self.singly_through { self.unfinished } else { admitted }
+        let admitted = match Some(self.unfinished) <= self.singly_through {
+            true => self.unfinished,
+            false => self.cuts_ahead.front().copied().unwrap_or(self.open),
+        };
+        self.paused_after.map_or(admitted, |last| last.min(admitted))
     }
 
     /// Whether the open inputs alone account for where these frontiers stand.
