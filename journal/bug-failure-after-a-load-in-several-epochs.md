@@ -37,8 +37,9 @@ tests are `a_load_that_is_far_slower_than_earlier_input_is_not_left_unsaved` and
 three from `a_quiet_cluster_saves_its_last_closed_epoch_with_no_replay_and_no_close`.
 
 It costs a new command in the log, and a field in heartbeats. Work at the start of an empty epoch waits for the one
-before to complete, and for the cut if there is to be one. Input that comes during that save may wait for it. We have
-not measured what it does to latency.
+before to complete. With over 10 s unsaved it also waits for the first batch, the close or the cut, even under steady
+input. So a producer that sends each epoch all at once then waits for that work too. Input that comes during that save
+may wait for it. We have not measured what it does to latency.
 
 On real processes that shared one busy core, 4M links were sent ahead as ten epochs. One node was killed after a rest,
 and the next epoch took 38.7 s before this fix and 6.2 s after it, with the same digest. The simulator seldom has so
@@ -49,6 +50,10 @@ A review found that it could save a wrong checkpoint. A generation that retries 
 own, which overrode the pause. So if the failure was in the open epoch, the cut held that epoch's start, and the next
 restore did it again and announced a wrong digest. The pause now comes last:
 `nor_is_one_whose_start_has_failed_and_is_being_tried_again`.
+
+It could also refuse input for good. Each member times the epochs itself, so one may go on while another offers a cut.
+The records that the second then held back counted as a backlog, which refused the very batch that would have ended its
+pause. A member that offers a cut is no longer congested: `input_is_taken_when_only_some_members_offer_a_cut`.
 
 **What is left.** A batch ends the pause, or the producer could be held up by a checkpoint that is never planned. So if
 such a load is followed by an epoch that is begun and left open, it stays unsaved until that one closes:

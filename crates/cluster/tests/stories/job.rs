@@ -110,6 +110,15 @@ pub fn counting_starts(fails_at: Epoch) -> Dataflow {
     })
 }
 
+/// The plain job, whose workers each send the others a quarter of a mebibyte as an epoch starts.
+pub fn sending_at_starts() -> Dataflow {
+    Arc::new(|scope: &Scope| {
+        counting_by(1)(scope);
+        let rows = scope.epoch_starts().flat_map(|()| 0..1u64 << 15).exchange(|row| *row);
+        rows.unary::<()>("take", Watch::Nothing, |input, _, _| input.for_each(drop));
+    })
+}
+
 pub fn chore(sequence: u64) -> NewBatch {
     let rows = Vec::from_iter(0..u64::from(CHORE_ROWS));
     NewBatch {

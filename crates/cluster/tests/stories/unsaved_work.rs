@@ -318,6 +318,25 @@ fn nor_is_one_whose_start_has_failed_and_is_being_tried_again() {
 }
 
 #[test]
+fn input_is_taken_when_only_some_members_offer_a_cut() {
+    let mut world = World::running(job::sending_at_starts(), 3, |config| {
+        config.max_backlog_bytes = 64 << 10;
+        config.failure_timeout = seconds(30);
+    });
+    world.finish_epochs(0, 1);
+    // The others wait 11 s for an epoch that takes this one no time, so it alone begins the next.
+    let late = (1..3).find(|&node| node != world.leader(0)).unwrap();
+    let epoch = world.send_rows(0);
+    world.pause(late, true);
+    world.close(0, epoch);
+    world.run_for(seconds(11));
+    world.pause(late, false);
+    world.run_for(seconds(10));
+    assert_eq!((world.generations.len(), backlog(&world)), (1, 0));
+    world.finish_epochs(0, 1);
+}
+
+#[test]
 #[should_panic(expected = "chores are unsaved")]
 fn known_bug_a_load_can_stay_unsaved_if_the_next_epoch_is_begun_and_left_open() {
     let mut world = with_an_unsaved_load(3, with_slow_saves);
