@@ -1,6 +1,6 @@
 # A returning node has the leader quarantined, and nothing cures it
 
-**Partly fixed.** What is left takes a fork, and a growth that is under way when the two histories meet.
+**Partly fixed.** What is left takes a fork, a growth that is under way when the two histories meet, and one more fault.
 
 **How it showed.** A disk went back and forgot its vote, so one term had two leaders and two histories. A node of the
 first returned, and had the leader of the second give up its log. The two logs that were left refused each other for
@@ -47,15 +47,35 @@ and a node asks for it once a second until it has applied the record. The test i
 - **A leader never recorded its own start,** in 1 of 30,000. It had heard of a later one in the other history, and only
   another leader's word could replace that. Its own state now does.
 
-**What is left** loses nothing more, but needs a salvage, and says so. It came in 11 of 10,000 runs with a growth. The
-disk that went back is exposed before it has applied the change, or stops as it leads, and the returning node is
-quarantined for having missed the change. That is two of the three old voters. The test is
-`known_bug_an_old_disk_and_a_node_that_missed_a_growth_can_be_two_lost_disks_of_three`.
+**A growth left two lost disks of three** in 25 of 11,600 runs with one: the returning node was quarantined for having
+missed the change, and had first exposed the disk that went back. There were two ways to that.
+
+- **The returning node seemed only to lag.** It was compared with the latest step of the change, and its history had
+  passed the first step but not that one. So it was believed by a node that had applied them all, and quarantined by one
+  that had applied fewer. The state now keeps the place of every step, and a sender is compared with the first that it
+  lacks. That alone left 3 of the 10,000 runs in the test.
+- **The old disk had yet to apply the change,** as after a restart. But a change is final only once a majority has its
+  commit on disk, so that node does know of it. It now
+  [waits, cut off, for up to 5 s](../crates/ledger/src/contested_change.rs), to hear whether any peer has applied it.
+  Merely ignoring the other history would have let it make the change final, and so give up batches that could still be
+  kept.
+
+Neither rule does anything unless two histories have committed. None of the same 11,600 runs now stalls. The tests are
+`an_old_disk_and_a_node_that_missed_a_growth_are_not_two_lost_disks_of_three` and the two after it.
+
+The stored state, and so a snapshot that is sent, has another format, and grows by 16 bytes with each step. A node that
+is behind its peer at a request for a change that will be refused, or is a repeat, copies its state once to find that
+out. And a node that has missed only the early steps of a change is now quarantined, where it might have yielded.
+
+**What is left** loses nothing more, but needs a salvage, and says so. The disk that went back is lost outright, or is
+exposed because no node that has applied the change reaches it in those 5 s. With the returning node, that is two of the
+three old voters. A longer wait would only move that line: if no node has applied the change, the wait must end. The
+test is `known_bug_a_lost_disk_and_a_node_that_missed_a_growth_are_two_lost_disks_of_three`.
 
 **What we tried.** We had the returning node yield to the change, and keep its vote. That cured the stall in 1,500 runs.
 But the cluster then went on without an acknowledged batch in the second story below, so we undid it.
 
-**Why no rule can do better.** Both stories begin with the same three disks, A, B and C.
+**Why no rule can do better, once that disk is lost.** Both stories begin with the same three disks, A, B and C.
 
 1. A and B commit. A goes back, and commits a growth with C. A's disk is then lost. This is the stall.
 2. A and C commit that growth. With C and the new nodes away, A and B commit a batch behind it. Both go back to the

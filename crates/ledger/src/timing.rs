@@ -105,6 +105,10 @@ pub const LOST_DISK_NOTICE_TIMEOUTS: u32 = 2;
 /// For how long such a notice is believed, so that a few lost ones change nothing.
 pub const LOST_DISK_BELIEVED_TIMEOUTS: u32 = 4 * LOST_DISK_NOTICE_TIMEOUTS;
 
+/// How long a node listens for a peer that has applied a change of nodes, before it hears a history that
+/// has missed it. Such a peer leads or stands for election well within that.
+pub const CONTESTED_CHANGE_TIMEOUTS: u32 = 5;
+
 /// How long a node that is joining or leaving goes without a leader before it asks whether it has been
 /// removed. An ordinary election is over by then.
 pub const NON_VOTER_ASKS_TIMEOUTS: u32 = 1;

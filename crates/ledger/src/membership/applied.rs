@@ -3,7 +3,7 @@
 //! Disks from before a cluster grew can be a majority of the nodes that they remember, and so
 //! commit entries in terms as late as they like. Raft would have every other node yield to those.
 //! So each message says how far its sender has applied the log, and a node believes nothing from a
-//! sender that has gone past the latest change of nodes without applying it.
+//! sender that has gone past a change of nodes without applying it.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 

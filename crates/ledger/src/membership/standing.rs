@@ -30,24 +30,24 @@ pub(crate) enum Standing {
     Unlisted,
     /// It is in another cluster, or one of the two is in none. They may only probe each other.
     Foreign,
-    /// It has gone on without the latest change of nodes, and is only told so.
-    Forked,
+    /// It has gone on without this change of nodes, and is only told so.
+    Forked(Applied),
     /// Its id has been removed, whatever else it claims. It is only told so.
     Removed,
 }
 
 impl Standing {
-    /// Judges a `sender` that says that it has `applied` so much of the log of the cluster `theirs`.
+    /// Judges a `sender` that says that it is in the cluster `theirs`, and may have `missed` a change.
     pub fn of(
-        (sender, theirs, applied): (NodeId, Option<ClusterId>, Applied),
-        (ours, membership, latest_change): (Option<ClusterId>, &Membership, Applied),
+        (sender, theirs, missed): (NodeId, Option<ClusterId>, Option<Applied>),
+        (ours, membership): (Option<ClusterId>, &Membership),
     ) -> Standing {
         if membership.has_left(sender) {
             Standing::Removed
         } else if theirs.is_none() || theirs != ours {
             Standing::Foreign
-        } else if applied.has_missed(latest_change) {
-            Standing::Forked
+        } else if let Some(change) = missed {
+            Standing::Forked(change)
         } else if membership.contains(sender) {
             Standing::Member
         } else {

@@ -22,8 +22,8 @@ pub struct Resize {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Members {
     membership: Membership,
-    /// The entry that gave the membership its present version.
-    changed_at: Position,
+    /// The entry that ended each earlier version of the membership.
+    changed_at: Vec<Position>,
     /// Of the nodes that were added later, which the configuration of the others may not list.
     addresses: BTreeMap<NodeId, String>,
 }
@@ -42,9 +42,19 @@ impl Members {
         self.addresses.get(&node).map(String::as_str)
     }
 
-    /// The point at which the latest change of nodes was applied.
-    pub fn latest_change(&self) -> Applied {
-        Applied { through: self.changed_at, membership: self.membership.version }
+    /// The entry that gave the membership its present version.
+    pub fn changed_at(&self) -> Position {
+        self.changed_at.last().copied().unwrap_or_default()
+    }
+
+    /// The step of a change of nodes that a history has [missed](Applied::has_missed), if it has.
+    ///
+    /// Only the first step that it lacks is sure to show that. It may end before the later ones, and
+    /// then looks to them as if it merely lagged.
+    pub fn change_missed_by(&self, applied: Applied) -> Option<Applied> {
+        let through = *self.changed_at.get(usize::try_from(applied.membership).ok()?)?;
+        let change = Applied { through, membership: applied.membership + 1 };
+        applied.has_missed(change).then_some(change)
     }
 
     /// The nodes that there would be in the end.
@@ -105,7 +115,7 @@ impl Members {
     }
 
     fn note_change(&mut self, at: Position) {
-        self.changed_at = at;
+        self.changed_at.push(at);
         self.addresses.retain(|&node, _| self.membership.contains(node));
     }
 }

@@ -177,15 +177,69 @@ fn a_leader_records_its_start_though_it_has_heard_of_a_later_one_in_the_other_hi
     }
 }
 
-/// `journal/bug-returning-node-quarantines-the-leader-and-stalls.md` says why neither may vote.
 #[test]
-#[should_panic(expected = "too many disks are lost")]
-fn known_bug_an_old_disk_and_a_node_that_missed_a_growth_can_be_two_lost_disks_of_three() {
-    for seed in 0..10_000 {
+fn an_old_disk_and_a_node_that_missed_a_growth_are_not_two_lost_disks_of_three() {
+    let try_seed = |seed| {
         let (world, _) = return_amid_restarts(seed, (9, 2), true);
         let is_stuck = matches!(world.ledger(2).availability(), Availability::DisksLost { .. });
         assert!(!is_stuck, "seed {seed}: too many disks are lost");
+    };
+    std::thread::scope(|scope| {
+        (0..8).for_each(|it| _ = scope.spawn(move || (it..10_000).step_by(8).for_each(try_seed)));
+    });
+}
+
+/// The second history of a fork begins to grow, and node 0 is killed as soon as node 2 has applied that.
+fn grow_after_a_fork(seed: u64) -> World {
+    let mut world = World::with(3, seed, |_| {});
+    fork(&mut world, 9, 2);
+    world.ask(2, |ledger, now| ledger.resize(resize(&[3], &[]), now));
+    world.run_until("the growth", |it| it.ledger(2).state().membership().version() > 0);
+    world.kill(0);
+    world
+}
+
+/// Node 0 then meets the first history, while node 2 is away for that `time`.
+fn meet_before_applying_the_growth(seed: u64, time: u64) -> World {
+    let mut world = grow_after_a_fork(seed);
+    world.isolate(&[2]);
+    [0, 1].into_iter().for_each(|node| world.start(node));
+    world.run_for(millis(100));
+    world.connect(0, 1, world.hello(1, 0), true);
+    world.run_for(seconds(time));
+    world.cuts.clear();
+    world
+}
+
+#[test]
+fn a_node_that_has_yet_to_apply_a_growth_is_not_exposed_by_a_history_that_missed_it() {
+    for seed in 0..20 {
+        let mut world = meet_before_applying_the_growth(seed, 2);
+        assert_eq!(supervise(&mut world), [1], "seed {seed}");
+        assert!(agreed(&mut world).contains_key(&2));
     }
+}
+
+#[test]
+fn but_it_is_exposed_if_it_hears_of_nobody_that_has_applied_the_growth() {
+    let is_exposed = |&seed: &u64| {
+        let mut world = meet_before_applying_the_growth(seed, 6);
+        world.kill(2);
+        supervise(&mut world).contains(&0)
+    };
+    assert!((0..20).filter(is_exposed).count() > 0);
+}
+
+/// `journal/bug-returning-node-quarantines-the-leader-and-stalls.md` says why neither may vote.
+#[test]
+#[should_panic(expected = "too many disks are lost")]
+fn known_bug_a_lost_disk_and_a_node_that_missed_a_growth_are_two_lost_disks_of_three() {
+    let mut world = grow_after_a_fork(0);
+    world.replace_disk(0, MemoryDisk::default());
+    [0, 1].into_iter().for_each(|node| world.start(node));
+    supervise(&mut world);
+    let is_stuck = matches!(world.ledger(2).availability(), Availability::DisksLost { .. });
+    assert!(!is_stuck, "too many disks are lost");
 }
 
 /// Nodes 1 and 2 end with disks like those of the known bug, but here a batch would go missing.
