@@ -235,7 +235,7 @@ their worst moments. What is not wholly fixed, unless it is only in a test, is a
 | [`remove-node` removed a node of another cluster on the same ports](bug-remove-node-changes-another-cluster.md) | Fixed |
 | [`remove-node` waited for a close that never came](bug-remove-node-waits-for-a-close.md) | Fixed |
 | [A removed node's key could forge an announcement](bug-removed-node-can-still-forge-announcements.md) | Fixed |
-| [A removed node ran on for ever, saying that it had no majority](bug-removed-node-never-stops.md) | Partly fixed |
+| [A removed node ran on for ever, saying that it had no majority](bug-removed-node-never-stops.md) | Fixed |
 | [Repair filled the room that was kept for a checkpoint](bug-repair-fills-the-room-kept-for-a-checkpoint.md) | Fixed |
 | [`replay` could not send again a batch that a salvage had lost](bug-replay-cannot-resend-a-batch-that-a-salvage-lost.md) | Fixed |
 | [A `replay --part` producer could not be restarted after epoch 300](bug-replay-cannot-restart-after-300-epochs.md) | Fixed |

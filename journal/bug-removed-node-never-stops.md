@@ -17,7 +17,8 @@ in their names.
 **The cost.** A node that missed the news stops about two seconds late, or thirty if it never heard that the change had
 begun. No message or format changes.
 
-**What is left.** If all the voters that the node knew have been removed too, nobody that it calls can tell it, and it
-runs on without a majority. That was 1 of 550 removed nodes in random stories of changes, cuts and restarts, in which no
-other node stopped. A fix would have the remaining nodes call removed ones, and has not been tried. The test is
-`known_bug_a_node_that_is_removed_unheard_with_all_the_voters_it_knows_runs_on`.
+**If all the voters that it knew had been removed too,** nobody that it called could tell it. That was 1 of 550 removed
+nodes in random stories of changes, cuts and restarts. So the leader now pings the removed ids in turn, and the answer
+gets the news in reply. The test is `a_node_that_is_removed_unheard_with_all_the_voters_it_knows_stops`. It costs one
+small message in every election timeout for as long as the cluster lives, and such a node waits up to one timeout for
+each id that has ever been removed.

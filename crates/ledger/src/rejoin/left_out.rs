@@ -1,8 +1,9 @@
-//! Has a node that hears no leader speak up, in case that is because it has been removed.
+//! Sees to it that a node which has been removed gets to hear of that.
 //!
-//! A leader sends nothing more to a node once its removal is final, so the node may never learn of that
+//! A leader sends a node no entries once its removal is final, so the node may never learn of that
 //! from the log. Any message of its own gets the news in reply, and most nodes send one when they stand
-//! for election. One that cannot stand pings the others instead, one at a time.
+//! for election. One that cannot stand pings the others instead, one at a time. But all that it
+//! knows may have been removed too, so the leader also pings the removed nodes, which makes them speak.
 
 use std::time::Duration;
 
@@ -32,12 +33,40 @@ impl LeftOut {
             Some(Role::Leaving) => (NON_VOTER_ASKS_TIMEOUTS, membership.target()),
             Some(Role::Joining) | None => (NON_VOTER_ASKS_TIMEOUTS, membership.voters()),
         };
-        if now < self.next_ping.max(self.since? + patience * config.election_timeout) {
+        if now < self.since? + patience * config.election_timeout {
+            return None;
+        }
+        self.next_of(likely_to_stay.iter(), config, now)
+    }
+
+    /// The same for the leader.
+    pub fn on_leaders_heartbeat(
+        &mut self,
+        membership: &Membership,
+        config: &Config,
+        now: Duration,
+    ) -> Option<NodeId> {
+        self.since = None;
+        let removed = (0..membership.ids()).map(NodeId).filter(|&it| membership.has_left(it));
+        self.next_of(removed, config, now)
+    }
+
+    /// Each of the `peers` in turn, and one in every election timeout.
+    fn next_of(
+        &mut self,
+        peers: impl Iterator<Item = NodeId>,
+        config: &Config,
+        now: Duration,
+    ) -> Option<NodeId> {
+        if now < self.next_ping {
+            return None;
+        }
+        let peers = Vec::from_iter(peers.filter(|&it| it != config.node));
+        if peers.is_empty() {
             return None;
         }
         self.next_ping = now + config.election_timeout;
         self.pings += 1;
-        let peers = Vec::from_iter(likely_to_stay.iter().filter(|&it| it != config.node));
-        Some(peers[(config.node.index() + self.pings).checked_rem(peers.len())?])
+        Some(peers[(config.node.index() + self.pings) % peers.len()])
     }
 }

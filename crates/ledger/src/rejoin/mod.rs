@@ -326,9 +326,12 @@ impl Rejoin {
         }
     }
 
-    /// Whom to ping at this heartbeat, in case this node has been [left out](left_out).
+    /// Whom to ping at this heartbeat, in case that node or this one has been [left out](left_out).
     pub fn due_to_ping(&mut self, context: &Context) -> Option<NodeId> {
         let Context { now, state, consensus, out, .. } = context;
+        if consensus.leader(*now) == Some(self.config.node) {
+            return self.left_out.on_leaders_heartbeat(state.membership(), &self.config, *now);
+        }
         let may_stand = state.membership().may_lead(self.config.node)
             && consensus.last() >= consensus.known_commit();
         let is_mute = out.cluster.is_some() && consensus.leader(*now).is_none() && !may_stand;
