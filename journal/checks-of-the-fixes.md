@@ -93,7 +93,7 @@ known issues above showed each time, the bulk load with 60, 77 and 33 s. These w
 | Build | Violation | Since |
 |---|---|---|
 | da3ce09 | A folder that was overwritten in place lost batches. | [Fixed](bug-folder-overwritten-after-a-burst-votes.md), at first in part. That seed then held five times, as did five fresh ones. |
-| 17f8db3 | With two replicas, the loss of a follower stalled announcements for 1.2 s. | [Open](bug-one-replica-runs-though-all-nodes-are-ready.md) |
+| 17f8db3 | With two replicas, the loss of a follower stalled announcements for 1.2 s. | [Partly fixed](bug-one-replica-runs-though-all-nodes-are-ready.md) |
 | 17f8db3 | One recovery of a script took 32.6 s. On e043a25 that script held. | [Open](bug-recovery-is-late-on-a-busy-machine.md) |
 | e043a25 | Small nodes refused input for good, in three runs of five. | [Fixed](bug-many-cores-make-a-small-node-refuse-input.md) |
 

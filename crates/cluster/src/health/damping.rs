@@ -1,6 +1,9 @@
 //! Flap damping: a node that keeps costing the cluster generations waits twice as long each time
 //! before it gets workers again, and reliefs that do not help come ever further apart.
 //!
+//! Beside a replica that runs without it, a node that fails outright stalls no announcement. So it does
+//! not wait long for a place in one that is *spare*, and could not run otherwise.
+//!
 //! Every node keeps this, from the generations that it sees committed, so a new leader knows too.
 
 use std::collections::BTreeMap;
@@ -14,6 +17,8 @@ use crate::timing::{FORGIVEN_AFTER, LONGEST_BACKOFF, RELIEF_BACKOFF};
 #[derive(Default)]
 pub(crate) struct FlapDamping {
     nodes: BTreeMap<NodeId, Penalty>,
+    /// The part of that which is for faults that only show while the node has workers.
+    hidden: BTreeMap<NodeId, Penalty>,
     reliefs: Penalty,
 }
 
@@ -43,6 +48,7 @@ impl FlapDamping {
     pub fn blame(&mut self, node: NodeId, cause: Cause, now: Duration) {
         // Without workers such a machine looks well, so only trying it again can tell. Wait longer.
         let by = if matches!(cause, Cause::Slow | Cause::TooFewDisks | Cause::PoorLinks) {
+            self.hidden.entry(node).or_default().raise(5, now);
             5
         } else {
             1
@@ -60,6 +66,11 @@ impl FlapDamping {
     /// How long the node must have been sound before it gets workers: `first` after one failure.
     pub fn suppression(&self, node: NodeId, first: Duration, now: Duration) -> Duration {
         self.nodes.get(&node).map_or(Duration::ZERO, |penalty| penalty.backoff(first, now))
+    }
+
+    /// The same for a place in a spare replica.
+    pub fn suppression_as_spare(&self, node: NodeId, first: Duration, now: Duration) -> Duration {
+        self.hidden.get(&node).map_or(first, |penalty| penalty.backoff(first, now).max(first))
     }
 
     /// Whether a straggler may be relieved, if the job was last seen to be well at `well_at`. Either

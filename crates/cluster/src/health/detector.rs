@@ -248,6 +248,8 @@ impl FailureDetector {
             penalty: damping.penalty(node, cx.now),
             is_suppressed: cx.now - entry.present_since.max(entry.sound_since)
                 < damping.suppression(node, cx.config.failure_timeout, cx.now),
+            may_be_spare: cx.now - entry.present_since.max(entry.sound_since)
+                >= damping.suppression_as_spare(node, cx.config.failure_timeout, cx.now),
         };
         let running = |replica| {
             cx.state().generation(replica).map_or_else(Running::default, |record| Running {

@@ -35,6 +35,8 @@ pub(crate) struct NodeHealth {
     /// How often it has lately cost a generation, and whether it must wait for that.
     pub penalty: u32,
     pub is_suppressed: bool,
+    /// Whether it may all the same make up a replica, beside one that runs without it.
+    pub may_be_spare: bool,
 }
 
 /// A replica's current generation. It has no members if the replica is not running.
@@ -338,7 +340,8 @@ impl Survey {
         };
         let (mut trusted, mut suppressed): (Vec<_>, Vec<_>) = (self.ids().filter(is_fit))
             .partition(|&node| !self.health(node).is_suppressed || self.is_member(node));
-        if let Some(homes) = self.homes(&trusted, first_is_sound) {
+        suppressed.sort_by_key(|&node| self.health(node).penalty);
+        if let Some(homes) = self.homes(&trusted, &suppressed, first_is_sound) {
             return Some(homes);
         }
         // The state is only promised to fit on a majority, so flap damping gives way to reach one. If a
@@ -346,7 +349,6 @@ impl Survey {
         self.to_spare()?;
         let shortfall = (self.voters() / 2 + 1).saturating_sub(trusted.len());
         if let Some(last) = shortfall.min(suppressed.len()).checked_sub(1) {
-            suppressed.sort_by_key(|&node| self.health(node).penalty);
             let tolerated = self.health(suppressed[last]).penalty;
             trusted
                 .extend(suppressed.iter().filter(|&&node| self.health(node).penalty <= tolerated));
@@ -370,7 +372,12 @@ impl Survey {
 
     /// Each replica on its own home, if at least one has three quarters of it. A sound single
     /// replica on all nodes is split up again only when all of them have.
-    fn homes(&self, trusted: &[NodeId], first_is_sound: bool) -> Option<Vec<BTreeSet<NodeId>>> {
+    fn homes(
+        &self,
+        trusted: &[NodeId],
+        suppressed: &[NodeId],
+        first_is_sound: bool,
+    ) -> Option<Vec<BTreeSet<NodeId>>> {
         let replicas = self.replicas.len();
         let keys = self.home_keys();
         let home_of = |node: NodeId| keys[node.index()] % replicas;
@@ -379,6 +386,13 @@ impl Survey {
             homes[home_of(node)].insert(node);
         }
         let fewest = fewest_in_home(self.voters() as u32, replicas as u32) as usize;
+        // While one replica runs without them, nodes that fail again stall no announcement.
+        if homes.iter().any(|home| home.len() >= fewest) {
+            for &node in suppressed.iter().filter(|&&node| self.health(node).may_be_spare) {
+                let home = &mut homes[home_of(node)];
+                home.extend((home.len() < fewest).then_some(node));
+            }
+        }
         homes.iter_mut().filter(|home| home.len() < fewest).for_each(BTreeSet::clear);
         let is_merged = self.replicas[0].members.iter().any(|member| home_of(member.node) != 0);
         let needed = if is_merged && first_is_sound { replicas } else { 1 };

@@ -11,6 +11,7 @@ fn settled(nodes: usize, replicas: usize) -> Survey {
         lacks_disks: false,
         penalty: 0,
         is_suppressed: false,
+        may_be_spare: true,
     };
     let mut survey = Survey {
         leader: NodeId(0),
@@ -125,6 +126,18 @@ fn flap_damping_keeps_a_node_out_unless_a_majority_needs_it() {
     assert_eq!(settle(&mut survey), []);
     set(&mut survey, &[1], Presence::Gone);
     assert_eq!(settle(&mut survey), [(0, vec![0, 2])]);
+}
+
+#[test]
+fn or_a_replica_needs_it_while_another_runs_without_any_such_node() {
+    let mut survey = settled(6, 2);
+    set(&mut survey, &[4, 5], Presence::Gone);
+    settle(&mut survey);
+    set(&mut survey, &[4, 5], Presence::Present);
+    (4..6).for_each(|node| survey.nodes[node].is_suppressed = true);
+    assert_eq!(settle(&mut survey), []);
+    survey.nodes[4].is_suppressed = false;
+    assert_eq!(settle(&mut survey), [(0, vec![0, 2, 4]), (1, vec![1, 3, 5])]);
 }
 
 #[test]

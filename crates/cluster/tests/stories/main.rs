@@ -465,19 +465,16 @@ fn a_node_stays_ready_through_any_number_of_split_votes_but_not_once_it_is_cut_o
     assert!(survivors.iter().all(|&node| !is_ready(&world, node)));
 }
 
-/// See `journal/bug-one-replica-runs-though-all-nodes-are-ready.md`.
-#[test]
-#[should_panic(expected = "the loss of one follower stalled an epoch")]
-fn known_bug_a_follower_that_fails_soon_after_another_has_returned_stalls_both_replicas() {
+/// Of six nodes in two replicas, those so many places after the leader fail four times and return.
+/// The one that is two places after it is then lost.
+fn lose_a_follower_after_others_have_flapped(places: &[u32]) {
     let mut world = World::new(6, two_replicas);
     world.finish_epochs(0, 2);
     let leader = world.leader(0);
-    let [returned, lost] = [1, 2].map(|it| (leader + it) % 6);
-    for _ in 0..4 {
-        world.pause(returned, true);
-        world.run_for(seconds(6));
-        world.pause(returned, false);
-        world.run_for(seconds(9));
+    let lost = (leader + 2) % 6;
+    for (paused, time) in [(true, 6), (false, 9)].repeat(4) {
+        places.iter().for_each(|it| world.pause((leader + it) % 6, paused));
+        world.run_for(seconds(time));
     }
     let epoch = world.send_rows(leader);
     world.pause(lost, true);
@@ -485,4 +482,47 @@ fn known_bug_a_follower_that_fails_soon_after_another_has_returned_stalls_both_r
     world.close(leader, epoch);
     world.run_until(|world| world.node(leader).announcements().get(epoch).is_some());
     assert!(world.now - began < seconds(1), "the loss of one follower stalled an epoch");
+}
+
+#[test]
+fn a_follower_that_fails_soon_after_another_has_returned_stalls_only_its_own_replica() {
+    lose_a_follower_after_others_have_flapped(&[1]);
+}
+
+/// `journal/bug-one-replica-runs-though-all-nodes-are-ready.md` says why these two must wait.
+#[test]
+#[should_panic(expected = "the loss of one follower stalled an epoch")]
+fn known_bug_after_nodes_of_both_replicas_have_flapped_together_only_one_replica_runs() {
+    lose_a_follower_after_others_have_flapped(&[1, 4]);
+}
+
+/// How many epochs take over a second, while the nodes so many places after the leader keep failing.
+fn stalls_while_flapping(places: &[u32], (down, up): (usize, usize)) -> usize {
+    let mut world = World::new(6, two_replicas);
+    world.finish_epochs(0, 2);
+    let (leader, mut stalls) = (world.leader(0), 0);
+    for paused in [vec![true; down], vec![false; up]].concat().repeat(12) {
+        let epoch = world.send_rows(leader);
+        places.iter().for_each(|it| world.pause((leader + it) % 6, paused));
+        let next = world.now + seconds(1);
+        world.close(leader, epoch);
+        world.run_until(|world| world.node(leader).announcements().get(epoch).is_some());
+        stalls += usize::from(world.now > next);
+        world.run_until(|world| world.now >= next);
+    }
+    assert!(world.node(leader).ledger().state().first_epoch().0 > 9 * (down + up) as u64);
+    stalls
+}
+
+#[test]
+fn a_flapping_node_that_a_replica_needs_stalls_neither_announcements_nor_checkpoints() {
+    for rhythm in [(4, 3), (4, 4), (4, 8), (6, 20)] {
+        let stalls = [1, 2].map(|place| stalls_while_flapping(&[place], rhythm));
+        assert_eq!(stalls, [0, 0], "{rhythm:?}");
+    }
+}
+
+#[test]
+fn nodes_of_both_replicas_that_flap_together_are_soon_left_out() {
+    assert!(stalls_while_flapping(&[1, 4], (4, 8)) <= 3);
 }
