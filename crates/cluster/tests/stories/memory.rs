@@ -189,14 +189,20 @@ fn an_empty_cluster_tells_no_batch_to_wait() {
     assert!(matches!(answer, Ok(()) | Err(Failure::TooLarge { .. })), "{answer:?}");
 }
 
-/// A real node of this size took a batch of 1.1 MiB, and peaked at 129 MiB.
-#[test]
-fn a_tiny_node_keeps_the_room_that_the_process_itself_needs_for_a_close() {
-    let mut world = World::new(1, |config| config.memory_budget = 112 * MIB);
+/// One whose process is as large at its start as a real one.
+fn tiny_node(tune: fn(&mut Config)) -> World {
+    let mut world = World::new(1, tune);
     world.process_bytes = 26 * MIB;
     world.kill(0);
     world.start(0);
     world.run_for(seconds(5));
+    world
+}
+
+/// A real node of this size took a batch of 1.1 MiB, and peaked at 129 MiB.
+#[test]
+fn a_tiny_node_keeps_the_room_that_the_process_itself_needs_for_a_close() {
+    let mut world = tiny_node(|config| config.memory_budget = 112 * MIB);
     let refusal = insist(&mut world, 1024, 0);
     assert!(matches!(refusal, Err(Failure::TooLarge { .. })), "{refusal:?}");
     insist(&mut world, 256, 0).unwrap();

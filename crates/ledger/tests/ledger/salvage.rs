@@ -147,12 +147,18 @@ fn a_minority_with_enough_fragments_becomes_a_whole_cluster_of_any_size() {
     }
 }
 
+/// Three nodes take batch 1 for `epoch` while one is down. Returns the leader and the other one too.
+fn with_a_batch_on_two_nodes(epoch: Option<u64>) -> (World, usize, usize) {
+    let mut world = World::new(3);
+    let [leader, survivor, absent] = world.leader_first()[..] else { unreachable!() };
+    world.kill(absent);
+    world.submit(leader, batch(1, epoch)).unwrap();
+    (world, leader, survivor)
+}
+
 #[test]
 fn a_batch_that_a_survivor_has_is_kept_though_it_never_heard_of_the_commit() {
-    let mut old = World::new(3);
-    let [leader, survivor, absent] = old.leader_first()[..] else { unreachable!() };
-    old.kill(absent);
-    old.submit(leader, batch(1, None)).unwrap();
+    let (mut old, leader, survivor) = with_a_batch_on_two_nodes(None);
     old.commit_unheard(leader, |ledger, now| ledger.close(Epoch(0), None, now));
     let (mut world, report) = salvage(&[old.machines[survivor].disk.clone()], 3, false).unwrap();
     assert_eq!(world.read_everything(0), [(1, 0)].into());
@@ -460,10 +466,7 @@ fn a_salvage_keeps_no_batch_that_was_refused_for_good() {
 
 #[test]
 fn a_pinned_batch_is_named_as_missing_until_its_commit_is_known_unless_it_is_to_be_kept() {
-    let mut old = World::new(3);
-    let [leader, survivor, absent] = old.leader_first()[..] else { unreachable!() };
-    old.kill(absent);
-    old.submit(leader, batch(1, Some(0))).unwrap();
+    let (mut old, leader, survivor) = with_a_batch_on_two_nodes(Some(0));
     old.run_for(millis(3300));
     old.commit_unheard(leader, |ledger, now| ledger.submit(batch(2, Some(0)), now));
     let disks = [old.machines[survivor].disk.clone()];
@@ -485,10 +488,7 @@ fn a_pinned_batch_is_named_as_missing_until_its_commit_is_known_unless_it_is_to_
 
 #[test]
 fn a_close_that_was_acknowledged_is_known_to_any_log_that_made_it_final() {
-    let mut old = World::new(3);
-    let [leader, survivor, absent] = old.leader_first()[..] else { unreachable!() };
-    old.kill(absent);
-    old.submit(leader, batch(1, None)).unwrap();
+    let (mut old, leader, survivor) = with_a_batch_on_two_nodes(None);
     old.close(leader, 0).unwrap();
     for node in [leader, survivor] {
         let (mut world, report) = salvage(&[old.machines[node].disk.clone()], 3, false).unwrap();
@@ -499,10 +499,7 @@ fn a_close_that_was_acknowledged_is_known_to_any_log_that_made_it_final() {
 
 #[test]
 fn a_pinned_batch_that_was_acknowledged_is_kept_from_any_log_that_made_it_final() {
-    let mut old = World::new(3);
-    let [leader, survivor, absent] = old.leader_first()[..] else { unreachable!() };
-    old.kill(absent);
-    old.submit(leader, batch(1, Some(0))).unwrap();
+    let (old, leader, survivor) = with_a_batch_on_two_nodes(Some(0));
     for node in [leader, survivor] {
         let (_, report) = salvage(&[old.machines[node].disk.clone()], 3, false).unwrap();
         assert_eq!((report.kept_batches, report.missing_batches), (1, vec![]));
@@ -511,10 +508,7 @@ fn a_pinned_batch_that_was_acknowledged_is_kept_from_any_log_that_made_it_final(
 
 #[test]
 fn a_batch_that_is_left_out_as_unconfirmed_can_be_sent_to_its_own_epoch() {
-    let mut old = World::new(3);
-    let [leader, survivor, absent] = old.leader_first()[..] else { unreachable!() };
-    old.kill(absent);
-    old.submit(leader, batch(1, Some(0))).unwrap();
+    let (mut old, leader, survivor) = with_a_batch_on_two_nodes(Some(0));
     old.close(leader, 0).unwrap();
     let part = Part { index: 0, of: 1, vote: Vote::After(After::new("links", "test", 1)) };
     old.call(leader, |ledger, now| ledger.close(Epoch(1), Some(part), now)).unwrap();
