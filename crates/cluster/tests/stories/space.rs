@@ -242,8 +242,7 @@ fn closed_epochs_are_saved_for_a_large_batch_that_only_the_disks_know_does_not_f
 }
 
 #[test]
-#[should_panic(expected = "is still refused")]
-fn known_bug_fragments_of_refused_batches_keep_a_tight_disk_full_for_a_minute() {
+fn fragments_of_refused_batches_do_not_keep_a_tight_disk_full() {
     let mut world = World::new(3, |_| {});
     world.limit_disks(6 << 20);
     world.finish_epochs(0, 1);

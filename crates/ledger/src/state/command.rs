@@ -104,6 +104,11 @@ pub(crate) enum Action {
     },
     /// Plans a cut at the last closed epoch, for a generation that has not begun the open one.
     CutLate(Cut),
+    /// Has unclaimed blobs expire within so many ticks, unless their writers extend them.
+    Shorten {
+        blobs: Vec<BlobId>,
+        ticks: u64,
+    },
 }
 
 /// The claim that a blob's fragments are on disk.

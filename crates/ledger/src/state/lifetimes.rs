@@ -1,8 +1,9 @@
 //! How long a blob's descriptor may still commit, which is how long its holders keep its fragments.
 //!
 //! A blob's id names the tick of the ledger's clock at which it expires. A writer that is still
-//! delivering it can put that off through the log. The invariant is that **a blob which has expired
-//! stays expired**, so a holder that has swept its fragment is never counted on.
+//! delivering it can put that off through the log, and a holder that needs the room can bring it
+//! forward. The invariant is that **a blob which has expired stays expired**, so a holder that has
+//! swept its fragment is never counted on.
 
 use std::collections::BTreeMap;
 
@@ -15,23 +16,31 @@ pub(crate) const LIFETIME_TICKS: u64 = 60;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct Lifetimes {
-    extended: BTreeMap<BlobId, u64>,
+    /// The expiries that are not the ones in the ids.
+    moved: BTreeMap<BlobId, u64>,
 }
 
 impl Lifetimes {
     /// The last tick at which the blob's descriptor may commit.
     pub fn expiry(&self, blob: BlobId) -> u64 {
-        self.extended.get(&blob).copied().unwrap_or(blob.expires)
+        self.moved.get(&blob).copied().unwrap_or(blob.expires)
     }
 
     pub fn extend(&mut self, blob: BlobId, clock: u64) {
         if clock <= self.expiry(blob) {
-            self.extended.insert(blob, clock + LIFETIME_TICKS);
+            self.moved.insert(blob, clock + LIFETIME_TICKS);
         }
     }
 
+    pub fn shorten(&mut self, blob: BlobId, expiry: u64) {
+        if expiry < self.expiry(blob) {
+            self.moved.insert(blob, expiry);
+        }
+    }
+
+    /// Forgets those whose ids, too, say that they have expired.
     pub fn forget_expired(&mut self, clock: u64) {
-        self.extended.retain(|_, expiry| clock <= *expiry);
+        self.moved.retain(|blob, expiry| clock <= blob.expires.max(*expiry));
     }
 }
 
@@ -50,5 +59,18 @@ mod tests {
         lifetimes.forget_expired(121);
         lifetimes.extend(blob, 121);
         assert!(lifetimes.expiry(blob) < 121);
+    }
+
+    #[test]
+    fn a_blob_that_has_expired_early_is_never_revived() {
+        let (mut lifetimes, blob) =
+            (Lifetimes::default(), BlobId { expires: 60, ..BlobId::default() });
+        lifetimes.shorten(blob, 10);
+        for clock in 11..200 {
+            lifetimes.forget_expired(clock);
+            lifetimes.extend(blob, clock);
+            lifetimes.shorten(blob, clock + 5);
+            assert!(lifetimes.expiry(blob) < clock);
+        }
     }
 }

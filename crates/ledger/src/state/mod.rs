@@ -564,6 +564,11 @@ impl State {
                 blobs.into_iter().for_each(|blob| self.lifetimes.extend(blob, self.clock));
                 Ok(())
             }
+            Action::Shorten { blobs, ticks } => {
+                let expiry = self.clock.saturating_add(ticks);
+                blobs.into_iter().for_each(|blob| self.lifetimes.shorten(blob, expiry));
+                Ok(())
+            }
             Action::ReadBack { node, round } => {
                 self.read_back.note_done(node, round);
                 Ok(())

@@ -3,8 +3,9 @@
 //! Its descriptor can be had only from [`Attempt::descriptor`], and only once every majority would
 //! hold enough synced fragments to decode it.
 //!
-//! The fragments of one that fails are left to expire. Its writer may not have them deleted: if its
-//! machine has gone back in time, the same attempt may have succeeded before.
+//! The fragments of one that fails are left to expire, which a full disk hastens through the log. Its
+//! writer may not have them deleted: if its machine has gone back in time, the same attempt may have
+//! succeeded before.
 
 use std::collections::BTreeMap;
 
