@@ -182,6 +182,8 @@ pub(crate) const HEAD_START: Duration = seconds(20);
 /// How long sealing, which trims the ledger, waits for a replica that is behind and not recovering,
 /// and the longest that a bulk load waits for one.
 pub(crate) const WAIT_FOR_REPLICAS: Duration = seconds(60);
+/// The same while input waits for the room: enough for a replica that is only a moment behind.
+pub(crate) const FULL_DISKS_WAIT_FOR_REPLICAS: Duration = seconds(2);
 /// How long a bulk load, whose announcement waits too, waits for a replica that is not at work on it.
 pub(crate) const BULK_LOAD_WAIT_FOR_REPLICAS: Duration = seconds(10);
 /// A bulk load is announced unsaved once a member has stored nothing for at least this long.

@@ -11,6 +11,9 @@ use tidewater_ledger::Ticket;
 
 /// The smallest chunk, since each is a fragment for every node. Two may always be on their way.
 pub(super) const LEAST_BYTES: usize = 64 << 10;
+/// What a budget starts from while input waits for the room. On slow disks each doubling takes a commit
+/// of many seconds, and there are no batches whose way it could be in.
+const HEAD_START_BYTES: usize = 1 << 20;
 /// How much of the past each finished transfer keeps: about the last ten count.
 const KEPT: f64 = 0.9;
 /// A budget is at most this many times what has lately been finished, so that one burst that a
@@ -28,6 +31,8 @@ pub(super) struct Budget {
     counted_until: Duration,
     /// The least that a transfer has taken. That much is round trips and syncs, and not a queue.
     quickest: Option<Duration>,
+    /// Whether input waits for the room that the transfers will free.
+    pub has_head_start: bool,
 }
 
 impl Budget {
@@ -57,8 +62,9 @@ impl Budget {
     /// The bytes that may be under way at once, if their queues must be gone `within` this time.
     pub fn allowance(&self, within: Duration) -> usize {
         let time = within + self.quickest.unwrap_or_default();
-        (self.bytes_per_second().unwrap_or(u64::MAX) as f64 * time.as_secs_f64())
-            .min(GROWTH * self.finished_bytes) as usize
+        let earned = (self.bytes_per_second().unwrap_or(u64::MAX) as f64 * time.as_secs_f64())
+            .min(GROWTH * self.finished_bytes) as usize;
+        if self.has_head_start { earned.max(HEAD_START_BYTES) } else { earned }
     }
 
     /// Whether so many more bytes may be started now.

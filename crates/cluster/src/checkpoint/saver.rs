@@ -18,7 +18,7 @@ use crate::context::{Context, Waiter};
 use crate::driver::{EngineHandle, Work};
 use crate::protocol::summary;
 use crate::timing::{
-    BULK_LOAD_SAVE_TIMEOUT, BULK_LOAD_WAIT_FOR_REPLICAS, LONG_REPLAY, LONGEST_QUEUE,
+    BULK_LOAD_SAVE_TIMEOUT, BULK_LOAD_WAIT_FOR_REPLICAS, FULL_DISKS_WAIT_FOR_REPLICAS, LONG_REPLAY, LONGEST_QUEUE,
     MADE_UP_AT_MOST, REPEAT_EVERY, RETRY_CHUNK, SAVE_SLACK, SHORTEST_QUEUE, WAIT_FOR_REPLICAS,
 };
 
@@ -30,6 +30,8 @@ const MAX_STORING: usize = 16;
 /// After getting nowhere for so many of the ledger's request timeouts, a member tells the leader that
 /// it cannot save. The ledger fails a chunk after six, which may end the checkpoint and this saver.
 const TIMEOUTS_UNTIL_STUCK: u32 = 4;
+/// The same while input waits for the checkpoint, and so has only 30 s for this and the recovery.
+const TIMEOUTS_UNTIL_STUCK_ON_FULL_DISKS: u32 = 2;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Priority {
@@ -76,8 +78,10 @@ pub(crate) struct Saver {
     began_at: Duration,
     taken_bytes: u64,
     urgent_until: Duration,
-    /// Whether too much work is unsaved just now. Whoever holds this saver keeps it up to date.
+    /// Whether too much work is unsaved just now, and whether input waits for the room that this will
+    /// free. Whoever holds this saver keeps them up to date.
     pub is_hurried: bool,
+    pub frees_room: bool,
     /// Until when sealing waits for other replicas.
     waits_until: Duration,
     /// The workers with more to save, and the index of each one's next chunk.
@@ -112,6 +116,7 @@ impl Saver {
             taken_bytes: 0,
             urgent_until: if is_last { Duration::MAX } else { Duration::ZERO },
             is_hurried: false,
+            frees_room: false,
             waits_until: if is_last { cx.now } else { cx.now + WAIT_FOR_REPLICAS },
             unsaved: workers.iter().map(|&worker| (worker, 0)).collect(),
             is_taking: false,
@@ -156,7 +161,7 @@ impl Saver {
 
     fn priority(&self, now: Duration) -> Priority {
         let done = (self.taken_bytes as f64 / self.plan.bytes.max(1) as f64).min(1.0);
-        if now < self.urgent_until || self.is_hurried {
+        if now < self.urgent_until || self.is_hurried || self.frees_room {
             Priority::Urgent
         } else if now > self.began_at + self.plan.deadline.mul_f64(done) + SAVE_SLACK {
             Priority::Overdue
@@ -178,7 +183,9 @@ impl Saver {
     /// Whether its chunks have got nowhere for so long that another node should have its workers.
     pub fn is_stuck(&self, cx: &Context) -> bool {
         let timeout = cx.config.ledger.request_timeout + cx.ledger.backoff();
-        !self.is_idle() && cx.now > self.progressed_at + TIMEOUTS_UNTIL_STUCK * timeout
+        let timeouts =
+            if self.frees_room { TIMEOUTS_UNTIL_STUCK_ON_FULL_DISKS } else { TIMEOUTS_UNTIL_STUCK };
+        !self.is_idle() && cx.now > self.progressed_at + timeouts * timeout
     }
 
     fn is_idle(&self) -> bool {
@@ -222,6 +229,7 @@ impl Saver {
         for chunk in std::mem::take(&mut self.failed) {
             self.store(cx, chunk);
         }
+        self.budget.has_head_start = self.frees_room;
         let max_bytes =
             (self.budget.allowance(time) / CHUNKS_PER_BUDGET).max(LEAST_BYTES).min(full_bytes);
         if let Some(&(worker, _)) = self.unsaved.front()
@@ -292,7 +300,9 @@ impl Saver {
         is_confirmed: bool,
         is_delayed: bool,
     ) {
-        if is_delayed && self.timeout.is_some() {
+        if self.frees_room {
+            self.waits_until = self.waits_until.min(cx.now + FULL_DISKS_WAIT_FOR_REPLICAS);
+        } else if is_delayed && self.timeout.is_some() {
             self.waits_until =
                 (cx.now + BULK_LOAD_WAIT_FOR_REPLICAS).min(self.began_at + WAIT_FOR_REPLICAS);
         } else if is_delayed && self.urgent_until.is_zero() {
