@@ -178,6 +178,7 @@ impl Leader {
         let is_starting = self.pending.as_ref().is_some_and(|pending| pending.is_urgent);
         let state = cx.state();
         let can_trim = space.has_only_the_reserve(cx)
+            && space.may_fit_a_checkpoint(cx)
             && state.retained_batch_bytes() > state.batch_bytes_from(state.open_epoch());
         if !self.detector.heartbeats().any(opposes) {
             (self.unopposed_at, self.excused_at) = (cx.now, cx.now);

@@ -47,6 +47,12 @@ impl DiskSpace {
             && self.room(cx) >= (saved_bytes(cx) + saved_bytes(cx) / 8).max(MIN_FREE_DISK)
     }
 
+    /// Whether a checkpoint has a fair chance: one like the last would fit, or a small first one.
+    pub fn may_fit_a_checkpoint(&self, cx: &Context) -> bool {
+        let first = cx.state().retained_batch_bytes().min(MIN_FREE_DISK);
+        self.room(cx) >= cx.state().checkpoint().map_or(first, |sealed| sealed.bytes())
+    }
+
     /// The room that the next checkpoint would leave, if it would fit.
     pub fn slack(&self, cx: &Context, announcer: &Announcer) -> Option<u64> {
         // A little larger than the last, or more if much input has come since.

@@ -276,8 +276,7 @@ fn a_leader_gives_way_if_its_only_majority_has_a_disk_that_is_too_full_for_a_che
 
 /// It takes three such leaders in a row, which is a matter of luck. So the faults come at many moments.
 #[test]
-#[should_panic(expected = "input is still refused")]
-fn known_bug_leaders_that_reach_too_few_disks_with_room_each_wait_before_they_give_way() {
+fn leaders_that_reach_too_few_disks_with_room_give_way_without_waiting() {
     for moment in 0..100 {
         let mut world = World::running(job::keeping_cargo(), 7, |_| {});
         world.request(0, |node, now| node.submit(job::cargo(0), now)).unwrap();
