@@ -95,6 +95,7 @@ impl Leader {
         self.stragglers.tick(cx, announcer, &self.detector);
         self.chase_heartbeats(cx);
         let space = self.detector.disk_space(cx);
+        self.scheduler.follow(cx, &space);
         self.news = self.gather_news(cx, announcer, &space);
         let straggler = self.stragglers.find(cx, announcer, &self.detector, damping);
         let survey = self.detector.survey(cx, damping, straggler.as_ref().map(|it| it.node));
@@ -121,7 +122,7 @@ impl Leader {
         }
         // A disk that has its reserve may still have no room for the batch at hand.
         let is_refused_by_disks = self.detector.heartbeats().any(|(_, it)| it.found_disks_full);
-        let input_waits = is_refused_by_disks || self.news.backpressure == Some(Backpressure::Disk);
+        let input_waits = is_refused_by_disks || self.news.has_full_disks();
         // A timer that waits for the backlog will bring the close, and sooner than a replay would.
         let is_close_coming =
             cx.config.ledger.epoch_every.is_some() && admission::holds_epoch_timer(cx, announcer);
@@ -179,6 +180,7 @@ impl Leader {
         let state = cx.state();
         let can_trim = space.has_only_the_reserve(cx)
             && space.may_fit_a_checkpoint(cx)
+            && !self.scheduler.none_fits()
             && state.retained_batch_bytes() > state.batch_bytes_from(state.open_epoch());
         if !self.detector.heartbeats().any(opposes) {
             (self.unopposed_at, self.excused_at) = (cx.now, cx.now);
@@ -229,16 +231,17 @@ impl Leader {
         // Each node judges by its own timings, and one that has just restarted has none.
         let backpressure = admission::verdict(cx, detector, space, cannot_checkpoint, &nodes)
             .or(announcer.unsaved.holds_input(cx).then_some(Backpressure::Unsaved));
+        let is_full = backpressure == Some(Backpressure::Disk);
+        let is_outgrown = is_full && self.scheduler.none_fits();
         let quarantined = detector.heartbeats().filter(|(_, heartbeat)| heartbeat.has_quarantine);
         let saturated = detector.heartbeats().map(|(node, it)| (node, it.saturated.as_slice()));
         HeartbeatReply {
-            backpressure,
+            backpressure: if is_outgrown { Some(Backpressure::Outgrown) } else { backpressure },
             smallest_budget: admission::smallest_budget(cx, detector),
             room: admission::least_room(cx, detector),
-            cannot_checkpoint,
+            cannot_checkpoint: cannot_checkpoint || is_outgrown,
             // On full disks, it is input that waits for the seal.
-            delays_sealing: backpressure != Some(Backpressure::Disk)
-                && self.delays_sealing(cx, announcer),
+            delays_sealing: !is_full && self.delays_sealing(cx, announcer),
             congested,
             quarantined: quarantined.map(|(node, _)| node).collect(),
             bottlenecks: Bottleneck::among(&Vec::from_iter(saturated)),

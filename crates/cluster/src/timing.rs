@@ -95,8 +95,10 @@ pub(crate) const SHORTAGE_SHOWN: Duration = seconds(10);
 /// How long input waits for the close that its checkpoint needs, before a replay is spent to do without.
 /// Work that is unsaved waits as long for a close, before the last closed epoch is saved instead.
 pub(crate) const WAIT_FOR_CLOSE: Duration = seconds(3);
-/// The same, if the last closed epoch could not be saved a moment ago. Each try interrupts look-ups.
+/// The same, if the last closed epoch could not be saved a moment ago. Each try interrupts look-ups, so
+/// until the disks have more room, each wait is four times the last, up to the longest.
 pub(crate) const RETRY_EARLIER_CUT: Duration = seconds(15);
+pub(crate) const LONGEST_RETRY_EARLIER_CUT: Duration = seconds(3600);
 /// How long the disks must have refused an epoch's input before that is final. It outlasts the
 /// fragments of batches that were never committed, whose room comes back after a minute.
 pub(crate) const EPOCH_FULL_AFTER: Duration = seconds(90);

@@ -4,6 +4,7 @@
 //! [`Saver`], and each member of a later one a [`Restorer`]. Both move bytes only as fast as the other
 //! nodes have been finishing them, and only when no client waits if they can help it: see `budget`.
 
+mod attempts;
 mod budget;
 pub(crate) mod cost;
 mod restorer;

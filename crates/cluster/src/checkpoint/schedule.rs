@@ -12,23 +12,32 @@ use tidewater_ledger::{Cut, GenerationRecord};
 use tidewater_progress::{Epoch, Generation};
 
 use super::DiskSpace;
+use super::attempts::Attempts;
 use super::cost::{input_worth_trimming, saved_bytes, transfer_time};
 use crate::announce::Announcer;
 use crate::context::Context;
-use crate::timing::{LONGEST_RESTORE, RETRY_CHECKPOINT, RETRY_EARLIER_CUT, WAIT_FOR_CLOSE};
+use crate::timing::{LONGEST_RESTORE, WAIT_FOR_CLOSE};
 
 const LEAST_LEFT_FOR_REPLAY: f64 = 0.25;
 
 #[derive(Default)]
 pub(crate) struct Scheduler {
-    /// The checkpoint last seen under way, and when another may be tried if that one failed.
-    pending: Option<Cut>,
-    not_before: Duration,
+    attempts: Attempts,
     /// The checkpoint that input is waiting for, while that waits for a close, and since when.
     blocking: Option<(Cut, Duration)>,
 }
 
 impl Scheduler {
+    /// Notes how the checkpoints are faring. It comes first in each tick.
+    pub fn follow(&mut self, cx: &Context, space: &DiskSpace) {
+        self.attempts.follow(cx, space);
+    }
+
+    /// Whether a checkpoint has been tried in as much room as there is, and has failed.
+    pub fn none_fits(&self) -> bool {
+        self.attempts.none_fits()
+    }
+
     /// The generation that must give way to one that cuts earlier, because `input_waits` for its
     /// checkpoint.
     pub fn stuck_saver<'a>(
@@ -44,14 +53,14 @@ impl Scheduler {
             *self.blocking.insert(before.filter(|it| it.0 == cut).unwrap_or((cut, cx.now)));
         let last_closed = state.epoch(Epoch(cut.epoch.0 - 1));
         let has_failed = last_closed.is_some_and(|record| record.cut_for == Some(cut.generation));
-        let wait = if has_failed { RETRY_EARLIER_CUT } else { WAIT_FOR_CLOSE };
+        let wait = self.attempts.wait_to_repeat().filter(|_| has_failed).unwrap_or(WAIT_FOR_CLOSE);
         (cx.now >= since + wait).then_some(saver)
     }
 
     /// The generation that is to save a checkpoint now, if one is due. It `is_awaited` if a new
     /// generation waits for it, and `bytes_per_second` is how fast members have moved chunks.
     pub fn next(
-        &mut self,
+        &self,
         cx: &Context,
         announcer: &Announcer,
         space: &DiskSpace,
@@ -60,15 +69,8 @@ impl Scheduler {
         is_refused_by_disks: bool,
     ) -> Option<Generation> {
         let (state, policy) = (cx.state(), &cx.config.checkpoints);
-        let pending = state.pending_checkpoint().map(|pending| pending.cut());
-        if let Some(ended) = std::mem::replace(&mut self.pending, pending)
-            && pending.is_none()
-            && state.checkpoint().map(|sealed| sealed.cut()) != Some(ended)
-            && cx.generation(ended.generation).is_some()
-        {
-            self.not_before = cx.now + RETRY_CHECKPOINT;
-        }
-        if pending.is_some() || state.builds().fence.is_some() || cx.now < self.not_before {
+        let is_pending = state.pending_checkpoint().is_some();
+        if is_pending || state.builds().fence.is_some() || self.attempts.is_resting(cx) {
             return None;
         }
         let input_bytes = state.retained_batch_bytes();

@@ -87,6 +87,11 @@ impl DiskSpace {
         (bytes as f64 * saving.div_duration_f64(announcer.idle.period().max(USUAL_PERIOD))) as u64
     }
 
+    /// The room, once a majority has said what it has.
+    pub(super) fn known_room(&self, cx: &Context) -> Option<u64> {
+        (self.free.len() >= cx.majority()).then(|| self.room(cx))
+    }
+
     /// How much more data the cluster can store. With `k` fragments to decode, each holder stores
     /// one `k`th, and `k` more holders are needed than there are nodes in a minority.
     ///

@@ -13,7 +13,7 @@ use crate::context::{Context, Waiter};
 use crate::execution::Runtime;
 use crate::overlay::Aggregator;
 use crate::placement::{Cause, Plan};
-use crate::protocol::{Backpressure, Body, Heartbeat, HeartbeatReply, Resource, Signals};
+use crate::protocol::{Body, Heartbeat, HeartbeatReply, Resource, Signals};
 use crate::timing::SIGNALS_REMEMBERED;
 
 /// So much input that is waiting to be stored can fill a link's queue.
@@ -199,7 +199,7 @@ impl Monitor {
 
     /// Whether input is being refused because the disks have no room.
     pub fn finds_disks_full(&self, now: Duration) -> bool {
-        self.news.backpressure == Some(Backpressure::Disk)
+        self.news.has_full_disks()
             || (self.found_disks_full && now < self.failing_until)
     }
 
@@ -210,7 +210,7 @@ impl Monitor {
 
     /// Whether input is being refused for want of disks to put it on.
     fn cannot_store(&self, now: Duration) -> bool {
-        self.news.backpressure == Some(Backpressure::Disk) || now < self.failing_until
+        self.news.has_full_disks() || now < self.failing_until
     }
 }
 

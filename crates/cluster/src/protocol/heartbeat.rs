@@ -115,6 +115,13 @@ pub(crate) struct HeartbeatReply {
     pub blocker: Option<Blocker>,
 }
 
+impl HeartbeatReply {
+    /// Whether input is refused for want of room on the disks.
+    pub fn has_full_disks(&self) -> bool {
+        self.backpressure.is_some_and(Backpressure::is_for_disks)
+    }
+}
+
 /// What holds back the oldest epoch that is closed but not announced.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Blocker {

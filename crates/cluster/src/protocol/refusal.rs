@@ -33,9 +33,20 @@ pub enum Backpressure {
          shortly"
     )]
     Unsaved,
+    /// The disks are full, and the checkpoint that was to free them has failed in the room they have.
+    #[error(
+        "the cluster's disks are full, and the job's state does not fit beside its last checkpoint, \
+         so closing an epoch will not help; grow the disks, or bring back or remove any dead nodes"
+    )]
+    Outgrown,
 }
 
 impl Backpressure {
+    /// Whether it is for want of room on the disks.
+    pub fn is_for_disks(self) -> bool {
+        matches!(self, Backpressure::Disk | Backpressure::Outgrown)
+    }
+
     /// Whether it ends by itself as the job works, with no need of an operator or a close.
     pub fn is_transient(self) -> bool {
         matches!(

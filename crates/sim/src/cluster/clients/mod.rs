@@ -8,7 +8,7 @@ mod backfill;
 use std::time::Duration;
 
 use tidewater_cluster::ledger::{self, After, Vote};
-use tidewater_cluster::{Backpressure, Failure, NodeId, Part, Reply};
+use tidewater_cluster::{Failure, NodeId, Part, Reply};
 use tidewater_dataflow::Epoch;
 
 use self::backfill::Backfill;
@@ -355,7 +355,7 @@ impl Clients {
             Ok(Reply::Recorded) => ("handovers asked for or called off", seconds(1)),
             Ok(Reply::Refreshed(_)) => ("latest epochs told", self.random.up_to(millis(300))),
             Ok(Reply::Answers { .. }) => ("look-ups", self.random.up_to(seconds(1))),
-            Err(Failure::Backpressure(Backpressure::Disk)) => ("refusals for room", millis(100)),
+            Err(Failure::Backpressure(why)) if why.is_for_disks() => ("refusals for room", millis(100)),
             Err(Failure::Ledger(ledger::Failure::NoRoomAhead { .. })) => {
                 ("refusals to run ahead", millis(100))
             }

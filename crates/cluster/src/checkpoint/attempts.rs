@@ -1,0 +1,77 @@
+//! What the leader learns from checkpoints that are given up.
+//!
+//! A checkpoint's size is known only once it has been saved, so the only sure sign that none fits is
+//! that one did not. The next is then no likelier to, until the disks have more room than that one had.
+//! But it may have failed for a passing reason, so this only slows the attempts, and never ends them.
+
+use std::time::Duration;
+
+use tidewater_ledger::Cut;
+
+use super::DiskSpace;
+use crate::context::Context;
+use crate::timing::{LONGEST_RETRY_EARLIER_CUT, RETRY_CHECKPOINT, RETRY_EARLIER_CUT};
+
+/// The room has grown if it is larger by one part in so many. The log's own files move it a little.
+const GROWN_BY_ONE_IN: u64 = 16;
+
+#[derive(Default)]
+pub(super) struct Attempts {
+    /// The checkpoint last seen under way, and the room that it had when its epoch closed.
+    pending: Option<(Cut, Option<u64>)>,
+    /// Present from a failure until a seal.
+    failures: Option<Failures>,
+    not_before: Duration,
+}
+
+#[derive(Clone, Copy)]
+struct Failures {
+    /// The room that the latest had.
+    room: u64,
+    /// How many there have been since the room last grew.
+    count: u32,
+}
+
+impl Attempts {
+    pub fn follow(&mut self, cx: &Context, space: &DiskSpace) {
+        let (state, room) = (cx.state(), space.known_room(cx));
+        let pending = state.pending_checkpoint().map(|pending| pending.cut());
+        if let Some((ended, had)) = self.pending.take_if(|it| Some(it.0) != pending) {
+            if state.checkpoint().map(|sealed| sealed.cut()) == Some(ended) {
+                self.failures = None;
+            } else if pending.is_none() && cx.generation(ended.generation).is_some() {
+                self.not_before = cx.now + RETRY_CHECKPOINT;
+                let count = self.failures.map_or(0, |it| it.count).saturating_add(1);
+                self.failures = Some(Failures { room: had.unwrap_or(0), count });
+            }
+        }
+        if let Some(cut) = pending {
+            let (_, had) = self.pending.get_or_insert((cut, None));
+            *had = had.or(room.filter(|_| cut.epoch < state.open_epoch()));
+        }
+        if let Some(failures) = &mut self.failures
+            && room > Some(failures.room.saturating_add(failures.room / GROWN_BY_ONE_IN))
+        {
+            failures.count = 0;
+        }
+    }
+
+    /// Whether one has failed a moment ago.
+    pub fn is_resting(&self, cx: &Context) -> bool {
+        cx.now < self.not_before
+    }
+
+    /// Whether the latest one failed, with no less room than there has been since.
+    pub fn none_fits(&self) -> bool {
+        self.failures.is_some_and(|it| it.count > 0)
+    }
+
+    /// How long to wait before the workers start afresh to repeat a failed one, unless the room has
+    /// grown since.
+    pub fn wait_to_repeat(&self) -> Option<Duration> {
+        // It may have been an earlier leader that saw the failure.
+        let repeats = self.failures.map_or(1, |it| it.count).checked_sub(1)?;
+        let wait = RETRY_EARLIER_CUT.saturating_mul(4u32.saturating_pow(repeats));
+        Some(wait.min(LONGEST_RETRY_EARLIER_CUT))
+    }
+}
