@@ -8,6 +8,7 @@
 //! succeeded before.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use crate::blobs::context::Context;
 use crate::blobs::task::Encoded;
@@ -25,12 +26,13 @@ pub(super) struct Attempt {
     holders: BTreeMap<NodeId, Incarnation>,
     confirmers: NodeSet,
     refusers: NodeSet,
+    refused_at: Duration,
 }
 
 impl Attempt {
     pub fn new(blob: BlobId, coding: Coding, encoded: Encoded) -> Self {
-        let (holders, confirmers, refusers) = Default::default();
-        Self { blob, coding, encoded, holders, confirmers, refusers }
+        let (holders, confirmers, refusers, refused_at) = Default::default();
+        Self { blob, coding, encoded, holders, confirmers, refusers, refused_at }
     }
 
     pub fn confirm(&mut self, holder: NodeId, incarnation: Incarnation) {
@@ -39,8 +41,17 @@ impl Attempt {
         self.confirmers.insert(holder);
     }
 
-    pub fn refuse(&mut self, node: NodeId) {
+    pub fn refuse(&mut self, node: NodeId, now: Duration) {
         self.refusers.insert(node);
+        self.refused_at = now;
+    }
+
+    /// Forgets the refusals once the last is an election timeout old, and names those who made them.
+    pub fn take_refusers(&mut self, context: &Context) -> Vec<NodeId> {
+        match context.now >= self.refused_at + context.config.election_timeout {
+            true => std::mem::take(&mut self.refusers).iter().collect(),
+            false => Vec::new(),
+        }
     }
 
     pub fn is_refused_by(&self, node: NodeId) -> bool {
