@@ -353,3 +353,84 @@ fn known_bug_a_state_that_grows_faster_than_its_input_outgrows_the_disks() {
         }
     }
 }
+
+#[test]
+fn a_cluster_whose_state_has_outgrown_the_disks_says_so_and_rests_until_they_grow() {
+    let mut world = World::running(job::keeping_cargo(), 3, |_| {});
+    world.limit_disks(6 << 20);
+    let (mut cargo, mut epoch, mut taken_at) = ((0..).map(job::cargo), world.send_rows(0), world.now);
+    while world.now < taken_at + seconds(60) {
+        if world.node(0).admission().is_ok() {
+            world.close(0, epoch);
+            epoch = world.send_rows(0);
+            let _ = world.request(0, |node, now| node.submit(cargo.next().unwrap(), now));
+            taken_at = world.now;
+        }
+        world.run_for(seconds(1));
+    }
+    let before = world.generations.len();
+    for _ in 0..600 {
+        world.run_for(seconds(1));
+        assert!(world.node(1).status().cannot_checkpoint, "the warning comes and goes");
+        assert_eq!(world.node(1).admission(), Err(Backpressure::Outgrown));
+    }
+    let restarts = world.generations.len() - before;
+    assert!(restarts <= 2, "the workers started afresh {restarts} times");
+
+    world.close(0, epoch);
+    world.run_until(|world| world.node(0).announcements().get(epoch).is_some());
+    look_up(&mut world, 0, epoch);
+    world.run_for(seconds(30));
+    world.limit_disks(60 << 20);
+    world.run_until(|world| world.node(0).admission().is_ok());
+    world.run_until(|world| !world.node(0).status().cannot_checkpoint);
+}
+
+#[test]
+fn a_checkpoint_that_did_not_fit_is_repeated_at_once_if_it_would_though_input_is_still_refused() {
+    let mut world = World::running(job::keeping_cargo(), 3, |_| {});
+    world.finish_epochs(0, 1);
+    for batch in (0..4).map(job::cargo).chain((0..8).map(job::ballast)) {
+        world.request(0, |node, now| node.submit(batch, now)).unwrap();
+    }
+    world.finish_epochs(0, 1);
+    (0..3).for_each(|node| world.leave_room(node, 1 << 20));
+    world.run_for(seconds(120));
+    assert_eq!(world.node(0).admission(), Err(Backpressure::Outgrown));
+    // That is less than a disk keeps, but more than the 2 MiB of state.
+    (0..3).for_each(|node| world.leave_room(node, 3 << 20));
+    world.run_until(|world| world.node(0).admission().is_ok());
+}
+
+#[test]
+fn a_checkpoint_that_input_waits_for_does_not_wait_for_a_replica_that_has_lost_its_node() {
+    let mut world = World::new(3, |config| config.replicas = 3);
+    world.limit_disks(6 << 20);
+    world.finish_epochs(0, 1);
+    world.kill(2);
+    world.run_for(seconds(10));
+    let epoch = world.send_rows(0);
+    let mut ballast = (0..).map(job::ballast);
+    while world.request(0, |node, now| node.submit(ballast.next().unwrap(), now)).is_ok() {}
+    world.close(0, epoch);
+    world.run_for(seconds(1));
+    world.run_until(|world| world.node(0).admission().is_ok());
+}
+
+#[test]
+fn a_chunk_that_a_disk_of_a_bare_majority_refused_is_stored_once_that_has_room() {
+    let mut world = World::new(3, crate::frequent_checkpoints);
+    world.kill(2);
+    world.run_for(seconds(10));
+    while world.node(0).status().checkpointing.is_none() {
+        world.finish_epochs(0, 1);
+        world.run_for(seconds(1));
+    }
+    let epoch = world.send_rows(0);
+    world.limit_disk(1, 0);
+    world.close(0, epoch);
+    world.run_for(seconds(3));
+    world.limit_disk(1, 6 << 20);
+    world.run_for(seconds(5));
+    assert_eq!(world.node(0).status().checkpoint.map(|it| it.epoch), Some(epoch));
+}

@@ -21,6 +21,26 @@ fn a_fragment_that_is_queued_for_longer_than_its_lifetime_is_sent_once_and_count
 }
 
 #[test]
+fn disks_that_are_short_of_room_keep_the_fragments_of_a_blob_that_is_still_being_delivered() {
+    let mut world = World::new(3);
+    world.kill(2);
+    world.run_for(seconds(5));
+    world.payload_delay = seconds(100);
+    let asked = world.ask(0, |ledger, now| ledger.submit(batch(1, None), now));
+    for _ in 0..110 {
+        world.machines.iter_mut().flat_map(|it| &mut it.ledger).for_each(|it| it.note_disks_full());
+        world.run_for(seconds(1));
+    }
+    assert_eq!(world.answers[&asked], acknowledged(0));
+    world.payload_delay = millis(0);
+    world.start(2);
+    world.run_for(seconds(5));
+    world.kill(1);
+    assert_eq!(world.read_everything(0), [(1, 0)].into());
+    assert_eq!(world.machines[0].disk.fragments.len(), 1);
+}
+
+#[test]
 fn a_fetch_that_is_queued_is_not_repeated() {
     let mut world = World::new(16);
     world.submit(0, batch(1, None)).unwrap();
