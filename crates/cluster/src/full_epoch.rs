@@ -50,7 +50,7 @@ impl FullEpoch {
         match (self.get(cx).filter(|&full| names == Some(full)), failure) {
             (
                 Some(epoch),
-                Failure::Backpressure(Backpressure::Disk | Backpressure::Outgrown)
+                Failure::Backpressure(Backpressure::Disk | Backpressure::Outgrown { .. })
                 | Failure::Ledger(ledger::Failure::NotStored { disks_full: true }),
             ) => Failure::EpochFull(epoch),
             (_, failure) => failure,

@@ -232,14 +232,18 @@ impl Leader {
         let backpressure = admission::verdict(cx, detector, space, cannot_checkpoint, &nodes)
             .or(announcer.unsaved.holds_input(cx).then_some(Backpressure::Unsaved));
         let is_full = backpressure == Some(Backpressure::Disk);
-        let is_outgrown = is_full && self.scheduler.none_fits();
+        // While another attempt's chunks come in, the disks can seem to have their reserve for a moment.
+        let was_outgrown = matches!(self.news.backpressure, Some(Backpressure::Outgrown { .. }));
+        let has_chunks = cx.state().pending_checkpoint().is_some_and(|it| it.bytes() > 0);
+        let outgrown = (self.scheduler.none_fits() && (is_full || (was_outgrown && has_chunks)))
+            .then(|| Backpressure::Outgrown { free: space.free_on(cx.majority()) });
         let quarantined = detector.heartbeats().filter(|(_, heartbeat)| heartbeat.has_quarantine);
         let saturated = detector.heartbeats().map(|(node, it)| (node, it.saturated.as_slice()));
         HeartbeatReply {
-            backpressure: if is_outgrown { Some(Backpressure::Outgrown) } else { backpressure },
+            backpressure: outgrown.or(backpressure),
             smallest_budget: admission::smallest_budget(cx, detector),
             room: admission::least_room(cx, detector),
-            cannot_checkpoint: cannot_checkpoint || is_outgrown,
+            cannot_checkpoint: cannot_checkpoint || outgrown.is_some(),
             // On full disks, it is input that waits for the seal.
             delays_sealing: !is_full && self.delays_sealing(cx, announcer),
             congested,

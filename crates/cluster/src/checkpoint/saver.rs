@@ -18,8 +18,9 @@ use crate::context::{Context, Waiter};
 use crate::driver::{EngineHandle, Work};
 use crate::protocol::summary;
 use crate::timing::{
-    BULK_LOAD_SAVE_TIMEOUT, BULK_LOAD_WAIT_FOR_REPLICAS, FULL_DISKS_WAIT_FOR_REPLICAS, LONG_REPLAY, LONGEST_QUEUE,
-    MADE_UP_AT_MOST, REPEAT_EVERY, RETRY_CHUNK, SAVE_SLACK, SHORTEST_QUEUE, WAIT_FOR_REPLICAS,
+    BULK_LOAD_SAVE_TIMEOUT, BULK_LOAD_WAIT_FOR_REPLICAS, FULL_DISKS_WAIT_FOR_REPLICAS, LONG_REPLAY,
+    LONGEST_QUEUE, MADE_UP_AT_MOST, REPEAT_EVERY, RETRY_CHUNK, SAVE_SLACK, SHORTEST_QUEUE,
+    WAIT_FOR_REPLICAS,
 };
 
 /// The budget is spent in this many chunks, so that one is packed while the others are sent.

@@ -26,7 +26,7 @@ impl DiskSpace {
     }
 
     /// The free space that at least `count` nodes have, or all of them if they are fewer.
-    fn free_on(&self, count: usize) -> u64 {
+    pub fn free_on(&self, count: usize) -> u64 {
         self.free.get(self.free.len().saturating_sub(count)).copied().unwrap_or(u64::MAX)
     }
 

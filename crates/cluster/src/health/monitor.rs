@@ -199,8 +199,7 @@ impl Monitor {
 
     /// Whether input is being refused because the disks have no room.
     pub fn finds_disks_full(&self, now: Duration) -> bool {
-        self.news.has_full_disks()
-            || (self.found_disks_full && now < self.failing_until)
+        self.news.has_full_disks() || (self.found_disks_full && now < self.failing_until)
     }
 
     /// Whether it is worth finding out if another leader would reach more nodes.

@@ -38,13 +38,16 @@ pub enum Backpressure {
         "the cluster's disks are full, and the job's state does not fit beside its last checkpoint, \
          so closing an epoch will not help; grow the disks, or bring back or remove any dead nodes"
     )]
-    Outgrown,
+    Outgrown {
+        /// The bytes that a majority's disks have free.
+        free: u64,
+    },
 }
 
 impl Backpressure {
     /// Whether it is for want of room on the disks.
     pub fn is_for_disks(self) -> bool {
-        matches!(self, Backpressure::Disk | Backpressure::Outgrown)
+        matches!(self, Backpressure::Disk | Backpressure::Outgrown { .. })
     }
 
     /// Whether it ends by itself as the job works, with no need of an operator or a close.

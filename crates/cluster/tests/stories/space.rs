@@ -358,12 +358,13 @@ fn known_bug_a_state_that_grows_faster_than_its_input_outgrows_the_disks() {
 fn a_cluster_whose_state_has_outgrown_the_disks_says_so_and_rests_until_they_grow() {
     let mut world = World::running(job::keeping_cargo(), 3, |_| {});
     world.limit_disks(6 << 20);
-    let (mut cargo, mut epoch, mut taken_at) = ((0..).map(job::cargo), world.send_rows(0), world.now);
+    let (mut cargo, mut epoch, mut taken_at) =
+        ((0..).map(job::cargo), world.send_rows(2), world.now);
     while world.now < taken_at + seconds(60) {
         if world.node(0).admission().is_ok() {
             world.close(0, epoch);
-            epoch = world.send_rows(0);
-            let _ = world.request(0, |node, now| node.submit(cargo.next().unwrap(), now));
+            epoch = world.send_rows(2);
+            let _ = world.request(2, |node, now| node.submit(cargo.next().unwrap(), now));
             taken_at = world.now;
         }
         world.run_for(seconds(1));
@@ -372,7 +373,7 @@ fn a_cluster_whose_state_has_outgrown_the_disks_says_so_and_rests_until_they_gro
     for _ in 0..600 {
         world.run_for(seconds(1));
         assert!(world.node(1).status().cannot_checkpoint, "the warning comes and goes");
-        assert_eq!(world.node(1).admission(), Err(Backpressure::Outgrown));
+        assert!(matches!(world.node(1).admission(), Err(Backpressure::Outgrown { .. })));
     }
     let restarts = world.generations.len() - before;
     assert!(restarts <= 2, "the workers started afresh {restarts} times");
@@ -386,8 +387,8 @@ fn a_cluster_whose_state_has_outgrown_the_disks_says_so_and_rests_until_they_gro
     world.run_until(|world| !world.node(0).status().cannot_checkpoint);
 }
 
-#[test]
-fn a_checkpoint_that_did_not_fit_is_repeated_at_once_if_it_would_though_input_is_still_refused() {
+/// Three nodes with 2 MiB of state and 5 MiB of input, which have had 1 MiB of room for two minutes.
+fn with_no_room_for_the_state() -> World {
     let mut world = World::running(job::keeping_cargo(), 3, |_| {});
     world.finish_epochs(0, 1);
     for batch in (0..4).map(job::cargo).chain((0..8).map(job::ballast)) {
@@ -396,7 +397,21 @@ fn a_checkpoint_that_did_not_fit_is_repeated_at_once_if_it_would_though_input_is
     world.finish_epochs(0, 1);
     (0..3).for_each(|node| world.leave_room(node, 1 << 20));
     world.run_for(seconds(120));
-    assert_eq!(world.node(0).admission(), Err(Backpressure::Outgrown));
+    assert!(matches!(world.node(0).admission(), Err(Backpressure::Outgrown { .. })));
+    world
+}
+
+#[test]
+fn a_disk_is_rebuilt_though_no_checkpoint_fits_on_any() {
+    let mut world = with_no_room_for_the_state();
+    world.delete_fragments(2);
+    world.run_for(seconds(1));
+    world.run_until(|world| world.node(2).ready(world.now).is_ok());
+}
+
+#[test]
+fn a_checkpoint_that_did_not_fit_is_repeated_as_soon_as_there_is_more_room() {
+    let mut world = with_no_room_for_the_state();
     // That is less than a disk keeps, but more than the 2 MiB of state.
     (0..3).for_each(|node| world.leave_room(node, 3 << 20));
     world.run_until(|world| world.node(0).admission().is_ok());

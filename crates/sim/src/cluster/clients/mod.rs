@@ -355,7 +355,9 @@ impl Clients {
             Ok(Reply::Recorded) => ("handovers asked for or called off", seconds(1)),
             Ok(Reply::Refreshed(_)) => ("latest epochs told", self.random.up_to(millis(300))),
             Ok(Reply::Answers { .. }) => ("look-ups", self.random.up_to(seconds(1))),
-            Err(Failure::Backpressure(why)) if why.is_for_disks() => ("refusals for room", millis(100)),
+            Err(Failure::Backpressure(why)) if why.is_for_disks() => {
+                ("refusals for room", millis(100))
+            }
             Err(Failure::Ledger(ledger::Failure::NoRoomAhead { .. })) => {
                 ("refusals to run ahead", millis(100))
             }
