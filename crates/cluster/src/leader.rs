@@ -109,7 +109,20 @@ impl Leader {
         }
         let change = next_change(&survey);
         self.note_pending(cx, change.as_ref());
-        if let Some(change) = change.filter(|_| self.is_time_to_change(cx, announcer, &survey)) {
+        // A disk that has its reserve may still have no room for the batch at hand.
+        let is_refused_by_disks = self.detector.heartbeats().any(|(_, it)| it.found_disks_full);
+        let input_waits = is_refused_by_disks || self.news.has_full_disks();
+        // A timer that waits for the backlog will bring the close, and sooner than a replay would.
+        let is_close_coming =
+            cx.config.ledger.epoch_every.is_some() && admission::holds_epoch_timer(cx, announcer);
+        let stuck = self.scheduler.stuck_saver(cx, input_waits && !is_close_coming);
+        // Nodes that are leaving may join no generation, so their workers must move before any can save.
+        let is_leaving = |saver: &GenerationRecord| {
+            !saver.members.iter().all(|it| cx.state().membership().is_voter(it.node))
+        };
+        let is_due =
+            stuck.is_some_and(is_leaving) || self.is_time_to_change(cx, announcer, &survey);
+        if let Some(change) = change.filter(|_| is_due) {
             // To cut at the open epoch would let in one more with each failure. But a sound replica
             // has less to do before it can save.
             let is_ending = |replica| replica == change.replica || survey.is_broken(replica);
@@ -120,15 +133,7 @@ impl Leader {
             let start = if saves { Ledger::start_saver } else { Ledger::start_generation };
             return self.propose(cx, |ledger, now| start(ledger, new, now));
         }
-        // A disk that has its reserve may still have no room for the batch at hand.
-        let is_refused_by_disks = self.detector.heartbeats().any(|(_, it)| it.found_disks_full);
-        let input_waits = is_refused_by_disks || self.news.has_full_disks();
-        // A timer that waits for the backlog will bring the close, and sooner than a replay would.
-        let is_close_coming =
-            cx.config.ledger.epoch_every.is_some() && admission::holds_epoch_timer(cx, announcer);
-        if let Some(saver) = self.scheduler.stuck_saver(cx, input_waits && !is_close_coming)
-            && !survey.is_broken(saver.replica)
-        {
+        if let Some(saver) = stuck.filter(|it| !survey.is_broken(it.replica) && !is_leaving(it)) {
             let change = Change {
                 replica: saver.replica,
                 members: saver.members.clone(),

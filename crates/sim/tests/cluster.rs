@@ -175,6 +175,16 @@ fn seeds_that_once_failed_with_tight_disks_pass() {
     }
 }
 
+/// Input waited for a checkpoint, and that for a replica, for a member that could not save, for its
+/// budget to grow on slow disks, for a disk that had refused a chunk, and for a removal.
+#[test]
+fn seeds_whose_checkpoints_were_once_late_on_tight_disks_pass() {
+    let arguments = Arguments { tight_disks: true, edition: Some(11), ..Arguments::default() };
+    for seed in [810_665, 811_615, 811_720, 811_544, 820_701] {
+        assert_eq!(run(arguments.scenario(seed, None)).violation, None, "seed {seed}");
+    }
+}
+
 #[test]
 fn every_promise_holds_with_other_timeouts() {
     let arguments = Arguments { timings: true, edition: Some(10), ..first_seeds(20) };

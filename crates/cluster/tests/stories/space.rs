@@ -418,18 +418,19 @@ fn a_checkpoint_that_did_not_fit_is_repeated_as_soon_as_there_is_more_room() {
 }
 
 #[test]
-fn a_checkpoint_that_input_waits_for_does_not_wait_for_a_replica_that_has_lost_its_node() {
+fn a_checkpoint_that_input_waits_for_does_not_wait_for_a_replica_that_is_behind() {
     let mut world = World::new(3, |config| config.replicas = 3);
     world.limit_disks(6 << 20);
     world.finish_epochs(0, 1);
-    world.kill(2);
-    world.run_for(seconds(10));
+    world.slow_down((world.leader(0) + 1) % 3, 1_000_000, 1);
+    world.finish_epochs(0, 3);
     let epoch = world.send_rows(0);
     let mut ballast = (0..).map(job::ballast);
     while world.request(0, |node, now| node.submit(ballast.next().unwrap(), now)).is_ok() {}
-    world.close(0, epoch);
     world.run_for(seconds(1));
-    world.run_until(|world| world.node(0).admission().is_ok());
+    world.close(0, epoch);
+    world.run_for(seconds(5));
+    assert_eq!(world.node(0).admission(), Ok(()));
 }
 
 #[test]
@@ -448,4 +449,22 @@ fn a_chunk_that_a_disk_of_a_bare_majority_refused_is_stored_once_that_has_room()
     world.limit_disk(1, 6 << 20);
     world.run_for(seconds(5));
     assert_eq!(world.node(0).status().checkpoint.map(|it| it.epoch), Some(epoch));
+}
+
+#[test]
+fn input_that_waits_for_room_does_not_wait_for_the_workers_to_leave_nodes_that_are_being_removed() {
+    let mut world = World::running(job::doing_chores(), 5, |config| {
+        config.checkpoints.replay_budget = seconds(1000);
+    });
+    for chore in (0..6).map(job::chore) {
+        world.request(0, |node, now| node.submit(chore, now)).unwrap();
+        world.finish_epochs(0, 1);
+    }
+    let change = Resize { add: Vec::new(), remove: vec![NodeId(3), NodeId(4)] };
+    world.request(0, |node, now| node.resize(change, now)).unwrap();
+    world.run_until(|world| !world.node(0).ledger().state().membership().is_voter(NodeId(4)));
+    world.run_for(seconds(1));
+    (0..3).for_each(|node| world.leave_room(node, 900 << 10));
+    world.run_until(|world| world.node(0).admission().is_err());
+    world.run_until(|world| world.node(0).admission().is_ok());
 }
