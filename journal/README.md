@@ -137,15 +137,12 @@ their worst moments. What is not wholly fixed, unless it is only in a test, is a
 | [On the grid, a backfill sends more than its budget](bug-backfill-on-the-grid-sends-too-much.md) | Open |
 | [A bare majority that has no room for a whole checkpoint takes no input](bug-bare-majority-has-no-room-for-a-checkpoint.md) | Open |
 | [Congestion passes for a lossy node](bug-congestion-passes-for-a-lossy-node.md) | Open |
-| [Each leader in turn waits for a checkpoint that cannot fit](bug-each-leader-waits-for-a-checkpoint-that-cannot-fit.md) | Open |
 | [A failure during a bulk load repeats all of it](bug-failure-repeats-a-bulk-load.md) | Open |
 | [Links that are too slow for heartbeats cause elections and generations](bug-links-too-slow-for-heartbeats.md) | Open |
 | [On the grid, recovery from a lossy minority of nearly half can take over 30 s](bug-lossy-minority-on-the-grid-recovers-late.md) | Open |
 | [A machine's queues outgrow their bound](bug-queues-on-the-grid-outgrow-their-bound.md) | Open |
 | [Only one replica runs, though every node is ready](bug-one-replica-runs-though-all-nodes-are-ready.md) | Partly fixed |
 | [Recovery from restarts in every checkpoint is late on a busy machine](bug-recovery-is-late-on-a-busy-machine.md) | Open |
-| [The fragments of refused batches keep a tight disk full for a minute](bug-refused-batches-hold-their-room.md) | Open |
-| [A state that grows faster than its input outgrows the disks, with no warning](bug-state-outgrows-the-disks-unannounced.md) | Open |
 | [A false upgrade that gives the same digests changes the answer to a look-up](bug-upgrade-changes-a-look-up.md) | Open |
 | [Workers keep going back to a lossy minority, and recovery misses its 30 s](bug-workers-return-to-a-lossy-minority.md) | Open |
 | [A load in several epochs is repeated by a much later failure](bug-failure-after-a-load-in-several-epochs.md) | Partly fixed |
@@ -161,6 +158,7 @@ their worst moments. What is not wholly fixed, unless it is only in a test, is a
 | [One machine, restored with its old `cluster.toml`, forks the cluster](bug-restored-founder-forks-the-cluster.md) | Partly fixed |
 | [A resumed leader and a thawed follower acknowledge two histories](bug-resumed-leader-acknowledges-two-histories.md) | Partly fixed |
 | [A returning node has the leader quarantined, and nothing cures it](bug-returning-node-quarantines-the-leader-and-stalls.md) | Partly fixed |
+| [A state that grows faster than its input outgrows the disks, with no warning](bug-state-outgrows-the-disks-unannounced.md) | Partly fixed |
 | [Three tests could pass without reaching their case](bug-tests-can-pass-without-testing.md) | Partly fixed |
 | [Readers who hang up take a node past its memory budget](bug-abandoned-reads-exhaust-memory.md) | Fixed |
 | [A graph that is loaded until refused, in an epoch after 0, kills the nodes for memory at every replay](bug-acknowledged-chain-kills-nodes-for-memory-at-every-replay.md) | Fixed |
@@ -169,6 +167,7 @@ their worst moments. What is not wholly fixed, unless it is only in a test, is a
 | [A backlog's look-ups are gone one epoch early](bug-backlog-is-gone-one-epoch-early.md) | Fixed |
 | [A caller with no token has the whole cluster refuse input](bug-callers-without-a-token-stop-all-input.md) | Fixed |
 | [`check --json FILE \| head -1` succeeded on a wrong digest](bug-check-succeeds-on-a-wrong-digest-in-a-pipe.md) | Fixed |
+| [On full disks, the checkpoint that input waits for is itself kept waiting](bug-checkpoint-that-input-waits-for-is-late.md) | Fixed |
 | [A token without `--ca` was sent in the clear](bug-client-sends-token-in-the-clear.md) | Fixed |
 | [The configuration, keys and `salvage.json` are never synced](bug-configuration-is-never-synced.md) | Fixed |
 | [The copies for a change of nodes fill the disks, and then nothing can free them](bug-copies-for-a-resize-fill-the-disks.md) | Fixed |
@@ -177,10 +176,12 @@ their worst moments. What is not wholly fixed, unless it is only in a test, is a
 | [Every user of a machine can read a node's data folder](bug-data-folders-are-readable-by-all-users.md) | Fixed |
 | [A device that dropped out for a moment at a start cost its node the log](bug-device-that-drops-out-at-a-start-costs-its-log.md) | Fixed |
 | [After two digests differ, the cluster contradicts itself](bug-differing-digests-contradict-an-announcement.md) | Fixed |
+| [Each leader in turn waits for a checkpoint that cannot fit](bug-each-leader-waits-for-a-checkpoint-that-cannot-fit.md) | Fixed |
 | [Faults that land in checkpoints make each recovery longer than the last](bug-each-recovery-is-longer-than-the-last.md) | Fixed |
 | [An epoch never ended after one large step](bug-epoch-never-ends-after-one-large-step.md) | Fixed |
 | [On Kubernetes, every pod could read every node's key](bug-every-pod-can-read-every-key.md) | Fixed |
 | [A follower that was far behind caught up at two entries a sync](bug-follower-far-behind-catches-up-slowly.md) | Fixed |
+| [The fragments of refused batches keep a tight disk full for a minute](bug-refused-batches-hold-their-room.md) | Fixed |
 | [Two resumed nodes got a false entry elected](bug-two-resumed-nodes-elect-a-false-entry.md) | Fixed |
 | [Requests timed out on slow disks, once entries had to be final](bug-requests-time-out-on-slow-disks.md) | Fixed |
 | [A new leader answered a read before an entry was final](bug-new-leader-reads-before-an-entry-is-final.md) | Fixed |

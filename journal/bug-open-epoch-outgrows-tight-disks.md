@@ -25,4 +25,5 @@ for what is open, `reproductions/open/open_epoch_outgrows_tight_disks.py`.
 
 **Argued only.** Keeping less room would let the disks fill so that no checkpoint fits, and then not even a close would
 help. Closing the epoch by ourselves would split what its producer meant as one. The cure is a checkpoint inside an
-epoch, which the engine cannot take.
+epoch, which the engine cannot take. Even that would help only a job that can reduce its input before the close. If the
+job may need every row until then, and no acknowledged row may be lost, some epoch is too large for any disks.

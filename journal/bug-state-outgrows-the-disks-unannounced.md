@@ -1,6 +1,6 @@
 # A state that grows faster than its input outgrows the disks, with no warning
 
-**Open.**
+**Partly fixed.**
 
 A graph that grew in small, closed epochs was taken until its next checkpoint, of 11.4 MB, no longer fitted in 7.8 MB.
 Input was then refused until the disks grew. Nothing is lost. But `status` advised a close, which does not help, and did
@@ -8,10 +8,27 @@ not warn that no checkpoint fits. The workers started afresh every 21 s to try a
 by one of the same size never became ready.
 
 **Cause.** The room that is kept, and the warning, both go by the last checkpoint and the input since. A job may make
-more state than that, and a checkpoint that failed for want of room teaches the leader nothing.
+more state than that, and a checkpoint that failed for want of room taught the leader nothing.
 
-**Test.** `known_bug_a_state_that_grows_faster_than_its_input_outgrows_the_disks`. It shows the stall, in which the
-warning comes for 5 s of every 21. It does not cover the replaced disk.
+**Fix.** The leader notes how much room a failed checkpoint had. Until there is a sixteenth more:
 
-**Not tried.** The leader could take the size that a failed checkpoint had reached as its next guess, and warn. That
-would not end the stall: a state that takes over half of the disks cannot be saved beside its last copy.
+- `status` warns without a break, and producers are told that a close will not help and that the disks must grow;
+- the workers start afresh after 15 s, and then after four times as long each time, up to an hour;
+- batches are rebuilt into the room that is kept, until that disk is as full as the majority's.
+
+Closed epochs are announced and look-ups answered all the while. With more room, the next attempt comes within 8 s.
+
+**Test.** `a_cluster_whose_state_has_outgrown_the_disks_says_so_and_rests_until_they_grow`,
+`a_checkpoint_that_did_not_fit_is_repeated_as_soon_as_there_is_more_room` and
+`a_disk_is_rebuilt_though_no_checkpoint_fits_on_any`. For what is open,
+`known_bug_a_state_that_grows_faster_than_its_input_outgrows_the_disks`.
+
+**Cost.** The leader's news has a new reason to refuse input. A checkpoint that fails twice for a passing reason, while
+input waits and no epoch closes, is repeated after a minute, and not after 15 s. A new leader learns afresh, so it warns
+only after an attempt of its own.
+
+**Still open, and no fix can exist.** Input stays refused until the disks grow. Assume that acknowledged input is never
+lost, and that the job's state cannot be compressed. Some disks must then hold that state, or the input that makes it,
+and a job can make either as large as it likes. In the test they are 20 and 10 MiB, and each disk has 6. The limit is
+half of the room and not all of it, because the last checkpoint may be deleted only once the next is whole. Incremental
+checkpoints could move the limit, but not remove it.

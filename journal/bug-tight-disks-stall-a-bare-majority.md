@@ -19,7 +19,7 @@ checkpoint frees the disks. It no longer gives way for that reason while it has 
 them with 100 KiB of room, waited for ever for a checkpoint that did not fit there, while another leader would have
 reached a sound majority. It now stays for at most four failure timeouts, so that case takes 11 s, where it took 1.4:
 `a_leader_gives_way_if_its_only_majority_has_a_disk_that_is_too_full_for_a_checkpoint`.
-[Several such leaders in a row](bug-each-leader-waits-for-a-checkpoint-that-cannot-fit.md) still take too long.
+[Several such leaders in a row](bug-each-leader-waits-for-a-checkpoint-that-cannot-fit.md) took too long still.
 
 **Test.** `a_bare_majority_that_refuses_input_tries_the_checkpoint_that_it_guessed_would_not_fit`, and
 `seeds_that_once_failed_with_tight_disks_pass`. A story for the second cause did not fail without the fix, so only the

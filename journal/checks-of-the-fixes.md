@@ -49,7 +49,7 @@ when they were.
 | A power cut undid a folder that had just been copied, and a batch was lost. | [Fixed](bug-power-cut-undoes-a-folder-that-was-just-copied.md) |
 | A salvaged folder that was delivered twice lost a batch. | [Fixed](bug-salvaged-folder-delivered-twice-votes.md) |
 | So did the original of such a folder. | [Fixed](bug-salvaged-folder-delivered-twice-votes.md), unless it was made for this machine |
-| A state outgrew its disks, and all input was refused. | [Open](bug-state-outgrows-the-disks-unannounced.md) |
+| A state outgrew its disks, and all input was refused. | [Partly fixed](bug-state-outgrows-the-disks-unannounced.md) |
 | Recovery from a failure during a bulk load took 202 s. | [Open](bug-failure-repeats-a-bulk-load.md) |
 
 One reproduction of unsaved work took 59 s on the first, which was then fixed. That of a look-up among chosen account
