@@ -10,13 +10,19 @@ among nine.
 **Cause.** [Both ways to choose the nodes to drop](bug-lossy-minority-stalls-every-epoch.md) are greedy. If neither left
 a majority, nobody was dropped.
 
-**Fix.** If both fail, the leader searches every choice of up to seven nodes. That is complete for clusters of up to 16.
-It then missed no pattern in those, and the story's epochs took under a second.
+**Fix.** If both fail, the leader searches (`cluster/src/placement/cover.rs`). The search was at first limited to seven
+nodes, and so missed 10 of 4,000 patterns with 8 lossy nodes of 17, and 14 with 10 of 21. It is now limited by its work
+instead, and does not branch on a node with one bad link. With the largest minority lossy, and 2 to 80 poor links for
+each of those, it missed none of 45,080 random patterns among 17 to 301 nodes.
 
-**Test.** `a_sound_majority_is_found_where_no_greedy_choice_leaves_one`.
+**The greedy choices were slow too.** They counted all links afresh for each node that they took, which came to about a
+second with 1,000 nodes and 30,000 poor links. The leader does that several times a tick, on the thread that sends its
+heartbeats. They now keep count, and the whole plan takes 5 ms.
 
-**Cost.** Up to 255 more passes over the bad links at each look, and only while no greedy choice leaves a majority.
+**Tests.** `a_sound_majority_is_found_where_no_greedy_choice_leaves_one` and the three after it.
 
-**Still open.** With 8 lossy nodes of 17 it missed 10 of 4,000 patterns, and with 10 of 21 it missed 14:
-`known_bug_a_sound_majority_can_be_missed_if_over_seven_nodes_must_be_dropped`. The smallest vertex cover is NP-hard, so
-a larger bound would only move the limit.
+**Cost.** A search that finds nothing took up to 11 ms, and is repeated while the links stay as they are.
+
+**Still open.** Among 1,001 nodes it gave up on one pattern of 28:
+`known_bug_the_search_for_a_sound_majority_among_hundreds_of_nodes_can_be_given_up`. The smallest vertex cover is
+NP-hard, so more work would only move the limit.

@@ -4,6 +4,7 @@
 //! cluster to a new generation, and the rest goes from that generation's record to each member's
 //! share, so that all members agree without a word.
 
+mod cover;
 mod plan;
 mod planner;
 

@@ -4,14 +4,12 @@
 //! A replica that has lost too much of its home stops, and the others carry on undisturbed. If none
 //! is left, a single replica runs on every node that remains. With one replica, only that applies.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use tidewater_ledger::{Incarnation, Member, NodeId};
 
+use super::cover::BadLinks;
 use super::plan::{Cause, fewest_in_home};
-
-/// The search for a cover takes up to twice as long for each node more.
-const LARGEST_EXACT_COVER: usize = 7;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Presence {
@@ -124,61 +122,6 @@ pub(crate) fn next_change(survey: &Survey) -> Option<Change> {
     changes.into_iter().min_by_key(|change| !change.is_urgent)
 }
 
-/// How many of `links` each of their ends has.
-fn degrees(links: &BTreeSet<(NodeId, NodeId)>) -> impl Iterator<Item = (NodeId, usize)> + use<> {
-    let mut degrees = BTreeMap::<NodeId, usize>::new();
-    for node in links.iter().flat_map(|&(one, other)| [one, other]) {
-        *degrees.entry(node).or_default() += 1;
-    }
-    degrees.into_iter()
-}
-
-/// A greedy vertex cover of `links`. `guilt` ranks a node, given how many of them it has left.
-fn cover<Guilt: Ord>(
-    mut links: BTreeSet<(NodeId, NodeId)>,
-    guilt: impl Fn(NodeId, usize) -> Guilt,
-) -> BTreeSet<NodeId> {
-    let mut nodes = BTreeSet::new();
-    while let Some((worst, _)) = degrees(&links).max_by_key(|&(node, it)| guilt(node, it)) {
-        links.retain(|&(one, other)| one != worst && other != worst);
-        nodes.insert(worst);
-    }
-    nodes
-}
-
-/// Another, which keeps the least guilty node and takes the far ends of its links. The first may begin
-/// with a sound node that has as many bad links as the nodes that cause them.
-fn cover_around_the_best<Guilt: Ord>(
-    mut links: BTreeSet<(NodeId, NodeId)>,
-    guilt: impl Fn(NodeId, usize) -> Guilt,
-) -> BTreeSet<NodeId> {
-    let mut nodes = BTreeSet::new();
-    while let Some((best, _)) = degrees(&links).min_by_key(|&(node, it)| guilt(node, it)) {
-        let ends = links.iter().flat_map(|&(one, other)| [(one, other), (other, one)]);
-        nodes.extend(ends.filter(|&(near, _)| near == best).map(|(_, far)| far));
-        links.retain(|(one, other)| !nodes.contains(one) && !nodes.contains(other));
-    }
-    nodes
-}
-
-/// A cover of at most so many nodes, if there is any. Each has the worst node, or all its far ends.
-fn cover_within<Guilt: Ord>(
-    links: BTreeSet<(NodeId, NodeId)>,
-    most: usize,
-    guilt: &impl Fn(NodeId, usize) -> Guilt,
-) -> Option<BTreeSet<NodeId>> {
-    let Some((worst, _)) = degrees(&links).max_by_key(|&(node, it)| guilt(node, it)) else {
-        return Some(BTreeSet::new());
-    };
-    let ends = links.iter().flat_map(|&(one, other)| [(one, other), (other, one)]);
-    let far_ends = ends.filter(|&(near, _)| near == worst).map(|(_, far)| far).collect();
-    [BTreeSet::from([worst]), far_ends].into_iter().find_map(|taken| {
-        let more = most.checked_sub(taken.len())?;
-        let left = links.iter().filter(|it| !taken.contains(&it.0) && !taken.contains(&it.1));
-        Some(&taken | &cover_within(left.copied().collect(), more, guilt)?)
-    })
-}
-
 impl Survey {
     /// Whether a member, or any node at the very start, is neither here nor gone.
     pub fn awaits_a_node(&self) -> bool {
@@ -220,6 +163,19 @@ impl Survey {
         self.replicas.iter().flat_map(|it| &it.members).any(|&it| Some(it) == member)
     }
 
+    /// The same for every node, by id.
+    fn who_is_member(&self) -> Vec<bool> {
+        let mut is_member = vec![false; self.nodes.len()];
+        for &member in self.replicas.iter().flat_map(|it| &it.members) {
+            is_member[member.node.index()] |= self.member(member.node) == Some(member);
+        }
+        is_member
+    }
+
+    fn bad_links<'a>(&self, links: impl Iterator<Item = &'a (NodeId, NodeId)>) -> BadLinks {
+        BadLinks::among(self.nodes.len(), links.copied())
+    }
+
     fn is_there(&self, node: NodeId) -> bool {
         matches!(self.health(node).presence, Presence::Present | Presence::Quiet)
     }
@@ -237,10 +193,14 @@ impl Survey {
         if !poorly_linked.is_empty() {
             return poorly_linked;
         }
+        if self.broken_links.is_empty() {
+            return BTreeSet::new();
+        }
+        let (links, is_member) = (self.bad_links(self.broken_links.iter()), self.who_is_member());
         let cover_sparing = |spares_members: bool| {
-            cover(self.broken_links.clone(), |node, degree| {
+            links.cover(|node, degree| {
                 let NodeHealth { lacks_disks, penalty, .. } = *self.health(node);
-                let is_spared = spares_members && self.is_member(node);
+                let is_spared = spares_members && is_member[node.index()];
                 (node != self.leader, lacks_disks, !is_spared, degree, penalty)
             })
         };
@@ -258,15 +218,16 @@ impl Survey {
         if self.poor_links.is_empty() {
             return BTreeSet::new();
         }
-        let links = || &self.poor_links | &self.broken_links;
+        let links = self.bad_links(self.poor_links.union(&self.broken_links));
+        let is_member = self.who_is_member();
         let guilt = |node, degree| {
             let NodeHealth { lacks_disks, penalty, .. } = *self.health(node);
-            (degree, node != self.leader, lacks_disks, !self.is_member(node), penalty)
+            (degree, node != self.leader, lacks_disks, !is_member[node.index()], penalty)
         };
         let if_few = |nodes: BTreeSet<_>| (Some(nodes.len()) <= self.to_spare()).then_some(nodes);
-        if_few(cover(links(), guilt))
-            .or_else(|| if_few(cover_around_the_best(links(), guilt)))
-            .or_else(|| cover_within(links(), self.to_spare()?.min(LARGEST_EXACT_COVER), &guilt))
+        if_few(links.cover(guilt))
+            .or_else(|| if_few(links.cover_around_the_best(guilt)))
+            .or_else(|| links.cover_within(self.to_spare()?, guilt))
             .unwrap_or_default()
     }
 
@@ -299,7 +260,10 @@ impl Survey {
     }
 
     fn fault(&self, running: &Running, partitioned: &BTreeSet<NodeId>) -> Option<Fault> {
-        let mut blamed = Vec::new();
+        let (mut blamed, mut has_poor_link) = (Vec::new(), vec![false; self.nodes.len()]);
+        for end in self.poor_links.iter().flat_map(|&(one, other)| [one, other]) {
+            has_poor_link[end.index()] = true;
+        }
         for &member in &running.members {
             let node = member.node;
             if self.member(node) != Some(member) {
@@ -309,7 +273,7 @@ impl Survey {
             } else if self.is_cut_off_from_disks(node) {
                 blamed.push((node, Cause::TooFewDisks));
             } else if partitioned.contains(&node) {
-                let is_poor = self.poor_links.iter().any(|link| link.0 == node || link.1 == node);
+                let is_poor = has_poor_link[node.index()];
                 blamed.push((node, if is_poor { Cause::PoorLinks } else { Cause::Partitioned }));
             } else if self.relieved(partitioned) == Some(node) {
                 blamed.push((node, Cause::Slow));

@@ -1,5 +1,7 @@
 //! The planner's choices, each followed until the cluster has settled.
 
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
 use super::*;
 
 /// A cluster that has settled with every node present.
@@ -100,9 +102,65 @@ fn a_sound_majority_is_found_where_no_greedy_choice_leaves_one() {
 }
 
 #[test]
+fn a_sound_majority_is_found_though_over_seven_nodes_must_be_dropped() {
+    for sevens in [3, 4, 5, 9] {
+        assert!(avoids_misleading_links(sevens), "workers stay on poor links");
+    }
+}
+
+/// The largest minority is lossy, and each of its nodes has about so many poor links.
+fn with_a_lossy_minority(nodes: u32, links_each: u32, seed: u64) -> Survey {
+    let hash = |one: u32, other: u32| {
+        xxh3_64_with_seed(&(u64::from(one) << 32 | u64::from(other)).to_le_bytes(), seed)
+    };
+    let mut ids = Vec::from_iter(0..nodes);
+    ids.sort_by_key(|&node| hash(node, node));
+    let mut survey = settled(nodes as usize, 1);
+    for (index, &one) in ids.iter().enumerate().take((nodes as usize - 1) / 2) {
+        let is_poor = |&&other: &&u32| hash(one, other) % u64::from(nodes) < links_each.into();
+        let links = ids[index + 1..].iter().filter(is_poor);
+        survey.poor_links.extend(links.map(|&it| (NodeId(one.min(it)), NodeId(one.max(it)))));
+    }
+    survey
+}
+
+fn finds_the_sound_majority(survey: &Survey) -> bool {
+    let dropped = survey.poorly_linked();
+    dropped.len() <= survey.nodes.len() / 2
+        && survey.poor_links.iter().all(|it| dropped.contains(&it.0) || dropped.contains(&it.1))
+}
+
+#[test]
+fn whichever_links_of_the_largest_minority_are_poor_the_sound_majority_is_found() {
+    for (nodes, seeds) in [(17, 1000), (21, 1000), (65, 100), (301, 10)] {
+        for (each, seed) in (2..=12).flat_map(|each| (0..seeds).map(move |seed| (each, seed))) {
+            let survey = with_a_lossy_minority(nodes, each, seed);
+            assert!(finds_the_sound_majority(&survey), "{nodes} nodes, {each} links, seed {seed}");
+        }
+    }
+}
+
+/// The leader does this at every tick, on the thread that sends its heartbeats.
+#[test]
+fn the_choice_among_a_thousand_nodes_takes_less_than_a_tick_of_the_leader() {
+    let survey = with_a_lossy_minority(1001, 80, 0);
+    assert!(survey.poor_links.len() > 29_000);
+    let time = |_| {
+        let began = std::time::Instant::now();
+        assert!(next_change(&survey).is_some());
+        began.elapsed()
+    };
+    assert!((0..20).map(time).any(|it| it.as_millis() < 50));
+}
+
+/// See `journal/bug-greedy-choice-misses-the-sound-majority.md`.
+#[test]
 #[should_panic(expected = "workers stay on poor links")]
-fn known_bug_a_sound_majority_can_be_missed_if_over_seven_nodes_must_be_dropped() {
-    assert!(avoids_misleading_links(3), "workers stay on poor links");
+fn known_bug_the_search_for_a_sound_majority_among_hundreds_of_nodes_can_be_given_up() {
+    for seed in 0..4 {
+        let survey = with_a_lossy_minority(1001, 12, seed);
+        assert!(finds_the_sound_majority(&survey), "workers stay on poor links");
+    }
 }
 
 #[test]

@@ -1,0 +1,121 @@
+//! Chooses nodes to do without, so that no bad link is left among the rest: a *vertex cover*.
+//!
+//! The smallest is NP-hard to find, and the leader asks at every tick, on the thread that sends its
+//! heartbeats. So each way here has a bound on its work. Each takes a `guilt`, which ranks a node given
+//! how many bad links it has left, and must be quick.
+
+use std::collections::BTreeSet;
+
+use tidewater_ledger::NodeId;
+
+/// How many times one search may look at a node. That takes a few milliseconds.
+const SEARCH_EFFORT: usize = 500_000;
+
+/// The far ends of each node's bad links.
+pub(super) struct BadLinks(Vec<Vec<NodeId>>);
+
+/// A cover in the making.
+#[derive(Clone)]
+struct Partial<'a> {
+    links: &'a BadLinks,
+    /// How many links each node has that are yet to be covered.
+    degrees: Vec<usize>,
+    taken: Vec<NodeId>,
+}
+
+impl BadLinks {
+    /// No link may be named twice.
+    pub fn among(nodes: usize, links: impl Iterator<Item = (NodeId, NodeId)>) -> BadLinks {
+        let mut far_ends = vec![Vec::new(); nodes];
+        for (one, other) in links {
+            far_ends[one.index()].push(other);
+            far_ends[other.index()].push(one);
+        }
+        BadLinks(far_ends)
+    }
+
+    /// Takes the guiltiest node, again and again.
+    pub fn cover<Guilt: Ord>(&self, guilt: impl Fn(NodeId, usize) -> Guilt) -> BTreeSet<NodeId> {
+        let mut partial = Partial::of(self);
+        while let Some((worst, _)) = partial.ends().max_by_key(|&(node, it)| guilt(node, it)) {
+            partial.take(worst);
+        }
+        partial.taken.into_iter().collect()
+    }
+
+    /// Keeps the least guilty node and takes the far ends of its links. The first way may begin with a
+    /// sound node that has as many bad links as the nodes that cause them.
+    pub fn cover_around_the_best<Guilt: Ord>(
+        &self,
+        guilt: impl Fn(NodeId, usize) -> Guilt,
+    ) -> BTreeSet<NodeId> {
+        let mut partial = Partial::of(self);
+        while let Some((best, _)) = partial.ends().min_by_key(|&(node, it)| guilt(node, it)) {
+            partial.keep(best);
+        }
+        partial.taken.into_iter().collect()
+    }
+
+    /// A cover of at most so many nodes, unless there is none or the search is given up.
+    pub fn cover_within<Guilt: Ord>(
+        &self,
+        most: usize,
+        guilt: impl Fn(NodeId, usize) -> Guilt,
+    ) -> Option<BTreeSet<NodeId>> {
+        let mut untried = vec![Partial::of(self)];
+        for _ in 0..SEARCH_EFFORT / self.0.len() {
+            let mut partial = untried.pop()?;
+            if partial.taken.len() + partial.least_still_needed() > most {
+                continue;
+            }
+            let Some((worst, _)) = partial.ends().max_by_key(|&(node, it)| guilt(node, it)) else {
+                return Some(partial.taken.into_iter().collect());
+            };
+            // To take a node with one link is never better than to take its far end.
+            let leaves = partial.ends().filter(|&(_, degree)| degree == 1);
+            if let Some((leaf, _)) = leaves.min_by_key(|&(node, it)| guilt(node, it)) {
+                partial.keep(leaf);
+            } else {
+                let mut otherwise = partial.clone();
+                otherwise.keep(worst);
+                untried.push(otherwise);
+                partial.take(worst);
+            }
+            untried.push(partial);
+        }
+        None
+    }
+}
+
+impl Partial<'_> {
+    fn of(links: &BadLinks) -> Partial<'_> {
+        Partial { links, degrees: links.0.iter().map(Vec::len).collect(), taken: Vec::new() }
+    }
+
+    /// The nodes that have links left, and how many.
+    fn ends(&self) -> impl Iterator<Item = (NodeId, usize)> {
+        (0..).map(NodeId).zip(self.degrees.iter().copied()).filter(|&(_, degree)| degree > 0)
+    }
+
+    /// No node covers more links than it has.
+    fn least_still_needed(&self) -> usize {
+        let most = self.degrees.iter().max().map_or(1, |&most| most.max(1));
+        (self.degrees.iter().sum::<usize>() / 2).div_ceil(most)
+    }
+
+    fn take(&mut self, node: NodeId) {
+        self.taken.push(node);
+        self.degrees[node.index()] = 0;
+        for far in &self.links.0[node.index()] {
+            self.degrees[far.index()] = self.degrees[far.index()].saturating_sub(1);
+        }
+    }
+
+    fn keep(&mut self, node: NodeId) {
+        for &far in &self.links.0[node.index()] {
+            if self.degrees[far.index()] > 0 {
+                self.take(far);
+            }
+        }
+    }
+}
