@@ -1,15 +1,20 @@
 # Workers keep going back to a lossy minority, and recovery misses its 30 s
 
-**Open.**
-
-**How it showed.** `cargo xtask sim cluster --resize --resume --seed 720029` waits in vain for an announcement. All
+**How it showed.** `cargo xtask sim cluster --resize --resume --seed 720029` waited in vain for an announcement. All
 links lose 2% of their packets, and three of the seven voters are left with lossy links, while four nodes are being
 added. The leader stays in office, and no answer is wrong. But 13 generations begin in the 30 s. Three are on just the
-four sound voters, and each of those is given up within 0.7 s, because one of them "cannot reach every other node". Seed
-751039 with `--lossy` also misses the 30 s, and has not been looked into.
+four sound voters, and each of those is given up within 0.7 s, because one of them "cannot reach every other node".
 
-**Cause.** Not found, and no fix has been tried. Both seeds pass without the
-[pings of a node that cannot stand](bug-removed-node-never-stops.md), but any packet changes the rest of a run. With
-`--resize --resume --lossy`, 1 run of 170 failed with those pings and none of 160 without, which is too few to tell.
+**Cause.** One of the nodes that were being added was lossy too, and had broken links to two sound voters. The planner
+counted it among the nodes to do without, though it has no vote. That made four where three could be spared, so the poor
+links were ignored, and whichever end of a broken link had no workers was kept out. Those were the sound nodes.
 
-**Test.** `known_bug_a_bare_majority_on_lossy_links_can_take_over_30_s_to_drop_a_lossy_minority`.
+**Fix.** Only links between voters count in that choice. A member that is being removed still ends its generation if it
+cannot reach another member.
+
+**Tests.** `the_bad_links_of_a_node_that_is_not_a_voter_cost_the_majority_nothing`, and that seed, which now recovers in
+7 s: `a_bare_majority_on_lossy_links_drops_a_lossy_minority_while_nodes_are_being_added`. Of 600 fresh seeds with
+`--resize --resume --lossy`, one missed its 30 s before and none after. The slowest took 28.5 s both times, and has not
+been looked into. Seed 751039 with `--lossy`, which was once reported here, already passed before the fix.
+
+**Cost.** None.

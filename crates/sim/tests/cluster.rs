@@ -267,10 +267,9 @@ fn on_the_grid_a_backfill_costs_no_more_than_its_relays_need() {
     assert_eq!(explore(&arguments, None).0, []);
 }
 
-/// See `journal/bug-workers-return-to-a-lossy-minority.md`.
+/// The bad links of a node that was being added once kept the workers on a lossy minority.
 #[test]
-#[should_panic(expected = "waited in vain for a majority to announce")]
-fn known_bug_a_bare_majority_on_lossy_links_can_take_over_30_s_to_drop_a_lossy_minority() {
+fn a_bare_majority_on_lossy_links_drops_a_lossy_minority_while_nodes_are_being_added() {
     let arguments = Arguments { resize: true, resume: true, ..Arguments::default() };
     assert_eq!(run(arguments.scenario(720_029, None)).violation.map(|it| it.to_string()), None);
 }

@@ -172,8 +172,13 @@ impl Survey {
         is_member
     }
 
+    /// Those between voters. No other node is given workers, so to do without one costs a majority nothing.
     fn bad_links<'a>(&self, links: impl Iterator<Item = &'a (NodeId, NodeId)>) -> BadLinks {
-        BadLinks::among(self.nodes.len(), links.copied())
+        let is_voter = |node| self.health(node).is_voter;
+        BadLinks::among(
+            self.nodes.len(),
+            links.copied().filter(|it| is_voter(it.0) && is_voter(it.1)),
+        )
     }
 
     fn is_there(&self, node: NodeId) -> bool {
@@ -259,6 +264,13 @@ impl Survey {
         lacks_disks(&node) && Some(self.ids().filter(lacks_disks).count()) <= self.to_spare()
     }
 
+    /// Whether a member that is no longer a voter cannot talk to another.
+    fn is_leaving_and_cut_off(&self, node: NodeId, running: &Running) -> bool {
+        let is_cut =
+            |it: &Member| self.broken_links.contains(&(node.min(it.node), node.max(it.node)));
+        !self.health(node).is_voter && running.members.iter().any(is_cut)
+    }
+
     fn fault(&self, running: &Running, partitioned: &BTreeSet<NodeId>) -> Option<Fault> {
         let (mut blamed, mut has_poor_link) = (Vec::new(), vec![false; self.nodes.len()]);
         for end in self.poor_links.iter().flat_map(|&(one, other)| [one, other]) {
@@ -272,7 +284,7 @@ impl Survey {
                 blamed.push((node, Cause::Silent));
             } else if self.is_cut_off_from_disks(node) {
                 blamed.push((node, Cause::TooFewDisks));
-            } else if partitioned.contains(&node) {
+            } else if partitioned.contains(&node) || self.is_leaving_and_cut_off(node, running) {
                 let is_poor = has_poor_link[node.index()];
                 blamed.push((node, if is_poor { Cause::PoorLinks } else { Cause::Partitioned }));
             } else if self.relieved(partitioned) == Some(node) {

@@ -164,6 +164,26 @@ fn known_bug_the_search_for_a_sound_majority_among_hundreds_of_nodes_can_be_give
 }
 
 #[test]
+fn the_bad_links_of_a_node_that_is_not_a_voter_cost_the_majority_nothing() {
+    let mut survey = settled(4, 1);
+    survey.nodes[3].is_voter = false;
+    assert_eq!(settle(&mut survey), [(0, vec![0, 1, 2])]);
+    survey.broken_links = [(NodeId(0), NodeId(3)), (NodeId(1), NodeId(3))].into();
+    survey.poor_links = [(NodeId(0), NodeId(2)), (NodeId(1), NodeId(2))].into();
+    assert_eq!(settle(&mut survey), [(0, vec![0, 1])]);
+    assert!(survey.has_connected_majority());
+}
+
+#[test]
+fn a_member_that_is_being_removed_is_not_waited_for_over_a_broken_link() {
+    let mut survey = settled(4, 1);
+    survey.nodes[3].is_voter = false;
+    assert!(!survey.is_broken(0));
+    survey.broken_links = [(NodeId(1), NodeId(3))].into();
+    assert!(survey.is_broken(0));
+}
+
+#[test]
 fn a_member_gives_way_to_the_nodes_it_cannot_reach_when_a_majority_needs_them() {
     let mut survey = settled(5, 1);
     set(&mut survey, &[3, 4], Presence::Gone);
