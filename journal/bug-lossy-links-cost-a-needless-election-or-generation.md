@@ -15,31 +15,33 @@ it. The rule's own test is `the_slack_of_a_long_gap_is_kept_until_the_shorter_ga
 **The cost** is that, after congestion, a dead leader is replaced up to 4 s late for longer than it was: for as long as
 most followers still miss two heartbeats running now and then.
 
-**Still open:** `known_bug_a_poor_link_that_the_majority_needs_can_cost_an_election`. The cause of those 6 has not been
-settled. Four losses running would outlast the most slack there is.
+**Still open:** `known_bug_a_poor_link_that_the_majority_needs_can_cost_an_election`. Those 6 are silences that
+outlast the timeout. Three came in the first seconds of the loss, before there was much slack, and three at the most
+slack there is, which five losses running outlast. Until it ends, such a silence looks just like a dead node. Twice as
+much slack was tried: 6 of 80 still had a needless election or generation, and a dead leader would wait 4 s more.
 
 ## Loss that all links share
 
-**A link that had carried a dozen packets and lost none passed for sound,** and a busy one with the same loss was held
-against it. As a yardstick, a link now counts as losing at least a quarter of a packet. That mends the one seed of
-`loss_that_all_links_share_costs_no_generation_and_no_election`, and **no other of 60**, so it is no fix for the bug. It
-did no harm either: a node of three that lost 4 to 20% was dropped in the same second, or kept alike, in all of 48 runs.
+**Some link of many stood out by chance,** since each is judged on a few hundred packets at most. The usual loss was
+taken from the best links of the best nodes, which were often those that had had too few packets to lose any. To count
+such a link as losing a quarter of a packet mended one seed of 60, and has been taken out.
 
-**Still open:** `known_bug_loss_that_all_links_share_can_cost_a_generation_or_an_election`. With 4% lost on every link:
+**The fix** is a likelihood-ratio test, in `cluster/src/health/chance.rs`, whose bar rises with the number of links. A
+node's usual loss is pooled over all the links that this cannot tell apart. A link is poor only if it passes the test
+against the usual too, in the direction in which it stalls. With 4% lost on every link, these runs had a needless
+election or generation:
 
-| Nodes | Seeds | With a needless election | With a needless generation |
-|--:|--:|--:|--:|
-| 3 | 60 | 1 | 0 |
-| 5 | 60 | 0 | 3 |
-| 7 | 30 | 0 | 2 |
-| 9 | 20 | 0 | 5 |
+| Nodes | Before | After |
+|--:|--:|--:|
+| 3 | 1 of 60 | 0 of 60 |
+| 5 | 3 of 60 | 0 of 200 |
+| 7 | 2 of 30 | 0 of 30 |
+| 9 | 5 of 20 | 0 of 20 |
 
-In those that we looked into, a node was blamed for a lossy link. It seems that some link of many stands out by chance,
-since each is judged on a few hundred packets. The [exact search](bug-greedy-choice-misses-the-sound-majority.md) for
-nodes to drop had no part in any. To try: ask for more packets before a link is blamed, the more links there are.
+Where two nodes of five lost 25% and all others 2%, the lossy ones still had workers after 30 s in 3 runs of 20, and now
+in none after 11 s. The tests are `loss_that_all_links_share_costs_nothing_whichever_packets_are_lost` and those in
+`chance.rs`.
 
-## In the simulator
-
-At one point between these changes, seed 213 kept a lossy leader for 28 s, with 7 of 15 nodes failed, and missed its 30
-s. That is like [the late recovery on the grid](bug-lossy-minority-on-the-grid-recovers-late.md). It passes now, and so
-do 300 seeds of `--lossy`, but we have not shown that its cause is gone.
+**The cost.** A heartbeat says of each lossy link how many packets it was judged on. A lossy node is dropped about as
+soon as before: after a median of 4 s at 20%, and 10 s at 5%. Chance is made rare and not impossible, and shared loss
+can still cause a silence like those above.

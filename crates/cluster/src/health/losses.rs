@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use tidewater_ledger::{Incarnation, NodeId};
 
+use super::chance::{Sample, loss_of_best};
 use crate::context::Context;
 use crate::overlay::Neighbourhood;
 use crate::protocol::{Body, LinkLoss, Loss};
@@ -138,6 +139,7 @@ impl Losses {
         let report = |(&peer, link): (&NodeId, &Link)| LinkLoss {
             peer,
             loss: link.loss(),
+            packets: link.sample().sent as u16,
             stalls: link.stalls,
         };
         self.links.iter().map(report).filter(|it| it.loss >= Loss::NOTABLE).collect()
@@ -153,7 +155,9 @@ impl Losses {
         let stalling = || self.links.iter().filter(|&(&peer, link)| link.stalls && is_voter(peer));
         let sound = (cx.voters() as usize).saturating_sub(stalling().count());
         self.usual = self.loss_to_a_majority(cx);
-        let is_poor = |link: &Link| self.usual.is_some_and(|usual| link.loss().dwarfs(usual));
+        let is_poor = |link: &Link| {
+            self.usual.is_some_and(|usual| link.sample().stands_out(usual, self.links.len()))
+        };
         // Once one such link has stalled, the others need not each prove it.
         let has_stalled = stalling().any(|(_, link)| is_poor(link));
         let poor = self.links.iter().filter(|(_, link)| has_stalled && is_poor(link));
@@ -171,9 +175,10 @@ impl Losses {
         let enough = if near.has_relays() { neighbours.len() / 4 + 1 } else { cx.majority() };
         let is_up =
             |&node: &NodeId| cx.ledger.reaches(node) || link(node).is_some_and(Link::is_in_use);
-        let loss = |node| link(node).map_or(Loss::NONE, Link::loss_as_yardstick);
-        let losses = neighbours.into_iter().filter(is_up).map(loss);
-        Loss::of_best(enough, losses.chain([Loss::NONE]).collect())
+        let sample = |node| link(node).map(Link::sample).unwrap_or_default();
+        let samples = neighbours.into_iter().filter(is_up).map(sample).collect();
+        // This node is one of that majority.
+        if enough == 1 { Some(Loss::NONE) } else { loss_of_best(enough - 1, samples) }
     }
 }
 
@@ -200,19 +205,20 @@ impl Link {
         self.stalls &= self.loss() >= Loss::NOTABLE;
     }
 
-    fn loss(&self) -> Loss {
+    fn sample(&self) -> Sample {
         let (mut sent, mut lost) = (0.0, 0.0);
         for round in self.past.iter().filter(|round| round.sent > 0) {
             let weight = (MOST_PACKETS_A_ROUND / round.sent as f64).min(1.0);
             (sent, lost) = (sent + weight * round.sent as f64, lost + weight * round.lost as f64);
         }
         let breaks = self.past.iter().filter(|round| round.has_broken).count();
-        Loss::share(lost / sent.max(1.0)).max(LOSS_PER_BREAK.times(breaks as u16))
+        let (counted, of_breaks) = (Sample { sent, lost }, LOSS_PER_BREAK.times(breaks as u16));
+        let packets = sent.max(breaks as f64 * MOST_PACKETS_A_ROUND);
+        if of_breaks > counted.loss() { Sample::of(packets as u16, of_breaks) } else { counted }
     }
 
-    /// What another link is held against. This one may only have had too few packets to lose any.
-    fn loss_as_yardstick(&self) -> Loss {
-        self.loss().max(Loss::hidden_among(self.past.iter().map(|round| round.sent).sum()))
+    fn loss(&self) -> Loss {
+        self.sample().loss()
     }
 
     /// One mishap is not worth a probe.

@@ -3,7 +3,7 @@
 //! ```text
 //!   every node                                  the leader
 //!   Monitor ── meter: its own signals ──┐       FailureDetector: who is gone or cut off
-//!           ── losses: what links lose ─┤       poor_links: which lose far more than the rest
+//!           ── losses: what links lose ─┤       poor_links: which lose more than chance explains
 //!           ── links: who misses pings ─┴─────▶ Stragglers: who is worth a generation to be rid of
 //!                                  heartbeats   shares: who gets fewer workers in the next one
 //! ```
@@ -15,6 +15,7 @@
 //! A new way of being *broken* goes in the heartbeat too, is read in `detector`, and gets a
 //! [`Cause`](crate::placement::Cause) in the planner.
 
+mod chance;
 mod damping;
 mod detector;
 mod links;

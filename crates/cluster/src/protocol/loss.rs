@@ -11,6 +11,8 @@ const FACTOR: u16 = 4;
 pub(crate) struct LinkLoss {
     pub peer: NodeId,
     pub loss: Loss,
+    /// Of how many packets that is a share.
+    pub packets: u16,
     /// Whether those losses have kept holding it up.
     pub stalls: bool,
 }
@@ -38,10 +40,8 @@ impl Loss {
         Loss((1000.0 * share.min(1.0)) as u16)
     }
 
-    /// The least that may be taken for usual after so many `packets`. No loss that they could well have
-    /// missed [dwarfs](Self::dwarfs) it.
-    pub fn hidden_among(packets: u64) -> Loss {
-        Loss(1000_u64.checked_div(packets * u64::from(FACTOR)).unwrap_or(0) as u16)
+    pub fn as_share(self) -> f64 {
+        f64::from(self.0) / 1000.0
     }
 
     pub fn times(self, factor: u16) -> Loss {

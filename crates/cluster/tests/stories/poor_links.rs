@@ -1,5 +1,6 @@
 //! A link that half works is a broken link, unless all the others are as bad.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use tidewater_cluster::{Config, DiskRequest, NodeId};
@@ -39,6 +40,16 @@ fn heavy_epoch(world: &mut World, node: u32) -> Duration {
     }
     world.finish_epochs(node, 1);
     world.now - began
+}
+
+/// On a few threads, since there are many.
+fn for_each_seed(seeds: Range<u64>, story: impl Fn(u64) + Sync) {
+    std::thread::scope(|scope| {
+        for first in 0..4 {
+            let (seeds, story) = (seeds.clone(), &story);
+            scope.spawn(move || seeds.skip(first).step_by(4).for_each(story));
+        }
+    });
 }
 
 fn term(world: &World, node: u32) -> u64 {
@@ -165,14 +176,11 @@ fn loss_that_all_links_share_costs_no_generation_and_no_election() {
     }
 }
 
-/// See `journal/bug-lossy-links-cost-a-needless-election-or-generation.md`. It stops at the first seed
-/// to show that.
 #[test]
-#[should_panic(expected = "needless generations and terms")]
-fn known_bug_loss_that_all_links_share_can_cost_a_generation_or_an_election() {
-    for seed in 1..200 {
+fn loss_that_all_links_share_costs_nothing_whichever_packets_are_lost() {
+    for_each_seed(1..61, |seed| {
         assert_eq!(cost_of_shared_loss(5, seed), (0, 0), "needless generations and terms: {seed}");
-    }
+    });
 }
 
 #[test]
