@@ -139,7 +139,7 @@ their worst moments. What is not wholly fixed, unless it is only in a test, is a
 | [Congestion passes for a lossy node](bug-congestion-passes-for-a-lossy-node.md) | Open |
 | [A failure during a bulk load repeats all of it](bug-failure-repeats-a-bulk-load.md) | Open |
 | [Links that are too slow for heartbeats cause elections and generations](bug-links-too-slow-for-heartbeats.md) | Open |
-| [On the grid, recovery from a lossy minority of nearly half can take over 30 s](bug-lossy-minority-on-the-grid-recovers-late.md) | Open |
+| [On the grid, recovery from a lossy minority of nearly half could take over 30 s](bug-lossy-minority-on-the-grid-recovers-late.md) | Fixed |
 | [A machine's queues outgrow their bound](bug-queues-on-the-grid-outgrow-their-bound.md) | Open |
 | [Only one replica runs, though every node is ready](bug-one-replica-runs-though-all-nodes-are-ready.md) | Partly fixed |
 | [Recovery from restarts in every checkpoint is late on a busy machine](bug-recovery-is-late-on-a-busy-machine.md) | Open |

@@ -206,6 +206,7 @@ impl Leader {
             || now >= self.had_majority_at + self.detector.timeout()
             || cx.now > self.was_near_at + cx.config.heartbeat_interval
             || poorly_linked.contains(&cx.node())
+            || self.detector.is_leader_lossy(cx)
     }
 
     /// A node that the ledger hears but we do not may have a bad relay.

@@ -7,7 +7,7 @@ use tidewater_ledger::{Cut, GenerationRecord, NodeId};
 use tidewater_progress::Generation;
 
 use super::FlapDamping;
-use super::poor_links::{delayed_by_losses, poor_links};
+use super::poor_links::{delayed_by_losses, is_outdone, poor_links};
 use crate::checkpoint::{DiskSpace, cost};
 use crate::context::Context;
 use crate::placement::{NodeHealth, Presence, Running, Survey};
@@ -208,6 +208,11 @@ impl FailureDetector {
         own.is_some_and(|own| own.is_far(self.baseline, SLOW_LEADER))
     }
 
+    /// Whether other nodes reach a majority over far better links than the leader does.
+    pub fn is_leader_lossy(&self, cx: &Context) -> bool {
+        self.is_any_link_stalling() && is_outdone(cx.node(), &self.of_voters(cx), cx.majority())
+    }
+
     /// How fast the median member has moved chunks, if any has.
     pub fn bytes_per_second(&self) -> Option<u64> {
         let members = self.heartbeats().filter_map(|(_, heartbeat)| heartbeat.member.as_ref());
@@ -276,14 +281,23 @@ impl FailureDetector {
     }
 
     fn poor_links(&self, cx: &Context) -> BTreeSet<(NodeId, NodeId)> {
-        if !self.heartbeats().any(|(_, it)| it.losses.iter().any(|link| link.stalls)) {
+        if !self.is_any_link_stalling() {
             return BTreeSet::new();
         }
+        poor_links(&self.of_voters(cx), cx.majority())
+    }
+
+    fn is_any_link_stalling(&self) -> bool {
+        self.heartbeats().any(|(_, it)| it.losses.iter().any(|link| link.stalls))
+    }
+
+    /// The heartbeats of the voters that are not gone.
+    fn of_voters(&self, cx: &Context) -> BTreeMap<NodeId, &Heartbeat> {
         let counts = |node: NodeId| {
             cx.state().membership().is_voter(node)
                 && self.entries[node.index()].presence(cx, self.timeout) != Presence::Gone
         };
-        poor_links(&self.heartbeats().filter(|&(node, _)| counts(node)).collect(), cx.majority())
+        self.heartbeats().filter(|&(node, _)| counts(node)).collect()
     }
 
     /// A complaint counts only if both nodes have been present for longer than it takes a ping to

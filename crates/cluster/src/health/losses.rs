@@ -118,8 +118,8 @@ impl Losses {
                 link.is_none_or(|it| it.has_little_traffic() && it.loss().times(2) < worst)
             };
             let neighbours = Neighbourhood::of(cx).neighbours().into_iter();
-            let untried = neighbours.filter(|&it| cx.ledger.reaches(it)).filter(is_untried);
-            has_ballast.extend(untried.map(|peer| (peer, true)));
+            // A lossy leader may not reach the very nodes that would show it up.
+            has_ballast.extend(neighbours.filter(is_untried).map(|it| (it, self.is_up(cx, it))));
         }
         let bytes = LINK_BALLAST_BYTES.min(NODE_BALLAST_BYTES / cx.voters().max(1) as usize);
         for (peer, has_ballast) in has_ballast {
@@ -166,17 +166,19 @@ impl Losses {
         cx.ledger.set_stands_last(sound < cx.majority());
     }
 
-    /// This node may be in touch with nodes that the leader is not. In a large cluster only its links to
-    /// its neighbours are sure to be used, and a lossy minority may be most of those, so a quarter of
-    /// them stands for a majority.
+    /// This node may be in touch with nodes that the leader is not.
+    fn is_up(&self, cx: &Context, peer: NodeId) -> bool {
+        cx.ledger.reaches(peer) || self.links.get(&peer).is_some_and(Link::is_in_use)
+    }
+
+    /// In a large cluster only the links to its neighbours are sure to be used, and a lossy minority may
+    /// be most of those, so a quarter of them stands for a majority.
     fn loss_to_a_majority(&self, cx: &Context) -> Option<Loss> {
         let (near, link) = (Neighbourhood::of(cx), |node| self.links.get(&node));
         let neighbours = near.neighbours();
         let enough = if near.has_relays() { neighbours.len() / 4 + 1 } else { cx.majority() };
-        let is_up =
-            |&node: &NodeId| cx.ledger.reaches(node) || link(node).is_some_and(Link::is_in_use);
         let sample = |node| link(node).map(Link::sample).unwrap_or_default();
-        let samples = neighbours.into_iter().filter(is_up).map(sample).collect();
+        let samples = neighbours.into_iter().filter(|&it| self.is_up(cx, it)).map(sample).collect();
         // This node is one of that majority.
         if enough == 1 { Some(Loss::NONE) } else { loss_of_best(enough - 1, samples) }
     }

@@ -8,37 +8,60 @@ use std::collections::{BTreeMap, BTreeSet};
 use tidewater_ledger::NodeId;
 
 use super::chance::Sample;
-use crate::protocol::{Heartbeat, Loss};
+use crate::protocol::{Heartbeat, LinkLoss, Loss};
 
-/// The poor links between the voters whose `heartbeats` these are, the lower id first.
-pub(super) fn poor_links(
-    heartbeats: &BTreeMap<NodeId, &Heartbeat>,
-    majority: usize,
-) -> BTreeSet<(NodeId, NodeId)> {
-    let Some(usual) = usual_loss(heartbeats, majority) else { return BTreeSet::new() };
-    let reports =
-        heartbeats.iter().flat_map(|(&node, it)| it.losses.iter().map(move |it| (node, it)));
-    let reports = Vec::from_iter(reports.filter(|(_, it)| heartbeats.contains_key(&it.peer)));
-    // A link is as bad as its worse direction.
-    let mut links = BTreeMap::<(NodeId, NodeId), (bool, bool)>::new();
-    for &(node, report) in &reports {
-        let is_flooded = [node, report.peer].iter().any(|end| heartbeats[end].has_flooded_link());
-        let stands_out = Sample::of(report.packets, report.loss).stands_out(usual, reports.len())
-            && (!is_flooded || report.loss >= Loss::OF_A_FLOODED_LINK);
-        let link = links.entry((node.min(report.peer), node.max(report.peer))).or_default();
-        *link = (link.0 || stands_out, link.1 || (stands_out && report.stalls));
+/// The latest of each voter that is there.
+type Heartbeats<'a> = BTreeMap<NodeId, &'a Heartbeat>;
+
+/// The poor links between those voters, the lower id first.
+pub(super) fn poor_links(heartbeats: &Heartbeats, majority: usize) -> BTreeSet<(NodeId, NodeId)> {
+    let usual = heartbeats.values().filter_map(|it| it.usual_loss).collect();
+    // In a large cluster, a few nodes of a sound majority have little but lossy neighbours.
+    let Some(usual) = Loss::of_best(majority - majority / 4, usual) else { return BTreeSet::new() };
+    let count = heartbeats.values().map(|it| it.losses.len()).sum();
+    let (mut links, mut stalling) = (Vec::new(), BTreeSet::new());
+    for (&node, heartbeat) in heartbeats {
+        // A link is as bad as its worse direction.
+        for link in
+            heartbeat.losses.iter().filter(|it| stands_out(heartbeats, (node, it), usual, count))
+        {
+            links.push((node.min(link.peer), node.max(link.peer)));
+            stalling.extend([node, link.peer].into_iter().filter(|_| link.stalls));
+        }
     }
-    links.retain(|_, &mut (stands_out, _)| stands_out);
     // A lossy node's links begin to stall one by one, and the first would not show which end is to blame.
-    let stalling = links.iter().filter(|(_, (_, stalls))| *stalls);
-    let ends = BTreeSet::from_iter(stalling.flat_map(|(&(one, other), _)| [one, other]));
-    links.into_keys().filter(|(one, other)| ends.contains(one) || ends.contains(other)).collect()
+    links
+        .into_iter()
+        .filter(|(one, other)| stalling.contains(one) || stalling.contains(other))
+        .collect()
 }
 
-fn usual_loss(heartbeats: &BTreeMap<NodeId, &Heartbeat>, majority: usize) -> Option<Loss> {
-    let losses = heartbeats.values().filter_map(|it| it.usual_loss).collect();
-    // In a large cluster, a few nodes of a sound majority have little but lossy neighbours.
-    Loss::of_best(majority - majority / 4, losses)
+/// Whether several nodes have a poor link to the `leader`, and reach a majority far better than it does.
+/// A lossy leader may hear too few of a sound majority to know what is usual, or whom to drop.
+pub(super) fn is_outdone(leader: NodeId, heartbeats: &Heartbeats, majority: usize) -> bool {
+    let Some(own) = heartbeats.get(&leader).and_then(|it| it.usual_loss) else { return false };
+    let does_better = |&(&node, heartbeat): &(&NodeId, &&Heartbeat)| {
+        heartbeat.usual_loss.filter(|&usual| own.dwarfs(usual)).is_some_and(|usual| {
+            let mut to_the_leader =
+                heartbeat.losses.iter().filter(|it| it.peer == leader && it.stalls);
+            to_the_leader.any(|link| stands_out(heartbeats, (node, link), usual, heartbeats.len()))
+        })
+    };
+    heartbeats.iter().filter(does_better).count() >= (majority / 4).max(2)
+}
+
+/// Whether a node's link, one of `count`, loses more than the `usual`, its load and chance explain.
+fn stands_out(
+    heartbeats: &Heartbeats,
+    (node, link): (NodeId, &LinkLoss),
+    usual: Loss,
+    count: usize,
+) -> bool {
+    heartbeats.get(&link.peer).is_some_and(|peer| {
+        let is_flooded = peer.has_flooded_link() || heartbeats[&node].has_flooded_link();
+        (!is_flooded || link.loss >= Loss::OF_A_FLOODED_LINK)
+            && Sample::of(link.packets, link.loss).stands_out(usual, count)
+    })
 }
 
 /// The nodes whose round trips are long at times for losses that are not theirs alone. One lossy link

@@ -126,12 +126,10 @@ fn a_lossy_leader_gives_way_to_a_sound_majority_that_it_cannot_see() {
 }
 
 /// Seven nodes of 16, the leader among them, lose a third of their packets, and four of the nine sound
-/// ones do not hear them at all. It stops at the first choice of those nodes that shows the bug. See
-/// `journal/bug-lossy-minority-on-the-grid-recovers-late.md`.
+/// ones do not hear them at all. It matters which nodes those are.
 #[test]
-#[should_panic(expected = "no sound node has announced the epoch after 30 s")]
-fn known_bug_on_the_grid_recovery_from_a_lossy_minority_of_nearly_half_can_take_over_30_s() {
-    for choice in 1..=200_u64 {
+fn on_the_grid_recovery_from_a_lossy_minority_of_nearly_half_takes_under_30_s() {
+    for_each_seed(1..201, |choice| {
         let mut world = World::running(job::keeping_cargo(), 16, |config| {
             (config.checkpoints.chunk_bytes, config.ledger.mesh_up_to) = (4 << 20, 0);
         });
@@ -156,7 +154,7 @@ fn known_bug_on_the_grid_recovery_from_a_lossy_minority_of_nearly_half_can_take_
             }
             world.run_for(seconds(1));
         }
-    }
+    });
 }
 
 /// How many generations and terms are begun while all links lose one packet in 25.
