@@ -136,7 +136,7 @@ their worst moments. What is not wholly fixed, unless it is only in a test, is a
 | [On the grid, a bare majority refuses the end of a backfill for over 30 s](bug-backfill-on-the-grid-is-refused-for-long.md) | Open |
 | [On the grid, a backfill sends more than its budget](bug-backfill-on-the-grid-sends-too-much.md) | Open |
 | [A bare majority that has no room for a whole checkpoint takes no input](bug-bare-majority-has-no-room-for-a-checkpoint.md) | Open |
-| [Congestion passes for a lossy node](bug-congestion-passes-for-a-lossy-node.md) | Open |
+| [Congestion passes for a lossy node](bug-congestion-passes-for-a-lossy-node.md) | Fixed |
 | [A failure during a bulk load repeats all of it](bug-failure-repeats-a-bulk-load.md) | Open |
 | [Links that are too slow for heartbeats cause elections and generations](bug-links-too-slow-for-heartbeats.md) | Open |
 | [On the grid, recovery from a lossy minority of nearly half could take over 30 s](bug-lossy-minority-on-the-grid-recovers-late.md) | Fixed |

@@ -7,7 +7,7 @@ use tidewater_ledger::{Cut, GenerationRecord, NodeId};
 use tidewater_progress::Generation;
 
 use super::FlapDamping;
-use super::poor_links::{delayed_by_losses, is_outdone, poor_links};
+use super::poor_links::{Reports, delayed_by_losses};
 use crate::checkpoint::{DiskSpace, cost};
 use crate::context::Context;
 use crate::placement::{NodeHealth, Presence, Running, Survey};
@@ -210,7 +210,7 @@ impl FailureDetector {
 
     /// Whether other nodes reach a majority over far better links than the leader does.
     pub fn is_leader_lossy(&self, cx: &Context) -> bool {
-        self.is_any_link_stalling() && is_outdone(cx.node(), &self.of_voters(cx), cx.majority())
+        self.reports(cx).is_some_and(|reports| reports.is_outdone(cx.node()))
     }
 
     /// How fast the median member has moved chunks, if any has.
@@ -268,7 +268,7 @@ impl FailureDetector {
             leader: cx.node(),
             nodes: cx.ids().zip(&self.entries).map(health).collect(),
             broken_links: self.broken_links(cx),
-            poor_links: self.poor_links(cx),
+            poor_links: self.reports(cx).map(|it| it.poor_links()).unwrap_or_default(),
             straggler,
             has_unreadable: may_have_lost || cx.state().unreadable_blobs() > 0,
             replicas: (0..cx.config.replicas).map(running).collect(),
@@ -280,24 +280,17 @@ impl FailureDetector {
         nodes.iter().for_each(|node| self.entries[node.index()].sound_since = now);
     }
 
-    fn poor_links(&self, cx: &Context) -> BTreeSet<(NodeId, NodeId)> {
-        if !self.is_any_link_stalling() {
-            return BTreeSet::new();
-        }
-        poor_links(&self.of_voters(cx), cx.majority())
-    }
-
-    fn is_any_link_stalling(&self) -> bool {
-        self.heartbeats().any(|(_, it)| it.losses.iter().any(|link| link.stalls))
-    }
-
-    /// The heartbeats of the voters that are not gone.
-    fn of_voters(&self, cx: &Context) -> BTreeMap<NodeId, &Heartbeat> {
+    /// What the voters say of their links, if any link stalls.
+    fn reports(&self, cx: &Context) -> Option<Reports<'_>> {
+        self.heartbeats().find(|(_, it)| it.losses.iter().any(|link| link.stalls))?;
         let counts = |node: NodeId| {
             cx.state().membership().is_voter(node)
                 && self.entries[node.index()].presence(cx, self.timeout) != Presence::Gone
         };
-        self.heartbeats().filter(|&(node, _)| counts(node)).collect()
+        Some(Reports::new(
+            self.heartbeats().filter(|&(node, _)| counts(node)).collect(),
+            cx.majority(),
+        ))
     }
 
     /// A complaint counts only if both nodes have been present for longer than it takes a ping to

@@ -28,6 +28,8 @@ const BAD_ROUNDS_PER_BREAK: u32 = 2;
 const LOSS_PER_BREAK: Loss = Loss::percent(5);
 /// A round counts as no more packets than this, so that one burst does not hide all that follows.
 const MOST_PACKETS_A_ROUND: f64 = 50.0;
+/// So few in one round are no burst, however clean the other rounds are.
+const LOSSES_IN_NO_BURST: f64 = 2.0;
 /// Ballast would only clog a link that is plainly still losing packets.
 const CLEAN_ROUNDS_BEFORE_BALLAST: usize = 4;
 /// The ballast of one round: for one link, and for all of a node's.
@@ -139,6 +141,7 @@ impl Losses {
         let report = |(&peer, link): (&NodeId, &Link)| LinkLoss {
             peer,
             loss: link.loss(),
+            steady_loss: link.steady_loss(),
             packets: link.sample().sent as u16,
             stalls: link.stalls,
         };
@@ -191,6 +194,12 @@ fn runs_without_an_end(cx: &Context, peer: NodeId) -> bool {
 }
 
 impl Round {
+    fn sample(&self) -> Sample {
+        let weight =
+            if self.sent == 0 { 0.0 } else { (MOST_PACKETS_A_ROUND / self.sent as f64).min(1.0) };
+        Sample { sent: weight * self.sent as f64, lost: weight * self.lost as f64 }
+    }
+
     /// A link that loses a fifth of its packets holds them up, whatever became of the one probe.
     fn badness(&self) -> u32 {
         let is_heavy = self.lost > 1 && 5 * self.lost >= self.sent;
@@ -208,11 +217,22 @@ impl Link {
     }
 
     fn sample(&self) -> Sample {
-        let (mut sent, mut lost) = (0.0, 0.0);
-        for round in self.past.iter().filter(|round| round.sent > 0) {
-            let weight = (MOST_PACKETS_A_ROUND / round.sent as f64).min(1.0);
-            (sent, lost) = (sent + weight * round.sent as f64, lost + weight * round.lost as f64);
-        }
+        self.sample_with_at_most(f64::INFINITY)
+    }
+
+    /// A full queue drops packets in bursts, and a damaged link does so in round after round. So here no
+    /// round counts as worse than the last of those that could make a stall.
+    fn steady_loss(&self) -> Loss {
+        let mut losses = Vec::from_iter(self.past.iter().map(|round| round.sample().lost));
+        losses.sort_by(|one, other| other.total_cmp(one));
+        let most = losses.get(BAD_ROUNDS_TO_STALL as usize - 1).copied().unwrap_or_default();
+        self.sample_with_at_most(most.max(LOSSES_IN_NO_BURST)).loss()
+    }
+
+    fn sample_with_at_most(&self, lost_a_round: f64) -> Sample {
+        let rounds = || self.past.iter().map(Round::sample);
+        let sent: f64 = rounds().map(|it| it.sent).sum();
+        let lost = rounds().map(|it| it.lost.min(lost_a_round)).sum();
         let breaks = self.past.iter().filter(|round| round.has_broken).count();
         let (counted, of_breaks) = (Sample { sent, lost }, LOSS_PER_BREAK.times(breaks as u16));
         let packets = sent.max(breaks as f64 * MOST_PACKETS_A_ROUND);

@@ -8,18 +8,24 @@ use tidewater_ledger::NodeId;
 use crate::context::Context;
 use crate::overlay::Neighbourhood;
 use crate::protocol::{Body, Signals};
+use crate::timing::{ROUND_TRIP_JITTER, SIGNALS_REMEMBERED};
 
 const ROUND_TRIPS_KEPT: usize = 8;
 /// The weight of one tick in the running average of the load: about three seconds are remembered.
 const TICK_WEIGHT: f64 = 1.0 / 40.0;
 /// Queues come in bursts, so they are forgotten slowly: by half in about three seconds.
 const QUEUES_REMEMBERED: f64 = 0.95;
+/// A round trip that stays longer is the network's own: the shortest follows it within minutes.
+const PINGS_TO_FOLLOW: u32 = 1000;
 
 #[derive(Default)]
 pub(super) struct Meter {
     /// The latest round trips, oldest first, and to whom each was.
     round_trips: VecDeque<(NodeId, Duration)>,
     queued: Duration,
+    /// The typical round trip when there are no queues, and until when it counts as being longer.
+    shortest: Option<Duration>,
+    queueing_until: Duration,
     turn: usize,
     load: f64,
     workers: usize,
@@ -33,10 +39,27 @@ impl Meter {
         self.turn += 1;
         let long = self.ranked(ROUND_TRIPS_KEPT * 2 / 3);
         self.queued = self.queued.mul_f64(QUEUES_REMEMBERED).max(long);
+        self.look_for_queues(cx.now);
         if let Some(index) = (self.turn + cx.node().index()).checked_rem(neighbours.len()) {
             let sent_micros = Some(cx.now.as_micros() as u64);
             cx.send(neighbours[index], Body::Ping { sent_micros });
         }
+    }
+
+    fn look_for_queues(&mut self, now: Duration) {
+        if self.round_trips.len() == ROUND_TRIPS_KEPT {
+            let typical = self.typical();
+            let shortest = self.shortest.map_or(typical, |it| it.min(typical));
+            self.shortest = Some(shortest + (typical - shortest) / PINGS_TO_FOLLOW);
+            if typical > shortest + ROUND_TRIP_JITTER {
+                self.queueing_until = now + SIGNALS_REMEMBERED;
+            }
+        }
+    }
+
+    /// Whether most pings have lately waited in queues.
+    pub fn finds_queues(&self, now: Duration) -> bool {
+        now < self.queueing_until
     }
 
     /// A slow peer's answers come in bunches, but may never be more than half of the samples.
@@ -58,13 +81,17 @@ impl Meter {
 
     pub fn signals(&self) -> Signals {
         Signals {
-            // Just under the median, since in a cluster of three a slow peer is half the samples.
-            round_trip_micros: self.ranked(ROUND_TRIPS_KEPT / 2 - 1).as_micros() as u64,
+            round_trip_micros: self.typical().as_micros() as u64,
             queued_micros: self.queued.as_micros() as u64,
             load_percent: (self.load * 100.0) as u64,
             workers: self.workers as u32,
             stolen_percent: self.stolen_percent.into(),
         }
+    }
+
+    /// Just under the median, since in a cluster of three a slow peer is half the samples.
+    fn typical(&self) -> Duration {
+        self.ranked(ROUND_TRIPS_KEPT / 2 - 1)
     }
 
     /// Samples that have yet to be taken count as zero.

@@ -144,6 +144,7 @@ impl Monitor {
                 is_flooded: is_flooded(cx)
                     || (is_link_full && self.prober.is_any_backed_up(cx.now)),
                 is_link_full,
+                finds_queues: self.meter.finds_queues(cx.now),
                 free_disk: self.free_disk.unwrap_or(u64::MAX),
                 found_disks_full: self.found_disks_full && cx.now < self.failing_until,
                 has_damage: cx.ledger.has_damage(),

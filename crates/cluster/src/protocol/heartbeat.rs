@@ -32,6 +32,8 @@ pub(crate) struct Heartbeat {
     pub is_flooded: bool,
     /// Whether producers' batches fill its link, coming in or going out, so that it is late in all.
     pub is_link_full: bool,
+    /// Its round trips have lately been longer than they are on an idle network.
+    pub finds_queues: bool,
     pub free_disk: u64,
     /// A batch that it took has just been refused, because too many disks had no room for it.
     pub found_disks_full: bool,

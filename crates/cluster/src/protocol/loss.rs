@@ -11,7 +11,9 @@ const FACTOR: u16 = 4;
 pub(crate) struct LinkLoss {
     pub peer: NodeId,
     pub loss: Loss,
-    /// Of how many packets that is a share.
+    /// The same without its bursts.
+    pub steady_loss: Loss,
+    /// Of how many packets those are shares.
     pub packets: u16,
     /// Whether those losses have kept holding it up.
     pub stalls: bool,
