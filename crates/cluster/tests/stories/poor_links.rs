@@ -176,7 +176,7 @@ fn loss_that_all_links_share_costs_no_generation_and_no_election() {
 
 #[test]
 fn loss_that_all_links_share_costs_nothing_whichever_packets_are_lost() {
-    for_each_seed(1..61, |seed| {
+    for_each_seed(1..200, |seed| {
         assert_eq!(cost_of_shared_loss(5, seed), (0, 0), "needless generations and terms: {seed}");
     });
 }
