@@ -61,7 +61,7 @@ it, and the worst 126%.
 **On the grid, a relayed byte is needed twice.** The budget once left out the second hop, and so a quarter of the seeds
 with `--sparse` failed as `waste`. It now adds the share of a machine's peers that are not its neighbours. The median
 run sends 85% of that, and the worst of 100 sent 149%. Without `--sparse` nothing has changed. About one such seed in
-100 [still fails](bug-backfill-on-the-grid-sends-too-much.md).
+100 still failed, [for a bug](bug-backfill-on-the-grid-sends-too-much.md).
 
 **Real bytes, not small ones that count as large.** With tiny batches and tiny speeds a seed would cost a tenth as much.
 But the product's windows, groups and chunks are sizes in bytes, and none would ever be reached. So records carry 4 KiB

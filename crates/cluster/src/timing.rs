@@ -221,6 +221,9 @@ pub(crate) const RECEIPT_DELAY: Duration = millis(50);
 pub(crate) const URGENT_GAP: Duration = millis(2);
 /// A dead relay must be got round, there and back, within an election's timeout.
 pub(crate) const RECEIPT_TIMEOUT: Duration = millis(300);
+/// How much longer fragments keep to a silent relay. A holder that is behind a dead one must be reached
+/// before it counts as stalled.
+pub(crate) const PAYLOAD_PATIENCE: Duration = millis(400);
 /// Nobody waits for one bulk message, so those gather for longer.
 pub(crate) const BULK_GAP: Duration = millis(20);
 /// If many neighbours have lately been given up on and then answered, all are overloaded. Going round

@@ -288,10 +288,9 @@ fn known_bug_on_the_grid_a_bare_majority_refuses_a_backfill_for_over_30_s() {
     }
 }
 
-/// See `journal/bug-backfill-on-the-grid-sends-too-much.md`. It stops at the first seed to show that.
+/// See `journal/bug-backfill-on-the-grid-sends-too-much.md`.
 #[test]
-#[should_panic(expected = "bytes of messages where")]
-fn known_bug_on_the_grid_a_backfill_through_every_node_sends_more_than_its_budget() {
+fn on_the_grid_a_backfill_through_every_node_keeps_to_its_budget() {
     let overrides = Overrides {
         link_mbit: Some(10),
         backfill_mib: Some(18),
@@ -303,10 +302,10 @@ fn known_bug_on_the_grid_a_backfill_through_every_node_sends_more_than_its_budge
     };
     let mut arguments = Arguments { sparse: true, overrides, ..Arguments::default() };
     arguments.options.machines = Some(4);
-    for seed in 3..100 {
+    (3..100).into_par_iter().for_each(|seed| {
         let violation = run(arguments.scenario(seed, None)).violation.map(|it| it.to_string());
-        assert_eq!(violation.filter(|it| it.contains("bytes of messages")), None);
-    }
+        assert_eq!(violation.filter(|it| it.contains("bytes of messages")), None, "seed {seed}");
+    });
 }
 
 /// Slows every link of 16 sound machines to 2 Mbit/s, unless `backfill` says less, as that begins.

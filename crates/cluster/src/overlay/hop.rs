@@ -3,6 +3,9 @@
 //! Only a control bundle whose receipt is overdue makes the neighbour silent, and only its envelopes are
 //! sent again. Any other is as likely to be queued as lost, and dear to send twice. If its receipt is
 //! overdue, an empty control bundle is sent to find out.
+//!
+//! The other lanes keep to a silent neighbour for as long as it may be only late. A probe that went
+//! round would overtake the fragments that it asks after, and have them all sent again.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -10,7 +13,9 @@ use std::time::Duration;
 use tidewater_ledger::{MAX_NODES, NodeId};
 
 use crate::protocol::{Bundle, Envelope, Lane};
-use crate::timing::{BULK_GAP, RECEIPT_DELAY, RECEIPT_TIMEOUT, URGENT_GAP};
+use crate::timing::{
+    BULK_GAP, MOST_SLACK, PAYLOAD_PATIENCE, RECEIPT_DELAY, RECEIPT_TIMEOUT, URGENT_GAP,
+};
 
 const MAX_OVERDUE: usize = 32;
 
@@ -37,6 +42,10 @@ pub(super) struct Hop {
     last_number: u64,
     unconfirmed: Vec<Unconfirmed>,
     is_silent: bool,
+    /// When it was first given up on since its last receipt, however late that was.
+    unheard_since: Option<Duration>,
+    /// When bytes last crossed the link after waiting long in its queues.
+    pub backed_up_at: Duration,
     /// Some of the bundles that have been given up on.
     overdue: Vec<u64>,
     /// Whether to send a control bundle even with no envelopes, to see if the neighbour is there.
@@ -80,9 +89,19 @@ impl Hop {
 
     /// Whether the neighbour is to be trusted with an envelope. If not, it gets a chance to show that
     /// it could be with the next.
-    pub fn may_take(&mut self) -> bool {
-        self.must_test |= self.is_silent && self.unconfirmed.is_empty();
-        !self.is_silent
+    pub fn may_take(&mut self, lane: Lane, now: Duration) -> bool {
+        self.must_test |= self.is_silent && !self.awaits_control_receipt();
+        let may_be_late = |since: Duration| {
+            now < self.backed_up_at.clamp(since, since + MOST_SLACK) + PAYLOAD_PATIENCE
+        };
+        match lane {
+            Lane::Control => !self.is_silent,
+            _ => self.unheard_since.is_none_or(may_be_late),
+        }
+    }
+
+    fn awaits_control_receipt(&self) -> bool {
+        self.unconfirmed.iter().any(|sent| sent.lane == Lane::Control)
     }
 
     pub fn queue(&mut self, envelope: Envelope, lane: Lane) {
@@ -105,6 +124,7 @@ impl Hop {
         let awaited = self.unconfirmed.len();
         self.unconfirmed.retain(|sent| !receipts.contains(&sent.number));
         self.is_silent &= self.unconfirmed.len() == awaited;
+        self.unheard_since.take_if(|_| !receipts.is_empty());
         if let Some(number) = number {
             self.receipts.push(number);
             self.receipts_due.get_or_insert(now + RECEIPT_DELAY);
@@ -120,11 +140,12 @@ impl Hop {
             .unconfirmed
             .extract_if(.., |sent| sent.lane != Lane::Control && now >= sent.deadline);
         if queued.count() > 0 {
-            self.must_test |= self.unconfirmed.iter().all(|sent| sent.lane != Lane::Control);
+            self.must_test |= !self.awaits_control_receipt();
         }
         if self.unconfirmed.iter().all(|sent| now < sent.deadline) {
             return Vec::new();
         }
+        self.unheard_since.get_or_insert(now);
         if !std::mem::replace(&mut self.is_silent, true) || self.overdue.len() >= MAX_OVERDUE {
             self.overdue.clear();
         }

@@ -78,7 +78,7 @@ impl Router {
                             let mut corners = map.grid().corners(self.us, to);
                             let relay =
                                 corners.clone().find(|&it| map.seems_up(it)).or(corners.next());
-                            self.send(Envelope { from: self.us, to, content }, relay, lane);
+                            self.send(Envelope { from: self.us, to, content }, relay, lane, now);
                         }
                         (_, wire) => {
                             self.effects.push(Effect::Send { to, message: Message(wire), urgency })
@@ -117,16 +117,21 @@ impl Router {
             match (envelope.from == self.us, envelope.to == self.us) {
                 (true, true) => {}
                 (false, true) => ours.push((envelope.from, envelope.content)),
-                (true, false) => self.send(envelope, None, lane),
+                (true, false) => self.send_direct(envelope, lane),
                 // The receiver takes a relay's word for who sent it.
                 (false, false) if envelope.from != from => {}
-                (false, false) if self.hop(envelope.to).may_take() => {
+                (false, false) if self.hop(envelope.to).may_take(lane, now) => {
                     self.hop(envelope.to).queue(envelope, lane);
                 }
                 (false, false) => self.give_back(envelope, lane),
             }
         }
         ours
+    }
+
+    /// Bytes have just crossed the link to `neighbour`, after waiting long in its queues.
+    pub fn link_is_backed_up(&mut self, neighbour: NodeId, now: Duration) {
+        self.hops.entry(neighbour).and_modify(|hop| hop.backed_up_at = now);
     }
 
     /// Whether silence is, for now, likelier to mean overload than a broken link.
@@ -140,24 +145,21 @@ impl Router {
         self.agenda.first().map_or(Duration::MAX, |&(due, _)| due)
     }
 
-    fn send(&mut self, envelope: Envelope, relay: Option<NodeId>, lane: Lane) {
-        match relay.filter(|&relay| self.hop(relay).may_take()) {
+    fn send(&mut self, envelope: Envelope, relay: Option<NodeId>, lane: Lane, now: Duration) {
+        match relay.filter(|&relay| self.hop(relay).may_take(lane, now)) {
             Some(relay) => self.hop(relay).queue(envelope, lane),
-            None => {
-                let Envelope { to, content, .. } = envelope;
-                self.effects.push(Effect::Send {
-                    to,
-                    message: content.into(),
-                    urgency: lane.urgency(),
-                });
-            }
+            None => self.send_direct(envelope, lane),
         }
+    }
+
+    fn send_direct(&mut self, Envelope { to, content, .. }: Envelope, lane: Lane) {
+        self.effects.push(Effect::Send { to, message: content.into(), urgency: lane.urgency() });
     }
 
     /// Returns an envelope that its next hop would not take to its sender, which may be this node.
     fn give_back(&mut self, envelope: Envelope, lane: Lane) {
         if envelope.from == self.us {
-            self.send(envelope, None, lane);
+            self.send_direct(envelope, lane);
         } else {
             self.hop(envelope.from).queue(envelope, lane);
         }
