@@ -274,18 +274,20 @@ fn a_bare_majority_on_lossy_links_drops_a_lossy_minority_while_nodes_are_being_a
     assert_eq!(run(arguments.scenario(720_029, None)).violation.map(|it| it.to_string()), None);
 }
 
-/// See `journal/bug-backfill-on-the-grid-is-refused-for-long.md`. It stops at the first seed to show that.
+/// See `journal/bug-backfill-on-the-grid-is-refused-for-long.md`.
 #[test]
-#[should_panic(expected = "waited in vain for batches in doubt")]
-fn known_bug_on_the_grid_a_bare_majority_refuses_a_backfill_for_over_30_s() {
+fn on_the_grid_a_bare_majority_takes_a_backfill_within_30_s() {
     let overrides = Overrides { batch_kib: Some(512), ..Overrides::default() };
     let mut arguments = Arguments { sparse: true, overrides, ..Arguments::default() };
     arguments.options.machines = Some(9);
-    // Only the order is chosen, to save time.
-    for seed in [89_000_181, 89_000_220].into_iter().chain(89_000_001..89_000_300) {
+    // The first two showed it. It takes a lossy minority, which the others are therefore given.
+    let lossy = Arguments { lossy: true, ..arguments.clone() };
+    let first_seen = [89_000_181, 89_000_220].map(|seed| (seed, &arguments));
+    let others = (89_000_001..89_000_017).map(|seed| (seed, &lossy));
+    first_seen.into_iter().chain(others).par_bridge().for_each(|(seed, arguments)| {
         let violation = run(arguments.scenario(seed, None)).violation.map(|it| it.to_string());
-        assert_eq!(violation.filter(|it| it.contains("batches in doubt")), None);
-    }
+        assert_eq!(violation.filter(|it| it.contains("batches in doubt")), None, "seed {seed}");
+    });
 }
 
 /// See `journal/bug-backfill-on-the-grid-sends-too-much.md`.

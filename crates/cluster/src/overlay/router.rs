@@ -32,6 +32,8 @@ pub(crate) trait Map {
     fn grid(&self) -> &Grid;
     /// This only helps to choose between two corners.
     fn seems_up(&self, node: NodeId) -> bool;
+    /// Such a relay gives just enough receipts to be trusted, and loses much of what it is given.
+    fn is_poorly_linked(&self, node: NodeId) -> bool;
 }
 
 impl Map for Ledger {
@@ -41,6 +43,10 @@ impl Map for Ledger {
 
     fn seems_up(&self, node: NodeId) -> bool {
         self.reaches(node)
+    }
+
+    fn is_poorly_linked(&self, node: NodeId) -> bool {
+        self.is_poorly_linked(node)
     }
 }
 
@@ -75,7 +81,8 @@ impl Router {
                 Effect::Send { to, message, urgency } if is_sparse => {
                     match (message.lane(urgency), message.0) {
                         (lane, Wire::Direct(content)) if !content.must_go_direct() => {
-                            let mut corners = map.grid().corners(self.us, to);
+                            let corners = map.grid().corners(self.us, to);
+                            let mut corners = corners.filter(|&it| !map.is_poorly_linked(it));
                             let relay =
                                 corners.clone().find(|&it| map.seems_up(it)).or(corners.next());
                             self.send(Envelope { from: self.us, to, content }, relay, lane, now);

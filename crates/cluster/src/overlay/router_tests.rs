@@ -24,6 +24,7 @@ struct Network {
 
 struct Chart {
     grid: Grid,
+    poorly_linked: Vec<u32>,
 }
 
 impl Map for Chart {
@@ -34,6 +35,10 @@ impl Map for Chart {
     fn seems_up(&self, _: NodeId) -> bool {
         true
     }
+
+    fn is_poorly_linked(&self, node: NodeId) -> bool {
+        self.poorly_linked.contains(&node.0)
+    }
 }
 
 impl Network {
@@ -43,7 +48,7 @@ impl Network {
         let overlays = ids().map(|id| Router::new(id, 7)).collect();
         let unsent = ids().map(|_| Vec::new()).collect();
         Network {
-            chart: Chart { grid: Grid::new(ids(), 0) },
+            chart: Chart { grid: Grid::new(ids(), 0), poorly_linked: Vec::new() },
             overlays,
             now,
             delay,
@@ -184,4 +189,32 @@ fn a_node_whose_relays_are_all_gone_is_still_heard() {
     network.send(3, 0, Urgency::Urgent);
     network.run(320);
     assert!(network.delivered.contains(&(3, 0)));
+}
+
+#[test]
+fn bulk_keeps_to_a_relay_whose_receipts_are_only_late() {
+    // The second is later than any patience, but its bytes are seen to cross.
+    for (delay, is_backed_up) in [(250, false), (1000, true)] {
+        let mut network = Network::new(4);
+        network.delay = Duration::from_millis(delay);
+        for _ in 0..100 {
+            for (node, peer) in [(0, 1), (1, 3)].into_iter().filter(|_| is_backed_up) {
+                network.overlays[node].link_is_backed_up(NodeId(peer), network.now);
+            }
+            network.send(0, 3, Urgency::Bulk);
+            network.run(100);
+        }
+        assert!(network.delivered.contains(&(0, 3)) && network.keeps_to_the_grid(), "{delay}");
+    }
+}
+
+#[test]
+fn a_node_whose_link_is_poor_is_given_nothing_to_relay() {
+    for (poorly_linked, first_hop) in [(vec![], 1), (vec![1], 2), (vec![1, 2], 3)] {
+        let mut network = Network::new(4);
+        network.chart.poorly_linked = poorly_linked;
+        network.send(0, 3, Urgency::Bulk);
+        network.run(100);
+        assert!(network.delivered.contains(&(0, 3)) && network.packets[0] == (0, first_hop));
+    }
 }
