@@ -133,14 +133,11 @@ their worst moments. What is not wholly fixed, unless it is only in a test, is a
 
 | Bug | State |
 |---|---|
-| [On the grid, a bare majority refuses the end of a backfill for over 30 s](bug-backfill-on-the-grid-is-refused-for-long.md) | Open |
-| [On the grid, a backfill sends more than its budget](bug-backfill-on-the-grid-sends-too-much.md) | Open |
 | [A bare majority that has no room for a whole checkpoint takes no input](bug-bare-majority-has-no-room-for-a-checkpoint.md) | Open |
 | [Congestion passes for a lossy node](bug-congestion-passes-for-a-lossy-node.md) | Fixed |
 | [A failure during a bulk load repeats all of it](bug-failure-repeats-a-bulk-load.md) | Open |
 | [Links that are too slow for heartbeats cause elections and generations](bug-links-too-slow-for-heartbeats.md) | Open |
 | [On the grid, recovery from a lossy minority of nearly half could take over 30 s](bug-lossy-minority-on-the-grid-recovers-late.md) | Fixed |
-| [A machine's queues outgrow their bound](bug-queues-on-the-grid-outgrow-their-bound.md) | Open |
 | [Only one replica runs, though every node is ready](bug-one-replica-runs-though-all-nodes-are-ready.md) | Partly fixed |
 | [Recovery from restarts in every checkpoint is late on a busy machine](bug-recovery-is-late-on-a-busy-machine.md) | Open |
 | [A false upgrade that gives the same digests changes the answer to a look-up](bug-upgrade-changes-a-look-up.md) | Open |
@@ -164,6 +161,8 @@ their worst moments. What is not wholly fixed, unless it is only in a test, is a
 | [A graph that is loaded until refused, in an epoch after 0, kills the nodes for memory at every replay](bug-acknowledged-chain-kills-nodes-for-memory-at-every-replay.md) | Fixed |
 | [Two `add-node`s at once dropped a node from `cluster.toml`](bug-add-node-drops-a-node-from-the-file.md) | Fixed |
 | [Adding nodes deleted the last readable copy](bug-adding-nodes-deletes-the-last-readable-copy.md) | Fixed |
+| [On the grid, a bare majority refuses the end of a backfill for over 30 s](bug-backfill-on-the-grid-is-refused-for-long.md) | Fixed |
+| [On the grid, a backfill sends more than its budget](bug-backfill-on-the-grid-sends-too-much.md) | Fixed |
 | [A backlog's look-ups are gone one epoch early](bug-backlog-is-gone-one-epoch-early.md) | Fixed |
 | [A caller with no token has the whole cluster refuse input](bug-callers-without-a-token-stop-all-input.md) | Fixed |
 | [`check --json FILE \| head -1` succeeded on a wrong digest](bug-check-succeeds-on-a-wrong-digest-in-a-pipe.md) | Fixed |
@@ -232,6 +231,7 @@ their worst moments. What is not wholly fixed, unless it is only in a test, is a
 | [Python sent a batch again under a new id after a `410`, and doubled it](bug-python-doubles-batch-after-410.md) | Fixed |
 | [Sending a batch again after `Unknown` misreported its fate](bug-python-resend-after-unknown-goes-wrong.md) | Fixed |
 | [`send` waited for hours on a dead connection, while its node was busy for others](bug-python-send-hangs-on-dead-connection.md) | Fixed |
+| [A machine's queues outgrow their bound](bug-queues-on-the-grid-outgrow-their-bound.md) | Fixed |
 | [An `add-node` that was refused left a key which the cluster believed](bug-refused-addition-leaves-a-key-that-is-believed.md) | Fixed |
 | [`remove-node` removed a node of another cluster on the same ports](bug-remove-node-changes-another-cluster.md) | Fixed |
 | [`remove-node` waited for a close that never came](bug-remove-node-waits-for-a-close.md) | Fixed |

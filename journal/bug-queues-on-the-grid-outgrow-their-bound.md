@@ -1,26 +1,35 @@
 # A machine's queues outgrow their bound
 
-**Open.**
-
 **How it showed,** in the simulator only, and first with `--overload --sparse`, which keeps a small cluster to the grid
-of one of over 128. While the machines' caps differ, one has up to a fifth more queued than twice `max_pending_bytes`.
-That is rare among all seeds, but with `--machines 9 --batch-kib 512` it is 2 in 24. Nothing was lost, and no answer was
-wrong.
+of one of over 128. While caps differed and machines crashed, one had up to a third more queued than twice
+`max_pending_bytes`, on the grid and off it. Nothing was lost, and no answer was wrong.
 
-**The cause** has not been settled. It seems that a slow relay holds what its neighbours' windows let through, beside
-its own, and that only the lanes' limits bound that. No fix has been tried. To try: have a relay drop fragments beyond a
-share of `max_pending_bytes`.
+**The causes.** We listed what lay in the fullest machine's lanes.
 
-**The tests** are `known_bug_on_the_grid_a_machine_queues_more_than_its_bound` and `known_bug_off_the_grid_…`. Any
-change to the ledger deals the seeds afresh, so they fix a load under which many fail: nine machines with small queues,
-links of 6 Mbit/s, 16 MiB of state, and a minute of crashes. On the grid 6 of 10 seeds fail, and are stopped up to a
-third over the bound. **Off the grid 5 of 10 fail too,** so relays cannot be the whole cause. In two runs that were
-traced, nodes were restoring a checkpoint and fetching fragments that they lacked. Slow links with no faults stayed
-under half of the bound.
+1. A group took batches until it had 1 MiB, whatever its coding. With a bare majority usable, each fragment is the whole
+   group, and every holder may be sent one beyond its window. That was nearly all of the bytes off the grid.
+2. On the grid, a relay held up to five copies of one fetched fragment. A control message whose receipt is late is sent
+   again by another way, and the holder answered every copy of a fetch.
+3. Probes [overtook their fragments](bug-backfill-on-the-grid-sends-too-much.md) there.
 
-**That mode showed two more bugs:** [a backfill that sends too much](bug-backfill-on-the-grid-sends-too-much.md), and
-[a late recovery from a lossy minority](bug-lossy-minority-on-the-grid-recovers-late.md).
+**The fix.** Once a group's coding is chosen, afresh too, it gives back the batches that would make its fragments large.
+So they come to at most a quarter of `max_pending_bytes`, unless it is one batch. A fetch carries the time at which it
+was asked, and a holder ignores a copy of any of its last 1,024.
 
-**Wider runs** with those options found it in 2 seeds of 294, and in 1 of 294 once entries had to be
-[final](bug-two-resumed-nodes-elect-a-false-entry.md). They also showed
-[a backfill that is refused for over 30 s](bug-backfill-on-the-grid-is-refused-for-long.md).
+| Nine machines, small queues, 6 Mbit/s, a minute of crashes | Runs | Over the bound | The fullest |
+|---|--:|--:|--:|
+| Before, off the grid | 10 | 6 | 136% |
+| After | 17 | 0 | 49% |
+| Before, on the grid, stopped at the bound | 10 | 6 | |
+| With the third cause and the first mended | 17 | 1 | 116% |
+| With all three | 117 | 0 | 91% |
+
+**What failed.** Keeping fragments to a relay that the leader has lost sight of, but that still gives receipts, changed
+nothing in 69 runs (89% against 91%), and was taken out. So when a route really changes, what is still queued on the old
+one can be sent a second time.
+
+**The tests** are `on_the_grid_no_machine_queues_more_than_its_bound` and `off_the_grid_…`, with 16 seeds each, and
+`a_fetch_that_arrives_several_times_is_answered_once`.
+
+**The cost.** A fetch has 8 more bytes, which changes the protocol. While few nodes are usable, or budgets are small,
+fewer batches share a blob, so the same input takes more packets and descriptors.

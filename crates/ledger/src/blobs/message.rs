@@ -1,5 +1,7 @@
 //! What writers and readers say to holders, and what holders answer.
 
+use std::time::Duration;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
@@ -48,6 +50,8 @@ pub(crate) enum FragmentMessage {
     Fetch {
         blob: BlobId,
         urgency: Urgency,
+        /// By the reader's clock. It only tells a new request from a copy of an old one.
+        asked_micros: u64,
     },
     Fetched {
         blob: BlobId,
@@ -118,6 +122,10 @@ pub(crate) struct DiskWaits {
 }
 
 impl FragmentMessage {
+    pub fn fetch(blob: BlobId, urgency: Urgency, now: Duration) -> Self {
+        Self::Fetch { blob, urgency, asked_micros: now.as_micros() as u64 }
+    }
+
     /// The queue of fragments in which it must keep its place. The other messages overtake those.
     pub fn queue(&self) -> Option<Urgency> {
         match *self {

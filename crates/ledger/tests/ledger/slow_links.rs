@@ -53,6 +53,18 @@ fn a_fetch_that_is_queued_is_not_repeated() {
 }
 
 #[test]
+fn a_fetch_that_arrives_several_times_is_answered_once() {
+    let mut world = World::new(16);
+    world.submit(0, batch(1, None)).unwrap();
+    world.run_for(seconds(1));
+    world.repeats = vec![millis(400), seconds(2)];
+    let before = fragments_sent(&world);
+    assert_eq!(world.read_everything(1).len(), 1);
+    world.run_for(seconds(5));
+    assert!(fragments_sent(&world) - before <= 6);
+}
+
+#[test]
 fn only_a_window_is_in_flight_and_a_write_that_is_given_up_leaves_the_queue() {
     let mut world = World::with(3, 0, |config| config.max_pending_bytes = 8000);
     let [writer, ..] = world.leader_first()[..] else { unreachable!() };

@@ -38,7 +38,7 @@ impl Errands {
         errand.wanted_at = context.now;
         if errand.fetched_at.is_none_or(|at| context.now >= at + context.stall_timeout()) {
             errand.fetched_at = Some(context.now);
-            context.out.send(holder, FragmentMessage::Fetch { blob, urgency });
+            context.out.send(holder, FragmentMessage::fetch(blob, urgency, context.now));
         }
     }
 

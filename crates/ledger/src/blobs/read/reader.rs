@@ -138,7 +138,7 @@ impl Read {
                 let fetch =
                     Fetch { serial, urgency, asked_at, next_probe_at, is_passed_over: false };
                 self.fetches.insert(node, fetch);
-                context.out.send(node, FragmentMessage::Fetch { blob, urgency });
+                context.out.send(node, FragmentMessage::fetch(blob, urgency, context.now));
             }
         }
     }

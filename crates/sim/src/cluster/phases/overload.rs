@@ -170,18 +170,16 @@ mod tests {
 
     /// See `journal/bug-queues-on-the-grid-outgrow-their-bound.md`, for the next test too.
     #[test]
-    #[should_panic(expected = "memory: a machine has")]
-    fn known_bug_on_the_grid_a_machine_queues_more_than_its_bound() {
+    fn on_the_grid_no_machine_queues_more_than_its_bound() {
         crash_machines_under_uneven_caps(true);
     }
 
     #[test]
-    #[should_panic(expected = "memory: a machine has")]
-    fn known_bug_off_the_grid_a_machine_queues_more_than_its_bound() {
+    fn off_the_grid_no_machine_queues_more_than_its_bound() {
         crash_machines_under_uneven_caps(false);
     }
 
-    /// About half of the seeds pass the bound, and it stops at the first.
+    /// About half of the seeds once passed the bound.
     fn crash_machines_under_uneven_caps(sparse: bool) {
         let overrides = Overrides {
             link_mbit: Some(6),
