@@ -7,7 +7,14 @@ the least that `--overload` draws for them.
 **An election.** At 1 Mbit/s, with every node storing a batch, one frame takes a second. Nothing at all then arrives
 within the election timeout, which is just what a node sees that has been cut off. That happened in 20 runs of 24, and
 in none of 48 at 2 Mbit/s. The test is `known_bug_links_on_which_no_frame_arrives_for_a_second_cause_an_election`. A
-smaller first window would move the limit, and so should a longer `election_timeout`.
+longer `election_timeout` should move the limit.
+
+**What failed.** We halved a lane's first window, to its least. Elections then fell from 19 runs of 24 to none, but 20
+machines still had one in 4 runs of 12. Worse, the gain was the simulator's alone. In the `saturate` model of the
+transport's own tests, 15 real windows on one link of 1 Mbit/s still queued 2.9 s, where they had queued 3.7 s. So it
+was taken out. The likely reason, which the simulator leaves out, is that a connection takes its quickest echo for the
+empty path, though that too waited in the queue. To try: a least window and a path's delay that do not grow with the
+number of busy connections.
 
 **A generation, and wasted work.** Each connection gets an equal share of a link. Beside 64 uploads at 2 Mbit/s, the
 leader's has about 3 KB/s, which is less than it sends. So the node falls ever further behind, and no timeout is long
@@ -16,5 +23,11 @@ enough. It loses its workers, and its writes time out and are uploaded again. In
 That is the product's fault, and not the budget's. Three more of twelve such seeds had a generation after some minutes.
 The test is `known_bug_uploads_that_leave_no_room_for_heartbeats_cause_a_generation`.
 
-**The fix to try.** Let only a few uploads begin while the node's links are backed up. Reading fewer bodies at once is
-not enough, since a small body fits the kernel's receive buffer whole. They must be refused before they are sent.
+**What failed there.** In that test the leader sends the node 12 KB/s of entries, where its share is under 0.5 KB/s.
+Raft may send a few entries again at every answer to a heartbeat. We spaced out all such resends, and also refused
+uploads while late ones were arriving and a link was backed up. All 8 runs still had a generation, and both changes were
+taken out. The 256 uploads have all begun before anything is late, and heartbeats alone are 2 KB/s.
+
+**The fix to try.** Limit the uploads that may begin before anything is known of the link. Reading fewer bodies at once
+is not enough, since a small body fits the kernel's receive buffer whole. So clients must ask first from the start, and
+the answer must reserve a place. Those resends should also wait for an answer to a heartbeat that was sent behind them.
