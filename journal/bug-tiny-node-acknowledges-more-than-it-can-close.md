@@ -19,7 +19,8 @@ MiB stayed within the budget. The closest, with one worker, was 220 of 224; peak
 
 **Tried.** A margin of at least 56 MiB for all input, with no other limit on a batch, left 8 of 56 runs over the budget.
 
-A node of 80 MiB or less now gives `413` to every batch, even of one row.
+A node of 80 MiB or less now gives `413` to every batch, even of one row, and so can one of 96. That told the client
+only to split the batch, and now names `--memory` too: `a_node_that_has_room_for_no_row_says_that_it_needs_more_memory`.
 
 ## Several batches still passed the budget
 
@@ -32,8 +33,9 @@ fall between two looks. With `MIMALLOC_PURGE_DELAY=0` the same rows peaked at 11
 
 **Fix.** A node with a budget of under 1 GiB gives memory back as soon as it is free. Admission has not changed.
 
-**Test.** `a_tiny_node_closes_and_replays_several_large_batches_well_within_its_budget`, on a real process, which failed
-five runs in six without the fix. It replaces a story which demanded that the second batch be refused, though it fits.
+**Test.** `a_tiny_node_closes_and_replays_several_large_batches_well_within_its_budget`, on a real process. It peaks at
+115 to 123 MiB against a bound of 144, and failed 13 runs in 14 without the fix. It replaces a story which demanded that
+the second batch be refused, though it fits.
 
 **Result.** We loaded lone nodes of 96 to 400 MiB until they refused, with 1, 2 and 8 workers, in epochs 0 and 1, then
 closed and restarted them. Of 48 runs, three passed the budget without the fix, by up to 24%. With it the highest peak

@@ -62,7 +62,7 @@ pub enum Failure {
     /// The batch would not fit in memory even if the job had no state.
     #[error(
         "this batch's rows take {bytes} bytes, and the nodes' memory allows a batch at most {most}; \
-         split it"
+         split it, or raise their --memory"
     )]
     TooLarge {
         /// The size of its rows, once encoded.

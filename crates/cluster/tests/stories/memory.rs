@@ -286,6 +286,18 @@ fn a_node_without_workers_or_with_a_larger_budget_takes_only_what_the_others_can
 }
 
 #[test]
+fn a_node_that_has_room_for_no_row_says_that_it_needs_more_memory() {
+    let mut world = World::new(1, |config| config.memory_budget = 80 * MIB);
+    world.process_bytes = 26 * MIB;
+    world.kill(0);
+    world.start(0);
+    world.run_for(seconds(5));
+    let refusal = insist(&mut world, 1, 0).unwrap_err();
+    assert!(matches!(refusal, Failure::TooLarge { most: 0, .. }), "{refusal:?}");
+    assert!(refusal.to_string().contains("--memory"), "{refusal}");
+}
+
+#[test]
 fn a_producer_that_runs_ahead_waits_and_leaves_the_open_epoch_its_room() {
     let mut world = small_cluster();
     let early = |it| NewBatch { epoch: Some(Epoch(3)), ..job::ballast_of(64, it) };
