@@ -19,12 +19,19 @@ work that would have freed the memory was waiting for the input that its lack ke
 [chore](../crates/pool/src/chore.rs) when it has nothing else to do. The network's threads do so when they next go to
 sleep. The control thread and the disk's writers, which held 4 MiB between them, do not.
 
-**Test.** [`many_cores_make_a_small_node_refuse_input.py`](../reproductions/fixed/many_cores_make_a_small_node_refuse_input.py),
+**Test.**
+[`many_cores_make_a_small_node_refuse_input.py`](../reproductions/fixed/many_cores_make_a_small_node_refuse_input.py),
 which needs 32 cores, and on any machine `threads_that_have_no_work_each_do_a_chore` and
 `threads_that_have_no_task_each_do_a_chore`. That script and the first one each held five times in a row on 32 cores. A
 lone node of 1 GiB with 32 workers took 800,000 pairs in an epoch, where it took 200,000, and peaked at 535 MiB.
 
 **Cost.** An idle thread wakes once a second. After a shortage, threads must fault their pages in again.
+
+**Through a node without workers** the refusal still lasted. Such a node refuses by the room of the others, who never
+heard of it. Three nodes of 1 GiB with two workers took 2.7 million pairs that way, and 4 million once the client turned
+to another. So in a cluster with such a node, all give back while the least room is under the largest batch, of 32 MiB.
+They then took 4.4 million. That needs no new message. Its cost is that there, nodes of under about 2 GiB do so all the
+time. The test is `nodes_know_that_they_lack_memory_though_only_one_without_workers_refuses_input`.
 
 **Not chosen.** To let the budget bound the number of threads would leave cores idle, and the memory of the others
 would still be kept for good.

@@ -339,6 +339,7 @@ impl Control {
                 && ledger.state().builds().fence.is_none(),
             is_epoch_full: self.node.full_epoch().is_some(),
             refusal: self.node.refusal(),
+            may_lack_memory: self.node.may_lack_memory(crate::gateway::MAX_BODY_BYTES as u64),
         };
         let before = self.view.borrow().health;
         self.view.send_if_modified(|view| {

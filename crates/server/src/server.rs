@@ -7,7 +7,7 @@ use std::thread::JoinHandle;
 use std::time::Instant;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use tidewater_cluster::{Backpressure, Node, NodeId, Shortage, Stored};
+use tidewater_cluster::{Node, NodeId, Stored};
 use tidewater_dataflow::Engine;
 use tidewater_dataflow::Reads;
 use tidewater_pool::chore;
@@ -108,13 +108,10 @@ impl Server {
         self.stopper.clone()
     }
 
-    /// A function that tells any thread whether input is being refused for want of memory, and why.
-    pub fn memory_shortage(&self) -> impl Fn() -> Option<Shortage> + Send + use<> {
+    /// A function that tells any thread whether input may be being refused for want of memory.
+    pub fn may_lack_memory(&self) -> impl Fn() -> bool + Send + use<> {
         let view = self.view.clone();
-        move || match view.borrow().health.refusal {
-            Some(Backpressure::Memory(shortage)) => Some(shortage),
-            _ => None,
-        }
+        move || view.borrow().health.may_lack_memory
     }
 
     /// Whether [`Server::wait`] would return at once.

@@ -18,7 +18,7 @@ use std::time::Duration;
 use std::{env, fs, thread};
 
 use libmimalloc_sys::{mi_collect, mi_option_set, mi_option_t};
-use tidewater_server::{Shortage, ask_of_every_thread};
+use tidewater_server::ask_of_every_thread;
 
 use crate::timing::{LASTING_SHORTAGE, MEMORY_POLL};
 
@@ -56,14 +56,11 @@ impl FreeMemory {
     }
 
     /// Starts the thread that does it.
-    pub(crate) fn give_back_seldom(
-        mut self,
-        shortage: impl Fn() -> Option<Shortage> + Send + 'static,
-    ) {
+    pub(crate) fn give_back_seldom(mut self, is_short: impl Fn() -> bool + Send + 'static) {
         thread::spawn(move || {
             loop {
                 thread::sleep(MEMORY_POLL);
-                self.look(shortage().is_some());
+                self.look(is_short());
             }
         });
     }

@@ -285,6 +285,22 @@ fn a_node_without_workers_or_with_a_larger_budget_takes_only_what_the_others_can
     }
 }
 
+/// Only then do they give back the free memory that their forecasts take for state.
+#[test]
+fn nodes_know_that_they_lack_memory_though_only_one_without_workers_refuses_input() {
+    let mut world = World::new(12, |config| config.memory_budget = 100 * MIB);
+    let lacking =
+        |world: &World| (0..12).filter(|&node| world.node(node).may_lack_memory(MIB)).count();
+    grow_to(&mut world, 1);
+    assert_eq!(lacking(&world), 0);
+    grow_to(&mut world, 28);
+    let status = world.node(0).status();
+    let spare = status.nodes.iter().find(|it| it.workers == 0).unwrap().node;
+    let refusal = submit(&mut world, spare.0, job::ballast_of(1024, 100));
+    assert!(matches!(refusal, Err(Failure::Ledger(ledger::Failure::NoRoom))), "{refusal:?}");
+    assert_eq!(lacking(&world), 12);
+}
+
 #[test]
 fn a_node_that_has_room_for_no_row_says_that_it_needs_more_memory() {
     let mut world = World::new(1, |config| config.memory_budget = 80 * MIB);

@@ -42,6 +42,8 @@ pub(crate) struct Health {
     pub(crate) is_epoch_full: bool,
     /// The backpressure, or else why the latest batch did not fit.
     pub(crate) refusal: Option<Backpressure>,
+    /// Whether this node or another may be refusing input for want of memory.
+    pub(crate) may_lack_memory: bool,
 }
 
 impl Default for Health {
@@ -59,6 +61,7 @@ impl Default for Health {
             is_behind: false,
             is_epoch_full: false,
             refusal: None,
+            may_lack_memory: false,
         }
     }
 }

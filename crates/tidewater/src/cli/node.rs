@@ -63,7 +63,7 @@ impl Node {
 
         let server = Server::start(job, &config, &options)?;
         if let Some(free_memory) = free_memory {
-            free_memory.give_back_seldom(server.memory_shortage());
+            free_memory.give_back_seldom(server.may_lack_memory());
         }
         let stopper = server.stopper();
         super::signals::on_stop_signal(move || stopper.stop())?;
