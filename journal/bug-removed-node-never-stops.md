@@ -22,3 +22,12 @@ nodes in random stories of changes, cuts and restarts. So the leader now pings t
 gets the news in reply. The test is `a_node_that_is_removed_unheard_with_all_the_voters_it_knows_stops`. It costs one
 small message in every election timeout for as long as the cluster lives, and such a node waits up to one timeout for
 each id that has ever been removed.
+
+Only the ledger's tests have shown that case, and they have no connections. Real nodes that were added later keep
+calling all the others, and their hello makes a removed one speak: killed or paused, it stopped within 0.3 s of its
+return, with the pings or without.
+
+**The pings leaked at first.** If the leader had no address for a removed id, and that node had never called, as after
+an addition that was called off, they waited for a connection for ever, up to a lane's 256 MiB. Messages for such a node
+are now dropped until it calls. The test is `but_until_it_calls_no_message_waits_for_it`. So once a node has been
+removed, the leader's `tidewater_peer_dropped_messages_total` rises by one each second.

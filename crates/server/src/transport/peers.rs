@@ -67,7 +67,9 @@ pub(crate) struct Transport {
 impl Transport {
     /// `addresses` has an entry for every node, this one included.
     pub(crate) fn new(identity: Identity, addresses: Vec<Address>, traffic: Traffic) -> Transport {
-        let peers = (0..MAX_NODES).map(|_| Peer::default()).collect();
+        let peers = Vec::from_iter((0..MAX_NODES).map(|_| Peer::default()));
+        // No attempt to reach these would ever fail, and so drop what waits for them.
+        peers.iter().skip(addresses.len()).for_each(Peer::give_up);
         let (upkeep, peer_returned) = (Upkeep::for_nodes(addresses.len()), Notify::new());
         Transport {
             initial_nodes: addresses.len() as u32,

@@ -365,6 +365,17 @@ async fn a_node_that_is_not_listed_can_call_and_be_answered() {
     }
 }
 
+/// It may never call, as when its addition has been called off.
+#[test]
+fn but_until_it_calls_no_message_waits_for_it() {
+    let transport = Transport::new(plain(0), vec![address(nowhere()); 2], Traffic::default());
+    let waits = |peer: usize| {
+        let message = ["ping".into(), Bytes::new()];
+        transport.peers[peer].queue(Lane::Control, message, &Default::default())
+    };
+    assert_eq!([1, 2].map(waits), [true, false]);
+}
+
 #[tokio::test]
 async fn in_a_large_cluster_either_end_connects_on_demand_and_keeps_its_first_message() {
     for (from, to) in [(0, 1), (1, 0)] {
