@@ -17,12 +17,18 @@ run, once they have been sound for 2.5 s.
 `flap` in their names that follow it. In those, a node that fails twelve times delays no epoch by a second, and two that
 fail together are still left out.
 
+**A first version** counted a damped node as sound once it was a member. So a node in each replica, failing in turn, let
+each other in for ever. With saves that took longer than either stayed up, no checkpoint was sealed in 240 s, and epochs
+came up to 60 s late. A replica must now have enough nodes that are not damped. The longest gap between checkpoints in
+those stories is then 65 to 110 s, against 30 to 76 s with no such rule at all. The test is
+`nodes_of_both_replicas_that_flap_in_turn_do_not_prevent_every_checkpoint`.
+
 **The cost.** A node that flaps now costs its replica a restore and two generations each time, which can raise
 `TidewaterFlapping`. A checkpoint that this replica was saving is begun again by the other. No format changes.
 
-**What is left.** If every replica needs a damped node, one replica runs on the rest until the shortest wait is over. The
-test is `known_bug_after_nodes_of_both_replicas_have_flapped_together_only_one_replica_runs`. No rule can do better, if
-a replica needs three quarters of its nodes and the future is unknown: taking those nodes back stalls announcements
+**What is left.** If every replica needs a damped node, one replica runs on the rest until the shortest wait is over.
+The test is `known_bug_after_nodes_of_both_replicas_have_flapped_together_only_one_replica_runs`. No rule can do better,
+if a replica needs three quarters of its nodes and the future is unknown: taking those nodes back stalls announcements
 whenever they fail together again, and leaving them out does so if another node fails first.
 
 A node that was dropped for being slow, for lossy links or for reaching too few disks also waits as before. Those faults

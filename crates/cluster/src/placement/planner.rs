@@ -362,8 +362,10 @@ impl Survey {
             homes[home_of(node)].insert(node);
         }
         let fewest = fewest_in_home(self.voters() as u32, replicas as u32) as usize;
-        // While one replica runs without them, nodes that fail again stall no announcement.
-        if homes.iter().any(|home| home.len() >= fewest) {
+        // While one replica runs without them, nodes that fail again stall no announcement. Those that
+        // are members already count too, or two that fail in turn would let each other in for ever.
+        let is_steady = |&&node: &&NodeId| !self.health(node).is_suppressed;
+        if homes.iter().any(|home| home.iter().filter(is_steady).count() >= fewest) {
             for &node in suppressed.iter().filter(|&&node| self.health(node).may_be_spare) {
                 let home = &mut homes[home_of(node)];
                 home.extend((home.len() < fewest).then_some(node));

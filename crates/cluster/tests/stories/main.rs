@@ -526,3 +526,22 @@ fn a_flapping_node_that_a_replica_needs_stalls_neither_announcements_nor_checkpo
 fn nodes_of_both_replicas_that_flap_together_are_soon_left_out() {
     assert!(stalls_while_flapping(&[1, 4], (4, 8)) <= 3);
 }
+
+/// Each is up for less time than a save takes, and one of the two is always a member.
+#[test]
+fn nodes_of_both_replicas_that_flap_in_turn_do_not_prevent_every_checkpoint() {
+    let mut world = World::new(6, two_replicas);
+    let leader = world.leader(0);
+    for node in [1, 4].repeat(8).into_iter().map(|place| (leader + place) % 6) {
+        (0..6).for_each(|node| world.slow_saves(node, seconds(3)));
+        world.kill_process(node);
+        for second in 0..7 {
+            if second == 4 {
+                world.start(node);
+            }
+            world.send_epoch(leader);
+            world.run_for(seconds(1));
+        }
+    }
+    assert!(world.node(leader).status().checkpoint.is_some());
+}
