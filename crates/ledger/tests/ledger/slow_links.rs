@@ -105,3 +105,21 @@ fn large_fragments_from_many_writers_wait_for_room_and_are_sent_once() {
     assert!(asked.iter().all(|asked| world.answers[asked] == acknowledged(0)));
     assert_eq!(fragments_sent(&world), 9 * 8);
 }
+
+#[test]
+fn disks_that_are_short_of_room_starve_no_slow_write_however_long_a_sync_takes() {
+    for sync in [900, 1400, 1900, 3900, 7900].map(millis) {
+        let mut world = World::new(3);
+        let follower = world.leader_first()[1];
+        (world.extra_sync, world.hop) = (sync, millis(400));
+        world.run_for(40 * sync);
+        world.payload_delay = seconds(40);
+        let asked = world.ask(follower, |ledger, now| ledger.submit(batch(1, None), now));
+        while world.owes(&asked) {
+            let ledgers = world.machines.iter_mut().flat_map(|it| &mut it.ledger);
+            ledgers.for_each(|it| it.note_disks_full());
+            world.run_for(seconds(1));
+        }
+        assert_eq!(world.answers[&asked], acknowledged(0), "{sync:?}");
+    }
+}
