@@ -242,7 +242,7 @@ impl Leader {
         let was_outgrown = matches!(self.news.backpressure, Some(Backpressure::Outgrown { .. }));
         let has_chunks = cx.state().pending_checkpoint().is_some_and(|it| it.bytes() > 0);
         let outgrown = (self.scheduler.none_fits() && (is_full || (was_outgrown && has_chunks)))
-            .then(|| Backpressure::Outgrown { free: space.free_on(cx.majority()) });
+            .then(|| Backpressure::Outgrown { free: detector.useful_free_disk(cx) });
         let quarantined = detector.heartbeats().filter(|(_, heartbeat)| heartbeat.has_quarantine);
         let saturated = detector.heartbeats().map(|(node, it)| (node, it.saturated.as_slice()));
         HeartbeatReply {

@@ -12,7 +12,8 @@ use super::DiskSpace;
 use crate::context::Context;
 use crate::timing::{LONGEST_RETRY_EARLIER_CUT, RETRY_CHECKPOINT, RETRY_EARLIER_CUT};
 
-/// The room has grown if it is larger by one part in so many. The log's own files move it a little.
+/// Failures are forgotten once the room is larger by one part in so many. The log's own files move it
+/// a little.
 const GROWN_BY_ONE_IN: u64 = 16;
 
 #[derive(Default)]
@@ -30,6 +31,8 @@ struct Failures {
     room: u64,
     /// How many there have been since the room last grew.
     count: u32,
+    /// Whether there has been any more room since, however little. It may be all that was missing.
+    has_had_more: bool,
 }
 
 impl Attempts {
@@ -42,17 +45,19 @@ impl Attempts {
             } else if pending.is_none() && cx.generation(ended.generation).is_some() {
                 self.not_before = cx.now + RETRY_CHECKPOINT;
                 let count = self.failures.map_or(0, |it| it.count).saturating_add(1);
-                self.failures = Some(Failures { room: had.unwrap_or(0), count });
+                self.failures =
+                    Some(Failures { room: had.unwrap_or(0), count, has_had_more: false });
             }
         }
         if let Some(cut) = pending {
             let (_, had) = self.pending.get_or_insert((cut, None));
             *had = had.or(room.filter(|_| cut.epoch < state.open_epoch()));
         }
-        if let Some(failures) = &mut self.failures
-            && room > Some(failures.room.saturating_add(failures.room / GROWN_BY_ONE_IN))
-        {
-            failures.count = 0;
+        if let Some(failures) = &mut self.failures {
+            failures.has_had_more |= room > Some(failures.room);
+            if room > Some(failures.room.saturating_add(failures.room / GROWN_BY_ONE_IN)) {
+                failures.count = 0;
+            }
         }
     }
 
@@ -61,7 +66,7 @@ impl Attempts {
         cx.now < self.not_before
     }
 
-    /// Whether the latest one failed, with no less room than there has been since.
+    /// Whether the latest one failed, with hardly less room than there has been since.
     pub fn none_fits(&self) -> bool {
         self.failures.is_some_and(|it| it.count > 0)
     }
@@ -71,6 +76,9 @@ impl Attempts {
     pub fn wait_to_repeat(&self) -> Option<Duration> {
         // It may have been an earlier leader that saw the failure.
         let repeats = self.failures.map_or(1, |it| it.count).checked_sub(1)?;
+        if self.failures.is_some_and(|it| it.has_had_more) {
+            return Some(RETRY_EARLIER_CUT);
+        }
         let wait = RETRY_EARLIER_CUT.saturating_mul(4u32.saturating_pow(repeats));
         Some(wait.min(LONGEST_RETRY_EARLIER_CUT))
     }

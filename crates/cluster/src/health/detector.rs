@@ -239,6 +239,17 @@ impl FailureDetector {
         DiskSpace::new(working.map(|(_, it)| it.free_disk).collect(), voters().count() as u32)
     }
 
+    /// The most free space that is of use to a checkpoint on a disk that is being rebuilt: what the rest
+    /// of a majority has. Only whole disks count, since the others would follow each other down.
+    /// Unless they are a majority, all of the room may be needed.
+    pub fn useful_free_disk(&self, cx: &Context) -> Option<u64> {
+        let voters = self.heartbeats().filter(|&(node, _)| cx.state().membership().is_voter(node));
+        let whole = Vec::from_iter(voters.filter(|it| it.1.is_whole).map(|it| it.1.free_disk));
+        let count = whole.len();
+        (count >= cx.majority())
+            .then(|| DiskSpace::new(whole, count as u32).free_on(cx.majority() - 1))
+    }
+
     /// The nodes with fragments that are damaged or in doubt.
     pub fn damaged(&self) -> impl Iterator<Item = NodeId> {
         self.heartbeats().filter(|(_, it)| it.has_damage).map(|(node, _)| node)

@@ -148,6 +148,7 @@ impl Monitor {
                 free_disk: self.free_disk.unwrap_or(u64::MAX),
                 found_disks_full: self.found_disks_full && cx.now < self.failing_until,
                 has_damage: cx.ledger.has_damage(),
+                is_whole: cx.ledger.is_whole(),
                 memory: cx.memory_status(),
                 room: cx.room(&self.news).filter(|_| cx.memory.knows()),
                 has_quarantine: self.has_quarantine,

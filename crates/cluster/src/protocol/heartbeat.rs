@@ -39,6 +39,8 @@ pub(crate) struct Heartbeat {
     pub found_disks_full: bool,
     /// Fragments that it was counted on for are damaged or in doubt.
     pub has_damage: bool,
+    /// It has no fragments to rebuild.
+    pub is_whole: bool,
     pub memory: MemoryStatus,
     /// The input that fits in memory, if it holds the workers to tell by.
     pub room: Option<Room>,

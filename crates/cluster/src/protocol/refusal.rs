@@ -39,8 +39,8 @@ pub enum Backpressure {
          so closing an epoch will not help; grow the disks, or bring back or remove any dead nodes"
     )]
     Outgrown {
-        /// The bytes that a majority's disks have free.
-        free: u64,
+        /// The free bytes beyond which a disk that is being rebuilt is of no more use to a checkpoint.
+        free: Option<u64>,
     },
 }
 
