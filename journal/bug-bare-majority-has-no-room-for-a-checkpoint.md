@@ -23,6 +23,11 @@ nodes are removed only by an operator, and that a checkpoint holds the whole sta
 that were away, and any one of the four. The three have nothing of a checkpoint that was sealed without them, so that
 one must hold all of it. With less room than that nothing can be trimmed, and input ends when the disks are full.
 
-**Argued only.** So the one cure is to refuse sooner: to keep room for a bare majority's share at all times. The whole
-state would then have to fit on one or two disks, however many nodes there are. It would turn a stall at a bare majority
-into the same stall with all nodes up, and the test, which asks for input to be taken in both, would still fail.
+**Argued only.** On those assumptions the one cure is to refuse sooner: to keep room for a bare majority's share at all
+times. The whole state would then have to fit on one or two disks, however many nodes there are. It would turn a stall
+at a bare majority into the same stall with all nodes up, and the test, which asks for input to be taken in both, would
+still fail.
+
+**Not tried.** The last assumption is our choice. An incremental checkpoint would need room only for what has changed,
+which in the test is next to nothing. And where it is input that takes the room after the nodes have gone, as in 540591,
+a disk could keep room for its share among the nodes that are up. That costs nothing while all are.

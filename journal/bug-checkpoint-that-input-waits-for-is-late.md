@@ -26,6 +26,5 @@ starts again from the new checkpoint.
 
 **What is left.** Of the same 3,000 seeds, 6 failed before any of these fixes, and 1 after. Of 6,000 others, 5 fail. In
 820377 and 820856 [a bare majority has no room](bug-bare-majority-has-no-room-for-a-checkpoint.md), and in 830707
-[the open epoch has outgrown the disks](bug-open-epoch-outgrows-tight-disks.md). In 812821, 831421 and 841475 every sync
-takes 3 to 5 s, and a producer has run several epochs ahead. Input is being taken and epochs are being announced when
-the time is up, but the deadline counts the syncs of a recovery, and not those of each further epoch and checkpoint.
+[the open epoch has outgrown the disks](bug-open-epoch-outgrows-tight-disks.md). In 812821, 831421 and 841475
+[every sync takes seconds, and a producer has run ahead](bug-recovery-on-slow-and-full-disks-is-late.md).

@@ -27,3 +27,6 @@ for what is open, `reproductions/open/open_epoch_outgrows_tight_disks.py`.
 help. Closing the epoch by ourselves would split what its producer meant as one. The cure is a checkpoint inside an
 epoch, which the engine cannot take. Even that would help only a job that can reduce its input before the close. If the
 job may need every row until then, and no acknowledged row may be lost, some epoch is too large for any disks.
+
+**Not tried.** That is no argument about the case above, where most of the room is kept for a second copy of a state
+that the epoch hardly changes. An incremental checkpoint would not need it.

@@ -13,22 +13,33 @@ more state than that, and a checkpoint that failed for want of room taught the l
 **Fix.** The leader notes how much room a failed checkpoint had. Until there is a sixteenth more:
 
 - `status` warns without a break, and producers are told that a close will not help and that the disks must grow;
-- the workers start afresh after 15 s, and then after four times as long each time, up to an hour;
-- batches are rebuilt into the room that is kept, until that disk is as full as the majority's.
+- the workers start afresh after 15 s, and then after four times as long each time, up to an hour, but after 15 s again
+  if there has been any more room at all;
+- if a majority of the disks are whole, batches are rebuilt into the room that another keeps, until it is as full as
+  those that would make a majority with it.
 
 Closed epochs are announced and look-ups answered all the while. With more room, the next attempt comes within 8 s.
+
+**Two flaws of that fix.** At first a disk was rebuilt until it was as full as any majority, which might include itself.
+One checkpoint that failed for a passing reason then had a small disk follow its own room down to nothing, and a bare
+majority refused input for good. And room that grew by under a sixteenth went unused for up to an hour, though it was
+enough. The tests are `a_checkpoint_that_fails_for_a_passing_reason_does_not_cost_a_small_disk_its_reserve` and
+`a_checkpoint_that_only_just_did_not_fit_is_repeated_once_there_is_a_little_more_room`.
 
 **Test.** `a_cluster_whose_state_has_outgrown_the_disks_says_so_and_rests_until_they_grow`,
 `a_checkpoint_that_did_not_fit_is_repeated_as_soon_as_there_is_more_room` and
 `a_disk_is_rebuilt_though_no_checkpoint_fits_on_any`. For what is open,
 `known_bug_a_state_that_grows_faster_than_its_input_outgrows_the_disks`.
 
-**Cost.** The leader's news has a new reason to refuse input. A checkpoint that fails twice for a passing reason, while
-input waits and no epoch closes, is repeated after a minute, and not after 15 s. A new leader learns afresh, so it warns
-only after an attempt of its own.
+**Cost.** The leader's news has a new reason to refuse input, and a heartbeat says whether its node is whole. Where no
+other majority is whole, as with two nodes, a replaced disk still waits for the disks to grow. A checkpoint that fails
+twice for a passing reason, while input waits and no epoch closes, is repeated after a minute, and not after 15 s. A new
+leader learns afresh, so it warns only after an attempt of its own.
 
-**Still open, and no fix can exist.** Input stays refused until the disks grow. Assume that acknowledged input is never
+**Still open.** Input stays refused until the disks grow. Assume that acknowledged input is never
 lost, and that the job's state cannot be compressed. Some disks must then hold that state, or the input that makes it,
 and a job can make either as large as it likes. In the test they are 20 and 10 MiB, and each disk has 6. The limit is
-half of the room and not all of it, because the last checkpoint may be deleted only once the next is whole. Incremental
-checkpoints could move the limit, but not remove it.
+half of the room and not all of it, because the last checkpoint may be deleted only once the next is whole. So nothing
+can remove the limit, but this shows nothing about a state that takes between half of the room and all of it.
+
+**Not tried.** Incremental checkpoints, which would keep the chunks that have not changed, could move the limit.

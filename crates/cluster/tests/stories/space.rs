@@ -468,3 +468,102 @@ fn input_that_waits_for_room_does_not_wait_for_the_workers_to_leave_nodes_that_a
     world.run_until(|world| world.node(0).admission().is_err());
     world.run_until(|world| world.node(0).admission().is_ok());
 }
+
+#[test]
+fn a_checkpoint_that_fails_for_a_passing_reason_does_not_cost_a_small_disk_its_reserve() {
+    // Another program leaves node 0 no room, or a little, while the checkpoint is being saved.
+    for (nodes, left) in [(3, 0), (3, 100 << 10), (5, 0)] {
+        let mut world = World::running(job::keeping_cargo(), nodes, |_| {});
+        let (majority, small) = (nodes / 2 + 1, 1..nodes / 2 + 1);
+        small.for_each(|node| world.limit_disk(node, 6 << 20));
+        let epoch = world.send_rows(0);
+        for batch in (0..3).map(job::cargo).chain((0..32).map(job::ballast)) {
+            world.request(0, |node, now| node.submit(batch, now)).unwrap();
+        }
+        world.run_for(seconds(30));
+        (majority..nodes).for_each(|node| world.kill(node));
+        world.run_for(seconds(10));
+        (0..majority).for_each(|node| world.slow_saves(node, seconds(1) / 2));
+        world.close(0, epoch);
+        world.run_for(seconds(1) / 5);
+        world.leave_room(0, left);
+        (0..majority).for_each(|node| world.slow_saves(node, seconds(0)));
+        world.run_for(seconds(30));
+        world.run_until(|world| world.node(0).status().checkpointing != Some(epoch));
+        world.run_for(seconds(30));
+
+        world.limit_disk(0, usize::MAX);
+        world.run_for(seconds(1));
+        world.run_until(|world| world.node(0).admission().is_ok());
+    }
+}
+
+#[test]
+fn a_checkpoint_that_only_just_did_not_fit_is_repeated_once_there_is_a_little_more_room() {
+    let mut world = with_no_room_for_the_state();
+    let mut room = 2 << 20;
+    while world.node(0).admission().is_err() {
+        assert!(room < 2160 << 10, "2 MiB of state are not saved in {room} bytes");
+        (0..3).for_each(|node| world.leave_room(node, room));
+        world.run_for(seconds(if room == 2 << 20 { 400 } else { 30 }));
+        room += 50 << 10;
+    }
+}
+
+/// Such a checkpoint is coded for the nodes that its members reach, while the leader counts all disks.
+#[test]
+fn a_checkpoint_that_did_not_fit_while_links_were_cut_is_repeated_once_they_are_mended() {
+    let mut world = World::running(job::keeping_cargo(), 7, |_| {});
+    world.finish_epochs(0, 1);
+    for batch in (0..4).map(job::cargo).chain((0..8).map(job::ballast)) {
+        world.request(0, |node, now| node.submit(batch, now)).unwrap();
+    }
+    world.finish_epochs(0, 1);
+    let nodes = Vec::from_iter((1..7).map(|it| (world.leader(0) + it) % 7));
+    let (near, far) = nodes.split_at(3);
+    for &one in far {
+        world.cuts.extend(near.iter().flat_map(|&other| [(one, other), (other, one)]));
+    }
+    world.run_for(seconds(20));
+    (0..7).for_each(|node| world.leave_room(node, 1000 << 10));
+    world.run_for(seconds(130));
+    assert!(matches!(world.node(0).admission(), Err(Backpressure::Outgrown { .. })));
+    world.cuts.clear();
+    world.run_until(|world| world.node(0).admission().is_ok());
+}
+
+/// See `journal/bug-recovery-on-slow-and-full-disks-is-late.md`. The limit is the simulator's.
+#[test]
+#[should_panic(expected = "the epochs ahead took")]
+fn known_bug_recovery_on_slow_and_full_disks_is_late_if_a_producer_has_run_ahead() {
+    let (mut world, sync) = (World::new(3, |_| {}), seconds(4));
+    world.limit_disks(6 << 20);
+    let leader = world.leader(0);
+    let other = (leader + 1) % 3;
+    world.kill((leader + 2) % 3);
+    world.run_for(seconds(10));
+    let mut ballast = (0..).map(job::ballast);
+    for batch in ballast.by_ref().take(3) {
+        world.request(other, |node, now| node.submit(batch, now)).unwrap();
+    }
+    world.finish_epochs(other, 1);
+    let epochs = [(); 6].map(|()| world.send_rows(other));
+    while world.request(other, |node, now| node.submit(ballast.next().unwrap(), now)).is_ok() {}
+
+    world.kill(leader);
+    world.slow_syncs(sync);
+    world.start(leader);
+    let began = world.now;
+    // Another producer has one batch for each of those epochs, and closes it once that is in.
+    for epoch in epochs {
+        let batch = job::ballast_of(1, 1000 + epoch.0);
+        while world.request(other, |node, now| node.submit(batch.clone(), now)).is_err() {
+            assert!(world.now < began + seconds(1000), "input is refused for good");
+            world.run_for(seconds(1));
+        }
+        world.close(other, epoch);
+    }
+    world.run_until(|world| world.node(other).announcements().get(epochs[5]).is_some());
+    let took = world.now - began;
+    assert!(took < seconds(30) + 60 * sync, "the epochs ahead took {took:?}");
+}

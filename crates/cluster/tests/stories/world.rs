@@ -56,6 +56,10 @@ struct Machine {
     capacity: Option<usize>,
     /// See [`World::hang`].
     hangs_on: Option<fn(&DiskRequest) -> bool>,
+    /// See [`World::slow_syncs`].
+    sync_takes: Duration,
+    /// Each with the time at which it is done.
+    syncs: VecDeque<(Duration, ledger::DiskId, DiskRequest)>,
     /// See [`World::slow_down`].
     computes_every: u64,
     listens_every: u64,
@@ -276,6 +280,11 @@ impl World {
         self.machines.iter_mut().for_each(|machine| machine.capacity = Some(bytes));
     }
 
+    /// Has every write take this long. As in the simulator, all waits may then be 60 syncs longer.
+    pub fn slow_syncs(&mut self, each: Duration) {
+        self.machines.iter_mut().for_each(|machine| machine.sync_takes = each);
+    }
+
     /// Deletes a running node's fragments, which it notices.
     pub fn delete_fragments(&mut self, node: u32) {
         let machine = &mut self.machines[node as usize];
@@ -455,7 +464,7 @@ impl World {
     /// Nothing may take longer than the promised 30 seconds.
     #[track_caller]
     pub fn run_until(&mut self, done: impl Fn(&World) -> bool) {
-        let deadline = self.now + Duration::from_secs(30);
+        let deadline = self.now + Duration::from_secs(30) + 60 * self.machines[0].sync_takes;
         while !done(self) {
             let statuses = || self.machines.iter().flat_map(|it| &it.node).map(Node::status);
             assert!(self.now < deadline, "still waiting: {:#?}", statuses().collect::<Vec<_>>());
@@ -579,6 +588,9 @@ impl Machine {
                 node.task_done(task.run(), now);
             }
         }
+        while let Some((_, id, request)) = self.syncs.pop_front_if(|it| it.0 <= now) {
+            node.disk_done(id, self.disk.apply(request), now);
+        }
         for effect in node.poll(now) {
             match effect {
                 Effect::Run(task)
@@ -610,6 +622,12 @@ impl Machine {
                 }
                 Effect::Disk { request, .. }
                     if self.hangs_on.take_if(|it| it(&request)).is_some() => {}
+                Effect::Disk {
+                    id,
+                    request: request @ (DiskRequest::WriteLog(_) | DiskRequest::PutFragment { .. }),
+                } if !self.sync_takes.is_zero() => {
+                    self.syncs.push_back((now + self.sync_takes, id, request));
+                }
                 Effect::Disk { id, request } => node.disk_done(id, self.disk.apply(request), now),
                 Effect::Run(task) if task.is_read() && !self.read_takes.is_zero() => {
                     let begins_at = self.reads.back().map_or(now, |(done_at, _)| *done_at);
