@@ -28,7 +28,12 @@ was asked, and a holder ignores a copy of any of its last 1,024.
 nothing in 69 runs (89% against 91%), and was taken out. So when a route really changes, what is still queued on the old
 one can be sent a second time.
 
-**The tests** are `on_the_grid_no_machine_queues_more_than_its_bound` and `off_the_grid_…`, with 16 seeds each, and
+At first a batch that was given back took its group's time, which is that of the youngest. While no write could finish
+and batches kept coming, it was then made young again at every regrouping, and was still not refused after 23 s. It now
+keeps its own time and its place in the queue.
+
+**The tests** are `on_the_grid_no_machine_queues_more_than_its_bound` and `off_the_grid_…`, with 16 seeds each,
+`a_batch_that_its_group_gives_back_is_still_refused_in_time` and
 `a_fetch_that_arrives_several_times_is_answered_once`.
 
 **The cost.** A fetch has 8 more bytes, which changes the protocol. While few nodes are usable, or budgets are small,

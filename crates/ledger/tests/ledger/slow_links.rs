@@ -123,3 +123,22 @@ fn disks_that_are_short_of_room_starve_no_slow_write_however_long_a_sync_takes()
         assert_eq!(world.answers[&asked], acknowledged(0), "{sync:?}");
     }
 }
+
+#[test]
+fn a_batch_that_its_group_gives_back_is_still_refused_in_time() {
+    let mut world = World::with(3, 0, |config| config.max_pending_bytes = 1 << 20);
+    let [writer, one, other] = world.leader_first()[..] else { unreachable!() };
+    world.machines[one].hung_with = Some(Vec::new());
+    world.machines[other].hung_with = Some(Vec::new());
+    let mut asked = Vec::new();
+    for sequence in 0..60 {
+        let batch = NewBatch { payload: vec![7; 50_000].into(), ..batch(sequence, None) };
+        asked.push((world.ask(writer, |ledger, now| ledger.submit(batch, now)), world.now));
+        // The two groups under way are then given up in turn, and never together.
+        world.run_for(millis(if sequence == 0 { 2500 } else { 500 }));
+        let oldest = asked.iter().find(|(asked, _)| world.owes(asked));
+        let waited = oldest.map_or(millis(0), |&(_, at)| world.now - at);
+        // A group waits as long as its youngest batch may.
+        assert!(waited <= 2 * world.config.request_timeout, "{waited:?}");
+    }
+}

@@ -1,5 +1,7 @@
 //! What goes into one blob, and how it is described to the log once it is stored.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 
 use crate::code::Coding;
@@ -8,9 +10,12 @@ use crate::placement::Placement;
 use crate::state::{Action, BatchHeader, BatchId, ChunkHeader, Descriptor};
 use crate::{BlobId, Membership, NewBatch, NewChunk, Ticket, Urgency};
 
+/// With the time at which it came.
+pub(super) type Submitted = (Ticket, NewBatch, Duration);
+
 pub(in crate::blobs) enum Content {
     /// Batches that arrived together share a blob, since each blob costs a packet to every node.
-    Batches(Vec<(Ticket, NewBatch)>),
+    Batches(Vec<Submitted>),
     Chunk(Ticket, NewChunk),
     /// A named blob's payload, for a new set of nodes.
     Replacement(BlobId, Bytes),
@@ -41,7 +46,7 @@ impl Content {
 
     pub fn parts(&self) -> Vec<Bytes> {
         match self {
-            Self::Batches(batches) => batches.iter().map(|(_, it)| it.payload.clone()).collect(),
+            Self::Batches(batches) => batches.iter().map(|(_, it, _)| it.payload.clone()).collect(),
             Self::Chunk(_, chunk) => vec![chunk.bytes.clone()],
             Self::Replacement(_, payload) => vec![payload.clone()],
         }
@@ -49,7 +54,7 @@ impl Content {
 
     pub fn tickets(&self) -> Vec<Ticket> {
         match self {
-            Self::Batches(batches) => batches.iter().map(|&(ticket, _)| ticket).collect(),
+            Self::Batches(batches) => batches.iter().map(|&(ticket, ..)| ticket).collect(),
             Self::Chunk(ticket, _) => vec![*ticket],
             Self::Replacement(..) => Vec::new(),
         }
@@ -59,7 +64,7 @@ impl Content {
         match self {
             Self::Batches(batches) => {
                 let hashed = batches.into_iter().zip(part_hashes);
-                let batches = hashed.map(|((_, batch), &hash)| header(batch, hash)).collect();
+                let batches = hashed.map(|((_, batch, _), &hash)| header(batch, hash)).collect();
                 Action::Batches { descriptor, batches }
             }
             Self::Replacement(name, _) => Action::Replace { name, descriptor },
