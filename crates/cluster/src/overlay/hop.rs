@@ -42,8 +42,12 @@ pub(super) struct Hop {
     last_number: u64,
     unconfirmed: Vec<Unconfirmed>,
     is_silent: bool,
-    /// When it was first given up on since its last receipt, however late that was.
+    /// When it was first given up on since its last receipt that was not stale.
     unheard_since: Option<Duration>,
+    /// When it was lately given up on, with the last bundle that it had then been sent.
+    given_up: VecDeque<(Duration, u64)>,
+    /// The last bundle that was given up on over [`MOST_SLACK`] ago.
+    stale_up_to: u64,
     /// When bytes last crossed the link after waiting long in its queues.
     pub backed_up_at: Duration,
     /// Some of the bundles that have been given up on.
@@ -84,7 +88,7 @@ impl Queue {
 
 impl Hop {
     pub fn new(last_number: u64) -> Hop {
-        Hop { last_number, ..Hop::default() }
+        Hop { last_number, stale_up_to: last_number, ..Hop::default() }
     }
 
     /// Whether the neighbour is to be trusted with an envelope. If not, it gets a chance to show that
@@ -124,13 +128,22 @@ impl Hop {
         let awaited = self.unconfirmed.len();
         self.unconfirmed.retain(|sent| !receipts.contains(&sent.number));
         self.is_silent &= self.unconfirmed.len() == awaited;
-        self.unheard_since.take_if(|_| !receipts.is_empty());
+        self.note_stale(now);
+        let is_fresh = |number: &u64| number.wrapping_sub(self.stale_up_to).cast_signed() > 0;
+        self.unheard_since.take_if(|_| receipts.iter().any(is_fresh));
         if let Some(number) = number {
             self.receipts.push(number);
             self.receipts_due.get_or_insert(now + RECEIPT_DELAY);
         }
         envelopes.retain(|envelope| envelope.from.0 < MAX_NODES && envelope.to.0 < MAX_NODES);
         envelopes
+    }
+
+    /// A neighbour whose receipts all come as late as that is no better than a dead one.
+    fn note_stale(&mut self, now: Duration) {
+        while let Some((_, number)) = self.given_up.pop_front_if(|it| now >= it.0 + MOST_SLACK) {
+            self.stale_up_to = number;
+        }
     }
 
     /// If a receipt is overdue, finds the neighbour silent, and returns the envelopes that it
@@ -146,6 +159,8 @@ impl Hop {
             return Vec::new();
         }
         self.unheard_since.get_or_insert(now);
+        self.note_stale(now);
+        self.given_up.push_back((now, self.last_number));
         if !std::mem::replace(&mut self.is_silent, true) || self.overdue.len() >= MAX_OVERDUE {
             self.overdue.clear();
         }

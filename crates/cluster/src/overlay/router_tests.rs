@@ -209,6 +209,18 @@ fn bulk_keeps_to_a_relay_whose_receipts_are_only_late() {
 }
 
 #[test]
+fn bulk_goes_round_a_relay_whose_every_receipt_is_later_than_a_request_may_take() {
+    let mut network = Network::new(4);
+    network.delay = Duration::from_secs(4);
+    for _ in 0..300 {
+        network.send(0, 3, Urgency::Bulk);
+        network.run(100);
+    }
+    let direct = network.packets.iter().filter(|&&ends| ends == (0, 3)).count();
+    assert!(direct >= 240, "{direct} of the 260 that had time to arrive");
+}
+
+#[test]
 fn a_node_whose_link_is_poor_is_given_nothing_to_relay() {
     for (poorly_linked, first_hop) in [(vec![], 1), (vec![1], 2), (vec![1, 2], 3)] {
         let mut network = Network::new(4);
