@@ -14,7 +14,7 @@ counts only once its start has committed, and the leader waits for that by a bac
 **Test.** `known_bug_recovery_on_slow_and_full_disks_is_late_if_a_producer_has_run_ahead`. It sets up the first two.
 
 **Tried.** A leader waited three times the back-off for its majority. In 16 variants of that story, those with a
-needless election fell from 11 to 6, and recovery was up to 13 s shorter, of 120 to 285. That is less than one epoch, so
+needless election fell from 11 to 5, and recovery was up to 13 s shorter, of 120 to 285. That is less than one epoch, so
 we undid it.
 
 **Not tried.** A leader could stay for as long as the start of a node that it reaches is on its way through the log. A
