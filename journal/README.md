@@ -247,6 +247,7 @@ their worst moments. What is not wholly fixed, unless it is only in a test, is a
 | [A returning minority exhausted the leader's memory](bug-returning-nodes-exhaust-the-leaders-memory.md) | Fixed |
 | [Rot in one log, and a disk replaced by the runbook, ended the cluster](bug-rot-in-one-log-and-a-disk-replacement-end-the-cluster.md) | Fixed |
 | [`salvage` picks one of two histories, and reports nothing missing](bug-salvage-drops-one-of-two-histories-unreported.md) | Fixed |
+| [A salvage during a job change could plan a checkpoint before epoch 0](bug-salvage-during-a-job-change-plans-a-false-checkpoint.md) | Fixed |
 | [A salvage kept a batch that was refused, so its rows could be in twice](bug-salvage-keeps-a-batch-that-was-refused.md) | Fixed |
 | [A salvage during an upgrade's trial could let the new build pass untried](bug-salvage-lets-an-upgrade-pass-untried.md) | Fixed |
 | [`salvage` names too late an epoch to resend from](bug-salvage-names-too-late-an-epoch-to-resend.md) | Fixed |

@@ -876,6 +876,9 @@ impl State {
     pub(crate) fn move_to_new_nodes(&mut self, nodes: u32, codings: &BTreeMap<BlobId, Coding>) {
         self.generations.stop_all();
         self.drop_orphaned_checkpoint(&mut Changes::default());
+        // The edits may leave a handover nothing to wait for, and no request expects to find one so.
+        let (builds, mut context) = self.builds_mut();
+        builds.follow(false, &mut context);
         (self.members, self.runs) = (Members::initial(nodes), Runs::default());
 
         let chunks = self.checkpoint().into_iter().flat_map(Checkpoint::blobs);

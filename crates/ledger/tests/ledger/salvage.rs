@@ -567,6 +567,19 @@ fn a_handover_does_not_keep_closed_the_epoch_of_a_pinned_batch_that_is_missing()
 }
 
 #[test]
+fn a_job_change_ends_if_the_salvage_leaves_the_old_build_nothing_to_save() {
+    let mut old = World::new(5);
+    (0..2).for_each(|epoch| send_and_close(&mut old, epoch));
+    let new = NewBuild { build: Build(7), gives_equal_answers: false, give_up: None };
+    old.call(0, |ledger, now| ledger.take_build_step(BuildStep::Request(new), now)).unwrap();
+    let (mut world, _) = salvage(&disks_without(&mut old, 0), 3, false).unwrap();
+    start_generation(&mut world, None).unwrap();
+    let state = world.ledger(0).state();
+    assert_eq!((state.builds().current, state.builds().fence), (Build(7), None));
+    assert_eq!(state.epochs().last().map(|(epoch, _)| epoch), Some(Epoch(2)));
+}
+
+#[test]
 fn a_pinned_batch_that_a_majority_of_the_logs_have_is_kept() {
     for nodes in [1, 3] {
         let mut old = World::new(nodes);
