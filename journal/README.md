@@ -249,6 +249,7 @@ their worst moments. What is not wholly fixed, unless it is only in a test, is a
 | [`salvage` picks one of two histories, and reports nothing missing](bug-salvage-drops-one-of-two-histories-unreported.md) | Fixed |
 | [A salvage during a job change could plan a checkpoint before epoch 0](bug-salvage-during-a-job-change-plans-a-false-checkpoint.md) | Fixed |
 | [A salvage kept a batch that was refused, so its rows could be in twice](bug-salvage-keeps-a-batch-that-was-refused.md) | Fixed |
+| [A salvage could keep an unpinned batch that the next leader refused](bug-salvage-keeps-an-unpinned-batch-that-was-refused.md) | Fixed |
 | [A salvage during an upgrade's trial could let the new build pass untried](bug-salvage-lets-an-upgrade-pass-untried.md) | Fixed |
 | [`salvage` names too late an epoch to resend from](bug-salvage-names-too-late-an-epoch-to-resend.md) | Fixed |
 | [After `salvage --without-checkpoint`, resending doubles batches](bug-salvage-without-checkpoint-doubles-batches.md) | Fixed |

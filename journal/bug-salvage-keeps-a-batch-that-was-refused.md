@@ -12,7 +12,8 @@ and the report already asks it to send every acknowledged batch of that epoch ag
 
 **Fix.** Only a pinned batch can be refused for good after an attempt of it was logged. So the salvage leaves out the
 pinned batches that are not known to have committed, and names them as missing. Following the report then applies each
-batch once, in either case. Other batches are kept as before.
+batch once, in either case. Other batches are kept as before, which took
+[one more rule](bug-salvage-keeps-an-unpinned-batch-that-was-refused.md).
 
 **The first fix went too far, twice.** It kept the close that followed such a batch, which with `replay` is often in the
 same entry. The new cluster then announced the epoch without the batch, and `replay` stopped there for good. So the

@@ -2,6 +2,9 @@
 //!
 //! A request is sent to the leader again and again until this node applies it or gives up. The
 //! state applies each serial number at most once, so its first outcome is its only one.
+//!
+//! A deposed leader may still hold a copy, though, and a salvage of its log would apply an unpinned
+//! batch from that. So once the leader has changed, such a batch that fails is not called refused.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,7 +13,7 @@ use crate::message::Body;
 use crate::outbox::Outbox;
 use crate::state::{Action, Command, Outcome};
 use crate::timing::REPROPOSE_HEARTBEATS;
-use crate::{Config, Failure, Member, NodeId, Ticket};
+use crate::{Config, Failure, Member, NodeId, Reply, Ticket};
 
 /// The most requests that may wait for the log at once.
 const MAX_PENDING: usize = 4096;
@@ -19,6 +22,8 @@ struct Pending {
     action: Action,
     tickets: Vec<Ticket>,
     deadline: Duration,
+    /// How many times the leader had changed when it was first sent.
+    first_sent: Option<u64>,
 }
 
 #[derive(Default)]
@@ -28,6 +33,7 @@ pub(crate) struct Proposals {
     /// Requests from this serial on have not been sent to `leader`.
     unsent: u64,
     leader: Option<NodeId>,
+    leader_changes: u64,
     /// The oldest request and since when it has been the oldest, or was last resent.
     oldest: (u64, Duration),
 }
@@ -46,7 +52,8 @@ impl Proposals {
         {
             return last.tickets.extend(tickets);
         }
-        self.pending.insert(self.next_serial, Pending { action, tickets, deadline });
+        self.pending
+            .insert(self.next_serial, Pending { action, tickets, deadline, first_sent: None });
         self.next_serial += 1;
     }
 
@@ -54,15 +61,14 @@ impl Proposals {
     pub fn send(&mut self, origin: Member, leader: Option<NodeId>, out: &mut Outbox) {
         if leader != self.leader {
             (self.leader, self.unsent) = (leader, 0);
+            self.leader_changes += 1;
         }
         let (Some(leader), Some(&floor)) = (leader, self.pending.keys().next()) else { return };
-        let request = |(&serial, pending): (&u64, &Pending)| Command::Request {
-            origin,
-            serial,
-            floor,
-            action: pending.action.clone(),
+        let request = |(&serial, pending): (&u64, &mut Pending)| {
+            pending.first_sent.get_or_insert(self.leader_changes);
+            Command::Request { origin, serial, floor, action: pending.action.clone() }
         };
-        let commands: Vec<_> = self.pending.range(self.unsent..).map(request).collect();
+        let commands: Vec<_> = self.pending.range_mut(self.unsent..).map(request).collect();
         self.unsent = self.next_serial;
         if !commands.is_empty() {
             out.send(leader, Body::Propose(commands));
@@ -83,12 +89,17 @@ impl Proposals {
 
     /// Answers a request that this node has just applied.
     pub fn settle(&mut self, serial: u64, outcome: Outcome, out: &mut Outbox) {
-        let Some(Pending { tickets, .. }) = self.pending.remove(&serial) else { return };
+        let Some(Pending { action, tickets, first_sent, .. }) = self.pending.remove(&serial) else {
+            return;
+        };
         match outcome {
             Outcome::All(result) => {
                 tickets.into_iter().for_each(|ticket| out.answer(ticket, result.clone()));
             }
-            Outcome::Each(results) => {
+            Outcome::Each(mut results) => {
+                if first_sent != Some(self.leader_changes) {
+                    soften_refusals(&action, &mut results);
+                }
                 assert_eq!(tickets.len(), results.len(), "each batch has one ticket");
                 tickets.into_iter().zip(results).for_each(|(to, result)| out.answer(to, result));
             }
@@ -105,6 +116,16 @@ impl Proposals {
             self.oldest = (oldest, now);
         } else if now >= self.oldest.1 + REPROPOSE_HEARTBEATS * config.heartbeat {
             (self.oldest.1, self.unsent) = (now, 0);
+        }
+    }
+}
+
+/// Turns into an unknown outcome any refusal of an unpinned batch that holds only for this copy of it.
+fn soften_refusals(action: &Action, results: &mut [Result<Reply, Failure>]) {
+    let Action::Batches { batches, .. } = action else { return };
+    for (_, result) in batches.iter().zip(results).filter(|(batch, _)| batch.epoch.is_none()) {
+        if !matches!(result, Ok(_) | Err(Failure::DifferentContents | Failure::Forgotten)) {
+            *result = Err(Failure::TimedOut);
         }
     }
 }

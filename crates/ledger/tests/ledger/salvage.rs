@@ -465,6 +465,28 @@ fn a_salvage_keeps_no_batch_that_was_refused_for_good() {
 }
 
 #[test]
+fn a_batch_that_a_deposed_leader_may_have_logged_is_not_called_refused() {
+    // The batch loses its room to a rival if the rival's node comes to lead.
+    let failures = [(1, 2), (2, 1)].map(|(sender, rival)| {
+        let mut old = World::new(3);
+        let nodes = old.leader_first();
+        let room = Some(old.ledger(0).state().room(batch(2, None).payload.len() as u64));
+        old.cuts.extend(nodes.iter().map(|&node| (nodes[0], node)));
+        let [first, second] = [1, 2].map(|sequence| NewBatch { room, ..batch(sequence, None) });
+        let asked = old.ask(nodes[sender], |ledger, now| ledger.submit(first, now));
+        old.run_for(millis(300));
+        old.isolate(&nodes[..1]);
+        old.ask(nodes[rival], |ledger, now| ledger.submit(second, now));
+        let answer = old.await_answer(asked);
+
+        let (mut world, _) = salvage(&disks_of(&mut old, [nodes[0]]), 3, false).unwrap();
+        assert_eq!(world.read_everything(0), [(1, 0)].into());
+        answer.err()
+    });
+    assert_eq!(Vec::from_iter(failures.into_iter().flatten()), [Failure::TimedOut]);
+}
+
+#[test]
 fn a_pinned_batch_is_named_as_missing_until_its_commit_is_known_unless_it_is_to_be_kept() {
     let (mut old, leader, survivor) = with_a_batch_on_two_nodes(Some(0));
     old.run_for(millis(3300));
