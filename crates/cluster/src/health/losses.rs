@@ -30,6 +30,8 @@ const LOSS_PER_BREAK: Loss = Loss::percent(5);
 const MOST_PACKETS_A_ROUND: f64 = 50.0;
 /// So few in one round are no burst, however clean the other rounds are.
 const LOSSES_IN_NO_BURST: f64 = 2.0;
+/// A full queue hits now one link and now another, and none for so many rounds running.
+const ROUNDS_TO_LAST: u32 = 20;
 /// Ballast would only clog a link that is plainly still losing packets.
 const CLEAN_ROUNDS_BEFORE_BALLAST: usize = 4;
 /// The ballast of one round: for one link, and for all of a node's.
@@ -53,6 +55,8 @@ struct Link {
     /// The latest first.
     past: VecDeque<Round>,
     stalls: bool,
+    /// For how many rounds running its steady loss has dwarfed the usual.
+    lossy_rounds: u32,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -144,6 +148,7 @@ impl Losses {
             steady_loss: link.steady_loss(),
             packets: link.sample().sent as u16,
             stalls: link.stalls,
+            has_lasted: link.lossy_rounds >= ROUNDS_TO_LAST,
         };
         self.links.iter().map(report).filter(|it| it.loss >= Loss::NOTABLE).collect()
     }
@@ -167,6 +172,10 @@ impl Losses {
         self.poor = poor.map(|(&peer, _)| peer).collect();
         cx.ledger.set_poorly_linked(&self.poor);
         cx.ledger.set_stands_last(sound < cx.majority());
+        for link in self.links.values_mut() {
+            let is_lossy = self.usual.is_some_and(|usual| link.steady_loss().dwarfs(usual));
+            link.lossy_rounds = if is_lossy { link.lossy_rounds.saturating_add(1) } else { 0 };
+        }
     }
 
     /// This node may be in touch with nodes that the leader is not.

@@ -15,24 +15,25 @@ use crate::protocol::{Heartbeat, LinkLoss, Loss};
 pub(super) struct Reports<'a> {
     heartbeats: BTreeMap<NodeId, &'a Heartbeat>,
     majority: usize,
-    /// Whether a majority finds queues. Those drop packets, and not evenly. A lossy minority delays too
-    /// few pings for that, and if it holds up the job, the queues drain.
+    usual: Option<Loss>,
+    /// Whether full queues may explain the losses. They drop packets, and not evenly. But pings also wait
+    /// where nothing is dropped, so a loss that lasts, or that marks out one node, is not put down to them.
     is_congested: bool,
 }
 
 impl<'a> Reports<'a> {
     pub fn new(heartbeats: BTreeMap<NodeId, &'a Heartbeat>, majority: usize) -> Self {
-        let is_congested = heartbeats.values().filter(|it| it.finds_queues).count() >= majority;
-        Reports { heartbeats, majority, is_congested }
+        let usual = heartbeats.values().filter_map(|it| it.usual_loss).collect();
+        // In a large cluster, a few nodes of a sound majority have little but lossy neighbours.
+        let usual = Loss::of_best(majority - majority / 4, usual);
+        let is_congested = heartbeats.values().filter(|it| it.finds_queues).count() >= majority
+            && !usual.is_some_and(|usual| has_a_lossy_node(&heartbeats, usual));
+        Reports { heartbeats, majority, usual, is_congested }
     }
 
     /// The lower id comes first.
     pub fn poor_links(&self) -> BTreeSet<(NodeId, NodeId)> {
-        let usual = self.heartbeats.values().filter_map(|it| it.usual_loss).collect();
-        // In a large cluster, a few nodes of a sound majority have little but lossy neighbours.
-        let Some(usual) = Loss::of_best(self.majority - self.majority / 4, usual) else {
-            return BTreeSet::new();
-        };
+        let Some(usual) = self.usual else { return BTreeSet::new() };
         let count = self.heartbeats.values().map(|it| it.losses.len()).sum();
         let (mut links, mut stalling) = (Vec::new(), BTreeSet::new());
         for (&node, heartbeat) in &self.heartbeats {
@@ -67,11 +68,34 @@ impl<'a> Reports<'a> {
     fn stands_out(&self, node: NodeId, link: &LinkLoss, usual: Loss, count: usize) -> bool {
         self.heartbeats.get(&link.peer).is_some_and(|peer| {
             let is_flooded = peer.has_flooded_link() || self.heartbeats[&node].has_flooded_link();
+            let is_congested = self.is_congested && !link.has_lasted;
             (!is_flooded || link.loss >= Loss::OF_A_FLOODED_LINK)
-                && (!self.is_congested || link.steady_loss >= Loss::OF_A_FLOODED_LINK)
+                && (!is_congested || link.steady_loss >= Loss::OF_A_FLOODED_LINK)
                 && Sample::of(link.packets, link.loss).stands_out(usual, count)
         })
     }
+}
+
+/// Whether some node has a steady loss on many of its links: on more than half of those it has on a grid.
+fn has_a_lossy_node(heartbeats: &BTreeMap<NodeId, &Heartbeat>, usual: Loss) -> bool {
+    let heartbeats = heartbeats.iter().map(|(&node, &heartbeat)| (node, heartbeat));
+    let many = heartbeats.len().isqrt() + 1;
+    far_ends(heartbeats, |link| link.steady_loss.dwarfs(usual)).values().any(|it| it.len() >= many)
+}
+
+/// The far ends of those of each node's links that are `lossy` in either direction.
+fn far_ends<'a>(
+    heartbeats: impl Iterator<Item = (NodeId, &'a Heartbeat)>,
+    lossy: impl Fn(&LinkLoss) -> bool,
+) -> BTreeMap<NodeId, BTreeSet<NodeId>> {
+    let mut peers = BTreeMap::<NodeId, BTreeSet<NodeId>>::new();
+    for (node, heartbeat) in heartbeats {
+        for report in heartbeat.losses.iter().filter(|it| lossy(it)) {
+            peers.entry(node).or_default().insert(report.peer);
+            peers.entry(report.peer).or_default().insert(node);
+        }
+    }
+    peers
 }
 
 /// The nodes whose round trips are long at times for losses that are not theirs alone. One lossy link
@@ -79,13 +103,7 @@ impl<'a> Reports<'a> {
 pub(super) fn delayed_by_losses<'a>(
     heartbeats: impl Iterator<Item = (NodeId, &'a Heartbeat)>,
 ) -> BTreeSet<NodeId> {
-    let mut peers = BTreeMap::<NodeId, BTreeSet<NodeId>>::new();
-    for (node, heartbeat) in heartbeats {
-        for report in &heartbeat.losses {
-            peers.entry(node).or_default().insert(report.peer);
-            peers.entry(report.peer).or_default().insert(node);
-        }
-    }
+    let peers = far_ends(heartbeats, |_| true);
     let links = peers.values().map(BTreeSet::len).sum::<usize>() / 2;
     peers.into_iter().filter(|(_, it)| (2..links).contains(&it.len())).map(|it| it.0).collect()
 }

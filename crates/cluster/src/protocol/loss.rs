@@ -17,6 +17,8 @@ pub(crate) struct LinkLoss {
     pub packets: u16,
     /// Whether those losses have kept holding it up.
     pub stalls: bool,
+    /// Whether its steady loss has dwarfed that node's usual for longer than a full queue favours a link.
+    pub has_lasted: bool,
 }
 
 /// A share of the packets, in thousandths.

@@ -256,26 +256,50 @@ fn a_link_whose_losses_hold_up_its_records_is_poor_though_every_probe_is_on_time
 }
 
 #[test]
-fn while_all_nodes_find_queues_only_a_steady_and_heavy_loss_is_a_links_own() {
-    // Per thousand packets, in most half-seconds and in every fourth.
-    for (lost, lost_in_a_burst, members) in [(60, 60, 3), (20, 600, 3), (150, 150, 2)] {
+fn while_all_nodes_find_queues_only_a_steady_loss_that_is_heavy_or_lasts_is_a_links_own() {
+    // Per thousand packets, in most half-seconds and in every fourth. Then the members after 10 and 20 s.
+    for (lost, lost_in_a_burst, members) in
+        [(60, 60, [3, 2]), (20, 600, [3, 3]), (150, 150, [2, 2])]
+    {
         let mut world = start(3, 1);
         let nodes = from_the_leader(&world, 3);
         let lose_for_20_s = |world: &mut World| {
-            for round in 0..40 {
-                let lost = if round % 4 == 3 { lost_in_a_burst } else { lost };
-                world.act(nodes[1], |node, now| {
-                    node.count_packets(NodeId(nodes[2]), 1000, lost);
-                    node.link_is_backed_up(NodeId(nodes[2]), now);
-                });
-                world.run_for(seconds(1) / 2);
-            }
-            world.members(nodes[0]).len()
+            [(); 2].map(|()| {
+                for round in 0..20 {
+                    let lost = if round % 4 == 3 { lost_in_a_burst } else { lost };
+                    world.act(nodes[1], |node, now| {
+                        node.count_packets(NodeId(nodes[2]), 1000, lost);
+                        node.link_is_backed_up(NodeId(nodes[2]), now);
+                    });
+                    world.run_for(seconds(1) / 2);
+                }
+                world.members(nodes[0]).len()
+            })
         };
         world.run_for(seconds(3));
         (0..3).for_each(|node| world.slow_down(node, 1, 11));
         assert_eq!(lose_for_20_s(&mut world), members, "{lost} and {lost_in_a_burst} lost");
         (0..3).for_each(|node| world.slow_down(node, 1, 1));
-        assert_eq!(lose_for_20_s(&mut world), 2, "{lost} and {lost_in_a_burst} lost, and no queue");
+        let [_, members] = lose_for_20_s(&mut world);
+        assert_eq!(members, 2, "{lost} and {lost_in_a_burst} lost, and no queue");
     }
+}
+
+#[test]
+fn queues_that_drop_nothing_do_not_hide_a_lossy_minority() {
+    for_each_seed(0..16, |seed| {
+        let mut world = start(5, 1);
+        world.loss_seed = seed;
+        world.run_for(seconds(3));
+        let mut nodes = from_the_leader(&world, 5);
+        nodes.rotate_left(seed as usize % 2);
+        (0..5).for_each(|node| world.slow_down(node, 1, 11));
+        spoil_all_links(&mut world, &nodes[3..], &nodes, Flaw::Loses(7 + seed / 8));
+        let end = world.now + seconds(30);
+        while world.now < end {
+            let took = heavy_epoch(&mut world, nodes[0]);
+            assert!(took < seconds(12), "an epoch took {took:?}: {seed}");
+            world.run_for(seconds(4));
+        }
+    });
 }
