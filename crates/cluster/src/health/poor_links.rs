@@ -38,13 +38,14 @@ impl<'a> Reports<'a> {
         let (mut links, mut stalling) = (Vec::new(), BTreeSet::new());
         for (&node, heartbeat) in &self.heartbeats {
             // A link is as bad as its worse direction.
-            for link in heartbeat.losses.iter().filter(|it| self.stands_out(node, it, usual, count))
-            {
+            for link in heartbeat.losses.iter().filter(|it| self.exceeds_load(node, it, usual)) {
                 links.push((node.min(link.peer), node.max(link.peer)));
-                stalling.extend([node, link.peer].into_iter().filter(|_| link.stalls));
+                if link.stalls && self.stands_out(node, link, usual, count) {
+                    stalling.extend([node, link.peer]);
+                }
             }
         }
-        // A lossy node's links begin to stall one by one, and the first would not show which end is to blame.
+        // A lossy node's links prove it one by one, and the first would not show which end is to blame.
         links.retain(|(one, other)| stalling.contains(one) || stalling.contains(other));
         links.into_iter().collect()
     }
@@ -66,12 +67,18 @@ impl<'a> Reports<'a> {
 
     /// Whether a node's link, one of `count`, loses more than the `usual`, load and chance explain.
     fn stands_out(&self, node: NodeId, link: &LinkLoss, usual: Loss, count: usize) -> bool {
+        self.exceeds_load(node, link, usual)
+            && Sample::of(link.packets, link.loss).stands_out(usual, count)
+    }
+
+    /// The same, though it may yet be chance.
+    fn exceeds_load(&self, node: NodeId, link: &LinkLoss, usual: Loss) -> bool {
         self.heartbeats.get(&link.peer).is_some_and(|peer| {
             let is_flooded = peer.has_flooded_link() || self.heartbeats[&node].has_flooded_link();
             let is_congested = self.is_congested && !link.has_lasted;
             (!is_flooded || link.loss >= Loss::OF_A_FLOODED_LINK)
                 && (!is_congested || link.steady_loss >= Loss::OF_A_FLOODED_LINK)
-                && Sample::of(link.packets, link.loss).stands_out(usual, count)
+                && link.loss.dwarfs(usual)
         })
     }
 }

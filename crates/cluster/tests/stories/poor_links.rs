@@ -1,6 +1,7 @@
 //! A link that half works is a broken link, unless all the others are as bad.
 
 use std::ops::Range;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use tidewater_cluster::{Config, DiskRequest, NodeId};
@@ -302,4 +303,25 @@ fn queues_that_drop_nothing_do_not_hide_a_lossy_minority() {
             world.run_for(seconds(4));
         }
     });
+}
+
+/// One link of theirs after another is found lossy beyond chance, and the first has a sound end too.
+#[test]
+fn a_minority_that_loses_little_is_not_taken_for_one_sound_node_after_another() {
+    let generations = AtomicUsize::new(0);
+    for_each_seed(0..6, |seed| {
+        let mut world = start(9, 1);
+        world.loss_seed = seed;
+        let mut nodes = from_the_leader(&world, 9);
+        nodes.rotate_left(seed as usize % 2);
+        spoil_all_links(&mut world, &nodes[5..], &nodes, Flaw::Loses(5));
+        let end = world.now + seconds(90);
+        while world.now < end {
+            heavy_epoch(&mut world, nodes[0]);
+            world.run_for(seconds(4));
+        }
+        generations.fetch_add(world.generations.len() - 1, Ordering::Relaxed);
+    });
+    let generations = generations.into_inner();
+    assert!(generations < 70, "{generations} generations in six runs");
 }
