@@ -291,17 +291,14 @@ impl FailureDetector {
         nodes.iter().for_each(|node| self.entries[node.index()].sound_since = now);
     }
 
-    /// What the voters say of their links, if any link stalls.
+    /// What the nodes say of their links, if any link stalls.
     fn reports(&self, cx: &Context) -> Option<Reports<'_>> {
         self.heartbeats().find(|(_, it)| it.losses.iter().any(|link| link.stalls))?;
-        let counts = |node: NodeId| {
-            cx.state().membership().is_voter(node)
-                && self.entries[node.index()].presence(cx, self.timeout) != Presence::Gone
-        };
-        Some(Reports::new(
-            self.heartbeats().filter(|&(node, _)| counts(node)).collect(),
-            cx.majority(),
-        ))
+        let there = self.heartbeats().filter(|&(node, _)| {
+            self.entries[node.index()].presence(cx, self.timeout) != Presence::Gone
+        });
+        let (voters, others) = there.partition(|&(node, _)| cx.state().membership().is_voter(node));
+        Some(Reports::new(voters, others, cx.majority()))
     }
 
     /// A complaint counts only if both nodes have been present for longer than it takes a ping to

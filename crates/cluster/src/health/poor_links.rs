@@ -11,9 +11,13 @@ use tidewater_ledger::NodeId;
 use super::chance::Sample;
 use crate::protocol::{Heartbeat, LinkLoss, Loss};
 
-/// The latest heartbeat of each voter that is there.
+type Heartbeats<'a> = BTreeMap<NodeId, &'a Heartbeat>;
+
+/// The latest heartbeat of each node that is there.
 pub(super) struct Reports<'a> {
-    heartbeats: BTreeMap<NodeId, &'a Heartbeat>,
+    voters: Heartbeats<'a>,
+    /// Those that are joining or leaving. They set no standard, but may have workers.
+    others: Heartbeats<'a>,
     majority: usize,
     usual: Option<Loss>,
     /// Whether full queues may explain the losses. They drop packets, and not evenly. But pings also wait
@@ -22,21 +26,22 @@ pub(super) struct Reports<'a> {
 }
 
 impl<'a> Reports<'a> {
-    pub fn new(heartbeats: BTreeMap<NodeId, &'a Heartbeat>, majority: usize) -> Self {
-        let usual = heartbeats.values().filter_map(|it| it.usual_loss).collect();
+    pub fn new(voters: Heartbeats<'a>, others: Heartbeats<'a>, majority: usize) -> Self {
+        let usual = voters.values().filter_map(|it| it.usual_loss).collect();
         // In a large cluster, a few nodes of a sound majority have little but lossy neighbours.
         let usual = Loss::of_best(majority - majority / 4, usual);
-        let is_congested = heartbeats.values().filter(|it| it.finds_queues).count() >= majority
-            && !usual.is_some_and(|usual| has_a_lossy_node(&heartbeats, usual));
-        Reports { heartbeats, majority, usual, is_congested }
+        let is_congested = voters.values().filter(|it| it.finds_queues).count() >= majority
+            && !usual.is_some_and(|usual| has_a_lossy_node(&voters, usual));
+        Reports { voters, others, majority, usual, is_congested }
     }
 
     /// The lower id comes first.
     pub fn poor_links(&self) -> BTreeSet<(NodeId, NodeId)> {
         let Some(usual) = self.usual else { return BTreeSet::new() };
-        let count = self.heartbeats.values().map(|it| it.losses.len()).sum();
+        let all = || self.voters.iter().chain(&self.others);
+        let count = all().map(|(_, it)| it.losses.len()).sum();
         let (mut links, mut stalling) = (Vec::new(), BTreeSet::new());
-        for (&node, heartbeat) in &self.heartbeats {
+        for (&node, heartbeat) in all() {
             // A link is as bad as its worse direction.
             for link in heartbeat.losses.iter().filter(|it| self.exceeds_load(node, it, usual)) {
                 links.push((node.min(link.peer), node.max(link.peer)));
@@ -53,16 +58,16 @@ impl<'a> Reports<'a> {
     /// Whether several nodes have a poor link to the `leader`, and reach a majority far better than it
     /// does. A lossy leader may hear too few of a sound majority to know what is usual, or whom to drop.
     pub fn is_outdone(&self, leader: NodeId) -> bool {
-        let Some(own) = self.heartbeats.get(&leader).and_then(|it| it.usual_loss) else {
+        let Some(own) = self.voters.get(&leader).and_then(|it| it.usual_loss) else {
             return false;
         };
         let does_better = |&(&node, heartbeat): &(&NodeId, &&Heartbeat)| {
             heartbeat.usual_loss.filter(|&usual| own.dwarfs(usual)).is_some_and(|usual| {
                 let stalling = heartbeat.losses.iter().find(|it| it.peer == leader && it.stalls);
-                stalling.is_some_and(|it| self.stands_out(node, it, usual, self.heartbeats.len()))
+                stalling.is_some_and(|it| self.stands_out(node, it, usual, self.voters.len()))
             })
         };
-        self.heartbeats.iter().filter(does_better).count() >= (self.majority / 4).max(2)
+        self.voters.iter().filter(does_better).count() >= (self.majority / 4).max(2)
     }
 
     /// Whether a node's link, one of `count`, loses more than the `usual`, load and chance explain.
@@ -73,8 +78,9 @@ impl<'a> Reports<'a> {
 
     /// The same, though it may yet be chance.
     fn exceeds_load(&self, node: NodeId, link: &LinkLoss, usual: Loss) -> bool {
-        self.heartbeats.get(&link.peer).is_some_and(|peer| {
-            let is_flooded = peer.has_flooded_link() || self.heartbeats[&node].has_flooded_link();
+        let heartbeat = |node| self.voters.get(&node).or(self.others.get(&node));
+        heartbeat(node).zip(heartbeat(link.peer)).is_some_and(|(own, peer)| {
+            let is_flooded = peer.has_flooded_link() || own.has_flooded_link();
             let is_congested = self.is_congested && !link.has_lasted;
             (!is_flooded || link.loss >= Loss::OF_A_FLOODED_LINK)
                 && (!is_congested || link.steady_loss >= Loss::OF_A_FLOODED_LINK)
@@ -84,7 +90,7 @@ impl<'a> Reports<'a> {
 }
 
 /// Whether some node has a steady loss on many of its links: on more than half of those it has on a grid.
-fn has_a_lossy_node(heartbeats: &BTreeMap<NodeId, &Heartbeat>, usual: Loss) -> bool {
+fn has_a_lossy_node(heartbeats: &Heartbeats, usual: Loss) -> bool {
     let heartbeats = heartbeats.iter().map(|(&node, &heartbeat)| (node, heartbeat));
     let many = heartbeats.len().isqrt() + 1;
     far_ends(heartbeats, |link| link.steady_loss.dwarfs(usual)).values().any(|it| it.len() >= many)

@@ -174,11 +174,11 @@ impl Survey {
 
     /// Those between voters. No other node is given workers, so to do without one costs a majority nothing.
     fn bad_links<'a>(&self, links: impl Iterator<Item = &'a (NodeId, NodeId)>) -> BadLinks {
-        let is_voter = |node| self.health(node).is_voter;
-        BadLinks::among(
-            self.nodes.len(),
-            links.copied().filter(|it| is_voter(it.0) && is_voter(it.1)),
-        )
+        BadLinks::among(self.nodes.len(), links.copied().filter(|&it| self.is_between_voters(it)))
+    }
+
+    fn is_between_voters(&self, (one, other): (NodeId, NodeId)) -> bool {
+        self.health(one).is_voter && self.health(other).is_voter
     }
 
     fn is_there(&self, node: NodeId) -> bool {
@@ -220,7 +220,7 @@ impl Survey {
     /// The same if some links are poor, and otherwise empty. The nodes with the most bad links go
     /// first, even the leader. None goes unless a majority is left, since a poor link is better than none.
     pub fn poorly_linked(&self) -> BTreeSet<NodeId> {
-        if self.poor_links.is_empty() {
+        if !self.poor_links.iter().any(|&link| self.is_between_voters(link)) {
             return BTreeSet::new();
         }
         let links = self.bad_links(self.poor_links.union(&self.broken_links));
@@ -264,10 +264,12 @@ impl Survey {
         lacks_disks(&node) && Some(self.ids().filter(lacks_disks).count()) <= self.to_spare()
     }
 
-    /// Whether a member that is no longer a voter cannot talk to another.
+    /// Whether a member that is no longer a voter has a bad link to another.
     fn is_leaving_and_cut_off(&self, node: NodeId, running: &Running) -> bool {
-        let is_cut =
-            |it: &Member| self.broken_links.contains(&(node.min(it.node), node.max(it.node)));
+        let is_cut = |it: &Member| {
+            let link = (node.min(it.node), node.max(it.node));
+            self.broken_links.contains(&link) || self.poor_links.contains(&link)
+        };
         !self.health(node).is_voter && running.members.iter().any(is_cut)
     }
 

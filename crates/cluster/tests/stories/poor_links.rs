@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use tidewater_cluster::ledger::Resize;
 use tidewater_cluster::{Config, DiskRequest, NodeId};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -324,4 +325,25 @@ fn a_minority_that_loses_little_is_not_taken_for_one_sound_node_after_another() 
     });
     let generations = generations.into_inner();
     assert!(generations < 70, "{generations} generations in six runs");
+}
+
+/// The move of its workers waits for a checkpoint, to spare a long replay, and that waits for its links.
+#[test]
+fn a_lossy_node_that_is_being_removed_loses_its_workers_like_any_other() {
+    let mut world = start(4, 1);
+    let nodes = from_the_leader(&world, 4);
+    (0..4).for_each(|node| world.slow_down(node, u64::MAX, 1));
+    let epoch = world.send_epoch(nodes[0]);
+    world.run_for(seconds(9));
+    (0..4).for_each(|node| world.slow_down(node, 1, 1));
+    world.run_until(|world| world.node(nodes[0]).ledger().state().unannounced() > epoch);
+
+    let leaver = NodeId(nodes[3]);
+    let resize = Resize { add: Vec::new(), remove: vec![leaver] };
+    world.request(nodes[0], |node, now| node.resize(resize, now)).unwrap();
+    world.run_until(|world| !world.node(nodes[0]).ledger().state().membership().is_voter(leaver));
+    assert!(world.members(nodes[0]).contains(&nodes[3]));
+    spoil_all_links(&mut world, &nodes[3..], &nodes, Flaw::Loses(25));
+    let took = heavy_epoch(&mut world, nodes[0]);
+    assert!(took < seconds(8), "the epoch took {took:?}");
 }
