@@ -134,10 +134,10 @@ their worst moments. What is not wholly fixed, unless it is only in a test, is a
 | Bug | State |
 |---|---|
 | [A bare majority that has no room for a whole checkpoint takes no input](bug-bare-majority-has-no-room-for-a-checkpoint.md) | Open |
-| [Congestion passes for a lossy node](bug-congestion-passes-for-a-lossy-node.md) | Fixed |
 | [A failure during a bulk load repeats all of it](bug-failure-repeats-a-bulk-load.md) | Open |
 | [Links that are too slow for heartbeats cause elections and generations](bug-links-too-slow-for-heartbeats.md) | Open |
 | [On the grid, recovery from a lossy minority of nearly half could take over 30 s](bug-lossy-minority-on-the-grid-recovers-late.md) | Fixed |
+| [A lossy node that is being removed keeps its workers](bug-lossy-node-that-is-leaving-keeps-its-workers.md) | Fixed |
 | [Only one replica runs, though every node is ready](bug-one-replica-runs-though-all-nodes-are-ready.md) | Partly fixed |
 | [On slow and full disks, recovery is late if a producer has run ahead](bug-recovery-on-slow-and-full-disks-is-late.md) | Open |
 | [Recovery from restarts in every checkpoint is late on a busy machine](bug-recovery-is-late-on-a-busy-machine.md) | Open |
@@ -146,6 +146,7 @@ their worst moments. What is not wholly fixed, unless it is only in a test, is a
 | [A load in several epochs is repeated by a much later failure](bug-failure-after-a-load-in-several-epochs.md) | Partly fixed |
 | [Input that goes on during a slow save piles up, and the next wait is for all of it](bug-slow-save-lets-input-pile-up.md) | Fixed |
 | [`form` with a stale file made a second cluster, which acknowledged input](bug-form-with-a-stale-file-makes-a-second-cluster.md) | Partly fixed |
+| [Congestion passes for a lossy node](bug-congestion-passes-for-a-lossy-node.md) | Partly fixed |
 | [A greedy choice misses the sound majority, and leaves workers on lossy links](bug-greedy-choice-misses-the-sound-majority.md) | Partly fixed |
 | [After a job change, an idle cluster answers no look-up of the latest epoch](bug-idle-cluster-answers-no-look-up-after-a-job-change.md) | Partly fixed |
 | [Lossy links cost a needless election or generation](bug-lossy-links-cost-a-needless-election-or-generation.md) | Partly fixed |

@@ -42,6 +42,16 @@ Where two nodes of five lost 25% and all others 2%, the lossy ones still had wor
 in none after 11 s. The tests are `loss_that_all_links_share_costs_nothing_whichever_packets_are_lost` and those in
 `chance.rs`.
 
+**Only the first link of a node must pass the test.** When each had to, they did so one at a time, and the sound end was
+often blamed. Four nodes of nine that lost 5% cost 109 generations and 36 elections in six runs of 90 s. They now cost
+28 and 11, and had cost 34 and 4 without the test:
+`a_minority_that_loses_little_is_not_taken_for_one_sound_node_after_another`.
+
+**Still open.** With next to no input, those runs have 159 generations and 48 elections, where they had 53 and 4, though
+no epoch waits 3 s. It seems that quiet links carry too few packets to tell 5% from none. At 7% there are fewer
+generations than before. The test is
+`known_bug_on_quiet_links_a_minority_that_loses_little_costs_one_generation_after_another`.
+
 **The cost.** A heartbeat says of each lossy link how many packets it was judged on. A lossy node is dropped about as
 soon as before: after a median of 4 s at 20%, and 10 s at 5%. Chance is made rare and not impossible, and shared loss
 can still cause a silence like those above.

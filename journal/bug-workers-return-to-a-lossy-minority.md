@@ -14,7 +14,8 @@ cannot reach another member.
 
 **Tests.** `the_bad_links_of_a_node_that_is_not_a_voter_cost_the_majority_nothing`, and that seed, which now recovers in
 7 s: `a_bare_majority_on_lossy_links_drops_a_lossy_minority_while_nodes_are_being_added`. Of 600 fresh seeds with
-`--resize --resume --lossy`, one missed its 30 s before and none after. The slowest took 28.5 s both times, and has not
-been looked into. Seed 751039 with `--lossy`, which was once reported here, already passed before the fix.
+`--resize --resume --lossy`, one missed its 30 s before and none after. The slowest took 28.5 s both times, for
+[another reason](bug-lossy-node-that-is-leaving-keeps-its-workers.md). Seed 751039 with `--lossy`, which was once
+reported here, already passed before the fix.
 
 **Cost.** None.

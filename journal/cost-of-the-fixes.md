@@ -87,7 +87,8 @@ The API has gained `?follows=` with `409 batch-ahead`, `same_rows` in a `410`, a
   had taken 49. Epoch numbers stop following the clock in a stall.
 - A node with [lossy links](bug-lossy-minority-stalls-every-epoch.md) has no workers until 40 s after they recover, and
   sends up to 1 MB a second of test traffic meanwhile. A clean cut of a few seconds can pass for such loss. While
-  [most pings wait in queues](bug-congestion-passes-for-a-lossy-node.md), a node that loses under 10% keeps its workers.
+  [most pings wait in queues](bug-congestion-passes-for-a-lossy-node.md), a link that loses under 10% is kept 10 s
+  longer.
 - On [links that are backed up](bug-shared-load-causes-an-election-or-a-generation.md), a hung leader is replaced up to
   4 s later, and that lasts [longer after them](bug-lossy-links-cost-a-needless-election-or-generation.md). While a node
   takes late uploads, a hung disk shows after 6 s and not 1.5, and a broken link after 10 s and not 3.5.

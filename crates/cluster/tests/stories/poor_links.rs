@@ -306,9 +306,8 @@ fn queues_that_drop_nothing_do_not_hide_a_lossy_minority() {
     });
 }
 
-/// One link of theirs after another is found lossy beyond chance, and the first has a sound end too.
-#[test]
-fn a_minority_that_loses_little_is_not_taken_for_one_sound_node_after_another() {
+/// How many generations are begun in six runs of 90 s, in which four nodes of nine lose one packet in 20.
+fn cost_of_a_minority_that_loses_little(epoch: fn(&mut World, u32)) -> usize {
     let generations = AtomicUsize::new(0);
     for_each_seed(0..6, |seed| {
         let mut world = start(9, 1);
@@ -318,13 +317,27 @@ fn a_minority_that_loses_little_is_not_taken_for_one_sound_node_after_another() 
         spoil_all_links(&mut world, &nodes[5..], &nodes, Flaw::Loses(5));
         let end = world.now + seconds(90);
         while world.now < end {
-            heavy_epoch(&mut world, nodes[0]);
+            epoch(&mut world, nodes[0]);
             world.run_for(seconds(4));
         }
         generations.fetch_add(world.generations.len() - 1, Ordering::Relaxed);
     });
-    let generations = generations.into_inner();
-    assert!(generations < 70, "{generations} generations in six runs");
+    generations.into_inner()
+}
+
+/// One link of theirs after another is found lossy beyond chance, and the first has a sound end too.
+#[test]
+fn a_minority_that_loses_little_is_not_taken_for_one_sound_node_after_another() {
+    let cost = cost_of_a_minority_that_loses_little(|world, node| _ = heavy_epoch(world, node));
+    assert!(cost < 70, "{cost} generations in six runs");
+}
+
+/// See `journal/bug-lossy-links-cost-a-needless-election-or-generation.md`.
+#[test]
+#[should_panic(expected = "generations in six runs")]
+fn known_bug_on_quiet_links_a_minority_that_loses_little_costs_one_generation_after_another() {
+    let cost = cost_of_a_minority_that_loses_little(|world, node| world.finish_epochs(node, 1));
+    assert!(cost < 70, "{cost} generations in six runs");
 }
 
 /// The move of its workers waits for a checkpoint, to spare a long replay, and that waits for its links.

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # Racy: which connections lose the most is a matter of luck.
-"""Five sound nodes share one full link with a short queue, and none may lose its workers for being lossy.
+"""Five sound nodes share one full link with a short queue, and some lose their workers for being lossy.
 
 docs/flow-control.md: when the network is too slow for the load, "there is no election and no new generation". Here all
 traffic shares 50 Mbit/s and a queue of 60 KB, which drops what does not fit. No node is worse off than another.
