@@ -126,9 +126,16 @@ impl Leader {
             // To cut at the open epoch would let in one more with each failure. But a sound replica
             // has less to do before it can save.
             let is_ending = |replica| replica == change.replica || survey.is_broken(replica);
-            let saves = announcer.unsaved.is_too_much()
+            let is_overdue = announcer.unsaved.is_too_much()
                 && cx.generations().all(|it| is_ending(it.replica))
                 && space.slack(cx, announcer).is_some();
+            // A checkpoint that needs no close must not give way to one that does, while input waits.
+            let interrupts = cx.state().pending_checkpoint().is_some_and(|pending| {
+                let Cut { generation, epoch } = pending.cut();
+                epoch < cx.state().open_epoch()
+                    && cx.generation(generation).is_some_and(|it| it.replica == change.replica)
+            });
+            let saves = is_overdue || (interrupts && input_waits);
             let new = self.new_generation(cx, announcer, change, straggler.map(|it| it.evidence));
             let start = if saves { Ledger::start_saver } else { Ledger::start_generation };
             return self.propose(cx, |ledger, now| start(ledger, new, now));

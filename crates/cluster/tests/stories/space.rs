@@ -567,3 +567,27 @@ fn known_bug_recovery_on_slow_and_full_disks_is_late_if_a_producer_has_run_ahead
     let took = world.now - began;
     assert!(took < seconds(30) + 60 * sync, "the epochs ahead took {took:?}");
 }
+
+#[test]
+fn workers_that_replace_those_saving_to_make_room_go_on_saving_without_waiting_for_a_close() {
+    let mut world = World::new(3, |config| config.checkpoints.replay_budget = seconds(1000));
+    let leader = world.leader(0);
+    let other = (leader + 1) % 3;
+    for batch in (0..8).map(job::ballast) {
+        world.request(leader, |node, now| node.submit(batch, now)).unwrap();
+    }
+    let closed = world.send_epoch(leader);
+    world.send_rows(leader);
+    world.hang_saves(other, true);
+    (0..3).for_each(|node| world.leave_room(node, 900 << 10));
+    world.run_until(|world| world.has_hung_save(other));
+    assert_eq!(world.node(leader).admission(), Err(Backpressure::Disk));
+    assert_eq!(world.node(leader).status().checkpointing, Some(closed));
+
+    let before = world.generations.len();
+    world.kill(other);
+    world.run_until(|world| world.generations.len() > before);
+    world.run_for(seconds(2));
+    assert_eq!(world.node(leader).admission(), Ok(()));
+    assert_eq!(world.generations.len(), before + 1);
+}
