@@ -663,3 +663,10 @@ mod planted {
         assert!(is_caught(Bug::UnsavedLoopState, Promise::Correctness));
     }
 }
+
+/// Its saver gave an older replica a head start to restore, though that had nothing to restore.
+#[test]
+fn a_replica_that_is_to_make_room_on_the_disks_does_not_wait_for_an_older_one() {
+    let arguments = Arguments { tight_disks: true, edition: Some(11), ..Arguments::default() };
+    assert_eq!(run(arguments.scenario(940_295, None)).violation, None);
+}

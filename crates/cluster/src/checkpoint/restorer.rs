@@ -52,7 +52,13 @@ impl Restorer {
 
     /// Starts as many reads as the budget has room for.
     pub fn advance(&mut self, cx: &mut Context, handle: &EngineHandle, announcer: &Announcer) {
-        let is_second = cx.generations().any(|other| other.generation < handle.generation);
+        // An older replica is no substitute for the one that is to save a closed epoch.
+        let is_awaited = cx.state().pending_checkpoint().is_some_and(|pending| {
+            let cut = pending.cut();
+            cut.generation == handle.generation && cut.epoch < cx.state().open_epoch()
+        });
+        let is_second =
+            !is_awaited && cx.generations().any(|other| other.generation < handle.generation);
         let (time, max_chunks) = match announcer.is_covered(cx, handle.generation) {
             true => (announcer.idle.time_left(cx.now, &cx.timings, false), MAX_CHUNKS_IF_COVERED),
             false if is_second && cx.now < self.began_at + HEAD_START => (None, 0),

@@ -591,3 +591,36 @@ fn workers_that_replace_those_saving_to_make_room_go_on_saving_without_waiting_f
     assert_eq!(world.node(leader).admission(), Ok(()));
     assert_eq!(world.generations.len(), before + 1);
 }
+
+#[test]
+fn a_restarted_replica_that_is_to_make_room_gives_an_older_one_no_head_start() {
+    let mut world = World::new(3, |config| {
+        crate::frequent_checkpoints(config);
+        config.replicas = 3;
+    });
+    while world.node(0).status().checkpoint.is_none() {
+        world.finish_epochs(0, 1);
+        world.run_for(seconds(1));
+    }
+    (0..3).for_each(|node| world.hang_saves(node, true));
+    for batch in (0..8).map(job::ballast) {
+        world.request(0, |node, now| node.submit(batch, now)).unwrap();
+    }
+    world.finish_epochs(0, 4);
+    world.send_rows(0);
+    (0..3).for_each(|node| world.leave_room(node, 900 << 10));
+    world.run_until(|world| (0..3).any(|node| world.has_hung_save(node)));
+    world.run_for(seconds(1));
+    let saver = (0..3).find(|&node| world.has_hung_save(node)).unwrap();
+    let other = (saver + 1) % 3;
+    assert_eq!(world.node(other).admission(), Err(Backpressure::Disk));
+
+    // No epoch closes, so it does not learn that the others have nothing to restore.
+    let before = world.node(other).status().checkpoint.map(|it| it.epoch);
+    world.kill(saver);
+    (0..3).for_each(|node| world.hang_saves(node, false));
+    world.start(saver);
+    world.run_for(seconds(10));
+    assert!(world.node(other).status().checkpoint.map(|it| it.epoch) > before);
+    assert_eq!(world.node(other).admission(), Ok(()));
+}
