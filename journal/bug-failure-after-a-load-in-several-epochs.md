@@ -46,6 +46,11 @@ and the next epoch took 38.7 s before this fix and 6.2 s after it, with the same
 much unsaved, so we also ran it with the 10 s and the 3 s set to nothing. In 1,600 seeds members made 45,000 such cuts.
 One seed with tight disks stalled, as it does without the fix.
 
+That could not have shown a wrong cut, since the simulator's job does nothing as an epoch starts: with the pause
+ignored, 100 seeds passed. So we gave it keyed state that each start changes. With the pause ignored, 21 seeds of 40
+then failed. With it kept, and the 10 s set to nothing or to 30 ms, about 1,900 seeds in all modes made 38,000 such
+cuts, and none was wrong.
+
 A review found that it could save a wrong checkpoint. A generation that retries a failure admits epochs by a rule of its
 own, which overrode the pause. So if the failure was in the open epoch, the cut held that epoch's start, and the next
 restore did it again and announced a wrong digest. The pause now comes last:
@@ -53,7 +58,9 @@ restore did it again and announced a wrong digest. The pause now comes last:
 
 It could also refuse input for good. Each member times the epochs itself, so one may go on while another offers a cut.
 The records that the second then held back counted as a backlog, which refused the very batch that would have ended its
-pause. A member that offers a cut is no longer congested: `input_is_taken_when_only_some_members_offer_a_cut`.
+pause. Even one such record made it seem busy, so that a small node could not borrow the memory for that batch. A member
+that offers a cut now reports no backlog: `input_is_taken_when_only_some_members_offer_a_cut` and
+`so_does_input_while_only_some_members_offer_a_cut`.
 
 **What is left.** A batch ends the pause, or the producer could be held up by a checkpoint that is never planned. So if
 such a load is followed by an epoch that is begun and left open, it stays unsaved until that one closes:

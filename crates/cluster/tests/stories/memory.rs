@@ -247,6 +247,25 @@ fn steady_input_goes_on_while_one_batch_at_its_dearest_fits_in_the_budget() {
     assert!(submit(&mut world, 0, job::ballast_of(64, 6)).is_err(), "it borrows only when idle");
 }
 
+/// The same room is borrowed by members whose only work waits for a batch to end their pause.
+#[test]
+fn so_does_input_while_only_some_members_offer_a_cut() {
+    let mut world = World::running(job::sending_at_starts(), 3, |config| {
+        config.memory_budget = 256 * MIB;
+        config.failure_timeout = seconds(30);
+    });
+    grow_to(&mut world, 20);
+    // The others wait 11 s for an epoch that takes this one no time, so it alone begins the next.
+    let late = (1..3).find(|&node| node != world.leader(0)).unwrap();
+    let epoch = world.send_rows(0);
+    world.pause(late, true);
+    world.close(0, epoch);
+    world.run_for(seconds(11));
+    world.pause(late, false);
+    world.run_for(seconds(10));
+    insist(&mut world, 1024, 0).unwrap();
+}
+
 /// Rows that join old rings take four times what any rows take in an empty job.
 #[test]
 fn rows_that_may_rework_the_state_count_as_the_dearest_until_they_are_computed() {
