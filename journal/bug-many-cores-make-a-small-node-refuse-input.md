@@ -31,7 +31,10 @@ lone node of 1 GiB with 32 workers took 800,000 pairs in an epoch, where it took
 heard of it. Three nodes of 1 GiB with two workers took 2.7 million pairs that way, and 4 million once the client turned
 to another. So in a cluster with such a node, all give back while the least room is under the largest batch, of 32 MiB.
 They then took 4.4 million. That needs no new message. Its cost is that there, nodes of under about 2 GiB do so all the
-time. The test is `nodes_know_that_they_lack_memory_though_only_one_without_workers_refuses_input`.
+time. Under a steady load, those three nodes used 14 to 19% more processor time than with no giving back, and the median
+epoch took 18.9 ms where it had taken 15.6 to 16.8 (two runs each, on four cores). A flag in the heartbeats of the node
+that refuses would spare that. The test is
+`nodes_know_that_they_lack_memory_though_only_one_without_workers_refuses_input`.
 
 **Not chosen.** To let the budget bound the number of threads would leave cores idle, and the memory of the others
 would still be kept for good.
