@@ -61,5 +61,8 @@ any part of what it syncs; and (3) change times say nothing. Whatever a write le
 is confirmed, it syncs in that round. By (2), a power cut can keep all of that and nothing of the write, and the node
 must then vote. By (3), it sees the same if the write was confirmed, the power was cut, and the log was put back.
 
+A replaced log is marked only once the new one is in place. If the process dies in between, or the mark cannot be
+written, hard links that were made just before that write are as a snapshot of the disk.
+
 A file system that uses inode numbers again, and has neither births nor generations, cannot tell a new file from a
 deleted one. There, a restore that deletes first is [one without a trace](bug-old-disk-votes-while-leader-is-paused.md).
