@@ -8,7 +8,7 @@
 //! node stores the batch itself, and the batch's id keeps it from being applied twice. The forwarded
 //! copy may still apply, so from then on a failure is a refusal only if it holds for every copy.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::mem;
 use std::time::Duration;
 
@@ -35,14 +35,15 @@ pub(crate) struct Forwarder {
     /// Oldest first.
     sent: BTreeMap<Ticket, Sent>,
     sent_bytes: usize,
-    /// Batches that were forwarded, and are now being stored here too.
-    in_doubt: BTreeSet<Ticket>,
+    /// Batches that are now being stored here too, and the term in which each was forwarded.
+    in_doubt: BTreeMap<Ticket, u64>,
 }
 
 struct Sent {
     batch: NewBatch,
     hash: BatchHash,
     to: NodeId,
+    term: u64,
     at: Duration,
 }
 
@@ -69,14 +70,14 @@ impl Forwarder {
     pub fn send(
         &mut self,
         (ticket, batch): (Ticket, NewBatch),
-        to: NodeId,
+        (to, term): (NodeId, u64),
         config: &Config,
         now: Duration,
         out: &mut Outbox,
     ) {
         out.send(to, Body::Forward { batch: batch.clone().into(), build: config.build });
         self.sent_bytes += batch.payload.len();
-        self.sent.insert(ticket, Sent { hash: strong_hash(&batch), batch, to, at: now });
+        self.sent.insert(ticket, Sent { hash: strong_hash(&batch), batch, to, term, at: now });
     }
 
     /// Takes the leader's report. Returns the batches that this node must now store itself.
@@ -105,9 +106,9 @@ impl Forwarder {
     }
 
     fn take_back(&mut self, which: impl Fn(&Sent) -> bool) -> Vec<(Ticket, NewBatch)> {
-        let batches = self.remove(which);
-        self.in_doubt.extend(batches.iter().map(|&(ticket, _)| ticket));
-        batches
+        let taken = self.sent.iter().filter(|(_, sent)| which(sent));
+        self.in_doubt.extend(taken.map(|(&ticket, sent)| (ticket, sent.term)));
+        self.remove(which)
     }
 
     fn remove(&mut self, which: impl Fn(&Sent) -> bool) -> Vec<(Ticket, NewBatch)> {
@@ -118,17 +119,18 @@ impl Forwarder {
     }
 
     /// Turns into an unknown outcome any refusal that speaks only for this node's copy of a batch.
-    pub fn soften_refusals(&mut self, effects: &mut [Effect]) {
+    /// Once `term` is a later one, a deposed leader's log may give the id to the forwarded copy.
+    pub fn soften_refusals(&mut self, term: u64, effects: &mut [Effect]) {
         use Failure::{DifferentContents, EpochClosed, Forgotten};
         for effect in effects {
             if let Effect::Answer { ticket, result } = effect
-                && self.in_doubt.remove(ticket)
-                && !matches!(
-                    result,
-                    Ok(_) | Err(EpochClosed { .. } | DifferentContents | Forgotten)
-                )
+                && let Some(forwarded_in) = self.in_doubt.remove(ticket)
             {
-                *result = Err(Failure::TimedOut);
+                match result {
+                    Ok(_) | Err(EpochClosed { .. } | Forgotten) => {}
+                    Err(DifferentContents) if forwarded_in == term => {}
+                    Err(_) => *result = Err(Failure::TimedOut),
+                }
             }
         }
     }

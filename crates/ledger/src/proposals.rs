@@ -4,7 +4,9 @@
 //! state applies each serial number at most once, so its first outcome is its only one.
 //!
 //! A deposed leader may still hold a copy, though, and a salvage of its log would apply an unpinned
-//! batch from that. So once the leader has changed, such a batch that fails is not called refused.
+//! batch from that. So such a batch is called refused only if this node is still in the term in which
+//! it first sent it. The refusal has then committed in that term, and comes before any other copy in
+//! every log. The entry's own term would not show that: it may commit after a leader that lacked it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -22,8 +24,8 @@ struct Pending {
     action: Action,
     tickets: Vec<Ticket>,
     deadline: Duration,
-    /// How many times the leader had changed when it was first sent.
-    first_sent: Option<u64>,
+    /// This node's term when it first sent it. No leader of an earlier one has a copy.
+    first_term: Option<u64>,
 }
 
 #[derive(Default)]
@@ -33,7 +35,6 @@ pub(crate) struct Proposals {
     /// Requests from this serial on have not been sent to `leader`.
     unsent: u64,
     leader: Option<NodeId>,
-    leader_changes: u64,
     /// The oldest request and since when it has been the oldest, or was last resent.
     oldest: (u64, Duration),
 }
@@ -53,19 +54,18 @@ impl Proposals {
             return last.tickets.extend(tickets);
         }
         self.pending
-            .insert(self.next_serial, Pending { action, tickets, deadline, first_sent: None });
+            .insert(self.next_serial, Pending { action, tickets, deadline, first_term: None });
         self.next_serial += 1;
     }
 
     /// Sends whatever `leader` has not been sent.
-    pub fn send(&mut self, origin: Member, leader: Option<NodeId>, out: &mut Outbox) {
+    pub fn send(&mut self, origin: Member, leader: Option<NodeId>, term: u64, out: &mut Outbox) {
         if leader != self.leader {
             (self.leader, self.unsent) = (leader, 0);
-            self.leader_changes += 1;
         }
         let (Some(leader), Some(&floor)) = (leader, self.pending.keys().next()) else { return };
         let request = |(&serial, pending): (&u64, &mut Pending)| {
-            pending.first_sent.get_or_insert(self.leader_changes);
+            pending.first_term.get_or_insert(term);
             Command::Request { origin, serial, floor, action: pending.action.clone() }
         };
         let commands: Vec<_> = self.pending.range_mut(self.unsent..).map(request).collect();
@@ -87,9 +87,9 @@ impl Proposals {
         })
     }
 
-    /// Answers a request that this node has just applied.
-    pub fn settle(&mut self, serial: u64, outcome: Outcome, out: &mut Outbox) {
-        let Some(Pending { action, tickets, first_sent, .. }) = self.pending.remove(&serial) else {
+    /// Answers a request that this node, which is now in `term`, has just applied.
+    pub fn settle(&mut self, serial: u64, outcome: Outcome, term: u64, out: &mut Outbox) {
+        let Some(Pending { action, tickets, first_term, .. }) = self.pending.remove(&serial) else {
             return;
         };
         match outcome {
@@ -97,7 +97,7 @@ impl Proposals {
                 tickets.into_iter().for_each(|ticket| out.answer(ticket, result.clone()));
             }
             Outcome::Each(mut results) => {
-                if first_sent != Some(self.leader_changes) {
+                if first_term != Some(term) {
                     soften_refusals(&action, &mut results);
                 }
                 assert_eq!(tickets.len(), results.len(), "each batch has one ticket");
@@ -120,11 +120,11 @@ impl Proposals {
     }
 }
 
-/// Turns into an unknown outcome any refusal of an unpinned batch that holds only for this copy of it.
+/// Turns into an unknown outcome any refusal of an unpinned batch.
 fn soften_refusals(action: &Action, results: &mut [Result<Reply, Failure>]) {
     let Action::Batches { batches, .. } = action else { return };
     for (_, result) in batches.iter().zip(results).filter(|(batch, _)| batch.epoch.is_none()) {
-        if !matches!(result, Ok(_) | Err(Failure::DifferentContents | Failure::Forgotten)) {
+        if result.as_ref().is_err_and(Failure::is_refusal) {
             *result = Err(Failure::TimedOut);
         }
     }

@@ -487,6 +487,64 @@ fn a_batch_that_a_deposed_leader_may_have_logged_is_not_called_refused() {
 }
 
 #[test]
+fn a_batch_is_not_called_refused_if_its_leader_is_elected_again_unnoticed() {
+    let mut old = World::new(5);
+    let [leader, sender, keeper, fourth, fifth] = old.leader_first()[..] else { unreachable!() };
+    // The sender is slow to give up on a leader, as it would be behind a congested link.
+    let usual = std::mem::replace(&mut old.config.election_timeout, seconds(10));
+    old.start(sender);
+    old.config.election_timeout = usual;
+    old.settle();
+    // Two others are out of reach, and so hold no fragment.
+    old.isolate(&[fourth]);
+    old.isolate(&[fifth]);
+    old.run_for(millis(3500));
+    let entries = |world: &World| world.ledger(leader).statistics().log_entries;
+    let logged = entries(&old);
+    let asked = old.ask(sender, |ledger, now| ledger.submit(batch(1, None), now));
+    old.run_until("fragments", |world| world.machines[leader].disk.fragments.len() == 1);
+    old.cuts.insert((leader, sender));
+    old.run_until("an entry", |world| entries(world) > logged);
+    // It dies before its own sync, so only the keeper has that entry.
+    old.kill(leader);
+    old.run_for(millis(10));
+    old.kill(keeper);
+    old.cuts = [(fourth, fifth), (fifth, fourth)].into();
+    // Only the same node can win. It is a holder, and its restart fails the second copy.
+    old.start(leader);
+    let answer = old.await_answer(asked);
+
+    let (mut world, _) = salvage(&disks_of(&mut old, [keeper]), 3, false).unwrap();
+    assert_eq!(world.read_everything(0), [(1, 0)].into());
+    assert_eq!(answer, Err(Failure::TimedOut));
+}
+
+#[test]
+fn a_batch_that_a_deposed_leader_may_have_logged_is_not_refused_for_its_id() {
+    for forward_from in [usize::MAX, 0] {
+        let mut old = World::with(3, 0, |config| config.forward_from = forward_from);
+        let [leader, sender, rival] = old.leader_first()[..] else { unreachable!() };
+        let asked = old.ask(sender, |ledger, now| ledger.submit(batch(1, None), now));
+        let entries = |world: &World| world.ledger(leader).statistics().log_entries;
+        let logged = entries(&old);
+        old.run_until("fragments", |world| {
+            world.machines.iter().all(|it| it.disk.fragments.len() == 1)
+        });
+        old.cuts.extend([(leader, sender), (leader, rival)]);
+        old.run_until("an entry", |world| entries(world) > logged);
+        old.isolate(&[leader]);
+        let other = NewBatch { sequence: 1, ..batch(2, None) };
+        old.ask(rival, |ledger, now| ledger.submit(other, now));
+        let answer = old.await_answer(asked);
+        assert_eq!(old.submit(sender, batch(1, None)), Err(Failure::DifferentContents));
+
+        let (mut world, _) = salvage(&disks_of(&mut old, [leader]), 3, false).unwrap();
+        assert_eq!(world.read_everything(0), [(1, 0)].into());
+        assert_eq!(answer, Err(Failure::TimedOut));
+    }
+}
+
+#[test]
 fn a_pinned_batch_is_named_as_missing_until_its_commit_is_known_unless_it_is_to_be_kept() {
     let (mut old, leader, survivor) = with_a_batch_on_two_nodes(Some(0));
     old.run_for(millis(3300));
