@@ -195,7 +195,9 @@ The first and third rows found about one failure in 5,000 seeds, so a clean row 
 ## Tight disks and other timeouts
 
 `--timings` found nothing in 1,700 seeds, but for three waits of the simulator's own that had not been scaled with the
-timeouts. `--tight-disks` found [stalls of a bare majority](bug-tight-disks-stall-a-bare-majority.md), and
+timeouts. A fourth, for a new leader on slow disks, showed later: seed 7317076 with `--resume` gave up after 338 s, with
+an election timeout of 1,693 s. `--tight-disks` found
+[stalls of a bare majority](bug-tight-disks-stall-a-bare-majority.md), and
 [copies that fill the disks](bug-copies-for-a-resize-fill-the-disks.md), which are fixed. **It is not yet clean.**
 Before the last of those fixes 4 of 1,500 fresh seeds missed a deadline, two of which it cured, and after it 1 of 600.
 None lost data or gave a wrong answer. Seed 521495 looks like

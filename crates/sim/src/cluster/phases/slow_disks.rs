@@ -85,7 +85,8 @@ pub fn lose_the_leader_on_slow_disks(sim: &mut Simulation) -> Verdict {
                 matches!(why, Unready::NotServing(_)).then_some((node, why))
             })
         };
-        sim.wait_until(sim.now() + SYNCS_IN_A_RECOVERY * sync, "a successor", |sim| {
+        let deadline = sim.now() + SYNCS_IN_A_RECOVERY * sync + sim.world.scenario.extra_time();
+        sim.wait_until(deadline, "a successor", |sim| {
             let is_led = sim.world.leader().is_some_and(|it| it != leader);
             unserved(sim).is_some()
                 || (is_led && sim.world.all(|world, node| node == leader || world.is_serving(node)))
