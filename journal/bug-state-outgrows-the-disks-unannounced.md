@@ -29,7 +29,8 @@ enough. The tests are `a_checkpoint_that_fails_for_a_passing_reason_does_not_cos
 **Test.** `a_cluster_whose_state_has_outgrown_the_disks_says_so_and_rests_until_they_grow`,
 `a_checkpoint_that_did_not_fit_is_repeated_as_soon_as_there_is_more_room` and
 `a_disk_is_rebuilt_though_no_checkpoint_fits_on_any`. For what is open,
-`known_bug_a_state_that_grows_faster_than_its_input_outgrows_the_disks`.
+`known_bug_a_state_that_grows_faster_than_its_input_outgrows_the_disks` and
+`known_bug_a_disk_is_not_rebuilt_while_no_checkpoint_fits_and_no_majority_is_whole`.
 
 **Cost.** The leader's news has a new reason to refuse input, and a heartbeat says whether its node is whole. Where no
 other majority is whole, as with two nodes, a replaced disk still waits for the disks to grow. A checkpoint that fails

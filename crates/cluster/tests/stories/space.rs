@@ -410,6 +410,22 @@ fn a_disk_is_rebuilt_though_no_checkpoint_fits_on_any() {
 }
 
 #[test]
+#[should_panic(expected = "the disk is not rebuilt")]
+fn known_bug_a_disk_is_not_rebuilt_while_no_checkpoint_fits_and_no_majority_is_whole() {
+    let mut world = with_no_room_for_the_state();
+    world.kill(1);
+    world.run_for(seconds(10));
+    world.delete_fragments(2);
+    world.run_for(seconds(120));
+    let was_rebuilt = world.node(2).ready(world.now).is_ok();
+
+    // It takes no more room, but only another node that is whole.
+    world.start(1);
+    world.run_until(|world| world.node(2).ready(world.now).is_ok());
+    assert!(was_rebuilt, "the disk is not rebuilt");
+}
+
+#[test]
 fn a_checkpoint_that_did_not_fit_is_repeated_as_soon_as_there_is_more_room() {
     let mut world = with_no_room_for_the_state();
     // That is less than a disk keeps, but more than the 2 MiB of state.
