@@ -115,7 +115,8 @@ impl Leader {
         // A timer that waits for the backlog will bring the close, and sooner than a replay would.
         let is_close_coming =
             cx.config.ledger.epoch_every.is_some() && admission::holds_epoch_timer(cx, announcer);
-        let stuck = self.scheduler.stuck_saver(cx, input_waits && !is_close_coming);
+        let handover = self.scheduler.stuck_handover(cx);
+        let stuck = self.scheduler.stuck_saver(cx, input_waits && !is_close_coming).or(handover);
         // Nodes that are leaving may join no generation, so their workers must move before any can save.
         let is_leaving = |saver: &GenerationRecord| {
             !saver.members.iter().all(|it| cx.state().membership().is_voter(it.node))
@@ -141,15 +142,19 @@ impl Leader {
             return self.propose(cx, |ledger, now| start(ledger, new, now));
         }
         if let Some(saver) = stuck.filter(|it| !survey.is_broken(it.replica) && !is_leaving(it)) {
+            let (purpose, start): (_, fn(&mut Ledger, _, _) -> _) = match handover {
+                Some(_) => ("for the next build", Ledger::start_generation),
+                None => ("to make room on the disks", Ledger::cut_earlier),
+            };
             let change = Change {
                 replica: saver.replica,
                 members: saver.members.clone(),
                 is_urgent: true,
                 blamed: Vec::new(),
-                reason: "saving the closed epochs, to make room on the disks".to_owned(),
+                reason: format!("saving the closed epochs, {purpose}"),
             };
             let new = self.new_generation(cx, announcer, change, None);
-            return self.propose(cx, |ledger, now| ledger.cut_earlier(new, now));
+            return self.propose(cx, |ledger, now| start(ledger, new, now));
         }
         let offer = (cx.generations().filter_map(|record| self.detector.offered_cut(record)))
             .find(|&cut| cx.state().can_cut_late(cut));

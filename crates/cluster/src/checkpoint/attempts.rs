@@ -27,7 +27,8 @@ pub(super) struct Attempts {
 
 #[derive(Clone, Copy)]
 struct Failures {
-    /// The room that the latest had.
+    /// When the latest was given up, and the room that it had.
+    at: Duration,
     room: u64,
     /// How many there have been since the room last grew.
     count: u32,
@@ -45,8 +46,12 @@ impl Attempts {
             } else if pending.is_none() && cx.generation(ended.generation).is_some() {
                 self.not_before = cx.now + RETRY_CHECKPOINT;
                 let count = self.failures.map_or(0, |it| it.count).saturating_add(1);
-                self.failures =
-                    Some(Failures { room: had.unwrap_or(0), count, has_had_more: false });
+                self.failures = Some(Failures {
+                    at: cx.now,
+                    room: had.unwrap_or(0),
+                    count,
+                    has_had_more: false,
+                });
             }
         }
         if let Some(cut) = pending {
@@ -69,6 +74,12 @@ impl Attempts {
     /// Whether the latest one failed, with hardly less room than there has been since.
     pub fn none_fits(&self) -> bool {
         self.failures.is_some_and(|it| it.count > 0)
+    }
+
+    /// Whether the latest failure, if there is one, is so long ago that the workers may start afresh.
+    pub fn may_repeat(&self, cx: &Context) -> bool {
+        let wait = self.wait_to_repeat().unwrap_or(RETRY_CHECKPOINT);
+        self.failures.is_none_or(|it| cx.now >= it.at + wait)
     }
 
     /// How long to wait before the workers start afresh to repeat a failed one, unless the room has

@@ -57,6 +57,17 @@ impl Scheduler {
         (cx.now >= since + wait).then_some(saver)
     }
 
+    /// The generation that must give way to one that saves for a job change, once that has been given up.
+    /// Only a new one can, since workers must know of a cut before they pass it.
+    pub fn stuck_handover<'a>(&self, cx: &'a Context) -> Option<&'a GenerationRecord> {
+        let state = cx.state();
+        let is_due = state.builds().sealing_before().is_some()
+            && state.pending_checkpoint().is_none()
+            && state.unreadable_blobs() == 0
+            && self.attempts.may_repeat(cx);
+        cx.generations().next().filter(|_| is_due)
+    }
+
     /// The generation that is to save a checkpoint now, if one is due. It `is_awaited` if a new
     /// generation waits for it, and `bytes_per_second` is how fast members have moved chunks.
     pub fn next(

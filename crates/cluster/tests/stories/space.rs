@@ -1,6 +1,6 @@
 //! Disks that fill because too few nodes are left for a checkpoint to fit.
 
-use tidewater_cluster::ledger::Resize;
+use tidewater_cluster::ledger::{Build, NewBuild, Resize};
 use tidewater_cluster::{Backpressure, Config, Failure, NewBatch, NodeId};
 use tidewater_progress::Epoch;
 
@@ -423,6 +423,31 @@ fn known_bug_a_disk_is_not_rebuilt_while_no_checkpoint_fits_and_no_majority_is_w
     world.start(1);
     world.run_until(|world| world.node(2).ready(world.now).is_ok());
     assert!(was_rebuilt, "the disk is not rebuilt");
+}
+
+#[test]
+fn a_job_change_whose_checkpoint_does_not_fit_rests_and_serves_until_the_disks_grow() {
+    for replicas in [|_: &mut Config| {}, |config: &mut Config| config.replicas = 3] {
+        let mut world = World::running(job::keeping_cargo(), 3, replicas);
+        for batch in (0..4).map(job::cargo) {
+            world.request(0, |node, now| node.submit(batch, now)).unwrap();
+        }
+        world.finish_epochs(0, 1);
+        (0..3).for_each(|node| world.leave_room(node, 1 << 20));
+        let new = NewBuild { build: Build(7), gives_equal_answers: false, give_up: None };
+        world.request(0, |node, now| node.change_build(Some(new), now)).unwrap();
+        world.run_for(seconds(5));
+
+        let before = world.generations.len();
+        world.run_for(seconds(120));
+        let restarts = world.generations.len() - before;
+        assert!(restarts <= 3, "the workers started afresh {restarts} times");
+        assert!(world.node(1).status().cannot_checkpoint);
+        look_up(&mut world, 1, Epoch(0));
+
+        world.limit_disks(60 << 20);
+        world.run_until(|world| world.node(0).ledger().state().builds().current == new.build);
+    }
 }
 
 #[test]

@@ -68,7 +68,7 @@ impl Builds {
     }
 
     /// The epoch before which the old build is to seal its last checkpoint, if that is due.
-    pub(super) fn sealing_before(&self) -> Option<Epoch> {
+    pub fn sealing_before(&self) -> Option<Epoch> {
         self.fence.filter(|_| matches!(self.handover, Some(Handover::JobChange(_))))
     }
 
@@ -211,7 +211,7 @@ impl Builds {
     }
 
     /// Draws the consequences of whatever the last request did to checkpoints and announcements.
-    pub(super) fn follow(&mut self, has_pending: bool, context: &mut Context) {
+    pub(super) fn follow(&mut self, has_saver: bool, context: &mut Context) {
         let (first, unannounced) = (context.first, context.announcements.unannounced());
         self.failure.take_if(|failure| failure.epoch < first);
         if self.failed_saves.1 != first {
@@ -227,7 +227,7 @@ impl Builds {
                 (self.handover, self.fence, self.job_since) = (None, None, unannounced);
             }
             // A generation must know of a cut before it passes that epoch, so it takes a new one.
-            Some(Handover::JobChange(_)) if !has_pending => context.generations.stop_all(),
+            Some(Handover::JobChange(_)) if !has_saver => context.generations.stop_all(),
             Some(Handover::Upgrade(_))
                 if fence <= unannounced && self.proves_nothing(first, unannounced) =>
             {

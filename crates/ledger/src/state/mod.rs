@@ -472,9 +472,9 @@ impl State {
                     let outcome = self.act(action, at, changes);
                     self.announce(changes);
                     self.drop_orphaned_checkpoint(changes);
-                    let has_pending = self.pending_checkpoint().is_some();
+                    let has_saver = self.has_saver();
                     let (builds, mut context) = self.builds_mut();
-                    builds.follow(has_pending, &mut context);
+                    builds.follow(has_saver, &mut context);
                     self.drop_orphaned_checkpoint(changes);
                     changes.outcomes.push((origin, serial, outcome));
                 }
@@ -685,6 +685,15 @@ impl State {
         // The latest epoch is one of those whose ids are retained.
         let horizon = self.announcements.horizon(retained.saturating_sub(1));
         self.epochs.age_ids(horizon, self.unannounced());
+    }
+
+    /// Whether a generation is saving, or has given up a job change's checkpoint. That one goes on
+    /// serving until the leader replaces it, since another would be no likelier to find room.
+    fn has_saver(&self) -> bool {
+        let last = self.builds.sealing_before().and_then(|fence| fence.0.checked_sub(1));
+        let saver = last.and_then(|epoch| self.epoch(Epoch(epoch))?.cut_for);
+        self.pending_checkpoint().is_some()
+            || saver.is_some_and(|it| self.generations.is_running(it))
     }
 
     fn can_plan_checkpoint(&self, generation: Generation) -> bool {
