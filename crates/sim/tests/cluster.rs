@@ -175,6 +175,15 @@ fn seeds_that_once_failed_with_tight_disks_pass() {
     }
 }
 
+/// See `journal/bug-resize-and-checkpoint-stall-on-full-disks.md`.
+#[test]
+#[should_panic(expected = "waited in vain for a majority to announce")]
+fn known_bug_a_resize_at_a_bare_majority_on_full_disks_can_hold_up_input_for_over_30_s() {
+    let arguments =
+        Arguments { tight_disks: true, releases: true, edition: Some(11), ..Arguments::default() };
+    assert_eq!(run(arguments.scenario(9_500_591, None)).violation, None);
+}
+
 /// Input waited for a checkpoint, and that for a replica, for a member that could not save, for its
 /// budget to grow on slow disks, for a disk that had refused a chunk, and for a removal.
 #[test]
