@@ -35,8 +35,8 @@ being refused, so those were not under load.
 - A witness that was listed but could not be opened passed for a missing log, and an empty log took the real one's
   place, with no quarantine. That start now fails.
 - The write that replaces the log's file renamed no witness, so a hard link to the old file could be put back unseen. An
-  empty write now follows it. Linked back together with the witness, it still passed, so a replaced file that a link
-  keeps is also marked as a copy.
+  empty write now follows it. Linked back together with the witness, it still passed, so a file that a link would keep
+  is marked as a copy before it is replaced. A crash just then leaves the node waiting as a copy does.
 
 **The cost.** Each write to the log takes two syncs side by side where it took one (for 50 batches on one node, 261
 syncs in all and not 156), and two renames, a short-lived thread and about 120 bytes more. On three nodes, with
@@ -60,9 +60,6 @@ Assume that (1) a write waits for one round of syncs, as slow disks require; (2)
 any part of what it syncs; and (3) change times say nothing. Whatever a write leaves outside the log by the time that it
 is confirmed, it syncs in that round. By (2), a power cut can keep all of that and nothing of the write, and the node
 must then vote. By (3), it sees the same if the write was confirmed, the power was cut, and the log was put back.
-
-A replaced log is marked only once the new one is in place. If the process dies in between, or the mark cannot be
-written, hard links that were made just before that write are as a snapshot of the disk.
 
 A file system that uses inode numbers again, and has neither births nor generations, cannot tell a new file from a
 deleted one. There, a restore that deletes first is [one without a trace](bug-old-disk-votes-while-leader-is-paused.md).

@@ -16,7 +16,6 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io;
-use std::mem;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -322,19 +321,20 @@ impl LogFile {
             return Err(invalid("something else has replaced its file"));
         }
         self.witness.mend()?;
-        let new = LogFile::create(&self.path, self.witness.clone(), contents)?;
-        mem::replace(self, new).retire();
+        self.mark_if_linked()?;
+        *self = LogFile::create(&self.path, self.witness.clone(), contents)?;
         // This renames the witness, so that it no longer agrees with the old file.
         self.append(Changes::new())
     }
 
-    /// Marks a file that has been replaced as a copy, if a hard link keeps it. Linked back together
-    /// with the witness, it would otherwise pass for the log.
-    fn retire(mut self) {
-        if self.file.metadata().is_ok_and(|it| it.nlink() > 0) {
-            // Once it has synced, this always reports that another file has taken its place.
-            self.write(vec![(LogKey::COPIED.0, Some(Bytes::new()))], None).ok();
+    /// Marks the file as a copy if a hard link would keep it once it is replaced. Linked back together
+    /// with the witness, it would otherwise pass for the log. A damaged file may take no more writes.
+    fn mark_if_linked(&mut self) -> io::Result<()> {
+        if self.file.metadata().is_ok_and(|it| it.nlink() <= 1) {
+            return Ok(());
         }
+        let marked = self.append(vec![(LogKey::COPIED.0, Some(Bytes::new()))]);
+        if self.is_damaged { Ok(()) } else { marked }
     }
 
     /// Writes to a file that has been deleted would succeed, and be gone at the next start.

@@ -222,6 +222,19 @@ fn a_replaced_log_that_is_linked_back_with_its_witness_is_a_copy() {
     assert!(is_copy(&dir));
 }
 
+/// A crash may come as soon as the new file is in place.
+#[test]
+fn a_log_that_a_link_keeps_is_marked_before_it_is_replaced() {
+    let dir = used();
+    let _backup = back_up(&dir, |from, to| fs::hard_link(from, to).unwrap());
+    let (mut file, contents) = log_file::LogFile::open(&log(&dir)).unwrap();
+    let draft = log(&dir).with_file_name(files::LOG_DRAFT);
+    fs::create_dir(&draft).unwrap();
+    file.rewrite(&contents).unwrap_err();
+    fs::remove_dir(&draft).unwrap();
+    assert!(is_copy(&dir));
+}
+
 /// `a_power_cut_at_any_step_of_a_write_leaves_no_copy` leaves the very same files.
 #[test]
 #[should_panic(expected = "it passes for the original")]
