@@ -54,7 +54,18 @@ That is another round trip and another sync for a batch, for a close and for an 
 | `identity`, worst epoch in ms | 29 (29 to 30) | 39 (37 to 45) |
 | `identity`, load in s | 7.5 (7.1 to 7.6) | 7.4 (7.4 to 7.9) |
 
-So an epoch now takes 5 to 7 ms longer. Part of that is the
+Now each write to the log also [renames its witness, and syncs that](bug-folder-overwritten-after-a-burst-votes.md):
+
+| Median (range) | cef0337 | 9612394 |
+|---|--:|--:|
+| `payments`, p50 in ms | 20.5 (18.4 to 21.1) | 26.7 (26.2 to 28.0) |
+| `payments`, worst epoch in ms | 29 (26 to 30) | 37 (35 to 40) |
+| `payments`, load in s | 18.3 (18.0 to 21.0) | 18.2 (17.0 to 19.7) |
+| `identity`, p50 in ms | 25.7 (25.2 to 25.8) | 34.0 (31.8 to 38.6) |
+| `identity`, worst epoch in ms | 32 (31 to 33) | 44 (42 to 47) |
+| `identity`, load in s | 8.5 (7.5 to 8.6) | 8.4 (7.8 to 10.0) |
+
+So an epoch takes 6 to 8 ms longer than it did at cef0337. Part of that is the
 [commit of its announcement](bug-honest-force-contradicts-an-announcement.md), but we did not time the fixes apart. A
 commit costs more on many machines, or on slower disks, and that has not been measured.
 
@@ -64,8 +75,9 @@ commit costs more on many machines, or on slower disks, and that has not been me
 untouched. So does the Kafka connector its progress. Nodes of the two builds do not connect. There is no upgrade but to
 send the input to a new cluster.
 
-The log, the ledger's state, the hello, heartbeats and the connector's rounds have all changed again since their format
-numbers were raised, so builds from in between must not be mixed either.
+The same goes for the data folders and the nodes of d53f762, since the log's stamp, the ledger's commands and state,
+heartbeats and fetches have changed again. Not every change raised a format number, so builds from in between must not
+be mixed either.
 
 The API has gained `?follows=` with `409 batch-ahead`, `same_rows` in a `410`, and the votes `idle=starting` and
 `idle=left`. A session's name now holds the cluster's id. A workload may be framed, and `init` leaves a permit for
@@ -96,6 +108,19 @@ The API has gained `?follows=` with `409 batch-ahead`, `same_rows` in a `410`, a
   read.
 - Each write to the log [syncs its folder too](bug-folder-overwritten-after-a-burst-votes.md), beside the file. That
   adds about 1 ms to an acknowledgement.
+- A node of under 1 GiB [keeps no free memory](bug-tiny-node-acknowledges-more-than-it-can-close.md), for about a fifth
+  more CPU. One of under 2 GiB [pays nearly as much](bug-many-cores-make-a-small-node-refuse-input.md) in a cluster that
+  has a node without workers.
+- With over 10 s of work unsaved,
+  [the work at the start of an empty epoch waits](bug-failure-after-a-load-in-several-epochs.md) for its first batch,
+  its close or a cut.
+- Around an election, [a batch that fails is `unknown`](bug-salvage-keeps-an-unpinned-batch-that-was-refused.md), where
+  it was refused with a reason.
+- A checkpoint that [did not fit](bug-state-outgrows-the-disks-unannounced.md) is repeated ever more seldom, down to
+  once an hour, until the disks have more room.
+- A flapping node [costs a spare replica a restore](bug-one-replica-runs-though-all-nodes-are-ready.md) each time. The
+  leader [pings removed nodes](bug-removed-node-never-stops.md) for ever, and counts a dropped message each second.
+- On the grid, fragments [get round a dead relay](bug-backfill-on-the-grid-sends-too-much.md) 0.4 to 3.4 s later.
 - A change of nodes waits until its copies have been read back, and on tight disks for a checkpoint.
 - To form again, or from a copy of the folder, takes `form --force`. Folders that `salvage` makes for other hosts take
   `vouch`.
