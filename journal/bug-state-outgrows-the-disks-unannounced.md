@@ -14,7 +14,7 @@ more state than that, and a checkpoint that failed for want of room taught the l
 
 - `status` warns without a break, and producers are told that a close will not help and that the disks must grow;
 - the workers start afresh after 15 s, and then after four times as long each time, up to an hour, but after 15 s again
-  if there has been any more room at all;
+  if there has been more room than at any time since the first failure;
 - if a majority of the disks are whole, batches are rebuilt into the room that another keeps, until it is as full as
   those that would make a majority with it.
 
@@ -25,6 +25,11 @@ One checkpoint that failed for a passing reason then had a small disk follow its
 majority refused input for good. And room that grew by under a sixteenth went unused for up to an hour, though it was
 enough. The tests are `a_checkpoint_that_fails_for_a_passing_reason_does_not_cost_a_small_disk_its_reserve` and
 `a_checkpoint_that_only_just_did_not_fit_is_repeated_once_there_is_a_little_more_room`.
+
+At first any room beyond the last attempt's brought the next. A file of 4 KiB that came and went then had the workers
+start afresh 31 times in ten minutes, and look-ups wait for each replay. Now only a new high does, so room that returns
+to a level which it had briefly before may wait its turn. The test is
+`room_that_only_wavers_does_not_have_the_workers_start_afresh_without_end`.
 
 **Test.** `a_cluster_whose_state_has_outgrown_the_disks_says_so_and_rests_until_they_grow`,
 `a_checkpoint_that_did_not_fit_is_repeated_as_soon_as_there_is_more_room` and

@@ -32,7 +32,10 @@ struct Failures {
     room: u64,
     /// How many there have been since the room last grew.
     count: u32,
-    /// Whether there has been any more room since, however little. It may be all that was missing.
+    /// The most that there has been since the room last grew.
+    most: u64,
+    /// Whether that has risen since the latest, however little. It may be all that was missing. Room
+    /// that only wavers soon stops raising it.
     has_had_more: bool,
 }
 
@@ -46,10 +49,13 @@ impl Attempts {
             } else if pending.is_none() && cx.generation(ended.generation).is_some() {
                 self.not_before = cx.now + RETRY_CHECKPOINT;
                 let count = self.failures.map_or(0, |it| it.count).saturating_add(1);
+                let room = had.unwrap_or(0);
+                let most = self.failures.filter(|it| it.count > 0).map_or(0, |it| it.most);
                 self.failures = Some(Failures {
                     at: cx.now,
-                    room: had.unwrap_or(0),
+                    room,
                     count,
+                    most: most.max(room),
                     has_had_more: false,
                 });
             }
@@ -59,7 +65,11 @@ impl Attempts {
             *had = had.or(room.filter(|_| cut.epoch < state.open_epoch()));
         }
         if let Some(failures) = &mut self.failures {
-            failures.has_had_more |= room > Some(failures.room);
+            // Room that comes during an attempt counts once that has ended.
+            let is_trying = pending.is_some_and(|cut| cut.epoch < state.open_epoch());
+            if let Some(more) = room.filter(|&room| room > failures.most && !is_trying) {
+                (failures.most, failures.has_had_more) = (more, true);
+            }
             if room > Some(failures.room.saturating_add(failures.room / GROWN_BY_ONE_IN)) {
                 failures.count = 0;
             }

@@ -665,3 +665,19 @@ fn a_restarted_replica_that_is_to_make_room_gives_an_older_one_no_head_start() {
     assert!(world.node(other).status().checkpoint.map(|it| it.epoch) > before);
     assert_eq!(world.node(other).admission(), Ok(()));
 }
+
+#[test]
+fn room_that_only_wavers_does_not_have_the_workers_start_afresh_without_end() {
+    let mut world = with_no_room_for_the_state();
+    let before = world.generations.len();
+    for second in 0..600 {
+        // Now and then another program does without a small file.
+        let extra = if second % 7 == 0 { 4096 } else { 0 };
+        if world.node(0).ledger().state().pending_checkpoint().is_none_or(|it| it.bytes() == 0) {
+            (0..3).for_each(|node| world.leave_room(node, (1 << 20) + extra));
+        }
+        world.run_for(seconds(1));
+    }
+    let restarts = world.generations.len() - before;
+    assert!(restarts <= 4, "the workers started afresh {restarts} times");
+}
