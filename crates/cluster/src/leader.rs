@@ -156,6 +156,9 @@ impl Leader {
             let new = self.new_generation(cx, announcer, change, None);
             return self.propose(cx, |ledger, now| start(ledger, new, now));
         }
+        if let Some(cut) = self.scheduler.withdraw_unreachable(cx, announcer) {
+            return self.propose(cx, |ledger, now| ledger.abandon_checkpoint(cut, now));
+        }
         let offer = (cx.generations().filter_map(|record| self.detector.offered_cut(record)))
             .find(|&cut| cx.state().can_cut_late(cut));
         if let Some(cut) = offer.filter(|_| space.slack(cx, announcer).is_some()) {

@@ -23,6 +23,8 @@ pub(super) struct Attempts {
     /// Present from a failure until a seal.
     failures: Option<Failures>,
     not_before: Duration,
+    /// The last that the leader gave up itself, which says nothing of the room.
+    withdrawn: Option<Cut>,
 }
 
 #[derive(Clone, Copy)]
@@ -46,7 +48,10 @@ impl Attempts {
         if let Some((ended, had)) = self.pending.take_if(|it| Some(it.0) != pending) {
             if state.checkpoint().map(|sealed| sealed.cut()) == Some(ended) {
                 self.failures = None;
-            } else if pending.is_none() && cx.generation(ended.generation).is_some() {
+            } else if pending.is_none()
+                && cx.generation(ended.generation).is_some()
+                && self.withdrawn != Some(ended)
+            {
                 self.not_before = cx.now + RETRY_CHECKPOINT;
                 let count = self.failures.map_or(0, |it| it.count).saturating_add(1);
                 let room = had.unwrap_or(0);
@@ -74,6 +79,10 @@ impl Attempts {
                 failures.count = 0;
             }
         }
+    }
+
+    pub fn withdraw(&mut self, cut: Cut) {
+        self.withdrawn = Some(cut);
     }
 
     /// Whether one has failed a moment ago.

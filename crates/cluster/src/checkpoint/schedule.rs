@@ -16,6 +16,7 @@ use super::attempts::Attempts;
 use super::cost::{input_worth_trimming, saved_bytes, transfer_time};
 use crate::announce::Announcer;
 use crate::context::Context;
+use crate::placement::Plan;
 use crate::timing::{LONGEST_RESTORE, WAIT_FOR_CLOSE};
 
 const LEAST_LEFT_FOR_REPLAY: f64 = 0.25;
@@ -68,6 +69,21 @@ impl Scheduler {
         cx.generations().next().filter(|_| is_due)
     }
 
+    /// The checkpoint to give up, because data is unreadable and its saver has yet to replay as far as
+    /// another generation has come. That one may hold the last copy, and could not save it meanwhile.
+    pub fn withdraw_unreachable(&mut self, cx: &Context, announcer: &Announcer) -> Option<Cut> {
+        let state = cx.state();
+        let cut = state.pending_checkpoint().filter(|_| state.unreadable_blobs() > 0)?.cut();
+        let saver = cx.generation(cut.generation)?;
+        let is_past = |record| announcer.unfinished_in(record) > cut.epoch;
+        let is_needed = state.builds().fence.is_some() || state.unsaved_bulk_load().is_some();
+        let is_replaying = cut.epoch < Plan::of(saver).live_from && !is_past(saver);
+        (is_replaying && !is_needed && cx.generations().any(is_past)).then(|| {
+            self.attempts.withdraw(cut);
+            cut
+        })
+    }
+
     /// The generation that is to save a checkpoint now, if one is due. It `is_awaited` if a new
     /// generation waits for it, and `bytes_per_second` is how fast members have moved chunks.
     pub fn next(
@@ -115,9 +131,11 @@ fn left_for_replay(saved_bytes: u64, majority: usize, bytes_per_second: Option<u
     (1.0 - restore.div_duration_f64(LONGEST_RESTORE)).max(LEAST_LEFT_FOR_REPLAY)
 }
 
-/// Of the generations that keep up, the one that is seldom first has least to lose.
+/// Of the generations that keep up, the one that is seldom first has least to lose. But if data is
+/// unreadable, one that is at all behind may never get further.
 fn choose_saver(cx: &Context, announcer: &Announcer) -> Option<Generation> {
-    let keeping_up = cx.generations().filter(|record| announcer.keeps_up(cx, record));
+    let is_readable = cx.state().unreadable_blobs() == 0;
+    let keeping_up = cx.generations().filter(|it| is_readable && announcer.keeps_up(cx, it));
     let furthest = || cx.generations().max_by_key(|record| announcer.unfinished_in(record));
     let loser = keeping_up.min_by_key(|record| announcer.recent_wins(record.generation));
     loser.or_else(furthest).map(|record| record.generation)

@@ -666,6 +666,56 @@ fn a_restarted_replica_that_is_to_make_room_gives_an_older_one_no_head_start() {
     assert_eq!(world.node(other).admission(), Ok(()));
 }
 
+/// One of three replicas is saving to make room, and is restarted after every fragment has been lost.
+fn restart_a_saver_that_cannot_replay(is_loss_known: bool, empty_epochs: u64) {
+    let mut world = World::new(3, |config| config.replicas = 3);
+    world.close_empty_epochs(0, empty_epochs);
+    for batch in (0..8).map(job::ballast) {
+        world.request(0, |node, now| node.submit(batch, now)).unwrap();
+    }
+    world.close_empty_epochs(0, empty_epochs + 1);
+    world.request(0, |node, now| node.submit(job::ballast_of(1, 8), now)).unwrap();
+    world.run_for(seconds(1));
+    (0..3).for_each(|node| world.hang_saves(node, true));
+    (0..3).for_each(|node| world.leave_room(node, 900 << 10));
+    world.run_until(|world| (0..3).any(|node| world.has_hung_save(node)));
+    let saver = (0..3).find(|&node| world.has_hung_save(node)).unwrap();
+    let other = (saver + 1) % 3;
+    for node in 0..3 {
+        world.lose_fragments_unseen(node);
+        world.leave_room(node, 900 << 10);
+    }
+    if is_loss_known {
+        (0..3).for_each(|node| world.delete_fragments(node));
+        world.run_until(|world| world.node(other).status().unreadable_blobs > 0);
+    }
+
+    world.kill(saver);
+    (0..3).for_each(|node| world.hang_saves(node, false));
+    world.start(saver);
+    world.run_for(seconds(10));
+    world.run_until(|world| world.node(other).status().unreadable_blobs > 0);
+    world.run_for(seconds(10));
+    assert!(!world.node(other).status().cannot_checkpoint);
+    world.close_empty_epochs(other, empty_epochs + 2);
+    world.run_until(|world| world.node(other).status().unreadable_blobs == 0);
+}
+
+#[test]
+fn workers_that_cannot_replay_do_not_keep_the_cut_from_a_replica_that_holds_the_last_copy() {
+    restart_a_saver_that_cannot_replay(true, 0);
+}
+
+#[test]
+fn nor_do_they_if_only_their_replay_shows_the_loss() {
+    restart_a_saver_that_cannot_replay(false, 0);
+}
+
+#[test]
+fn nor_if_they_get_so_far_that_they_seem_to_keep_up() {
+    restart_a_saver_that_cannot_replay(true, 1);
+}
+
 #[test]
 fn room_that_only_wavers_does_not_have_the_workers_start_afresh_without_end() {
     let mut world = with_no_room_for_the_state();
