@@ -42,15 +42,23 @@ Where two nodes of five lost 25% and all others 2%, the lossy ones still had wor
 in none after 11 s. The tests are `loss_that_all_links_share_costs_nothing_whichever_packets_are_lost` and those in
 `chance.rs`.
 
-**Only the first link of a node must pass the test.** When each had to, they did so one at a time, and the sound end was
-often blamed. Four nodes of nine that lost 5% cost 109 generations and 36 elections in six runs of 90 s. They now cost
-28 and 11, and had cost 34 and 4 without the test:
-`a_minority_that_loses_little_is_not_taken_for_one_sound_node_after_another`.
+**Only one link must pass the test,** and then all the lossy links that it leads to count, from node to node. When each
+had to pass, they did so one at a time, and the sound end was often blamed: four nodes of nine that lost 5% cost 109
+generations and 36 elections in six runs of 90 s. To count only the links at either end of the first mended that under
+load. But on quiet links few pass at any one time, and a sound end, with a lossy link to each of the four, was still
+taken for a lossy node. If it led, it resigned. With next to no input, 24 runs had so many generations and elections, of
+which 12 replace a lossy leader:
 
-**Still open.** With next to no input, those runs have 159 generations and 48 elections, where they had 53 and 4, though
-no epoch waits 3 s. It seems that quiet links carry too few packets to tell 5% from none. At 7% there are fewer
-generations than before. The test is
-`known_bug_on_quiet_links_a_minority_that_loses_little_costs_one_generation_after_another`.
+| Lose 5% | Without the test | With the links at either end | With all that it leads to |
+|---|--:|--:|--:|
+| 4 of 9 | 210 and 24 | 588 and 158 | 143 and 19 |
+| 2 of 5 | 156 and 33 | 77 and 21 | 52 and 18 |
+
+The tests are `a_minority_that_loses_little_is_not_taken_for_one_sound_node_after_another` and
+`on_quiet_links_a_minority_that_loses_little_does_not_cost_one_generation_after_another`.
+
+Beside a node that really is lossy, the test therefore guards no link. With one node of nine losing 25% and all others
+1%, a quiet run has about 11 generations, and had 10 without the test.
 
 **The cost.** A heartbeat says of each lossy link how many packets it was judged on. A lossy node is dropped about as
 soon as before: after a median of 4 s at 20%, and 10 s at 5%. Chance is made rare and not impossible, and shared loss

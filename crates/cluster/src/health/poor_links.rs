@@ -50,9 +50,9 @@ impl<'a> Reports<'a> {
                 }
             }
         }
-        // A lossy node's links prove it one by one, and the first would not show which end is to blame.
-        links.retain(|(one, other)| stalling.contains(one) || stalling.contains(other));
-        links.into_iter().collect()
+        // Lossy links prove it one by one, and the first does not show which end is to blame. Nor do those
+        // next to it, since a sound end has one to each lossy node. So all that it leads to count.
+        joined_to(stalling, links)
     }
 
     /// Whether several nodes have a poor link to the `leader`, and reach a majority far better than it
@@ -87,6 +87,23 @@ impl<'a> Reports<'a> {
                 && link.loss.dwarfs(usual)
         })
     }
+}
+
+/// Those of the `links` that some chain of them joins to one of the `nodes`.
+fn joined_to(
+    mut nodes: BTreeSet<NodeId>,
+    mut links: Vec<(NodeId, NodeId)>,
+) -> BTreeSet<(NodeId, NodeId)> {
+    let mut joined = BTreeSet::new();
+    while !nodes.is_empty() {
+        let next: Vec<_>;
+        (next, links) = links
+            .into_iter()
+            .partition(|(one, other)| nodes.contains(one) || nodes.contains(other));
+        nodes = next.iter().flat_map(|&(one, other)| [one, other]).collect();
+        joined.extend(next);
+    }
+    joined
 }
 
 /// Whether some node has a steady loss on many of its links: on more than half of those it has on a grid.

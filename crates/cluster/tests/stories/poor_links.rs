@@ -332,10 +332,9 @@ fn a_minority_that_loses_little_is_not_taken_for_one_sound_node_after_another() 
     assert!(cost < 70, "{cost} generations in six runs");
 }
 
-/// See `journal/bug-lossy-links-cost-a-needless-election-or-generation.md`.
+/// Few links carry enough packets to prove that at any one time, and their sound ends have others.
 #[test]
-#[should_panic(expected = "generations in six runs")]
-fn known_bug_on_quiet_links_a_minority_that_loses_little_costs_one_generation_after_another() {
+fn on_quiet_links_a_minority_that_loses_little_does_not_cost_one_generation_after_another() {
     let cost = cost_of_a_minority_that_loses_little(|world, node| world.finish_epochs(node, 1));
     assert!(cost < 70, "{cost} generations in six runs");
 }
