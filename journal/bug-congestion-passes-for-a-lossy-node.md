@@ -18,11 +18,12 @@ two nodes of five losing 7 or 8%, and 20 ms more on every ping, a story's epochs
 had taken 8. So the bar is lifted in two cases, and those epochs take 8 s again:
 
 - Some node has a steady loss that dwarfs the usual on more links than the square root of the cluster's size. In nine
-  runs on a full link, no node had even two such links.
+  runs on a full link, no node had even two such links. Links to a node that has gone do not count: they lose
+  everything, and so lifted the bar for all the others.
 - A link has had such a loss for 10 s running. On the full link, the longest was 2 s.
 
 **Tests.** `while_all_nodes_find_queues_only_a_steady_loss_that_is_heavy_or_lasts_is_a_links_own`,
-`queues_that_drop_nothing_do_not_hide_a_lossy_minority`, and
+`queues_that_drop_nothing_do_not_hide_a_lossy_minority`, `a_dead_node_is_not_the_lossy_one_that_rules_out_queues`, and
 [`congestion_passes_for_a_lossy_node.py`](../reproductions/open/congestion_passes_for_a_lossy_node.py), which has
 50 Mbit/s. It blamed a node in so many runs:
 

@@ -108,9 +108,12 @@ fn joined_to(
 
 /// Whether some node has a steady loss on many of its links: on more than half of those it has on a grid.
 fn has_a_lossy_node(heartbeats: &Heartbeats, usual: Loss) -> bool {
-    let heartbeats = heartbeats.iter().map(|(&node, &heartbeat)| (node, heartbeat));
     let many = heartbeats.len().isqrt() + 1;
-    far_ends(heartbeats, |link| link.steady_loss.dwarfs(usual)).values().any(|it| it.len() >= many)
+    // All that is sent to a node that has gone is lost.
+    let is_lossy =
+        |link: &LinkLoss| heartbeats.contains_key(&link.peer) && link.steady_loss.dwarfs(usual);
+    let heartbeats = heartbeats.iter().map(|(&node, &heartbeat)| (node, heartbeat));
+    far_ends(heartbeats, is_lossy).values().any(|it| it.len() >= many)
 }
 
 /// The far ends of those of each node's links that are `lossy` in either direction.

@@ -359,3 +359,24 @@ fn a_lossy_node_that_is_being_removed_loses_its_workers_like_any_other() {
     let took = heavy_epoch(&mut world, nodes[0]);
     assert!(took < seconds(8), "the epoch took {took:?}");
 }
+
+/// All that is sent to a dead machine is lost, which says nothing of the queues between the others.
+#[test]
+fn a_dead_node_is_not_the_lossy_one_that_rules_out_queues() {
+    let mut world = start(5, 1);
+    let nodes = from_the_leader(&world, 5);
+    world.run_for(seconds(3));
+    (0..5).for_each(|node| world.slow_down(node, 1, 11));
+    world.kill(nodes[4]);
+    for round in 0..40 {
+        for &node in &nodes[..4] {
+            world.act(node, |node, _| node.count_packets(NodeId(nodes[4]), 1, 1));
+        }
+        world.act(nodes[1], |node, now| {
+            node.count_packets(NodeId(nodes[2]), 1000, if round % 4 == 3 { 600 } else { 20 });
+            node.link_is_backed_up(NodeId(nodes[2]), now);
+        });
+        world.run_for(seconds(1) / 2);
+    }
+    assert_eq!(world.members(nodes[0]).len(), 4);
+}
