@@ -36,7 +36,8 @@ being refused, so those were not under load.
   place, with no quarantine. That start now fails.
 - The write that replaces the log's file renamed no witness, so a hard link to the old file could be put back unseen. An
   empty write now follows it. Linked back together with the witness, it still passed, so a file that a link would keep
-  is marked as a copy before it is replaced. A crash just then leaves the node waiting as a copy does.
+  is marked as a copy before it is replaced. A crash just then leaves the node waiting as a copy does. If the new file
+  cannot be written, the next write takes the mark off again. A file that something else has touched is marked too.
 
 **The cost.** Each write to the log takes two syncs side by side where it took one (for 50 batches on one node, 261
 syncs in all and not 156), and two renames, a short-lived thread and about 120 bytes more. On three nodes, with

@@ -191,6 +191,8 @@ pub(super) struct LogFile {
     has_stray_slot: bool,
     /// Whether it is a copy that does not say so yet. The write that gives it a true [stamp] must.
     is_unmarked_copy: bool,
+    /// Whether it may be marked as a copy only because it was to be replaced. The next write undoes that.
+    has_stray_mark: bool,
     place: Place,
     witness: Witness,
     /// Of all the records up to `end`.
@@ -221,6 +223,7 @@ impl LogFile {
                 repairs: None,
                 has_stray_slot: false,
                 is_unmarked_copy: false,
+                has_stray_mark: false,
                 place,
                 witness,
                 checksum: crc32fast::Hasher::new(),
@@ -279,6 +282,7 @@ impl LogFile {
                 repairs,
                 has_stray_slot: false,
                 is_unmarked_copy,
+                has_stray_mark: false,
                 place,
                 witness,
                 checksum,
@@ -304,13 +308,14 @@ impl LogFile {
         let writes = self.witness.next_write();
         let stamp = self.place.stamp(writes)?;
         let mark = self.is_unmarked_copy.then(|| (LogKey::COPIED.0, Some(Bytes::new())));
+        let mark = mark.or(self.has_stray_mark.then_some((LogKey::COPIED.0, None)));
         let changes = [stamp].into_iter().chain(mark).chain(changes).collect();
         let result = self.repair().and_then(|()| self.write(changes, Some(writes)));
         if result.as_ref().is_err_and(|error| !is_corruption(error)) {
             self.note_own_write();
             self.repairs.get_or_insert_default();
         } else if result.is_ok() {
-            self.is_unmarked_copy = false;
+            (self.is_unmarked_copy, self.has_stray_mark) = (false, false);
         }
         result
     }
@@ -321,7 +326,7 @@ impl LogFile {
             return Err(invalid("something else has replaced its file"));
         }
         self.witness.mend()?;
-        self.mark_if_linked()?;
+        self.mark_if_linked(contents)?;
         *self = LogFile::create(&self.path, self.witness.clone(), contents)?;
         // This renames the witness, so that it no longer agrees with the old file.
         self.append(Changes::new())
@@ -329,11 +334,15 @@ impl LogFile {
 
     /// Marks the file as a copy if a hard link would keep it once it is replaced. Linked back together
     /// with the witness, it would otherwise pass for the log. A damaged file may take no more writes.
-    fn mark_if_linked(&mut self) -> io::Result<()> {
+    fn mark_if_linked(&mut self, contents: &Contents) -> io::Result<()> {
         if self.file.metadata().is_ok_and(|it| it.nlink() <= 1) {
             return Ok(());
         }
-        let marked = self.append(vec![(LogKey::COPIED.0, Some(Bytes::new()))]);
+        let mark = vec![(LogKey::COPIED.0, Some(Bytes::new()))];
+        // One that something else has changed refuses an append, but takes a write before it says so.
+        let marked =
+            if self.check_is_intact().is_ok() { self.append(mark) } else { self.write(mark, None) };
+        self.has_stray_mark = !contents.contains_key(&LogKey::COPIED);
         if self.is_damaged { Ok(()) } else { marked }
     }
 

@@ -235,6 +235,39 @@ fn a_log_that_a_link_keeps_is_marked_before_it_is_replaced() {
     assert!(is_copy(&dir));
 }
 
+/// The node goes on with the old file if the disk fills just as the new one is written.
+#[test]
+fn a_linked_log_that_could_not_be_replaced_is_as_much_a_copy_as_before_once_it_is_written_to() {
+    for (dir, was_copy) in [(used(), false), (copy_of(&used()), true)] {
+        let _backup = back_up(&dir, |from, to| fs::hard_link(from, to).unwrap());
+        let (mut file, contents) = log_file::LogFile::open(&log(&dir)).unwrap();
+        let draft = log(&dir).with_file_name(files::LOG_DRAFT);
+        fs::create_dir(&draft).unwrap();
+        file.rewrite(&contents).unwrap_err();
+        fs::remove_dir(&draft).unwrap();
+        file.append(Vec::new()).unwrap();
+        assert_eq!(is_copy(&dir), was_copy);
+    }
+}
+
+/// A node that is stopping replaces a file that something else has touched.
+#[test]
+fn a_touched_log_that_is_replaced_and_linked_back_with_its_witness_is_a_copy() {
+    let dir = used();
+    let (mut file, contents) = log_file::LogFile::open(&log(&dir)).unwrap();
+    let backup = back_up(&dir, |from, to| fs::hard_link(from, to).unwrap());
+    fs::File::open(log(&backup)).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+    file.is_damaged = file.check_is_intact().is_err();
+    assert!(file.is_damaged);
+    file.rewrite(&contents).unwrap();
+    write(&dir, LogKey(1), Some(vec![2]));
+    fs::remove_file(witness(&dir)).unwrap();
+    for file in [log(&backup), witness(&backup)] {
+        fs::rename(&file, log(&dir).with_file_name(file.file_name().unwrap())).unwrap();
+    }
+    assert!(is_copy(&dir));
+}
+
 /// `a_power_cut_at_any_step_of_a_write_leaves_no_copy` leaves the very same files.
 #[test]
 #[should_panic(expected = "it passes for the original")]
