@@ -57,8 +57,12 @@ which 12 replace a lossy leader:
 The tests are `a_minority_that_loses_little_is_not_taken_for_one_sound_node_after_another` and
 `on_quiet_links_a_minority_that_loses_little_does_not_cost_one_generation_after_another`.
 
-Beside a node that really is lossy, the test therefore guards no link. With one node of nine losing 25% and all others
-1%, a quiet run has about 11 generations, and had 10 without the test.
+**Still open:** `known_bug_beside_a_lossy_node_slight_loss_on_all_links_costs_one_generation_after_another`. Beside a
+node that really is lossy, the test guards no link, since every node has a link to that one. With one node of nine
+losing 25% and all others 1%, a quiet run has about 11 generations, and had 10 without the test. Over 24 seeds,
+runs of 90 s had 13 on average, and as many with only the links at either end. If the other links lose nothing, there is
+one. Where four of nine lose 25%, no sound node can be spared, and half of 60 runs had needless generations, under
+either rule. In 11 of them a lossy node had workers again after 30 s, for up to 5 s.
 
 **The cost.** A heartbeat says of each lossy link how many packets it was judged on. A lossy node is dropped about as
 soon as before: after a median of 4 s at 20%, and 10 s at 5%. Chance is made rare and not impossible, and shared loss

@@ -339,6 +339,27 @@ fn on_quiet_links_a_minority_that_loses_little_does_not_cost_one_generation_afte
     assert!(cost < 70, "{cost} generations in six runs");
 }
 
+/// See `journal/bug-lossy-links-cost-a-needless-election-or-generation.md`. Every seed that was tried
+/// shows it, and none has more than one generation if the other links lose nothing.
+#[test]
+#[should_panic(expected = "generations for one lossy node")]
+fn known_bug_beside_a_lossy_node_slight_loss_on_all_links_costs_one_generation_after_another() {
+    for seed in 0..8 {
+        let mut world = start(9, 1);
+        world.loss_seed = seed;
+        let nodes = from_the_leader(&world, 9);
+        spoil_all_links(&mut world, &nodes, &nodes, Flaw::Loses(1));
+        spoil_all_links(&mut world, &nodes[8..], &nodes, Flaw::Loses(25));
+        let end = world.now + seconds(90);
+        while world.now < end {
+            world.finish_epochs(nodes[0], 1);
+            world.run_for(seconds(4));
+        }
+        let cost = world.generations.len() - 1;
+        assert!(cost <= 2, "{cost} generations for one lossy node: {seed}");
+    }
+}
+
 /// The move of its workers waits for a checkpoint, to spare a long replay, and that waits for its links.
 #[test]
 fn a_lossy_node_that_is_being_removed_loses_its_workers_like_any_other() {
