@@ -1,6 +1,6 @@
 # A saver that cannot replay keeps another replica from saving the last copy
 
-**Fixed.**
+**Partly fixed.**
 
 Three replicas ran on full disks, and every fragment was lost. The one that was saving to make room was restarted. The
 other two held everything in memory, but no close made them save it, and the data stayed unreadable.
@@ -9,13 +9,22 @@ other two held everything in memory, but no close made them save it, and the dat
 never replay that far. Only one checkpoint is pending at a time, and only a saver that had reached its cut gave it up.
 And a replica that was stuck in the last closed epoch seemed to keep up, so it could be chosen for the next one too.
 
-**Fix.** While data is unreadable, the leader gives up a cut that its saver has yet to replay to, if another generation
-is past it. That does not count as a checkpoint that did not fit. The next goes to the generation that is furthest.
+A cut at the open epoch or at a bulk load was stuck in the same way, if its saver had missed a batch that the others had
+read.
 
-**Test.** `workers_that_cannot_replay_do_not_keep_the_cut_from_a_replica_that_holds_the_last_copy`, and the two that
+**Fix.** While data is unreadable, the leader gives up a cut whose saver is still replaying, or has waited 8 s for one
+read, if another generation can read and is past the cut or in the open epoch. That does not count as a checkpoint that
+did not fit. The next goes to the generation that is furthest, and of those to one that can read. Its seal does not wait
+the usual minute for the replica that is stuck.
+
+**Test.** `workers_that_cannot_replay_do_not_keep_the_cut_from_a_replica_that_holds_the_last_copy`, and the five that
 follow it. Only to refuse the cut while data is unreadable was not enough, since the loss may show only in the replay.
 
-**Cost.** If that saver could have got there, the checkpoint now waits for a close.
+**Cost.** If that saver could have got there, the checkpoint now waits for a close. A bulk load whose cut is given up is
+announced without a checkpoint. While data is unreadable, a replica that is merely behind may be overtaken, and start
+again.
 
-**Not covered.** The cut of a job change or a bulk load is never given up in this way, nor is one that was planned at
-the open epoch before the loss was known.
+**Open.** A job change is refused once the loss is known. But one that comes before then ends every generation, and the
+last copy with them. To give up its cut would not help: workers must know of a cut before they pass it, and none can
+pass the fence to reach another. The old workers would have to save before they are ended, which has not been tried.
+`known_bug_a_job_change_ends_the_workers_that_hold_the_last_copy_if_the_loss_is_not_yet_known`

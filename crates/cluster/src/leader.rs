@@ -95,7 +95,9 @@ impl Leader {
         self.stragglers.tick(cx, announcer, &self.detector);
         self.chase_heartbeats(cx);
         let space = self.detector.disk_space(cx);
-        self.scheduler.follow(cx, &space);
+        let unable_to_read = (cx.generations())
+            .filter(|record| self.detector.find_member(record, |it| it.cannot_read).is_some());
+        self.scheduler.follow(cx, &space, unable_to_read.map(|it| it.generation).collect());
         self.news = self.gather_news(cx, announcer, &space);
         let straggler = self.stragglers.find(cx, announcer, &self.detector, damping);
         let survey = self.detector.survey(cx, damping, straggler.as_ref().map(|it| it.node));

@@ -46,11 +46,12 @@ impl Attempts {
         let (state, room) = (cx.state(), space.known_room(cx));
         let pending = state.pending_checkpoint().map(|pending| pending.cut());
         if let Some((ended, had)) = self.pending.take_if(|it| Some(it.0) != pending) {
+            let was_withdrawn = self.withdrawn.take() == Some(ended);
             if state.checkpoint().map(|sealed| sealed.cut()) == Some(ended) {
                 self.failures = None;
             } else if pending.is_none()
                 && cx.generation(ended.generation).is_some()
-                && self.withdrawn != Some(ended)
+                && !was_withdrawn
             {
                 self.not_before = cx.now + RETRY_CHECKPOINT;
                 let count = self.failures.map_or(0, |it| it.count).saturating_add(1);

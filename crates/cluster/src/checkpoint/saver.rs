@@ -314,7 +314,9 @@ impl Saver {
         }
         let (cut, workers) = (self.cut, cx.config.workers);
         let all_past = cx.generations().all(|record| announcer.unfinished_in(record) > cut.epoch);
-        if (all_past || cx.now > self.waits_until) && is_confirmed {
+        // A replica that lacks lost data never gets past, and input is refused until the seal.
+        let has_lost_data = cx.state().unreadable_blobs() > 0;
+        if (all_past || has_lost_data || cx.now > self.waits_until) && is_confirmed {
             let summary = summary(cx.memory.of_one_worker());
             self.summary = Some(cx.request(Waiter::Runtime(cut.generation), |ledger, now| {
                 ledger.summarize_checkpoint(cut, workers, summary, now)

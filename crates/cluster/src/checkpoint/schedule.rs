@@ -26,12 +26,15 @@ pub(crate) struct Scheduler {
     attempts: Attempts,
     /// The checkpoint that input is waiting for, while that waits for a close, and since when.
     blocking: Option<(Cut, Duration)>,
+    /// The generations that have waited long for one read.
+    unable_to_read: Vec<Generation>,
 }
 
 impl Scheduler {
     /// Notes how the checkpoints are faring. It comes first in each tick.
-    pub fn follow(&mut self, cx: &Context, space: &DiskSpace) {
+    pub fn follow(&mut self, cx: &Context, space: &DiskSpace, unable_to_read: Vec<Generation>) {
         self.attempts.follow(cx, space);
+        self.unable_to_read = unable_to_read;
     }
 
     /// Whether a checkpoint has been tried in as much room as there is, and has failed.
@@ -69,16 +72,20 @@ impl Scheduler {
         cx.generations().next().filter(|_| is_due)
     }
 
-    /// The checkpoint to give up, because data is unreadable and its saver has yet to replay as far as
-    /// another generation has come. That one may hold the last copy, and could not save it meanwhile.
+    /// The checkpoint to give up, because data is unreadable, its saver may never get to the cut, and
+    /// another generation can. That one may hold the last copy, and could not save it meanwhile.
     pub fn withdraw_unreachable(&mut self, cx: &Context, announcer: &Announcer) -> Option<Cut> {
         let state = cx.state();
         let cut = state.pending_checkpoint().filter(|_| state.unreadable_blobs() > 0)?.cut();
         let saver = cx.generation(cut.generation)?;
-        let is_past = |record| announcer.unfinished_in(record) > cut.epoch;
-        let is_needed = state.builds().fence.is_some() || state.unsaved_bulk_load().is_some();
-        let is_replaying = cut.epoch < Plan::of(saver).live_from && !is_past(saver);
-        (is_replaying && !is_needed && cx.generations().any(is_past)).then(|| {
+        let can_read = |it: &GenerationRecord| !self.unable_to_read.contains(&it.generation);
+        let reached = announcer.unfinished_in(saver);
+        let is_in_doubt =
+            reached <= cut.epoch && (reached < Plan::of(saver).live_from || !can_read(saver));
+        let goal = cut.epoch.next().min(state.open_epoch());
+        let could_save = |it| announcer.unfinished_in(it) >= goal && can_read(it);
+        let is_needed = state.builds().fence.is_some();
+        (is_in_doubt && !is_needed && cx.generations().any(could_save)).then(|| {
             self.attempts.withdraw(cut);
             cut
         })
@@ -119,7 +126,7 @@ impl Scheduler {
             || space.waits_on_a_guess(cx, announcer);
         let holds_back_input = input_bytes > 0 && input_waits;
         (holds_back_input || space.slack(cx, announcer).is_some_and(is_due))
-            .then(|| choose_saver(cx, announcer))?
+            .then(|| choose_saver(cx, announcer, &self.unable_to_read))?
     }
 }
 
@@ -133,10 +140,17 @@ fn left_for_replay(saved_bytes: u64, majority: usize, bytes_per_second: Option<u
 
 /// Of the generations that keep up, the one that is seldom first has least to lose. But if data is
 /// unreadable, one that is at all behind may never get further.
-fn choose_saver(cx: &Context, announcer: &Announcer) -> Option<Generation> {
+fn choose_saver(
+    cx: &Context,
+    announcer: &Announcer,
+    unable_to_read: &[Generation],
+) -> Option<Generation> {
     let is_readable = cx.state().unreadable_blobs() == 0;
     let keeping_up = cx.generations().filter(|it| is_readable && announcer.keeps_up(cx, it));
-    let furthest = || cx.generations().max_by_key(|record| announcer.unfinished_in(record));
+    let can_go_on = |generation| is_readable || !unable_to_read.contains(&generation);
+    let furthest = || {
+        cx.generations().max_by_key(|it| (announcer.unfinished_in(it), can_go_on(it.generation)))
+    };
     let loser = keeping_up.min_by_key(|record| announcer.recent_wins(record.generation));
     loser.or_else(furthest).map(|record| record.generation)
 }

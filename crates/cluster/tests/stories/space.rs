@@ -1,5 +1,7 @@
 //! Disks that fill because too few nodes are left for a checkpoint to fit.
 
+use std::time::Duration;
+
 use tidewater_cluster::ledger::{Build, NewBuild, Resize};
 use tidewater_cluster::{Backpressure, Config, Failure, NewBatch, NodeId};
 use tidewater_progress::Epoch;
@@ -714,6 +716,81 @@ fn nor_do_they_if_only_their_replay_shows_the_loss() {
 #[test]
 fn nor_if_they_get_so_far_that_they_seem_to_keep_up() {
     restart_a_saver_that_cannot_replay(true, 1);
+}
+
+fn is_to_save(world: &World, replica: u32) -> bool {
+    let state = world.node(0).ledger().state();
+    let saver = state.pending_checkpoint().map(|it| it.cut().generation);
+    saver.is_some() && saver == state.generation(replica).map(|it| it.generation)
+}
+
+/// Every copy of a batch is lost when all replicas but one have read it. Returns the node of another.
+fn lose_a_batch_that_the_last_replica_has_not_read(world: &mut World) -> u32 {
+    world.run_for(seconds(5));
+    let late = world.node(0).ledger().state().generation(2).unwrap().members[0].node.0;
+    assert_eq!(late, world.leader(0), "a follower would be sent the batch, and read that copy");
+    let other = (late + 1) % 3;
+    world.pause(late, true);
+    world.request(other, |node, now| node.submit(job::ballast(0), now)).unwrap();
+    world.run_for(Duration::from_millis(100));
+    world.pause(late, false);
+    for _ in 0..200 {
+        (0..3).for_each(|node| world.lose_fragments_unseen(node));
+        world.run_for(Duration::from_millis(1));
+    }
+    other
+}
+
+/// The others must save what was lost at the next close, which makes so many `epochs`.
+fn expect_the_others_to_save(world: &mut World, other: u32, epochs: u64) {
+    world.run_until(|world| world.node(other).status().unreadable_blobs > 0);
+    world.run_for(seconds(10));
+    world.close_empty_epochs(other, epochs);
+    world.run_until(|world| world.node(other).status().unreadable_blobs == 0);
+}
+
+#[test]
+fn nor_do_workers_that_were_to_cut_at_the_open_epoch_before_the_loss_was_known() {
+    let mut world =
+        World::new(3, |config| (config.replicas, config.checkpoints.every_epochs) = (3, 1));
+    world.run_until(|world| is_to_save(world, 2));
+    let other = lose_a_batch_that_the_last_replica_has_not_read(&mut world);
+    expect_the_others_to_save(&mut world, other, 1);
+}
+
+#[test]
+fn nor_do_workers_that_lack_only_a_batch_of_the_open_epoch_and_so_seem_as_far_as_any() {
+    let mut world = World::new(3, |config| config.replicas = 3);
+    let other = lose_a_batch_that_the_last_replica_has_not_read(&mut world);
+    expect_the_others_to_save(&mut world, other, 1);
+}
+
+#[test]
+fn nor_do_workers_that_were_to_save_a_bulk_load() {
+    let mut world = World::new(3, |config| {
+        (config.replicas, config.checkpoints.every_bytes_per_node) = (3, 50)
+    });
+    let other = lose_a_batch_that_the_last_replica_has_not_read(&mut world);
+    world.close_empty_epochs(other, 1);
+    assert!(world.node(other).ledger().state().unsaved_bulk_load().is_some());
+    assert!(is_to_save(&world, 2));
+    expect_the_others_to_save(&mut world, other, 2);
+}
+
+#[test]
+#[should_panic(expected = "the last copy is gone")]
+fn known_bug_a_job_change_ends_the_workers_that_hold_the_last_copy_if_the_loss_is_not_yet_known() {
+    let mut world = World::new(3, |config| config.replicas = 3);
+    world.request(0, |node, now| node.submit(job::ballast(0), now)).unwrap();
+    world.close_empty_epochs(0, 1);
+    world.run_for(seconds(5));
+    (0..3).for_each(|node| world.lose_fragments_unseen(node));
+    let new = NewBuild { build: Build(7), gives_equal_answers: false, give_up: None };
+    let _ = world.request(0, |node, now| node.change_build(Some(new), now));
+    world.run_for(seconds(10));
+    world.close_empty_epochs(0, 2);
+    world.run_for(seconds(30));
+    assert_eq!(world.node(0).status().unreadable_blobs, 0, "the last copy is gone");
 }
 
 #[test]
