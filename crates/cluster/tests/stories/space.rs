@@ -780,8 +780,12 @@ fn nor_do_workers_that_were_to_save_a_bulk_load() {
 #[test]
 #[should_panic(expected = "the last copy is gone")]
 fn known_bug_a_job_change_ends_the_workers_that_hold_the_last_copy_if_the_loss_is_not_yet_known() {
-    let mut world = World::new(3, |config| config.replicas = 3);
-    world.request(0, |node, now| node.submit(job::ballast(0), now)).unwrap();
+    // The batches are more than a node's cache holds.
+    let mut world =
+        World::new(3, |config| (config.replicas, config.ledger.max_pending_bytes) = (3, 2 << 20));
+    for batch in (0..8).map(job::ballast) {
+        world.request(0, |node, now| node.submit(batch, now)).unwrap();
+    }
     world.close_empty_epochs(0, 1);
     world.run_for(seconds(5));
     (0..3).for_each(|node| world.lose_fragments_unseen(node));
@@ -800,6 +804,22 @@ fn room_that_only_wavers_does_not_have_the_workers_start_afresh_without_end() {
     for second in 0..600 {
         // Now and then another program does without a small file.
         let extra = if second % 7 == 0 { 4096 } else { 0 };
+        if world.node(0).ledger().state().pending_checkpoint().is_none_or(|it| it.bytes() == 0) {
+            (0..3).for_each(|node| world.leave_room(node, (1 << 20) + extra));
+        }
+        world.run_for(seconds(1));
+    }
+    let restarts = world.generations.len() - before;
+    assert!(restarts <= 4, "the workers started afresh {restarts} times");
+}
+
+#[test]
+#[should_panic(expected = "the workers started afresh")]
+fn known_bug_room_that_wavers_by_a_tenth_has_the_workers_start_afresh_without_end() {
+    let mut world = with_no_room_for_the_state();
+    let before = world.generations.len();
+    for second in 0..300 {
+        let extra = if second % 7 == 0 { 100 << 10 } else { 0 };
         if world.node(0).ledger().state().pending_checkpoint().is_none_or(|it| it.bytes() == 0) {
             (0..3).for_each(|node| world.leave_room(node, (1 << 20) + extra));
         }
