@@ -243,6 +243,7 @@ their worst moments. What is not wholly fixed, unless it is only in a test, is a
 | [An `add-node` that was refused left a key which the cluster believed](bug-refused-addition-leaves-a-key-that-is-believed.md) | Fixed |
 | [`remove-node` removed a node of another cluster on the same ports](bug-remove-node-changes-another-cluster.md) | Fixed |
 | [`remove-node` waited for a close that never came](bug-remove-node-waits-for-a-close.md) | Fixed |
+| [A probe from another cluster, under a removed id, could stop elections](bug-probe-under-a-removed-id-stops-elections.md) | Fixed |
 | [A removed node's key could forge an announcement](bug-removed-node-can-still-forge-announcements.md) | Fixed |
 | [A removed node ran on for ever, saying that it had no majority](bug-removed-node-never-stops.md) | Fixed |
 | [Repair filled the room that was kept for a checkpoint](bug-repair-fills-the-room-kept-for-a-checkpoint.md) | Fixed |

@@ -87,3 +87,32 @@ fn a_relay_is_not_believed_until_it_knows_of_the_latest_change_of_nodes() {
     assert_eq!(world.leader_first()[0], leader);
     assert!(!is_answered(&mut world, &heartbeat));
 }
+
+/// A probe from a node of another cluster that has had more changes of nodes, and more leaders.
+fn probe_from_a_later_history() -> Message {
+    let mut other = World::with(5, 1, |_| {});
+    remove(&mut other, 4);
+    remove(&mut other, 3);
+    for _ in 0..3 {
+        other.start(other.leader_first()[0]);
+        other.settle();
+    }
+    overhear(&mut other, "Probe { nonce", |other| {
+        other.start(0);
+        other.run_for(seconds(1));
+    })
+}
+
+/// Such a probe is answered, since the node may only have lost its disk.
+#[test]
+fn a_probe_from_another_cluster_under_a_removed_id_does_not_stop_elections() {
+    let mut world = with_batches(4, 1);
+    remove(&mut world, 3);
+    let probe = probe_from_a_later_history();
+    (1..200).for_each(|it| assert_eq!(world.submit(0, batch(it, None)), acknowledged(0)));
+    let [leader, told, _] = world.leader_first()[..] else { unreachable!() };
+    world.deliver(3, told, probe);
+    world.kill(leader);
+    world.settle();
+    assert_eq!(world.read_everything(told).len(), 200);
+}
