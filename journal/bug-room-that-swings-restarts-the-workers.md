@@ -3,7 +3,9 @@
 **Open.**
 
 No checkpoint fitted, and every 7 s the disks had a tenth more room for a second. The workers started afresh 27 times in
-five minutes, and 29 times during a job change. With swings of 4 KiB it was 2 and 3 times.
+five minutes, and 29 times during a job change. With swings of 4 KiB it was 2 and 3 times. While input waited, room that
+rose by 16 bytes a second had them do so 17 times, since each rise is a new high. Jitter of under 3% did 15 times, for a
+reason that we have not found.
 
 **Cause.** Failures are forgotten once the room is a sixteenth more than the latest attempt had, however often it has
 been that high before. The highest room is forgotten with them.

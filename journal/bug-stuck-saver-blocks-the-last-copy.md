@@ -24,6 +24,10 @@ follow it. Only to refuse the cut while data is unreadable was not enough, since
 announced without a checkpoint. While data is unreadable, a replica that is merely behind may be overtaken, and start
 again.
 
+**A lead,** by reasoning alone. A seal may overtake a replica that still waits to read a batch before the cut. If that
+one alone held a lost batch after the cut, its restart would end the last copy. That was always so, but only after a
+wait of 60 s.
+
 **Open.** A job change is refused once the loss is known. But one that comes before then ends every generation, and the
 last copy with them. To give up its cut would not help: workers must know of a cut before they pass it, and none can
 pass the fence to reach another. The old workers would have to save before they are ended, which has not been tried.

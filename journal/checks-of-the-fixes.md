@@ -76,10 +76,10 @@ wire format and proves nothing. One is the bulk load above. Five follow steps th
 and held with those. Two could not be set up at first, and held when they were. The simulator ran 10,000 fresh seeds,
 from 27020100, with no violation.
 
-## After the last fix
+## Once entries had to be final
 
 The same check, on fresh seeds, on three builds since entries must be
-[final](bug-two-resumed-nodes-elect-a-false-entry.md). The last has every fix.
+[final](bug-two-resumed-nodes-elect-a-false-entry.md).
 
 | Build | Cores | Runs | Faults | Batches | Load average | Slowest recovery |
 |---|--:|--:|--:|--:|--:|--:|
@@ -109,3 +109,46 @@ that record.
 The simulator ran 10,000 fresh seeds on da3ce09, of which
 [two failed](bug-simulator-times-a-recovery-from-before-a-flawed-upgrade.md), and 10,000 on 17f8db3, from 27040100, with
 no violation.
+
+## On d53f762
+
+The program is that of e043a25. 50 runs, with 483 faults, 1,844 power cuts and 145,254 batches, on eight crowded cores
+at load averages of 11 to 178. The slowest recovery took 27.6 s. For the first time they had builds that really differ
+and jobs that fail, peers with another's certificate, resizes and handovers amid power cuts, salvages amid a resize, and
+the time that damage takes to be found. All of those held, as did a run of 25 minutes. The six known issues above showed
+again, the bulk load with 133 s, and so did these:
+
+| Violation | Since |
+|---|---|
+| One recovery from restarts in every checkpoint took 34.7 s. | [Open](bug-recovery-is-late-on-a-busy-machine.md) |
+| A load in several epochs stayed unsaved, and its recovery took 60 s. | [Partly fixed](bug-failure-after-a-load-in-several-epochs.md) |
+| Rot in a log was mended after 13.2 s, at a load average of 184, where the documents said that it is read every 10 s. | The 10 s are the rest between two readings, and the documents now say so. The promise is of five minutes. |
+
+The report of a removed node that still ran came once more, in 35 removals. It is a race in the recorder, which looks at
+the node a second time after its wait has ended, and takes one that is just exiting for one that runs. That node had
+been started 0.4 s before.
+
+Of the 66 scripts, 57 held. Three are above, five need `vouch` or `replace-keys` and held with those, and one could not
+set up its case.
+
+## After the last fix
+
+On cd2874f: 40 runs, with 518 faults, 860 power cuts and 159,381 batches, at load averages of 21 to 114. The slowest
+recovery took 16.4 s. Beside them, 12 salvages, the clients and the Kafka connector held. So did, just afterwards, a
+folder and a founder that were overwritten in place. Nothing new lost a batch or gave a wrong answer. The six known
+issues showed again, the bulk load with 61 s, and so did these:
+
+| Violation | Since |
+|---|---|
+| One recovery from restarts in every checkpoint took just over 30 s. | [Open](bug-recovery-is-late-on-a-busy-machine.md) |
+| One epoch of 7M rows was announced 40 s after a fault. | [Open](bug-failure-repeats-a-bulk-load.md) |
+| One node of three answered `503` for 31 s, until a cut was mended. It seems to have been cut off from the leader alone. | Unsettled, and no test shows it. `docs/recovery.md` counts such a node as failed, but `docs/api.md` speaks only of one that is cut off from a majority. |
+
+Two more reports were mistakes of the cases: the recorder's race above, and a case that killed a majority of the old
+nodes during a growth. Of the 66 scripts, 59 held, among them those of a load in several epochs and of small nodes. Two
+are above, and five need `vouch` or `replace-keys` and held with those. There was no time for 19 of the added cases,
+among them the shapes of graphs, salvages amid a resize, and idle clients.
+
+The simulator ran 3,000 fresh seeds on cd2874f, from 27070100, with no violation. With `--tight-disks`, 2 of 3,000
+failed a little before that, both as [known](bug-bare-majority-has-no-room-for-a-checkpoint.md)
+[stalls](bug-recovery-on-slow-and-full-disks-is-late.md).
