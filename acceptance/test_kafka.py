@@ -1,12 +1,14 @@
 """`tidewater kafka` between a real broker and real nodes."""
 
 import contextlib
+import gzip
 import json
 import os
 import random
 import re
 import shutil
 import signal
+import struct
 import subprocess
 import time
 import types
@@ -14,9 +16,11 @@ import urllib.error
 import urllib.request
 
 import kafka
+import pyarrow
 import pytest
 from broker import Broker, SecondBroker, Topic
 from cluster import PROGRAM, Cluster, eventually
+from kafka.record import default_records
 from kafka.record.default_records import DefaultRecordBatchBuilder
 from relay import Relay
 
@@ -465,6 +469,39 @@ def test_every_compression_is_read(start_cluster, topic):
             topic.write(star(1 + index * 3000, 3000), partition=0)
     topic.connect(cluster := start_cluster())
     Tally(cluster).reaches(15_000)
+
+
+def snappy(data):
+    return pyarrow.compress(data, "snappy", asbytes=True)
+
+
+def framed_snappy(data, versions=struct.pack(">ii", 1, 1)):
+    return b"\x82SNAPPY\0" + versions + struct.pack(">i", len(block := snappy(data))) + block
+
+
+FRAMINGS = {
+    "gzip-in-two-members": lambda data: gzip.compress(data[:99]) + gzip.compress(data[99:]),
+    "gzip-with-padding": lambda data: gzip.compress(data) + bytes(32),
+    "snappy-unframed": snappy,
+    "snappy-in-two-streams": lambda data: framed_snappy(data[:99]) + framed_snappy(data[99:]),
+    "snappy-little-endian": lambda data: framed_snappy(data, struct.pack("<ii", 1, 1)),
+}
+
+
+@pytest.mark.parametrize("framing", FRAMINGS)
+def test_whatever_framing_a_broker_takes_is_read(start_cluster, topic, monkeypatch, framing):
+    codec = framing.split("-")[0]
+    monkeypatch.setattr(default_records, f"{codec}_encode", FRAMINGS[framing])
+    monkeypatch.setattr(kafka.codec, "snappy", "is not needed")
+    options = dict(bootstrap_servers=topic.broker.address, compression_type=codec, linger_ms=1000)
+    topic.producer.close()
+    topic.producer = kafka.KafkaProducer(**options)
+    topic.write(star(1, 200), partition=0)
+    assert topic.segment().stat().st_size < sum(map(len, star(1, 200))), "it is not compressed"
+
+    tally, connector = Tally(cluster := start_cluster()), topic.connect(cluster)
+    eventually(lambda: tally.count() >= 200 or connector.poll())
+    assert (tally.count(), connector.poll()) == (200, None)
 
 
 def test_connections_that_fall_silent_are_replaced(start_cluster, topic):

@@ -210,6 +210,7 @@ their worst moments. What is not wholly fixed, unless it is only in a test, is a
 | [The Kafka connector skipped the expired records of a new partition](bug-kafka-skips-expired-records-of-new-partition.md) | Fixed |
 | [The Kafka connector skipped the first records of a topic that was made again](bug-kafka-skips-records-of-recreated-topic.md) | Fixed |
 | [The Kafka connector skipped records that replaced lost ones and then expired](bug-kafka-skips-records-that-replace-lost-ones-and-expire.md) | Fixed |
+| [Valid gzip and Snappy records stopped the Kafka connector at every start](bug-kafka-stops-for-good-at-an-unusual-framing.md) | Fixed |
 | [One valid record with a null header stopped the Kafka connector at every start](bug-kafka-stops-for-good-at-null-header.md) | Fixed |
 | [The Kafka connector took a replaced leader for a loss of records](bug-kafka-takes-a-replaced-leader-for-lost-records.md) | Fixed |
 | [A kill during a node's very first start raised an alarm about a quarantined copy](bug-kill-during-the-first-start-raises-an-alarm.md) | Fixed |

@@ -3,11 +3,13 @@
 //! A record's headers are never parsed, so nothing that a producer puts there can stop the connector.
 
 use std::hash::Hasher;
+use std::io::Read;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::{Buf, Bytes, BytesMut};
-use kafka_protocol::compression::{Decompressor, Gzip, Lz4, Snappy, Zstd};
+use flate2::bufread::MultiGzDecoder;
+use kafka_protocol::compression::{Decompressor, Lz4, Snappy, Zstd};
 use kafka_protocol::records::{
     self, BatchDecodeInfo, Compression, RecordBatchDecoder, RecordBatchEncoder, RecordEncodeOptions,
 };
@@ -17,6 +19,9 @@ use siphasher::sip::SipHasher13;
 const PREFIX_BYTES: usize = 12;
 /// Where a record batch's records begin.
 const HEADER_BYTES: usize = 61;
+/// Begins each stream of Snappy blocks. Two versions follow, which writers do not agree on.
+const SNAPPY_MAGIC: &[u8] = b"\x82SNAPPY\0";
+const SNAPPY_HEADER_BYTES: usize = 16;
 
 #[derive(Clone)]
 pub struct Record {
@@ -93,12 +98,38 @@ fn open(batch: Bytes) -> Result<(BatchDecodeInfo, Bytes)> {
     let (mut records, whole) = (batch.slice(HEADER_BYTES..), |it: &mut Bytes| Ok(it.clone()));
     let records = match info.compression {
         Compression::None => records,
-        Compression::Gzip => Gzip::decompress(&mut records, whole)?,
-        Compression::Snappy => Snappy::decompress(&mut records, whole)?,
+        Compression::Gzip => gunzip(&records),
+        Compression::Snappy => unsnap(records)?,
         Compression::Lz4 => Lz4::decompress(&mut records, whole)?,
         Compression::Zstd => Zstd::decompress(&mut records, whole)?,
     };
     Ok((info, records))
+}
+
+/// A broker reads every member, and ignores what follows them. So an error is no fault in itself: the
+/// record batch's checksum shows any damage, and its count any records that are missing.
+fn gunzip(members: &[u8]) -> Bytes {
+    let mut records = Vec::new();
+    let _ = MultiGzDecoder::new(members).read_to_end(&mut records);
+    records.into()
+}
+
+/// One bare block, or streams of blocks that follow their lengths.
+fn unsnap(mut rest: Bytes) -> Result<Bytes> {
+    let expand = |mut block: Bytes| Snappy::decompress(&mut block, |it: &mut Bytes| Ok(it.clone()));
+    if !rest.starts_with(SNAPPY_MAGIC) {
+        return expand(rest);
+    }
+    let (mut records, cut_short) = (Vec::new(), "its Snappy stream is cut short");
+    while let Some(mut length) = rest.get(..4) {
+        if rest.starts_with(SNAPPY_MAGIC) {
+            take(SNAPPY_HEADER_BYTES, &mut rest).context(cut_short)?;
+        } else {
+            let block = take(4 + length.get_u32() as usize, &mut rest).context(cut_short)?;
+            records.extend_from_slice(&expand(block.slice(4..))?);
+        }
+    }
+    Ok(records.into())
 }
 
 fn next_record(info: &BatchDecodeInfo, records: &mut Bytes) -> Option<Record> {
