@@ -504,6 +504,16 @@ def test_whatever_framing_a_broker_takes_is_read(start_cluster, topic, monkeypat
     assert (tally.count(), connector.poll()) == (200, None)
 
 
+def test_a_backlog_that_compresses_well_is_not_held_in_memory_all_at_once(start_cluster, topic):
+    """One fetch brings all of it: 400 MB, in 400 kB."""
+    for value in star(1, 400):
+        topic.write([value], key=bytes(1_000_000), partition=0)
+    connector = topic.connect(cluster := start_cluster())
+    Tally(cluster).reaches(400)
+    with open(f"/proc/{connector.pid}/status") as status:
+        assert int(re.search(r"VmHWM:\s*(\d+) kB", status.read())[1]) < 200_000
+
+
 def test_connections_that_fall_silent_are_replaced(start_cluster, topic):
     tally = Tally(cluster := start_cluster())
     topic.connect(cluster, through=topic.broker.relay)

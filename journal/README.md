@@ -202,6 +202,7 @@ their worst moments. What is not wholly fixed, unless it is only in a test, is a
 | [A job that fails while replaying an announced epoch never halts, and cannot be replaced](bug-job-that-fails-in-a-replay-cannot-be-replaced.md) | Fixed |
 | [The Kafka connector could not tell whose rows a forgotten batch held](bug-kafka-cannot-tell-whose-forgotten-batch-it-is.md) | Fixed |
 | [Three Kafka connectors starved one another](bug-kafka-connectors-block-each-other.md) | Fixed |
+| [A backlog that compressed well took the Kafka connector a thousand times its size in memory](bug-kafka-decompresses-a-whole-fetch.md) | Fixed |
 | [After a salvage, the Kafka connector's own advice doubled every record](bug-kafka-doubles-records-after-salvage.md) | Fixed |
 | [The Kafka connector dropped records from new brokers that had the same topic name](bug-kafka-drops-records-from-new-brokers.md) | Fixed |
 | [The Kafka connector waited for ever on a silent broker](bug-kafka-hangs-on-silent-connection.md) | Fixed |

@@ -19,6 +19,8 @@ use siphasher::sip::SipHasher13;
 const PREFIX_BYTES: usize = 12;
 /// Where a record batch's records begin.
 const HEADER_BYTES: usize = 61;
+/// What a fetch may decompress to, but for its last record batch. The rest is fetched again later.
+const DECODED_BYTES: usize = 16 << 20;
 /// Begins each stream of Snappy blocks. Two versions follow, which writers do not agree on.
 const SNAPPY_MAGIC: &[u8] = b"\x82SNAPPY\0";
 const SNAPPY_HEADER_BYTES: usize = 16;
@@ -69,12 +71,14 @@ pub fn encode(key: String, value: Vec<u8>) -> Result<Bytes> {
 /// The consecutive records from offset `from`, out of what a fetch gave. Its first record batch may
 /// begin earlier, and its last may be cut short.
 pub fn decode(mut fetched: Bytes, from: i64) -> Result<Vec<Record>> {
-    let (mut records, mut batches) = (Vec::new(), 0);
-    while let Some(mut length) = fetched.get(PREFIX_BYTES - 4..PREFIX_BYTES)
+    let (mut records, mut batches, mut decoded) = (Vec::new(), 0, 0);
+    while decoded < DECODED_BYTES
+        && let Some(mut length) = fetched.get(PREFIX_BYTES - 4..PREFIX_BYTES)
         && let Some(batch) = take(PREFIX_BYTES + length.get_u32() as usize, &mut fetched)
     {
         let (info, mut rest) = open(batch)?;
         ensure!(!info.transactional, "it is transactional, and such topics cannot be read");
+        decoded += rest.len();
         for _ in 0..info.record_count {
             let record = next_record(&info, &mut rest).context("a record is malformed")?;
             records.extend(Some(record).filter(|it| it.offset >= from));
