@@ -1,6 +1,7 @@
 """However the Python client's calls end, following its advice applies each batch exactly once."""
 
 import json
+import multiprocessing
 import pickle
 import shutil
 import subprocess
@@ -74,6 +75,24 @@ def test_the_rows_of_an_iterator_are_sent_again_by_any_client(node):
     batch_id = pickle.loads(pickle.dumps(batch_id))
     assert tidewater.Client(node.address).send(rows, batch_id=batch_id) == 4
     assert node.puts[0] == node.puts[1]
+
+
+def send_rows(address):
+    tidewater.Client(address).send(ROWS)
+
+
+def test_an_unknown_batch_comes_back_from_a_pool_of_processes_with_its_id(node):
+    node.replies = [FORGOTTEN, SAVED]
+    with multiprocessing.get_context("fork").Pool(1) as pool, pytest.raises(tidewater.Unknown) as raised:
+        pool.apply_async(send_rows, [node.address]).get(30)
+    assert tidewater.Client(node.address).send([], batch_id=raised.value.batch_id) == 4
+    assert node.puts[0] == node.puts[1]
+
+
+def test_other_errors_are_the_same_in_another_process():
+    for error in [tidewater.Rejected(410, "gone", "too old"), tidewater.HistoryChanged(7), tidewater.Refused("no")]:
+        copy = pickle.loads(pickle.dumps(error))
+        assert (type(copy), str(copy), vars(copy)) == (type(error), str(error), vars(error))
 
 
 def test_nothing_else_is_sent_in_place_of_a_batch_that_is_unknown(node):

@@ -239,6 +239,7 @@ their worst moments. What is not wholly fixed, unless it is only in a test, is a
 | [Python's `members()` could not list a ring of two million before its epoch was gone](bug-python-cannot-list-a-large-ring.md) | Fixed |
 | [Python's default `send` showed no id, so its batches could not be sent again after a salvage](bug-python-cannot-resend-after-salvage.md) | Fixed |
 | [Python sent a batch again under a new id after a `410`, and doubled it](bug-python-doubles-batch-after-410.md) | Fixed |
+| [An `Unknown` or a `Rejected` hung a Python pool of processes](bug-python-errors-hang-a-pool-of-processes.md) | Fixed |
 | [Sending a batch again after `Unknown` misreported its fate](bug-python-resend-after-unknown-goes-wrong.md) | Fixed |
 | [`send` waited for hours on a dead connection, while its node was busy for others](bug-python-send-hangs-on-dead-connection.md) | Fixed |
 | [A machine's queues outgrow their bound](bug-queues-on-the-grid-outgrow-their-bound.md) | Fixed |

@@ -1,11 +1,17 @@
 """What can go wrong, and for a batch, what that says about its fate."""
 
+from typing import Any
+
 
 class Error(Exception):
     """Any failure of a request."""
 
     #: Whether some attempt at the request may have taken effect.
     in_doubt: bool = True
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        # By default `__init__` would be given the message, and a pool of processes hangs if it fails.
+        return Exception.__new__, (type(self), *self.args), vars(self)
 
 
 class Rejected(Error):
