@@ -20,3 +20,9 @@ def test_no_character_splits_a_row_of_a_feed():
     csv.writer(feed).writerows([("note", "delta"), *((text, 1) for text in TEXTS)])
     client._nodes.request = lambda *_: SimpleNamespace(data=feed.getvalue().encode())
     assert [row["note"] for row in client.changes(0)] == TEXTS
+
+
+def test_a_feed_is_read_however_long_its_fields():
+    rows, client = [{"note": "x" * 200_000, "delta": "1"}, {"note": '",' * 200_000, "delta": "-1"}], tidewater.Client()
+    client._nodes.request = lambda *_: SimpleNamespace(data=encode(rows, ["note", "delta"]).body)
+    assert list(client.changes(0)) == rows

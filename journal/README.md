@@ -237,6 +237,7 @@ their worst moments. What is not wholly fixed, unless it is only in a test, is a
 | [A paused and replaced leader vouches for a stale status](bug-paused-leader-vouches-for-stale-status.md) | Fixed |
 | [A power cut undid a folder that had just been copied](bug-power-cut-undoes-a-folder-that-was-just-copied.md) | Fixed |
 | [Python's `members()` could not list a ring of two million before its epoch was gone](bug-python-cannot-list-a-large-ring.md) | Fixed |
+| [Python's `changes()` could not read a feed with a long field](bug-python-cannot-read-a-long-field.md) | Fixed |
 | [Python's default `send` showed no id, so its batches could not be sent again after a salvage](bug-python-cannot-resend-after-salvage.md) | Fixed |
 | [Python sent a batch again under a new id after a `410`, and doubled it](bug-python-doubles-batch-after-410.md) | Fixed |
 | [An `Unknown` or a `Rejected` hung a Python pool of processes](bug-python-errors-hang-a-pool-of-processes.md) | Fixed |

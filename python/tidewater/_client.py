@@ -21,6 +21,8 @@ from ._session import Session
 FOREVER = float("inf")
 #: Each page costs a pass over its ring, and the last must be read before the epoch is gone.
 LARGEST_PAGE = 10_000
+#: The most that `csv` can be told to allow, on every platform.
+LONGEST_FIELD = 2**31 - 1
 
 
 class Receipt(int):
@@ -179,6 +181,8 @@ class Client:
     def changes(self, epoch: int) -> Iterator[dict[str, str]]:
         """The rows of an announced epoch's feed."""
         feed = self._nodes.request("GET", f"/v1/epochs/{epoch}/changes").data
+        # The limit is the whole process's, so it is only ever raised.
+        csv.field_size_limit(max(csv.field_size_limit(), min(len(feed), LONGEST_FIELD)))
         return csv.DictReader(io.StringIO(feed.decode(), newline=""))
 
     def status(self) -> dict[str, Any]:
