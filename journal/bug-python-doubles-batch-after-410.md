@@ -13,7 +13,8 @@ it closes an epoch 100 beyond the session's last batch, or sees one in the statu
 quarter of a second.
 
 **Tests.** `test_a_batch_whose_id_is_forgotten_is_not_sent_under_another` and
-`test_a_session_is_left_before_the_closes_of_others_end_it`.
+`test_a_session_is_left_before_the_closes_of_others_end_it`. `acceptance/test_python_lost_replies.py` has the case on
+real nodes.
 
 **Cost.** One more request before a batch that follows a pause. A session that does end under a batch now gives an
 `Unknown` that cannot be settled.

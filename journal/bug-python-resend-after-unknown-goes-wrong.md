@@ -14,6 +14,7 @@ later epoch. In Python the id in the error carries the doubt and the body, so it
 freed with the error. A resend with no rows uses that body, or raises `ValueError` if it has none.
 
 **Tests.** `acceptance/test_python_resending.py`, and three in `client/tests/failover.rs`.
+`acceptance/test_python_lost_replies.py` has the case on real nodes.
 
 **Cost.** A small record for each id that is never settled. A process cannot know what an earlier one sent under a name
 of the caller's. Nor can a client tell that a proxy repeated an attempt, and passed on the refusal of the second copy.

@@ -14,6 +14,6 @@ new connection, and then after twice as long each time. Python also has the kern
 for 30 s.
 
 **Tests.** `a_batch_on_a_dead_connection_is_sent_again_…`, in `client/tests/failover.rs` and in
-`acceptance/test_python_overload.py`.
+`acceptance/test_python_overload.py`. `acceptance/test_python_lost_replies.py` has the case on real nodes.
 
 **Cost.** A batch that truly takes over two minutes is uploaded again: twice in the first six.
