@@ -3,6 +3,7 @@
 use std::fs;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
+use std::time::Duration;
 
 use reqwest::Method;
 use serde_json::Value;
@@ -12,12 +13,21 @@ use crate::job::Version::{
     Clocked, Doubled, First, Keeping, Mended, Recursive, Unreadable, Unsavable,
 };
 use crate::job::{ENDLESS, ENOUGH, POISON, digests};
-use crate::site::{Site, wait_until};
+use crate::site::{Running, Site, wait_until};
 
 fn wait_for_failure(site: &Site, words: &str) {
     wait_until(words, || {
         site.status()["job_failure"]["message"].as_str().is_some_and(|it| it.contains(words))
     });
+}
+
+/// Fails if a job that has had time to halt is tried again `meanwhile`.
+fn expect_rest(node: &Running, meanwhile: impl FnOnce()) {
+    let generations = || node.output().matches("new generation").count();
+    std::thread::sleep(Duration::from_secs(5));
+    let before = generations();
+    meanwhile();
+    assert!(before > 0 && generations() == before, "it has halted, but is tried again");
 }
 
 /// Pays another amount in each epoch until `is_done`, and returns the amounts.
@@ -243,6 +253,7 @@ fn a_job_that_cannot_restore_what_it_has_announced_halts_and_can_be_upgraded() {
     wait_for_failure(&site, "a bug in the decoder");
     site.pay(amounts.len() as u64 + 1, 7);
     amounts.extend([5, 7]);
+    expect_rest(&nodes[0], || std::thread::sleep(Duration::from_secs(5)));
 
     site.run(Keeping, "upgrade c");
     drop(nodes);
@@ -291,4 +302,18 @@ fn a_job_that_cannot_be_saved_halts_and_can_be_replaced() {
     assert_eq!(site.digests(amounts.len()), digests(&amounts));
     let feed = site.get(0, "/v1/epochs/0/changes");
     assert_eq!(feed, (200, "cents,delta\n100,1\n".to_owned()), "the new build gave the same");
+}
+
+#[test]
+fn later_closes_do_not_start_a_job_that_cannot_be_saved_again() {
+    let site = Site::new();
+    let nodes = site.form(Unsavable);
+    let open = pay_until(&site, |status| !status["job_failure"].is_null()).len();
+    assert!(open < 400, "it halted late");
+    expect_rest(&nodes[0], || {
+        for epoch in open..open + 400 {
+            site.send(0, Method::POST, &format!("/v1/epochs/{epoch}/close"), "");
+            std::thread::sleep(Duration::from_millis(30));
+        }
+    });
 }
