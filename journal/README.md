@@ -196,6 +196,7 @@ their worst moments. What is not wholly fixed, unless it is only in a test, is a
 | [False entries that were fetched left no leader](bug-fetched-false-entries-leave-no-leader.md) | Fixed |
 | [A fetched log came in one message of any size](bug-fetched-log-has-no-bound.md) | Fixed |
 | [A field after the fragment corrupted every fragment that was sent to a peer](bug-field-after-a-fragment-corrupts-it.md) | Fixed |
+| [After a salvage, a fragment of the lost cluster was read as wrong bytes](bug-fragment-of-a-lost-cluster-is-read-as-wrong-bytes.md) | Fixed |
 | [`--force` contradicts an announcement, even when the operator's word is true](bug-honest-force-contradicts-an-announcement.md) | Fixed |
 | [Hung checkpoint writes stopped all checkpoints, unseen](bug-hung-checkpoint-writes-stop-checkpoints-unseen.md) | Fixed |
 | [A job that panics while being saved restarts for ever, and `status` says nothing](bug-job-that-cannot-be-saved-restarts-for-ever.md) | Fixed |

@@ -29,7 +29,7 @@ pub(crate) struct Coding {
     pub len: u64,
     pub needed: u32,
     pub nodes: u32,
-    /// Of the payload.
+    /// Of the payload, and of any other way in which it has been coded under this id.
     pub digest: u64,
 }
 
@@ -37,11 +37,19 @@ impl Coding {
     /// Makes an id depend on its fragments. A machine that is restored with its memory counts its
     /// attempts over again, and holders would confirm the old fragments for the new.
     pub fn complete_id(self, draft: BlobId) -> BlobId {
-        let hash = xxh3_64_with_seed(
-            &self.digest.to_le_bytes(),
-            u64::from(self.needed) << 32 | u64::from(self.nodes),
-        );
-        BlobId { serial: draft.serial | hash >> 32, ..draft }
+        BlobId { serial: draft.serial | self.hash() >> 32, ..draft }
+    }
+
+    /// Another coding of the same blob, under the same id. A fragment of this one could have the right
+    /// length and number for that, and other bytes, so its checksum must not pass there.
+    pub fn changed_to(self, needed: u32, nodes: u32) -> Coding {
+        let changed = Coding { needed, nodes, ..self };
+        if changed == self { self } else { Coding { digest: changed.hash(), ..changed } }
+    }
+
+    fn hash(self) -> u64 {
+        let shape = u64::from(self.needed) << 32 | u64::from(self.nodes);
+        xxh3_64_with_seed(&self.digest.to_le_bytes(), shape)
     }
 
     /// The nodes in the order of their shards. The first `needed` have the payload as it is and

@@ -219,7 +219,7 @@ impl Salvage {
         })?;
         let nodes = self.config.nodes;
         let needed = fragments_needed(nodes, nodes, Urgency::Bulk).expect("all are a majority");
-        let coding = Coding { needed, nodes, ..old };
+        let coding = old.changed_to(needed, nodes);
         self.recoded.insert(blob, coding);
         Some(coding.encode(blob, &[payload]).1)
     }

@@ -741,3 +741,33 @@ fn only_the_announcements_from_the_first_missing_batch_on_are_taken_back() {
     assert_eq!((before.unannounced(), after.unannounced()), (Epoch(3), Epoch(2)));
     assert_eq!(after.announcements().latest(), before.announcements().get(Epoch(1)));
 }
+
+/// A salvage keeps each blob's name, and codes it for another number of nodes.
+#[test]
+fn a_fragment_of_the_lost_cluster_never_passes_for_one_of_the_new() {
+    for (from, to) in [(5, 5), (5, 7), (9, 5), (13, 7)] {
+        let mut old = with_batches(from, 200);
+        let disks = disks_of(&mut old, 0..from);
+        let (mut world, _) = salvage(&disks[..from / 2], to, false).unwrap();
+        // One node starts on its old folder, of which only the log was lost.
+        let (last, fragments) = (to - 1, disks[from.min(to) - 1].fragments.clone());
+        world.replace_disk(last, MemoryDisk { fragments, ..MemoryDisk::default() });
+        world.start(last);
+        world.run_until("it to be whole", |world| world.ledger(last).is_whole());
+        world.kill(0);
+        assert_eq!(world.read_everything(last).len(), 200, "{from} to {to}");
+    }
+}
+
+#[test]
+fn in_a_second_salvage_such_fragments_count_only_if_they_are_coded_alike() {
+    for (from, to) in [(5, 5), (9, 5)] {
+        let mut old = with_batches(from, 200);
+        let disks = disks_of(&mut old, 0..from);
+        let (mut first, _) = salvage(&disks[..from / 2], to, false).unwrap();
+        let mut left = disks_of(&mut first, 0..1);
+        left.push(MemoryDisk { fragments: disks[4].fragments.clone(), ..MemoryDisk::default() });
+        let kept = salvage_as(2, &left, 3, false).map(|(mut it, _)| it.read_everything(0).len());
+        assert_eq!(kept, if from == to { Ok(200) } else { Err(SalvageError::NothingReadable) });
+    }
+}
