@@ -254,6 +254,7 @@ their worst moments. What is not wholly fixed, unless it is only in a test, is a
 | [Repair filled the room that was kept for a checkpoint](bug-repair-fills-the-room-kept-for-a-checkpoint.md) | Fixed |
 | [`replay` could not send again a batch that a salvage had lost](bug-replay-cannot-resend-a-batch-that-a-salvage-lost.md) | Fixed |
 | [A `replay --part` producer could not be restarted after epoch 300](bug-replay-cannot-restart-after-300-epochs.md) | Fixed |
+| [A resize could not use the last copy of some data, and calling it off deleted that](bug-resize-drops-or-ignores-the-last-copy.md) | Fixed |
 | [A forked minority halted the sound majority with "two digests differ"](bug-restored-minority-halts-the-cluster.md) | Fixed |
 | [A resumed node opened a connection on demand without a proof](bug-resumed-node-opens-a-connection-on-demand-without-proof.md) | Fixed |
 | [A returning node destroyed the last copy of unreadable data](bug-returning-node-destroys-the-rescue-of-unreadable-data.md) | Fixed |

@@ -59,7 +59,7 @@ impl Recoder {
             if !self.has_room() {
                 break;
             }
-            if let Some((copy, coding)) = state.catalog().locate(name)
+            if let Some((copy, coding)) = state.catalog().best_copy_of(name)
                 && !self.jobs.contains_key(&name)
             {
                 self.jobs

@@ -82,6 +82,11 @@ impl Members {
         Ok(target.into_iter().collect())
     }
 
+    /// Whether it asks for other nodes than are aimed at already.
+    pub fn is_altered_by(&self, resize: &Resize) -> bool {
+        self.target_of(resize).is_ok_and(|target| target != *self.membership.target())
+    }
+
     /// Refuses at once a change that could never leave its first stage.
     pub fn vet(&self, resize: &Resize, reachable: &NodeSet) -> Result<(), Objection> {
         let target = self.target_of(resize)?;
