@@ -228,6 +228,7 @@ their worst moments. What is not wholly fixed, unless it is only in a test, is a
 | [Two nodes of five that lost packets stopped all announcements](bug-lossy-minority-stalls-every-epoch.md) | Fixed |
 | [Many cores make a small node refuse input that fits](bug-many-cores-make-a-small-node-refuse-input.md) | Fixed |
 | [A majority's disks that were only mislaid counted as lost once they were put back](bug-mislaid-disks-that-are-put-back-count-as-lost.md) | Fixed |
+| [A new node crashed at every start on another node's fragments](bug-new-node-crashes-on-another-nodes-fragments.md) | Fixed |
 | [With a longer `election_timeout`, a connected majority never elected a leader](bug-no-election-with-longer-timeout.md) | Fixed |
 | [No leader was elected after one death while the cluster grew](bug-no-leader-after-death-while-growing.md) | Fixed |
 | [A surviving node of an old cluster made a new one announce the old one's epochs](bug-node-of-old-cluster-makes-false-announcements.md) | Fixed |
