@@ -253,6 +253,7 @@ their worst moments. What is not wholly fixed, unless it is only in a test, is a
 | [A removed node's key could forge an announcement](bug-removed-node-can-still-forge-announcements.md) | Fixed |
 | [A removed node ran on for ever, saying that it had no majority](bug-removed-node-never-stops.md) | Fixed |
 | [Repair filled the room that was kept for a checkpoint](bug-repair-fills-the-room-kept-for-a-checkpoint.md) | Fixed |
+| [A node's repair never ended under load](bug-repair-never-ends-under-load.md) | Fixed |
 | [`replay` could not send again a batch that a salvage had lost](bug-replay-cannot-resend-a-batch-that-a-salvage-lost.md) | Fixed |
 | [A `replay --part` producer could not be restarted after epoch 300](bug-replay-cannot-restart-after-300-epochs.md) | Fixed |
 | [A resize could not use the last copy of some data, and calling it off deleted that](bug-resize-drops-or-ignores-the-last-copy.md) | Fixed |

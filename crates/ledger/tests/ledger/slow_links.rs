@@ -142,3 +142,33 @@ fn a_batch_that_its_group_gives_back_is_still_refused_in_time() {
         assert!(waited <= 2 * world.config.request_timeout, "{waited:?}");
     }
 }
+
+#[test]
+fn a_disk_is_rebuilt_though_writers_never_leave_any_room_for_large_fragments() {
+    let mut world = World::with(9, 0, |config| config.max_pending_bytes = 100_000);
+    let mut large =
+        (0..).map(|it| NewBatch { payload: vec![7; 150_000].into(), ..batch(it, None) });
+    large.by_ref().take(3).for_each(|it| assert_eq!(world.submit(0, it), acknowledged(0)));
+    world.run_for(seconds(1));
+    let nodes = world.leader_first();
+    let (&wiped, writers) = nodes.split_last().unwrap();
+    let lost = world.machines[wiped].disk.fragments.clone();
+    world.replace_disk(wiped, MemoryDisk::default());
+    world.start(wiped);
+    world.settle();
+
+    world.extra_sync = millis(300);
+    let (mut asked, end) = (vec![None; writers.len()], world.now + seconds(30));
+    while world.now < end {
+        for (asked, &node) in asked.iter_mut().zip(writers) {
+            if asked.is_none_or(|it| !world.owes(&it)) {
+                let batch = large.next().unwrap();
+                *asked = Some(world.ask(node, |ledger, now| ledger.submit(batch, now)));
+            }
+        }
+        world.run_for(millis(50));
+    }
+    assert!(world.answers.len() > 50 && world.answers.values().all(Result::is_ok));
+    let held = &world.machines[wiped].disk.fragments;
+    assert_eq!(lost.iter().filter(|&(blob, it)| held.get(blob) == Some(it)).count(), 3);
+}

@@ -1,0 +1,24 @@
+# A node's repair never ended under load
+
+**Fixed.**
+
+**How it showed.** It was suspected from the code, and seven tries on real processes had not shown it. In the ledger's
+simulated world, eight writers kept sending large batches to nine slow disks. The one that had been wiped rebuilt none
+of its ten fragments in 30 s, and so stayed failed for as long as the load lasted.
+
+**The cause.** A rebuilt fragment had to fit in the holder's room for large fragments, and was dropped if it did not.
+Writers wait in line for that room, and are invited as soon as any is free, so it never fitted.
+
+**The fix.** Rebuilt fragments have a window of their own, as large as a reader's. Beyond it they are still dropped,
+and tried again some seconds later, so repair under such a load is slow but always gets on.
+
+**The test** is `a_disk_is_rebuilt_though_writers_never_leave_any_room_for_large_fragments`, in the ledger's
+`slow_links.rs`.
+
+**The cost.** An eighth of the queue's bound and one fragment more may wait for the disk, and writers' fragments for
+that node wait behind them. A node whose repair cannot keep up with what it misses of the load still never becomes
+whole.
+
+**What failed.** Room for all that repair works on at once, 8 MiB, is far more than the simulator's small machines give
+their writers. One of its seeds then outgrew its bound on memory, and in another a bare majority was late with a
+backfill.
