@@ -247,6 +247,7 @@ their worst moments. What is not wholly fixed, unless it is only in a test, is a
 | [`send` waited for hours on a dead connection, while its node was busy for others](bug-python-send-hangs-on-dead-connection.md) | Fixed |
 | [A machine's queues outgrow their bound](bug-queues-on-the-grid-outgrow-their-bound.md) | Fixed |
 | [An `add-node` that was refused left a key which the cluster believed](bug-refused-addition-leaves-a-key-that-is-believed.md) | Fixed |
+| [A removed node's key could exhaust any node's memory](bug-removed-key-can-exhaust-memory.md) | Fixed |
 | [`remove-node` removed a node of another cluster on the same ports](bug-remove-node-changes-another-cluster.md) | Fixed |
 | [`remove-node` waited for a close that never came](bug-remove-node-waits-for-a-close.md) | Fixed |
 | [A probe from another cluster, under a removed id, could stop elections](bug-probe-under-a-removed-id-stops-elections.md) | Fixed |

@@ -92,6 +92,7 @@ impl Control {
                 self.node.set_free_disk(self.disk.room_bytes());
                 self.node.set_has_quarantine(self.disk.quarantined_copies() > 0);
                 self.node.set_stolen_time(steal.measure());
+                self.transport.note_removals(|node| self.node.ledger().has_left(node));
                 self.measure_saturation();
                 self.patrol(None);
             }

@@ -18,6 +18,8 @@ mod held;
 mod peer;
 mod peers;
 #[cfg(test)]
+mod removed;
+#[cfg(test)]
 mod resumed;
 mod silence;
 #[cfg(test)]

@@ -26,6 +26,9 @@ use tidewater_cluster::Lane;
 /// Frames are gathered into writes of about this size. Once gathered they cannot be overtaken.
 const WRITE_BYTES: usize = 96 << 10;
 const READ_BYTES: usize = 192 << 10;
+/// The most that one connection takes from a node that has been removed. That needs only to be told
+/// so, and its key must not fill this node's memory, with one long message or with unread replies.
+const BYTES_AFTER_REMOVAL: usize = 1 << 20;
 
 /// The way to one peer, through whichever connection is up.
 #[derive(Default)]
@@ -35,6 +38,7 @@ pub(super) struct Peer {
     pub(super) wanted: Notify,
     /// Set by every message in either direction.
     used: AtomicBool,
+    pub(super) has_left: AtomicBool,
 }
 
 enum State {
@@ -273,12 +277,18 @@ async fn receive(
     let (mut heard_at, mut report_at) = (Instant::now(), Instant::now());
     // When the first bytes came of the stretch that is arriving, if one is.
     let (mut stretch_began, mut report_queue_at) = (None, Instant::now());
+    let mut bytes_after_removal = 0;
     loop {
         tokio::select! {
             biased;
             read = reader.read_buf(&mut buffer) => {
-                if read? == 0 {
+                let bytes = read?;
+                if bytes == 0 {
                     return Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the peer hung up"));
+                }
+                bytes_after_removal += if peer.has_left.load(Relaxed) { bytes } else { 0 };
+                if bytes_after_removal > BYTES_AFTER_REMOVAL {
+                    return Err(io::Error::other("the peer has been removed"));
                 }
                 let now = Instant::now();
                 silence.note_bytes(std::mem::replace(&mut heard_at, now), now);

@@ -1,7 +1,8 @@
 //! One node's ways to all the others, as senders see them, and where what arrives goes.
 
 use std::io;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -131,6 +132,13 @@ impl Transport {
     pub(crate) fn drop_queued(&self) {
         self.times_deposed.fetch_add(1, SeqCst);
         self.peers.iter().for_each(Peer::drop_waiting);
+    }
+
+    /// Says which nodes have been removed. Little more is taken from those.
+    pub(crate) fn note_removals(&self, has_left: impl Fn(NodeId) -> bool) {
+        for (id, peer) in (0..).zip(&self.peers) {
+            peer.has_left.store(has_left(NodeId(id)), Relaxed);
+        }
     }
 
     /// Lets another thread tell that a message in its hands has been overtaken by that.
