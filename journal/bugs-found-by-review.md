@@ -48,6 +48,21 @@ code, it no longer showed that the test command would catch the bug. It now want
 - The order of syncs and directory syncs, `refused` against `unknown`, the engine's lock order, the cut of a checkpoint
   against a running step, and the edges of retention, before and after a restart, all held.
 
+## A later reading
+
+We read the blobs, the transport, the keys, `form` and the disk again after the fixes. That found
+[wrong bytes after a salvage](bug-fragment-of-a-lost-cluster-is-read-as-wrong-bytes.md),
+[a last copy that a resize dropped](bug-resize-drops-or-ignores-the-last-copy.md),
+[a crash of a new node](bug-new-node-crashes-on-another-nodes-fragments.md),
+[a repair that never ended](bug-repair-never-ends-under-load.md) and
+[a use for a removed key](bug-removed-key-can-exhaust-memory.md). These we only suspect, and have not tried:
+
+- A limit that `statvfs` does not show, such as a user's quota or a lack of inodes, defeats the log's ballast, which is
+  made again before each retry. The log would then wait until an operator made room.
+- A segment that cannot even be opened fails every start, where one that cannot be read is rebuilt.
+- If `add-node` is killed before it writes `cluster.toml`, and the addition is then called off instead of repeated, each
+  later `add-node` picks the id that was used up. The file would need a removed node added by hand.
+
 ## What remains
 
 - The tally was not synced, so a log damaged at a power cut could still pass for sound. [An echo](finding-damage.md) has

@@ -99,6 +99,27 @@ generation either, so that shows nothing about the cascade.
 Under a load that never lets up, no straggler is relieved. A node whose link is too slow for its own producers' input
 passes for such a load.
 
+## Do those that are not relieved break a promise?
+
+We tried each kind on nine nodes in the stories' world, for two minutes, with at most one epoch a second. Every digest
+was right.
+
+| Fault | Slowest epoch | Relieved |
+|---|--:|---|
+| None | 0.1 s | |
+| A node's few workers run every 0.8, 4 or 10 s | 0.8, 4 or 10 s | No |
+| They do not run at all | It waits for them | No |
+| A node is sent 4 Mbit/s of input, and its link carries 10, or 3 | 0.3 s | After 9 s, or not at all |
+| That input on links of 20 Mbit/s, and one node's packets wait up to 0.4, or 1.6 s | 0.9, or 4.8 s | After 12, or 28 s |
+
+Once workers that had stood still for two minutes ran again, the next epoch took 0.1 s. So epochs are late while the
+fault lasts, as the promises allow, and nothing worse. We did not find a load that shielded a slow network for good.
+
+**We left the rule as it is.** Workers that stand still, on a node that has under three, look just like one long step of
+the job. To restart that would repeat the step elsewhere, and one that is longer than the patience would never end. An
+operator who stops the node ends the wait. The test is
+`stragglers_that_are_not_relieved_make_epochs_late_and_nothing_worse`.
+
 ## What was not merged
 
 The three signals stay, each for the reason in [stragglers](stragglers.md#what-to-measure), but only as evidence of

@@ -95,3 +95,25 @@ fn a_node_that_stands_out_only_for_having_twice_the_workers_is_no_straggler() {
     };
     assert_eq!([[12, 30, 12], [6, 60, 6]].map(is_relieved), [false, true]);
 }
+
+/// One node's link is too slow for what a producer sends it, and no signal shows that another's few
+/// workers are slow.
+#[test]
+fn stragglers_that_are_not_relieved_make_epochs_late_and_nothing_worse() {
+    let mut world = World::new(9, |_| {});
+    let leader = world.leader(0);
+    let [clogged, slow] = [1, 3].map(|it| (leader + it) % 9);
+    world.cap_link(clogged, 3);
+    world.slow_down(slow, 2000, 1);
+    for batch in (0..15).map(job::ballast) {
+        world.act(clogged, |node, now| node.submit(batch, now));
+        world.finish_epochs(leader, 1);
+    }
+
+    // Workers that do not run at all look like one long step of the job.
+    world.slow_down(slow, u64::MAX, 1);
+    world.send_epoch(leader);
+    world.run_for(seconds(60));
+    world.slow_down(slow, 1, 1);
+    world.finish_epochs(leader, 1);
+}
