@@ -8,6 +8,7 @@ use tidewater_cluster::{Ask, Backpressure, Config, Failure, NewBatch, NodeId, Re
 use tidewater_dataflow::Scope;
 use tidewater_progress::Epoch;
 
+use crate::unsaved_work::let_only_some_offer_a_cut;
 use crate::world::World;
 use crate::{count_rows, job, look_up, seconds};
 
@@ -255,14 +256,7 @@ fn so_does_input_while_only_some_members_offer_a_cut() {
         config.failure_timeout = seconds(30);
     });
     grow_to(&mut world, 20);
-    // The others wait 11 s for an epoch that takes this one no time, so it alone begins the next.
-    let late = (1..3).find(|&node| node != world.leader(0)).unwrap();
-    let epoch = world.send_rows(0);
-    world.pause(late, true);
-    world.close(0, epoch);
-    world.run_for(seconds(11));
-    world.pause(late, false);
-    world.run_for(seconds(10));
+    let_only_some_offer_a_cut(&mut world);
     insist(&mut world, 1024, 0).unwrap();
 }
 

@@ -317,14 +317,8 @@ fn nor_is_one_whose_start_has_failed_and_is_being_tried_again() {
     world.finish_epochs(0, 1);
 }
 
-#[test]
-fn input_is_taken_when_only_some_members_offer_a_cut() {
-    let mut world = World::running(job::sending_at_starts(), 3, |config| {
-        config.max_backlog_bytes = 64 << 10;
-        config.failure_timeout = seconds(30);
-    });
-    world.finish_epochs(0, 1);
-    // The others wait 11 s for an epoch that takes this one no time, so it alone begins the next.
+/// Two of three members wait 11 s for an epoch that takes the third no time, so it alone begins the next.
+pub fn let_only_some_offer_a_cut(world: &mut World) {
     let late = (1..3).find(|&node| node != world.leader(0)).unwrap();
     let epoch = world.send_rows(0);
     world.pause(late, true);
@@ -332,6 +326,16 @@ fn input_is_taken_when_only_some_members_offer_a_cut() {
     world.run_for(seconds(11));
     world.pause(late, false);
     world.run_for(seconds(10));
+}
+
+#[test]
+fn input_is_taken_when_only_some_members_offer_a_cut() {
+    let mut world = World::running(job::sending_at_starts(), 3, |config| {
+        config.max_backlog_bytes = 64 << 10;
+        config.failure_timeout = seconds(30);
+    });
+    world.finish_epochs(0, 1);
+    let_only_some_offer_a_cut(&mut world);
     assert_eq!((world.generations.len(), backlog(&world)), (1, 0));
     world.finish_epochs(0, 1);
 }
