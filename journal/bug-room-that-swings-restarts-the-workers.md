@@ -1,16 +1,27 @@
 # Room that swings restarts the workers without end
 
-**Open.**
+**Fixed.**
 
 No checkpoint fitted, and every 7 s the disks had a tenth more room for a second. The workers started afresh 27 times in
-five minutes, and 29 times during a job change. With swings of 4 KiB it was 2 and 3 times. While input waited, room that
-rose by 16 bytes a second had them do so 17 times, since each rise is a new high. Jitter of under 3% did 15 times, for a
-reason that we have not found.
+five minutes, and look-ups wait for each replay. Room that crept up or jittered did the same.
 
-**Cause.** Failures are forgotten once the room is a sixteenth more than the latest attempt had, however often it has
-been that high before. The highest room is forgotten with them.
+**Cause.** Failures were forgotten once the room was a sixteenth more than the latest attempt had, however briefly, and
+however often it had been that high before. And each new high, by even a byte, cut the wait to 15 s.
 
-**Not tried.** To forget them only at a new high would end this. But one brief spike would then hide real growth below
-it for up to an hour. To ask that the room stay higher for some time may do better.
+**Fix.** Failures are forgotten only when the room is a quarter more than any attempt has had. Less growth, of at least
+a sixty-fourth, brings the next attempt once it has lasted for 5 s, and for four times as long each time that this was
+in vain. A high-water mark alone would let one brief spike hide real growth below it for up to an hour.
 
-**Test.** `known_bug_room_that_wavers_by_a_tenth_has_the_workers_start_afresh_without_end`
+| Room, from 1 MiB | Restarts in five minutes, before | After |
+|---|--:|--:|
+| Rises by 16 bytes a second | 17 | 1 |
+| Rises by 500 bytes a second | 14 | 3 |
+| Jitters by 3% | 5 | 1 |
+| Jitters by 30% | 26 | 4 |
+| Swings by 80%, for 10 s at a time | 3 | 3 |
+| Swings by 20%, for 45 s at a time | 6 | 1 |
+
+**Test.** `room_that_wavers_by_a_tenth_does_not_have_the_workers_start_afresh_without_end` and the two stories after it.
+
+**Cost.** Growth of under a sixty-fourth waits for the next timed attempt, which may be an hour away. So may growth of
+under a quarter, or back to an earlier level, once five such hopes have been false.

@@ -10,11 +10,11 @@ by one of the same size never became ready.
 **Cause.** The room that is kept, and the warning, both go by the last checkpoint and the input since. A job may make
 more state than that, and a checkpoint that failed for want of room taught the leader nothing.
 
-**Fix.** The leader notes how much room a failed checkpoint had. Until there is a sixteenth more:
+**Fix.** The leader notes how much room a failed checkpoint had. Until there is a quarter more:
 
 - `status` warns without a break, and producers are told that a close will not help and that the disks must grow;
-- the workers start afresh after 15 s, and then after four times as long each time, up to an hour, but after 15 s again
-  if there has been more room than at any time since the first failure;
+- the workers start afresh after 15 s, and then after four times as long each time, up to an hour, but sooner if there
+  is [a little more room, which lasts](bug-room-that-swings-restarts-the-workers.md);
 - if a majority of the disks are whole, batches are rebuilt into the room that another keeps, until it is as full as
   those that would make a majority with it.
 
@@ -27,8 +27,7 @@ enough. The tests are `a_checkpoint_that_fails_for_a_passing_reason_does_not_cos
 `a_checkpoint_that_only_just_did_not_fit_is_repeated_once_there_is_a_little_more_room`.
 
 At first any room beyond the last attempt's brought the next. A file of 4 KiB that came and went then had the workers
-start afresh 31 times in ten minutes, and look-ups wait for each replay. Now only a new high does, so room that returns
-to a level which it had briefly before may wait its turn. The test is
+start afresh 31 times in ten minutes, and look-ups wait for each replay. The test is
 `room_that_only_wavers_does_not_have_the_workers_start_afresh_without_end`.
 
 **Test.** `a_cluster_whose_state_has_outgrown_the_disks_says_so_and_rests_until_they_grow`,

@@ -10,11 +10,12 @@ use tidewater_ledger::Cut;
 
 use super::DiskSpace;
 use crate::context::Context;
-use crate::timing::{LONGEST_RETRY_EARLIER_CUT, RETRY_CHECKPOINT, RETRY_EARLIER_CUT};
+use crate::timing::{LONGEST_RETRY_EARLIER_CUT, MORE_ROOM_LASTS, RETRY_CHECKPOINT, RETRY_EARLIER_CUT};
 
-/// Failures are forgotten once the room is larger by one part in so many. The log's own files move it
-/// a little.
-const GROWN_BY_ONE_IN: u64 = 16;
+/// Failures are forgotten once the room is larger than ever before by one part in so many.
+const FAR_MORE_ONE_IN: u64 = 4;
+/// Growth by less than one part in so many is none. The log's own files move the room a little.
+const MORE_ONE_IN: u64 = 64;
 
 #[derive(Default)]
 pub(super) struct Attempts {
@@ -27,18 +28,52 @@ pub(super) struct Attempts {
     withdrawn: Option<Cut>,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 struct Failures {
     /// When the latest was given up, and the room that it had.
     at: Duration,
     room: u64,
-    /// How many there have been since the room last grew.
+    /// How many there have been since they were last forgotten.
     count: u32,
-    /// The most that there has been since the room last grew.
+    /// The most room that any has had, or that they have been forgotten for.
     most: u64,
-    /// Whether that has risen since the latest, however little. It may be all that was missing. Room
-    /// that only wavers soon stops raising it.
-    has_had_more: bool,
+    /// Since when there has been more room than the latest had, without a break.
+    more_since: Option<Duration>,
+    /// Whether that has lasted long enough to bring the next attempt forward.
+    has_lasted: bool,
+    /// How often it had, and that attempt failed too.
+    false_hopes: u32,
+}
+
+impl Failures {
+    fn and_another(self, at: Duration, room: u64) -> Failures {
+        Failures {
+            at,
+            room,
+            count: self.count.saturating_add(1),
+            most: self.most.max(room),
+            more_since: None,
+            has_lasted: false,
+            false_hopes: self.false_hopes + u32::from(self.has_lasted),
+        }
+    }
+
+    /// Room that swings or creeps must not bring one attempt after another. So it has to be far more
+    /// than ever, or to last, and for longer each time that it was not enough.
+    fn note_room(&mut self, now: Duration, room: u64) {
+        let exceeds = |other: u64, one_in| room > other.saturating_add(other / one_in);
+        if exceeds(self.most, FAR_MORE_ONE_IN) {
+            (self.most, self.count) = (room, 0);
+        }
+        let is_more = self.count > 0 && exceeds(self.room, MORE_ONE_IN);
+        self.more_since = is_more.then_some(self.more_since.unwrap_or(now));
+        let patience = backed_off(MORE_ROOM_LASTS, self.false_hopes);
+        self.has_lasted |= self.more_since.is_some_and(|since| now >= since + patience);
+    }
+}
+
+fn backed_off(wait: Duration, times: u32) -> Duration {
+    wait.saturating_mul(4u32.saturating_pow(times)).min(LONGEST_RETRY_EARLIER_CUT)
 }
 
 impl Attempts {
@@ -54,31 +89,18 @@ impl Attempts {
                 && !was_withdrawn
             {
                 self.not_before = cx.now + RETRY_CHECKPOINT;
-                let count = self.failures.map_or(0, |it| it.count).saturating_add(1);
-                let room = had.unwrap_or(0);
-                let most = self.failures.filter(|it| it.count > 0).map_or(0, |it| it.most);
-                self.failures = Some(Failures {
-                    at: cx.now,
-                    room,
-                    count,
-                    most: most.max(room),
-                    has_had_more: false,
-                });
+                let earlier = self.failures.unwrap_or_default();
+                self.failures = Some(earlier.and_another(cx.now, had.unwrap_or(0)));
             }
         }
         if let Some(cut) = pending {
             let (_, had) = self.pending.get_or_insert((cut, None));
             *had = had.or(room.filter(|_| cut.epoch < state.open_epoch()));
         }
-        if let Some(failures) = &mut self.failures {
-            // Room that comes during an attempt counts once that has ended.
-            let is_trying = pending.is_some_and(|cut| cut.epoch < state.open_epoch());
-            if let Some(more) = room.filter(|&room| room > failures.most && !is_trying) {
-                (failures.most, failures.has_had_more) = (more, true);
-            }
-            if room > Some(failures.room.saturating_add(failures.room / GROWN_BY_ONE_IN)) {
-                failures.count = 0;
-            }
+        // Room that comes during an attempt counts once that has ended.
+        let is_trying = pending.is_some_and(|cut| cut.epoch < state.open_epoch());
+        if let Some((failures, room)) = self.failures.as_mut().zip(room).filter(|_| !is_trying) {
+            failures.note_room(cx.now, room);
         }
     }
 
@@ -91,7 +113,7 @@ impl Attempts {
         cx.now < self.not_before
     }
 
-    /// Whether the latest one failed, with hardly less room than there has been since.
+    /// Whether the latest one failed, and there has not been far more room since.
     pub fn none_fits(&self) -> bool {
         self.failures.is_some_and(|it| it.count > 0)
     }
@@ -107,10 +129,7 @@ impl Attempts {
     pub fn wait_to_repeat(&self) -> Option<Duration> {
         // It may have been an earlier leader that saw the failure.
         let repeats = self.failures.map_or(1, |it| it.count).checked_sub(1)?;
-        if self.failures.is_some_and(|it| it.has_had_more) {
-            return Some(RETRY_EARLIER_CUT);
-        }
-        let wait = RETRY_EARLIER_CUT.saturating_mul(4u32.saturating_pow(repeats));
-        Some(wait.min(LONGEST_RETRY_EARLIER_CUT))
+        let has_grown = self.failures.is_some_and(|it| it.has_lasted);
+        (!has_grown).then(|| backed_off(RETRY_EARLIER_CUT, repeats))
     }
 }

@@ -814,8 +814,7 @@ fn room_that_only_wavers_does_not_have_the_workers_start_afresh_without_end() {
 }
 
 #[test]
-#[should_panic(expected = "the workers started afresh")]
-fn known_bug_room_that_wavers_by_a_tenth_has_the_workers_start_afresh_without_end() {
+fn room_that_wavers_by_a_tenth_does_not_have_the_workers_start_afresh_without_end() {
     let mut world = with_no_room_for_the_state();
     let before = world.generations.len();
     for second in 0..300 {
@@ -827,4 +826,48 @@ fn known_bug_room_that_wavers_by_a_tenth_has_the_workers_start_afresh_without_en
     }
     let restarts = world.generations.len() - before;
     assert!(restarts <= 4, "the workers started afresh {restarts} times");
+}
+
+/// Gives the disks 1 MiB of room and so many `extra` bytes in each of 300 seconds. Counts the restarts.
+fn vary_room(world: &mut World, extra: impl Fn(usize) -> usize) -> usize {
+    let before = world.generations.len();
+    for second in 0..300 {
+        if world.node(0).ledger().state().pending_checkpoint().is_none_or(|it| it.bytes() == 0) {
+            (0..3).for_each(|node| world.leave_room(node, (1 << 20) + extra(second)));
+        }
+        world.run_for(seconds(1));
+    }
+    world.generations.len() - before
+}
+
+#[test]
+fn nor_does_room_that_jitters_creeps_or_swings_slowly_and_real_growth_still_counts_at_once() {
+    let courses: [fn(usize) -> usize; 6] = [
+        |second| second * 16,
+        |second| second * 500,
+        |second| second * second * 7919 % 30_011,
+        |second| second * second * 7919 % 300_007,
+        |second| second / 10 % 2 * (800 << 10),
+        |second| second / 45 % 2 * (200 << 10),
+    ];
+    let restarts = courses.map(|extra| {
+        let mut world = with_no_room_for_the_state();
+        let restarts = vary_room(&mut world, extra);
+        world.run_until(|world| world.node(0).status().checkpointing != Some(Epoch(1)));
+        (0..3).for_each(|node| world.leave_room(node, 3 << 20));
+        world.run_until(|world| world.node(0).admission().is_ok());
+        restarts
+    });
+    assert!(restarts.iter().all(|&it| it <= 5), "the workers started afresh {restarts:?} times");
+}
+
+#[test]
+fn a_brief_spike_of_room_does_not_hide_the_growth_that_follows_it() {
+    let mut world = with_no_room_for_the_state();
+    (0..3).for_each(|node| world.slow_saves(node, seconds(2)));
+    vary_room(&mut world, |second| if second == 0 { 60 << 20 } else { 0 });
+    assert!(matches!(world.node(0).admission(), Err(Backpressure::Outgrown { .. })));
+    (0..3).for_each(|node| world.slow_saves(node, seconds(0)));
+    (0..3).for_each(|node| world.leave_room(node, 3 << 20));
+    world.run_until(|world| world.node(0).admission().is_ok());
 }
