@@ -33,8 +33,8 @@ to another. So in a cluster with such a node, all give back while the least room
 They then took 4.4 million. That needs no new message. Its cost is that there, nodes of under about 2 GiB do so all the
 time. Under a steady load, those three nodes used 14 to 19% more processor time than with no giving back, and the median
 epoch took 18.9 ms where it had taken 15.6 to 16.8 (two runs each, on four cores). A flag in the heartbeats of the node
-that refuses would spare that. The test is
-`nodes_know_that_they_lack_memory_though_only_one_without_workers_refuses_input`.
+that refuses would spare that. We have not added one, since nothing but the giving back depends on it: no input is
+refused for it. The test is `nodes_know_that_they_lack_memory_though_only_one_without_workers_refuses_input`.
 
 **Not chosen.** To let the budget bound the number of threads would leave cores idle, and the memory of the others
 would still be kept for good.

@@ -22,6 +22,9 @@ MiB stayed within the budget. The closest, with one worker, was 220 of 224; peak
 A node of 80 MiB or less now gives `413` to every batch, even of one row, and so can one of 96. That told the client
 only to split the batch, and now names `--memory` too: `a_node_that_has_room_for_no_row_says_that_it_needs_more_memory`.
 
+Under 160 MiB, those last 40 MiB begin below the limit, and a `429` said that 72 MiB was "over 75%" of 112. It now says
+that too little is left for the process: `its_refusals_claim_to_be_over_the_limit_only_if_they_are`.
+
 ## Several batches still passed the budget
 
 A lone node of 192 MiB with one worker took 100,000 pairs and then 50,000 in the same epoch, and peaked at up to 220 at

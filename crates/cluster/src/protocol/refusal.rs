@@ -120,12 +120,16 @@ impl Shortage {
 impl Display for Shortage {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (node, needed, budget) = (self.node, self.needed >> 20, self.budget >> 20);
+        let why = match self.needed > limit_of(self.budget) {
+            true => format!("is over {LIMIT_PERCENT}% of"),
+            false => "leaves the process itself too little of".to_owned(),
+        };
         write!(
             f,
             "memory is short: once all input is computed, and if a minority of nodes failed, node \
-             {node} could need {needed} MiB, which is over {LIMIT_PERCENT}% of its budget of \
-             {budget} MiB; send smaller batches or close the open epoch, and if that does not \
-             help, add nodes or raise their --memory"
+             {node} could need {needed} MiB, which {why} its budget of {budget} MiB; send smaller \
+             batches or close the open epoch, and if that does not help, add nodes or raise their \
+             --memory"
         )
     }
 }

@@ -209,6 +209,18 @@ fn a_tiny_node_keeps_the_room_that_the_process_itself_needs_for_a_close() {
     insist(&mut world, 256, 0).unwrap();
 }
 
+#[test]
+fn its_refusals_claim_to_be_over_the_limit_only_if_they_are() {
+    let mut world = tiny_node(|config| config.memory_budget = 112 * MIB);
+    world.slow_down(0, u64::MAX, 1);
+    let refusal = (0..100).find_map(|it| submit(&mut world, 0, job::ballast_of(64, it)).err());
+    let Some(Failure::Backpressure(Backpressure::Memory(shortage))) = refusal else {
+        panic!("{refusal:?}")
+    };
+    assert!(shortage.needed < 84 * MIB && !shortage.to_string().contains("75%"), "{shortage}");
+    assert!(Shortage { needed: 85 * MIB, ..shortage }.to_string().contains("over 75%"));
+}
+
 /// The sizes are about those of `bench` with 240,000 rows, which peaks at under half of the budget.
 #[test]
 fn a_small_node_takes_all_of_a_load_that_fits() {
