@@ -1,7 +1,7 @@
 # A failure during a bulk load repeats all of it
 
-**Open.** No fix has been tried. [The bound on unsaved work](bug-each-recovery-is-longer-than-the-last.md) acts only
-between epochs.
+**Open.** The small fixes have been measured or argued against, below, and the large one has not been built.
+[The bound on unsaved work](bug-each-recovery-is-longer-than-the-last.md) acts only between epochs.
 
 **How it shows.** Three nodes load 30M links as one epoch, and one is killed just before its checkpoint is sealed. The
 announcement comes 36 to 49 s later. That grows with the load, without bound. With seven nodes on 32 cores it took
@@ -12,6 +12,29 @@ compute everything again.
 
 **The test** is [`failure_repeats_a_bulk_load.py`](../reproductions/open/failure_repeats_a_bulk_load.py). A fast machine
 passes it.
+
+**Where the time goes.** We ran the script's load on four cores, with assertions on, and read what held the epoch back
+each second. It was taken in for 15 s, and computed for 41 s more after its close. After the kill, the answer was right,
+and took 51 s:
+
+| Step of the recovery | Seconds |
+|---|--:|
+| Starting a generation | 1 |
+| Reading and feeding the batches, until the epoch is closed in the engine | 15 |
+| From there to the loop | 6 |
+| The loop, of over 100 iterations | 27 |
+| Saving | 2 |
+
+**Why no small fix will do.**
+
+- **A checkpoint after each few batches** would spare at most the 15 s of feeding. That leaves 36 s here, and more for a
+  larger load.
+- **To split a large epoch into hidden ones** would use the checkpoints that there are. But a job sees its epochs: it
+  may count them, keep windows of them, or emit something for each. So its answers would change, though the main job's
+  would not.
+- **Survivors that keep their state** cannot go on, nor spare the lost workers anything. Those need every record that
+  they were sent in each iteration, in an order that gives the very records that they had sent. Nobody keeps the first,
+  and the main job draws at random as it goes.
 
 **The fix to try.** Only a checkpoint inside an epoch bounds this: stop feeding at a batch, let the dataflow come to
 rest, and save. Operators would have to save what they hold for the unfinished epoch, which is more than their keyed

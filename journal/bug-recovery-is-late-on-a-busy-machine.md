@@ -20,9 +20,25 @@ So the bound held: input stopped 3.4 s into the first slow replay, and the last 
 and nearly the same work took over four times as long. The bound itself then added to that. The next epoch's input
 waited 6 s more for the save, and then for a generation that took the restarted node back.
 
-**What was rejected,** by argument. No code was tried.
+**What was tried:** to have input wait at 5 s of unsaved work, in place of 10. The script ran once with each, on four
+cores, with eight busy loops from the third restart on:
 
-- A lower bound would refuse input more often, and a machine can always slow down by more.
+| Bound | Unsaved input at restarts 3 to 6, MiB | Closed epochs announced, s | The next one too, s |
+|--:|---|---|---|
+| 10 s | 79, 88, 40, 51 | 22, 28, 12, 14 | 22, **37**, 22, 28 |
+| 5 s | 31, 42, 45, 53 | 11, 13, 14, 15 | 12, 23, 26, 28 |
+
+That helps the restarts just after the machine slows down. But the later ones came as near to 30 s with either bound.
+They had about 50 MiB to replay, as a cluster that keeps up has at any save, and such input may not be refused. The
+price is refusals after every replay of 5 s, on any machine. It also failed
+`faults_that_land_in_every_checkpoint_stop_making_recoveries_longer`, which saw no save begin in 30 s; we did not trace
+why. It was taken out.
+
+**What was rejected,** by argument.
+
+- To go by the slowest recent timing would not help. In these runs the input is acknowledged before the machine slows
+  down, when all timings are quick. No bound on work is a bound on time, if the machine may then slow down by any
+  factor.
 - To end the wait in time for the 30 s would let input in just when the replay is longest. Here the producer sent 40 MiB
   in the second after the seal. A restart during that save would have had half as much again to replay, and so the
   epochs that had closed would be late too. That is the earlier bug.
