@@ -4,6 +4,7 @@
 //! heartbeats. So each way here has a bound on its work. Each takes a `guilt`, which ranks a node given
 //! how many bad links it has left, and must be quick.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use tidewater_ledger::NodeId;
@@ -36,11 +37,7 @@ impl BadLinks {
 
     /// Takes the guiltiest node, again and again.
     pub fn cover<Guilt: Ord>(&self, guilt: impl Fn(NodeId, usize) -> Guilt) -> BTreeSet<NodeId> {
-        let mut partial = Partial::of(self);
-        while let Some((worst, _)) = partial.ends().max_by_key(|&(node, it)| guilt(node, it)) {
-            partial.take(worst);
-        }
-        partial.taken.into_iter().collect()
+        Partial::of(self).finish(guilt, Partial::take)
     }
 
     /// Keeps the least guilty node and takes the far ends of its links. The first way may begin with a
@@ -49,11 +46,8 @@ impl BadLinks {
         &self,
         guilt: impl Fn(NodeId, usize) -> Guilt,
     ) -> BTreeSet<NodeId> {
-        let mut partial = Partial::of(self);
-        while let Some((best, _)) = partial.ends().min_by_key(|&(node, it)| guilt(node, it)) {
-            partial.keep(best);
-        }
-        partial.taken.into_iter().collect()
+        // Of equals, the first is kept.
+        Partial::of(self).finish(|node, it| Reverse((guilt(node, it), node)), Partial::keep)
     }
 
     /// A cover of at most so many nodes, unless there is none or the search is given up.
@@ -95,6 +89,18 @@ impl Partial<'_> {
     /// The nodes that have links left, and how many.
     fn ends(&self) -> impl Iterator<Item = (NodeId, usize)> {
         (0..).map(NodeId).zip(self.degrees.iter().copied()).filter(|&(_, degree)| degree > 0)
+    }
+
+    /// Takes a `step` with the node of the highest `rank`, until no link is left.
+    fn finish<Rank: Ord>(
+        mut self,
+        rank: impl Fn(NodeId, usize) -> Rank,
+        step: fn(&mut Self, NodeId),
+    ) -> BTreeSet<NodeId> {
+        while let Some((node, _)) = self.ends().max_by_key(|&(node, it)| rank(node, it)) {
+            step(&mut self, node);
+        }
+        self.taken.into_iter().collect()
     }
 
     /// No node covers more links than it has.

@@ -43,6 +43,14 @@ fn set(survey: &mut Survey, nodes: &[usize], presence: Presence) {
     nodes.iter().for_each(|&node| survey.nodes[node].presence = presence);
 }
 
+/// These `nodes` have lost their workers, and have only now returned.
+fn just_back(mut survey: Survey, nodes: &[usize]) -> Survey {
+    set(&mut survey, nodes, Presence::Gone);
+    settle(&mut survey);
+    set(&mut survey, nodes, Presence::Present);
+    survey
+}
+
 #[test]
 fn a_quiet_node_keeps_its_workers_and_a_gone_one_loses_it() {
     let mut survey = settled(3, 1);
@@ -185,10 +193,7 @@ fn a_member_that_is_being_removed_is_not_waited_for_over_a_broken_link() {
 
 #[test]
 fn a_member_gives_way_to_the_nodes_it_cannot_reach_when_a_majority_needs_them() {
-    let mut survey = settled(5, 1);
-    set(&mut survey, &[3, 4], Presence::Gone);
-    settle(&mut survey);
-    set(&mut survey, &[3, 4], Presence::Present);
+    let mut survey = just_back(settled(5, 1), &[3, 4]);
     set(&mut survey, &[2], Presence::Gone);
     survey.broken_links = [(NodeId(1), NodeId(3)), (NodeId(1), NodeId(4))].into();
     assert_eq!(settle(&mut survey), [(0, vec![0, 3, 4])]);
@@ -196,10 +201,7 @@ fn a_member_gives_way_to_the_nodes_it_cannot_reach_when_a_majority_needs_them() 
 
 #[test]
 fn flap_damping_keeps_a_node_out_unless_a_majority_needs_it() {
-    let mut survey = settled(3, 1);
-    set(&mut survey, &[2], Presence::Gone);
-    settle(&mut survey);
-    set(&mut survey, &[2], Presence::Present);
+    let mut survey = just_back(settled(3, 1), &[2]);
     survey.nodes[2].is_suppressed = true;
     assert_eq!(settle(&mut survey), []);
     set(&mut survey, &[1], Presence::Gone);
@@ -208,10 +210,7 @@ fn flap_damping_keeps_a_node_out_unless_a_majority_needs_it() {
 
 #[test]
 fn or_a_replica_needs_it_while_another_runs_without_any_such_node() {
-    let mut survey = settled(6, 2);
-    set(&mut survey, &[4, 5], Presence::Gone);
-    settle(&mut survey);
-    set(&mut survey, &[4, 5], Presence::Present);
+    let mut survey = just_back(settled(6, 2), &[4, 5]);
     (4..6).for_each(|node| survey.nodes[node].is_suppressed = true);
     assert_eq!(settle(&mut survey), []);
     survey.nodes[4].is_suppressed = false;
