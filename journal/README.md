@@ -133,7 +133,7 @@ their worst moments. What is not wholly fixed, unless it is only in a test, is a
 
 | Bug | State |
 |---|---|
-| [A bare majority that has no room for a whole checkpoint takes no input](bug-bare-majority-has-no-room-for-a-checkpoint.md) | Open |
+| [A bare majority that has no room for a whole checkpoint takes no input](bug-bare-majority-has-no-room-for-a-checkpoint.md) | Partly fixed |
 | [A failure during a bulk load repeats all of it](bug-failure-repeats-a-bulk-load.md) | Open |
 | [Links that are too slow for heartbeats cause elections and generations](bug-links-too-slow-for-heartbeats.md) | Open |
 | [On the grid, recovery from a lossy minority of nearly half could take over 30 s](bug-lossy-minority-on-the-grid-recovers-late.md) | Fixed |
@@ -149,7 +149,7 @@ their worst moments. What is not wholly fixed, unless it is only in a test, is a
 | [Congestion passes for a lossy node](bug-congestion-passes-for-a-lossy-node.md) | Partly fixed |
 | [A greedy choice misses the sound majority, and leaves workers on lossy links](bug-greedy-choice-misses-the-sound-majority.md) | Partly fixed |
 | [After a job change, an idle cluster answers no look-up of the latest epoch](bug-idle-cluster-answers-no-look-up-after-a-job-change.md) | Partly fixed |
-| [A resize at a bare majority, on nearly full disks, holds up input](bug-resize-and-checkpoint-stall-on-full-disks.md) | Open |
+| [A resize at a bare majority, on nearly full disks, holds up input](bug-resize-and-checkpoint-stall-on-full-disks.md) | Fixed |
 | [A job change whose checkpoint does not fit restarts the workers without rest](bug-job-change-restarts-without-rest-on-full-disks.md) | Fixed |
 | [Lossy links cost a needless election or generation](bug-lossy-links-cost-a-needless-election-or-generation.md) | Partly fixed |
 | [A folder that was overwritten in place after a burst of writes lost batches](bug-folder-overwritten-after-a-burst-votes.md) | Fixed, but for a log that is put back alone |

@@ -1,18 +1,27 @@
 # A resize at a bare majority, on nearly full disks, holds up input
 
-**Open.**
+**Fixed.**
 
 Seed 9500591 with `--releases --tight-disks` stood at "copying data (10 blobs left)" and refused input when its 30 s
-were up. It was the only such seed of 1,000, and of another 400 with `--resize --tight-disks`. Nothing was lost. We do
-not know whether it ends by itself.
+were up. Nothing was lost. We then set the case up directly, with 2 MiB of state, disks of 5 to 9 MiB and four amounts
+of input. In 10 of those 20 runs a batch waited for over 30 s, and in 5 of them still after 100 s.
 
-**Cause, argued only.** Both the old set of nodes and the new are at a bare majority, so nodes 1 and 2 must each hold
-whole copies. They have 4.0 MB each, for 1.65 MB of data and as much again in copies, and end with 36 and 101 kB free.
-The checkpoint of 0.5 MB, which would trim the input, was tried twice and never sealed. A disk takes copies into its
-reserve if all that remain would fit, and so the copies and the checkpoint may each be taking the room that the other
-needs. This is akin to [a bare majority with no room](bug-bare-majority-has-no-room-for-a-checkpoint.md).
+**Cause.** Both sets of nodes were at a bare majority, so each disk had to hold whole copies, and a whole checkpoint.
+The copies took [more than was kept for that](bug-bare-majority-has-no-room-for-a-checkpoint.md), and all of it if they
+would all fit. New input then took their room, and neither they nor the checkpoint could end. A refused copy also kept
+its fragments on the other disks for 30 s, even when a checkpoint had made it needless, and was never offered again.
 
-**Test.** `known_bug_a_resize_at_a_bare_majority_on_full_disks_can_hold_up_input_for_over_30_s` is that seed. A change
-of timing may make it pass without a fix.
+**Fix.** While a checkpoint would fit and would trim some input, copies leave its room alone. If they do not fit beside
+it, the leader has input wait, so that the checkpoint comes first. That is stored for both sets, and leaves little to
+copy. If it fails, copies that all fit may have its room as before, so dead nodes can still be removed. A copy that is
+no longer wanted is dropped, and one that was refused is offered again each second. The longest wait in the 20 runs is
+15 s.
 
-**Not tried.** To make no copies while input waits for a checkpoint.
+**Test.** `a_resize_at_a_bare_majority_leaves_room_for_the_checkpoint_that_input_waits_for`, and the seed:
+`a_resize_at_a_bare_majority_on_full_disks_does_not_hold_up_input_for_over_30_s`.
+
+**Cost.** On disks that cannot hold both, input waits for one checkpoint at the start of a resize: up to 6 s in runs in
+which it had waited for 1 s. If only a disk that the leader does not miss is that tight, such as a new node's,
+its copies wait for the next checkpoint that falls due.
+
+**Tried.** The larger reserve alone let the seed pass, but left 12 of the 20 runs over 30 s.

@@ -199,11 +199,10 @@ impl Leader {
         };
         // Full disks may need a generation and a checkpoint, for which each new leader would wait afresh.
         let is_starting = self.pending.as_ref().is_some_and(|pending| pending.is_urgent);
-        let state = cx.state();
         let can_trim = space.has_only_the_reserve(cx)
             && space.may_fit_a_checkpoint(cx)
             && !self.scheduler.none_fits()
-            && state.retained_batch_bytes() > state.batch_bytes_from(state.open_epoch());
+            && cx.state().has_input_to_trim();
         if !self.detector.heartbeats().any(opposes) {
             (self.unopposed_at, self.excused_at) = (cx.now, cx.now);
         } else if is_starting || can_trim {

@@ -177,8 +177,7 @@ fn seeds_that_once_failed_with_tight_disks_pass() {
 
 /// See `journal/bug-resize-and-checkpoint-stall-on-full-disks.md`.
 #[test]
-#[should_panic(expected = "waited in vain for a majority to announce")]
-fn known_bug_a_resize_at_a_bare_majority_on_full_disks_can_hold_up_input_for_over_30_s() {
+fn a_resize_at_a_bare_majority_on_full_disks_does_not_hold_up_input_for_over_30_s() {
     let arguments =
         Arguments { tight_disks: true, releases: true, edition: Some(11), ..Arguments::default() };
     assert_eq!(run(arguments.scenario(9_500_591, None)).violation, None);

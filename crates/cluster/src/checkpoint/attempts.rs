@@ -10,7 +10,9 @@ use tidewater_ledger::Cut;
 
 use super::DiskSpace;
 use crate::context::Context;
-use crate::timing::{LONGEST_RETRY_EARLIER_CUT, MORE_ROOM_LASTS, RETRY_CHECKPOINT, RETRY_EARLIER_CUT};
+use crate::timing::{
+    LONGEST_RETRY_EARLIER_CUT, MORE_ROOM_LASTS, RETRY_CHECKPOINT, RETRY_EARLIER_CUT,
+};
 
 /// Failures are forgotten once the room is larger than ever before by one part in so many.
 const FAR_MORE_ONE_IN: u64 = 4;

@@ -32,7 +32,12 @@ impl DiskSpace {
 
     /// Whether a majority's disks still have the room that they keep for the next checkpoint.
     pub fn has_room_for_input(&self, cx: &Context) -> bool {
-        self.free_on(cx.majority()) >= cx.state().checkpoint_reserve().max(MIN_FREE_DISK)
+        let free = self.free_on(cx.majority());
+        let (state, to_save) = (cx.state(), cx.ledger.room_to_save(free));
+        // If a resize's copies would not fit beside it, the checkpoint goes first, and leaves less to copy.
+        let to_copy =
+            if to_save > 0 && state.has_input_to_trim() { cx.ledger.room_to_copy() } else { 0 };
+        free >= (state.checkpoint_reserve().max(to_save) + to_copy).max(MIN_FREE_DISK)
     }
 
     /// Whether input waits for a checkpoint, for which there is still some room.

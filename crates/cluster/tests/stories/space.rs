@@ -871,3 +871,86 @@ fn a_brief_spike_of_room_does_not_hide_the_growth_that_follows_it() {
     (0..3).for_each(|node| world.leave_room(node, 3 << 20));
     world.run_until(|world| world.node(0).admission().is_ok());
 }
+
+/// Sends `batch` until it is taken, which must be within 30 s.
+fn insist_with(world: &mut World, batch: &NewBatch) {
+    let began = world.now;
+    while let Err(refusal) = world.request(0, |node, now| node.submit(batch.clone(), now)) {
+        assert!(world.now < began + seconds(30), "{refusal}");
+        world.run_for(seconds(1));
+    }
+}
+
+#[test]
+fn nodes_that_are_left_take_no_input_into_the_room_that_their_checkpoint_needs() {
+    for (left, mebibytes, least_taken) in [(4, 12, 36), (6, 3, 2)] {
+        let mut world = World::running(job::keeping_cargo(), 7, crate::frequent_checkpoints);
+        (0..8).for_each(|it| insist_with(&mut world, &job::cargo(it)));
+        world.finish_epochs(0, 5);
+        world.run_for(seconds(10));
+        (0..7).for_each(|node| world.leave_room(node, mebibytes << 20));
+        (left..7).for_each(|node| world.kill(node));
+        world.run_for(seconds(10));
+
+        let mut ballast = (0..).map(|it| job::ballast_of(128, it));
+        // If the close is slow to come, an earlier epoch is saved first, which trims next to nothing.
+        for close_after in [20, 0] {
+            let (epoch, mut taken) = (world.send_rows(0), 0);
+            while world.request(0, |node, now| node.submit(ballast.next().unwrap(), now)).is_ok() {
+                taken += 1;
+            }
+            assert!(taken >= least_taken, "only {taken} batches were taken");
+            world.run_for(seconds(close_after));
+            world.close(0, epoch);
+            world.run_until(|world| world.node(0).status().checkpoint.unwrap().epoch == epoch);
+            world.run_for(seconds(10));
+            assert_eq!(world.node(0).admission(), Ok(()));
+        }
+    }
+}
+
+#[test]
+fn one_large_batch_cannot_take_the_room_of_the_checkpoint_that_would_trim_it() {
+    let mut world = World::running(job::keeping_cargo(), 3, crate::frequent_checkpoints);
+    (0..4).for_each(|it| insist_with(&mut world, &job::cargo(it)));
+    world.finish_epochs(0, 5);
+    world.run_for(seconds(10));
+    (0..3).for_each(|node| world.leave_room(node, 3 << 20));
+    let epoch = world.send_rows(0);
+    let _ = world.request(0, |node, now| node.submit(job::ballast_of(2048, 0), now));
+    world.close(0, epoch);
+    world.run_for(seconds(10));
+    insist_with(&mut world, &job::ballast(1));
+}
+
+/// The new set is at a bare majority too, so each of its nodes must hold a whole copy of 2 MiB of state.
+#[test]
+fn a_resize_at_a_bare_majority_leaves_room_for_the_checkpoint_that_input_waits_for() {
+    for (mebibytes, batches) in [(5, 8), (5, 32), (6, 16), (7, 32), (9, 32)] {
+        let mut world =
+            World::running(job::keeping_cargo(), 6, |config| config.checkpoints.every_epochs = 8);
+        world.limit_disks(mebibytes << 20);
+        (0..4).for_each(|it| insist_with(&mut world, &job::cargo(it)));
+        while world.node(0).status().checkpoint.is_none() {
+            world.finish_epochs(0, 1);
+            world.run_for(seconds(1));
+        }
+        let mut ballast = (0..).map(|it| job::ballast_of(128, it));
+        for batch in ballast.by_ref().take(batches) {
+            let _ = world.request(0, |node, now| node.submit(batch, now));
+        }
+        world.finish_epochs(0, 1);
+        (4..6).for_each(|node| world.kill(node));
+        world.run_for(seconds(10));
+
+        let change = Resize { add: vec![world.add_machine()], remove: vec![NodeId(2), NodeId(3)] };
+        world.limit_disks(mebibytes << 20);
+        world.request(0, |node, now| node.resize(change, now)).unwrap();
+        for _ in 0..5 {
+            ballast.by_ref().take(4).for_each(|batch| insist_with(&mut world, &batch));
+            world.send_epoch(0);
+            world.run_for(seconds(1));
+        }
+        world.run_until(|world| world.node(0).status().resizing.is_none());
+    }
+}

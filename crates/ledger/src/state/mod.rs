@@ -59,7 +59,7 @@ pub use self::votes::{After, Part, Vote};
 use crate::code::Coding;
 use crate::membership::{Membership, Stage};
 use crate::node_set::NodeSet;
-use crate::placement::{fragments_needed, is_readable_by};
+use crate::placement::{Placement, fragments_needed, is_readable_by};
 use crate::position::Position;
 use crate::{
     BlobId, ClusterId, Computed, Cut, Failure, Incarnation, MAX_EPOCHS_AHEAD, Member, NewBatch,
@@ -267,14 +267,36 @@ impl State {
     /// disk keeps as much free as the last checkpoint and the input since take up. Any checkpoint
     /// of up to half the disk then fits, and a larger one would leave no room for its successor.
     ///
-    /// The room is reckoned for a cluster that has all its nodes. With fewer, each must store more,
-    /// but to keep room for that would refuse input as soon as they failed.
+    /// The room is reckoned for a cluster that has all its nodes. With fewer, each must store more;
+    /// see [`Ledger::room_to_save`](crate::Ledger::room_to_save).
     pub fn checkpoint_reserve(&self) -> u64 {
         let bytes = |checkpoint: Option<&Checkpoint>| checkpoint.map_or(0, Checkpoint::bytes);
         let retained = bytes(self.checkpoint()) + self.epochs.bytes();
         let unsaved = retained.saturating_sub(bytes(self.pending_checkpoint()));
         let voters = self.membership().voter_count();
         unsaved / u64::from(fragments_needed(voters, voters, Urgency::Bulk).unwrap_or(1))
+    }
+
+    /// Whether a checkpoint could trim any input without waiting for a close.
+    pub fn has_input_to_trim(&self) -> bool {
+        self.retained_batch_bytes() > self.batch_bytes_from(self.open_epoch())
+    }
+
+    /// See [`Ledger::room_to_save`](crate::Ledger::room_to_save).
+    pub(crate) fn room_to_save(&self, up: &NodeSet, free: u64) -> u64 {
+        let last = self.checkpoint().filter(|_| self.membership().is_quorum(up));
+        let Some(last) = last else { return 0 };
+        let needed =
+            u64::from(Placement::for_new_data(self.membership(), up, Urgency::Bulk).needed);
+        let saved = self.pending_checkpoint().map_or(0, Checkpoint::bytes);
+        let share = |bytes: u64| bytes.saturating_sub(saved) / needed;
+        let grown = last.bytes() + self.epochs.bytes().min(last.bytes() / 8);
+        // If the last is coded more finely, it frees less than the next takes, and yet another must fit.
+        let coding = last.blobs().next().and_then(|name| self.catalog.locate(name));
+        let freed = last.bytes() / coding.map_or(needed, |(_, it)| it.needed.into());
+        let never_returned = (last.bytes() / needed).saturating_sub(freed);
+        let extra = [never_returned, 0].into_iter().find(|it| free >= share(last.bytes()) + it);
+        extra.map_or(0, |extra| share(grown) + extra)
     }
 
     /// How many producers sent the latest `batches`.
