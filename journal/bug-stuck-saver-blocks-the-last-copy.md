@@ -1,6 +1,6 @@
 # A saver that cannot replay keeps another replica from saving the last copy
 
-**Partly fixed.**
+**Fixed.**
 
 Three replicas ran on full disks, and every fragment was lost. The one that was saving to make room was restarted. The
 other two held everything in memory, but no close made them save it, and the data stayed unreadable.
@@ -28,7 +28,4 @@ again.
 one alone held a lost batch after the cut, its restart would end the last copy. That was always so, but only after a
 wait of 60 s.
 
-**Open.** A job change is refused once the loss is known. But one that comes before then ends every generation, and the
-last copy with them. To give up its cut would not help: workers must know of a cut before they pass it, and none can
-pass the fence to reach another. The old workers would have to save before they are ended, which has not been tried.
-`known_bug_a_job_change_ends_the_workers_that_hold_the_last_copy_if_the_loss_is_not_yet_known`
+A job change [could end the last copy too](bug-job-change-ends-the-last-copy.md).

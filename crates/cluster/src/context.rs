@@ -26,6 +26,8 @@ pub(crate) enum Waiter {
     Resize(Ticket),
     /// An operator's change of build.
     Build(Ticket),
+    /// The read-back that such a change waits for, and that begins with an empty entry.
+    ReadBack,
     /// A look-up, which wants to know whether its epoch has closed.
     Lookup(Ticket),
     /// A client that is about to be told which epoch is the latest.

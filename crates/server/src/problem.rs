@@ -58,6 +58,7 @@ pub(crate) enum Code {
     BatchConflict,
     BatchAhead,
     HistoryChanged,
+    ReadingBack,
     Gone,
     TooLarge,
     UnsupportedType,
@@ -88,7 +89,8 @@ impl Code {
             | Code::EpochAhead
             | Code::BatchConflict
             | Code::BatchAhead
-            | Code::HistoryChanged => StatusCode::CONFLICT,
+            | Code::HistoryChanged
+            | Code::ReadingBack => StatusCode::CONFLICT,
             Code::Gone => StatusCode::GONE,
             Code::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             Code::UnsupportedType => StatusCode::UNSUPPORTED_MEDIA_TYPE,
@@ -190,6 +192,7 @@ impl From<Failure> for Problem {
                 Ledger::PartsDisagree { .. } | Ledger::Resize(_) | Ledger::Build(_),
             ) => Code::Conflict,
             Failure::Ledger(Ledger::Forgotten) | Failure::JobChanged(_) => Code::Gone,
+            Failure::ReadingBack { .. } => Code::ReadingBack,
             Failure::NotAnnounced(_) => Code::NotFound,
             Failure::Job(_) => Code::Internal,
             Failure::Ledger(_)

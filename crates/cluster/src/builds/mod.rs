@@ -2,7 +2,9 @@
 //!
 //! A node whose build is not the cluster's takes no workers, no input and no look-up, and soon stops.
 
+mod read_back;
 mod status;
 
+pub(crate) use self::read_back::ReadBack;
 pub use self::status::BuildStatus;
 pub(crate) use self::status::WrongBuildTimer;

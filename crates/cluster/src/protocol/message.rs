@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use tidewater_ledger::{self as ledger, Credentials, NodeId, Urgency};
+use tidewater_ledger::{self as ledger, BlobId, Credentials, NodeId, Urgency};
 use tidewater_progress::{Epoch, Generation};
 
 use super::{Answer, Heartbeat, HeartbeatReply, Lane, Notice, Question, QuestionId};
@@ -65,6 +65,15 @@ pub(crate) enum Body {
     },
     ProbeReply {
         sent_micros: u64,
+    },
+    /// Before a handover: read back your fragments, unless you have since applying this log index.
+    ReadBack {
+        since: u64,
+    },
+    /// The blobs of which the sender has no sound fragment, once it has done that.
+    ReadBackReply {
+        since: u64,
+        lacking: Option<Vec<BlobId>>,
     },
 }
 
@@ -202,7 +211,8 @@ impl Body {
         match self {
             Body::Ping { .. } | Body::Pong { .. } | Body::BypassRelay => 10,
             Body::Probe { ballast, .. } => 13 + ballast.len(),
-            Body::ProbeReply { .. } => 9,
+            Body::ProbeReply { .. } | Body::ReadBack { .. } => 9,
+            Body::ReadBackReply { lacking, .. } => 14 + lacking.as_deref().map_or(0, size_of_val),
             Body::HeartbeatToRelay(_) | Body::HeartbeatReply { .. } => 80,
             Body::Heartbeats(heartbeats) => 80 * heartbeats.len(),
             Body::Completed(_) => 16,

@@ -94,6 +94,15 @@ pub enum Failure {
     /// The look-up names an epoch that was computed by other code.
     #[error("the job has changed, and this one answers only from epoch {0} on")]
     JobChanged(Epoch),
+    /// A handover waits for the nodes to show that they can read what the next build will need.
+    #[error(
+        "the nodes are reading their data back before the workers are ended, with {blobs} blobs \
+         still in doubt; ask this node again at once"
+    )]
+    ReadingBack {
+        /// How many have yet to be found readable.
+        blobs: usize,
+    },
     /// This node may not run the job.
     #[error("{0}")]
     WrongBuild(WrongBuild),

@@ -4,6 +4,7 @@
 mod bulk_load;
 mod busy;
 mod half_working;
+mod handovers;
 mod hung_disks;
 mod job;
 mod long_answers;

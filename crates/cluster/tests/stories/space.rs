@@ -778,8 +778,8 @@ fn nor_do_workers_that_were_to_save_a_bulk_load() {
 }
 
 #[test]
-#[should_panic(expected = "the last copy is gone")]
-fn known_bug_a_job_change_ends_the_workers_that_hold_the_last_copy_if_the_loss_is_not_yet_known() {
+fn a_job_change_does_not_end_the_workers_that_hold_the_last_copy_though_the_loss_is_not_yet_known()
+{
     // The batches are more than a node's cache holds.
     let mut world =
         World::new(3, |config| (config.replicas, config.ledger.max_pending_bytes) = (3, 2 << 20));

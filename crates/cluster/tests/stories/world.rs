@@ -60,6 +60,8 @@ struct Machine {
     sync_takes: Duration,
     /// Each with the time at which it is done.
     syncs: VecDeque<(Duration, ledger::DiskId, DiskRequest)>,
+    /// See [`World::slow_checks`].
+    check_takes: Duration,
     /// See [`World::slow_down`].
     computes_every: u64,
     listens_every: u64,
@@ -283,6 +285,11 @@ impl World {
     /// Has every write take this long. As in the simulator, all waits may then be 60 syncs longer.
     pub fn slow_syncs(&mut self, each: Duration) {
         self.machines.iter_mut().for_each(|machine| machine.sync_takes = each);
+    }
+
+    /// Has it take this long to read a fragment back.
+    pub fn slow_checks(&mut self, each: Duration) {
+        self.machines.iter_mut().for_each(|machine| machine.check_takes = each);
     }
 
     /// Deletes a running node's fragments, which it notices.
@@ -627,6 +634,12 @@ impl Machine {
                     request: request @ (DiskRequest::WriteLog(_) | DiskRequest::PutFragment { .. }),
                 } if !self.sync_takes.is_zero() => {
                     self.syncs.push_back((now + self.sync_takes, id, request));
+                }
+                Effect::Disk {
+                    id,
+                    request: request @ DiskRequest::GetFragment { is_check: true, .. },
+                } if !self.check_takes.is_zero() => {
+                    self.syncs.push_back((now + self.check_takes, id, request));
                 }
                 Effect::Disk { id, request } => node.disk_done(id, self.disk.apply(request), now),
                 Effect::Run(task) if task.is_read() && !self.read_takes.is_zero() => {

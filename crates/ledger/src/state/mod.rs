@@ -338,6 +338,11 @@ impl State {
         self.catalog.copies().map(|(blob, coding)| (blob, coding.needed))
     }
 
+    /// The same, less the copies that are made for a new set of nodes, until it takes over.
+    pub fn copies_in_use(&self) -> impl Iterator<Item = (BlobId, u32)> {
+        self.catalog.copies_in_use().map(|(blob, coding)| (blob, coding.needed))
+    }
+
     pub(crate) fn clock(&self) -> u64 {
         self.clock
     }

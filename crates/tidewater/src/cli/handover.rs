@@ -82,18 +82,27 @@ impl Handover {
             "equal_answers": equal_answers,
             "give_up": self.give_up,
         });
-        let mut builds: Builds =
-            serde_json::from_slice(&client.post("/v1/build", &request).await?)?;
         let mut last_step = None;
+        let mut report = |step: String| {
+            if last_step.replace(step.clone()).as_ref() != Some(&step) {
+                tell(self.json, &json!({ "waiting_for": step }), &format!("… {step}"));
+            }
+        };
+        let mut builds: Builds = loop {
+            match client.post("/v1/build", &request).await {
+                // The node has waited some seconds for that, and goes on only if it is asked again.
+                Err(error) if error.code() == Some("reading-back") => {
+                    report("the nodes are reading their data back".into())
+                }
+                reply => break serde_json::from_slice(&reply?)?,
+            }
+        };
         while builds.build != ours {
-            let step = builds.fence_reason.unwrap_or_default();
             ensure!(
                 builds.next_build.as_ref() == Some(&ours),
                 "this node knows of no handover to build {ours}; see `status`, and ask again"
             );
-            if last_step.replace(step.clone()).as_ref() != Some(&step) {
-                tell(self.json, &json!({ "waiting_for": step }), &format!("… {step}"));
-            }
+            report(builds.fence_reason.unwrap_or_default());
             tokio::time::sleep(HANDOVER_POLL).await;
             builds = client.get_json("/v1/build").await?;
         }

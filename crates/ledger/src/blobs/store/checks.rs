@@ -15,7 +15,7 @@ pub(super) struct Checks {
     /// No descriptor that is still to commit counts on them, so they are in doubt only once claimed.
     unconfirmed: BTreeSet<BlobId>,
     doubted: BTreeSet<BlobId>,
-    /// Those that nothing speaks against, but that a change of nodes wants read back.
+    /// Those that nothing speaks against, but that a change of nodes or of build wants read back.
     requested: BTreeSet<BlobId>,
     /// Reads under way, and whether each began after the latest reason for doubt.
     under_way: BTreeMap<BlobId, bool>,

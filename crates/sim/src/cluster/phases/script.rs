@@ -144,8 +144,8 @@ mod tests {
     use crate::cluster::scenario::{Ending, Scenario};
     use crate::cluster::world::{Event, FOR_GOOD, Input};
 
-    /// The leader sends out an upgrade to a flawed build, hears no answer, and is destroyed.
-    fn with_an_upgrade_in_doubt(seed: u64, release: Release) -> Simulation {
+    /// The leader has just been asked for an upgrade to a flawed build.
+    fn asked_to_upgrade(seed: u64, release: Release) -> (Simulation, NodeId) {
         let drawn = Scenario::with_faults(seed, 11, Some(10), Some(10));
         let ending = Ending::LeaderDestroyed;
         let mut scenario = Scenario { has_releases: true, spares: 0, ending, ..drawn };
@@ -157,12 +157,29 @@ mod tests {
         form(&mut sim).unwrap();
         sim.run_for(seconds(3)).unwrap();
         let leader = sim.world.leader().unwrap();
+        let call = Call { client: 0, turn: 0, request, open: sim.history.open };
+        sim.world.events.after(Duration::ZERO, Event::Input(leader, None, Input::Call(call)));
+        (sim, leader)
+    }
+
+    /// The leader sends it out, hears too few answers, and is destroyed. It does so only once the data
+    /// has been read back, so a rehearsal finds out when that is.
+    fn with_an_upgrade_in_doubt(seed: u64, release: Release) -> Simulation {
+        let has_begun = |sim: &Simulation, leader| {
+            sim.world.node(leader).ledger().state().builds().fence.is_some()
+        };
+        let (mut rehearsal, leader) = asked_to_upgrade(seed, release.clone());
+        let limit = rehearsal.now() + seconds(5);
+        while !has_begun(&rehearsal, leader) && rehearsal.now() < limit {
+            rehearsal.run_for(millis(10)).unwrap();
+        }
+        let (mut sim, leader) = asked_to_upgrade(seed, release);
+        sim.run_for(rehearsal.now() - millis(200) - sim.now()).unwrap();
         for node in sim.world.scenario.nodes().filter(|&node| node != leader) {
             sim.world.network.path(node, leader).cut_until = FOR_GOOD;
         }
-        let call = Call { client: 0, turn: 0, request, open: sim.history.open };
-        sim.world.events.after(Duration::ZERO, Event::Input(leader, None, Input::Call(call)));
         sim.run_for(millis(600)).unwrap();
+        assert!(!has_begun(&sim, leader));
         sim
     }
 

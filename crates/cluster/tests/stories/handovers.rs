@@ -1,0 +1,99 @@
+//! A handover to another build ends the workers only once the disks have shown that they can do without.
+
+use tidewater_cluster::ledger::{self, Availability, Build, NewBuild};
+use tidewater_cluster::{DiskRequest, Failure, Reply};
+
+use crate::world::World;
+use crate::{job, seconds};
+
+const JOB_CHANGE: NewBuild =
+    NewBuild { build: Build(7), gives_equal_answers: false, give_up: None };
+
+/// The batches are more than a node's cache holds.
+fn with_input(nodes: u32) -> World {
+    let mut world = World::new(nodes, |config| config.ledger.max_pending_bytes = 2 << 20);
+    for batch in (0..8).map(job::ballast) {
+        world.request(0, |node, now| node.submit(batch, now)).unwrap();
+    }
+    world.close_empty_epochs(0, 1);
+    world.run_for(seconds(5));
+    world
+}
+
+fn ask(world: &mut World, new: NewBuild) -> Result<Reply, Failure> {
+    world.request(0, |node, now| node.change_build(Some(new), now))
+}
+
+fn is_check(request: &DiskRequest) -> bool {
+    matches!(request, DiskRequest::GetFragment { is_check: true, .. })
+}
+
+#[test]
+fn an_upgrade_is_refused_if_only_its_read_back_shows_that_the_workers_hold_the_last_copy() {
+    let mut world = with_input(5);
+    (1..5).for_each(|node| world.lose_fragments_unseen(node));
+    let (upgrade, before) =
+        (NewBuild { gives_equal_answers: true, ..JOB_CHANGE }, world.generations.len());
+    assert_eq!(ask(&mut world, upgrade), Err(Failure::Ledger(ledger::Failure::Unreadable)));
+    world.run_for(seconds(1));
+    assert_eq!(world.generations.len(), before);
+
+    world.close_empty_epochs(0, 2);
+    world.run_until(|world| world.node(0).status().unreadable_blobs == 0);
+    world.close_empty_epochs(0, 3);
+    assert!(ask(&mut world, upgrade).is_ok());
+}
+
+#[test]
+fn a_minority_that_is_down_or_hung_or_has_lost_its_fragments_delays_no_handover() {
+    let faults: [fn(&mut World, u32); 3] =
+        [World::kill, |world, node| world.hang(node, is_check), World::lose_fragments_unseen];
+    for fault in faults {
+        let mut world = with_input(5);
+        let leader = world.leader(0);
+        (1..5).filter(|&it| it != leader).take(2).for_each(|node| fault(&mut world, node));
+        let began = world.now;
+        assert!(ask(&mut world, JOB_CHANGE).is_ok());
+        assert!(world.now < began + seconds(1));
+        world.run_until(|world| world.node(0).status().builds.build == JOB_CHANGE.build);
+    }
+}
+
+#[test]
+fn a_read_back_that_outlasts_a_request_goes_on_while_that_is_repeated() {
+    let mut world = with_input(3);
+    world.slow_checks(seconds(4));
+    let (began, before) = (world.now, world.generations.len());
+    while let Err(failure) = ask(&mut world, JOB_CHANGE) {
+        assert!(matches!(failure, Failure::ReadingBack { .. }), "{failure}");
+        assert_eq!(world.generations.len(), before);
+        assert!(world.now < began + seconds(30));
+    }
+    assert!(world.now > began + seconds(15));
+}
+
+#[test]
+fn a_request_that_is_not_repeated_has_no_effect_and_its_read_back_does_not_count_later() {
+    let mut world = with_input(3);
+    world.slow_checks(seconds(4));
+    assert!(matches!(ask(&mut world, JOB_CHANGE), Err(Failure::ReadingBack { .. })));
+    world.run_for(seconds(30));
+    assert_eq!(world.node(0).status().builds.fence, None);
+
+    world.slow_checks(seconds(0));
+    world.run_for(seconds(5));
+    (0..3).for_each(|node| world.lose_fragments_unseen(node));
+    assert_eq!(ask(&mut world, JOB_CHANGE), Err(Failure::Ledger(ledger::Failure::Unreadable)));
+}
+
+#[test]
+fn a_node_that_hears_too_few_of_the_others_sends_the_operator_to_another() {
+    let mut world = with_input(9);
+    let leader = world.leader(0);
+    let asked = (leader + 1) % 9;
+    world.cuts.extend((0..9).filter(|&it| it != leader).map(|it| (it, asked)));
+    let answer = world.request(asked, |node, now| node.change_build(Some(JOB_CHANGE), now));
+    let no_majority = ledger::Failure::Unavailable(Availability::NoMajority);
+    assert_eq!(answer, Err(Failure::Ledger(no_majority)));
+    assert!(world.request(leader, |node, now| node.change_build(Some(JOB_CHANGE), now)).is_ok());
+}
