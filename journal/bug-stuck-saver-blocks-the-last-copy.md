@@ -21,11 +21,8 @@ the usual minute for the replica that is stuck.
 follow it. Only to refuse the cut while data is unreadable was not enough, since the loss may show only in the replay.
 
 **Cost.** If that saver could have got there, the checkpoint now waits for a close. A bulk load whose cut is given up is
-announced without a checkpoint. While data is unreadable, a replica that is merely behind may be overtaken, and start
-again.
+announced without a checkpoint. While data before the cut is unreadable, a replica that is merely behind may be
+overtaken, and start again.
 
-**A lead,** by reasoning alone. A seal may overtake a replica that still waits to read a batch before the cut. If that
-one alone held a lost batch after the cut, its restart would end the last copy. That was always so, but only after a
-wait of 60 s.
-
-A job change [could end the last copy too](bug-job-change-ends-the-last-copy.md).
+**Since.** A seal that did not wait [could itself end the last copy](bug-seal-overtakes-the-last-copy.md). A job change
+[could end the last copy too](bug-job-change-ends-the-last-copy.md).

@@ -276,27 +276,25 @@ impl Leader {
     }
 
     /// Whether sealing should wait for a replica, which would otherwise have to start again. A client
-    /// is waiting for a bulk load, so that waits only for one that has nearly done it too.
+    /// is waiting for a bulk load, so that waits only for one that has nearly done it too. But while data
+    /// is unreadable, any that can go on may hold the last copy.
     fn delays_sealing(&self, cx: &Context, announcer: &Announcer) -> bool {
         let Some(cut) = cx.state().pending_checkpoint().map(|pending| pending.cut()) else {
             return false;
         };
-        let is_worth_it = |record| {
+        let is_worth_it = |record: &GenerationRecord| {
             let is_recovering = self.detector.find_member(record, |it| it.is_recovering).is_some();
-            match cx.state().unsaved_bulk_load() {
-                Some(_) => {
-                    !is_recovering
-                        && self.detector.find_member(record, |it| it.is_working).is_some()
-                }
-                None => is_recovering,
+            let is_working = self.detector.find_member(record, |it| it.is_working).is_some();
+            if cx.state().unreadable_blobs() > 0 {
+                let can_read = self.detector.find_member(record, |it| it.cannot_read).is_none();
+                is_working && can_read && record.generation != cut.generation
+            } else if cx.state().unsaved_bulk_load().is_some() {
+                is_working && !is_recovering
+            } else {
+                is_recovering
             }
         };
-        // If data is unreadable, this checkpoint may be the only way past it.
-        cx.state().unreadable_blobs() == 0
-            && cx
-                .generations()
-                .filter(|it| announcer.unfinished_in(it) <= cut.epoch)
-                .any(is_worth_it)
+        cx.generations().filter(|it| announcer.unfinished_in(it) <= cut.epoch).any(is_worth_it)
     }
 
     fn note_pending(&mut self, cx: &Context, change: Option<&Change>) {

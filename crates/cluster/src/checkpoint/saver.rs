@@ -314,9 +314,12 @@ impl Saver {
         }
         let (cut, workers) = (self.cut, cx.config.workers);
         let all_past = cx.generations().all(|record| announcer.unfinished_in(record) > cut.epoch);
-        // A replica that lacks lost data never gets past, and input is refused until the seal.
-        let has_lost_data = cx.state().unreadable_blobs() > 0;
-        if (all_past || has_lost_data || cx.now > self.waits_until) && is_confirmed {
+        // A replica that lacks lost data before the cut never gets past, and input is refused until the
+        // seal. But if all that is lost comes later, one that is behind may hold the last copy.
+        let may_end_last_copy = is_delayed && cx.state().unreadable_blobs() > 0;
+        let may_overtake = cx.state().has_unreadable_through(cut.epoch)
+            || (cx.now > self.waits_until && !may_end_last_copy);
+        if (all_past || may_overtake) && is_confirmed {
             let summary = summary(cx.memory.of_one_worker());
             self.summary = Some(cx.request(Waiter::Runtime(cut.generation), |ledger, now| {
                 ledger.summarize_checkpoint(cut, workers, summary, now)

@@ -777,6 +777,58 @@ fn nor_do_workers_that_were_to_save_a_bulk_load() {
     expect_the_others_to_save(&mut world, other, 2);
 }
 
+/// Of two replicas, only a member of the second has the batch that is pinned to the `next` epoch.
+fn lose_a_batch_that_was_sent_ahead(world: &mut World, taker: u32, next: u64) {
+    let ahead = NewBatch { epoch: Some(Epoch(next)), ..job::ballast(1) };
+    world.request(taker, |node, now| node.submit(ahead, now)).unwrap();
+    world.run_for(seconds(1));
+    (0..4).for_each(|node| world.lose_fragments_unseen(node));
+}
+
+#[test]
+fn a_seal_does_not_overtake_a_slow_replica_that_alone_holds_a_lost_batch_after_the_cut() {
+    for behind_for in [5, 100] {
+        let mut world = World::running(job::hearing_closes(), 4, |config| {
+            (config.replicas, config.checkpoints.every_epochs) = (2, 290)
+        });
+        world.run_for(seconds(5));
+        // It falls further behind than it reads ahead.
+        [1, 3].into_iter().for_each(|node| world.slow_down(node, u64::MAX, 1));
+        world.close_empty_epochs(0, 290);
+        lose_a_batch_that_was_sent_ahead(&mut world, 1, 291);
+        world.close_empty_epochs(0, 292);
+        world.run_for(seconds(behind_for));
+        assert!(world.node(0).status().unreadable_blobs > 0);
+        assert_eq!(world.members(0), [0, 1, 2, 3]);
+        [1, 3].into_iter().for_each(|node| world.slow_down(node, 1, 1));
+        expect_the_others_to_save(&mut world, 0, 293);
+    }
+}
+
+/// See `journal/bug-seal-overtakes-the-last-copy.md`.
+#[test]
+#[should_panic(expected = "the last copy is gone")]
+fn known_bug_if_each_replica_lacks_a_lost_batch_the_later_one_is_not_saved() {
+    // The batches are more than a node's cache holds.
+    let mut world = World::new(4, |config| {
+        (config.replicas, config.checkpoints.every_epochs) = (2, 1);
+        config.ledger.max_pending_bytes = 1 << 20;
+    });
+    world.run_for(seconds(5));
+    let saver = u32::from(is_to_save(&world, 1));
+    lose_a_batch_that_was_sent_ahead(&mut world, 1 - saver, 1);
+    world.act(saver, |node, now| node.submit(job::ballast(0), now));
+    for _ in 0..100 {
+        (0..4).for_each(|node| world.lose_fragments_unseen(node));
+        world.run_for(Duration::from_millis(1));
+    }
+    world.close_empty_epochs(0, 1);
+    world.run_for(seconds(30));
+    world.close_empty_epochs(0, 2);
+    world.run_for(seconds(30));
+    assert_eq!(world.node(0).status().unreadable_blobs, 0, "the last copy is gone");
+}
+
 #[test]
 fn a_job_change_does_not_end_the_workers_that_hold_the_last_copy_though_the_loss_is_not_yet_known()
 {

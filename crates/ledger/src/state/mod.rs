@@ -108,6 +108,14 @@ impl State {
         self.catalog.unreadable().len()
     }
 
+    /// Whether sealing a checkpoint of `last` would let go of one of those.
+    pub fn has_unreadable_through(&self, last: Epoch) -> bool {
+        let chunks = self.checkpoint().into_iter().flat_map(Checkpoint::blobs);
+        let batches = self.epochs.records().range(..=last).flat_map(|(_, record)| &record.batches);
+        let is_unreadable = |name| self.catalog.unreadable().contains(&self.catalog.in_use(name));
+        self.unreadable_blobs() > 0 && chunks.chain(batches.map(|it| it.blob)).any(is_unreadable)
+    }
+
     /// The first epoch that has not closed.
     pub fn open_epoch(&self) -> Epoch {
         self.epochs.open()

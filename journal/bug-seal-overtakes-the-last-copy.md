@@ -1,0 +1,23 @@
+# A seal overtook a slow replica that held the last copy of a later batch
+
+**Partly fixed.**
+
+One of two replicas was far behind. One of its nodes had taken a batch for a later epoch, and every fragment of that was
+lost before the other replica had read it. That one then sealed its checkpoint at once. The slow replica had to start
+again, another member came to feed the batch, and it stayed unreadable.
+
+**Cause.** While any data was unreadable, a seal [waited for no replica](bug-stuck-saver-blocks-the-last-copy.md).
+Before that it waited for a minute, which only made this rarer.
+
+**Fix.** A seal does that only if it lets go of something unreadable. If all that is lost comes after the cut, it waits
+as usual, and beyond that for as long as a replica before the cut is working and can read.
+
+**Test.** `a_seal_does_not_overtake_a_slow_replica_that_alone_holds_a_lost_batch_after_the_cut`.
+
+**Cost.** If it is the saver that holds that batch, its next checkpoint waits for the slow replica, and input with it.
+
+**Open.** Each replica may lack a lost batch that the other has. The one that lacks the earlier can never reach the cut,
+so no wait helps, and it starts again from the other's checkpoint. It still has the later batch only if that is in the
+cache of the member that is to feed it. To be sure, a node would have to store again what it has in memory of a blob
+that is unreadable. That has not been tried, and would not reach a batch that has been fed and has left the cache.
+`known_bug_if_each_replica_lacks_a_lost_batch_the_later_one_is_not_saved`
