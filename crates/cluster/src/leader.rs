@@ -316,10 +316,12 @@ impl Leader {
         let Some(pending) = &self.pending else { return false };
         let (state, waited) = (cx.state(), cx.now - pending.since);
         // A broken replica may be waiting for a sound one's nodes. That is no hurry, unless it is
-        // the one that was to save a bulk load, for then the sound one may announce nothing.
+        // the one that was to save a bulk load, or may be the one to save for a job change, for then the
+        // sound one may announce nothing.
         let load = state.unsaved_bulk_load().and(state.pending_checkpoint());
         let saver = load.and_then(|checkpoint| cx.generation(checkpoint.cut().generation));
-        if pending.is_urgent || saver.is_some_and(|saver| survey.is_broken(saver.replica)) {
+        let for_handover = cx.generations().filter(|_| state.builds().sealing_before().is_some());
+        if pending.is_urgent || for_handover.chain(saver).any(|it| survey.is_broken(it.replica)) {
             return !survey.awaits_a_node() || waited >= cx.config.failure_timeout;
         }
         let is_saving = state.pending_checkpoint().is_some_and(|checkpoint| {

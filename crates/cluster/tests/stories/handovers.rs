@@ -1,6 +1,6 @@
 //! A handover to another build ends the workers only once the disks have shown that they can do without.
 
-use tidewater_cluster::ledger::{self, Availability, Build, NewBuild};
+use tidewater_cluster::ledger::{self, Availability, Build, NewBuild, Resize, Stage};
 use tidewater_cluster::{DiskRequest, Failure, Reply};
 
 use crate::world::World;
@@ -96,4 +96,35 @@ fn a_node_that_hears_too_few_of_the_others_sends_the_operator_to_another() {
     let no_majority = ledger::Failure::Unavailable(Availability::NoMajority);
     assert_eq!(answer, Err(Failure::Ledger(no_majority)));
     assert!(world.request(leader, |node, now| node.change_build(Some(JOB_CHANGE), now)).is_ok());
+}
+
+#[test]
+fn a_job_change_does_not_wait_for_a_broken_replica_that_waits_for_a_sound_ones_nodes() {
+    let mut world = World::running(job::hearing_closes(), 4, |config| {
+        (config.replicas, config.checkpoints.replay_budget) = (2, seconds(1000));
+    });
+    world.run_for(seconds(5));
+    // An epoch is so slow that no sound replica is restarted until there has been a checkpoint.
+    (0..4).for_each(|node| world.hang_saves(node, true));
+    (0..4).for_each(|node| world.slow_down(node, u64::MAX, 1));
+    let epoch = world.send_epoch(0);
+    world.run_for(seconds(9));
+    (0..4).for_each(|node| world.slow_down(node, 1, 1));
+    world.run_until(|world| world.node(0).announcements().get(epoch).is_some());
+    let leader = world.leader(0);
+    ask(&mut world, JOB_CHANGE).unwrap();
+    world.run_for(seconds(5));
+
+    // After this, neither replica has enough of its home left, but the second is still sound.
+    let add = vec![world.add_machine(), world.add_machine()];
+    let resize = Resize { add, remove: Vec::new() };
+    world.request(leader, |node, now| node.resize(resize, now)).unwrap();
+    world.run_until(|world| {
+        let membership = world.node(leader).ledger().state().membership();
+        membership.stage() == Stage::Stable && membership.voter_count() == 6
+    });
+    (0..4).for_each(|node| world.hang_saves(node, false));
+    world.kill(if leader == 0 { 2 } else { 0 });
+    world.kill(5);
+    world.run_until(|world| world.node(leader).status().builds.build == JOB_CHANGE.build);
 }
