@@ -51,7 +51,8 @@ in 21 seeds of 40 when it was planted, and none was found among 38,519 in 1,916 
 That could not have shown a wrong cut, since the simulator's job does nothing as an epoch starts: with the pause
 ignored, 100 seeds passed. So we gave it keyed state that each start changes. With the pause ignored, 21 seeds of 40
 then failed. With it kept, and the 10 s set to nothing or to 30 ms, about 1,900 seeds in all modes made 38,000 such
-cuts, and none was wrong.
+cuts, and none was wrong. That state is now kept: `--lulls` has it, and brings such cuts about with the timings that
+ship. `--plant ignored-pause` shows a wrong one being caught.
 
 A review found that it could save a wrong checkpoint. A generation that retries a failure admits epochs by a rule of its
 own, which overrode the pause. So if the failure was in the open epoch, the cut held that epoch's start, and the next

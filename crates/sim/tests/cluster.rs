@@ -89,6 +89,13 @@ fn a_majority_recovers_in_time_while_the_rest_go_on_losing_packets() {
 }
 
 #[test]
+fn a_cut_that_is_planned_in_a_lull_holds_nothing_of_the_next_epoch() {
+    let (failures, coverage) = explore(&Arguments { lulls: true, ..first_seeds(40) }, None);
+    assert_eq!(failures, []);
+    assert!(coverage.runs_with("late cuts") > 0);
+}
+
+#[test]
 fn every_promise_holds_while_workers_are_dealt_unevenly() {
     assert_eq!(explore(&Arguments { starved: true, ..first_seeds(60) }, None).0, []);
 }
@@ -602,6 +609,12 @@ mod planted {
     #[test]
     fn an_election_with_a_deadline_is_caught() {
         assert!(is_caught(Bug::ElectionDeadline, Promise::Completion));
+    }
+
+    #[test]
+    fn a_cut_that_is_made_after_the_next_epoch_has_begun_is_caught() {
+        let arguments = Arguments { lulls: true, ..Arguments::default() };
+        assert!(is_caught_with(&arguments, Bug::IgnoredPause, Promise::Correctness));
     }
 
     #[test]

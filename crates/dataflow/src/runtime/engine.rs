@@ -295,6 +295,12 @@ impl Engine {
         self.core.progress.lock().pause_after(epoch);
     }
 
+    /// Plants a bug: the workers go on through every pause.
+    #[cfg(feature = "planted-bugs")]
+    pub fn ignore_pauses(&self) {
+        self.core.progress.lock().ignores_pauses = true;
+    }
+
     /// Ends the pause. Its epoch becomes a `checkpoint` if so wished, in place of any earlier one. For
     /// that it must be complete, and must not have been closed as one.
     pub fn resume(&self, checkpoint: bool) {

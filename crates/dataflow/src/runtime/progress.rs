@@ -46,6 +46,8 @@ pub(super) struct Progress {
     cuts_ahead: VecDeque<Epoch>,
     /// See [`Engine::pause_after`](crate::Engine::pause_after).
     paused_after: Option<Epoch>,
+    #[cfg(feature = "planted-bugs")]
+    pub ignores_pauses: bool,
     /// See [`Engine::run_singly_through`](crate::Engine::run_singly_through).
     singly_through: Option<Epoch>,
     timeline: Timeline,
@@ -72,6 +74,8 @@ impl Progress {
             unfinished: first,
             cuts_ahead: VecDeque::new(),
             paused_after: None,
+            #[cfg(feature = "planted-bugs")]
+            ignores_pauses: false,
             singly_through: None,
             timeline: Timeline::default(),
             completed: Vec::new(),
@@ -263,6 +267,10 @@ impl Progress {
             true => self.unfinished,
             false => self.cuts_ahead.front().copied().unwrap_or(self.open),
         };
+        #[cfg(feature = "planted-bugs")]
+        if self.ignores_pauses {
+            return admitted;
+        }
         self.paused_after.map_or(admitted, |last| last.min(admitted))
     }
 

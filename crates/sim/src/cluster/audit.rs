@@ -221,6 +221,11 @@ fn count_progress(world: &mut World, id: NodeId, before: Outline, after: Outline
             world.coverage.count("bulk loads saved afresh");
         }
     }
+    let is_new = after.pending != before.pending && after.generation == before.generation;
+    let is_late = after.pending.is_some_and(|cut| cut.epoch < before.open);
+    world
+        .coverage
+        .add("late cuts", (is_new && is_late && after.unsaved_bulk_load.is_none()).into());
     if after.sealed != before.sealed {
         world.coverage.count("checkpoints sealed");
         world.log(format_args!("sealed: {:?}", after.sealed));

@@ -62,6 +62,8 @@ pub enum Bug {
     OpenWithoutProof,
     /// What a leader has queued for a held connection is still sent after it has left office.
     QueueOutlivesOffice,
+    /// Workers begin the open epoch though they may yet have to cut before it. It takes `--lulls`.
+    IgnoredPause,
 }
 
 impl Bug {
@@ -101,6 +103,7 @@ impl Bug {
             | Bug::InitialNodesFormAgain
             | Bug::TracelessRestore
             | Bug::StopReadingWhenFull
+            | Bug::IgnoredPause
             | Bug::UnnamedBuild => None,
         };
     }

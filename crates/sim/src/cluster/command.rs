@@ -64,6 +64,9 @@ pub struct Arguments {
     /// Have a node of another cluster talk all through each run, and any removed nodes lie
     #[arg(long, conflicts_with_all = ["overload", "resume"])]
     pub strangers: bool,
+    /// Follow very slow epochs with lulls, in which workers cut late, and give the job work as epochs start
+    #[arg(long, conflicts_with = "overload")]
+    pub lulls: bool,
     /// Forward every small batch to the leader, as when there are many producers
     #[arg(long)]
     pub forward: bool,
@@ -116,6 +119,9 @@ impl Arguments {
         }
         if self.timings {
             drawn.draw_timings();
+        }
+        if self.lulls {
+            drawn.add_lulls();
         }
         if self.sparse {
             drawn.config.ledger.mesh_up_to = 0;

@@ -52,6 +52,8 @@ pub struct Clients {
     pub healed: Option<Vec<NodeId>>,
     /// Whether producers only settle the batches that they have.
     pub is_winding_down: bool,
+    /// Whether producers and closers do nothing at all.
+    pub is_lull: bool,
     /// The next epoch that the subscriber is to hear of.
     pub subscribed_from: Epoch,
     pub backfill: Backfill,
@@ -76,6 +78,7 @@ impl Clients {
             each: roles.map(|role| (role, 0)).collect(),
             healed: None,
             is_winding_down: false,
+            is_lull: false,
             subscribed_from: Epoch(0),
             load: scenario.load.clone(),
             disk_room: scenario.hardware.disk_room,
@@ -138,6 +141,7 @@ impl Clients {
             return Ok(());
         };
         let request = match role {
+            Role::Producer(_) | Role::Closer(..) if self.is_lull => None,
             Role::Backfill(unsettled) => {
                 return self.send_backfill((client, unsettled), node, world, history);
             }

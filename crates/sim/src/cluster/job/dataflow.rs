@@ -21,6 +21,8 @@ pub struct Variant {
     pub cells: u32,
     pub has_early_input: bool,
     pub saves_loop_state: bool,
+    /// Whether it has state that changes as each epoch starts.
+    pub counts_starts: bool,
     /// How much a cell's state grows when a padded token first visits it.
     pub filler_bytes: u64,
     /// Counts the padding of the tokens that workers take in, which is what costs them time.
@@ -28,7 +30,7 @@ pub struct Variant {
 }
 
 pub fn dataflow(variant: Variant, release: Option<Release>) -> Dataflow {
-    let Variant { cells, has_early_input, .. } = variant;
+    let Variant { cells, has_early_input, counts_starts, .. } = variant;
     let factor = release.as_ref().map_or(1, Release::factor);
     Arc::new(move |scope: &Scope| {
         let tokens = if has_early_input {
@@ -37,6 +39,9 @@ pub fn dataflow(variant: Variant, release: Option<Release>) -> Dataflow {
         } else {
             scope.input(INPUT)
         };
+        if counts_starts {
+            count_starts(scope);
+        }
         let extra_rows = release.as_ref().map(|release| release.attach_to(&tokens));
         let hopped = tokens.iterate("hop", Limit::Unlimited, |tokens| {
             let travelling = tokens.filter(|token| token.hops_left > 0);
@@ -49,6 +54,24 @@ pub fn dataflow(variant: Variant, release: Option<Release>) -> Dataflow {
             .fold(rows, |rows, extra| rows.concat(&extra.map(|row| (row, 1))))
             .output();
     })
+}
+
+/// Leaves the digest alone, unless a checkpoint has missed an epoch's start, or holds that of a later one.
+fn count_starts(scope: &Scope) {
+    let (counts, worker) = (scope.keyed::<u32, u64>("starts"), scope.worker().0);
+    let starts = scope.epoch_starts().map(move |()| worker).exchange(|worker| *worker);
+    let mut waiting = Notificator::<Vec<u32>>::default();
+    starts.unary::<()>("count starts", Watch::Exact, move |input, _, step| {
+        input.by_ref().for_each(|(capability, workers)| waiting.at(capability).extend(workers));
+        while let Some((capability, workers)) = waiting.next_passed(&[&input.frontier()]) {
+            for worker in workers {
+                let mut counts = counts.lock();
+                let count = counts.get_or_insert_with(worker, || 0);
+                step.add_to_digest(&capability, (*count != capability.epoch().0).into());
+                *count += 1;
+            }
+        }
+    });
 }
 
 fn visit(tokens: &Stream<Token>, variant: Variant, factor: u64) -> Stream<Token> {

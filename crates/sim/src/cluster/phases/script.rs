@@ -6,6 +6,7 @@ use tidewater_cluster::NodeId;
 
 use super::completion::finish_everything;
 use super::disk_replacement::replace_every_disk;
+use super::lull::lull_after_a_slow_epoch;
 use super::overload::{backfill_under_shared_caps, catch_up, lift_caps, run_under_uneven_caps};
 use super::repair::repair_everything;
 use super::slow_disks::{lose_the_leader_on_slow_disks, restart_on_slow_disks, slow_some_disks};
@@ -68,7 +69,10 @@ fn inject_faults(sim: &mut Simulation) -> Verdict {
         sim.run_for(IN_TOUCH_AFTER_BACKUP)?;
     }
     let kinds = sim.world.scenario.faults.kinds.clone();
+    // The first lull is sure of its cut, and the second meets faults.
+    lull_after_a_slow_epoch(sim)?;
     sim.nemesis.enable(&mut sim.world, &kinds, Duration::MAX);
+    lull_after_a_slow_epoch(sim)?;
     if sim.world.scenario.faults.slows_disks {
         slow_some_disks(sim);
     }

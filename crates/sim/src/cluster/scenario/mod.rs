@@ -45,6 +45,8 @@ pub struct Scenario {
     pub has_releases: bool,
     /// Whether a node of another cluster, and any that are removed, talk all through the run.
     pub(in crate::cluster) has_strangers: bool,
+    /// Whether slow epochs are followed by lulls, and the job has state that shows a cut made too late.
+    pub(in crate::cluster) has_lulls: bool,
     pub(in crate::cluster) load: Load,
     pub(in crate::cluster) hardware: Hardware,
     pub(in crate::cluster) faults: FaultPlan,
@@ -141,6 +143,7 @@ impl Scenario {
             spares: if edition >= 5 && extras.one_in(6) { Scenario::SPARES } else { 0 },
             has_releases: edition >= 8 && is_small && Random::new(seed, "has releases").one_in(6),
             has_strangers: false,
+            has_lulls: false,
             overload: None,
             has_small_queues: false,
             load,
@@ -171,6 +174,12 @@ impl Scenario {
     pub fn with_only_restores_and_partitions(mut self) -> Scenario {
         self.faults.kinds = vec![FaultKind::Restored, FaultKind::Partition];
         self
+    }
+
+    /// Only an epoch that closes on request can stay open for long.
+    pub(in crate::cluster) fn add_lulls(&mut self) {
+        self.has_lulls = true;
+        (self.load.closers, self.config.ledger.epoch_every) = (self.load.closers.max(1), None);
     }
 
     /// The run with finite resources that `seed` stands for. It has the faults of the run without,
@@ -261,6 +270,7 @@ impl Scenario {
             spares: 0,
             has_releases: false,
             has_strangers: false,
+            has_lulls: false,
             load,
             hardware,
             faults,
@@ -299,6 +309,7 @@ impl Scenario {
             cells: self.load.cells,
             has_early_input: self.load.has_early_input,
             saves_loop_state: self.bug != Some(Bug::UnsavedLoopState),
+            counts_starts: self.has_lulls,
             filler_bytes: state_bytes / u64::from(self.load.cells),
             handled_bytes: Default::default(),
         }

@@ -269,7 +269,9 @@ fn engine_builder(dataflow: Dataflow, scenario: &Scenario, wakeups: Arc<Wakeups>
             setup.generation = Generation(0);
         }
         let pacing = pacing(setup.ranks);
-        Engine::with_pacing(&dataflow, setup, pacing, wakeups.clone())
-            .map_err(|error| error.to_string())
+        let engine = Engine::with_pacing(&dataflow, setup, pacing, wakeups.clone());
+        #[cfg(feature = "planted-bugs")]
+        engine.iter().filter(|_| bug == Some(Bug::IgnoredPause)).for_each(Engine::ignore_pauses);
+        engine.map_err(|error| error.to_string())
     })
 }
