@@ -1,6 +1,6 @@
 # A load in several epochs is repeated by a much later failure
 
-**Partly fixed.**
+**Fixed,** in three steps.
 
 20M links were loaded as ten epochs, and all were announced. After 30 s of rest one node was killed, and the next epoch
 took 28 to 59 s.
@@ -65,14 +65,29 @@ pause. Even one such record made it seem busy, so that a small node could not bo
 that offers a cut now reports no backlog: `input_is_taken_when_only_some_members_offer_a_cut` and
 `so_does_input_while_only_some_members_offer_a_cut`.
 
-**What is left.** A batch ends the pause, or the producer could be held up by a checkpoint that is never planned. So if
-such a load is followed by an epoch that is begun and left open, it stays unsaved until that one closes:
-`known_bug_a_load_can_stay_unsaved_if_the_next_epoch_is_begun_and_left_open`.
+**A third fix, for a next epoch that is begun and left open.** Its first batch ended the pause, so the load stayed
+unsaved until it closed. Now batches wait for the pause, unread by the workers, and the ledger plans a late cut whatever
+the open epoch holds. A producer may need its batches computed before memory has room for the rest. So an offer that has
+kept them waiting for 5 s lapses, and a member that hears of the cut after that has it dropped. The tests are
+`a_load_is_not_left_unsaved_if_the_next_epoch_is_begun_and_left_open`, the three after it, and the last batch of
+`so_does_input_while_only_some_members_offer_a_cut`.
+
+We ran the simulator with the 10 s set to 33 ms, the 3 s to nothing and the 5 s to 200 ms. In 360 seeds, members made
+9,700 cuts before a begun epoch, and none was wrong. But in one seed every offer lapsed, and each time took the place of
+the ordinary cut, so nothing was saved. So after a lapse, batches wait for no further offer until a checkpoint has been
+sealed.
+
+Its cost is that work on the open epoch no longer overlaps with the last closed one. Three nodes at 150,000 changes a
+second did not show it: the median epoch took 28 ms, and 32 on an earlier build, in one run each. We have not measured
+it on many machines. With over 10 s unsaved, it waits until its own close, or for any save under way and 3 s more.
+Memory is reserved for such input at its dearest, so a node that is short of it may refuse more meanwhile. If no cut can
+be planned in those 5 s, the load stays unsaved until the next close or generation. The rule by which the ledger applies
+a late cut has changed, but no format has.
 
 **What was rejected,** by argument.
 
 - The earlier cut that was made for [tight disks](bug-tight-disks-stall-an-epoch-for-good.md) costs the very replay that
   this bug is about, with no failure at all.
 - Marking each such epoch as a bulk load takes the cut from the last, since an engine keeps one at a time, so a run of
-  them would be neither saved nor announced. An engine that kept a second cut, at the newest complete epoch, would cure
-  what is left, but would keep old values all the time.
+  them would be neither saved nor announced. An engine that kept a second cut, at the newest complete epoch, would need
+  no pause, but would keep old values all the time.

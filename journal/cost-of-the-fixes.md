@@ -111,9 +111,8 @@ The API has gained `?follows=` with `409 batch-ahead`, `same_rows` in a `410`, a
 - A node of under 1 GiB [keeps no free memory](bug-tiny-node-acknowledges-more-than-it-can-close.md), for about a fifth
   more CPU. One of under 2 GiB [pays nearly as much](bug-many-cores-make-a-small-node-refuse-input.md) in a cluster that
   has a node without workers.
-- With over 10 s of work unsaved,
-  [the work at the start of an empty epoch waits](bug-failure-after-a-load-in-several-epochs.md) for its first batch,
-  its close or a cut.
+- Work on the open epoch [waits for the last closed one](bug-failure-after-a-load-in-several-epochs.md), and with over
+  10 s of work unsaved, for its close or a cut.
 - Around an election, [a batch that fails is `unknown`](bug-salvage-keeps-an-unpinned-batch-that-was-refused.md), where
   it was refused with a reason.
 - A checkpoint that [did not fit](bug-state-outgrows-the-disks-unannounced.md) is repeated ever more seldom, down to

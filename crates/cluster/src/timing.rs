@@ -109,7 +109,9 @@ pub(crate) const REFUSALS_APART: Duration = seconds(30);
 /// The unsaved work at which input waits. On a bare majority it takes up to twice as long, which leaves
 /// a third of a recovery's time for noticing the failure and restoring.
 pub(crate) const LONGEST_UNSAVED: Duration = seconds(10);
-/// How long input then waits for a save. With few nodes left, one can take minutes.
+/// How long batches wait to be computed while a cut before them is on offer. It outlasts an election.
+pub(crate) const OFFER_LAPSES_AFTER: Duration = seconds(5);
+/// How long input waits for a save. With few nodes left, one can take minutes.
 pub(crate) const WAIT_FOR_SAVE: Duration = seconds(15);
 /// How far input may then run ahead of the workers. The next wait is for that, a few more epochs and a
 /// save, and should end within a recovery's time.

@@ -146,6 +146,7 @@ impl Feeder {
         cx: &Context,
         engine: &Engine,
         oldest: Epoch,
+        paused_after: Option<Epoch>,
         congested_elsewhere: bool,
     ) -> Option<Closed> {
         let horizon = Epoch(oldest.0 + MAX_EPOCHS_IN_ENGINE);
@@ -161,7 +162,8 @@ impl Feeder {
                     // A backlog may be records of later epochs, which only the oldest epoch's completion
                     // can release. So that epoch waits only for what drains by itself.
                     let limit = cx.config.max_backlog_bytes;
-                    let must_wait = engine.queued_bytes() as u64 > limit.min(MAX_QUEUED_BYTES)
+                    let must_wait = paused_after.is_some_and(|last| batch.epoch > last)
+                        || engine.queued_bytes() as u64 > limit.min(MAX_QUEUED_BYTES)
                         || (batch.epoch > oldest
                             && (congested_elsewhere
                                 || engine.backlog_bytes() as u64 > limit

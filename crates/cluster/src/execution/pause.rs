@@ -1,13 +1,13 @@
-//! Keeps the newest closed epoch fit to be saved, for as long as nothing follows it.
+//! Keeps the newest closed epoch fit to be saved, until it is known that a failure would repeat little.
 //!
 //! An engine saves one cut at a time, and cannot cut at an epoch once it has begun the next. So the
 //! epochs that close during one checkpoint would stay unsaved until a later close, which may never
-//! come. But while the open epoch is empty, there is no hurry to begin it. A member *pauses* there, and
-//! goes on as soon as the last closed epoch is complete, unless the unsaved ones **have taken** too
-//! long. Then it offers the leader a cut.
+//! come. A member therefore *pauses* before the open epoch, and goes on as soon as the last closed one
+//! is complete, unless the unsaved ones **have taken** too long. Then it offers the leader a cut.
 //!
-//! A pause holds nobody up, since a batch or a close ends it. Nothing else takes an offer back, and the
-//! ledger plans such a cut only before either, so every member can still make it when it hears of it.
+//! A pause refuses no input, and a close ends it. The ledger plans no such cut after that close. But a
+//! producer may need its batches computed before it can close, so an offer that keeps them waiting
+//! *lapses*. A member cuts only while it is paused, and gives up a cut that is planned too late.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -16,14 +16,18 @@ use tidewater_dataflow::Engine;
 use tidewater_ledger::Cut;
 use tidewater_progress::{Epoch, Generation};
 
-use crate::context::Context;
-use crate::timing::{LONGEST_UNSAVED, WAIT_FOR_CLOSE};
+use crate::context::{Context, Waiter};
+use crate::timing::{LONGEST_UNSAVED, OFFER_LAPSES_AFTER, REPEAT_EVERY, WAIT_FOR_CLOSE};
 
 #[derive(Default)]
 pub(super) struct Pause {
     /// The last epoch that the engine may work on.
     after: Option<Epoch>,
     is_offered: bool,
+    /// The last time that a cut was not on offer, or that no batch was waiting for it.
+    harmless_at: Duration,
+    /// The last offer that lapsed, and when its cut may next be given up.
+    lapsed: Option<(Epoch, Duration)>,
     /// The closed epoch that this member is working on, and since when.
     working_on: Option<(Epoch, Duration)>,
     /// What each complete epoch since the checkpoint took.
@@ -33,6 +37,11 @@ pub(super) struct Pause {
 }
 
 impl Pause {
+    /// The last epoch that may be fed, if there is such a limit.
+    pub fn after(&self) -> Option<Epoch> {
+        self.after
+    }
+
     /// The epoch at which this member offers to cut.
     pub fn offer(&self) -> Option<Epoch> {
         self.after.filter(|_| self.is_offered)
@@ -47,24 +56,48 @@ impl Pause {
         Some(cut)
     }
 
+    /// Has the ledger drop a cut that it has planned on an offer that had lapsed.
+    pub fn refuse_lapsed_cut(&mut self, cx: &mut Context, ours: Generation) {
+        let Some((epoch, not_before)) = &mut self.lapsed else { return };
+        let cut = Cut { generation: ours, epoch: *epoch };
+        if cx.now >= *not_before && cx.state().closed_cut() == Some(cut) {
+            *not_before = cx.now + REPEAT_EVERY;
+            cx.request(Waiter::Nobody, |ledger, now| ledger.abandon_checkpoint(cut, now));
+        }
+    }
+
     /// `unfinished` is the first epoch that is not complete, and `unclosed` the engine's open one.
     pub fn advance(&mut self, cx: &Context, engine: &Engine, unfinished: Epoch, unclosed: Epoch) {
         self.measure(cx, unfinished);
-        let last = cx.state().last_closed_if_quiet();
+        let last = cx.state().last_closed_if_unsaved();
         if self.after.is_some() && self.after != last {
             self.end(engine);
         }
         let Some(last) = last else { return };
+        let has_batch = cx.state().epoch(last.next()).is_some_and(|it| !it.batches.is_empty());
+        if !self.is_offered || !has_batch {
+            self.harmless_at = cx.now;
+        }
         if self.after.is_none() && unclosed <= last {
             self.after = Some(last);
             engine.pause_after(last);
         } else if self.after.is_some() && unfinished > last && !self.is_offered {
-            if self.took.values().sum::<Duration>() > LONGEST_UNSAVED {
+            // Batches do not wait in case the checkpoint that is being saved should fail.
+            let covered = cx.state().closed_cut().filter(|_| has_batch).map(|cut| cut.epoch);
+            let unsaved = self.took.iter().filter(|(epoch, _)| Some(**epoch) > covered);
+            let is_much = unsaved.map(|(_, took)| took).sum::<Duration>() > LONGEST_UNSAVED;
+            // One lapse after another would keep taking the place of the cuts that closes bring.
+            let has_lapsed =
+                self.lapsed.is_some_and(|(epoch, _)| epoch >= cx.state().first_epoch());
+            if is_much && !(has_batch && has_lapsed && covered.is_none()) {
                 // A close would bring a cut of its own, and one save would do.
                 self.is_offered = cx.now >= self.busy_at + WAIT_FOR_CLOSE;
             } else {
                 self.end(engine);
             }
+        } else if cx.now > self.harmless_at + OFFER_LAPSES_AFTER + cx.ledger.backoff() {
+            self.lapsed = Some((last, cx.now));
+            self.end(engine);
         }
     }
 
@@ -94,7 +127,7 @@ impl Pause {
         while self.took.first_key_value().is_some_and(|(&epoch, _)| epoch < first) {
             self.took.pop_first();
         }
-        if cx.state().pending_checkpoint().is_some_and(|pending| pending.cut().epoch < open) {
+        if cx.state().closed_cut().is_some() {
             self.busy_at = cx.now;
         }
     }

@@ -260,7 +260,8 @@ fn steady_input_goes_on_while_one_batch_at_its_dearest_fits_in_the_budget() {
     assert!(submit(&mut world, 0, job::ballast_of(64, 6)).is_err(), "it borrows only when idle");
 }
 
-/// The same room is borrowed by members whose only work waits for a batch to end their pause.
+/// The same room is borrowed by members whose only work waits for the end of their pause. Each further
+/// batch needs the last to be computed, and so needs that end, which no close brings.
 #[test]
 fn so_does_input_while_only_some_members_offer_a_cut() {
     let mut world = World::running(job::sending_at_starts(), 3, |config| {
@@ -270,6 +271,7 @@ fn so_does_input_while_only_some_members_offer_a_cut() {
     grow_to(&mut world, 20);
     let_only_some_offer_a_cut(&mut world);
     insist(&mut world, 1024, 0).unwrap();
+    insist(&mut world, 256, 1).unwrap();
 }
 
 /// Rows that join old rings take four times what any rows take in an empty job.

@@ -341,11 +341,62 @@ fn input_is_taken_when_only_some_members_offer_a_cut() {
 }
 
 #[test]
-#[should_panic(expected = "chores are unsaved")]
-fn known_bug_a_load_can_stay_unsaved_if_the_next_epoch_is_begun_and_left_open() {
+fn a_load_is_not_left_unsaved_if_the_next_epoch_is_begun_and_left_open() {
     let mut world = with_an_unsaved_load(3, with_slow_saves);
     world.request(0, |node, now| node.submit(job::ballast_of(1, 1000), now)).unwrap();
     expect_little_unsaved(&mut world);
+}
+
+#[test]
+fn nor_if_it_is_begun_during_a_save_that_takes_over_15_s() {
+    let mut world = load_while_each_chunk_takes(seconds(6));
+    world.send_rows(0);
+    world.run_for(seconds(120));
+    assert!(unsaved(&world) <= 36, "{} chores are unsaved", unsaved(&world));
+}
+
+/// The same load, and then an epoch that has all its keys, but is left open.
+fn with_a_begun_epoch(tune: fn(&mut Config)) -> World {
+    let mut world = with_an_unsaved_load(3, tune);
+    world.send_rows(0);
+    world
+}
+
+#[test]
+fn the_cut_before_a_begun_epoch_holds_none_of_it() {
+    let mut world = with_a_begun_epoch(with_slow_saves);
+    world.run_until(is_saving_the_load);
+    world.run_until(|world| unsaved(world) == 0);
+    assert_eq!(world.generations.len(), 1);
+    world.kill(2);
+    world.close(0, Epoch(5));
+    world.finish_epochs(0, 1);
+    assert_eq!(world.node(0).status().generations[0].first_epoch, Epoch(5));
+}
+
+#[test]
+fn a_cut_that_a_member_hears_of_after_its_offer_has_lapsed_is_given_up() {
+    let tune = |config: &mut Config| config.failure_timeout = seconds(30);
+    let mut world = with_a_begun_epoch(tune);
+    world.run_until(is_saving_the_load);
+    let planned_at = world.now;
+
+    let mut world = with_a_begun_epoch(tune);
+    world.run_until(|world| world.now + Duration::from_millis(20) >= planned_at);
+    let deaf = (1..3).find(|&node| node != world.leader(0)).unwrap();
+    world.cuts.extend((0..3).map(|node| (node, deaf)));
+    world.run_for(seconds(8));
+    assert!(is_saving_the_load(&world));
+    world.cuts.clear();
+    world.run_until(|world| !is_saving_the_load(world));
+    assert!(unsaved(&world) > 0 && world.generations.len() == 1);
+
+    world.close(0, Epoch(5));
+    world.finish_epochs(0, 1);
+    world.run_until(|world| unsaved(world) == 0);
+    world.kill(deaf);
+    world.run_for(seconds(30));
+    world.finish_epochs(0, 1);
 }
 
 #[test]

@@ -196,6 +196,11 @@ impl State {
         self.checkpoints.pending()
     }
 
+    /// Its cut, if that epoch has closed.
+    pub fn closed_cut(&self) -> Option<Cut> {
+        self.pending_checkpoint().map(Checkpoint::cut).filter(|cut| cut.epoch < self.open_epoch())
+    }
+
     /// The generation whose checkpoint waits for the open epoch to close, if closed epochs have input
     /// that an earlier cut would trim. That takes a replay, so all the data must be readable.
     pub fn saver_awaiting_close(&self) -> Option<&GenerationRecord> {
@@ -208,18 +213,17 @@ impl State {
         self.generations.record_of(cut.generation).filter(|_| could_cut_earlier)
     }
 
-    /// The last closed epoch, if it is not saved and the open one has no batch.
-    pub fn last_closed_if_quiet(&self) -> Option<Epoch> {
+    /// The last closed epoch, unless it is saved.
+    pub fn last_closed_if_unsaved(&self) -> Option<Epoch> {
         let open = self.open_epoch();
-        let is_quiet = self.epoch(open).is_some_and(|record| record.batches.is_empty());
-        (is_quiet && self.first_epoch() < open).then(|| Epoch(open.0 - 1))
+        (self.first_epoch() < open).then(|| Epoch(open.0 - 1))
     }
 
     /// Whether [`Ledger::cut_late`](crate::Ledger::cut_late) would plan `cut` now. No generation gets
     /// a second try at one epoch, since the chunks of the two could not be told apart.
     pub fn can_cut_late(&self, cut: Cut) -> bool {
         let earlier_try = self.epoch(cut.epoch).and_then(|record| record.cut_for);
-        self.last_closed_if_quiet() == Some(cut.epoch)
+        self.last_closed_if_unsaved() == Some(cut.epoch)
             && self.generations.is_running(cut.generation)
             && earlier_try.is_none_or(|it| !self.generations.is_running(it))
             && self.pending_checkpoint().is_none_or(|it| it.cut().epoch > cut.epoch)

@@ -136,7 +136,7 @@ fn disks_level_off_under_steady_load() {
 }
 
 #[test]
-fn a_late_cut_is_planned_only_while_nothing_follows_its_epoch_and_only_once() {
+fn a_late_cut_is_planned_only_at_the_last_closed_epoch_and_only_once() {
     let mut world = World::new(3);
     start_generation(&mut world, None).unwrap();
     let cut = |epoch| Cut { generation: Generation(1), epoch: Epoch(epoch) };
@@ -154,7 +154,8 @@ fn a_late_cut_is_planned_only_while_nothing_follows_its_epoch_and_only_once() {
     assert_eq!(cut_late(&mut world, 1), Err(Failure::Superseded));
 
     finish(&mut world, 2);
-    assert!(world.ledger(0).state().can_cut_late(cut(2)));
     world.submit(0, batch(1, None)).unwrap();
+    assert!(world.ledger(0).state().can_cut_late(cut(2)));
+    finish(&mut world, 3);
     assert_eq!(cut_late(&mut world, 2), Err(Failure::Superseded));
 }
