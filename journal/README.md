@@ -149,7 +149,7 @@ their worst moments. What is not wholly fixed, unless it is only in a test, is a
 | [Congestion passes for a lossy node](bug-congestion-passes-for-a-lossy-node.md) | Partly fixed |
 | [A greedy choice misses the sound majority, and leaves workers on lossy links](bug-greedy-choice-misses-the-sound-majority.md) | Partly fixed |
 | [After a job change, an idle cluster answers no look-up of the latest epoch](bug-idle-cluster-answers-no-look-up-after-a-job-change.md) | Partly fixed |
-| [A resize at a bare majority, on nearly full disks, holds up input](bug-resize-and-checkpoint-stall-on-full-disks.md) | Fixed |
+| [A resize at a bare majority, on nearly full disks, holds up input](bug-resize-and-checkpoint-stall-on-full-disks.md) | Partly fixed |
 | [A job change whose checkpoint does not fit restarts the workers without rest](bug-job-change-restarts-without-rest-on-full-disks.md) | Fixed |
 | [Lossy links cost a needless election or generation](bug-lossy-links-cost-a-needless-election-or-generation.md) | Partly fixed |
 | [A folder that was overwritten in place after a burst of writes lost batches](bug-folder-overwritten-after-a-burst-votes.md) | Fixed, but for a log that is put back alone |

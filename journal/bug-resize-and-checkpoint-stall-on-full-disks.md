@@ -1,6 +1,6 @@
 # A resize at a bare majority, on nearly full disks, holds up input
 
-**Fixed.**
+**Partly fixed.**
 
 Seed 9500591 with `--releases --tight-disks` stood at "copying data (10 blobs left)" and refused input when its 30 s
 were up. Nothing was lost. We then set the case up directly, with 2 MiB of state, disks of 5 to 9 MiB and four amounts
@@ -25,3 +25,13 @@ which it had waited for 1 s. If only a disk that the leader does not miss is tha
 its copies wait for the next checkpoint that falls due.
 
 **Tried.** The larger reserve alone let the seed pass, but left 12 of the 20 runs over 30 s.
+
+**Still open.** The room that is kept goes by the last checkpoint. With `--releases --resize --tight-disks`, seed
+34000400 has none yet, and 34000405 a small one. Both end in the middle of the copies, and no checkpoint fits. That this
+is the cause is argued only. The second is
+`known_bug_copies_for_a_resize_can_leave_no_room_for_a_checkpoint_that_is_far_larger_than_the_last`.
+
+**Fresh seeds show no gain.** Of 600 with those flags, 1 failed before and 4 after: those two, one on
+[slow and full disks](bug-recovery-on-slow-and-full-disks-is-late.md), and one whose
+[open epoch outgrew the disks](bug-open-epoch-outgrows-tight-disks.md). Only 34000405 failed in both. We have not shown
+that the difference is chance. Of 3,000 with `--tight-disks` alone, 2 failed before and 3 after.
