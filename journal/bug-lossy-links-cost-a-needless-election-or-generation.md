@@ -42,12 +42,12 @@ Where two nodes of five lost 25% and all others 2%, the lossy ones still had wor
 in none after 11 s. The tests are `loss_that_all_links_share_costs_nothing_whichever_packets_are_lost` and those in
 `chance.rs`.
 
-**Only one link must pass the test,** and then all the lossy links that it leads to count, from node to node. When each
-had to pass, they did so one at a time, and the sound end was often blamed: four nodes of nine that lost 5% cost 109
-generations and 36 elections in six runs of 90 s. To count only the links at either end of the first mended that under
-load. But on quiet links few pass at any one time, and a sound end, with a lossy link to each of the four, was still
-taken for a lossy node. If it led, it resigned. With next to no input, 24 runs had so many generations and elections, of
-which 12 replace a lossy leader:
+**Only one link must pass the test.** At first all the lossy links that it led to then counted, from node to node. When
+each had to pass, they did so one at a time, and the sound end was often blamed: four nodes of nine that lost 5% cost
+109 generations and 36 elections in six runs of 90 s. To count only the links at either end of the first mended that
+under load. But on quiet links few pass at any one time, and a sound end, with a lossy link to each of the four, was
+still taken for a lossy node. If it led, it resigned. With next to no input, 24 runs had so many generations and
+elections, of which 12 replace a lossy leader:
 
 | Lose 5% | Without the test | With the links at either end | With all that it leads to |
 |---|--:|--:|--:|
@@ -57,13 +57,37 @@ which 12 replace a lossy leader:
 The tests are `a_minority_that_loses_little_is_not_taken_for_one_sound_node_after_another` and
 `on_quiet_links_a_minority_that_loses_little_does_not_cost_one_generation_after_another`.
 
-**Still open:** `known_bug_beside_a_lossy_node_slight_loss_on_all_links_costs_one_generation_after_another`. Beside a
-node that really is lossy, the test guards no link, since every node has a link to that one. With one node of nine
-losing 25% and all others 1%, a quiet run has about 11 generations, and had 10 without the test. Over 24 seeds,
-runs of 90 s had 13 on average, and as many with only the links at either end. If the other links lose nothing, there is
-one. Where four of nine lose 25%, no sound node can be spared, and half of 60 runs had needless generations, under
-either rule. In 11 of them a lossy node had workers again after 30 s, for up to 5 s.
-
 **The cost.** A heartbeat says of each lossy link how many packets it was judged on. A lossy node is dropped about as
 soon as before: after a median of 4 s at 20%, and 10 s at 5%. Chance is made rare and not impossible, and shared loss
 can still cause a silence like those above.
+
+## Slight loss beside a lossy node
+
+**Sound nodes lost their workers again and again,** and where the sound ones were a bare majority, a lossy node had
+workers back for a few seconds. There were four causes:
+
+- Every node has a link to a lossy one, so that led to every link that had been unlucky, and the test guarded none. Now
+  a node's lossy links must pass it together. The node with most is judged first, and if it is lossy, its links say
+  nothing of their other ends.
+- A sound member was dropped when only its links to two lossy nodes happened to count as poor, though those two had no
+  workers. Now no member is dropped while the links between members are sound, if a majority is left without that.
+- Once a lossy node had no workers, the sound links carried no ballast, and too few packets to be told from its own. Its
+  loss then passed for the usual. Now they carry ballast whenever that happens.
+- A lossy node that was dropped for its silence had to seem sound for only 5 s. Now one that has been poorly linked for
+  10 s waits 40 s, whatever it was dropped for.
+
+Runs of 90 s had so many generations, of which one a run is needed. In brackets are the runs in which a lossy node had
+workers after 30 s. The input was light, except in the last row.
+
+| Lossy nodes | They lose | The rest lose | Runs | Before | After |
+|---|--:|--:|--:|--:|--:|
+| 1 of 9 | 25% | 1% | 40 | 507 (0) | 41 (0) |
+| 4 of 9 | 25% | 1% | 40 | 69 (8) | 43 (0) |
+| 2 of 5 | 20% | 2% | 40 | 53 (4) | 42 (0) |
+| 2 of 5 | 5% | none | 12 | 22 (2) | 14 (0) |
+
+The tests are `beside_a_lossy_node_slight_loss_on_all_links_does_not_cost_one_generation_after_another` and the two
+after it.
+
+**The cost** is more ballast while a lossy node is out, and the longer wait, which a new leader begins without. Lossy
+nodes are dropped as soon as before. No format changes.

@@ -142,6 +142,10 @@ pub(crate) const STUCK_READ: Duration = seconds(8);
 pub(crate) const LOSS_ROUND: Duration = millis(500);
 /// A probe that takes longer may have waited for such a timeout, which is 200 ms at the least.
 pub(crate) const LATE_PROBE: Duration = millis(150);
+/// Links that are poor for so long are no aftermath of a clean cut, which is forgotten in 16 rounds.
+pub(crate) const LASTING_LOSS: Duration = seconds(10);
+/// How long after that a node gets no workers, whatever it lost them for.
+pub(crate) const WAIT_AFTER_LOSS: Duration = seconds(40);
 /// A node that has taken no step for this long is itself the one that failed.
 pub(crate) const PAUSE: Duration = seconds(1);
 

@@ -27,8 +27,12 @@ impl Sample {
 
     /// Whether it lost far more than the `usual`, and more than any of so many `links` would by chance.
     pub fn stands_out(self, usual: Loss, links: usize) -> bool {
-        let by_chance = self.fit_to(usual.max(Loss::NOTABLE).as_share());
-        self.loss().dwarfs(usual) && self.fit() - by_chance > (links as f64).ln() + MARGIN
+        self.loss().dwarfs(usual) && self.evidence_against(usual) > (links as f64).ln() + MARGIN
+    }
+
+    /// The logarithm of how much better a loss of its own explains it than the `usual` does.
+    fn evidence_against(self, usual: Loss) -> f64 {
+        self.fit() - self.fit_to(usual.max(Loss::NOTABLE).as_share())
     }
 
     fn share(self) -> f64 {
@@ -49,6 +53,25 @@ impl Sample {
     fn fit(self) -> f64 {
         self.fit_to(self.share())
     }
+}
+
+/// Whether some of one node's `lossy` links lose more between them than chance explains. The worst could
+/// have been any of so many `links`, and each of the rest any that is left of the links `of_a_node`.
+pub(super) fn stand_out_together(
+    lossy: impl Iterator<Item = Sample>,
+    usual: Loss,
+    links: usize,
+    of_a_node: usize,
+) -> bool {
+    let mut evidence = Vec::from_iter(lossy.map(|it| it.evidence_against(usual)));
+    evidence.sort_by(|one, other| other.total_cmp(one));
+    let mut sum = 0.0;
+    evidence.iter().take(of_a_node).enumerate().any(|(before, evidence)| {
+        let ways =
+            if before == 0 { links as f64 } else { (of_a_node - before) as f64 / before as f64 };
+        sum += evidence - ways.ln();
+        sum > MARGIN
+    })
 }
 
 /// The loss of the worst among the `best` so many of `links`, unless there are too few. It is pooled with

@@ -12,7 +12,7 @@ use crate::checkpoint::{DiskSpace, cost};
 use crate::context::Context;
 use crate::placement::{NodeHealth, Presence, Running, Survey};
 use crate::protocol::{Blocker, Heartbeat, MemberStatus, Position, Signals, Symptom};
-use crate::timing::SLOW_LEADER;
+use crate::timing::{LASTING_LOSS, SLOW_LEADER, WAIT_AFTER_LOSS};
 
 pub(crate) struct FailureDetector {
     /// By node.
@@ -33,6 +33,9 @@ struct Entry {
     present_since: Duration,
     /// Since when it has also been as quick as the others, and reached enough disks.
     sound_since: Duration,
+    /// Since when it has been poorly linked without a break, and until when it must wait for that.
+    poor_since: Option<Duration>,
+    waits_until: Duration,
     /// Where the leader was in the ledger, and when. The node has yet to say that it got there.
     awaited: (Position, Duration),
     /// When it last answered the ledger, which it stops doing if its disk hangs.
@@ -71,6 +74,8 @@ impl FailureDetector {
             heard_at: cx.now,
             present_since: cx.now,
             sound_since: cx.now,
+            poor_since: None,
+            waits_until: Duration::ZERO,
             awaited: (cx.position(), cx.now),
             reached_at: cx.now,
             has_refused: false,
@@ -262,10 +267,12 @@ impl FailureDetector {
             presence: entry.presence(cx, self.timeout),
             lacks_disks: entry.lacks_disks(cx),
             penalty: damping.penalty(node, cx.now),
-            is_suppressed: cx.now - entry.present_since.max(entry.sound_since)
-                < damping.suppression(node, cx.config.failure_timeout, cx.now),
-            may_be_spare: cx.now - entry.present_since.max(entry.sound_since)
-                >= damping.suppression_as_spare(node, cx.config.failure_timeout, cx.now),
+            is_suppressed: cx.now < entry.waits_until
+                || cx.now - entry.present_since.max(entry.sound_since)
+                    < damping.suppression(node, cx.config.failure_timeout, cx.now),
+            may_be_spare: cx.now >= entry.waits_until
+                && cx.now - entry.present_since.max(entry.sound_since)
+                    >= damping.suppression_as_spare(node, cx.config.failure_timeout, cx.now),
         };
         let running = |replica| {
             cx.state().generation(replica).map_or_else(Running::default, |record| Running {
@@ -286,9 +293,17 @@ impl FailureDetector {
         }
     }
 
-    /// Has these nodes wait for workers as though they had only now come back.
+    /// Has these nodes wait for workers as though they had only now come back. One that was dropped
+    /// for its silence has a short wait, and a lossy link can pass for sound for as long as that.
     pub fn note_unsound(&mut self, nodes: &BTreeSet<NodeId>, now: Duration) {
-        nodes.iter().for_each(|node| self.entries[node.index()].sound_since = now);
+        for (node, entry) in (0..).map(NodeId).zip(&mut self.entries) {
+            entry.poor_since = nodes.contains(&node).then(|| entry.poor_since.unwrap_or(now));
+            let Some(since) = entry.poor_since else { continue };
+            entry.sound_since = now;
+            if now >= since + LASTING_LOSS {
+                entry.waits_until = now + WAIT_AFTER_LOSS;
+            }
+        }
     }
 
     /// What the nodes say of their links, if any link stalls.

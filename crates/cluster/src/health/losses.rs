@@ -116,7 +116,9 @@ impl Losses {
         for (&peer, link) in self.links.iter().filter(is_suspect) {
             let is_relieved = runs_without_an_end(cx, peer);
             has_ballast.insert(peer, is_relieved && link.seems_mended());
-            worst = if is_relieved { worst } else { worst.max(link.loss()) };
+            // Beside links that have gone quiet it comes to pass for the usual, and would get records again.
+            let is_plain = self.usual.is_none_or(|usual| link.loss().dwarfs(usual));
+            worst = if is_relieved && is_plain { worst } else { worst.max(link.loss()) };
         }
         if worst.dwarfs(Loss::NONE) {
             let is_untried = |peer: &NodeId| {

@@ -4,11 +4,12 @@
 //! large a minority is lossy, it cannot pass for the usual; and loss that all share accuses nobody.
 //! It must also lose more than [chance](super::chance) explains.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_ledger::NodeId;
 
-use super::chance::Sample;
+use super::chance::{Sample, stand_out_together};
 use crate::protocol::{Heartbeat, LinkLoss, Loss};
 
 type Heartbeats<'a> = BTreeMap<NodeId, &'a Heartbeat>;
@@ -40,19 +41,30 @@ impl<'a> Reports<'a> {
         let Some(usual) = self.usual else { return BTreeSet::new() };
         let all = || self.voters.iter().chain(&self.others);
         let count = all().map(|(_, it)| it.losses.len()).sum();
-        let (mut links, mut stalling) = (Vec::new(), BTreeSet::new());
+        let (mut by_end, mut has_stalled) = (BTreeMap::<_, Vec<_>>::new(), false);
         for (&node, heartbeat) in all() {
             // A link is as bad as its worse direction.
             for link in heartbeat.losses.iter().filter(|it| self.exceeds_load(node, it, usual)) {
-                links.push((node.min(link.peer), node.max(link.peer)));
-                if link.stalls && self.stands_out(node, link, usual, count) {
-                    stalling.extend([node, link.peer]);
-                }
+                let sample = Sample::of(link.packets, link.loss);
+                by_end.entry(node).or_default().push((link.peer, sample));
+                by_end.entry(link.peer).or_default().push((node, sample));
+                has_stalled |= link.stalls && sample.stands_out(usual, count);
             }
         }
-        // Lossy links prove it one by one, and the first does not show which end is to blame. Nor do those
-        // next to it, since a sound end has one to each lossy node. So all that it leads to count.
-        joined_to(stalling, links)
+        // Lossy links prove it one by one, and the first does not show which end is to blame. So a node's
+        // are judged together, those of the node with most first, and none is held against both its ends.
+        let mut suspects = Vec::from_iter(by_end.into_iter().filter(|_| has_stalled));
+        suspects.sort_by_key(|(_, links)| Reverse(links.len()));
+        let (mut lossy, mut poor, of_a_node) =
+            (BTreeSet::new(), BTreeSet::new(), 2 * all().count());
+        for (node, mut links) in suspects {
+            links.retain(|(peer, _)| !lossy.contains(peer));
+            if stand_out_together(links.iter().map(|it| it.1), usual, count, of_a_node) {
+                lossy.insert(node);
+                poor.extend(links.iter().map(|&(peer, _)| (node.min(peer), node.max(peer))));
+            }
+        }
+        poor
     }
 
     /// Whether several nodes have a poor link to the `leader`, and reach a majority far better than it
@@ -87,23 +99,6 @@ impl<'a> Reports<'a> {
                 && link.loss.dwarfs(usual)
         })
     }
-}
-
-/// Those of the `links` that some chain of them joins to one of the `nodes`.
-fn joined_to(
-    mut nodes: BTreeSet<NodeId>,
-    mut links: Vec<(NodeId, NodeId)>,
-) -> BTreeSet<(NodeId, NodeId)> {
-    let mut joined = BTreeSet::new();
-    while !nodes.is_empty() {
-        let next: Vec<_>;
-        (next, links) = links
-            .into_iter()
-            .partition(|(one, other)| nodes.contains(one) || nodes.contains(other));
-        nodes = next.iter().flat_map(|&(one, other)| [one, other]).collect();
-        joined.extend(next);
-    }
-    joined
 }
 
 /// Whether some node has a steady loss on many of its links: on more than half of those it has on a grid.

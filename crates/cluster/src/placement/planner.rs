@@ -218,7 +218,8 @@ impl Survey {
     }
 
     /// The same if some links are poor, and otherwise empty. The nodes with the most bad links go
-    /// first, even the leader. None goes unless a majority is left, since a poor link is better than none.
+    /// first, even the leader, but no member while all links between members are sound. None goes unless
+    /// a majority is left, since a poor link is better than none.
     pub fn poorly_linked(&self) -> BTreeSet<NodeId> {
         if !self.poor_links.iter().any(|&link| self.is_between_voters(link)) {
             return BTreeSet::new();
@@ -230,7 +231,13 @@ impl Survey {
             (degree, node != self.leader, lacks_disks, !is_member[node.index()], penalty)
         };
         let if_few = |nodes: BTreeSet<_>| (Some(nodes.len()) <= self.to_spare()).then_some(nodes);
-        if_few(links.cover(guilt))
+        let is_among_members =
+            |&(one, other): &(NodeId, NodeId)| is_member[one.index()] && is_member[other.index()];
+        let are_members_sound = !self.poor_links.union(&self.broken_links).any(is_among_members);
+        let sparing =
+            || links.cover(|node, degree| (!is_member[node.index()], guilt(node, degree)));
+        (are_members_sound.then(sparing).and_then(if_few))
+            .or_else(|| if_few(links.cover(guilt)))
             .or_else(|| if_few(links.cover_around_the_best(guilt)))
             .or_else(|| links.cover_within(self.to_spare()?, guilt))
             .unwrap_or_default()

@@ -339,11 +339,9 @@ fn on_quiet_links_a_minority_that_loses_little_does_not_cost_one_generation_afte
     assert!(cost < 70, "{cost} generations in six runs");
 }
 
-/// See `journal/bug-lossy-links-cost-a-needless-election-or-generation.md`. Every seed that was tried
-/// shows it, and none has more than one generation if the other links lose nothing.
+/// Every node has a link to the lossy one, and now and then one that has been unlucky.
 #[test]
-#[should_panic(expected = "generations for one lossy node")]
-fn known_bug_beside_a_lossy_node_slight_loss_on_all_links_costs_one_generation_after_another() {
+fn beside_a_lossy_node_slight_loss_on_all_links_does_not_cost_one_generation_after_another() {
     for seed in 0..8 {
         let mut world = start(9, 1);
         world.loss_seed = seed;
@@ -358,6 +356,51 @@ fn known_bug_beside_a_lossy_node_slight_loss_on_all_links_costs_one_generation_a
         let cost = world.generations.len() - 1;
         assert!(cost <= 2, "{cost} generations for one lossy node: {seed}");
     }
+}
+
+/// All links lose `shared` packets in a hundred, and those of the largest minority lose `own`. Once the
+/// rest have the workers, no generation may follow.
+fn bare_majority_keeps_the_workers(
+    count: u32,
+    (shared, own): (u64, u64),
+    seeds: Range<u64>,
+    epoch: fn(&mut World, u32),
+) {
+    for_each_seed(seeds, |seed| {
+        let mut world = start(count, 1);
+        world.loss_seed = seed;
+        let mut nodes = from_the_leader(&world, count);
+        nodes.rotate_left(seed as usize % 2);
+        let (sound, lossy) = nodes.split_at(nodes.len() / 2 + 1);
+        if shared > 0 {
+            spoil_all_links(&mut world, &nodes, &nodes, Flaw::Loses(shared));
+        }
+        spoil_all_links(&mut world, lossy, &nodes, Flaw::Loses(own));
+        let (end, mut settled) = (world.now + seconds(90), None);
+        while world.now < end {
+            epoch(&mut world, sound[0]);
+            world.run_for(seconds(4));
+            if world.members(sound[0]).iter().all(|node| sound.contains(node)) {
+                settled.get_or_insert(world.generations.len());
+            }
+        }
+        assert_eq!(Some(world.generations.len()), settled, "needless generations: {seed}");
+    });
+}
+
+/// Some lossy nodes are dropped for their silence, and would need to seem sound for only a few seconds.
+#[test]
+fn a_bare_majority_whose_quiet_links_lose_a_little_keeps_the_workers_from_a_lossy_minority() {
+    let epoch = |world: &mut World, node| world.finish_epochs(node, 1);
+    bare_majority_keeps_the_workers(9, (1, 25), 0..12, epoch);
+    bare_majority_keeps_the_workers(5, (2, 20), 1000..1012, epoch);
+}
+
+/// At times the only links that count as poor are those from one sound node to the lossy two.
+#[test]
+fn a_member_is_not_blamed_for_its_links_to_nodes_that_have_no_workers() {
+    let epoch = |world: &mut World, node| _ = heavy_epoch(world, node);
+    bare_majority_keeps_the_workers(5, (0, 5), 1000..1004, epoch);
 }
 
 /// The move of its workers waits for a checkpoint, to spare a long replay, and that waits for its links.
