@@ -1,6 +1,6 @@
 # Only one replica runs, though every node is ready
 
-**Partly fixed.** What is left takes damped nodes in every replica, or one that was slow or badly connected.
+**Partly fixed.** What is left takes a node that was slow or badly connected, or too few that are not damped.
 
 **How it showed,** on six real nodes with two replicas, in a check from outside. A node that had failed before was
 paused, which stopped its replica. Nine seconds after it was ready again, a follower of the other replica was killed,
@@ -26,10 +26,15 @@ those stories is then 65 to 110 s, against 30 to 76 s with no such rule at all. 
 **The cost.** A node that flaps now costs its replica a restore and two generations each time, which can raise
 `TidewaterFlapping`. A checkpoint that this replica was saving is begun again by the other. No format changes.
 
-**What is left.** If every replica needs a damped node, one replica runs on the rest until the shortest wait is over.
-The test is `known_bug_after_nodes_of_both_replicas_have_flapped_together_only_one_replica_runs`. No rule can do better,
-if a replica needs three quarters of its nodes and the future is unknown: taking those nodes back stalls announcements
-whenever they fail together again, and leaving them out does so if another node fails first.
+**If every replica needed a damped node,** one replica still ran on the rest until the shortest wait was over. We had
+thought that no rule could do better, but that holds only for fixed homes. The single replica now shrinks to a home's
+worth of its steadiest nodes, and the rest make up the others with the damped ones. Nodes that fail together again then
+stop only those. The tests are `after_nodes_of_both_replicas_have_flapped_together_both_replicas_run` and the one after
+it. The cost is one more pause for a restore, when the nodes go back to their own homes.
+
+**What is left.** If too few nodes are steady to make up one replica, a single one runs until a wait is over. To take
+the others back would stall announcements whenever they failed together again.
 
 A node that was dropped for being slow, for lossy links or for reaching too few disks also waits as before. Those faults
-show only while it has workers, so it would be taken back while it still had them. We have not tried that.
+show only while it has workers, so it would be taken back while it still had them. We have not tried that. The test is
+`known_bug_soon_after_a_lossy_node_is_mended_only_one_replica_runs`.

@@ -3,6 +3,7 @@
 //! Replica `r` of `R` is at home on the nodes whose id is `r` modulo `R`, if those are about even.
 //! A replica that has lost too much of its home stops, and the others carry on undisturbed. If none
 //! is left, a single replica runs on every node that remains. With one replica, only that applies.
+//! While every home needs a damped node, the nodes are regrouped so that the first replica needs none.
 
 use std::collections::BTreeSet;
 
@@ -326,7 +327,10 @@ impl Survey {
         let (mut trusted, mut suppressed): (Vec<_>, Vec<_>) = (self.ids().filter(is_fit))
             .partition(|&node| !self.health(node).is_suppressed || self.is_member(node));
         suppressed.sort_by_key(|&node| self.health(node).penalty);
-        if let Some(homes) = self.homes(&trusted, &suppressed, first_is_sound) {
+        let homes = |keys: &[usize]| self.homes(keys, &trusted, &suppressed, first_is_sound);
+        let keys = self.home_keys();
+        let regrouped = self.regrouped_keys(&keys, &trusted).and_then(|keys| homes(&keys));
+        if let Some(homes) = regrouped.filter(|it| self.is_worth_it(it)).or_else(|| homes(&keys)) {
             return Some(homes);
         }
         // The state is only promised to fit on a majority, so flap damping gives way to reach one. If a
@@ -355,16 +359,56 @@ impl Survey {
         (0..self.nodes.len()).map(key).collect()
     }
 
+    /// Other homes, for as long as each of the usual ones needs a damped node, and a replica has had to
+    /// leave its own. The first keeps the steadiest of its nodes, so the damped ones share the others.
+    fn regrouped_keys(&self, usual: &[usize], trusted: &[NodeId]) -> Option<Vec<usize>> {
+        let replicas = self.replicas.len();
+        let (home_of, mut steady) =
+            (|node: NodeId| usual[node.index()] % replicas, vec![0; replicas]);
+        for &node in trusted.iter().filter(|&&node| !self.health(node).is_suppressed) {
+            steady[home_of(node)] += 1;
+        }
+        let mut running_in = vec![None; self.nodes.len()];
+        for (replica, running) in self.replicas.iter().enumerate() {
+            running.members.iter().for_each(|it| running_in[it.node.index()] = Some(replica));
+        }
+        let is_away = |node: NodeId| running_in[node.index()].is_some_and(|it| it != home_of(node));
+        let fewest = fewest_in_home(self.voters() as u32, replicas as u32);
+        if !self.ids().any(is_away) || steady.iter().any(|&count| count >= fewest) {
+            return None;
+        }
+        let mut nodes = Vec::from_iter(self.ids());
+        nodes.sort_by_key(|&node| {
+            let NodeHealth { is_suppressed, penalty, .. } = *self.health(node);
+            let place = running_in[node.index()];
+            (place.map_or(1, |replica| 2 * replica), !self.is_there(node), is_suppressed, penalty)
+        });
+        let mut keys = vec![replicas - 1; self.nodes.len()];
+        for (rank, node) in nodes.iter().enumerate() {
+            let dealt = (rank / (nodes.len() / replicas)).min(replicas - 1);
+            keys[node.index()] = running_in[node.index()].filter(|&it| it > 0).unwrap_or(dealt);
+        }
+        Some(keys)
+    }
+
+    /// Whether regrouped `homes` give every replica one, or leave one running as it is.
+    fn is_worth_it(&self, homes: &[BTreeSet<NodeId>]) -> bool {
+        let is_kept = |(home, running): (&BTreeSet<_>, &Running)| {
+            !home.is_empty() && *home == running.members.iter().map(|it| it.node).collect()
+        };
+        homes.iter().all(|home| !home.is_empty()) || homes.iter().zip(&self.replicas).any(is_kept)
+    }
+
     /// Each replica on its own home, if at least one has three quarters of it. A sound single
     /// replica on all nodes is split up again only when all of them have.
     fn homes(
         &self,
+        keys: &[usize],
         trusted: &[NodeId],
         suppressed: &[NodeId],
         first_is_sound: bool,
     ) -> Option<Vec<BTreeSet<NodeId>>> {
         let replicas = self.replicas.len();
-        let keys = self.home_keys();
         let home_of = |node: NodeId| keys[node.index()] % replicas;
         let mut homes = vec![BTreeSet::new(); replicas];
         for &node in trusted {

@@ -211,10 +211,41 @@ fn flap_damping_keeps_a_node_out_unless_a_majority_needs_it() {
 #[test]
 fn or_a_replica_needs_it_while_another_runs_without_any_such_node() {
     let mut survey = just_back(settled(6, 2), &[4, 5]);
-    (4..6).for_each(|node| survey.nodes[node].is_suppressed = true);
+    (2..6).for_each(|node| survey.nodes[node].is_suppressed = true);
     assert_eq!(settle(&mut survey), []);
+    let mut at_home = survey.clone();
+    [2, 3, 4].into_iter().for_each(|node| at_home.nodes[node].is_suppressed = false);
+    assert_eq!(settle(&mut at_home), [(0, vec![0, 2, 4]), (1, vec![1, 3, 5])]);
+
+    // Each home needs one of the last two, but the first four can spare a node.
+    (2..4).for_each(|node| survey.nodes[node].is_suppressed = false);
+    assert_eq!(settle(&mut survey), [(0, vec![0, 1, 2]), (1, vec![3, 4, 5])]);
     survey.nodes[4].is_suppressed = false;
-    assert_eq!(settle(&mut survey), [(0, vec![0, 2, 4]), (1, vec![1, 3, 5])]);
+    assert_eq!(settle(&mut survey), [(0, vec![]), (1, vec![1, 3, 5]), (0, vec![0, 2, 4])]);
+}
+
+#[test]
+fn whichever_nodes_are_damped_and_then_lost_the_replicas_settle_with_one_running() {
+    for (nodes, replicas) in [(4, 2), (6, 2), (7, 2), (9, 2), (9, 3)] {
+        for seed in 0..300 {
+            let mut survey = settled(nodes, replicas);
+            for step in 0..12_u8 {
+                let random = xxh3_64_with_seed(&[step], seed);
+                for (index, node) in survey.nodes.iter_mut().enumerate().skip(1) {
+                    let bits = random >> (4 * index);
+                    node.is_suppressed = bits.is_multiple_of(4);
+                    let is_gone = step % 2 == 0 && (bits >> 2).is_multiple_of(4);
+                    node.presence = if is_gone { Presence::Gone } else { Presence::Present };
+                }
+                settle(&mut survey);
+                let works = |it: u32| {
+                    !survey.replicas[it as usize].members.is_empty() && !survey.is_broken(it)
+                };
+                let has_one = (0..replicas as u32).any(works);
+                assert!(has_one || survey.to_spare().is_none(), "{seed}: {survey:?}");
+            }
+        }
+    }
 }
 
 #[test]

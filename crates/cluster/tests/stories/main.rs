@@ -467,34 +467,52 @@ fn a_node_stays_ready_through_any_number_of_split_votes_but_not_once_it_is_cut_o
 }
 
 /// Of six nodes in two replicas, those so many places after the leader fail four times and return.
-/// The one that is two places after it is then lost.
-fn lose_a_follower_after_others_have_flapped(places: &[u32]) {
+/// The one that is `lost` places after it is then lost. Returns the leader too.
+fn lose_a_follower_after_others_have_flapped(places: &[u32], lost: u32) -> (World, u32) {
     let mut world = World::new(6, two_replicas);
     world.finish_epochs(0, 2);
     let leader = world.leader(0);
-    let lost = (leader + 2) % 6;
     for (paused, time) in [(true, 6), (false, 9)].repeat(4) {
         places.iter().for_each(|it| world.pause((leader + it) % 6, paused));
         world.run_for(seconds(time));
     }
     let epoch = world.send_rows(leader);
-    world.pause(lost, true);
+    world.pause((leader + lost) % 6, true);
     let began = world.now;
     world.close(leader, epoch);
     world.run_until(|world| world.node(leader).announcements().get(epoch).is_some());
     assert!(world.now - began < seconds(1), "the loss of one follower stalled an epoch");
+    (world, leader)
 }
 
 #[test]
 fn a_follower_that_fails_soon_after_another_has_returned_stalls_only_its_own_replica() {
-    lose_a_follower_after_others_have_flapped(&[1]);
+    lose_a_follower_after_others_have_flapped(&[1], 2);
 }
 
-/// `journal/bug-one-replica-runs-though-all-nodes-are-ready.md` says why these two must wait.
 #[test]
-#[should_panic(expected = "the loss of one follower stalled an epoch")]
-fn known_bug_after_nodes_of_both_replicas_have_flapped_together_only_one_replica_runs() {
-    lose_a_follower_after_others_have_flapped(&[1, 4]);
+fn after_nodes_of_both_replicas_have_flapped_together_both_replicas_run() {
+    lose_a_follower_after_others_have_flapped(&[1, 4], 2);
+}
+
+#[test]
+fn regrouped_replicas_bear_the_loss_of_any_follower_and_go_home_in_the_end() {
+    for lost in 1..6 {
+        let (mut world, leader) = lose_a_follower_after_others_have_flapped(&[1, 4], lost);
+        for paused in [true, false] {
+            world.pause((leader + lost) % 6, paused);
+            for _ in 0..40 {
+                let began = world.now;
+                world.finish_epochs(leader, 1);
+                assert!(world.now - began < seconds(1), "an epoch stalled, with {lost} lost");
+                world.run_for(seconds(1));
+            }
+        }
+        for replica in 0..2 {
+            let members = &world.node(leader).ledger().state().generation(replica).unwrap().members;
+            assert!(members.iter().all(|it| it.node.0 % 2 == replica), "{members:?}");
+        }
+    }
 }
 
 /// How many epochs take over a second, while the nodes so many places after the leader keep failing.

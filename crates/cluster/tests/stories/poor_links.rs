@@ -444,3 +444,21 @@ fn a_dead_node_is_not_the_lossy_one_that_rules_out_queues() {
     }
     assert_eq!(world.members(nodes[0]).len(), 4);
 }
+
+/// See `journal/bug-one-replica-runs-though-all-nodes-are-ready.md`.
+#[test]
+#[should_panic(expected = "the loss of one follower stalled an epoch")]
+fn known_bug_soon_after_a_lossy_node_is_mended_only_one_replica_runs() {
+    let mut world = start(6, 2);
+    let nodes = from_the_leader(&world, 6);
+    spoil_all_links(&mut world, &nodes[1..2], &nodes, Flaw::Loses(15));
+    world.run_for(seconds(20));
+    world.mend_links();
+    world.run_for(seconds(20));
+    assert!(nodes.iter().all(|&node| world.node(node).ready(world.now).is_ok()));
+    let (epoch, began) = (world.send_rows(nodes[0]), world.now);
+    world.pause(nodes[2], true);
+    world.close(nodes[0], epoch);
+    world.run_until(|world| world.node(nodes[0]).announcements().get(epoch).is_some());
+    assert!(world.now - began < seconds(1), "the loss of one follower stalled an epoch");
+}
