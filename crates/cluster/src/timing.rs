@@ -46,6 +46,8 @@ pub(crate) struct Timings {
     pub opposition: Duration,
     /// However busy the cluster is, a node that is silent for this long is gone.
     pub longest_failure_timeout: Duration,
+    /// A node that no leader has heard for this long seeks a detour. Any election is over by then.
+    pub left_out: Duration,
     /// How long before a close is due, and after if it does not come, background work stops.
     pub close_margin: Duration,
     /// How long background work waits for an epoch. A job that is always late needs checkpoints too.
@@ -67,6 +69,7 @@ impl Timings {
             predecessor_silence: failure_timeout * 2 / 3,
             opposition: failure_timeout / 2,
             longest_failure_timeout: failure_timeout * 4,
+            left_out: failure_timeout * 2,
             close_margin: latency_target / 2,
             longest_yield: latency_target * 5 / 3,
         }

@@ -69,6 +69,18 @@ impl Monitor {
         self.losses.link_is_backed_up(node);
     }
 
+    /// Has the leader told that the link to `node` is broken, before it gives this node workers.
+    pub fn link_is_broken(&mut self, node: NodeId) {
+        self.prober.give_up_on(node);
+    }
+
+    /// The nodes that answer no ping, over links that have carried nothing else either.
+    pub fn cut_off_from(&self, now: Duration) -> Vec<NodeId> {
+        let (mut nodes, backed_up) = (self.prober.unreachable(), self.prober.backed_up(now));
+        nodes.retain(|node| !backed_up.contains(node));
+        nodes
+    }
+
     pub fn failed_to_store(&mut self, cx: &Context, disks_full: bool) {
         self.found_disks_full = disks_full;
         self.failing_until = cx.now + cx.config.failure_timeout;

@@ -13,6 +13,8 @@
 //! receipt in time is *silent* until it does. A sender goes straight to the receiver when its relay
 //! is silent, and a relay whose way on is silent returns the envelope, for the sender to do the same.
 //! That needs neither a leader nor any agreement about who is alive.
+//!
+//! Messages for a node that has a [detour](super::detours) take that instead, on any grid.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -60,31 +62,55 @@ pub(crate) struct Router {
     agenda: BTreeSet<(Duration, NodeId)>,
     /// The neighbours that were only late when they were given up on, and until when that counts.
     late_neighbours: BTreeMap<NodeId, Duration>,
+    /// For each node whose link is broken, the relay that goes round it, and until when.
+    detours: BTreeMap<NodeId, (NodeId, Duration)>,
     effects: Vec<Effect>,
 }
 
 impl Router {
     pub fn new(us: NodeId, seed: u64) -> Router {
-        let (hops, agenda, late_neighbours, effects) = Default::default();
-        Router { us, hops, first_number: seed, agenda, late_neighbours, effects }
+        let (hops, agenda, late_neighbours, detours, effects) = Default::default();
+        Router { us, hops, first_number: seed, agenda, late_neighbours, detours, effects }
+    }
+
+    /// Has messages for `to` go by way of `relay`, `until` then.
+    pub fn detour(&mut self, to: NodeId, relay: NodeId, until: Duration) {
+        self.detours.insert(to, (relay, until));
+    }
+
+    pub fn end_detour_to(&mut self, node: NodeId) {
+        self.detours.remove(&node);
+    }
+
+    pub fn end_detours_through(&mut self, node: NodeId) {
+        self.detours.retain(|_, (relay, _)| *relay != node);
     }
 
     /// Takes the messages that are to be relayed out of `effects`, and adds the bundles that are due.
     pub fn dispatch(&mut self, effects: Vec<Effect>, map: &impl Map, now: Duration) -> Vec<Effect> {
+        self.detours.retain(|_, (_, until)| now < *until);
         let is_sparse = map.grid().is_sparse();
-        if !is_sparse && self.hops.is_empty() {
+        if !is_sparse && self.hops.is_empty() && self.detours.is_empty() {
             return effects;
         }
         let must_drop = effects.iter().any(|effect| matches!(effect, Effect::DropQueued));
         for effect in effects {
             match effect {
-                Effect::Send { to, message, urgency } if is_sparse => {
+                Effect::Send { to, message, urgency }
+                    if is_sparse || self.detours.contains_key(&to) =>
+                {
+                    let detour = self.detours.get(&to).map(|&(relay, _)| relay);
+                    let may_relay = |content: &Content| {
+                        !content.tests_a_link()
+                            && (detour.is_some() || !content.is_best_sent_direct())
+                    };
                     match (message.lane(urgency), message.0) {
-                        (lane, Wire::Direct(content)) if !content.must_go_direct() => {
+                        (lane, Wire::Direct(content)) if may_relay(&content) => {
                             let corners = map.grid().corners(self.us, to);
                             let mut corners = corners.filter(|&it| !map.is_poorly_linked(it));
-                            let relay =
+                            let corner =
                                 corners.clone().find(|&it| map.seems_up(it)).or(corners.next());
+                            let relay = detour.or(corner);
                             self.send(Envelope { from: self.us, to, content }, relay, lane, now);
                         }
                         (_, wire) => {

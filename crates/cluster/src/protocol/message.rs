@@ -11,7 +11,7 @@ use super::{Answer, Heartbeat, HeartbeatReply, Lane, Notice, Question, QuestionI
 const CONTROL_BYTES: usize = 64 << 10;
 /// An answer of this size or more yields to the dataflow.
 const BULK_BYTES: usize = 256 << 10;
-/// An answer of this size or more takes no relay, so that its asker sees it coming.
+/// An answer of this size or more avoids relays, so that its asker sees it coming.
 const DIRECT_BYTES: usize = 4 << 20;
 const CREDENTIALS_BYTES: usize = 42;
 
@@ -74,6 +74,22 @@ pub(crate) enum Body {
     ReadBackReply {
         since: u64,
         lacking: Option<Vec<BlobId>>,
+    },
+    Detour(Detour),
+}
+
+/// How two nodes agree to talk through a third.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Detour {
+    /// From a node that hears no leader. Only a neighbour that does will answer.
+    WhoLeads,
+    Leads(NodeId),
+    /// To the third node, and from there to the far end.
+    Hello {
+        from: NodeId,
+        to: NodeId,
+        is_reply: bool,
+        hello: Box<ledger::Hello>,
     },
 }
 
@@ -186,15 +202,20 @@ impl From<Content> for Message {
 }
 
 impl Content {
-    /// A ping or a probe is there to test a link, and a snapshot would be copied into each bundle.
-    pub(crate) fn must_go_direct(&self) -> bool {
+    /// Whether it is there to test a link, and so takes no relay even if that link is broken.
+    pub(crate) fn tests_a_link(&self) -> bool {
+        use Body::{Detour, Ping, Pong, Probe, ProbeReply};
+        let Content::Node(_, body) = self else { return false };
+        matches!(**body, Ping { .. } | Pong { .. } | Probe { .. } | ProbeReply { .. } | Detour(_))
+    }
+
+    /// Whether it takes a relay only if its link is broken. A snapshot is copied into each bundle.
+    pub(crate) fn is_best_sent_direct(&self) -> bool {
         match self {
             Content::Ledger(message) => message.snapshot().is_some(),
-            Content::Node(_, body) => match &**body {
-                Body::Answer(answer) => answer.size() >= DIRECT_BYTES,
-                Body::Probe { .. } | Body::ProbeReply { .. } => true,
-                body => matches!(body, Body::Ping { .. } | Body::Pong { .. }),
-            },
+            Content::Node(_, body) => {
+                matches!(&**body, Body::Answer(answer) if answer.size() >= DIRECT_BYTES)
+            }
         }
     }
 
@@ -217,6 +238,8 @@ impl Body {
             Body::Heartbeats(heartbeats) => 80 * heartbeats.len(),
             Body::Completed(_) => 16,
             Body::Notice(_) => 18,
+            Body::Detour(Detour::Hello { .. }) => 160,
+            Body::Detour(_) => 6,
             Body::Question(question) => 64 + question.ask.question.len(),
             Body::Answer(answer) => 32 + answer.size(),
         }

@@ -22,7 +22,7 @@ pub(crate) use self::heartbeat::{Heartbeat, HeartbeatReply, MemberStatus, Positi
 pub use self::lane::Lane;
 pub(crate) use self::loss::{LinkLoss, Loss};
 pub use self::message::{ArrivingAnswer, Message};
-pub(crate) use self::message::{Body, Bundle, Completed, Content, Envelope, Wire};
+pub(crate) use self::message::{Body, Bundle, Completed, Content, Detour, Envelope, Wire};
 pub(crate) use self::question::{Answer, Notice, NoticeKind, Question, QuestionId};
 pub(crate) use self::refusal::limit_of;
 pub use self::refusal::{Backpressure, MemoryStatus, Shortage, WrongBuild};

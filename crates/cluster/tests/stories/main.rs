@@ -3,6 +3,7 @@
 
 mod bulk_load;
 mod busy;
+mod detours;
 mod half_working;
 mod handovers;
 mod hung_disks;

@@ -68,7 +68,7 @@ pub(crate) struct Handshakes {
     /// Drawn when the process starts.
     run: u64,
     past: Past,
-    /// Those with which there has been a connection.
+    /// Those that have said hello.
     peers: BTreeMap<NodeId, Peer>,
     /// The last few of those that were heard from, the latest first.
     recent: VecDeque<NodeId>,
@@ -84,7 +84,12 @@ impl Handshakes {
         Self { run, past: Past::None, peers, recent, held, answered, was_leading: false }
     }
 
-    /// The stamp for a message to `peer`, unless messages only ever reach it through other nodes.
+    /// Must follow each hello from `peer` that has nothing against this process.
+    pub fn begin_stamping(&mut self, peer: NodeId) {
+        self.peers.entry(peer).or_default();
+    }
+
+    /// The stamp for a message to `peer`, unless that has never said hello.
     pub fn stamp(&mut self, peer: NodeId, now: Duration) -> Option<Stamp> {
         let Peer { sent, dropped, last_sent_at, heard } = self.peers.get_mut(&peer)?;
         if last_sent_at.replace(now) != Some(now) {
@@ -136,7 +141,7 @@ impl Handshakes {
         out: &mut Outbox,
     ) {
         let peer = connection.peer;
-        self.peers.entry(peer).or_default();
+        self.begin_stamping(peer);
         self.answered.insert(peer);
         self.held.remove(&peer);
         let is_suspect = !matches!(self.past, Past::None);

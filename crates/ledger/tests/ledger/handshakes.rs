@@ -178,3 +178,29 @@ fn a_connection_that_nothing_can_prove_opens_and_carries_an_election_at_any_time
         assert_eq!(world.submit(follower, batch(1, None)), acknowledged(0), "{timeout:?}");
     }
 }
+
+fn hears_relayed(world: &mut World, node: usize, peer: usize, hello: Hello) -> bool {
+    let ledger = world.machines[node].ledger.as_mut().unwrap();
+    let is_heard = ledger.hear_relayed_hello(NodeId(peer as u32), &hello, world.now);
+    world.poll(node);
+    is_heard
+}
+
+#[test]
+fn a_hello_that_comes_through_another_node_exposes_a_follower_too() {
+    let ((mut world, [informed, victim, _]), (mut snapshot, _)) = (connected(), connected());
+    world.run_for(millis(110));
+    let hello = world.hello(informed, victim);
+    assert!(hears_relayed(&mut world, victim, informed, hello));
+    world.restore_machine(victim, snapshot.machines.swap_remove(victim));
+    world.isolate(&[victim]);
+    assert!(!hears_relayed(&mut world, victim, informed, hello));
+    assert!(world.machines[victim].is_quarantined);
+}
+
+#[test]
+fn such_a_hello_counts_for_nothing_if_it_is_from_another_cluster() {
+    let ((mut world, _), other) = (connected(), World::with(3, 99, |_| {}));
+    assert!(!hears_relayed(&mut world, 0, 1, other.hello(1, 0)));
+    assert_eq!(world.machines[0].stopped, None);
+}

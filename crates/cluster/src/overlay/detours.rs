@@ -1,0 +1,145 @@
+//! Finds a way round a broken link, for a node that could not otherwise serve its clients.
+//!
+//! A node needs the leader for everything, and the members of a generation for look-ups. If one of
+//! those answers none of its pings, it *seeks* that node through each of its neighbours in turn:
+//!
+//! ```text
+//!  seeker ──hello──▶ neighbour ──hello──▶ sought
+//!         ◀──hello──           ◀──hello──
+//! ```
+//!
+//! Each end that gets the other's hello has the [`Router`] send by way of that neighbour. The seeker
+//! goes on saying hello until a ping is answered, and a detour lapses without that. Pings and records
+//! take no detour, so the leader still counts the link as broken when it places workers.
+//!
+//! **A detour is trusted no further than a connection.** It begins with the same hellos, which expose a
+//! machine that has been resumed from a snapshot, and it ends with the connection that it runs over.
+//! Whatever it carries has its sender's own credentials.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidewater_ledger::{MAX_NODES, NodeId};
+
+use super::neighbourhood::Neighbourhood;
+use super::router::Router;
+use crate::context::Context;
+use crate::protocol::{Body, Detour};
+
+#[derive(Default)]
+pub(crate) struct Detours {
+    next_round: Duration,
+    /// Since when no leader has been known to hear this node.
+    out_of_touch_since: Option<Duration>,
+    /// The leader that a neighbour has named since then.
+    named_leader: Option<NodeId>,
+    searches: BTreeMap<NodeId, Search>,
+    /// Picks the neighbour whose turn it is.
+    rounds: usize,
+}
+
+struct Search {
+    /// No ping has been answered since then.
+    since: Duration,
+    /// The neighbour that last brought a hello back, and when.
+    found: Option<(NodeId, Duration)>,
+}
+
+impl Detours {
+    /// Sends what is due. The `needed` nodes are sought, and so is the leader if that is necessary.
+    pub fn tick(&mut self, cx: &mut Context, needed: impl FnOnce(&Context) -> Vec<NodeId>) {
+        if cx.ledger.reaches(cx.node()) {
+            (self.out_of_touch_since, self.named_leader) = (None, None);
+        } else {
+            self.out_of_touch_since.get_or_insert(cx.now);
+        }
+        if cx.now < self.next_round || cx.ledger.cluster().is_none() {
+            return;
+        }
+        self.next_round = cx.now + cx.config.heartbeat_interval;
+        let (now, timeout) = (cx.now, cx.config.failure_timeout);
+        let is_left_out = self.out_of_touch_since.is_some_and(|it| now >= it + cx.timings.left_out);
+        let mut needed = needed(cx);
+        needed.extend(cx.ledger.leader().or(self.named_leader).filter(|_| is_left_out));
+        self.searches.retain(|node, it| needed.contains(node) || it.way(now, timeout).is_some());
+        for node in needed.into_iter().filter(|&node| node != cx.node()) {
+            self.searches.entry(node).or_insert(Search { since: now, found: None });
+        }
+        if is_left_out || !self.searches.is_empty() {
+            self.send_round(cx, is_left_out);
+        }
+    }
+
+    fn send_round(&mut self, cx: &mut Context, is_left_out: bool) {
+        let neighbours = Neighbourhood::of(cx).neighbours();
+        self.rounds += 1;
+        let Some(&next) = neighbours.get(self.rounds % neighbours.len().max(1)) else { return };
+        if is_left_out && cx.ledger.leader().is_none() {
+            cx.send(next, Body::Detour(Detour::WhoLeads));
+        }
+        for (&node, search) in &self.searches {
+            cx.send(node, Body::Ping { sent_micros: None });
+            let via = search.way(cx.now, cx.timings.heartbeat_overdue).unwrap_or(next);
+            if via != node && cx.now >= search.since + cx.config.failure_timeout {
+                say_hello(cx, node, via, false);
+            }
+        }
+    }
+
+    /// The direct link to `node` has been seen to work.
+    pub fn link_works(&mut self, node: NodeId, router: &mut Router) {
+        if self.searches.remove(&node).is_some() {
+            router.end_detour_to(node);
+        }
+    }
+
+    /// The nodes that this one reaches only by a detour of its own seeking.
+    pub fn found(&self) -> impl Iterator<Item = NodeId> {
+        self.searches.iter().filter(|(_, search)| search.found.is_some()).map(|(&node, _)| node)
+    }
+
+    pub fn receive(&mut self, cx: &mut Context, router: &mut Router, via: NodeId, message: Detour) {
+        match message {
+            Detour::WhoLeads => {
+                if let Some(leader) = cx.ledger.leader() {
+                    cx.send(via, Body::Detour(Detour::Leads(leader)));
+                }
+            }
+            Detour::Leads(leader) if leader.0 < MAX_NODES => self.named_leader = Some(leader),
+            Detour::Leads(_) => {}
+            // The far end takes this node's word for who sent it.
+            Detour::Hello { from, to, .. } if from == via => {
+                if to != cx.node() && cx.state().membership().contains(to) {
+                    cx.send(to, Body::Detour(message));
+                }
+            }
+            Detour::Hello { from, to, is_reply, hello } => {
+                let is_awaited = !is_reply || self.searches.contains_key(&from);
+                cx.ledger_is_due = true;
+                if to != cx.node()
+                    || !is_awaited
+                    || !cx.ledger.hear_relayed_hello(from, &hello, cx.now)
+                {
+                    return;
+                }
+                router.detour(from, via, cx.now + cx.config.failure_timeout);
+                match self.searches.get_mut(&from).filter(|_| is_reply) {
+                    Some(search) => search.found = Some((via, cx.now)),
+                    None => say_hello(cx, from, via, true),
+                }
+            }
+        }
+    }
+}
+
+impl Search {
+    /// The neighbour that has brought a hello back `within` this time.
+    fn way(&self, now: Duration, within: Duration) -> Option<NodeId> {
+        self.found.filter(|&(_, at)| now < at + within).map(|(via, _)| via)
+    }
+}
+
+fn say_hello(cx: &mut Context, to: NodeId, via: NodeId, is_reply: bool) {
+    let hello = cx.ledger.hello(to).into();
+    cx.send(via, Body::Detour(Detour::Hello { from: cx.node(), to, is_reply, hello }));
+}

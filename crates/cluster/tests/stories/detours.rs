@@ -1,0 +1,131 @@
+//! A node that is cut off from some nodes, and not from all, goes on serving its clients.
+
+use tidewater_cluster::{Config, Reply};
+use tidewater_progress::Epoch;
+
+use crate::world::World;
+use crate::{look_up, seconds};
+
+/// Every pair talks directly, or messages go in bundles and through relays.
+const LAYOUTS: [fn(&mut Config); 2] =
+    [|_| {}, |config| (config.ledger.mesh_up_to, config.ledger.relay_from) = (0, 2)];
+
+fn cut(world: &mut World, one: u32, other: u32) {
+    world.cuts.extend([(one, other), (other, one)]);
+}
+
+/// Each node says which epoch is the latest, answers for it, and takes the next.
+fn all_serve(world: &mut World, nodes: u32) {
+    for node in 0..nodes {
+        assert_eq!(world.node(node).serving(), Ok(()), "node {node}");
+        let epoch = world.send_epoch((node + 1) % nodes);
+        world
+            .run_until(|world| world.node((node + 1) % nodes).announcements().get(epoch).is_some());
+        let latest = world.request(node, |node, now| node.refresh(now));
+        assert_eq!(latest, Ok(Reply::Refreshed(epoch.next())), "node {node}");
+        look_up(world, node, epoch);
+    }
+}
+
+/// How often the leader and the workers have changed.
+fn upheavals(world: &World) -> (u64, usize) {
+    (world.node(0).ledger().term(), world.generations.len())
+}
+
+fn bundles_in_a_second(world: &mut World) -> usize {
+    world.overheard = Some(Vec::new());
+    world.run_for(seconds(1));
+    let packets = world.overheard.take().unwrap();
+    packets.iter().filter(|(.., packet)| format!("{packet:?}").contains("Bundle(")).count()
+}
+
+#[test]
+fn a_node_that_is_cut_off_from_the_leader_alone_serves_with_no_election() {
+    for (nodes, layout) in [3, 5].into_iter().flat_map(|it| LAYOUTS.map(|layout| (it, layout))) {
+        for (is_deaf, is_mute) in [(true, true), (true, false), (false, true)] {
+            let mut world = World::new(nodes, layout);
+            world.finish_epochs(0, 2);
+            let (leader, (term, _)) = (world.leader(0), upheavals(&world));
+            let node = (leader + 1) % nodes;
+            world.cuts.extend(is_deaf.then_some((leader, node)));
+            world.cuts.extend(is_mute.then_some((node, leader)));
+            world.run_for(seconds(15));
+            all_serve(&mut world, nodes);
+            for _ in 0..60 {
+                world.run_for(seconds(1));
+                assert_eq!(world.node(node).serving(), Ok(()));
+            }
+            all_serve(&mut world, nodes);
+            assert_eq!(upheavals(&world).0, term);
+            assert!(upheavals(&world).1 <= 2, "{:?}", world.generations);
+        }
+    }
+}
+
+#[test]
+fn so_does_one_that_has_never_heard_the_leader_since_it_started_and_needs_a_snapshot() {
+    let mut world = World::new(3, |config| config.ledger.snapshot_every = 8);
+    let leader = world.leader(0);
+    let node = (leader + 1) % 3;
+    world.kill(node);
+    world.finish_epochs(leader, 30);
+    cut(&mut world, node, leader);
+    world.start(node);
+    world.run_until(|world| world.node(node).ready(world.now).is_ok());
+    look_up(&mut world, node, Epoch(29));
+    all_serve(&mut world, 3);
+}
+
+#[test]
+fn a_node_that_is_cut_off_from_a_member_answers_look_ups() {
+    let mut world = World::new(3, |_| {});
+    let leader = world.leader(0);
+    cut(&mut world, (leader + 1) % 3, (leader + 2) % 3);
+    world.finish_epochs(leader, 1);
+    world.run_for(seconds(10));
+    all_serve(&mut world, 3);
+}
+
+/// No choice of leader would help here.
+#[test]
+fn all_serve_though_no_node_reaches_all() {
+    let mut world = World::new(5, |_| {});
+    [(0, 1), (2, 3), (4, 0)].into_iter().for_each(|(one, other)| cut(&mut world, one, other));
+    world.run_for(seconds(10));
+    world.finish_epochs(2, 1);
+    world.run_for(seconds(15));
+    all_serve(&mut world, 5);
+}
+
+#[test]
+fn another_node_takes_over_a_detour_and_none_is_left_once_the_link_is_mended() {
+    for lost in 2..5 {
+        let mut world = World::new(5, |_| {});
+        let leader = world.leader(0);
+        let (node, lost) = ((leader + 1) % 5, (leader + lost) % 5);
+        cut(&mut world, node, leader);
+        world.run_for(seconds(15));
+        world.kill(lost);
+        world.run_for(seconds(15));
+        let epoch = world.send_epoch(node);
+        look_up(&mut world, node, epoch);
+        assert!(bundles_in_a_second(&mut world) > 0);
+        world.cuts.clear();
+        world.run_for(seconds(5));
+        assert_eq!(bundles_in_a_second(&mut world), 0);
+    }
+}
+
+#[test]
+fn a_node_whose_detour_is_cut_too_vouches_for_nothing() {
+    let mut world = World::new(3, |_| {});
+    let leader = world.leader(0);
+    let (node, third) = ((leader + 1) % 3, (leader + 2) % 3);
+    cut(&mut world, node, leader);
+    world.run_for(seconds(15));
+    all_serve(&mut world, 3);
+    cut(&mut world, node, third);
+    world.finish_epochs(leader, 1);
+    assert!(world.request(node, |node, now| node.refresh(now)).is_err());
+    assert!(world.node(node).serving().is_err());
+}
