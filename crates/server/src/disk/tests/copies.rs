@@ -222,16 +222,27 @@ fn a_replaced_log_that_is_linked_back_with_its_witness_is_a_copy() {
     assert!(is_copy(&dir));
 }
 
+/// The log's file, once a hard link has been made to it and it could not be replaced.
+fn fail_to_replace_linked(dir: &TempDir) -> log_file::LogFile {
+    let _backup = back_up(dir, |from, to| fs::hard_link(from, to).unwrap());
+    let (mut file, contents) = log_file::LogFile::open(&log(dir)).unwrap();
+    without_a_draft(dir, || file.rewrite(&contents).unwrap_err());
+    file
+}
+
+/// Does something while no new file can be made for the log.
+fn without_a_draft<T>(dir: &TempDir, act: impl FnOnce() -> T) {
+    let draft = log(dir).with_file_name(files::LOG_DRAFT);
+    fs::create_dir(&draft).unwrap();
+    act();
+    fs::remove_dir(&draft).unwrap();
+}
+
 /// A crash may come as soon as the new file is in place.
 #[test]
 fn a_log_that_a_link_keeps_is_marked_before_it_is_replaced() {
     let dir = used();
-    let _backup = back_up(&dir, |from, to| fs::hard_link(from, to).unwrap());
-    let (mut file, contents) = log_file::LogFile::open(&log(&dir)).unwrap();
-    let draft = log(&dir).with_file_name(files::LOG_DRAFT);
-    fs::create_dir(&draft).unwrap();
-    file.rewrite(&contents).unwrap_err();
-    fs::remove_dir(&draft).unwrap();
+    fail_to_replace_linked(&dir);
     assert!(is_copy(&dir));
 }
 
@@ -239,13 +250,7 @@ fn a_log_that_a_link_keeps_is_marked_before_it_is_replaced() {
 #[test]
 fn a_linked_log_that_could_not_be_replaced_is_as_much_a_copy_as_before_once_it_is_written_to() {
     for (dir, was_copy) in [(used(), false), (copy_of(&used()), true)] {
-        let _backup = back_up(&dir, |from, to| fs::hard_link(from, to).unwrap());
-        let (mut file, contents) = log_file::LogFile::open(&log(&dir)).unwrap();
-        let draft = log(&dir).with_file_name(files::LOG_DRAFT);
-        fs::create_dir(&draft).unwrap();
-        file.rewrite(&contents).unwrap_err();
-        fs::remove_dir(&draft).unwrap();
-        file.append(Vec::new()).unwrap();
+        fail_to_replace_linked(&dir).append(Vec::new()).unwrap();
         assert_eq!(is_copy(&dir), was_copy);
     }
 }
