@@ -142,7 +142,7 @@ issues showed again, the bulk load with 61 s, and so did these:
 |---|---|
 | One recovery from restarts in every checkpoint took just over 30 s. | [Open](bug-recovery-is-late-on-a-busy-machine.md) |
 | One epoch of 7M rows was announced 40 s after a fault. | [Open](bug-failure-repeats-a-bulk-load.md) |
-| One node of three answered `503` for 31 s, until a cut was mended. It seems to have been cut off from the leader alone. | Unsettled, and no test shows it. `docs/recovery.md` counts such a node as failed, but `docs/api.md` speaks only of one that is cut off from a majority. |
+| One node of three answered `503` for 31 s, until a cut was mended. It seems to have been cut off from the leader alone. | Unsettled at first, and no test showed it: `docs/recovery.md` counted such a node as failed, but `docs/api.md` spoke only of one that is cut off from a majority. It proved to be a bug, and is [fixed](bug-node-cut-off-from-the-leader-serves-nothing.md). |
 
 Two more reports were mistakes of the cases: the recorder's race above, and a case that killed a majority of the old
 nodes during a growth. Of the 66 scripts, 59 held, among them those of a load in several epochs and of small nodes. Two

@@ -22,7 +22,7 @@ use std::time::Duration;
 use tidewater_ledger::{MAX_NODES, NodeId};
 
 use super::neighbourhood::Neighbourhood;
-use super::router::Router;
+use super::router::{Router, Way};
 use crate::context::Context;
 use crate::protocol::{Body, Detour};
 
@@ -122,7 +122,10 @@ impl Detours {
                 {
                     return;
                 }
-                router.detour(from, via, cx.now + cx.config.failure_timeout);
+                // Two followers' ledgers do without each other, and their fragments would load the relay.
+                let carries_ledger = cx.ledger.leader().is_none_or(|it| it == from || it == to);
+                let until = cx.now + cx.config.failure_timeout;
+                router.detour(from, Way { relay: via, until, carries_ledger });
                 match self.searches.get_mut(&from).filter(|_| is_reply) {
                     Some(search) => search.found = Some((via, cx.now)),
                     None => say_hello(cx, from, via, true),

@@ -52,6 +52,14 @@ impl Map for Ledger {
     }
 }
 
+/// A detour, as one of its ends sees it.
+#[derive(Clone, Copy)]
+pub(super) struct Way {
+    pub relay: NodeId,
+    pub until: Duration,
+    pub carries_ledger: bool,
+}
+
 pub(crate) struct Router {
     us: NodeId,
     hops: BTreeMap<NodeId, Hop>,
@@ -62,8 +70,8 @@ pub(crate) struct Router {
     agenda: BTreeSet<(Duration, NodeId)>,
     /// The neighbours that were only late when they were given up on, and until when that counts.
     late_neighbours: BTreeMap<NodeId, Duration>,
-    /// For each node whose link is broken, the relay that goes round it, and until when.
-    detours: BTreeMap<NodeId, (NodeId, Duration)>,
+    /// By the node at the far end.
+    detours: BTreeMap<NodeId, Way>,
     effects: Vec<Effect>,
 }
 
@@ -73,9 +81,8 @@ impl Router {
         Router { us, hops, first_number: seed, agenda, late_neighbours, detours, effects }
     }
 
-    /// Has messages for `to` go by way of `relay`, `until` then.
-    pub fn detour(&mut self, to: NodeId, relay: NodeId, until: Duration) {
-        self.detours.insert(to, (relay, until));
+    pub(super) fn detour(&mut self, to: NodeId, way: Way) {
+        self.detours.insert(to, way);
     }
 
     pub fn end_detour_to(&mut self, node: NodeId) {
@@ -83,12 +90,12 @@ impl Router {
     }
 
     pub fn end_detours_through(&mut self, node: NodeId) {
-        self.detours.retain(|_, (relay, _)| *relay != node);
+        self.detours.retain(|_, way| way.relay != node);
     }
 
     /// Takes the messages that are to be relayed out of `effects`, and adds the bundles that are due.
     pub fn dispatch(&mut self, effects: Vec<Effect>, map: &impl Map, now: Duration) -> Vec<Effect> {
-        self.detours.retain(|_, (_, until)| now < *until);
+        self.detours.retain(|_, way| now < way.until);
         let is_sparse = map.grid().is_sparse();
         if !is_sparse && self.hops.is_empty() && self.detours.is_empty() {
             return effects;
@@ -99,10 +106,12 @@ impl Router {
                 Effect::Send { to, message, urgency }
                     if is_sparse || self.detours.contains_key(&to) =>
                 {
-                    let detour = self.detours.get(&to).map(|&(relay, _)| relay);
+                    let is_ledgers = matches!(message.0, Wire::Direct(Content::Ledger(_)));
+                    let way = self.detours.get(&to).filter(|it| it.carries_ledger || !is_ledgers);
+                    let detour = way.map(|way| way.relay);
                     let may_relay = |content: &Content| {
                         !content.tests_a_link()
-                            && (detour.is_some() || !content.is_best_sent_direct())
+                            && (detour.is_some() || (is_sparse && !content.is_best_sent_direct()))
                     };
                     match (message.lane(urgency), message.0) {
                         (lane, Wire::Direct(content)) if may_relay(&content) => {
