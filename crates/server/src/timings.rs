@@ -81,8 +81,8 @@ pub(crate) const STUCK_AFTER_OVERFLOW: Duration = Duration::from_secs(5);
 pub(crate) const MEASURE_MEMORY_EVERY: Duration = Duration::from_millis(100);
 /// Saturation is averaged over about this long, so that one epoch's burst does not count.
 pub(crate) const SATURATION_MEMORY: Duration = Duration::from_secs(5);
-/// How often the log's file is read back if no probe asks for that. It is small beside the fragments.
-pub(crate) const LOG_SCRUB_EVERY: Duration = Duration::from_secs(10);
+/// How soon damage to the log's file is found if no probe asks. The file is small beside the fragments.
+pub(crate) const LOG_IS_READ_WITHIN: Duration = Duration::from_secs(10);
 /// For how long one such reading answers every probe.
 pub(crate) const SHORTEST_LOG_SCRUB_REST: Duration = Duration::from_millis(500);
 /// One read of that file has hung after this long, as one of a fragment has.

@@ -5,7 +5,7 @@
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -13,13 +13,32 @@ use tidewater_ledger::{DiskError, LogKey};
 
 use super::log::Log;
 use super::log_file::Records;
-use crate::timings::{HUNG_LOG_READ, LOG_SCRUB_EVERY, SHORTEST_LOG_SCRUB_REST};
+use crate::timings::{HUNG_LOG_READ, LOG_IS_READ_WITHIN, SHORTEST_LOG_SCRUB_REST};
 
-/// The scrub rests at least so many times as long as its last pass took.
+/// No request is granted until the scrub has rested so many times as long as its last pass took.
 const RESTS_PER_PASS: u32 = 7;
 
 /// A request for a pass, which is answered by being dropped.
 pub(super) type ScrubRequest = Box<dyn Send>;
+
+/// When the last pass began and ended.
+struct Pass {
+    began: Instant,
+    ended: Instant,
+}
+
+impl Pass {
+    /// A pass finds damage only at its end, and may have just missed some. So the next has the other
+    /// half of the time that is promised, and begins at once if this one has overrun.
+    fn next_is_due(&self) -> Instant {
+        self.began + LOG_IS_READ_WITHIN / 2
+    }
+
+    /// Whether it is recent enough to answer a request that comes `now`.
+    fn answers(&self, now: Instant) -> bool {
+        now < self.ended + SHORTEST_LOG_SCRUB_REST.max(RESTS_PER_PASS * (self.ended - self.began))
+    }
+}
 
 /// The log, as its writer and its scrub share it.
 pub(super) struct ScrubbedLog {
@@ -47,17 +66,18 @@ impl ScrubbedLog {
             || self.reading_since.lock().is_some_and(|since| now > since + HUNG_LOG_READ)
     }
 
-    /// Makes a pass from time to time, when asked, and once nobody is left to ask.
+    /// Makes a pass when one is due, when asked, and once nobody is left to ask.
     pub(super) fn scrub(&self, requests: &Receiver<ScrubRequest>) {
-        let (mut ended, mut rest) = (Instant::now(), Duration::ZERO);
+        let (mut due, mut last) = (Instant::now() + LOG_IS_READ_WITHIN / 2, None::<Pass>);
         loop {
-            let due_in = rest.max(LOG_SCRUB_EVERY).saturating_sub(ended.elapsed());
-            let _request = match requests.recv_timeout(due_in) {
+            let request = requests.recv_timeout(due.saturating_duration_since(Instant::now()));
+            let now = Instant::now();
+            let _request = match request {
                 Err(RecvTimeoutError::Disconnected) => return self.change(|log| log.mend(true)),
-                Ok(_) if ended.elapsed() < rest => continue,
+                Ok(_) if now < due && last.as_ref().is_some_and(|it| it.answers(now)) => continue,
                 other => other,
             };
-            let (began, records) = (Instant::now(), self.records.lock().clone());
+            let records = self.records.lock().clone();
             let is_damaged = self.is_damaged.load(Relaxed)
                 || records.are_damaged(|| *self.reading_since.lock() = Some(Instant::now()));
             *self.reading_since.lock() = None;
@@ -66,8 +86,7 @@ impl ScrubbedLog {
                 self.is_damaged.store(true, Relaxed);
                 self.change(|log| log.mend(false));
             }
-            ended = Instant::now();
-            rest = SHORTEST_LOG_SCRUB_REST.max(RESTS_PER_PASS * (ended - began));
+            due = last.insert(Pass { began: now, ended: Instant::now() }).next_is_due();
         }
     }
 
@@ -77,5 +96,27 @@ impl ScrubbedLog {
         *self.records.lock() = log.records();
         self.is_damaged.store(log.is_damaged(), Relaxed);
         outcome
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    /// The worst damage comes just after a pass has begun, to the first byte that it read.
+    #[test]
+    fn damage_is_found_within_10_s_though_passes_take_seconds() {
+        let times = [0, 20, 1600, 3200, 5000].map(Duration::from_millis);
+        for (first, second) in times.into_iter().flat_map(|it| times.map(|next| (it, next))) {
+            let began = Instant::now();
+            let pass = Pass { began, ended: began + first };
+            let found_after = pass.next_is_due().max(pass.ended) + second - began;
+            assert!(
+                found_after <= Duration::from_secs(10),
+                "{first:?}, {second:?}: {found_after:?}"
+            );
+        }
     }
 }
