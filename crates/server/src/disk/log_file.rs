@@ -210,7 +210,8 @@ impl LogFile {
     ) -> io::Result<LogFile> {
         let draft = path.with_file_name(LOG_DRAFT);
         let write = || {
-            let file = File::create(&draft)?;
+            let file =
+                File::options().read(true).write(true).create(true).truncate(true).open(&draft)?;
             let (path, left_as) = (draft.clone(), Fingerprint::of(&draft));
             let place = Place::of(&draft, &witness)?;
             let stamp = place.stamp(witness.last_write())?;
@@ -335,15 +336,32 @@ impl LogFile {
     /// Marks the file as a copy if a hard link would keep it once it is replaced. Linked back together
     /// with the witness, it would otherwise pass for the log. A damaged file may take no more writes.
     fn mark_if_linked(&mut self, contents: &Contents) -> io::Result<()> {
-        if self.file.metadata().is_ok_and(|it| it.nlink() <= 1) {
+        let own_links = u64::from(Fingerprint::of(&self.path) != Fingerprint::Absent);
+        if self.file.metadata().is_ok_and(|it| it.nlink() <= own_links) {
             return Ok(());
         }
         let mark = vec![(LogKey::COPIED.0, Some(Bytes::new()))];
-        // One that something else has changed refuses an append, but takes a write before it says so.
-        let marked =
-            if self.check_is_intact().is_ok() { self.append(mark) } else { self.write(mark, None) };
+        let marked = if self.check_is_intact().is_ok() {
+            self.append(mark)
+        } else {
+            self.write_as_found(mark)
+        };
         self.has_stray_mark = !contents.contains_key(&LogKey::COPIED);
         if self.is_damaged { Ok(()) } else { marked }
+    }
+
+    /// Adds to a file that something else has changed, and whose records may now end anywhere. One that
+    /// cannot be read is left alone.
+    fn write_as_found(&mut self, changes: Changes) -> io::Result<()> {
+        self.is_damaged = true;
+        let Scan { end, older_slot, repairs, .. } = Scan::of(&mut self.file)?;
+        (self.end, self.older_slot, self.has_stray_slot) = (end, older_slot, false);
+        self.repairs = Some(repairs);
+        match self.repair() {
+            // That is said of a deleted file, but only once the work is done.
+            Err(error) if !is_corruption(&error) => Err(error),
+            _ => self.write(changes, None),
+        }
     }
 
     /// Writes to a file that has been deleted would succeed, and be gone at the next start.

@@ -209,16 +209,20 @@ fn a_write_that_replaces_the_file_leaves_a_trace_too() {
     assert!(is_copy(&dir));
 }
 
+fn link_back(backup: &TempDir, dir: &TempDir) {
+    fs::remove_file(witness(dir)).unwrap();
+    for file in [log(backup), witness(backup)] {
+        fs::rename(&file, log(dir).with_file_name(file.file_name().unwrap())).unwrap();
+    }
+}
+
 #[test]
 fn a_replaced_log_that_is_linked_back_with_its_witness_is_a_copy() {
     let dir = used();
     write(&dir, LogKey(20), Some(vec![7; 2 << 20]));
     let backup = back_up(&dir, |from, to| fs::hard_link(from, to).unwrap());
     write(&dir, LogKey(20), None);
-    fs::remove_file(witness(&dir)).unwrap();
-    for file in [log(&backup), witness(&backup)] {
-        fs::rename(&file, log(&dir).with_file_name(file.file_name().unwrap())).unwrap();
-    }
+    link_back(&backup, &dir);
     assert!(is_copy(&dir));
 }
 
@@ -266,10 +270,35 @@ fn a_touched_log_that_is_replaced_and_linked_back_with_its_witness_is_a_copy() {
     assert!(file.is_damaged);
     file.rewrite(&contents).unwrap();
     write(&dir, LogKey(1), Some(vec![2]));
-    fs::remove_file(witness(&dir)).unwrap();
-    for file in [log(&backup), witness(&backup)] {
-        fs::rename(&file, log(&dir).with_file_name(file.file_name().unwrap())).unwrap();
+    link_back(&backup, &dir);
+    assert!(is_copy(&dir));
+}
+
+/// What the file then holds may be the last copy of some batches, and `vouch` needs it whole.
+#[test]
+fn a_linked_log_that_is_overwritten_and_cannot_be_replaced_at_a_stop_is_still_a_sound_copy() {
+    for (is_new, undone) in [false, true].into_iter().flat_map(|it| [0, 1, 2, 3].map(|n| (it, n))) {
+        let dir = if is_new { TempDir::new().unwrap() } else { used() };
+        let opened = open(&dir);
+        opened.apply(DiskRequest::WriteLog(vec![(LogKey(0), Some(vec![9].into()))]));
+        let backup = fs::read(log(&dir)).unwrap();
+        let links = back_up(&dir, |from, to| fs::hard_link(from, to).unwrap());
+        write_to(&opened, undone);
+        fs::write(log(&links), backup).unwrap();
+        without_a_draft(&dir, || drop(opened));
+        let found = Vec::from_iter(open(&dir).stored.log.into_keys());
+        assert_eq!(found, [LogKey(0), LogKey::COPIED], "{is_new}, {undone}");
     }
+}
+
+#[test]
+fn a_deleted_log_that_is_written_afresh_and_linked_back_with_its_witness_is_a_copy() {
+    let dir = used();
+    let (opened, backup) = (open(&dir), back_up(&dir, |from, to| fs::hard_link(from, to).unwrap()));
+    fs::remove_file(log(&dir)).unwrap();
+    drop(opened);
+    write(&dir, LogKey(1), Some(vec![2]));
+    link_back(&backup, &dir);
     assert!(is_copy(&dir));
 }
 
