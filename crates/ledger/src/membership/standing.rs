@@ -54,4 +54,9 @@ impl Standing {
             Standing::Unlisted
         }
     }
+
+    /// Whether the ledger takes the sender's word.
+    pub fn is_believed(self) -> bool {
+        matches!(self, Standing::Member | Standing::Unlisted)
+    }
 }

@@ -8,8 +8,8 @@
 //! - **A peer that heard what the process has forgotten exposes it.** Messages carry a [`Stamp`], and
 //!   a hello repeats the last one that its sender got.
 //! - **The first peer that it reaches may be one that cannot tell.** So a connection is held until a
-//!   ping that was sent after it came has been answered over another, which shows that there has
-//!   been no break.
+//!   ping that was sent after it came has been answered by a member over another, which shows that
+//!   there has been no break.
 //! - **If none is answered,** a leader holds it until it has left office, and then has its queued
 //!   messages dropped. Any other node waits for all its peers' hellos, as a starting node waits for
 //!   their replies, and for as long. If it has led, it then keeps its uncommitted entries to itself.
@@ -102,10 +102,15 @@ impl Handshakes {
         Some(Stamp { run: self.run, count: *dropped + sent.len() as u64 - 1, hash: *sent.back()? })
     }
 
-    /// Must be told of every message.
-    pub fn hear(&mut self, from: NodeId, stamp: Option<Stamp>) {
+    /// Must be told of every message. Only a process that `is_believed` takes the place of another: the
+    /// start of any other is in no log, so the stamp may be all that can expose the one before it.
+    pub fn hear(&mut self, from: NodeId, stamp: Option<Stamp>, is_believed: bool) {
+        let follows = |new: Stamp, old: Stamp| match new.run == old.run {
+            true => new.count > old.count,
+            false => is_believed,
+        };
         if let (Some(peer), Some(stamp)) = (self.peers.get_mut(&from), stamp)
-            && peer.heard.is_none_or(|heard| heard.run != stamp.run || heard.count < stamp.count)
+            && peer.heard.is_none_or(|heard| follows(stamp, heard))
         {
             peer.heard = Some(stamp);
             self.recent.retain(|&it| it != from);
@@ -263,7 +268,7 @@ mod tests {
     #[test]
     fn or_if_all_of_them_do_and_it_only_lacks_what_it_heard() {
         let (mut original, mut restored) = (process(7), process(7));
-        original.hear(PEER, Some(stamp(&mut process(8), 1)));
+        original.hear(PEER, Some(stamp(&mut process(8), 1)), true);
         let [forgotten, _] = [&mut original, &mut restored].map(|it| stamp(it, 10));
         assert!(restored.has_forgotten(PEER, forgotten));
     }

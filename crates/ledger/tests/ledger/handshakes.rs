@@ -204,3 +204,42 @@ fn such_a_hello_counts_for_nothing_if_it_is_from_another_cluster() {
     assert!(!hears_relayed(&mut world, 0, 1, other.hello(1, 0)));
     assert_eq!(world.machines[0].stopped, None);
 }
+
+/// The stranger's start is in no log, so nothing else shows that the first process should have ended.
+#[test]
+fn a_follower_is_exposed_though_another_clusters_node_has_had_its_id_meanwhile() {
+    let ((mut world, [informed, victim, _]), (mut snapshot, _)) = (connected(), connected());
+    world.run_for(millis(110));
+    let mut other = World::with(3, 99, |_| {});
+    other.connect(victim, informed, other.hello(informed, victim), false);
+    other.overheard = Some(Vec::new());
+    other.ask(victim, Ledger::catch_up);
+    other.connect(informed, victim, other.hello(victim, informed), false);
+    other.run_for(seconds(1));
+    let said = other.overheard.unwrap().into_iter().filter(|it| (it.0, it.1) == (victim, informed));
+    let said = Vec::from_iter(said.map(|(.., message)| message));
+    assert!(format!("{said:?}").contains("Some(Stamp"));
+    world.isolate(&[victim]);
+    said.into_iter().for_each(|message| world.deliver(victim, informed, message));
+
+    world.restore_machine(victim, snapshot.machines.swap_remove(victim));
+    reconnect(&mut world, victim, informed);
+    assert!(world.machines[victim].is_quarantined, "it has forgotten things, and goes on");
+}
+
+/// A spare machine that stood still with the leader keeps its connection, and counts as no failure.
+#[test]
+fn an_answer_from_a_node_that_is_in_no_cluster_opens_nothing() {
+    let (mut world, [leader, newcomer, _]) = connected();
+    let spare = world.add_machine();
+    world.isolate(&[spare]);
+    reconnect(&mut world, leader, spare);
+    world.run_for(millis(105));
+    assert_eq!(std::mem::take(&mut world.machines[leader].opened), [Some(spare)]);
+    world.cuts.clear();
+    world.isolate(&[leader, spare]);
+    world.run_for(millis(10));
+    reconnect(&mut world, leader, newcomer);
+    world.run_until("anything", |world| !world.machines[leader].opened.is_empty());
+    assert_ne!(world.ledger(leader).leader(), Some(NodeId(leader as u32)), "it opened in office");
+}
