@@ -46,6 +46,8 @@ struct Entry {
     full_since: Option<Duration>,
     /// Whether lost packets explain its round trips, as of the last tick.
     is_delayed_by_losses: bool,
+    /// Whether it reaches the leader only by a detour. Its disk then counts, but it gets no workers.
+    is_detoured: bool,
 }
 
 impl FailureDetector {
@@ -81,6 +83,7 @@ impl FailureDetector {
             has_refused: false,
             full_since: None,
             is_delayed_by_losses: false,
+            is_detoured: false,
         });
     }
 
@@ -107,6 +110,12 @@ impl FailureDetector {
     pub fn refused(&mut self, node: NodeId) {
         if let Some(entry) = self.entries.get_mut(node.index()) {
             entry.has_refused |= entry.heartbeat.is_some();
+        }
+    }
+
+    pub fn set_detoured(&mut self, nodes: &[NodeId]) {
+        for (node, entry) in (0..).map(NodeId).zip(&mut self.entries) {
+            entry.is_detoured = nodes.contains(&node);
         }
     }
 
@@ -138,7 +147,7 @@ impl FailureDetector {
             let (is_silent, run) =
                 (entry.is_silent(cx, self.timeout), cx.state().incarnation(node));
             entry.heartbeat.take_if(|last| is_silent || Some(last.incarnation) != run);
-            if entry.is_stuck(cx, self.timeout) {
+            if entry.is_stuck(cx, self.timeout) || entry.is_detoured {
                 entry.present_since = cx.now;
             }
             // Stolen time alone keeps no node out, since it can come back with fewer workers.
@@ -387,7 +396,7 @@ impl Entry {
     }
 
     fn presence(&self, cx: &Context, timeout: Duration) -> Presence {
-        if self.is_silent(cx, timeout) || self.is_stuck(cx, timeout) {
+        if self.is_silent(cx, timeout) || self.is_stuck(cx, timeout) || self.is_detoured {
             Presence::Gone
         } else if self.heartbeat.is_none() {
             Presence::Expected

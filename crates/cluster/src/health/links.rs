@@ -91,12 +91,6 @@ impl LinkProber {
         self.unanswered.entry(node).and_modify(|count| *count = 0);
     }
 
-    /// Takes word that so many pings to `node` have gone unanswered already.
-    pub fn give_up_on(&mut self, node: NodeId) {
-        let count = self.unanswered.entry(node).or_default();
-        *count = PINGS_TO_GIVE_UP.max(*count);
-    }
-
     pub fn link_is_backed_up(&mut self, cx: &Context, node: NodeId) {
         self.backed_up_until.insert(node, cx.now + cx.timings.longest_failure_timeout);
     }

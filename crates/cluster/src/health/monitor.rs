@@ -69,11 +69,6 @@ impl Monitor {
         self.losses.link_is_backed_up(node);
     }
 
-    /// Has the leader told that the link to `node` is broken, before it gives this node workers.
-    pub fn link_is_broken(&mut self, node: NodeId) {
-        self.prober.give_up_on(node);
-    }
-
     /// The nodes that answer no ping, over links that have carried nothing else either.
     pub fn cut_off_from(&self, now: Duration) -> Vec<NodeId> {
         let (mut nodes, backed_up) = (self.prober.unreachable(), self.prober.backed_up(now));

@@ -10,7 +10,7 @@
 //!
 //! Each end that gets the other's hello has the [`Router`] send by way of that neighbour. The seeker
 //! goes on saying hello until a ping is answered, and a detour lapses without that. Pings and records
-//! take no detour, so the leader still counts the link as broken when it places workers.
+//! take no detour, and a node that has had to seek the leader gets no workers.
 //!
 //! **A detour is trusted no further than a connection.** It begins with the same hellos, which expose a
 //! machine that has been resumed from a snapshot, and it ends with the connection that it runs over.
@@ -93,9 +93,9 @@ impl Detours {
         }
     }
 
-    /// The nodes that this one reaches only by a detour of its own seeking.
-    pub fn found(&self) -> impl Iterator<Item = NodeId> {
-        self.searches.iter().filter(|(_, search)| search.found.is_some()).map(|(&node, _)| node)
+    /// The nodes that have had to seek this one.
+    pub fn seekers(&self, router: &Router) -> Vec<NodeId> {
+        router.detoured().filter(|node| !self.searches.contains_key(node)).collect()
     }
 
     pub fn receive(&mut self, cx: &mut Context, router: &mut Router, via: NodeId, message: Detour) {

@@ -85,6 +85,10 @@ impl Router {
         self.detours.insert(to, way);
     }
 
+    pub fn detoured(&self) -> impl Iterator<Item = NodeId> {
+        self.detours.keys().copied()
+    }
+
     pub fn end_detour_to(&mut self, node: NodeId) {
         self.detours.remove(&node);
     }
