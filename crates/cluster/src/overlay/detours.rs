@@ -71,7 +71,8 @@ impl Detours {
     }
 
     fn send_round(&mut self, cx: &mut Context, is_left_out: bool) {
-        let neighbours = Neighbourhood::of(cx).neighbours();
+        let mut neighbours = Neighbourhood::of(cx).neighbours();
+        neighbours.retain(|&node| !cx.ledger.is_poorly_linked(node));
         self.rounds += 1;
         let Some(&next) = neighbours.get(self.rounds % neighbours.len().max(1)) else { return };
         if is_left_out && cx.ledger.leader().is_none() {
@@ -109,7 +110,9 @@ impl Detours {
             Detour::Leads(_) => {}
             // The far end takes this node's word for who sent it.
             Detour::Hello { from, to, .. } if from == via => {
-                if to != cx.node() && cx.state().membership().contains(to) {
+                // Losses on such a link would be held against this node, however sound it is.
+                let is_poor = [from, to].into_iter().any(|it| cx.ledger.is_poorly_linked(it));
+                if to != cx.node() && cx.state().membership().contains(to) && !is_poor {
                     cx.send(to, Body::Detour(message));
                 }
             }
