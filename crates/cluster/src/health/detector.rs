@@ -330,9 +330,9 @@ impl FailureDetector {
     /// it count while producers' batches fill either's link, if bytes get through or have yet to have
     /// time to. On the leader's own links, the tests of presence show whether they do.
     fn broken_links(&self, cx: &Context) -> BTreeSet<(NodeId, NodeId)> {
-        let is_settled = |node: NodeId| {
+        let is_settled = |node: NodeId, presences: &[Presence]| {
             self.entries.get(node.index()).is_some_and(|entry| {
-                entry.presence(cx, self.timeout) == Presence::Present
+                presences.contains(&entry.presence(cx, self.timeout))
                     && cx.now - entry.present_since >= cx.timings.complaints_clear
             })
         };
@@ -349,7 +349,9 @@ impl FailureDetector {
                 let others = heartbeat.unreachable.iter().map(move |&other| (node, other));
                 others.filter(move |&(node, other)| !is_excused(node, other, heartbeat))
             })
-            .filter(|&(node, other)| is_settled(node) && is_settled(other))
+            // A late heartbeat withdraws no complaint, just as it makes no poor link sound.
+            .filter(|&(node, _)| is_settled(node, &[Presence::Present, Presence::Quiet]))
+            .filter(|&(_, other)| is_settled(other, &[Presence::Present]))
             .map(|(node, other)| (node.min(other), node.max(other)))
             .collect()
     }
