@@ -238,6 +238,7 @@ their worst moments. What is not wholly fixed, unless it is only in a test, is a
 | [Rot in a log could go unseen for over 10 s](bug-rot-in-a-log-is-found-late.md) | Fixed |
 | [The mark on a linked log could damage it](bug-mark-on-a-linked-log-damages-it.md) | Fixed |
 | [A node that is no member could hide that another was resumed](bug-stranger-hides-a-resumed-node.md) | Fixed |
+| [Late heartbeats from two lossy nodes deposed a sound leader](bug-late-heartbeats-depose-a-sound-leader.md) | Fixed |
 | [A surviving node of an old cluster made a new one announce the old one's epochs](bug-node-of-old-cluster-makes-false-announcements.md) | Fixed |
 | [One hung read on one disk stopped all announcements](bug-one-hung-read-stalls-the-cluster.md) | Fixed |
 | [One large journal stopped checkpoints, and a sound node was expelled](bug-one-large-journal-stops-checkpoints-and-expels-a-node.md) | Fixed |

@@ -24,8 +24,8 @@ restart.
 **The cost.** There is a new kind of message between nodes. A node that hears no leader for 5 s sends five more small
 messages a second. The node in the middle carries the entries and fragments between the leader and the other end, and
 copies any snapshot or long answer that passes. An asker cannot see such an answer coming, so one that takes over 5 s to
-arrive fails. Two nodes that no single third one joins still cannot talk.
+arrive fails. Two nodes that no single third one joins by sound links still cannot talk.
 
-**What lost.** At first a node with a detour to the leader counted as present, and a detour could use a lossy link.
-Lossy nodes then cost needless generations and an election. On paper, the leader could hand over to a node that reaches
-all. But there may be none, each handover pauses announcements, and look-ups would still need the broken link.
+**What lost.** At first a node with a detour to the leader counted as present, and lossy nodes then cost needless
+generations. On paper, the leader could hand over to a node that reaches all. But there may be none, each handover
+pauses announcements, and look-ups would still need the broken link.
