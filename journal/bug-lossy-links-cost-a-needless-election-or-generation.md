@@ -70,7 +70,9 @@ workers back for a few seconds. There were four causes:
   a node's lossy links must pass it together. The node with most is judged first, and if it is lossy, its links say
   nothing of their other ends.
 - A sound member was dropped when only its links to two lossy nodes happened to count as poor, though those two had no
-  workers. Now no member is dropped while the links between members are sound, if a majority is left without that.
+  workers. Now no member is dropped while the links between members are sound, if a majority is left without that. At
+  first that held for a lone member too, which has no such links: two sound leaders in turn blamed themselves and
+  resigned, and the simulator's seed 156 missed the 30 s. So the members must be a majority.
 - Once a lossy node had no workers, the sound links carried no ballast, and too few packets to be told from its own. Its
   loss then passed for the usual. Now they carry ballast whenever that happens.
 - A lossy node that was dropped for its silence had to seem sound for only 5 s. Now one that has been poorly linked for

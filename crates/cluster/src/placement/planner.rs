@@ -219,8 +219,8 @@ impl Survey {
     }
 
     /// The same if some links are poor, and otherwise empty. The nodes with the most bad links go
-    /// first, even the leader, but no member while all links between members are sound. None goes unless
-    /// a majority is left, since a poor link is better than none.
+    /// first, even the leader, but no member while the members are a majority whose links are sound.
+    /// None goes unless a majority is left, since a poor link is better than none.
     pub fn poorly_linked(&self) -> BTreeSet<NodeId> {
         if !self.poor_links.iter().any(|&link| self.is_between_voters(link)) {
             return BTreeSet::new();
@@ -234,7 +234,9 @@ impl Survey {
         let if_few = |nodes: BTreeSet<_>| (Some(nodes.len()) <= self.to_spare()).then_some(nodes);
         let is_among_members =
             |&(one, other): &(NodeId, NodeId)| is_member[one.index()] && is_member[other.index()];
-        let are_members_sound = !self.poor_links.union(&self.broken_links).any(is_among_members);
+        let members = self.ids().filter(|&node| is_member[node.index()] && self.is_there(node));
+        let are_members_sound = members.count() > self.voters() / 2
+            && !self.poor_links.union(&self.broken_links).any(is_among_members);
         let sparing =
             || links.cover(|node, degree| (!is_member[node.index()], guilt(node, degree)));
         (are_members_sound.then(sparing).and_then(if_few))

@@ -52,6 +52,14 @@ fn just_back(mut survey: Survey, nodes: &[usize]) -> Survey {
 }
 
 #[test]
+fn a_lone_member_does_not_pass_for_sound_for_having_no_links_to_other_members() {
+    let mut survey = settled(3, 2);
+    survey.replicas[0] = Running::default();
+    survey.poor_links.insert((survey.leader, NodeId(1)));
+    assert_eq!(survey.poorly_linked(), [NodeId(1)].into());
+}
+
+#[test]
 fn a_quiet_node_keeps_its_workers_and_a_gone_one_loses_it() {
     let mut survey = settled(3, 1);
     set(&mut survey, &[2], Presence::Quiet);
