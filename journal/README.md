@@ -283,6 +283,7 @@ their worst moments. What is not wholly fixed, unless it is only in a test, is a
 | [A salvaged folder that was copied to its node a second time voted as an old disk](bug-salvaged-folder-delivered-twice-votes.md) | Fixed |
 | [The same id with other, crafted rows is acknowledged](bug-same-id-with-other-rows-is-acknowledged.md) | Fixed |
 | [The job's secret and the cluster's public id came from one seed](bug-secret-follows-from-cluster-id.md) | Fixed |
+| [A segment that could not be opened failed every start](bug-segment-that-cannot-be-opened-fails-every-start.md) | Fixed |
 | [Shared load causes an election, or a new generation](bug-shared-load-causes-an-election-or-a-generation.md) | Fixed |
 | [After a shrink to two nodes, one lost disk lost an acknowledged batch](bug-shrink-to-two-leaves-a-batch-on-half-of-each-disk.md) | Fixed |
 | [With a long `election_timeout`, slow disks stop all input](bug-slow-disks-stop-input-with-a-long-election-timeout.md) | Fixed |

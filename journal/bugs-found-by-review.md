@@ -59,7 +59,6 @@ We read the blobs, the transport, the keys, `form` and the disk again after the 
 
 - A limit that `statvfs` does not show, such as a user's quota or a lack of inodes, defeats the log's ballast, which is
   made again before each retry. The log would then wait until an operator made room.
-- A segment that cannot even be opened fails every start, where one that cannot be read is rebuilt.
 - If `add-node` is killed before it writes `cluster.toml`, and the addition is then called off instead of repeated, each
   later `add-node` picks the id that was used up. The file would need a removed node added by hand.
 

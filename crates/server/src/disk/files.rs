@@ -35,6 +35,12 @@ pub(super) fn is_bad_block(error: &io::Error) -> bool {
     matches!(error.raw_os_error(), Some(libc::EIO | libc::EBADMSG | libc::ENODATA | libc::EILSEQ))
 }
 
+/// Whether the process lacks a right or a resource, which says nothing against the file.
+pub(super) fn is_fault_of_process(error: &io::Error) -> bool {
+    error.kind() == io::ErrorKind::PermissionDenied
+        || matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE | libc::ENOMEM))
+}
+
 /// Tries `read` again for so long, while it fails as a bad block does.
 pub(super) fn read_patiently<T>(
     patience: Duration,

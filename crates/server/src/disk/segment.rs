@@ -83,25 +83,31 @@ impl Segment {
 
     /// Each whole fragment's header, and where that begins. A damaged header costs only its own.
     pub(super) fn headers(&self) -> io::Result<Vec<(u64, Header)>> {
+        let mut headers = Vec::new();
+        match self.read_headers(&mut headers) {
+            Err(error) if files::is_fault_of_process(&error) => return Err(error),
+            Err(error) => {
+                let path = self.path.display();
+                tracing::warn!(%path, %error, "cannot read all of a segment; keeping the file");
+                self.is_unread.store(true, Relaxed);
+            }
+            Ok(()) => {}
+        }
+        Ok(headers)
+    }
+
+    fn read_headers(&self, headers: &mut Vec<(u64, Header)>) -> io::Result<()> {
         let file = File::open(&self.path)?;
         // A killed process may have left writes that only the page cache holds.
         file.sync_data()?;
-        let (size, mut offset, mut headers) = (file.metadata()?.len(), 0, Vec::new());
-        loop {
-            match next_header(&file, offset, size) {
-                Ok(Some((at, header))) if header.len <= size - at - HEADER_BYTES as u64 => {
-                    offset = at + HEADER_BYTES as u64 + header.len;
-                    headers.push((at, header));
-                }
-                Ok(_) => return Ok(headers),
-                Err(error) => {
-                    let path = self.path.display();
-                    tracing::warn!(%path, %error, "cannot read all of a segment; keeping the file");
-                    self.is_unread.store(true, Relaxed);
-                    return Ok(headers);
-                }
-            }
+        let (size, mut offset) = (file.metadata()?.len(), 0);
+        while let Some((at, header)) = next_header(&file, offset, size)?
+            && header.len <= size - at - HEADER_BYTES as u64
+        {
+            offset = at + HEADER_BYTES as u64 + header.len;
+            headers.push((at, header));
         }
+        Ok(())
     }
 
     pub(super) fn read(&self, offset: u64, len: usize) -> io::Result<Vec<u8>> {

@@ -272,6 +272,19 @@ fn a_segment_that_cannot_be_read_is_not_deleted_as_an_empty_one() {
     assert!(segment.exists());
 }
 
+/// A link to itself cannot be opened, like a file whose inode is damaged.
+#[test]
+fn a_segment_that_cannot_be_opened_is_kept_and_costs_only_its_own_fragments() {
+    let dir = TempDir::new().unwrap();
+    open(&dir).apply(put(0, vec![1; 100], Urgency::Urgent));
+    let segment = dir.path().join("tidewater-fragments/7.segment");
+    std::os::unix::fs::symlink(&segment, &segment).unwrap();
+    let opened = open(&dir);
+    assert_eq!(opened.stored.fragments, [blob(0)]);
+    opened.apply(put(1, vec![1; 100], Urgency::Urgent));
+    assert!(segment.is_symlink());
+}
+
 #[test]
 fn a_folder_that_is_in_use_or_is_anothers_is_refused() {
     let dir = TempDir::new().unwrap();
