@@ -254,6 +254,7 @@ their worst moments. What is not wholly fixed, unless it is only in a test, is a
 | [Sending a batch again after `Unknown` misreported its fate](bug-python-resend-after-unknown-goes-wrong.md) | Fixed |
 | [`send` waited for hours on a dead connection, while its node was busy for others](bug-python-send-hangs-on-dead-connection.md) | Fixed |
 | [A machine's queues outgrow their bound](bug-queues-on-the-grid-outgrow-their-bound.md) | Fixed |
+| [A quota, or a lack of inodes, defeated the log's ballast](bug-quota-defeats-the-ballast.md) | Fixed |
 | [An `add-node` that was refused left a key which the cluster believed](bug-refused-addition-leaves-a-key-that-is-believed.md) | Fixed |
 | [A removed node's key could exhaust any node's memory](bug-removed-key-can-exhaust-memory.md) | Fixed |
 | [`remove-node` removed a node of another cluster on the same ports](bug-remove-node-changes-another-cluster.md) | Fixed |

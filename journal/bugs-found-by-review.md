@@ -57,8 +57,6 @@ We read the blobs, the transport, the keys, `form` and the disk again after the 
 [a repair that never ended](bug-repair-never-ends-under-load.md) and
 [a use for a removed key](bug-removed-key-can-exhaust-memory.md). These we only suspect, and have not tried:
 
-- A limit that `statvfs` does not show, such as a user's quota or a lack of inodes, defeats the log's ballast, which is
-  made again before each retry. The log would then wait until an operator made room.
 - If `add-node` is killed before it writes `cluster.toml`, and the addition is then called off instead of repeated, each
   later `add-node` picks the id that was used up. The file would need a removed node added by hand.
 

@@ -3,6 +3,7 @@
 //! The log, urgent fragments and bulk fragments each have their own files and thread, so a sync that
 //! a client is waiting for never includes a checkpoint. No write is reported done before its sync.
 
+mod ballast;
 mod files;
 mod fingerprint;
 mod folder;
@@ -251,7 +252,8 @@ impl Store {
             let room = self.room_bytes();
             for (id, blob, bytes, reserve) in std::iter::once(first).chain(writes.try_iter()) {
                 // Each is judged alone, or a chunk could be refused the room that is kept for it.
-                if reserve.max((size + bytes.len()) as u64) > room {
+                if reserve.max((size + bytes.len()) as u64) > room || !self.folder.ballast.restore()
+                {
                     (self.report)(id, Err(DiskError::Full));
                     break;
                 }

@@ -9,6 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use tidewater_ledger::NodeId;
 use tracing::warn;
 
+use super::ballast::Ballast;
 use super::files::{FRAGMENTS, LOG, LOG_FILE, is_bad_block, names_in, read_patiently, sync_dir};
 use super::quarantine;
 use crate::durable;
@@ -36,6 +37,7 @@ pub(crate) struct Owner {
 /// A data folder that this process alone has open.
 pub(super) struct Folder {
     pub(super) path: PathBuf,
+    pub(super) ballast: Ballast,
     /// What its `owner` file says.
     sealed_owner: String,
     lock: File,
@@ -51,7 +53,8 @@ impl Folder {
             Err(TryLockError::WouldBlock) => bail!("another node is using the data folder {shown}"),
             other => other.with_context(|| format!("cannot lock the data folder {shown}"))?,
         }
-        let folder = Folder { path: path.to_owned(), sealed_owner: seal(&owner.describe()), lock };
+        let (ballast, sealed_owner) = (Ballast::of(path), seal(&owner.describe()));
+        let folder = Folder { path: path.to_owned(), ballast, sealed_owner, lock };
         let found = match read_patiently(RETRY_READS_FOR, || fs::read(path.join("owner"))) {
             Err(error) if error.kind() == io::ErrorKind::NotFound || is_bad_block(&error) => None,
             other => unseal(&other.with_context(|| format!("cannot read {shown}/owner"))?),

@@ -6,9 +6,8 @@
 //! The map is also kept in memory, and a new file is always made from that. So damage to the file
 //! costs nothing if it is [found](super::log_scrub) while the node runs.
 
-use std::fs::{self, File};
-use std::io::{self, Write};
-use std::path::Path;
+use std::fs;
+use std::io;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
@@ -20,9 +19,6 @@ use super::folder::Folder;
 use super::log_file::{Changes, Contents, LogFile, Records, apply, is_corruption};
 use super::witness::Witness;
 
-/// Space held back for the day when something else fills the disk. With it the node goes on
-/// voting, and so learns which fragments it may delete.
-const BALLAST_BYTES: u64 = 8 << 20;
 /// No write is tried that would leave less room than this, and no smaller file is worth replacing.
 const MARGIN_BYTES: u64 = 1 << 20;
 
@@ -30,7 +26,6 @@ pub(super) struct Log {
     file: LogFile,
     /// What it should hold. A write that failed is included, since the disk may hold that too.
     contents: Contents,
-    has_ballast: bool,
     /// Last, so that the folder stays locked until the file has closed.
     folder: Arc<Folder>,
 }
@@ -47,10 +42,10 @@ impl Log {
         // A crash may have left a replacement half written.
         fs::remove_file(path.with_file_name(LOG_DRAFT)).ok();
         // Even to rename the witness can take room.
-        let opened = LogFile::open(&path).or_else(|error| {
-            let has_made_room = is_full(&error) && remove_ballast(&folder.path).is_ok();
-            if has_made_room { LogFile::open(&path) } else { Err(error) }
-        });
+        let opened = match LogFile::open(&path) {
+            Err(error) if is_full(&error) => folder.ballast.spend_on(|| LogFile::open(&path)),
+            other => other,
+        };
         let opened = match opened {
             // The folder has already seen to a log that is missing.
             Err(error) if error.kind() == io::ErrorKind::NotFound => create(),
@@ -62,8 +57,7 @@ impl Log {
         let (file, contents) = opened.with_context(|| format!("cannot open {}", path.display()))?;
         // A killed process may have made the log's folder, and not yet synced its name.
         sync_dir(&folder.path)?;
-        let has_ballast = folder.path.join("ballast").exists();
-        let mut log = Log { file, contents: contents.clone(), has_ballast, folder };
+        let log = Log { file, contents: contents.clone(), folder };
         log.make_room(0);
         Ok((log, contents))
     }
@@ -84,21 +78,29 @@ impl Log {
             return Err(DiskError::Full);
         }
         apply(&mut self.contents, changes.clone());
-        let deletes = changes.iter().any(|(_, value)| value.is_none());
-        let written = if self.file.is_damaged || (deletes && self.is_worth_rewriting()) {
-            self.file.check_is_intact().and_then(|()| self.file.rewrite(&self.contents))
-        } else {
-            self.file.append(changes)
+        // Another program can take the room between our looking and our writing, or a quota run out.
+        let written = match self.write_to_file(changes.clone()) {
+            Err(error) if is_full(&error) => {
+                self.folder.clone().ballast.spend_on(|| self.write_to_file(changes))
+            }
+            other => other,
         };
-        // Another program can take the room between our looking and our writing.
         written.map_err(|error| {
             if !is_full(&error) {
                 return DiskError::Failed(error.to_string());
             }
             tracing::warn!(%error, "the log ran out of space; waiting for room");
-            self.drop_ballast();
             DiskError::Full
         })
+    }
+
+    fn write_to_file(&mut self, changes: Changes) -> io::Result<()> {
+        let deletes = changes.iter().any(|(_, value)| value.is_none());
+        if self.file.is_damaged || (deletes && self.is_worth_rewriting()) {
+            self.file.check_is_intact().and_then(|()| self.file.rewrite(&self.contents))
+        } else {
+            self.file.append(changes)
+        }
     }
 
     pub(super) fn records(&self) -> Records {
@@ -139,32 +141,14 @@ impl Log {
     }
 
     /// Whether `bytes` will fit, after dropping or restoring the ballast as the free space allows.
-    fn make_room(&mut self, bytes: u64) -> bool {
-        let free = self.folder.free_bytes();
-        if free >= bytes + MARGIN_BYTES {
-            if !self.has_ballast && free > RESERVE_BYTES {
-                self.has_ballast = write_ballast(&self.folder.path.join("ballast")).is_ok();
-            }
-            return true;
+    fn make_room(&self, bytes: u64) -> bool {
+        let (free, needed) = (self.folder.free_bytes(), bytes + MARGIN_BYTES);
+        if free < needed {
+            return self.folder.ballast.spend_on(|| self.folder.free_bytes() >= needed);
         }
-        self.drop_ballast();
-        self.folder.free_bytes() >= bytes + MARGIN_BYTES
-    }
-
-    fn drop_ballast(&mut self) {
-        if std::mem::take(&mut self.has_ballast) {
-            tracing::warn!("the disk is full; using the space held back for the log");
-            remove_ballast(&self.folder.path).ok();
+        if free > RESERVE_BYTES {
+            self.folder.ballast.restore();
         }
+        true
     }
-}
-
-fn remove_ballast(folder: &Path) -> io::Result<()> {
-    fs::remove_file(folder.join("ballast")).and_then(|()| sync_dir(folder))
-}
-
-fn write_ballast(path: &Path) -> io::Result<()> {
-    let mut file = File::create(path)?;
-    rustix::fs::fallocate(&file, rustix::fs::FallocateFlags::empty(), 0, BALLAST_BYTES)
-        .or_else(|_| file.write_all(&vec![1; BALLAST_BYTES as usize]))
 }

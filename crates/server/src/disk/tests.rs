@@ -89,6 +89,20 @@ fn a_chunk_is_not_refused_for_sharing_a_sync_with_a_fragment_that_is() {
     assert_eq!(opened.results.iter().take(100).filter(Result::is_ok).count(), 50);
 }
 
+/// The disk has plenty of room, as far as the node can see, but the ballast's file takes no write.
+#[test]
+fn a_fragment_is_refused_while_the_ballast_does_not_fit_and_no_part_of_that_is_left() {
+    let dir = TempDir::new().unwrap();
+    let (opened, ballast) = (open(&dir), dir.path().join("ballast"));
+    let folder = &opened.disk.store.folder;
+    folder.ballast.spend_on(|| std::os::unix::fs::symlink("/dev/full", &ballast)).unwrap();
+    opened.disk.submit(DiskId(0), put(0, vec![1; 100], Urgency::Urgent));
+    assert_eq!(opened.results.recv().unwrap(), Err(DiskError::Full));
+    assert!(!ballast.exists());
+    opened.apply(put(0, vec![1; 100], Urgency::Urgent));
+    assert!(ballast.is_file());
+}
+
 fn get(serial: u64, is_check: bool) -> DiskRequest {
     DiskRequest::GetFragment { blob: blob(serial), is_check }
 }
