@@ -164,6 +164,7 @@ their worst moments. What is not wholly fixed, unless it is only in a test, is a
 | [Readers who hang up take a node past its memory budget](bug-abandoned-reads-exhaust-memory.md) | Fixed |
 | [A graph that is loaded until refused, in an epoch after 0, kills the nodes for memory at every replay](bug-acknowledged-chain-kills-nodes-for-memory-at-every-replay.md) | Fixed |
 | [Two `add-node`s at once dropped a node from `cluster.toml`](bug-add-node-drops-a-node-from-the-file.md) | Fixed |
+| [After an addition was cut short and called off, every `add-node` was refused](bug-add-node-picks-an-id-that-is-used-up.md) | Fixed |
 | [Adding nodes deleted the last readable copy](bug-adding-nodes-deletes-the-last-readable-copy.md) | Fixed |
 | [On the grid, a bare majority refuses the end of a backfill for over 30 s](bug-backfill-on-the-grid-is-refused-for-long.md) | Fixed |
 | [On the grid, a backfill sends more than its budget](bug-backfill-on-the-grid-sends-too-much.md) | Fixed |

@@ -55,10 +55,10 @@ We read the blobs, the transport, the keys, `form` and the disk again after the 
 [a last copy that a resize dropped](bug-resize-drops-or-ignores-the-last-copy.md),
 [a crash of a new node](bug-new-node-crashes-on-another-nodes-fragments.md),
 [a repair that never ended](bug-repair-never-ends-under-load.md) and
-[a use for a removed key](bug-removed-key-can-exhaust-memory.md). These we only suspect, and have not tried:
-
-- If `add-node` is killed before it writes `cluster.toml`, and the addition is then called off instead of repeated, each
-  later `add-node` picks the id that was used up. The file would need a removed node added by hand.
+[a use for a removed key](bug-removed-key-can-exhaust-memory.md). Three more suspicions each proved right when we tried
+them: [a quota that defeated the ballast](bug-quota-defeats-the-ballast.md),
+[a segment that failed every start](bug-segment-that-cannot-be-opened-fails-every-start.md) and
+[an id that was used up](bug-add-node-picks-an-id-that-is-used-up.md).
 
 ## What remains
 

@@ -403,6 +403,7 @@ impl Control {
     fn readings(&self) -> Readings {
         Readings {
             status: self.node.status(),
+            next_node_id: self.node.ledger().state().membership().ids(),
             ledger: self.node.ledger().statistics(),
             saturated: self.saturation.saturated(),
             connected_peers: self.transport.connected_peers(),

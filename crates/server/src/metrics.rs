@@ -70,6 +70,7 @@ pub(crate) struct SyncTimer {
 #[derive(Debug)]
 pub(crate) struct Readings {
     pub(crate) status: Status,
+    pub(crate) next_node_id: u32,
     pub(crate) ledger: Statistics,
     pub(crate) saturated: Vec<Resource>,
     pub(crate) connected_peers: u64,

@@ -207,3 +207,23 @@ fn a_command_that_waits_keeps_what_was_written_to_the_configuration_meanwhile() 
     let config = site.read("c/cluster.toml");
     assert!(config.matches("[[node]]").count() == 3 && config.contains("400ms"), "{config}");
 }
+
+#[test]
+fn a_node_can_be_added_after_an_addition_that_the_file_never_recorded_was_called_off() {
+    let site = Site::new();
+    site.run("init c --nodes 1 --workers 2 --port PORT --epoch-every manual");
+    let _first = site.node(0);
+    site.wait_until_ready(0);
+    let host = |id: u16| format!("127.0.0.1:{}", site.port + 2 * id);
+    // This is all that `add-node` has done if it is killed before it writes the file.
+    let add = serde_json::json!({ "add": [{ "id": 1, "address": host(1) }] }).to_string();
+    assert_eq!(status(site.request(0, Method::POST, "/v1/nodes").body(add)), 200);
+    site.refuse(&format!("add-node c {}", host(2)), "another node's");
+    site.run("remove-node c 1");
+
+    let add = format!("add-node c {}", host(2));
+    assert!(site.run(&format!("{add} --no-wait")).contains("--id 2"));
+    let _added = site.node(2);
+    assert!(site.run(&add).contains("has 2 nodes"));
+    site.load();
+}

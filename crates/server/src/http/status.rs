@@ -13,6 +13,7 @@ use utoipa::ToSchema;
 
 use super::api::Api;
 use super::builds::Builds;
+use crate::metrics::Readings;
 use crate::problem::Problem;
 
 const CANNOT_CHECKPOINT: &str = "no checkpoint fits on the disks, so they are filling and a recovery \
@@ -47,6 +48,8 @@ pub(super) struct Status {
     /// One for each replica that is running.
     generations: Vec<Generation>,
     nodes: Vec<Node>,
+    /// The lowest id that no node has ever had.
+    next_node_id: u32,
     /// What a change of nodes is doing, if one is under way.
     resizing: Option<String>,
     /// Null when every closed epoch is announced.
@@ -147,9 +150,10 @@ struct Checkpoint {
 )]
 pub(super) async fn status(State(api): State<Arc<Api>>) -> Result<Json<Status>, Problem> {
     let refreshed = api.gateway.refresh().await;
-    let status = api.gateway.events.readings().await.ok_or_else(Problem::stopping)?.status;
+    let Readings { status, next_node_id, .. } =
+        api.gateway.events.readings().await.ok_or_else(Problem::stopping)?;
     let Some(doubt) = status.not_serving else {
-        return refreshed.map(|()| Json(describe(&api, status)));
+        return refreshed.map(|()| Json(describe(&api, status, next_node_id)));
     };
     if let Some(why) = unreadable(&status) {
         return Err(Problem::unavailable(format!("{why} (also, {doubt})")));
@@ -175,7 +179,7 @@ fn warning(status: &cluster::Status) -> Option<String> {
     (!warnings.is_empty()).then(|| warnings.join(". Also, "))
 }
 
-fn describe(api: &Api, status: cluster::Status) -> Status {
+fn describe(api: &Api, status: cluster::Status, next_node_id: u32) -> Status {
     let warning = warning(&status);
     let refusing_input = unreadable(&status).or(status.backpressure.map(|why| why.to_string()));
     let ids = |nodes: Vec<NodeId>| nodes.into_iter().map(|node| node.0).collect();
@@ -226,6 +230,7 @@ fn describe(api: &Api, status: cluster::Status) -> Status {
         generation: status.generations.iter().map(|it| it.generation.0).max(),
         generations: status.generations.into_iter().map(generation).collect(),
         nodes: status.nodes.into_iter().map(node).collect(),
+        next_node_id,
         resizing: status.resizing,
         holding_back: status.holding_back.map(blocker),
         not_ready: status.unready.map(|why| why.to_string()),

@@ -10,11 +10,11 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 use serde_json::json;
-use tidewater_server::{Committed, Config};
+use tidewater_server::{Committed, Config, NodeAddresses};
 
 use super::program::program;
 use crate::Target;
-use crate::client::Client;
+use crate::client::{Client, Error};
 use crate::formation::GrowthNote;
 use crate::layout::Layout;
 use crate::timing::RESIZE_POLL;
@@ -61,6 +61,7 @@ struct Begun {
 #[derive(Deserialize)]
 struct Status {
     nodes: Vec<Node>,
+    next_node_id: usize,
     resizing: Option<String>,
 }
 
@@ -74,9 +75,15 @@ impl AddNode {
         // The new nodes' ids are their places in the file.
         let lock = self.resizing.lock()?;
         let (mut config, client) = self.resizing.open()?;
-        let (listed, mut ids) = (config.nodes.len(), Vec::new());
         config.initial_nodes = Some(config.initial_nodes());
-        for node in (Layout { hosts: self.hosts, ..Layout::default() }).addresses()? {
+        let nodes = (Layout { hosts: self.hosts, ..Layout::default() }).addresses()?;
+        // A cluster that gives no status may still take the change, and refuses an id that is used up.
+        match client.get_json("/v1/status").await {
+            Err(Error::Unavailable { .. }) => {}
+            status => list_used_up_ids(&mut config, &status?, &nodes[0]),
+        }
+        let (listed, mut ids) = (config.nodes.len(), Vec::new());
+        for node in nodes {
             let known = config.nodes.iter().position(|it| it.http == node.http && !it.removed);
             ids.push(known.unwrap_or_else(|| {
                 config.nodes.push(node);
@@ -102,6 +109,14 @@ impl AddNode {
         let added = Vec::from_iter(ids.iter().map(|&id| id as u32));
         self.resizing.see_through(&client, &added, &[]).await
     }
+}
+
+/// Lists, as removed, the nodes that have come and gone without the file's hearing of it, as when an
+/// `add-node` is cut short and then called off. Their addresses are forgotten, and any will do.
+fn list_used_up_ids(config: &mut Config, status: &Status, stand_in: &NodeAddresses) {
+    let has_left = |&id: &usize| status.nodes.iter().all(|node| node.id as usize != id);
+    let used_up = (config.nodes.len()..status.next_node_id).take_while(has_left);
+    config.nodes.extend(used_up.map(|_| NodeAddresses { removed: true, ..stand_in.clone() }));
 }
 
 /// Asks for a change, and returns an entry of the ledger's log that is no earlier than it.
@@ -183,7 +198,7 @@ impl Resizing {
     async fn wait(&self, client: &Client, is_done: impl Fn(&[u32]) -> bool) -> Result<()> {
         let mut last_step = None;
         loop {
-            let Status { nodes, resizing } = client.get_json("/v1/status").await?;
+            let Status { nodes, resizing, .. } = client.get_json("/v1/status").await?;
             let nodes: Vec<u32> = nodes.iter().map(|node| node.id).collect();
             match resizing {
                 None if is_done(&nodes) => {
