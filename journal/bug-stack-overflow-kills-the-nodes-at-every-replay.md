@@ -1,6 +1,7 @@
 # A job that overflows its stack kills the nodes at every replay
 
-**Fixed.**
+**Partly fixed.** The job halts and can be replaced. But the nodes that meet the overflow stop, though a job's failure
+is promised to leave them up.
 
 **How it showed.** It was suspected from the code, and a row that sends an operator into deep recursion showed it. Its
 node aborted, the next generation gave the row to another, and so on at every start. Nothing recorded a failure, so
@@ -25,5 +26,16 @@ process of a container ignores it otherwise. The test is `an_overflow_in_the_mid
 **Cost.** Unlike a panic, each try costs the nodes that meet it a restart. It works only on Linux. An overflow in a
 look-up, or in reading a request, still aborts that node at once, but is in no log to be replayed.
 
-**Not chosen.** The node could carry on with a new thread. But the old one keeps its locks, on which look-ups and saves
-would hang, and all its generation's memory.
+**Why a node cannot safely go on.** `known_bug_a_job_that_overflows_its_stack_stops_the_nodes_that_meet_it` shows that
+it stops. We weighed these, and built none:
+
+- *Carry on with a new thread.* The old one stopped at an arbitrary instruction, perhaps in the allocator or in a
+  library. It keeps its locks, on which look-ups, saves or the next generation would hang, and all its generation's
+  memory. Nor is the signal always an overflow: a job that has touched memory that is not its own may have spoilt the
+  ledger's, from which the node votes.
+- *Unwind or jump out of the handler.* Rust's frames can be unwound only at calls, and a jump skips the destructors that
+  borrowed data relies on. Either is undefined behaviour in the process that holds the log.
+- *Grow the stack.* Endless recursion then exhausts the node's memory instead.
+- *Have the process execute itself afresh.* That is the same restart, hidden from the supervisor.
+
+Only running the job in a process of its own would keep the promise, and that is a redesign of the engine's boundary.

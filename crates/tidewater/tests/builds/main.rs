@@ -113,6 +113,24 @@ fn an_overflow_in_the_middle_of_printing_hangs_no_node() {
     overflow_and_cure(LOUD);
 }
 
+#[test]
+#[should_panic(expected = "a node has stopped")]
+fn known_bug_a_job_that_overflows_its_stack_stops_the_nodes_that_meet_it() {
+    let site = Site::new();
+    let mut nodes = site.form(First);
+    site.pay(0, 5);
+    site.digests(1);
+    site.send_payment(1, BOTTOMLESS);
+    wait_until("the job has halted", || {
+        site.send(0, reqwest::Method::POST, "/v1/epochs/1/close", "");
+        assert!(nodes.iter_mut().all(|node| node.is_alive()), "a node has stopped");
+        site.status()["job_failure"].is_object()
+            && (0..3).all(|node| site.get(node, "/share/0/1") == (200, "60".to_owned()))
+    });
+    std::thread::sleep(std::time::Duration::from_secs(10));
+    assert!(nodes.iter_mut().all(|node| node.is_alive()), "a node has stopped");
+}
+
 fn overflow_and_cure(cents: u64) {
     let mut site = Site::new();
     site.ignores_alarms = true;
