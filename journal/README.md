@@ -259,6 +259,7 @@ their worst moments. What is not wholly fixed, unless it is only in a test, is a
 | [A quota, or a lack of inodes, defeated the log's ballast](bug-quota-defeats-the-ballast.md) | Fixed |
 | [An `add-node` that was refused left a key which the cluster believed](bug-refused-addition-leaves-a-key-that-is-believed.md) | Fixed |
 | [A removed node's key could exhaust any node's memory](bug-removed-key-can-exhaust-memory.md) | Fixed |
+| [A removal did not end while its leader was cut off from a node that stays](bug-removal-stalls-under-a-leader-that-is-cut-off.md) | Fixed |
 | [`remove-node` removed a node of another cluster on the same ports](bug-remove-node-changes-another-cluster.md) | Fixed |
 | [`remove-node` waited for a close that never came](bug-remove-node-waits-for-a-close.md) | Fixed |
 | [A probe from another cluster, under a removed id, could stop elections](bug-probe-under-a-removed-id-stops-elections.md) | Fixed |

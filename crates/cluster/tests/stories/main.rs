@@ -565,3 +565,23 @@ fn nodes_of_both_replicas_that_flap_in_turn_do_not_prevent_every_checkpoint() {
     }
     assert!(world.node(leader).status().checkpoint.is_some());
 }
+
+/// That leader keeps a majority of the old set, but reaches only one of the three nodes that stay.
+#[test]
+fn a_removal_ends_though_the_leader_is_leaving_and_cut_off_from_a_node_that_the_rest_need() {
+    for cut_after in [0, 1, 2, 5, 10, 20, 50, 100, 200].map(Duration::from_millis) {
+        let mut world = World::new(5, frequent_checkpoints);
+        world.finish_epochs(0, 4);
+        let [leader, other, dead, far, near] = [0, 1, 2, 3, 4].map(|it| (world.leader(0) + it) % 5);
+        world.kill(dead);
+        world.run_for(seconds(3));
+        world.finish_epochs(near, 1);
+        let resize = Resize { add: Vec::new(), remove: vec![NodeId(leader), NodeId(other)] };
+        world.request(leader, |node, now| node.resize(resize, now)).unwrap();
+        world.run_for(cut_after);
+        world.cuts.extend([(leader, far), (far, leader)]);
+        world.run_until(|world| world.node(near).ledger().has_left(NodeId(leader)));
+        world.finish_epochs(far, 2);
+        look_up(&mut world, near, Epoch(6));
+    }
+}
