@@ -65,7 +65,19 @@ Now each write to the log also [renames its witness, and syncs that](bug-folder-
 | `identity`, worst epoch in ms | 32 (31 to 33) | 44 (42 to 47) |
 | `identity`, load in s | 8.5 (7.5 to 8.6) | 8.4 (7.8 to 10.0) |
 
-So an epoch takes 6 to 8 ms longer than it did at cef0337. Part of that is the
+Work on the open epoch no longer overlaps the last closed one, even if it has batches. The host was short of CPU in two
+of the later runs.
+
+| Median (range) | cef0337 | 8ffcc1b |
+|---|--:|--:|
+| `payments`, p50 in ms | 18.9 (18.6 to 19.5) | 27.8 (26.2 to 28.0) |
+| `payments`, worst epoch in ms | 24 (23 to 33) | 36 (35 to 36) |
+| `payments`, load in s | 15.9 (15.7 to 17.0) | 17.2 (16.4 to 17.8) |
+| `identity`, p50 in ms | 25.2 (23.4 to 25.8) | 35.1 (32.0 to 36.8) |
+| `identity`, worst epoch in ms | 32 (32 to 32) | 46 (39 to 49) |
+| `identity`, load in s | 7.8 (7.2 to 8.6) | 8.8 (7.7 to 9.4) |
+
+So an epoch takes 9 to 10 ms longer than it did at cef0337. Part of that is the
 [commit of its announcement](bug-honest-force-contradicts-an-announcement.md), but we did not time the fixes apart. A
 commit costs more on many machines, or on slower disks, and that has not been measured.
 
@@ -76,12 +88,13 @@ untouched. So does the Kafka connector its progress. Nodes of the two builds do 
 send the input to a new cluster.
 
 The same goes for the data folders and the nodes of d53f762, since the log's stamp, the ledger's commands and state,
-heartbeats and fetches have changed again. Not every change raised a format number, so builds from in between must not
-be mixed either.
+heartbeats and fetches have changed again. And for those of 25b3de7: the ledger now plans a cut that it used to refuse,
+and nodes have messages for detours and for reading back. Not every change raised a format number, so builds from in
+between must not be mixed either.
 
 The API has gained `?follows=` with `409 batch-ahead`, `same_rows` in a `410`, and the votes `idle=starting` and
 `idle=left`. A session's name now holds the cluster's id. A workload may be framed, and `init` leaves a permit for
-`form`.
+`form`. A handover may answer `409 reading-back`, and the status has `next_node_id`.
 
 ## Availability
 
