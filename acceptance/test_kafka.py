@@ -14,6 +14,7 @@ import time
 import types
 import urllib.error
 import urllib.request
+import zlib
 
 import kafka
 import pyarrow
@@ -479,7 +480,15 @@ def framed_snappy(data, versions=struct.pack(">ii", 1, 1)):
     return b"\x82SNAPPY\0" + versions + struct.pack(">i", len(block := snappy(data))) + block
 
 
+def gzip_with(flags, fields, data):
+    member = gzip.compress(data)
+    header = member[:3] + bytes([flags]) + member[4:10] + fields
+    return header + struct.pack("<I", zlib.crc32(header))[: flags & 2] + member[10:]
+
+
 FRAMINGS = {
+    "gzip-with-an-unknown-flag": lambda data: gzip_with(0x20, b"", data),
+    "gzip-with-every-field": lambda data: gzip_with(0x1F, b"\2\0\0\0name\0comment\0", data),
     "gzip-in-two-members": lambda data: gzip.compress(data[:99]) + gzip.compress(data[99:]),
     "gzip-with-padding": lambda data: gzip.compress(data) + bytes(32),
     "snappy-unframed": snappy,

@@ -8,7 +8,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::{Buf, Bytes, BytesMut};
-use flate2::bufread::MultiGzDecoder;
+use flate2::bufread::DeflateDecoder;
 use kafka_protocol::compression::{Decompressor, Lz4, Snappy, Zstd};
 use kafka_protocol::records::{
     self, BatchDecodeInfo, Compression, RecordBatchDecoder, RecordBatchEncoder, RecordEncodeOptions,
@@ -21,6 +21,8 @@ const PREFIX_BYTES: usize = 12;
 const HEADER_BYTES: usize = 61;
 /// What a fetch may decompress to, but for its last record batch. The rest is fetched again later.
 const DECODED_BYTES: usize = 16 << 20;
+/// The checksum and length that end a gzip member.
+const GZIP_TRAILER_BYTES: usize = 8;
 /// Begins each stream of Snappy blocks. Two versions follow, which writers do not agree on.
 const SNAPPY_MAGIC: &[u8] = b"\x82SNAPPY\0";
 const SNAPPY_HEADER_BYTES: usize = 16;
@@ -112,10 +114,30 @@ fn open(batch: Bytes) -> Result<(BatchDecodeInfo, Bytes)> {
 
 /// A broker reads every member, and ignores what follows them. So an error is no fault in itself: the
 /// record batch's checksum shows any damage, and its count any records that are missing.
-fn gunzip(members: &[u8]) -> Bytes {
+fn gunzip(mut members: &[u8]) -> Bytes {
     let mut records = Vec::new();
-    let _ = MultiGzDecoder::new(members).read_to_end(&mut records);
+    while let Some(mut rest) = after_gzip_header(members)
+        && DeflateDecoder::new(&mut rest).read_to_end(&mut records).is_ok()
+    {
+        members = rest.get(GZIP_TRAILER_BYTES..).unwrap_or_default();
+    }
     records.into()
+}
+
+/// Unlike `flate2`, a broker takes flags that it does not know, and a name of any length.
+fn after_gzip_header(member: &[u8]) -> Option<&[u8]> {
+    let (&[0x1f, 0x8b, 8, flags, ..], mut rest) = member.split_first_chunk::<10>()? else {
+        return None;
+    };
+    let [checksum, extra, name, comment] = [2, 4, 8, 16].map(|flag| flags & flag != 0);
+    if extra {
+        let length = rest.try_get_u16_le().ok()?;
+        rest = rest.get(length.into()..)?;
+    }
+    for _ in [name, comment].into_iter().filter(|&it| it) {
+        rest = rest.splitn(2, |&byte| byte == 0).nth(1)?;
+    }
+    rest.get(if checksum { 2 } else { 0 }..)
 }
 
 /// One bare block, or streams of blocks that follow their lengths.
