@@ -32,6 +32,10 @@ worth of its steadiest nodes, and the rest make up the others with the damped on
 stop only those. The tests are `after_nodes_of_both_replicas_have_flapped_together_both_replicas_run` and the one after
 it. The cost is one more pause for a restore, when the nodes go back to their own homes.
 
+With over two replicas, the nodes were at first dealt out by rank, which changed as each replica started. One replica
+then took the nodes of the next, or two of 270,000 random layouts started and stopped one for ever. Now those that run
+are counted first. The test is `however_many_replicas_are_regrouped_each_is_started_once`.
+
 **What is left.** If too few nodes are steady to make up one replica, a single one runs until a wait is over. To take
 the others back would stall announcements whenever they failed together again.
 

@@ -5,6 +5,7 @@
 //! is left, a single replica runs on every node that remains. With one replica, only that applies.
 //! While every home needs a damped node, the nodes are regrouped so that the first replica needs none.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use tidewater_ledger::{Incarnation, Member, NodeId};
@@ -383,12 +384,15 @@ impl Survey {
         nodes.sort_by_key(|&node| {
             let NodeHealth { is_suppressed, penalty, .. } = *self.health(node);
             let place = running_in[node.index()];
-            (place.map_or(1, |replica| 2 * replica), !self.is_there(node), is_suppressed, penalty)
+            (Reverse(place), !self.is_there(node), is_suppressed, penalty)
         });
-        let mut keys = vec![replicas - 1; self.nodes.len()];
-        for (rank, node) in nodes.iter().enumerate() {
-            let dealt = (rank / (nodes.len() / replicas)).min(replicas - 1);
-            keys[node.index()] = running_in[node.index()].filter(|&it| it > 0).unwrap_or(dealt);
+        // The others' members count first, so that to start one of them moves nobody else's home.
+        let (mut keys, mut sizes) = (vec![replicas - 1; self.nodes.len()], vec![0; replicas]);
+        for node in &nodes {
+            let with_room = || sizes.iter().position(|&size| size < nodes.len() / replicas);
+            let home = running_in[node.index()].filter(|&it| it > 0).or_else(with_room);
+            keys[node.index()] = home.unwrap_or(replicas - 1);
+            sizes[keys[node.index()]] += 1;
         }
         Some(keys)
     }

@@ -233,6 +233,20 @@ fn or_a_replica_needs_it_while_another_runs_without_any_such_node() {
 }
 
 #[test]
+fn however_many_replicas_are_regrouped_each_is_started_once() {
+    for (nodes, replicas) in [(9, 3), (12, 4)] {
+        let (mut survey, damped) = (settled(nodes, replicas), Vec::from_iter(1..=replicas));
+        set(&mut survey, &damped, Presence::Gone);
+        settle(&mut survey);
+        set(&mut survey, &damped, Presence::Present);
+        damped.iter().for_each(|&node| survey.nodes[node].is_suppressed = true);
+        let history = settle(&mut survey);
+        assert_eq!(history.len(), replicas, "{history:?}");
+        assert!(survey.replicas.iter().all(|it| it.members.len() == 3), "{history:?}");
+    }
+}
+
+#[test]
 fn whichever_nodes_are_damped_and_then_lost_the_replicas_settle_with_one_running() {
     for (nodes, replicas) in [(4, 2), (6, 2), (7, 2), (9, 2), (9, 3)] {
         for seed in 0..300 {
