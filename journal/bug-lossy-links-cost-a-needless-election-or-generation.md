@@ -91,5 +91,9 @@ workers after 30 s. The input was light, except in the last row.
 The tests are `beside_a_lossy_node_slight_loss_on_all_links_does_not_cost_one_generation_after_another` and the two
 after it.
 
+Beside the longer wait, the ballast does little. Without it, 80 fresh runs of 300 s like the second row had 88
+generations (1), against 82 (0), and 40 like the third had 42 either way. It stays, since one of the tests fails without
+it.
+
 **The cost** is more ballast while a lossy node is out, and the longer wait, which a new leader begins without. Lossy
 nodes are dropped as soon as before. No format changes.
