@@ -143,7 +143,7 @@ their worst moments. What is not wholly fixed, unless it is only in a test, is a
 | [Recovery from restarts in every checkpoint is late on a busy machine](bug-recovery-is-late-on-a-busy-machine.md) | Open |
 | [A false upgrade that gives the same digests changes the answer to a look-up](bug-upgrade-changes-a-look-up.md) | Open |
 | [Workers keep going back to a lossy minority, and recovery misses its 30 s](bug-workers-return-to-a-lossy-minority.md) | Fixed |
-| [A load in several epochs is repeated by a much later failure](bug-failure-after-a-load-in-several-epochs.md) | Fixed |
+| [A load in several epochs is repeated by a much later failure](bug-failure-after-a-load-in-several-epochs.md) | Partly fixed |
 | [Input that goes on during a slow save piles up, and the next wait is for all of it](bug-slow-save-lets-input-pile-up.md) | Fixed |
 | [`form` with a stale file made a second cluster, which acknowledged input](bug-form-with-a-stale-file-makes-a-second-cluster.md) | Partly fixed |
 | [Congestion passes for a lossy node](bug-congestion-passes-for-a-lossy-node.md) | Partly fixed |

@@ -1,6 +1,6 @@
 # A load in several epochs is repeated by a much later failure
 
-**Fixed,** in three steps.
+**Partly fixed,** in three steps.
 
 20M links were loaded as ten epochs, and all were announced. After 30 s of rest one node was killed, and the next epoch
 took 28 to 59 s.
@@ -69,20 +69,29 @@ that offers a cut now reports no backlog: `input_is_taken_when_only_some_members
 unsaved until it closed. Now batches wait for the pause, unread by the workers, and the ledger plans a late cut whatever
 the open epoch holds. A producer may need its batches computed before memory has room for the rest. So an offer that has
 kept them waiting for 5 s lapses, and a member that hears of the cut after that has it dropped. The tests are
-`a_load_is_not_left_unsaved_if_the_next_epoch_is_begun_and_left_open`, the three after it, and the last batch of
-`so_does_input_while_only_some_members_offer_a_cut`.
+`a_load_is_not_left_unsaved_if_the_next_epoch_is_begun_and_left_open`, the four after it (of which the first passes
+without this fix too), and the last batch of `so_does_input_while_only_some_members_offer_a_cut`.
 
 We ran the simulator with the 10 s set to 33 ms, the 3 s to nothing and the 5 s to 200 ms. In 360 seeds, members made
 9,700 cuts before a begun epoch, and none was wrong. But in one seed every offer lapsed, and each time took the place of
 the ordinary cut, so nothing was saved. So after a lapse, batches wait for no further offer until a checkpoint has been
-sealed.
+sealed: `no_further_offer_then_takes_the_place_of_the_cut_that_a_close_brings`.
+
+A review found that this fix could refuse input for as long as a save lasted. Only an offer lapsed, and none is made
+while an earlier epoch is being saved. Meanwhile the waiting batches took up the room in memory. Or a member that had
+gone on filled the backlog of one that had not. That wait now lapses too, after 15 s in which the member's backlog is
+over its limit, or memory has no room for as much again as the open epoch holds:
+`and_while_they_wait_for_a_save_that_never_ends` and `and_when_only_some_wait_for_a_save_that_never_ends`. A batch that
+is larger than all those before it together can still be refused until the save ends.
 
 Its cost is that work on the open epoch no longer overlaps with the last closed one. Three nodes at 150,000 changes a
 second did not show it: the median epoch took 28 ms, and 32 on an earlier build, in one run each. We have not measured
 it on many machines. With over 10 s unsaved, it waits until its own close, or for any save under way and 3 s more.
-Memory is reserved for such input at its dearest, so a node that is short of it may refuse more meanwhile. If no cut can
-be planned in those 5 s, the load stays unsaved until the next close or generation. The rule by which the ledger applies
-a late cut has changed, but no format has.
+Memory is reserved for such input at its dearest, so a node that is short of it may refuse more meanwhile. The rule by
+which the ledger applies a late cut has changed, but no format has.
+
+**What is left.** Once a pause has lapsed, the workers have begun the open epoch, so the load stays unsaved until the
+next close or generation: `known_bug_a_load_stays_unsaved_before_an_open_epoch_once_the_pause_has_lapsed`.
 
 **What was rejected,** by argument.
 

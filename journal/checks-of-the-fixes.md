@@ -121,7 +121,7 @@ again, the bulk load with 133 s, and so did these:
 | Violation | Since |
 |---|---|
 | One recovery from restarts in every checkpoint took 34.7 s. | [Open](bug-recovery-is-late-on-a-busy-machine.md) |
-| A load in several epochs stayed unsaved, and its recovery took 60 s. | [Fixed](bug-failure-after-a-load-in-several-epochs.md) |
+| A load in several epochs stayed unsaved, and its recovery took 60 s. | [Partly fixed](bug-failure-after-a-load-in-several-epochs.md) |
 | Rot in a log was mended after 13.2 s, at a load average of 184, where the documents said that it is read every 10 s. | The 10 s were the rest between two readings, and the documents were changed to say so. The schedule has since been [fixed](bug-rot-in-a-log-is-found-late.md) instead. |
 
 The report of a removed node that still ran came once more, in 35 removals. It is a race in the recorder, which looks at

@@ -7,7 +7,8 @@
 //!
 //! A pause refuses no input, and a close ends it. The ledger plans no such cut after that close. But a
 //! producer may need its batches computed before it can close, so an offer that keeps them waiting
-//! *lapses*. A member cuts only while it is paused, and gives up a cut that is planned too late.
+//! *lapses*, and so does the wait for an earlier save, if they leave no room for more. A member cuts
+//! only while it is paused, and gives up a cut that is planned too late.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -17,16 +18,18 @@ use tidewater_ledger::Cut;
 use tidewater_progress::{Epoch, Generation};
 
 use crate::context::{Context, Waiter};
-use crate::timing::{LONGEST_UNSAVED, OFFER_LAPSES_AFTER, REPEAT_EVERY, WAIT_FOR_CLOSE};
+use crate::timing::{
+    LONGEST_UNSAVED, OFFER_LAPSES_AFTER, REPEAT_EVERY, WAIT_FOR_CLOSE, WAIT_FOR_SAVE,
+};
 
 #[derive(Default)]
 pub(super) struct Pause {
     /// The last epoch that the engine may work on.
     after: Option<Epoch>,
     is_offered: bool,
-    /// The last time that a cut was not on offer, or that no batch was waiting for it.
+    /// The last time that no batch was waiting for an offer, and no input for the end of a save.
     harmless_at: Duration,
-    /// The last offer that lapsed, and when its cut may next be given up.
+    /// The last pause that lapsed, and when its cut may next be given up.
     lapsed: Option<(Epoch, Duration)>,
     /// The closed epoch that this member is working on, and since when.
     working_on: Option<(Epoch, Duration)>,
@@ -66,8 +69,15 @@ impl Pause {
         }
     }
 
-    /// `unfinished` is the first epoch that is not complete, and `unclosed` the engine's open one.
-    pub fn advance(&mut self, cx: &Context, engine: &Engine, unfinished: Epoch, unclosed: Epoch) {
+    /// `unfinished` is the first epoch that is not complete, and `unclosed` the engine's open one. This
+    /// member `is_cramped` if what waits in it may be why input is refused.
+    pub fn advance(
+        &mut self,
+        cx: &Context,
+        engine: &Engine,
+        (unfinished, unclosed): (Epoch, Epoch),
+        is_cramped: bool,
+    ) {
         self.measure(cx, unfinished);
         let last = cx.state().last_closed_if_unsaved();
         if self.after.is_some() && self.after != last {
@@ -75,27 +85,34 @@ impl Pause {
         }
         let Some(last) = last else { return };
         let has_batch = cx.state().epoch(last.next()).is_some_and(|it| !it.batches.is_empty());
-        if !self.is_offered || !has_batch {
+        let is_waiting = self.after.is_some() && unfinished > last;
+        let (does_harm, patience) = match self.is_offered {
+            true => (has_batch, OFFER_LAPSES_AFTER),
+            false => (is_waiting && is_cramped, WAIT_FOR_SAVE),
+        };
+        if !does_harm {
             self.harmless_at = cx.now;
         }
         if self.after.is_none() && unclosed <= last {
             self.after = Some(last);
             engine.pause_after(last);
-        } else if self.after.is_some() && unfinished > last && !self.is_offered {
+        } else if is_waiting && !self.is_offered {
             // Batches do not wait in case the checkpoint that is being saved should fail.
             let covered = cx.state().closed_cut().filter(|_| has_batch).map(|cut| cut.epoch);
             let unsaved = self.took.iter().filter(|(epoch, _)| Some(**epoch) > covered);
             let is_much = unsaved.map(|(_, took)| took).sum::<Duration>() > LONGEST_UNSAVED;
-            // One lapse after another would keep taking the place of the cuts that closes bring.
+            // One lapse after another would keep taking the place of the cuts that closes bring, or
+            // hold up input in every epoch.
             let has_lapsed =
                 self.lapsed.is_some_and(|(epoch, _)| epoch >= cx.state().first_epoch());
-            if is_much && !(has_batch && has_lapsed && covered.is_none()) {
-                // A close would bring a cut of its own, and one save would do.
-                self.is_offered = cx.now >= self.busy_at + WAIT_FOR_CLOSE;
-            } else {
+            if !is_much || (has_lapsed && (is_cramped || (has_batch && covered.is_none()))) {
                 self.end(engine);
+            } else if cx.now >= self.busy_at + WAIT_FOR_CLOSE {
+                // Any sooner, a close might have brought a cut of its own, and one save would do.
+                (self.is_offered, self.harmless_at) = (true, cx.now);
             }
-        } else if cx.now > self.harmless_at + OFFER_LAPSES_AFTER + cx.ledger.backoff() {
+        }
+        if self.after.is_some() && cx.now > self.harmless_at + patience + cx.ledger.backoff() {
             self.lapsed = Some((last, cx.now));
             self.end(engine);
         }

@@ -8,7 +8,7 @@ use tidewater_cluster::{Ask, Backpressure, Config, Failure, NewBatch, NodeId, Re
 use tidewater_dataflow::Scope;
 use tidewater_progress::Epoch;
 
-use crate::unsaved_work::let_only_some_offer_a_cut;
+use crate::unsaved_work::{begin_a_save_that_never_ends, let_only_some_offer_a_cut};
 use crate::world::World;
 use crate::{count_rows, job, look_up, seconds};
 
@@ -272,6 +272,30 @@ fn so_does_input_while_only_some_members_offer_a_cut() {
     let_only_some_offer_a_cut(&mut world);
     insist(&mut world, 1024, 0).unwrap();
     insist(&mut world, 256, 1).unwrap();
+}
+
+#[test]
+fn and_while_they_wait_for_a_save_that_never_ends() {
+    let mut world = World::running(job::hearing_closes(), 3, |config| {
+        config.memory_budget = 256 * MIB;
+        config.checkpoints.every_epochs = 2;
+    });
+    grow_to(&mut world, 20);
+    begin_a_save_that_never_ends(&mut world);
+    let mut waits = Vec::new();
+    for sequence in [0, 2] {
+        let epoch = world.send_rows(0);
+        (0..3).for_each(|node| world.slow_down(node, u64::MAX, 1));
+        world.close(0, epoch);
+        world.run_for(seconds(11));
+        (0..3).for_each(|node| world.slow_down(node, 1, 1));
+        world.run_for(seconds(20));
+        let began = world.now;
+        insist(&mut world, 1024, sequence).unwrap();
+        insist(&mut world, 256, sequence + 1).unwrap();
+        waits.push((world.now - began).as_secs());
+    }
+    assert!(waits[1] <= 2, "one save is waited for only once: {waits:?}");
 }
 
 /// Rows that join old rings take four times what any rows take in an empty job.

@@ -340,6 +340,31 @@ fn input_is_taken_when_only_some_members_offer_a_cut() {
     world.finish_epochs(0, 1);
 }
 
+pub fn begin_a_save_that_never_ends(world: &mut World) {
+    world.hang_saves(0, true);
+    while !world.has_hung_save(0) {
+        world.finish_epochs(0, 1);
+        world.run_for(seconds(1));
+    }
+}
+
+#[test]
+fn and_when_only_some_wait_for_a_save_that_never_ends() {
+    let mut world = World::running(job::keeping_cargo(), 3, |config| {
+        config.max_backlog_bytes = 64 << 10;
+        config.failure_timeout = seconds(30);
+        config.checkpoints.every_epochs = 2;
+    });
+    begin_a_save_that_never_ends(&mut world);
+    let_only_some_offer_a_cut(&mut world);
+    for sequence in 0..12 {
+        world.run_until(|world| (0..3).all(|node| world.node(node).admission().is_ok()));
+        _ = world.request(sequence % 3, |node, now| node.submit(job::cargo(sequence.into()), now));
+        world.run_for(seconds(1));
+    }
+    world.finish_epochs(0, 1);
+}
+
 #[test]
 fn a_load_is_not_left_unsaved_if_the_next_epoch_is_begun_and_left_open() {
     let mut world = with_an_unsaved_load(3, with_slow_saves);
@@ -353,6 +378,16 @@ fn nor_if_it_is_begun_during_a_save_that_takes_over_15_s() {
     world.send_rows(0);
     world.run_for(seconds(120));
     assert!(unsaved(&world) <= 36, "{} chores are unsaved", unsaved(&world));
+}
+
+/// The load is computed long before its first epoch is saved, so the batch waits for that save too.
+#[test]
+fn nor_if_that_save_ends_long_after_the_load_has_been_computed() {
+    let mut world = with_an_unsaved_load(3, with_slow_saves);
+    (0..3).for_each(|node| world.slow_saves(node, seconds(12)));
+    world.send_rows(0);
+    world.run_for(seconds(130));
+    assert_eq!(unsaved(&world), 0);
 }
 
 /// The same load, and then an epoch that has all its keys, but is left open.
@@ -374,8 +409,8 @@ fn the_cut_before_a_begun_epoch_holds_none_of_it() {
     assert_eq!(world.node(0).status().generations[0].first_epoch, Epoch(5));
 }
 
-#[test]
-fn a_cut_that_a_member_hears_of_after_its_offer_has_lapsed_is_given_up() {
+/// Also returns the member that heard of the cut too late.
+fn with_a_cut_given_up() -> (World, u32) {
     let tune = |config: &mut Config| config.failure_timeout = seconds(30);
     let mut world = with_a_begun_epoch(tune);
     world.run_until(is_saving_the_load);
@@ -390,13 +425,40 @@ fn a_cut_that_a_member_hears_of_after_its_offer_has_lapsed_is_given_up() {
     world.cuts.clear();
     world.run_until(|world| !is_saving_the_load(world));
     assert!(unsaved(&world) > 0 && world.generations.len() == 1);
+    (world, deaf)
+}
 
+#[test]
+fn a_cut_that_a_member_hears_of_after_its_offer_has_lapsed_is_given_up() {
+    let (mut world, deaf) = with_a_cut_given_up();
     world.close(0, Epoch(5));
     world.finish_epochs(0, 1);
     world.run_until(|world| unsaved(world) == 0);
     world.kill(deaf);
     world.run_for(seconds(30));
     world.finish_epochs(0, 1);
+}
+
+#[test]
+#[should_panic(expected = "chores are unsaved")]
+fn known_bug_a_load_stays_unsaved_before_an_open_epoch_once_the_pause_has_lapsed() {
+    expect_little_unsaved(&mut with_a_cut_given_up().0);
+}
+
+/// Were another offer made, it could lapse as well, and so could every one after it.
+#[test]
+fn no_further_offer_then_takes_the_place_of_the_cut_that_a_close_brings() {
+    let (mut world, _) = with_a_cut_given_up();
+    world.close(0, Epoch(5));
+    world.send_rows(0);
+    let cut = |world: &World| world.node(0).status().checkpointing;
+    world.run_until(|world| cut(world).is_some());
+    for _ in 0..100 {
+        assert_eq!(cut(&world), Some(Epoch(6)));
+        world.run_for(seconds(1) / 10);
+    }
+    world.close(0, Epoch(6));
+    world.run_until(|world| unsaved(world) == 0);
 }
 
 #[test]
