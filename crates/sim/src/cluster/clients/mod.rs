@@ -52,7 +52,7 @@ pub struct Clients {
     pub healed: Option<Vec<NodeId>>,
     /// Whether producers only settle the batches that they have.
     pub is_winding_down: bool,
-    /// Whether producers and closers do nothing at all.
+    /// Whether closers do nothing at all.
     pub is_lull: bool,
     /// The next epoch that the subscriber is to hear of.
     pub subscribed_from: Epoch,
@@ -141,7 +141,7 @@ impl Clients {
             return Ok(());
         };
         let request = match role {
-            Role::Producer(_) | Role::Closer(..) if self.is_lull => None,
+            Role::Closer(..) if self.is_lull => None,
             Role::Backfill(unsettled) => {
                 return self.send_backfill((client, unsettled), node, world, history);
             }
