@@ -9,12 +9,18 @@ again, another member came to feed the batch, and it stayed unreadable.
 **Cause.** While any data was unreadable, a seal [waited for no replica](bug-stuck-saver-blocks-the-last-copy.md).
 Before that it waited for a minute, which only made this rarer.
 
-**Fix.** A seal does that only if it lets go of something unreadable. If all that is lost comes after the cut, it waits
-as usual, and beyond that for as long as a replica before the cut is working and can read.
+**Fix.** While the saver has yet to compute a batch that is unreadable, its seal waits for as long as a replica before
+the cut is working and can read, even on full disks. Otherwise it waits 2 s if it has computed something that is lost.
 
-**Test.** `a_seal_does_not_overtake_a_slow_replica_that_alone_holds_a_lost_batch_after_the_cut`.
+**Test.** `a_seal_does_not_overtake_a_slow_replica_that_alone_holds_a_lost_batch_after_the_cut`, and the three that
+follow it.
 
-**Cost.** If it is the saver that holds that batch, its next checkpoint waits for the slow replica, and input with it.
+**Cost.** If it is the saver that holds that batch, its seal waits for the slow replica until the batch's epoch has been
+closed and computed. A replica that is stuck on lost data delays a seal by up to 10 s.
+
+**What failed.** At first the seal waited only if all that was lost came after the cut. But disks that fail take the
+earlier data too, so that seldom helped. And it waited for good for a replica whose workers had hung, though the saver
+held everything.
 
 **Open.** Each replica may lack a lost batch that the other has. The one that lacks the earlier can never reach the cut,
 so no wait helps, and it starts again from the other's checkpoint. It still has the later batch only if that is in the

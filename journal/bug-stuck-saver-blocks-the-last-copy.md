@@ -21,7 +21,7 @@ the usual minute for the replica that is stuck.
 follow it. Only to refuse the cut while data is unreadable was not enough, since the loss may show only in the replay.
 
 **Cost.** If that saver could have got there, the checkpoint now waits for a close. A bulk load whose cut is given up is
-announced without a checkpoint. While data before the cut is unreadable, a replica that is merely behind may be
+announced without a checkpoint. If the saver has computed all that is unreadable, a replica that is merely behind may be
 overtaken, and start again.
 
 **Since.** A seal that did not wait [could itself end the last copy](bug-seal-overtakes-the-last-copy.md). A job change

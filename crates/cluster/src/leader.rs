@@ -266,8 +266,9 @@ impl Leader {
             smallest_budget: admission::smallest_budget(cx, detector),
             room: admission::least_room(cx, detector),
             cannot_checkpoint: cannot_checkpoint || outgrown.is_some(),
-            // On full disks, it is input that waits for the seal.
-            delays_sealing: !is_full && self.delays_sealing(cx, announcer),
+            // On full disks, it is input that waits for the seal. But the last copy comes first.
+            delays_sealing: (!is_full || cx.state().unreadable_blobs() > 0)
+                && self.delays_sealing(cx, announcer),
             congested,
             quarantined: quarantined.map(|(node, _)| node).collect(),
             bottlenecks: Bottleneck::among(&Vec::from_iter(saturated)),

@@ -301,7 +301,13 @@ impl Saver {
         is_confirmed: bool,
         is_delayed: bool,
     ) {
-        if self.frees_room {
+        // Of lost data, these workers hold what they have computed, and input is refused until the seal.
+        // But a replica that is behind may hold the last copy of the rest.
+        let own = cx.generation(self.cut.generation).map(|it| announcer.unfinished_in(it));
+        let lost = || cx.state().unreadable_epochs().map(Some);
+        if is_delayed && lost().any(|epoch| epoch >= own) {
+            self.waits_until = cx.now + WAIT_FOR_REPLICAS;
+        } else if self.frees_room || lost().any(|epoch| epoch < own) {
             self.waits_until = self.waits_until.min(cx.now + FULL_DISKS_WAIT_FOR_REPLICAS);
         } else if is_delayed && self.timeout.is_some() {
             self.waits_until =
@@ -314,12 +320,7 @@ impl Saver {
         }
         let (cut, workers) = (self.cut, cx.config.workers);
         let all_past = cx.generations().all(|record| announcer.unfinished_in(record) > cut.epoch);
-        // A replica that lacks lost data before the cut never gets past, and input is refused until the
-        // seal. But if all that is lost comes later, one that is behind may hold the last copy.
-        let may_end_last_copy = is_delayed && cx.state().unreadable_blobs() > 0;
-        let may_overtake = cx.state().has_unreadable_through(cut.epoch)
-            || (cx.now > self.waits_until && !may_end_last_copy);
-        if (all_past || may_overtake) && is_confirmed {
+        if (all_past || cx.now > self.waits_until) && is_confirmed {
             let summary = summary(cx.memory.of_one_worker());
             self.summary = Some(cx.request(Waiter::Runtime(cut.generation), |ledger, now| {
                 ledger.summarize_checkpoint(cut, workers, summary, now)

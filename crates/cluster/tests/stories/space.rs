@@ -805,6 +805,63 @@ fn a_seal_does_not_overtake_a_slow_replica_that_alone_holds_a_lost_batch_after_t
     }
 }
 
+/// A checkpoint waits for the second replica, which has computed one lost batch and alone holds another.
+fn lose_everything_while_a_seal_waits() -> World {
+    let mut world = World::running(job::hearing_closes(), 4, |config| {
+        (config.replicas, config.checkpoints.every_epochs) = (2, 290)
+    });
+    world.request(0, |node, now| node.submit(job::ballast(0), now)).unwrap();
+    world.close_empty_epochs(0, 1);
+    world.run_for(seconds(5));
+    [1, 3].into_iter().for_each(|node| world.slow_down(node, u64::MAX, 1));
+    world.close_empty_epochs(0, 289);
+    lose_a_batch_that_was_sent_ahead(&mut world, 1, 291);
+    (0..4).for_each(|node| world.delete_fragments(node));
+    world.run_for(seconds(10));
+    assert!(world.node(0).status().unreadable_blobs > 1);
+    world
+}
+
+fn expect_the_slow_replica_to_save(world: &mut World) {
+    world.close_empty_epochs(0, 292);
+    [1, 3].into_iter().for_each(|node| world.slow_down(node, 1, 1));
+    expect_the_others_to_save(world, 0, 293);
+}
+
+#[test]
+fn nor_does_it_if_an_earlier_batch_is_lost_too() {
+    let mut world = lose_everything_while_a_seal_waits();
+    world.run_for(seconds(100));
+    expect_the_slow_replica_to_save(&mut world);
+}
+
+#[test]
+fn nor_does_it_on_full_disks() {
+    let mut world = lose_everything_while_a_seal_waits();
+    (0..4).for_each(|node| world.leave_room(node, 64 << 10));
+    world.run_for(seconds(10));
+    world.close_empty_epochs(0, 291);
+    world.run_for(seconds(20));
+    world.limit_disks(1 << 30);
+    expect_the_slow_replica_to_save(&mut world);
+}
+
+#[test]
+fn a_seal_does_not_wait_for_a_hung_replica_if_the_saver_has_computed_all_that_is_lost() {
+    let mut world = World::running(job::hearing_closes(), 4, |config| {
+        (config.replicas, config.checkpoints.every_epochs) = (2, 3)
+    });
+    world.run_for(seconds(5));
+    [1, 3].into_iter().for_each(|node| world.slow_down(node, u64::MAX, 1));
+    world.close_empty_epochs(0, 4);
+    world.request(0, |node, now| node.submit(job::ballast(0), now)).unwrap();
+    world.run_for(seconds(1));
+    (0..4).for_each(|node| world.delete_fragments(node));
+    world.run_until(|world| world.node(0).status().unreadable_blobs > 0);
+    world.close_empty_epochs(0, 5);
+    expect_the_others_to_save(&mut world, 0, 6);
+}
+
 /// See `journal/bug-seal-overtakes-the-last-copy.md`.
 #[test]
 #[should_panic(expected = "the last copy is gone")]

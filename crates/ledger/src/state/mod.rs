@@ -108,12 +108,16 @@ impl State {
         self.catalog.unreadable().len()
     }
 
-    /// Whether sealing a checkpoint of `last` would let go of one of those.
-    pub fn has_unreadable_through(&self, last: Epoch) -> bool {
-        let chunks = self.checkpoint().into_iter().flat_map(Checkpoint::blobs);
-        let batches = self.epochs.records().range(..=last).flat_map(|(_, record)| &record.batches);
-        let is_unreadable = |name| self.catalog.unreadable().contains(&self.catalog.in_use(name));
-        self.unreadable_blobs() > 0 && chunks.chain(batches.map(|it| it.blob)).any(is_unreadable)
+    /// The epoch of each of those that is a batch, or a chunk of a checkpoint.
+    pub fn unreadable_epochs(&self) -> impl Iterator<Item = Epoch> {
+        let chunks = (self.checkpoint().into_iter().chain(self.pending_checkpoint()))
+            .flat_map(|it| it.blobs().map(|blob| (it.cut().epoch, blob)));
+        let batches = self.epochs.records().values().flat_map(|record| &record.batches);
+        let unreadable = self.catalog.unreadable();
+        (chunks.chain(batches.map(|it| (it.epoch, it.blob))))
+            .take_while(|_| !unreadable.is_empty())
+            .filter(|&(_, name)| unreadable.contains(&self.catalog.in_use(name)))
+            .map(|(epoch, _)| epoch)
     }
 
     /// The first epoch that has not closed.
