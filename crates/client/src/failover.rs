@@ -195,6 +195,10 @@ impl Failover<'_> {
 
     /// Takes note of a miss, and returns the least pause before the next attempt.
     fn missed(&self, node: usize, sent_at: Instant, miss: Miss) -> Result<Duration, Error> {
+        // Only that node goes on with the work, and any other would start over.
+        if matches!(&miss.next, Next::GiveUp(error) if error.code() == Some("reading-back")) {
+            self.nodes.prefer(node);
+        }
         let (why, pause) = match miss.next {
             Next::GiveUp(error) => (Err(error), Duration::ZERO),
             Next::SlowDown { why, pause, is_busy } => {

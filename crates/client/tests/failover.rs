@@ -13,6 +13,7 @@ use axum::routing::{any, get};
 use serde_json::json;
 use tidewater_client::{Batch, Client, Error, Options, SendError};
 use tokio::net::TcpListener;
+use tokio::sync::Notify;
 
 async fn serve(router: Router) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -82,6 +83,31 @@ async fn a_refusal_is_final_only_if_no_other_attempt_is_in_doubt() {
     ));
     let unsure = failing(503, "unavailable", "unknown").await;
     assert!(matches!(send_to([unsure, refusing]).await, Err(SendError::Unknown(_))));
+}
+
+#[tokio::test]
+async fn a_node_that_is_reading_back_is_asked_again_though_it_was_passed_over() {
+    // It refuses only once the call has gone on to the next node, and the second time at once.
+    let (passed_over, count) = (Arc::new(Notify::new()), Arc::new(AtomicUsize::new(0)));
+    let wait = Arc::clone(&passed_over);
+    let refuse = async move || {
+        if count.fetch_add(1, SeqCst) == 0 {
+            wait.notified().await;
+        }
+        (StatusCode::CONFLICT, json!({"code": "reading-back"}).to_string())
+    };
+    let hold = async move || {
+        passed_over.notify_one();
+        std::future::pending::<()>().await
+    };
+    let deaf = Router::new().route("/servingz", get(std::future::pending::<()>));
+    let sound = Router::new().route("/servingz", get(async || ()));
+    let nodes = [serve(deaf.fallback(refuse)).await, serve(sound.fallback(hold)).await];
+    let client = Client::new(nodes).unwrap();
+    for _ in 0..2 {
+        let reply = tokio::time::timeout(Duration::from_secs(8), client.get("/")).await;
+        assert_eq!(reply.unwrap().unwrap_err().code(), Some("reading-back"));
+    }
 }
 
 #[tokio::test]
