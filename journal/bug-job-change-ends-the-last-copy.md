@@ -21,6 +21,10 @@ stories in `handovers.rs`, and on real processes `an_upgrade_just_after_every_fr
 If that takes over 5 s, the request gets `409 reading-back` and must be repeated, as the commands do. Nodes have two
 more messages, and nothing that is stored has changed.
 
+A review found two faults in the commands. They took the refusal, a `503`, for a reason to try other nodes, and said
+nothing for two minutes. It is now `409 conflict`. And a client that had missed a probe's answer took its next request
+to another node, which started over. It now returns to the node that said `reading-back`.
+
 In 1,500 seeds with `--releases`, none failed before or after.
 
 **What we did not choose.** To fetch every blob to one node would take longer, and prove less: a running node still

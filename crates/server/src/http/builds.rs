@@ -7,7 +7,7 @@ use axum::extract::State;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewater_cluster::ledger::{self, NewBuild};
-use tidewater_cluster::{BuildStatus, NotServing};
+use tidewater_cluster::{BuildStatus, Failure, NotServing};
 use tidewater_progress::Epoch;
 use utoipa::ToSchema;
 
@@ -122,7 +122,14 @@ pub(super) async fn change(
     }
     let (build, give_up) = (build.parse().map_err(Problem::bad_request)?, give_up.map(Epoch));
     let new = NewBuild { build, gives_equal_answers: equal_answers, give_up };
-    api.gateway.request(move |node, now| node.change_build(Some(new), now)).await?;
+    let answer = api.gateway.events.request(move |node, now| node.change_build(Some(new), now));
+    match answer.await.ok_or_else(Problem::stopping)? {
+        // No other node would do better, and the operator must act.
+        Err(Failure::Ledger(unreadable @ ledger::Failure::Unreadable)) => {
+            return Err(Problem::conflict(format!("no handover can begin: {unreadable}")));
+        }
+        answer => answer?,
+    };
     read(State(api)).await
 }
 

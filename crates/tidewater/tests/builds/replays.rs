@@ -234,6 +234,10 @@ fn an_upgrade_just_after_every_fragment_was_deleted_loses_nothing() {
     let reply = site.send(0, Method::POST, "/v1/build", &upgrade).unwrap().text().unwrap();
     assert!(reply.contains("cannot read") || reply.contains("reading-back"), "{reply}");
 
+    let mut command = site.spawn(Mended, "upgrade c");
+    assert!(!command.succeeds());
+    assert!(command.output().contains("no handover can begin"), "{}", command.output());
+
     // The workers are still there to save it.
     wait_until("a checkpoint is planned", || !site.status()["checkpointing"].is_null());
     assert_eq!(site.send(0, Method::POST, "/v1/epochs/1/close", "").unwrap().status(), 200);
