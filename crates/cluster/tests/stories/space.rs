@@ -831,6 +831,7 @@ fn expect_the_slow_replica_to_save(world: &mut World) {
 #[test]
 fn nor_does_it_if_an_earlier_batch_is_lost_too() {
     let mut world = lose_everything_while_a_seal_waits();
+    world.close_empty_epochs(0, 291);
     world.run_for(seconds(100));
     expect_the_slow_replica_to_save(&mut world);
 }
