@@ -29,7 +29,7 @@ pub(crate) struct Coding {
     pub len: u64,
     pub needed: u32,
     pub nodes: u32,
-    /// Of the payload, and of any other way in which it has been coded under this id.
+    /// Of the payload, and after a salvage also of the [shape](Coding::changed_to).
     pub digest: u64,
 }
 
@@ -37,19 +37,27 @@ impl Coding {
     /// Makes an id depend on its fragments. A machine that is restored with its memory counts its
     /// attempts over again, and holders would confirm the old fragments for the new.
     pub fn complete_id(self, draft: BlobId) -> BlobId {
-        BlobId { serial: draft.serial | self.hash() >> 32, ..draft }
+        let hash = xxh3_64_with_seed(
+            &self.digest.to_le_bytes(),
+            u64::from(self.needed) << 32 | u64::from(self.nodes),
+        );
+        BlobId { serial: draft.serial | hash >> 32, ..draft }
     }
 
-    /// Another coding of the same blob, under the same id. A fragment of this one could have the right
-    /// length and number for that, and other bytes, so its checksum must not pass there.
-    pub fn changed_to(self, needed: u32, nodes: u32) -> Coding {
+    /// Another coding of this copy, to be stored under the blob's `name`. A fragment that was once
+    /// stored there could have the right length and number for it, and other bytes. So each shape
+    /// gets a digest of its own under that name, and the same one whenever it comes back.
+    pub fn changed_to(self, (needed, nodes): (u32, u32), copy: BlobId, name: BlobId) -> Coding {
         let changed = Coding { needed, nodes, ..self };
-        if changed == self { self } else { Coding { digest: changed.hash(), ..changed } }
+        // A resize's copy may have the first one's digest, and that one's shape is forgotten.
+        let former = if copy == name { self.hash_of_shape() } else { 0 };
+        Coding { digest: self.digest ^ former ^ changed.hash_of_shape(), ..changed }
     }
 
-    fn hash(self) -> u64 {
-        let shape = u64::from(self.needed) << 32 | u64::from(self.nodes);
-        xxh3_64_with_seed(&self.digest.to_le_bytes(), shape)
+    /// Whole copies are the same bytes for any number of nodes.
+    fn hash_of_shape(self) -> u64 {
+        let nodes = if self.needed == 1 { 0 } else { self.nodes };
+        xxh3_64_with_seed(&self.needed.to_le_bytes(), nodes.into())
     }
 
     /// The nodes in the order of their shards. The first `needed` have the payload as it is and

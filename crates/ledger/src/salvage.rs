@@ -214,12 +214,12 @@ impl Salvage {
         read: impl Fn(BlobId) -> Vec<(usize, Bytes)>,
     ) -> Option<Vec<Bytes>> {
         let copies = self.state.catalog().copies_of(blob);
-        let (old, payload) = copies.into_iter().find_map(|(copy, coding)| {
-            self.decode(copy, coding, read(copy)).map(|payload| (coding, payload))
+        let (copy, old, payload) = copies.into_iter().find_map(|(copy, coding)| {
+            self.decode(copy, coding, read(copy)).map(|payload| (copy, coding, payload))
         })?;
         let nodes = self.config.nodes;
         let needed = fragments_needed(nodes, nodes, Urgency::Bulk).expect("all are a majority");
-        let coding = old.changed_to(needed, nodes);
+        let coding = old.changed_to((needed, nodes), copy, blob);
         self.recoded.insert(blob, coding);
         Some(coding.encode(blob, &[payload]).1)
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidewater_ledger::*;
-use tidewater_progress::{Epoch, WorkerId};
+use tidewater_progress::{Epoch, Generation, WorkerId};
 
 use crate::checkpoints::{almost_checkpoint, announce, finish, save, start_generation};
 use crate::resizing::{ask, await_nodes, with_batches};
@@ -769,5 +769,54 @@ fn in_a_second_salvage_such_fragments_count_only_if_they_are_coded_alike() {
         left.push(MemoryDisk { fragments: disks[4].fragments.clone(), ..MemoryDisk::default() });
         let kept = salvage_as(2, &left, 3, false).map(|(mut it, _)| it.read_everything(0).len());
         assert_eq!(kept, if from == to { Ok(200) } else { Err(SalvageError::NothingReadable) });
+    }
+}
+
+/// A resize codes each blob under another id, and a salvage puts it back under its name. A chunk has
+/// the same digest under both.
+#[test]
+fn a_fragment_from_before_a_resize_never_passes_for_one_of_a_salvaged_cluster() {
+    let mut old = World::new(5);
+    start_generation(&mut old, None).unwrap();
+    let cut = Cut { generation: Generation(1), epoch: Epoch(0) };
+    old.call(0, |ledger, now| ledger.plan_checkpoint(cut.generation, now)).unwrap();
+    finish(&mut old, 0);
+    old.call(0, |ledger, now| ledger.summarize_checkpoint(cut, 2, "so far".into(), now)).unwrap();
+    (0..200).for_each(|index| _ = save(&mut old, cut, 0, index, index == 199).unwrap());
+    save(&mut old, cut, 1, 0, true).unwrap();
+    let fragments = disks_of(&mut old, [4]).remove(0).fragments;
+    let added = [(); 2].map(|()| old.add_machine());
+    ask(&mut old, 0, &added, &[]).unwrap();
+    await_nodes(&mut old, &Vec::from_iter(0..7));
+
+    let (mut world, _) = salvage(&disks_of(&mut old, 0..3), 7, false).unwrap();
+    world.replace_disk(4, MemoryDisk { fragments, ..MemoryDisk::default() });
+    (4..7).for_each(|node| world.start(node));
+    world.run_until("it to be whole", |world| world.ledger(4).is_whole());
+    (0..3).for_each(|node| world.kill(node));
+    let chunks = world.ledger(4).state().checkpoint().unwrap().chunks(WorkerId(0));
+    assert_eq!(chunks.len(), 200);
+    for (index, chunk) in chunks.into_iter().enumerate() {
+        let read = world.call(4, |ledger, now| ledger.read_chunk(chunk, now));
+        assert_eq!(read, Ok(Reply::Bytes(format!("0/{index}").into())));
+    }
+}
+
+/// Up to three nodes each hold the whole payload.
+#[test]
+fn fragments_that_are_the_same_bytes_count_however_many_salvages_came_between() {
+    for sizes in [&[3, 1][..], &[2, 3], &[5, 7, 5], &[5, 3, 7, 5]] {
+        let mut world = with_batches(sizes[0], 20);
+        let mut disks = disks_of(&mut world, 0..sizes[0]);
+        let first = disks.clone();
+        for (seed, &nodes) in (1..).zip(&sizes[1..]) {
+            (world, _) = salvage_as(seed, &disks, nodes, false).unwrap();
+            disks = disks_of(&mut world, 0..nodes);
+        }
+        let mut left = vec![MemoryDisk { log: disks[0].log.clone(), ..MemoryDisk::default() }];
+        let without_log = |it: MemoryDisk| MemoryDisk { log: Default::default(), ..it };
+        left.extend(first.into_iter().map(without_log));
+        let kept = salvage_as(9, &left, 3, false).map(|(mut it, _)| it.read_everything(0).len());
+        assert_eq!(kept, Ok(20), "{sizes:?}");
     }
 }
