@@ -83,7 +83,7 @@ impl Members {
     }
 
     /// Whether it asks for other nodes than are aimed at already.
-    pub fn is_altered_by(&self, resize: &Resize) -> bool {
+    pub(super) fn is_altered_by(&self, resize: &Resize) -> bool {
         self.target_of(resize).is_ok_and(|target| target != *self.membership.target())
     }
 

@@ -837,6 +837,10 @@ impl State {
         at: Position,
         changes: &mut Changes,
     ) -> Result<(), Failure> {
+        // Another aim drops the copies that were made for this one.
+        if self.members.is_altered_by(&resize) && self.catalog.depends_on_replacements() {
+            return Err(Failure::Unreadable);
+        }
         if self.members.resize(resize, at)? {
             self.catalog.start_over(self.membership().stage() == Stage::Preparing, changes);
             self.note_new_membership(changes);
