@@ -13,7 +13,9 @@ Writers wait in line for that room, and are invited as soon as any is free, so i
 and tried again some seconds later, so repair under such a load is slow but always gets on.
 
 **The test** is `a_disk_is_rebuilt_though_writers_never_leave_any_room_for_large_fragments`, in the ledger's
-`slow_links.rs`.
+`slow_links.rs`. With 40 fragments too, the node was whole within 30 s, and without the fix had none after three
+minutes. The cluster's simulator does not show the bug: 300 fresh seeds with `--overload` passed both with the fix and
+without.
 
 **The cost.** An eighth of the queue's bound and one fragment more may wait for the disk, and writers' fragments for
 that node wait behind them. A node whose repair cannot keep up with what it misses of the load still never becomes

@@ -148,7 +148,7 @@ fn a_disk_is_rebuilt_though_writers_never_leave_any_room_for_large_fragments() {
     let mut world = World::with(9, 0, |config| config.max_pending_bytes = 100_000);
     let mut large =
         (0..).map(|it| NewBatch { payload: vec![7; 150_000].into(), ..batch(it, None) });
-    large.by_ref().take(3).for_each(|it| assert_eq!(world.submit(0, it), acknowledged(0)));
+    large.by_ref().take(10).for_each(|it| assert_eq!(world.submit(0, it), acknowledged(0)));
     world.run_for(seconds(1));
     let nodes = world.leader_first();
     let (&wiped, writers) = nodes.split_last().unwrap();
@@ -170,5 +170,6 @@ fn a_disk_is_rebuilt_though_writers_never_leave_any_room_for_large_fragments() {
     }
     assert!(world.answers.len() > 50 && world.answers.values().all(Result::is_ok));
     let held = &world.machines[wiped].disk.fragments;
-    assert_eq!(lost.iter().filter(|&(blob, it)| held.get(blob) == Some(it)).count(), 3);
+    assert_eq!(lost.iter().filter(|&(blob, it)| held.get(blob) == Some(it)).count(), 10);
+    assert!(world.ledger(wiped).is_whole());
 }
