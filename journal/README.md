@@ -135,6 +135,7 @@ their worst moments. What is not wholly fixed, unless it is only in a test, is a
 |---|---|
 | [A bare majority that has no room for a whole checkpoint takes no input](bug-bare-majority-has-no-room-for-a-checkpoint.md) | Partly fixed |
 | [A failure during a bulk load repeats all of it](bug-failure-repeats-a-bulk-load.md) | Open |
+| [Frozen workers, on a node that has under three, stall every epoch](bug-frozen-workers-stall-every-epoch.md) | Open |
 | [Links that are too slow for heartbeats cause elections and generations](bug-links-too-slow-for-heartbeats.md) | Open |
 | [On the grid, recovery from a lossy minority of nearly half could take over 30 s](bug-lossy-minority-on-the-grid-recovers-late.md) | Fixed |
 | [A lossy node that is being removed keeps its workers](bug-lossy-node-that-is-leaving-keeps-its-workers.md) | Fixed |

@@ -117,3 +117,17 @@ fn stragglers_that_are_not_relieved_make_epochs_late_and_nothing_worse() {
     world.slow_down(slow, 1, 1);
     world.finish_epochs(leader, 1);
 }
+
+/// Five nodes share ten workers. `journal/bug-frozen-workers-stall-every-epoch.md` has the reasons.
+#[test]
+#[should_panic(expected = "one node's frozen workers stalled the epoch")]
+fn known_bug_frozen_workers_on_a_node_that_has_under_three_stall_every_epoch() {
+    let mut world = World::new(5, |_| {});
+    let leader = world.leader(0);
+    world.finish_epochs(leader, 2);
+    world.slow_down((leader + 3) % 5, u64::MAX, 1);
+    let epoch = world.send_epoch(leader);
+    world.run_for(seconds(120));
+    let announcement = world.node(leader).announcements().get(epoch);
+    assert!(announcement.is_some(), "one node's frozen workers stalled the epoch");
+}
