@@ -31,6 +31,11 @@ means that input was still refused 20 s after a close that was itself 20 s late.
 | Four up, after | 1.3* | 0.5* | 0.8 | 8.8 |
 | All up, if room were always kept for four | 0 | 0.8 | 2.6 | 8.1 |
 
+So an epoch that used to be taken, once or a few times before all input stopped, may now be refused from the start. We
+sent eight epochs to each of 108 clusters of three to seven nodes, with several amounts of room. All were taken by 35
+before and by 40 after, and those include the 35. On [slow disks](bug-recovery-on-slow-and-full-disks-is-late.md) input
+can wait for longer.
+
 **Still open.** A bare majority whose disks cannot hold the whole checkpoint twice, or whose room had gone to input
 before the others failed.
 

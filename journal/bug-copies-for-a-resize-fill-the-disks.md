@@ -9,8 +9,8 @@ a checkpoint. If they did not all fit, neither the resize nor a checkpoint could
 
 **Fix.** To keep all copies out of that room would stop the removal of dead nodes, which needs it. So a copy says how
 much is still to be copied, and a disk gives it the checkpoint's room only if all of that fits. Otherwise a checkpoint
-comes first, and leaves less to copy. [It now does](bug-resize-and-checkpoint-stall-on-full-disks.md) whenever it would
-fit and trim some input.
+comes first, and leaves less to copy. [It now does](bug-resize-and-checkpoint-stall-on-full-disks.md) whenever the
+voters' disks cannot hold both, and it would fit and trim some input.
 
 **Test.** `copies_for_a_smaller_cluster_leave_room_for_the_checkpoint_unless_they_all_fit`.
 

@@ -11,6 +11,10 @@ for. Each epoch that a producer has run ahead to then takes five or more, since 
 And in all three seeds a new leader resigned for want of a majority, which had to include the restarted node. That
 counts only once its start has committed, and the leader waits for that by a back-off that is still growing.
 
+Seed 31002834 was late for a further reason. At a bare majority, with syncs of 5 s, input was refused for 139 s while
+two checkpoints were saved. That was 70 s, which was in time, before
+[more room was kept for them](bug-bare-majority-has-no-room-for-a-checkpoint.md).
+
 **Test.** `known_bug_recovery_on_slow_and_full_disks_is_late_if_a_producer_has_run_ahead`. It sets up the first two.
 
 **Tried.** A leader waited three times the back-off for its majority. In 16 variants of that story, those with a

@@ -21,17 +21,26 @@ no longer wanted is dropped, and one that was refused is offered again each seco
 `a_resize_at_a_bare_majority_on_full_disks_does_not_hold_up_input_for_over_30_s`.
 
 **Cost.** On disks that cannot hold both, input waits for one checkpoint at the start of a resize: up to 6 s in runs in
-which it had waited for 1 s. If only a disk that the leader does not miss is that tight, such as a new node's,
-its copies wait for the next checkpoint that falls due.
+which it had waited for 1 s.
+
+At first the copies gave way whether or not a checkpoint was coming. The leader goes by the voters' disks, so if only
+the new nodes' were tight, none came, and the resize of an idle cluster never ended. Copies now give way only for their
+first 3 s, and while the leader has input wait. Such a resize takes 9 to 14 s, where it took 5 before they gave way at
+all. The test is `an_idle_cluster_moves_to_new_nodes_whose_disks_have_room_for_little_more_than_the_copies`.
 
 **Tried.** The larger reserve alone let the seed pass, but left 12 of the 20 runs over 30 s.
 
 **Still open.** The room that is kept goes by the last checkpoint. With `--releases --resize --tight-disks`, seed
-34000400 has none yet, and 34000405 a small one. Both end in the middle of the copies, and no checkpoint fits. That this
-is the cause is argued only. The second is
-`known_bug_copies_for_a_resize_can_leave_no_room_for_a_checkpoint_that_is_far_larger_than_the_last`.
+34000400 had none yet, and 34000405 a small one. Both ended in the middle of the copies, and no checkpoint fitted. The
+tests are `known_bug_copies_for_a_resize_can_leave_no_room_for_the_first_checkpoint` and
+`known_bug_copies_for_a_resize_can_leave_no_room_for_a_checkpoint_that_is_far_larger_than_the_last`. Neither is new: of
+36 variants of the first, 5 stalled before the fix, and 4 of those after.
 
-**Fresh seeds show no gain.** Of 600 with those flags, 1 failed before and 4 after: those two, one on
-[slow and full disks](bug-recovery-on-slow-and-full-disks-is-late.md), and one whose
-[open epoch outgrew the disks](bug-open-epoch-outgrows-tight-disks.md). Only 34000405 failed in both. We have not shown
-that the difference is chance. Of 3,000 with `--tight-disks` alone, 2 failed before and 3 after.
+**Tried, too.** Before the first checkpoint, input waited and no copy was stored unless all would fit. That cured two of
+those four, and stalled two others, so we undid it.
+
+**Fresh seeds show no gain.** Of 600 with those flags, 1 failed before and 4 after: those two, 34000348 on
+[slow and full disks](bug-recovery-on-slow-and-full-disks-is-late.md), and 34000451, whose
+[open epoch outgrew the disks](bug-open-epoch-outgrows-tight-disks.md). The three that had passed go another way within
+17 s, long before they stall. Of 1,000 more on seven machines, none failed before or after. Of 3,000 with
+`--tight-disks` alone, 2 failed before and 3 after. The third is on slow disks too.

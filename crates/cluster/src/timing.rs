@@ -104,6 +104,9 @@ pub(crate) const RETRY_EARLIER_CUT: Duration = seconds(15);
 pub(crate) const LONGEST_RETRY_EARLIER_CUT: Duration = seconds(3600);
 /// How long a little more room must last to cut that wait short. It too is four times as long each time.
 pub(crate) const MORE_ROOM_LASTS: Duration = seconds(5);
+/// How long a resize's copies keep out of a checkpoint's room, unless the leader says by then that input
+/// waits for that checkpoint.
+pub(crate) const COPIES_AWAIT_NEWS: Duration = seconds(3);
 /// How long the disks must have refused an epoch's input before that is final. It outlasts the
 /// fragments of batches that were never committed, whose room comes back after a minute.
 pub(crate) const EPOCH_FULL_AFTER: Duration = seconds(90);

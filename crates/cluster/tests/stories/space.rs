@@ -1064,3 +1064,52 @@ fn a_resize_at_a_bare_majority_leaves_room_for_the_checkpoint_that_input_waits_f
         world.run_until(|world| world.node(0).status().resizing.is_none());
     }
 }
+
+/// The leader goes by the voters' disks, which have plenty of room, so it sees no need of a checkpoint.
+#[test]
+fn an_idle_cluster_moves_to_new_nodes_whose_disks_have_room_for_little_more_than_the_copies() {
+    for kibibytes in [1536, 2048] {
+        let mut world =
+            World::running(job::keeping_cargo(), 5, |config| config.checkpoints.every_epochs = 8);
+        (0..4).for_each(|it| insist_with(&mut world, &job::cargo(it)));
+        while world.node(0).status().checkpoint.is_none() {
+            world.finish_epochs(0, 1);
+            world.run_for(seconds(1));
+        }
+        (0..6).for_each(|it| insist_with(&mut world, &job::ballast_of(128, it)));
+        world.finish_epochs(0, 1);
+        world.run_for(seconds(5));
+
+        let add = Vec::from_iter((0..4).map(|_| world.add_machine()));
+        (5..9).for_each(|node| world.leave_room(node, kibibytes << 10));
+        let change = Resize { add, remove: vec![NodeId(3), NodeId(4)] };
+        world.request(0, |node, now| node.resize(change, now)).unwrap();
+        world.run_until(|world| world.node(0).status().nodes.len() == 7);
+        world.run_until(|world| world.node(0).status().resizing.is_none());
+    }
+}
+
+/// See `journal/bug-resize-and-checkpoint-stall-on-full-disks.md`. Each disk has room for the 2 MiB of
+/// state twice over.
+#[test]
+#[should_panic(expected = "input was still refused")]
+fn known_bug_copies_for_a_resize_can_leave_no_room_for_the_first_checkpoint() {
+    let mut world = World::running(job::keeping_cargo(), 6, |config| {
+        config.checkpoints.replay_budget = seconds(1000);
+    });
+    (0..4).for_each(|it| insist_with(&mut world, &job::cargo(it)));
+    let mut ballast = (0..).map(|it| job::ballast_of(128, it));
+    ballast.by_ref().take(24).for_each(|batch| insist_with(&mut world, &batch));
+    world.finish_epochs(0, 1);
+    assert!(world.node(0).status().checkpoint.is_none());
+    (4..6).for_each(|node| world.kill(node));
+    let change = Resize { add: vec![world.add_machine()], remove: vec![NodeId(3), NodeId(5)] };
+    (0..7).for_each(|node| world.leave_room(node, 4 << 20));
+    world.run_for(seconds(5));
+
+    world.request(0, |node, now| node.resize(change, now)).unwrap();
+    world.run_for(seconds(120));
+    let batch = ballast.next().unwrap();
+    let taken = world.request(0, |node, now| node.submit(batch, now));
+    assert!(taken.is_ok(), "input was still refused: {taken:?}");
+}
