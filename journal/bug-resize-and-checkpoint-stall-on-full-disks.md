@@ -39,8 +39,9 @@ tests are `known_bug_copies_for_a_resize_can_leave_no_room_for_the_first_checkpo
 **Tried, too.** Before the first checkpoint, input waited and no copy was stored unless all would fit. That cured two of
 those four, and stalled two others, so we undid it.
 
-**Fresh seeds show no gain.** Of 600 with those flags, 1 failed before and 4 after: those two, 34000348 on
+**Fresh seeds show no clear change.** Of 600 with those flags, 1 failed before and 4 after: those two, 34000348 on
 [slow and full disks](bug-recovery-on-slow-and-full-disks-is-late.md), and 34000451, whose
 [open epoch outgrew the disks](bug-open-epoch-outgrows-tight-disks.md). The three that had passed go another way within
-17 s, long before they stall. Of 1,000 more on seven machines, none failed before or after. Of 3,000 with
-`--tight-disks` alone, 2 failed before and 3 after. The third is on slow disks too.
+17 s, long before they stall. Of 1,000 more on seven machines, none failed before or after, and of 1,000 on four, 3
+failed before and none after. Of 3,000 with `--tight-disks` alone, 2 failed before and 3 after. The third is on slow
+disks too.
