@@ -136,6 +136,15 @@ impl Asker {
         }
     }
 
+    /// The members that have had to be asked again about an epoch that is announced.
+    pub fn overdue(&self, cx: &Context) -> Vec<NodeId> {
+        let late = self.lookups.values().filter(|lookup| {
+            lookup.retry_after > 2 * FIRST_ASK_RETRY && lookup.ask.epoch < cx.state().unannounced()
+        });
+        let awaited = late.flat_map(|lookup| &lookup.attempt).flat_map(|it| &it.awaited);
+        Vec::from_iter(BTreeSet::from_iter(awaited.copied()))
+    }
+
     fn ticket(&self, id: QuestionId) -> Ticket {
         Ticket(id.0.wrapping_sub(self.nonce))
     }

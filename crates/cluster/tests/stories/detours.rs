@@ -1,10 +1,10 @@
 //! A node that is cut off from some nodes, and not from all, goes on serving its clients.
 
-use tidewater_cluster::{Config, Reply};
+use tidewater_cluster::{Ask, Config, Reply};
 use tidewater_progress::Epoch;
 
 use crate::world::World;
-use crate::{look_up, seconds};
+use crate::{count_rows, look_up, seconds, two_replicas};
 
 /// Every pair talks directly, or messages go in bundles and through relays.
 const LAYOUTS: [fn(&mut Config); 2] =
@@ -84,6 +84,33 @@ fn a_node_that_is_cut_off_from_a_member_answers_look_ups() {
     world.finish_epochs(leader, 1);
     world.run_for(seconds(10));
     all_serve(&mut world, 3);
+}
+
+/// The job has no use for the link, so nothing else finds that it is broken.
+#[test]
+fn so_does_a_member_of_an_idle_generation_or_of_another_replica() {
+    for (tune, epochs_since) in [(LAYOUTS[0], 0), (two_replicas, 1)] {
+        for (one, other) in (1..5).flat_map(|it| (1..it).map(move |other| (it, other))) {
+            let mut world = World::new(5, tune);
+            world.finish_epochs(0, 1);
+            world.run_for(seconds(1));
+            let leader = world.leader(0);
+            let ends = [one, other].map(|it| (leader + it) % 5);
+            cut(&mut world, ends[0], ends[1]);
+            world.finish_epochs(leader, epochs_since);
+            world.run_for(seconds(10));
+            let rows = count_rows(Epoch(epochs_since as u64));
+            for node in ends {
+                // A look-up of several steps names the generation that gave its first answer.
+                let generations = world.node(node).status().generations;
+                for generation in generations.into_iter().map(|it| Some(it.generation)) {
+                    let ask = Ask { generation, ..rows.clone() };
+                    let reply = world.request(node, |node, now| node.ask(ask, now));
+                    assert!(reply.is_ok(), "node {node} of {ends:?}, {generation:?}: {reply:?}");
+                }
+            }
+        }
+    }
 }
 
 /// No choice of leader would help here.
