@@ -87,6 +87,8 @@ impl ScrubbedLog {
                 self.change(|log| log.mend(false));
             }
             due = last.insert(Pass { began: now, ended: Instant::now() }).next_is_due();
+            // After one that has overrun, each of these would otherwise get a pass of its own.
+            requests.try_iter().for_each(drop);
         }
     }
 

@@ -364,3 +364,36 @@ fn a_log_is_in_doubt_once_a_read_of_it_has_hung() {
     drop(real);
     assert!(is_in_doubt);
 }
+
+/// The next pass is then due at once. If each request had one of its own, a stop would wait for all.
+#[test]
+fn a_pass_that_overruns_answers_all_the_requests_that_came_meanwhile() {
+    /// A request that puts a pipe in the log's place when it is answered, so the next pass hangs too.
+    struct Replace(PathBuf, PathBuf);
+    impl Drop for Replace {
+        fn drop(&mut self) {
+            fs::remove_file(&self.1).unwrap();
+            fs::hard_link(&self.0, &self.1).unwrap();
+        }
+    }
+    let dir = TempDir::new().unwrap();
+    let real = rotten(&dir);
+    let [first, second] = ["first", "second"].map(|name| dir.path().join(name));
+    for pipe in [&first, &second] {
+        rustix::fs::mkfifoat(rustix::fs::CWD, pipe, rustix::fs::Mode::RWXU).unwrap();
+    }
+    let release = |pipe| fs::File::options().read(true).write(true).open(pipe).unwrap();
+    drop(Replace(first.clone(), file(&dir)));
+    real.disk.scrub_log(Replace(second.clone(), file(&dir)));
+    while !real.disk.store.log.is_in_doubt(Instant::now() + Duration::from_secs(60)) {
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    let (done, wait) = mpsc::channel::<()>();
+    real.disk.scrub_log(done);
+    std::thread::sleep(crate::timings::LOG_IS_READ_WITHIN / 2);
+    let _first = release(&first);
+    let answer = wait.recv_timeout(Duration::from_secs(20));
+    let _second = release(&second);
+    drop(real);
+    assert_eq!(answer, Err(mpsc::RecvTimeoutError::Disconnected));
+}
