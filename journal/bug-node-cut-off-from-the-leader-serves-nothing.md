@@ -16,7 +16,11 @@ rules. Raft and the read index are unchanged, so a status still takes a word fro
 sender's credentials. A detour begins with the hellos of a connection, since a resumed machine could otherwise reach a
 peer that would have exposed it.
 
-**Members were left out at first,** on the grounds that one which is cut off from another soon loses its workers. But only a stalled epoch finds a broken link. On an idle cluster, with epochs that had no use for the link, or between two replicas, both ends stayed members, and their look-ups failed for as long as the cut lasted. Random cuts showed that in 13 of 50 stories. A node now also seeks any member that it has had to ask twice about an announced epoch, so the first such look-up takes about 4 s.
+**Members were left out at first,** on the grounds that one which is cut off from another soon loses its workers. But
+only a stalled epoch finds a broken link. On an idle cluster, with epochs that had no use for the link, or between two
+replicas, both ends stayed members, and their look-ups failed for as long as the cut lasted. Random cuts showed that in
+13 of 50 stories. A node now also seeks any member that it has had to ask twice about an announced epoch, so the first
+such look-up takes about 4 s.
 
 **The tests** are the cluster's stories in `detours.rs`, which all failed before, and the ledger's
 `a_hello_that_comes_through_another_node_exposes_a_follower_too`. On real processes,
@@ -24,9 +28,10 @@ peer that would have exposed it.
 restart.
 
 **The cost.** There is a new kind of message between nodes. A node that hears no leader for 5 s sends five more small
-messages a second, and so does one for each member that keeps its look-ups waiting. The node in the middle carries the entries and fragments between the leader and the other end, and
-copies any snapshot or long answer that passes. An asker cannot see such an answer coming, so one that takes over 5 s to
-arrive fails. Two nodes that no single third one joins by sound links still cannot talk.
+messages a second, and so does one for each member that keeps its look-ups waiting. The node in the middle carries the
+entries and fragments between the leader and the other end, and copies any snapshot or long answer that passes. An asker
+cannot see such an answer coming, so one that takes over 5 s to arrive fails. Two nodes that no single third one joins
+by sound links still cannot talk.
 
 **What lost.** At first a node with a detour to the leader counted as present, and lossy nodes then cost needless
 generations. On paper, the leader could hand over to a node that reaches all. But there may be none, each handover

@@ -12,7 +12,9 @@ as long as the pass took if that was more. A pass compares its checksum only at 
 **The fix.** A pass begins 5 s after the last one *began*, or at once if that took longer. The long rest now only spares
 the disk the passes that probes ask for.
 
-At first, once passes took over 5 s, every probe that had come meanwhile got a pass of its own, and a stop waited behind them all. A pass now answers them together, which `a_pass_that_overruns_answers_all_the_requests_that_came_meanwhile` shows.
+At first, once passes took over 5 s, every probe that had come meanwhile got a pass of its own, and a stop waited behind
+them all. A pass now answers them together, which `a_pass_that_overruns_answers_all_the_requests_that_came_meanwhile`
+shows.
 
 **The test** is `damage_is_found_within_10_s_though_passes_take_seconds`, with passes of up to 5 s. It tests the
 schedule alone, with no clock. The run at that load was not repeated.
