@@ -26,7 +26,7 @@ pub(super) struct Attempts {
     /// Present from a failure until a seal.
     failures: Option<Failures>,
     not_before: Duration,
-    /// The last that the leader gave up itself, which says nothing of the room.
+    /// The last that the leader gave up itself, or that lost a chunk, which says nothing of the room.
     withdrawn: Option<Cut>,
 }
 
@@ -94,6 +94,9 @@ impl Attempts {
                 let earlier = self.failures.unwrap_or_default();
                 self.failures = Some(earlier.and_another(cx.now, had.unwrap_or(0)));
             }
+        }
+        if let Some(unreadable) = state.unreadable_pending_checkpoint() {
+            self.withdraw(unreadable.cut());
         }
         if let Some(cut) = pending {
             let (_, had) = self.pending.get_or_insert((cut, None));

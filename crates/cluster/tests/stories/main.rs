@@ -9,6 +9,7 @@ mod handovers;
 mod hung_disks;
 mod job;
 mod long_answers;
+mod lost_chunks;
 mod memory;
 mod poor_links;
 mod readers;

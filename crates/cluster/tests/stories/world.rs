@@ -304,6 +304,14 @@ impl World {
         self.machines[node as usize].disk.fragments.clear();
     }
 
+    /// Deletes every node's fragments but those of the `kept` blobs, and has the nodes look.
+    pub fn delete_all_fragments_but(&mut self, kept: &[ledger::BlobId]) {
+        for machine in &mut self.machines {
+            machine.disk.fragments.retain(|blob, _| kept.contains(blob));
+            machine.node.as_mut().unwrap().suspect_disk();
+        }
+    }
+
     /// Has the next such request to a node's disk never end. All others go on as before.
     pub fn hang(&mut self, node: u32, which: fn(&DiskRequest) -> bool) {
         self.machines[node as usize].hangs_on = Some(which);

@@ -69,7 +69,7 @@ impl Checkpoint {
         self.workers.values().flat_map(|worker| worker.chunks.values().copied())
     }
 
-    fn is_whole(&self) -> bool {
+    pub(super) fn is_whole(&self) -> bool {
         let has = |worker| self.workers.get(&WorkerId(worker)).is_some_and(WorkerChunks::is_whole);
         self.summary.as_ref().is_some_and(|&(workers, _)| (0..workers).all(has))
     }

@@ -205,6 +205,14 @@ impl State {
         self.pending_checkpoint().map(Checkpoint::cut).filter(|cut| cut.epoch < self.open_epoch())
     }
 
+    /// The same, if it has a chunk that is unreadable. It is not sealed while it has.
+    pub fn unreadable_pending_checkpoint(&self) -> Option<&Checkpoint> {
+        let unreadable = self.catalog.unreadable();
+        let is_unreadable = |name| unreadable.contains(&self.catalog.in_use(name));
+        self.pending_checkpoint()
+            .filter(|it| !unreadable.is_empty() && it.blobs().any(is_unreadable))
+    }
+
     /// The generation whose checkpoint waits for the open epoch to close, if closed epochs have input
     /// that an earlier cut would trim. That takes a replay, so all the data must be readable.
     pub fn saver_awaiting_close(&self) -> Option<&GenerationRecord> {
@@ -579,14 +587,11 @@ impl State {
             }
             Action::Summarize { cut, workers, summary } => {
                 let result = self.checkpoints.summarize(cut, (workers, summary), self.open_epoch());
-                self.checkpoints.seal_if_whole(&mut self.epochs, &mut self.catalog, changes);
+                self.seal_if_whole(changes);
                 result
             }
             Action::Abandon(cut) => {
-                if self.pending_checkpoint().is_some_and(|pending| pending.cut() == cut) {
-                    self.checkpoints.drop_pending(&mut self.epochs, &mut self.catalog, changes);
-                    self.epochs.release_bulk_load(cut.epoch);
-                }
+                self.abandon(cut, changes);
                 Ok(())
             }
             Action::Resize(resize) => self.resize(resize, at, changes),
@@ -797,9 +802,24 @@ impl State {
         self.check_descriptor(descriptor)?;
         if self.checkpoints.add_chunk(descriptor, header, self.open_epoch())? {
             self.refer_to(descriptor, changes);
-            self.checkpoints.seal_if_whole(&mut self.epochs, &mut self.catalog, changes);
+            self.seal_if_whole(changes);
         }
         Ok(())
+    }
+
+    /// One that cannot be read is given up instead, since what it would trim may be all that can.
+    fn seal_if_whole(&mut self, changes: &mut Changes) {
+        match self.unreadable_pending_checkpoint().filter(|it| it.is_whole()) {
+            Some(unreadable) => self.abandon(unreadable.cut(), changes),
+            None => self.checkpoints.seal_if_whole(&mut self.epochs, &mut self.catalog, changes),
+        }
+    }
+
+    fn abandon(&mut self, cut: Cut, changes: &mut Changes) {
+        if self.pending_checkpoint().is_some_and(|pending| pending.cut() == cut) {
+            self.checkpoints.drop_pending(&mut self.epochs, &mut self.catalog, changes);
+            self.epochs.release_bulk_load(cut.epoch);
+        }
     }
 
     fn drop_orphaned_checkpoint(&mut self, changes: &mut Changes) {

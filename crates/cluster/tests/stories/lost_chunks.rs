@@ -1,0 +1,72 @@
+//! A checkpoint whose own chunks are known to be lost does not take the place of what can be read.
+
+use tidewater_cluster::Config;
+use tidewater_cluster::ledger::{Build, NewBuild};
+
+use crate::world::World;
+use crate::{job, seconds};
+
+/// The chunks that two nodes have saved are lost while the third has yet to give its own.
+fn lose_chunks(tune: fn(&mut Config), begin: fn(&mut World), is_input_lost: bool) -> World {
+    let mut world = World::new(3, tune);
+    world.run_for(seconds(5));
+    world.slow_saves(2, seconds(3));
+    world.request(0, |node, now| node.submit(job::ballast(0), now)).unwrap();
+    let input = world.node(0).ledger().state().copies_in_use().map(|(blob, _)| blob);
+    let kept = Vec::from_iter(input.filter(|_| !is_input_lost));
+    world.close_empty_epochs(0, 1);
+    begin(&mut world);
+    let pending = |world: &World| world.node(0).ledger().state().pending_checkpoint().cloned();
+    world.run_until(|world| pending(world).is_some_and(|it| it.bytes() > 0));
+    world.run_for(seconds(1));
+    world.delete_all_fragments_but(&kept);
+    world.run_until(|world| world.node(0).status().unreadable_blobs > u64::from(is_input_lost));
+    let cut = pending(&world).unwrap().cut();
+    world.slow_saves(2, seconds(0));
+    world.run_until(|world| pending(world).is_none_or(|it| it.cut() != cut));
+    assert!(world.node(0).status().checkpoint.is_none(), "it was sealed");
+    world
+}
+
+fn expect_a_sound_checkpoint(mut world: World) {
+    world.run_for(seconds(2));
+    assert!(!world.node(0).status().cannot_checkpoint);
+    world.close_empty_epochs(0, 2);
+    world.run_until(|world| world.node(0).status().checkpoint.is_some());
+    (0..3).for_each(|node| world.kill(node));
+    (0..3).for_each(|node| world.start(node));
+    world.run_for(seconds(10));
+    world.close_empty_epochs(0, 3);
+    world.run_until(|world| world.node(0).ledger().state().unannounced().0 == 3);
+    assert_eq!(world.node(0).status().unreadable_blobs, 0);
+}
+
+#[test]
+fn a_checkpoint_whose_chunks_are_unreadable_is_given_up_and_the_next_saves_even_lost_input() {
+    for is_input_lost in [false, true] {
+        let tune = |config: &mut Config| config.checkpoints.every_epochs = 1;
+        expect_a_sound_checkpoint(lose_chunks(tune, |_| (), is_input_lost));
+    }
+}
+
+#[test]
+fn a_bulk_load_does_not_wait_for_such_a_checkpoint() {
+    let is_bulk = |world: &mut World| {
+        assert!(world.node(0).ledger().state().unsaved_bulk_load().is_some());
+    };
+    let mut world =
+        lose_chunks(|config| config.checkpoints.every_bytes_per_node = 50, is_bulk, false);
+    world.run_until(|world| world.node(0).ledger().state().unannounced().0 == 1);
+    expect_a_sound_checkpoint(world);
+}
+
+#[test]
+fn a_job_change_saves_such_a_checkpoint_again() {
+    let change_job = |world: &mut World| {
+        let new = NewBuild { build: Build(7), gives_equal_answers: false, give_up: None };
+        world.request(0, |node, now| node.change_build(Some(new), now)).unwrap();
+    };
+    let mut world = lose_chunks(|_| (), change_job, false);
+    world.run_until(|world| world.node(0).status().builds.build == Build(7));
+    assert_eq!(world.node(0).status().unreadable_blobs, 0);
+}
