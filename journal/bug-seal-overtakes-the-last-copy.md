@@ -1,6 +1,6 @@
 # A seal overtook a slow replica that held the last copy of a later batch
 
-**Partly fixed.**
+**Fixed.**
 
 One of two replicas was far behind. One of its nodes had taken a batch for a later epoch, and every fragment of that was
 lost before the other replica had read it. That one then sealed its checkpoint at once. The slow replica had to start
@@ -22,8 +22,4 @@ closed and computed. A replica that is stuck on lost data delays a seal by up to
 earlier data too, so that seldom helped. And it waited for good for a replica whose workers had hung, though the saver
 held everything.
 
-**Open.** Each replica may lack a lost batch that the other has. The one that lacks the earlier can never reach the cut,
-so no wait helps, and it starts again from the other's checkpoint. It still has the later batch only if that is in the
-cache of the member that is to feed it. To be sure, a node would have to store again what it has in memory of a blob
-that is unreadable. That has not been tried, and would not reach a batch that has been fed and has left the cache.
-`known_bug_if_each_replica_lacks_a_lost_batch_the_later_one_is_not_saved`
+**Since.** That did not help if [each replica lacked a lost batch](bug-each-replica-lacks-a-lost-batch.md).

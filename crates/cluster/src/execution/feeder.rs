@@ -53,6 +53,9 @@ pub(super) struct Feeder {
     queued_bytes: u64,
     /// The bytes fed to each epoch beyond the oldest.
     early_bytes: BTreeMap<Epoch, u64>,
+    /// Their payloads. If the oldest epoch lacks a lost batch, the workers can never save what they have
+    /// made of these. The ledger can store one again for as long as it is held here.
+    early_payloads: Vec<(Epoch, Bytes)>,
 }
 
 impl Feeder {
@@ -66,6 +69,7 @@ impl Feeder {
             queue: VecDeque::new(),
             queued_bytes: 0,
             early_bytes: BTreeMap::new(),
+            early_payloads: Vec::new(),
         }
     }
 
@@ -151,6 +155,7 @@ impl Feeder {
     ) -> Option<Closed> {
         let horizon = Epoch(oldest.0 + MAX_EPOCHS_IN_ENGINE);
         self.early_bytes.retain(|&epoch, _| epoch > oldest);
+        self.early_payloads.retain(|&(epoch, _)| epoch > oldest);
         loop {
             match self.queue.front()? {
                 &Step::Close(closed) if closed.epoch < horizon => {
@@ -172,6 +177,9 @@ impl Feeder {
                         return None;
                     }
                     *self.early_bytes.entry(batch.epoch).or_default() += batch.len;
+                    if batch.epoch > oldest {
+                        self.early_payloads.push((batch.epoch, payload.clone()));
+                    }
                     engine.feed(&batch.input, batch.epoch, payload.clone());
                     self.queued_bytes -= batch.len;
                     self.queue.pop_front();

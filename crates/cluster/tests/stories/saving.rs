@@ -59,6 +59,7 @@ fn a_returning_node_does_not_end_the_generation_that_holds_the_last_copy() {
     world.finish_epochs(0, 1);
     let epoch = world.send_rows(0);
     world.run_for(crate::seconds(1));
+    world.lose_for_good();
     (0..2).for_each(|node| world.delete_fragments(node));
     let unreadable = |world: &World| world.node(0).status().unreadable_blobs;
     world.run_until(|world| unreadable(world) > 0);
@@ -88,6 +89,7 @@ fn nor_does_one_that_is_due_its_workers_before_the_loss_is_listed() {
     let ((mut scout, _), (mut world, epoch)) = (begin(), begin());
     scout.run_until(|it| it.members(0) == [0, 1, 2]);
     world.run_for(scout.now - world.now - crate::seconds(1) / 4);
+    world.lose_for_good();
     (0..3).for_each(|node| world.delete_fragments(node));
     world.run_for(crate::seconds(10));
     assert_eq!(world.members(0), [0, 1]);
@@ -130,6 +132,7 @@ fn nor_is_that_generation_ended_to_make_room_on_the_disks() {
         world.request(0, |node, now| node.submit(batch, now)).unwrap();
     }
     world.run_for(crate::seconds(1));
+    world.lose_for_good();
     (0..3).for_each(|node| world.delete_fragments(node));
     world.run_until(|world| world.node(0).status().unreadable_blobs > 0);
     world.limit_disks(3 << 19);

@@ -683,6 +683,7 @@ fn restart_a_saver_that_cannot_replay(is_loss_known: bool, empty_epochs: u64) {
     world.run_until(|world| (0..3).any(|node| world.has_hung_save(node)));
     let saver = (0..3).find(|&node| world.has_hung_save(node)).unwrap();
     let other = (saver + 1) % 3;
+    world.lose_for_good();
     for node in 0..3 {
         world.lose_fragments_unseen(node);
         world.leave_room(node, 900 << 10);
@@ -734,6 +735,7 @@ fn lose_a_batch_that_the_last_replica_has_not_read(world: &mut World) -> u32 {
     world.request(other, |node, now| node.submit(job::ballast(0), now)).unwrap();
     world.run_for(Duration::from_millis(100));
     world.pause(late, false);
+    world.lose_for_good();
     for _ in 0..200 {
         (0..3).for_each(|node| world.lose_fragments_unseen(node));
         world.run_for(Duration::from_millis(1));
@@ -795,6 +797,7 @@ fn a_seal_does_not_overtake_a_slow_replica_that_alone_holds_a_lost_batch_after_t
         // It falls further behind than it reads ahead.
         [1, 3].into_iter().for_each(|node| world.slow_down(node, u64::MAX, 1));
         world.close_empty_epochs(0, 290);
+        world.lose_for_good();
         lose_a_batch_that_was_sent_ahead(&mut world, 1, 291);
         world.close_empty_epochs(0, 292);
         world.run_for(seconds(behind_for));
@@ -863,10 +866,8 @@ fn a_seal_does_not_wait_for_a_hung_replica_if_the_saver_has_computed_all_that_is
     expect_the_others_to_save(&mut world, 0, 6);
 }
 
-/// See `journal/bug-seal-overtakes-the-last-copy.md`.
 #[test]
-#[should_panic(expected = "the last copy is gone")]
-fn known_bug_if_each_replica_lacks_a_lost_batch_the_later_one_is_not_saved() {
+fn if_each_replica_lacks_a_lost_batch_the_later_one_is_saved_too() {
     // The batches are more than a node's cache holds.
     let mut world = World::new(4, |config| {
         (config.replicas, config.checkpoints.every_epochs) = (2, 1);
@@ -885,6 +886,48 @@ fn known_bug_if_each_replica_lacks_a_lost_batch_the_later_one_is_not_saved() {
     world.close_empty_epochs(0, 2);
     world.run_for(seconds(30));
     assert_eq!(world.node(0).status().unreadable_blobs, 0, "the last copy is gone");
+}
+
+/// Two replicas, of four nodes whose caches cannot hold a batch that has been read.
+fn with_small_caches() -> World {
+    let mut world = World::new(4, |config| {
+        (config.replicas, config.checkpoints.every_epochs) = (2, 1);
+        config.ledger.max_pending_bytes = 1 << 20;
+    });
+    world.run_for(seconds(5));
+    world
+}
+
+/// Each node takes a batch for an epoch, which is lost before any other has read it. It must be saved.
+fn lose_batches_at_once(world: &mut World, batches: [(u32, u64); 2]) {
+    for (sequence, (taker, epoch)) in (0..).zip(batches) {
+        let batch = NewBatch { epoch: Some(Epoch(epoch)), ..job::ballast(sequence) };
+        world.act(taker, |node, now| node.submit(batch, now));
+    }
+    for _ in 0..100 {
+        (0..4).for_each(|node| world.lose_fragments_unseen(node));
+        world.run_for(Duration::from_millis(1));
+    }
+    for epochs in 1..4 {
+        world.close_empty_epochs(0, epochs);
+        world.run_for(seconds(30));
+    }
+    assert_eq!(world.node(0).status().unreadable_blobs, 0, "the last copy is gone");
+    assert_eq!(world.node(0).status().announced_epoch, Some(Epoch(2)));
+}
+
+#[test]
+fn so_it_is_whichever_nodes_took_them_and_whether_or_not_it_has_been_fed() {
+    for (earlier, later) in [(0, 1), (0, 3), (2, 1), (2, 3), (1, 0), (3, 0), (1, 2), (3, 2)] {
+        lose_batches_at_once(&mut with_small_caches(), [(earlier, 0), (later, 1)]);
+    }
+}
+
+/// `journal/bug-each-replica-lacks-a-lost-batch.md` says why no rule can prevent this.
+#[test]
+#[should_panic(expected = "the last copy is gone")]
+fn known_bug_if_each_replica_lacks_a_lost_batch_of_one_epoch_neither_is_saved() {
+    lose_batches_at_once(&mut with_small_caches(), [(0, 0), (3, 0)]);
 }
 
 #[test]

@@ -54,6 +54,9 @@ struct Machine {
     is_on_a_timer: bool,
     /// The most bytes of fragments that its disk holds.
     capacity: Option<usize>,
+    /// The blobs of which any disk has lost a fragment, and see [`World::lose_for_good`].
+    lost: BTreeSet<ledger::BlobId>,
+    loses_for_good: bool,
     /// See [`World::hang`].
     hangs_on: Option<fn(&DiskRequest) -> bool>,
     /// See [`World::slow_syncs`].
@@ -224,7 +227,8 @@ impl World {
 
     pub fn kill(&mut self, node: u32) {
         let machine = &mut self.machines[node as usize];
-        *machine = Machine { disk: machine.disk.clone(), ..Machine::default() };
+        let Machine { disk, lost, loses_for_good, .. } = std::mem::take(machine);
+        *machine = Machine { disk, lost, loses_for_good, ..Machine::default() };
     }
 
     /// Kills a node whose machine stays up, and so turns the others' calls away.
@@ -294,14 +298,20 @@ impl World {
 
     /// Deletes a running node's fragments, which it notices.
     pub fn delete_fragments(&mut self, node: u32) {
-        let machine = &mut self.machines[node as usize];
-        machine.disk.fragments.clear();
-        machine.node.as_mut().unwrap().suspect_disk();
+        self.lose_fragments_unseen(node);
+        self.machines[node as usize].node.as_mut().unwrap().suspect_disk();
     }
 
     /// The same, but the node finds out only when it reads one.
     pub fn lose_fragments_unseen(&mut self, node: u32) {
-        self.machines[node as usize].disk.fragments.clear();
+        let lost = std::mem::take(&mut self.machines[node as usize].disk.fragments);
+        self.machines.iter_mut().for_each(|machine| machine.lost.extend(lost.keys()));
+    }
+
+    /// Has every disk also lose what is written from now on of a blob that one of them has lost. So no
+    /// node can store it again from its memory, and only a checkpoint saves it.
+    pub fn lose_for_good(&mut self) {
+        self.machines.iter_mut().for_each(|machine| machine.loses_for_good = true);
     }
 
     /// Deletes every node's fragments but those of the `kept` blobs, and has the nodes look.
@@ -634,6 +644,11 @@ impl Machine {
                     if bytes.len().max(reserve as usize) > room =>
                 {
                     node.disk_done(id, Err(DiskError::Full), now);
+                }
+                Effect::Disk { id, request: DiskRequest::PutFragment { blob, .. } }
+                    if self.loses_for_good && self.lost.contains(&blob) =>
+                {
+                    node.disk_done(id, Ok(None), now);
                 }
                 Effect::Disk { request, .. }
                     if self.hangs_on.take_if(|it| it(&request)).is_some() => {}

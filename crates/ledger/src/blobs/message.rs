@@ -92,6 +92,12 @@ pub(crate) enum FragmentMessage {
         urgency: Urgency,
         fragment: Bytes,
     },
+
+    /// "Here is your fragment of an unreadable blob, from a payload that I still had in memory."
+    Rescued {
+        blob: BlobId,
+        fragment: Bytes,
+    },
 }
 
 /// Tells a fetch from an earlier one of the same fragment.
@@ -134,6 +140,7 @@ impl FragmentMessage {
             | Self::Fetched { urgency, fragment: Some(_), .. }
             | Self::FetchedVia { urgency, .. }
             | Self::FetchLost { urgency, .. } => Some(urgency),
+            Self::Rescued { .. } => Some(Urgency::Bulk),
             _ => None,
         }
     }
@@ -141,7 +148,9 @@ impl FragmentMessage {
     /// The fragment that it carries, which is the end of its encoding.
     pub fn fragment(&self) -> Option<&Bytes> {
         match self {
-            Self::Store { fragment, .. } | Self::FetchedVia { fragment, .. } => Some(fragment),
+            Self::Store { fragment, .. }
+            | Self::FetchedVia { fragment, .. }
+            | Self::Rescued { fragment, .. } => Some(fragment),
             Self::Fetched { fragment, .. } => fragment.as_ref(),
             _ => None,
         }
@@ -178,6 +187,7 @@ mod tests {
         for message in [
             FragmentMessage::Store { blob, urgency, still_to_copy: 1, fragment: fragment.clone() },
             FragmentMessage::Fetched { blob, urgency, fragment: Some(fragment.clone()) },
+            FragmentMessage::Rescued { blob, fragment: fragment.clone() },
             FragmentMessage::FetchedVia { holder: NodeId(1), blob, urgency, fragment },
         ] {
             assert!(borsh::to_vec(&message).unwrap().ends_with(message.fragment().unwrap()));

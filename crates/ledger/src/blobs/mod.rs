@@ -24,6 +24,7 @@ mod peers;
 mod read;
 mod recoder;
 mod repair;
+mod rescue;
 mod service;
 mod store;
 mod task;

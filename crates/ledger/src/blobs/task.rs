@@ -42,6 +42,9 @@ pub(super) enum Work {
         payload: Bytes,
         node: NodeId,
     },
+    Rescue {
+        payload: Bytes,
+    },
     Verify {
         fragment: Bytes,
         node: NodeId,
@@ -61,6 +64,8 @@ pub(super) enum Product {
     /// The payload, or the nodes whose fragments were corrupt.
     Decoded(Result<Bytes, Vec<NodeId>>),
     Rebuilt(Bytes),
+    /// Every fragment, by node.
+    Rescued(Vec<Bytes>),
     Verified {
         is_sound: bool,
     },
@@ -96,6 +101,7 @@ impl Task {
             Work::Rebuild { payload, node } => {
                 Product::Rebuilt(coding.encode(blob, &[payload]).1.swap_remove(node.index()))
             }
+            Work::Rescue { payload } => Product::Rescued(coding.encode(blob, &[payload]).1),
             Work::Verify { fragment, node } => {
                 Product::Verified { is_sound: coding.unseal(blob, node, &fragment).is_some() }
             }

@@ -1,6 +1,8 @@
 //! When a node counts as whole, and when the cluster admits that it cannot read its data.
 
+use bytes::Bytes;
 use tidewater_ledger::*;
+use tidewater_progress::Epoch;
 
 use crate::world::*;
 
@@ -113,4 +115,83 @@ fn input_is_taken_again_once_the_node_with_the_last_copies_returns() {
     world.run_until("all to be read", |world| unreadable(world) == [0; 3]);
     assert_eq!(world.submit(1, batch(300, None)), acknowledged(0));
     assert_eq!(world.read_everything(2).len(), 301);
+}
+
+/// Node 0 has read a batch that is too large for its cache, and the reader holds a part of it.
+fn with_a_batch_read(nodes: usize) -> (World, Bytes) {
+    let mut world = World::with(nodes, 0, |config| config.max_pending_bytes = 1 << 20);
+    let large = NewBatch {
+        payload: Vec::from_iter((0..300_000).map(|it| it as u8)).into(),
+        ..batch(0, None)
+    };
+    assert_eq!(world.submit(1, large), acknowledged(0));
+    world.run_for(seconds(1));
+    let stored = world.ledger(0).state().epoch(Epoch(0)).unwrap().batches[0].clone();
+    let Ok(Reply::Bytes(read)) = world.call(0, |ledger, now| ledger.read_batch(&stored, now))
+    else {
+        panic!("the batch is read");
+    };
+    world.answers.clear();
+    // That empties the cache of the node that took it.
+    world.start(1);
+    world.settle();
+    (world, read.slice(..1))
+}
+
+/// Deletes every fragment, and returns whether the very same ones come back.
+fn outlives_its_fragments(world: &mut World) -> bool {
+    let mut before = Vec::new();
+    for machine in &mut world.machines {
+        before.push(std::mem::take(&mut machine.disk.fragments));
+        machine.ledger.as_mut().unwrap().suspect_disk();
+    }
+    world.run_for(seconds(10));
+    let is_back = world.machines.iter().map(|it| &it.disk.fragments).eq(&before);
+    assert_eq!(unreadable(world).iter().all(|&it| it == 0), is_back);
+    is_back
+}
+
+#[test]
+fn a_lost_blob_is_stored_again_from_a_cache() {
+    for nodes in [1, 3, 5, 16] {
+        let mut world = holding(nodes, 100);
+        assert!(outlives_its_fragments(&mut world), "on {nodes} nodes: {:?}", unreadable(&world));
+        assert_eq!(world.submit(0, batch(100, None)), acknowledged(0));
+    }
+}
+
+#[test]
+fn so_it_is_for_as_long_as_a_reader_holds_any_of_it() {
+    for nodes in [3, 5] {
+        let (mut world, part) = with_a_batch_read(nodes);
+        assert!(outlives_its_fragments(&mut world));
+        drop(part);
+        assert!(!outlives_its_fragments(&mut world));
+    }
+}
+
+#[test]
+fn or_if_it_was_taken_back_from_a_reader_that_had_no_more_use_for_it() {
+    let (mut world, part) = with_a_batch_read(5);
+    world.machines[0].ledger.as_mut().unwrap().take_back_reads();
+    drop(part);
+    assert!(outlives_its_fragments(&mut world));
+}
+
+#[test]
+fn it_stays_listed_for_as_long_as_no_disk_takes_it() {
+    let mut world = holding(3, 1);
+    for machine in &mut world.machines {
+        machine.disk.fragments.clear();
+        machine.fragments_fail = Some(DiskError::Full);
+        machine.ledger.as_mut().unwrap().suspect_disk();
+    }
+    world.extra_sync = millis(500);
+    world.run_until("the report", |world| unreadable(world) == [1; 3]);
+    for _ in 0..3000 {
+        world.run_for(millis(10));
+        assert_eq!(unreadable(&world), [1; 3]);
+    }
+    world.machines.iter_mut().for_each(|machine| machine.fragments_fail = None);
+    world.run_until("the rescue", |world| unreadable(world) == [0; 3]);
 }
