@@ -190,6 +190,7 @@ their worst moments. What is not wholly fixed, unless it is only in a test, is a
 | [Room that swings restarts the workers without end](bug-room-that-swings-restarts-the-workers.md) | Fixed |
 | [A saver that cannot replay keeps another replica from saving the last copy](bug-stuck-saver-blocks-the-last-copy.md) | Fixed |
 | [A job change ended the workers that held the last copy](bug-job-change-ends-the-last-copy.md) | Fixed |
+| [To call off a handover ended the workers that held the last copy](bug-resume-ends-the-last-copy.md) | Fixed |
 | [A seal overtook a slow replica that held the last copy of a later batch](bug-seal-overtakes-the-last-copy.md) | Fixed |
 | [Each replica lacked a lost batch, and the later was not saved](bug-each-replica-lacks-a-lost-batch.md) | Partly fixed |
 | [A checkpoint was sealed though its own chunks were unreadable](bug-unreadable-checkpoint-is-sealed.md) | Fixed |

@@ -1,6 +1,6 @@
-//! Holds a request for another build back until the disks have shown that they can do without the workers.
+//! Holds a handover, or its calling off, back until the disks have shown that they can do without the workers.
 //!
-//! A handover ends every generation, and one of those may hold the last copy of data whose loss nobody
+//! Either ends every generation, and one of those may hold the last copy of data whose loss nobody
 //! has noticed. So the node that is asked commits an empty entry, and has every node read its fragments
 //! back once it has applied that. The request goes to the ledger only when every blob has enough that
 //! were found sound, which any sound majority can show. Whatever is missing is meanwhile rebuilt, or
@@ -11,9 +11,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidewater_ledger::{
-    self as ledger, Availability, BlobId, BuildStep, Handover, NewBuild, NodeId, Ticket,
-};
+use tidewater_ledger::{self as ledger, Availability, BlobId, BuildStep, NodeId, Ticket};
 
 use crate::context::{Context, Waiter};
 use crate::protocol::{Body, Failure};
@@ -22,7 +20,7 @@ use crate::timing::REPEAT_EVERY;
 #[derive(Default)]
 pub(crate) struct ReadBack {
     /// The requests that are held back, and when each came.
-    requests: Vec<(Ticket, NewBuild, Duration)>,
+    requests: Vec<(Ticket, BuildStep, Duration)>,
     /// Whether the empty entry is on its way.
     is_committing: bool,
     round: Option<Round>,
@@ -41,9 +39,9 @@ struct Round {
 }
 
 impl ReadBack {
-    pub fn request(&mut self, cx: &mut Context, client: Ticket, new: NewBuild) {
+    pub fn request(&mut self, cx: &mut Context, client: Ticket, step: BuildStep) {
         self.round.take_if(|round| cx.now > round.wanted_at + patience(cx));
-        self.requests.push((client, new, cx.now));
+        self.requests.push((client, step, cx.now));
         if self.round.is_none() && !std::mem::replace(&mut self.is_committing, true) {
             cx.request(Waiter::ReadBack, |ledger, now| ledger.catch_up(now));
         }
@@ -81,14 +79,13 @@ impl ReadBack {
         round.wanted_at = cx.now;
         let in_doubt = round.blobs_in_doubt(cx);
         let is_settled = in_doubt == 0 || cx.state().unreadable_blobs() > 0;
-        for (client, new, asked_at) in std::mem::take(&mut self.requests) {
-            if is_settled || is_repeat(cx, new) {
-                let step = BuildStep::Request(new);
+        for (client, step, asked_at) in std::mem::take(&mut self.requests) {
+            if is_settled || !cx.state().builds().may_end_last_copy(&step) {
                 cx.request(Waiter::Build(client), |ledger, now| ledger.take_build_step(step, now));
             } else if cx.now > asked_at.max(round.began_at) + patience(cx) {
                 cx.answer(client, Err(round.excuse(cx, in_doubt)));
             } else {
-                self.requests.push((client, new, asked_at));
+                self.requests.push((client, step, asked_at));
             }
         }
         if is_settled {
@@ -124,13 +121,4 @@ impl Round {
 /// How long a request waits for a round, and a round for the next request.
 fn patience(cx: &Context) -> Duration {
     cx.config.ledger.request_timeout + cx.ledger.backoff()
-}
-
-/// Whether the ledger has granted all this already, and so will end no generation for it.
-fn is_repeat(cx: &Context, new: NewBuild) -> bool {
-    let builds = cx.state().builds();
-    let handover = if new.gives_equal_answers { Handover::Upgrade } else { Handover::JobChange };
-    builds.current == new.build
-        || (builds.handover == Some(handover(new.build))
-            && new.give_up.is_none_or(|epoch| builds.is_fenced(epoch)))
 }

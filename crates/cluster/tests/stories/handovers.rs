@@ -44,6 +44,51 @@ fn an_upgrade_is_refused_if_only_its_read_back_shows_that_the_workers_hold_the_l
     assert!(ask(&mut world, upgrade).is_ok());
 }
 
+/// The workers have replayed the input, and have yet to give their first chunks.
+fn about_to_save_for_a_job_change() -> World {
+    let mut world = with_input(3);
+    (0..3).for_each(|node| world.slow_saves(node, seconds(8)));
+    ask(&mut world, JOB_CHANGE).unwrap();
+    world.run_for(seconds(2));
+    world
+}
+
+#[test]
+fn to_call_off_a_job_change_does_not_end_the_workers_that_are_saving_the_last_copy() {
+    for is_loss_known in [false, true] {
+        let mut world = about_to_save_for_a_job_change();
+        (0..3).for_each(|node| world.lose_fragments_unseen(node));
+        if is_loss_known {
+            (0..3).for_each(|node| world.delete_fragments(node));
+            world.run_until(|world| world.node(0).status().unreadable_blobs > 0);
+        }
+        let answer = world.request(0, |node, now| node.change_build(None, now));
+        (0..3).for_each(|node| world.slow_saves(node, seconds(0)));
+        if answer.is_ok() {
+            world.run_for(seconds(10));
+            world.close_empty_epochs(0, 2);
+            world.run_for(seconds(30));
+        } else {
+            world.run_until(|world| world.node(0).status().builds.build == JOB_CHANGE.build);
+        }
+        assert_eq!(world.node(0).status().unreadable_blobs, 0, "the last copy is gone");
+        assert_eq!(answer, Err(Failure::Ledger(ledger::Failure::Unreadable)));
+    }
+}
+
+#[test]
+fn a_handover_that_has_begun_is_not_refused_when_it_is_repeated_while_data_is_unreadable() {
+    let mut world = about_to_save_for_a_job_change();
+    (0..3).for_each(|node| world.delete_fragments(node));
+    world.run_until(|world| world.node(0).status().unreadable_blobs > 0);
+    let before = world.generations.len();
+    assert_eq!(ask(&mut world, JOB_CHANGE), Ok(Reply::Recorded));
+    let other = NewBuild { build: Build(8), ..JOB_CHANGE };
+    assert_eq!(ask(&mut world, other), Err(Failure::Ledger(ledger::Failure::Unreadable)));
+    world.run_for(seconds(1));
+    assert_eq!(world.generations.len(), before);
+}
+
 #[test]
 fn a_minority_that_is_down_or_hung_or_has_lost_its_fragments_delays_no_handover() {
     let faults: [fn(&mut World, u32); 3] =

@@ -72,6 +72,26 @@ impl Builds {
         self.fence.filter(|_| matches!(self.handover, Some(Handover::JobChange(_))))
     }
 
+    /// Whether an operator's `step` ends workers that could save data which the disks have lost.
+    ///
+    /// A request that has been granted already ends none. Those of a halted job can never save, but a
+    /// job change's do, and a trial's will once it has passed.
+    pub fn may_end_last_copy(&self, step: &BuildStep) -> bool {
+        match step {
+            BuildStep::Request(new) => !self.has_granted(*new),
+            BuildStep::Resume => self.handover.is_some(),
+            BuildStep::Failed(..) | BuildStep::Passed(_) => false,
+        }
+    }
+
+    fn has_granted(&self, new: NewBuild) -> bool {
+        let handover =
+            if new.gives_equal_answers { Handover::Upgrade } else { Handover::JobChange };
+        self.current == new.build
+            || (self.handover == Some(handover(new.build))
+                && new.give_up.is_none_or(|epoch| self.is_fenced(epoch)))
+    }
+
     pub(super) fn take_step(
         &mut self,
         step: BuildStep,

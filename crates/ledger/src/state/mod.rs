@@ -595,6 +595,11 @@ impl State {
                 Ok(())
             }
             Action::Resize(resize) => self.resize(resize, at, changes),
+            Action::Build(step)
+                if self.unreadable_blobs() > 0 && self.builds.may_end_last_copy(&step) =>
+            {
+                Err(Failure::Unreadable)
+            }
             Action::Build(step) => {
                 let (builds, mut context) = self.builds_mut();
                 builds.take_step(step, &mut context).map_err(Failure::Build)

@@ -122,11 +122,16 @@ pub(super) async fn change(
     }
     let (build, give_up) = (build.parse().map_err(Problem::bad_request)?, give_up.map(Epoch));
     let new = NewBuild { build, gives_equal_answers: equal_answers, give_up };
-    let answer = api.gateway.events.request(move |node, now| node.change_build(Some(new), now));
+    change_build(api, Some(new)).await
+}
+
+async fn change_build(api: Arc<Api>, new: Option<NewBuild>) -> Result<Json<Builds>, Problem> {
+    let answer = api.gateway.events.request(move |node, now| node.change_build(new, now));
     match answer.await.ok_or_else(Problem::stopping)? {
         // No other node would do better, and the operator must act.
         Err(Failure::Ledger(unreadable @ ledger::Failure::Unreadable)) => {
-            return Err(Problem::conflict(format!("no handover can begin: {unreadable}")));
+            let what = if new.is_some() { "begin" } else { "be called off" };
+            return Err(Problem::conflict(format!("no handover can {what}: {unreadable}")));
         }
         answer => answer?,
     };
@@ -142,6 +147,5 @@ pub(super) async fn change(
     ),
 )]
 pub(super) async fn resume(State(api): State<Arc<Api>>) -> Result<Json<Builds>, Problem> {
-    api.gateway.request(|node, now| node.change_build(None, now)).await?;
-    read(State(api)).await
+    change_build(api, None).await
 }

@@ -82,21 +82,8 @@ impl Handover {
             "equal_answers": equal_answers,
             "give_up": self.give_up,
         });
-        let mut last_step = None;
-        let mut report = |step: String| {
-            if last_step.replace(step.clone()).as_ref() != Some(&step) {
-                tell(self.json, &json!({ "waiting_for": step }), &format!("… {step}"));
-            }
-        };
-        let mut builds: Builds = loop {
-            match client.post("/v1/build", &request).await {
-                // The node has waited some seconds for that, and goes on only if it is asked again.
-                Err(error) if error.code() == Some("reading-back") => {
-                    report("the nodes are reading their data back".into())
-                }
-                reply => break serde_json::from_slice(&reply?)?,
-            }
-        };
+        let mut report = reporter(self.json);
+        let mut builds = ask(&client, "/v1/build", &request, &mut report).await?;
         while builds.build != ours {
             ensure!(
                 builds.next_build.as_ref() == Some(&ours),
@@ -133,11 +120,39 @@ impl Handover {
 
 impl Resume {
     pub(super) async fn run(self) -> Result<()> {
-        let reply = admin(&self.dir)?.post("/v1/build/resume", &json!({})).await?;
-        let Builds { build, .. } = serde_json::from_slice(&reply)?;
+        let (client, report) = (admin(&self.dir)?, reporter(self.json));
+        let Builds { build, .. } = ask(&client, "/v1/build/resume", &json!({}), report).await?;
         let words = format!("No epoch is held back from build {build} any longer.");
         tell(self.json, &json!({ "done": true, "build": build }), &words);
         Ok(())
+    }
+}
+
+/// Repeats a request for as long as the nodes are reading their data back.
+async fn ask(
+    client: &Client,
+    path: &str,
+    request: &serde_json::Value,
+    mut report: impl FnMut(String),
+) -> Result<Builds> {
+    loop {
+        match client.post(path, request).await {
+            // The node has waited some seconds for that, and goes on only if it is asked again.
+            Err(error) if error.code() == Some("reading-back") => {
+                report("the nodes are reading their data back".into())
+            }
+            reply => return Ok(serde_json::from_slice(&reply?)?),
+        }
+    }
+}
+
+/// Tells what is waited for, whenever that changes.
+fn reporter(in_json: bool) -> impl FnMut(String) {
+    let mut last_step = None;
+    move |step| {
+        if last_step.replace(step.clone()).as_ref() != Some(&step) {
+            tell(in_json, &json!({ "waiting_for": step }), &format!("… {step}"));
+        }
     }
 }
 
