@@ -13,5 +13,8 @@ node has left. A file that lacks a present node is still refused.
 
 **The test** is `a_node_can_be_added_after_an_addition_that_the_file_never_recorded_was_called_off`.
 
+**Found in review.** `add-node` and `remove-node` at first required the field, and so failed against nodes of an earlier
+build. The test is `the_status_of_an_earlier_build_can_be_read`.
+
 **The cost** is one more field in the status, and one more request. If no node gives a status, the command waits for
 that before it asks for the change.
