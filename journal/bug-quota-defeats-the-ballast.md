@@ -16,5 +16,8 @@ again. One that does not fit is removed, and until one does, fragments are refus
 `a_fragment_is_refused_while_the_ballast_does_not_fit_and_no_part_of_that_is_left`. Both imitate the limit. We have not
 tried a real quota.
 
+**Found in review.** A crash while the ballast is being made leaves a short one, which the next start took for whole, so
+that the log had no spare room. The test is `a_ballast_that_a_crash_left_short_is_made_again`.
+
 **The cost.** At such a limit, each write also tries to make the ballast. The node still cannot see the limit coming, so
 it keeps no room for a checkpoint below it, as the runbook now says.

@@ -23,7 +23,9 @@ pub(super) struct Ballast {
 impl Ballast {
     pub(super) fn of(folder: &Path) -> Ballast {
         let path = folder.join("ballast");
-        Ballast { is_held: Mutex::new(path.exists()), path }
+        // A crash can leave a part of one.
+        let is_whole = path.metadata().is_ok_and(|file| file.len() == BALLAST_BYTES);
+        Ballast { is_held: Mutex::new(is_whole), path }
     }
 
     /// Gives the space up, and does `work` before anything else of this node's can take it.
@@ -31,8 +33,8 @@ impl Ballast {
         let mut is_held = self.is_held.lock();
         if std::mem::take(&mut *is_held) {
             tracing::warn!("the disk is full; using the space held back for the log");
-            self.remove();
         }
+        self.remove();
         work()
     }
 

@@ -103,6 +103,17 @@ fn a_fragment_is_refused_while_the_ballast_does_not_fit_and_no_part_of_that_is_l
     assert!(ballast.is_file());
 }
 
+#[test]
+fn a_ballast_that_a_crash_left_short_is_made_again() {
+    let dir = TempDir::new().unwrap();
+    let ballast = dir.path().join("ballast");
+    drop(open(&dir));
+    let whole = ballast.metadata().unwrap().len();
+    fs::write(&ballast, "").unwrap();
+    drop(open(&dir));
+    assert_eq!(ballast.metadata().unwrap().len(), whole);
+}
+
 fn get(serial: u64, is_check: bool) -> DiskRequest {
     DiskRequest::GetFragment { blob: blob(serial), is_check }
 }
