@@ -3,10 +3,13 @@
 use std::fs;
 use std::process::Command;
 
-use crate::program::Site;
+use reqwest::Method;
+
+use crate::program::{Site, wait_until};
 
 /// Makes `./full.so`, which refuses to rename while `./full` exists. Deleting the ballast makes room.
-/// While `./quota` exists, making the ballast takes that room again.
+/// While `./quota` exists, making the ballast takes that room again. While `./unsynced` exists, there is
+/// no room to sync a segment of node 0.
 const BUILD: &str = r#"
 cc -shared -fPIC -o full.so -x c - <<C
 #include <errno.h>
@@ -28,6 +31,13 @@ int open64(const char *path, int flags, ...) {
     va_start(rest, flags);
     if (strstr(path, "ballast") && access("quota", F_OK) == 0) close(creat("full", 0600));
     return openat(AT_FDCWD, path, flags, va_arg(rest, int));
+}
+int fdatasync(int file) {
+    char link[64], path[4096] = "";
+    sprintf(link, "/proc/self/fd/%d", file);
+    readlink(link, path, sizeof path - 1);
+    int is_segment = strstr(path, "data-0") && strstr(path, ".segment");
+    return is_segment && access("unsynced", F_OK) == 0 ? (errno = ENOSPC, -1) : fsync(file);
 }
 C
 "#;
@@ -63,4 +73,40 @@ fn a_node_votes_though_its_ballast_takes_the_last_of_a_quota() {
 
     ["quota", "full"].into_iter().for_each(|name| fs::write(site.path(name), "").unwrap());
     site.load();
+}
+
+/// A cluster of one that has stopped, with a batch in a segment that cannot be synced.
+fn site_with_an_unsynced_segment() -> Site {
+    let site = Site::new();
+    let built = Command::new("sh").args(["-ec", BUILD]).current_dir(site.path("")).status();
+    assert!(built.unwrap().success());
+    site.run("init c --nodes 1 --workers 1 --port PORT --epoch-every manual");
+    let node = site.node(0);
+    site.wait_until_ready(0);
+    site.load();
+    drop(node);
+    fs::write(site.path("unsynced"), "").unwrap();
+    site
+}
+
+/// It would go without them even when there was room again, and so might every other node.
+#[test]
+fn a_node_does_not_start_without_the_segments_that_it_has_no_room_to_sync() {
+    let site = site_with_an_unsynced_segment();
+    let mut node = site.node_with(0, &[("LD_PRELOAD", "./full.so")]);
+    wait_until("it stops or goes on", || !node.is_alive() || node.output().contains("keeping"));
+    assert!(!node.is_alive() && node.output().contains("No space left"), "{}", node.output());
+}
+
+#[test]
+fn a_salvage_reads_a_segment_that_cannot_be_synced() {
+    let site = site_with_an_unsynced_segment();
+    site.run("init new --nodes 1 --workers 1 --port PORT --epoch-every manual");
+    let mut salvage = Command::new(env!("CARGO_BIN_EXE_tidewater"));
+    salvage.args(["salvage", "new", "data-0"]).env("LD_PRELOAD", "./full.so");
+    let output = salvage.current_dir(site.path("")).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    let _node = site.spawn("node --config new/cluster.toml --id 0 --data new/node-0");
+    let account = || site.request(0, Method::GET, "/v1/accounts/3?epoch=0").send()?.text();
+    wait_until("it has the batch", || account().is_ok_and(|it| it.contains(r#""ring":"1""#)));
 }

@@ -38,6 +38,7 @@ pub(super) fn is_bad_block(error: &io::Error) -> bool {
 /// Whether the process lacks a right or a resource, which says nothing against the file.
 pub(super) fn is_fault_of_process(error: &io::Error) -> bool {
     error.kind() == io::ErrorKind::PermissionDenied
+        || is_full(error)
         || matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE | libc::ENOMEM))
 }
 

@@ -25,6 +25,8 @@ const SEGMENT_BYTES: u64 = 32 << 20;
 /// many of the room, or else a checkpoint could free nothing.
 const SEGMENT_ONE_IN: u64 = 32;
 const LEAST_SEGMENT_BYTES: u64 = 1 << 20;
+/// No version in a segment is so far above the segment's number, since one run counted out both.
+const VERSION_SPAN: u64 = 1 << 40;
 
 /// All the fragments on this node.
 pub(super) struct Fragments {
@@ -83,18 +85,22 @@ impl Fragments {
             let path = entry?.path();
             if let Some(number) = path.file_stem().and_then(|it| it.to_str()?.parse::<u64>().ok()) {
                 fragments.counter.fetch_max(number + 1, Relaxed);
-                fragments.scan(fragments.watch(path))?;
+                fragments.scan(number, fragments.watch(path))?;
             }
         }
         sync_dir(&fragments.dir)?;
         Ok(fragments)
     }
 
-    fn scan(&self, segment: Arc<Segment>) -> io::Result<()> {
+    fn scan(&self, number: u64, segment: Arc<Segment>) -> io::Result<()> {
         for (at, Header { blob, version, len }) in segment.headers()? {
             let Some(blob) = BlobId::from_bytes(&blob) else { continue };
             self.counter.fetch_max(version + 1, Relaxed);
             self.insert(blob, Place { segment: segment.clone(), at, len, version });
+        }
+        // What is rebuilt now must still be the later copy if another start reads the rest.
+        if segment.is_unread() {
+            self.counter.fetch_max(number + VERSION_SPAN, Relaxed);
         }
         Segment::release(segment);
         Ok(())

@@ -57,7 +57,9 @@ impl OldFolder {
         for name in names_in(&path.join(FRAGMENTS))? {
             let segment = Segment::at(path.join(FRAGMENTS).join(name));
             // A file that cannot be read is so many more fragments that are missing.
-            for (at, header) in segment.headers().unwrap_or_default() {
+            let mut headers = Vec::new();
+            segment.read_headers(&mut headers).ok();
+            for (at, header) in headers {
                 let Some(blob) = BlobId::from_bytes(&header.blob) else { continue };
                 let place = (segment.clone(), at + HEADER_BYTES as u64, header.len as usize);
                 fragments.entry(blob).or_default().push(place);

@@ -84,7 +84,9 @@ impl Segment {
     /// Each whole fragment's header, and where that begins. A damaged header costs only its own.
     pub(super) fn headers(&self) -> io::Result<Vec<(u64, Header)>> {
         let mut headers = Vec::new();
-        match self.read_headers(&mut headers) {
+        // A killed process may have left writes that only the page cache holds.
+        let synced = File::open(&self.path).and_then(|file| file.sync_data());
+        match synced.and_then(|()| self.read_headers(&mut headers)) {
             Err(error) if files::is_fault_of_process(&error) => return Err(error),
             Err(error) => {
                 let path = self.path.display();
@@ -96,10 +98,13 @@ impl Segment {
         Ok(headers)
     }
 
-    fn read_headers(&self, headers: &mut Vec<(u64, Header)>) -> io::Result<()> {
+    pub(super) fn is_unread(&self) -> bool {
+        self.is_unread.load(Relaxed)
+    }
+
+    /// Adds as many of those as can be read, durable or not.
+    pub(super) fn read_headers(&self, headers: &mut Vec<(u64, Header)>) -> io::Result<()> {
         let file = File::open(&self.path)?;
-        // A killed process may have left writes that only the page cache holds.
-        file.sync_data()?;
         let (size, mut offset) = (file.metadata()?.len(), 0);
         while let Some((at, header)) = next_header(&file, offset, size)?
             && header.len <= size - at - HEADER_BYTES as u64

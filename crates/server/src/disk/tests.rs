@@ -311,6 +311,21 @@ fn a_segment_that_cannot_be_opened_is_kept_and_costs_only_its_own_fragments() {
 }
 
 #[test]
+fn a_segment_that_can_be_opened_again_does_not_displace_what_was_rebuilt_meanwhile() {
+    let dir = TempDir::new().unwrap();
+    let opened = open(&dir);
+    (0..9).for_each(|serial| _ = opened.apply(put(serial, vec![1; 100], Urgency::Urgent)));
+    drop(opened);
+    let segment = dir.path().join("tidewater-fragments/0000000000000000.segment");
+    let aside = dir.path().join("aside");
+    fs::rename(&segment, &aside).unwrap();
+    std::os::unix::fs::symlink(&segment, &segment).unwrap();
+    open(&dir).apply(put(8, vec![2; 100], Urgency::Urgent));
+    fs::rename(&aside, &segment).unwrap();
+    assert_eq!(open(&dir).apply(get(8, false)).unwrap(), vec![2; 100]);
+}
+
+#[test]
 fn a_folder_that_is_in_use_or_is_anothers_is_refused() {
     let dir = TempDir::new().unwrap();
     let refusal = |owner| format!("{:#}", open_as(dir.path(), &owner).err().unwrap());
