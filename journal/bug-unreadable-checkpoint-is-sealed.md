@@ -19,3 +19,6 @@ so the ledger's format has changed.
 
 **What it does not cover.** A seal reads nothing back. If a majority loses chunks and no node has noticed, they are
 sealed, just as they may be lost a moment after the seal.
+
+A job change's workers can cut only once, and their successors must replay. So if its input is unreadable too, it waits
+until that can be read, and the chunks that were given up are of no use even if they come back.
