@@ -28,6 +28,11 @@ the new nodes' were tight, none came, and the resize of an idle cluster never en
 first 3 s, and while the leader has input wait. Such a resize takes 9 to 14 s, where it took 5 before they gave way at
 all. The test is `an_idle_cluster_moves_to_new_nodes_whose_disks_have_room_for_little_more_than_the_copies`.
 
+That still left a halted job. The leader had input wait, no checkpoint came, and a resize that had taken 2 to 7 s never
+ended. So copies also stop giving way once input has waited for 30 s with nothing more being saved, and such a resize
+takes that much longer. The test is
+`a_halted_job_does_not_hold_up_a_resize_whose_copies_need_the_room_of_its_checkpoint`.
+
 **Tried.** The larger reserve alone let the seed pass, but left 12 of the 20 runs over 30 s.
 
 **Still open.** The room that is kept goes by the last checkpoint. With `--releases --resize --tight-disks`, seed

@@ -107,6 +107,8 @@ pub(crate) const MORE_ROOM_LASTS: Duration = seconds(5);
 /// How long a resize's copies keep out of a checkpoint's room, unless the leader says by then that input
 /// waits for that checkpoint.
 pub(crate) const COPIES_AWAIT_NEWS: Duration = seconds(3);
+/// How long they do so even then, if no more of it is saved. The job may have halted.
+pub(crate) const COPIES_AWAIT_CHUNK: Duration = seconds(30);
 /// How long the disks must have refused an epoch's input before that is final. It outlasts the
 /// fragments of batches that were never committed, whose room comes back after a minute.
 pub(crate) const EPOCH_FULL_AFTER: Duration = seconds(90);

@@ -87,6 +87,16 @@ pub fn doing_chores() -> Dataflow {
     })
 }
 
+/// The job that keeps cargo, which panics whenever it begins `epoch`.
+pub fn keeping_cargo_until(epoch: Epoch) -> Dataflow {
+    Arc::new(move |scope: &Scope| {
+        keeping_cargo()(scope);
+        scope.epoch_starts().unary::<()>("fail", Watch::Nothing, move |input, _, _| {
+            input.for_each(|(capability, _)| assert!(capability.epoch() < epoch, "always"));
+        });
+    })
+}
+
 /// The plain job, whose digest is wrong if an epoch is begun twice. It panics the first time that any
 /// worker begins `fails_at`.
 pub fn counting_starts(fails_at: Epoch) -> Dataflow {

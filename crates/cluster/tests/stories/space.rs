@@ -1132,6 +1132,27 @@ fn an_idle_cluster_moves_to_new_nodes_whose_disks_have_room_for_little_more_than
     }
 }
 
+/// The leader has input wait for a checkpoint, which a halted job never saves.
+#[test]
+fn a_halted_job_does_not_hold_up_a_resize_whose_copies_need_the_room_of_its_checkpoint() {
+    for kibibytes in [1200, 2048] {
+        let job = job::keeping_cargo_until(Epoch(20));
+        let mut world = World::running(job, 5, |config| config.checkpoints.every_epochs = 8);
+        (0..4).for_each(|it| insist_with(&mut world, &job::cargo(it)));
+        world.finish_epochs(0, 20);
+        (0..6).for_each(|it| insist_with(&mut world, &job::ballast_of(128, it)));
+        world.close(0, Epoch(20));
+        world.run_until(|it| it.node(0).status().builds.failure.is_some_and(|it| it.is_repeated));
+
+        let add = Vec::from_iter((0..2).map(|_| world.add_machine()));
+        (0..5).for_each(|node| world.leave_room(node, kibibytes << 10));
+        world.request(0, |node, now| node.resize(Resize { add, remove: vec![] }, now)).unwrap();
+        world.run_for(seconds(30));
+        world.run_until(|world| world.node(0).status().resizing.is_none());
+        assert_eq!(world.node(0).status().nodes.len(), 7);
+    }
+}
+
 /// See `journal/bug-resize-and-checkpoint-stall-on-full-disks.md`. Each disk has room for the 2 MiB of
 /// state twice over.
 #[test]
