@@ -177,6 +177,7 @@ pub fn simulate(arguments: &Arguments) -> Result<bool, String> {
         arguments.releases.then(|| " --releases".to_owned()),
         arguments.straggler.then(|| " --straggler".to_owned()),
         arguments.lossy.then(|| " --lossy".to_owned()),
+        arguments.lulls.then(|| " --lulls".to_owned()),
         arguments.forward.then(|| " --forward".to_owned()),
         arguments.slow_disks.then(|| " --slow-disks".to_owned()),
         arguments.tight_disks.then(|| " --tight-disks".to_owned()),
