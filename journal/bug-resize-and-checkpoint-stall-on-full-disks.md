@@ -38,8 +38,9 @@ takes that much longer. The test is
 **Still open.** The room that is kept goes by the last checkpoint. With `--releases --resize --tight-disks`, seed
 34000400 had none yet, and 34000405 a small one. Both ended in the middle of the copies, and no checkpoint fitted. The
 tests are `known_bug_copies_for_a_resize_can_leave_no_room_for_the_first_checkpoint` and
-`known_bug_copies_for_a_resize_can_leave_no_room_for_a_checkpoint_that_is_far_larger_than_the_last`. Neither is new: of
-36 variants of the first, 5 stalled before the fix, and 4 of those after.
+`known_bug_copies_for_a_resize_can_leave_no_room_for_a_checkpoint_that_is_far_larger_than_the_last`. Both set the case
+up directly, since the second seed soon went another way. Neither is new: of 36 variants of the first, 5 stalled before
+the fix, and 4 of those after.
 
 **Tried, too.** Before the first checkpoint, input waited and no copy was stored unless all would fit. That cured two of
 those four, and stalled two others, so we undid it.

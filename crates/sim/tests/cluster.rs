@@ -190,16 +190,6 @@ fn a_resize_at_a_bare_majority_on_full_disks_does_not_hold_up_input_for_over_30_
     assert_eq!(run(arguments.scenario(9_500_591, None)).violation, None);
 }
 
-/// See the same entry.
-#[test]
-#[should_panic(expected = "waited in vain for new input to be accepted")]
-fn known_bug_copies_for_a_resize_can_leave_no_room_for_a_checkpoint_that_is_far_larger_than_the_last()
- {
-    let tight = Arguments { tight_disks: true, edition: Some(11), ..Arguments::default() };
-    let arguments = Arguments { releases: true, resize: true, ..tight };
-    assert_eq!(run(arguments.scenario(34_000_405, None)).violation, None);
-}
-
 /// Input waited for a checkpoint, and that for a replica, for a member that could not save, for its
 /// budget to grow on slow disks, for a disk that had refused a chunk, and for a removal.
 #[test]

@@ -1158,14 +1158,34 @@ fn a_halted_job_does_not_hold_up_a_resize_whose_copies_need_the_room_of_its_chec
 #[test]
 #[should_panic(expected = "input was still refused")]
 fn known_bug_copies_for_a_resize_can_leave_no_room_for_the_first_checkpoint() {
-    let mut world = World::running(job::keeping_cargo(), 6, |config| {
+    let world = World::running(job::keeping_cargo(), 6, |config| {
         config.checkpoints.replay_budget = seconds(1000);
     });
+    grow_and_resize_at_a_bare_majority(world);
+}
+
+#[test]
+#[should_panic(expected = "input was still refused")]
+fn known_bug_copies_for_a_resize_can_leave_no_room_for_a_checkpoint_that_is_far_larger_than_the_last()
+ {
+    let mut world = World::running(job::keeping_cargo(), 6, |config| {
+        config.checkpoints.replay_budget = seconds(1000);
+        config.checkpoints.every_epochs = 8;
+    });
+    while world.node(0).status().checkpoint.is_none() {
+        world.finish_epochs(0, 1);
+        world.run_for(seconds(1));
+    }
+    grow_and_resize_at_a_bare_majority(world);
+}
+
+fn grow_and_resize_at_a_bare_majority(mut world: World) {
+    let saved = world.node(0).status().checkpoint.map(|it| it.epoch);
     (0..4).for_each(|it| insist_with(&mut world, &job::cargo(it)));
     let mut ballast = (0..).map(|it| job::ballast_of(128, it));
     ballast.by_ref().take(24).for_each(|batch| insist_with(&mut world, &batch));
     world.finish_epochs(0, 1);
-    assert!(world.node(0).status().checkpoint.is_none());
+    assert_eq!(world.node(0).status().checkpoint.map(|it| it.epoch), saved);
     (4..6).for_each(|node| world.kill(node));
     let change = Resize { add: vec![world.add_machine()], remove: vec![NodeId(3), NodeId(5)] };
     (0..7).for_each(|node| world.leave_room(node, 4 << 20));
