@@ -23,6 +23,11 @@ no supervisor restarts a process that is alive. The log now has a lock of its ow
 lost a thread is ended by `SIGALRM` if its control thread does not run for 5 s. That has a handler, since the first
 process of a container ignores it otherwise. The test is `an_overflow_in_the_middle_of_printing_hangs_no_node`.
 
+**A node that stayed up could do no background work.** Restores shared their threads with the ledger's checks, repairs
+and bulk messages, and an overflow in each of two restores took both threads of a small node. That showed once a
+handover had to read the data back: `change-job` waited for ever, and the second test above was stuck in 11 runs of 12.
+Restoring, saving and freeing the state now have threads of their own, as many again.
+
 **Cost.** Unlike a panic, each try costs the nodes that meet it a restart. It works only on Linux. An overflow in a
 look-up, or in reading a request, still aborts that node at once, but is in no log to be replayed.
 

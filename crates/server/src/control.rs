@@ -54,6 +54,7 @@ pub(crate) struct Control {
     pub(crate) urgent: ThreadPool,
     pub(crate) background: ThreadPool,
     pub(crate) reads: ThreadPool,
+    pub(crate) state: ThreadPool,
     pub(crate) disk: Disk,
     pub(crate) gauge: MemoryGauge,
     pub(crate) snapshots: SnapshotWatch,
@@ -284,7 +285,13 @@ impl Control {
 
     fn start(&self, task: Task) {
         let events = self.events.clone();
-        let pool = if task.is_read() { &self.reads } else { self.pool(task.urgency()) };
+        let pool = if task.is_read() {
+            &self.reads
+        } else if task.handles_state() {
+            &self.state
+        } else {
+            self.pool(task.urgency())
+        };
         pool.add(move || events.send(Event::Task(task.run())));
     }
 
@@ -320,7 +327,7 @@ impl Control {
         }
         // Freeing an engine's state can take seconds.
         let old = self.runner.replace(handle);
-        self.background.add(move || drop(old));
+        self.state.add(move || drop(old));
     }
 
     /// Shows a step's health and its announcements together. A handler that saw the node ready, but

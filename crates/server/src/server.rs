@@ -196,6 +196,7 @@ impl Parts {
             urgent: ThreadPool::spawn("urgent", threads.min(16) + 2, Priority::Prompt),
             background: ThreadPool::spawn("background", threads, Priority::Background),
             reads: ThreadPool::spawn("reads", read_threads, Priority::Prompt),
+            state: ThreadPool::spawn("state", threads, Priority::Background),
             disk,
             gauge,
             snapshots,

@@ -102,6 +102,12 @@ impl Task {
         matches!(self.0, Work::Answer { .. })
     }
 
+    /// Whether it runs the job's code on its state. That may never give its thread back, so the
+    /// ledger's work must not need that thread.
+    pub fn handles_state(&self) -> bool {
+        matches!(self.0, Work::Restore { .. } | Work::Save { .. } | Work::Free(_))
+    }
+
     /// About how many bytes it will touch. Only ledger tasks are sure never to wait for a lock.
     pub fn size(&self) -> usize {
         const UNKNOWN: usize = 1 << 20;
