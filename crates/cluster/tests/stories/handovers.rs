@@ -31,6 +31,7 @@ fn is_check(request: &DiskRequest) -> bool {
 #[test]
 fn an_upgrade_is_refused_if_only_its_read_back_shows_that_the_workers_hold_the_last_copy() {
     let mut world = with_input(5);
+    world.lose_for_good();
     (1..5).for_each(|node| world.lose_fragments_unseen(node));
     let (upgrade, before) =
         (NewBuild { gives_equal_answers: true, ..JOB_CHANGE }, world.generations.len());
@@ -50,6 +51,7 @@ fn about_to_save_for_a_job_change() -> World {
     (0..3).for_each(|node| world.slow_saves(node, seconds(8)));
     ask(&mut world, JOB_CHANGE).unwrap();
     world.run_for(seconds(2));
+    world.lose_for_good();
     world
 }
 
@@ -127,6 +129,7 @@ fn a_request_that_is_not_repeated_has_no_effect_and_its_read_back_does_not_count
 
     world.slow_checks(seconds(0));
     world.run_for(seconds(5));
+    world.lose_for_good();
     (0..3).for_each(|node| world.lose_fragments_unseen(node));
     assert_eq!(ask(&mut world, JOB_CHANGE), Err(Failure::Ledger(ledger::Failure::Unreadable)));
 }

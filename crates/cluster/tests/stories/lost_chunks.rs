@@ -19,6 +19,7 @@ fn lose_chunks(tune: fn(&mut Config), begin: fn(&mut World), is_input_lost: bool
     let pending = |world: &World| world.node(0).ledger().state().pending_checkpoint().cloned();
     world.run_until(|world| pending(world).is_some_and(|it| it.bytes() > 0));
     world.run_for(seconds(1));
+    world.lose_for_good();
     world.delete_all_fragments_but(&kept);
     world.run_until(|world| world.node(0).status().unreadable_blobs > u64::from(is_input_lost));
     let cut = pending(&world).unwrap().cut();

@@ -151,6 +151,9 @@ fn a_node_that_has_lost_its_fragments_holds_up_no_change_of_a_small_cluster() {
             world.finish_epochs(0, 1);
             let epoch = world.send_rows(0);
             world.run_for(crate::seconds(2));
+            if nodes == 1 {
+                world.lose_for_good();
+            }
             world.delete_fragments(damaged);
             let add = Vec::from_iter((0..added).map(|_| world.add_machine()));
             let remove = Vec::from_iter(removed.map(NodeId));

@@ -818,6 +818,7 @@ fn lose_everything_while_a_seal_waits() -> World {
     world.run_for(seconds(5));
     [1, 3].into_iter().for_each(|node| world.slow_down(node, u64::MAX, 1));
     world.close_empty_epochs(0, 289);
+    world.lose_for_good();
     lose_a_batch_that_was_sent_ahead(&mut world, 1, 291);
     (0..4).for_each(|node| world.delete_fragments(node));
     world.run_for(seconds(10));
@@ -860,6 +861,7 @@ fn a_seal_does_not_wait_for_a_hung_replica_if_the_saver_has_computed_all_that_is
     world.close_empty_epochs(0, 4);
     world.request(0, |node, now| node.submit(job::ballast(0), now)).unwrap();
     world.run_for(seconds(1));
+    world.lose_for_good();
     (0..4).for_each(|node| world.delete_fragments(node));
     world.run_until(|world| world.node(0).status().unreadable_blobs > 0);
     world.close_empty_epochs(0, 5);
@@ -941,6 +943,7 @@ fn a_job_change_does_not_end_the_workers_that_hold_the_last_copy_though_the_loss
     }
     world.close_empty_epochs(0, 1);
     world.run_for(seconds(5));
+    world.lose_for_good();
     (0..3).for_each(|node| world.lose_fragments_unseen(node));
     let new = NewBuild { build: Build(7), gives_equal_answers: false, give_up: None };
     let _ = world.request(0, |node, now| node.change_build(Some(new), now));

@@ -316,7 +316,10 @@ impl World {
 
     /// Deletes every node's fragments but those of the `kept` blobs, and has the nodes look.
     pub fn delete_all_fragments_but(&mut self, kept: &[ledger::BlobId]) {
+        let all = self.machines.iter().flat_map(|it| it.disk.fragments.keys().copied());
+        let lost = Vec::from_iter(all.filter(|blob| !kept.contains(blob)));
         for machine in &mut self.machines {
+            machine.lost.extend(&lost);
             machine.disk.fragments.retain(|blob, _| kept.contains(blob));
             machine.node.as_mut().unwrap().suspect_disk();
         }

@@ -222,10 +222,16 @@ fn a_true_upgrade_keeps_the_look_ups_of_earlier_epochs() {
 #[test]
 fn an_upgrade_just_after_every_fragment_was_deleted_loses_nothing() {
     let site = Site::new();
-    let nodes = site.form(First);
+    // A batch would be stored again from a node's cache. A checkpoint, as this leaves, is in none.
+    let nodes = site.form(Mended);
     site.pay(0, 5);
-    site.send_payment(1, 7);
-    site.digests(1);
+    site.run(First, "change-job c");
+    drop(nodes);
+    let nodes = site.start(First);
+    site.wait_until_ready();
+    site.pay(1, 6);
+    site.send_payment(2, 7);
+    site.digests(2);
     for node in 0..nodes.len() {
         let files = fs::read_dir(site.dir().join(format!("d{node}/tidewater-fragments"))).unwrap();
         files.for_each(|file| fs::remove_file(file.unwrap().path()).unwrap());
@@ -240,13 +246,13 @@ fn an_upgrade_just_after_every_fragment_was_deleted_loses_nothing() {
 
     // The workers are still there to save it.
     wait_until("a checkpoint is planned", || !site.status()["checkpointing"].is_null());
-    assert_eq!(site.send(0, Method::POST, "/v1/epochs/1/close", "").unwrap().status(), 200);
-    site.pay(2, 9);
+    assert_eq!(site.send(0, Method::POST, "/v1/epochs/2/close", "").unwrap().status(), 200);
+    site.pay(3, 9);
     site.run(Mended, "upgrade c");
     drop(nodes);
     let _nodes = site.start(Mended);
-    site.pay(3, 11);
-    assert_eq!(site.digests(4), digests(&[5, 7, 9, 11]));
+    site.pay(4, 11);
+    assert_eq!(site.digests(5), digests(&[5, 6, 7, 9, 11]));
 }
 
 /// `journal/bug-upgrade-changes-a-look-up.md` says why no trial can prevent this.
