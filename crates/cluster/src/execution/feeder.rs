@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidewater_dataflow::Engine;
-use tidewater_ledger::{Batch, GenerationRecord, Member, State, Ticket};
+use tidewater_ledger::{Batch, BlobId, GenerationRecord, Member, State, Ticket};
 use tidewater_progress::{Epoch, Generation, Rank};
 
 use crate::context::{Context, Waiter};
@@ -42,6 +42,13 @@ enum Step {
     Close(Closed),
 }
 
+/// The last batch that was fed early from a blob. It keeps the whole blob in memory.
+struct Early {
+    epoch: Epoch,
+    blob_bytes: u64,
+    _payload: Bytes,
+}
+
 pub(super) struct Feeder {
     generation: Generation,
     members: Vec<Member>,
@@ -51,11 +58,9 @@ pub(super) struct Feeder {
     cursor: (Epoch, usize),
     queue: VecDeque<Step>,
     queued_bytes: u64,
-    /// The bytes fed to each epoch beyond the oldest.
-    early_bytes: BTreeMap<Epoch, u64>,
-    /// Their payloads. If the oldest epoch lacks a lost batch, the workers can never save what they have
-    /// made of these. The ledger can store one again for as long as it is held here.
-    early_payloads: Vec<(Epoch, Bytes)>,
+    /// What was fed to epochs beyond the oldest. If that one lacks a lost batch, the workers can never save
+    /// what they have made of these. The ledger can store one again for as long as it is held here.
+    early: BTreeMap<BlobId, Early>,
 }
 
 impl Feeder {
@@ -68,8 +73,7 @@ impl Feeder {
             cursor: (first_epoch, 0),
             queue: VecDeque::new(),
             queued_bytes: 0,
-            early_bytes: BTreeMap::new(),
-            early_payloads: Vec::new(),
+            early: BTreeMap::new(),
         }
     }
 
@@ -154,8 +158,8 @@ impl Feeder {
         congested_elsewhere: bool,
     ) -> Option<Closed> {
         let horizon = Epoch(oldest.0 + MAX_EPOCHS_IN_ENGINE);
-        self.early_bytes.retain(|&epoch, _| epoch > oldest);
-        self.early_payloads.retain(|&(epoch, _)| epoch > oldest);
+        self.early.retain(|_, it| it.epoch > oldest);
+        let mut early_bytes: u64 = self.early.values().map(|it| it.blob_bytes).sum();
         loop {
             match self.queue.front()? {
                 &Step::Close(closed) if closed.epoch < horizon => {
@@ -172,13 +176,17 @@ impl Feeder {
                         || (batch.epoch > oldest
                             && (congested_elsewhere
                                 || engine.backlog_bytes() as u64 > limit
-                                || self.early_bytes.values().sum::<u64>() >= MAX_EARLY_BYTES));
+                                || early_bytes >= MAX_EARLY_BYTES));
                     if must_wait {
                         return None;
                     }
-                    *self.early_bytes.entry(batch.epoch).or_default() += batch.len;
                     if batch.epoch > oldest {
-                        self.early_payloads.push((batch.epoch, payload.clone()));
+                        let blob_bytes = cx.state().blob_bytes(batch.blob).unwrap_or(batch.len);
+                        let held =
+                            Early { epoch: batch.epoch, blob_bytes, _payload: payload.clone() };
+                        if self.early.insert(batch.blob, held).is_none() {
+                            early_bytes += blob_bytes;
+                        }
                     }
                     engine.feed(&batch.input, batch.epoch, payload.clone());
                     self.queued_bytes -= batch.len;

@@ -393,3 +393,30 @@ fn nodes_that_have_all_restarted_refuse_input_before_they_have_restored_anything
         is_ready && world.members(0).len() == 2
     });
 }
+
+/// A member holds what it has fed early, and a batch keeps its whole blob in memory. A loss of every
+/// fragment shows how many blobs that is, since just those are stored again.
+#[test]
+fn small_batches_that_are_fed_early_keep_only_so_many_large_blobs_in_memory() {
+    const BLOBS: u64 = 400;
+    let mut world = World::running(job::hearing_closes(), 2, |config| {
+        config.checkpoints.every_bytes_per_node = 1 << 30;
+        config.ledger.max_pending_bytes = 16 << 20;
+    });
+    world.run_for(seconds(5));
+    for pair in 0..BLOBS {
+        let small = NewBatch { epoch: Some(Epoch(1)), ..job::ballast_of(1, 2 * pair) };
+        let answers =
+            world.submit_at_once(vec![(0, small), (0, job::ballast_of(256, 2 * pair + 1))]);
+        assert!(answers.iter().all(Result::is_ok));
+    }
+    assert_eq!(world.node(0).ledger().state().copies_in_use().count() as u64, BLOBS);
+    world.slow_down(1, u64::MAX, 1);
+    world.close_empty_epochs(0, 2);
+    world.run_for(seconds(1));
+    (0..2).for_each(|node| world.delete_fragments(node));
+    world.run_for(seconds(60));
+    // It reads 256 batches ahead, 64 blobs make 16 MiB, and the cache has room for 16.
+    let held = BLOBS - world.node(0).status().unreadable_blobs as u64;
+    assert!((256 + 60..=256 + 64 + 16).contains(&held), "{held} blobs are held");
+}

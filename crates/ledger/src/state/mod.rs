@@ -367,6 +367,11 @@ impl State {
         self.catalog.copies_in_use().map(|(blob, coding)| (blob, coding.needed))
     }
 
+    /// The length of the payload that has this `name`, unless it has been trimmed.
+    pub fn blob_bytes(&self, name: BlobId) -> Option<u64> {
+        self.catalog.locate(name).map(|(_, coding)| coding.len)
+    }
+
     pub(crate) fn clock(&self) -> u64 {
         self.clock
     }
