@@ -20,5 +20,8 @@ so the ledger's format has changed.
 **What it does not cover.** A seal reads nothing back. If a majority loses chunks and no node has noticed, they are
 sealed, just as they may be lost a moment after the seal.
 
-A job change's workers can cut only once, and their successors must replay. So if its input is unreadable too, it waits
-until that can be read, and the chunks that were given up are of no use even if they come back.
+**Found in review.** A job change's workers can cut only once, and their successors must replay. If its input was lost
+for good, and the chunks only for a while, to give them up dropped the last copy, which a seal would have kept. So while
+neither can be read, a job change keeps the checkpoint pending. It is sealed if its chunks come back first, and given up
+if the input does. The test is `a_job_change_whose_input_is_unreadable_too_goes_on_with_whichever_comes_back`. Like any
+that is pending, it ends with its generation.

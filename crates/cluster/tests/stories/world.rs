@@ -325,6 +325,17 @@ impl World {
         }
     }
 
+    /// Returns what puts back the fragments that the disks have now, of the blobs that it is given.
+    pub fn back_up_fragments(&self) -> impl Fn(&mut World, &[ledger::BlobId]) + use<> {
+        let copies = Vec::from_iter(self.machines.iter().map(|it| it.disk.fragments.clone()));
+        move |world, blobs| {
+            for (machine, copy) in world.machines.iter_mut().zip(copies.clone()) {
+                machine.disk.fragments.extend(copy.into_iter().filter(|it| blobs.contains(&it.0)));
+                machine.node.as_mut().unwrap().suspect_disk();
+            }
+        }
+    }
+
     /// Has the next such request to a node's disk never end. All others go on as before.
     pub fn hang(&mut self, node: u32, which: fn(&DiskRequest) -> bool) {
         self.machines[node as usize].hangs_on = Some(which);

@@ -526,6 +526,7 @@ impl State {
             Command::Request { origin, serial, floor, action } => {
                 if self.runs.admit(origin, serial, floor) {
                     let outcome = self.act(action, at, changes);
+                    self.seal_if_whole(changes);
                     self.announce(changes);
                     self.drop_orphaned_checkpoint(changes);
                     let has_saver = self.has_saver();
@@ -591,9 +592,7 @@ impl State {
                 Err(Failure::Superseded)
             }
             Action::Summarize { cut, workers, summary } => {
-                let result = self.checkpoints.summarize(cut, (workers, summary), self.open_epoch());
-                self.seal_if_whole(changes);
-                result
+                self.checkpoints.summarize(cut, (workers, summary), self.open_epoch())
             }
             Action::Abandon(cut) => {
                 self.abandon(cut, changes);
@@ -812,16 +811,21 @@ impl State {
         self.check_descriptor(descriptor)?;
         if self.checkpoints.add_chunk(descriptor, header, self.open_epoch())? {
             self.refer_to(descriptor, changes);
-            self.seal_if_whole(changes);
         }
         Ok(())
     }
 
     /// One that cannot be read is given up instead, since what it would trim may be all that can.
+    /// But a job change cannot save again without that, so while neither can be read it keeps both.
     fn seal_if_whole(&mut self, changes: &mut Changes) {
-        match self.unreadable_pending_checkpoint().filter(|it| it.is_whole()) {
-            Some(unreadable) => self.abandon(unreadable.cut(), changes),
-            None => self.checkpoints.seal_if_whole(&mut self.epochs, &mut self.catalog, changes),
+        let Some(whole) = self.pending_checkpoint().filter(|it| it.is_whole()) else { return };
+        let (cut, unreadable) = (whole.cut(), self.catalog.unreadable());
+        let own = whole.blobs().filter(|&it| unreadable.contains(&self.catalog.in_use(it))).count();
+        let lacks_more = || self.unreadable_epochs().filter(|&it| it <= cut.epoch).count() > own;
+        if own == 0 {
+            self.checkpoints.seal_if_whole(&mut self.epochs, &mut self.catalog, changes);
+        } else if self.builds.sealing_before().is_none() || !lacks_more() {
+            self.abandon(cut, changes);
         }
     }
 
