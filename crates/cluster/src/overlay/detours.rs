@@ -14,7 +14,8 @@
 //!
 //! **A detour is trusted no further than a connection.** It begins with the same hellos, which expose a
 //! machine that has been resumed from a snapshot, and it ends with the connection that it runs over.
-//! Whatever it carries has its sender's own credentials.
+//! What was queued for it may cross the next connection, so neither the relay nor the far end takes
+//! anything before another hello has. Whatever it carries has its sender's own credentials.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -113,16 +114,17 @@ impl Detours {
                 // Losses on such a link would be held against this node, however sound it is.
                 let is_poor = [from, to].into_iter().any(|it| cx.ledger.is_poorly_linked(it));
                 if to != cx.node() && cx.state().membership().contains(to) && !is_poor {
+                    router.note_hello(via, from, to);
                     cx.send(to, Body::Detour(message));
                 }
             }
             Detour::Hello { from, to, is_reply, hello } => {
-                let is_awaited = !is_reply || self.searches.contains_key(&from);
                 cx.ledger_is_due = true;
-                if to != cx.node()
-                    || !is_awaited
-                    || !cx.ledger.hear_relayed_hello(from, &hello, cx.now)
-                {
+                if to != cx.node() || !cx.ledger.hear_relayed_hello(from, &hello, cx.now) {
+                    return;
+                }
+                router.note_hello(via, from, to);
+                if is_reply && !self.searches.contains_key(&from) {
                     return;
                 }
                 // Two followers' ledgers do without each other, and their fragments would load the relay.

@@ -72,17 +72,23 @@ pub(crate) struct Router {
     late_neighbours: BTreeMap<NodeId, Duration>,
     /// By the node at the far end.
     detours: BTreeMap<NodeId, Way>,
+    /// The neighbour, sender and receiver of each hello that has come over a present connection.
+    hellos: BTreeSet<[NodeId; 3]>,
     effects: Vec<Effect>,
 }
 
 impl Router {
     pub fn new(us: NodeId, seed: u64) -> Router {
-        let (hops, agenda, late_neighbours, detours, effects) = Default::default();
-        Router { us, hops, first_number: seed, agenda, late_neighbours, detours, effects }
+        let (hops, agenda, late_neighbours, detours, hellos, effects) = Default::default();
+        Router { us, hops, first_number: seed, agenda, late_neighbours, detours, hellos, effects }
     }
 
     pub(super) fn detour(&mut self, to: NodeId, way: Way) {
         self.detours.insert(to, way);
+    }
+
+    pub(super) fn note_hello(&mut self, via: NodeId, from: NodeId, to: NodeId) {
+        self.hellos.insert([via, from, to]);
     }
 
     pub fn detoured(&self) -> impl Iterator<Item = NodeId> {
@@ -95,6 +101,7 @@ impl Router {
 
     pub fn end_detours_through(&mut self, node: NodeId) {
         self.detours.retain(|_, way| way.relay != node);
+        self.hellos.retain(|&[via, ..]| via != node);
     }
 
     /// Takes the messages that are to be relayed out of `effects`, and adds the bundles that are due.
@@ -123,8 +130,9 @@ impl Router {
                             let mut corners = corners.filter(|&it| !map.is_poorly_linked(it));
                             let corner =
                                 corners.clone().find(|&it| map.seems_up(it)).or(corners.next());
-                            let relay = detour.or(corner);
-                            self.send(Envelope { from: self.us, to, content }, relay, lane, now);
+                            let is_on_a_detour = detour.is_some();
+                            let envelope = Envelope { from: self.us, to, is_on_a_detour, content };
+                            self.send(envelope, detour.or(corner), lane, now);
                         }
                         (_, wire) => {
                             self.effects.push(Effect::Send { to, message: Message(wire), urgency })
@@ -160,8 +168,12 @@ impl Router {
         }
         let mut ours = Vec::new();
         for envelope in self.hop(from).receive(bundle, now) {
+            let lacks_hello = envelope.is_on_a_detour
+                && !self.hellos.contains(&[from, envelope.from, envelope.to]);
             match (envelope.from == self.us, envelope.to == self.us) {
                 (true, true) => {}
+                // It may have waited for this connection since before one end was resumed.
+                (false, _) if lacks_hello => {}
                 (false, true) => ours.push((envelope.from, envelope.content)),
                 (true, false) => self.send_direct(envelope, lane),
                 // The receiver takes a relay's word for who sent it.

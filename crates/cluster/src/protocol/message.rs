@@ -106,6 +106,8 @@ pub(crate) struct Completed {
 pub(crate) struct Envelope {
     pub from: NodeId,
     pub to: NodeId,
+    /// It then counts only after a hello that came the same way.
+    pub is_on_a_detour: bool,
     pub content: Content,
 }
 

@@ -1,9 +1,11 @@
 //! A node that is cut off from some nodes, and not from all, goes on serving its clients.
 
+use std::time::Duration;
+
 use tidewater_cluster::{Ask, Config, Reply};
 use tidewater_progress::Epoch;
 
-use crate::world::World;
+use crate::world::{Packet, World};
 use crate::{count_rows, look_up, seconds, two_replicas};
 
 /// Every pair talks directly, or messages go in bundles and through relays.
@@ -155,4 +157,93 @@ fn a_node_whose_detour_is_cut_too_vouches_for_nothing() {
     world.finish_epochs(leader, 1);
     assert!(world.request(node, |node, now| node.refresh(now)).is_err());
     assert!(world.node(node).serving().is_err());
+}
+
+/// A leader, a node with a detour to it, and their relay. It comes out the same every time.
+fn detoured(layout: fn(&mut Config)) -> (World, [u32; 3]) {
+    let mut world = World::new(3, layout);
+    let roles @ [leader, node, _] = [0, 1, 2].map(|it| (world.leader(0) + it) % 3);
+    cut(&mut world, node, leader);
+    world.run_for(seconds(15));
+    world.finish_epochs(leader, 1);
+    world.run_for(seconds(1));
+    (world, roles)
+}
+
+/// What `from` has for `to` meanwhile, and would keep for their next connection.
+fn queued(world: &mut World, from: u32, to: u32, meanwhile: impl Fn(&mut World)) -> Vec<Packet> {
+    world.overheard = Some(Vec::new());
+    meanwhile(world);
+    let packets = world.overheard.take().unwrap().into_iter();
+    packets.filter(|it| (it.0, it.1) == (from, to)).map(|it| it.2).collect()
+}
+
+/// The relay cannot tell, since the two ledgers have had nothing to say to each other.
+#[test]
+fn a_resumed_node_takes_no_answer_that_waited_at_the_relay_for_a_question_that_it_has_forgotten() {
+    let ((mut world, [leader, node, relay]), (twin, _)) = (detoured(|_| {}), detoured(|_| {}));
+    world.cuts.insert((relay, node));
+    let mut answers = queued(&mut world, relay, node, |world| {
+        world.act(node, |node, now| node.refresh(now));
+        world.run_for(Duration::from_millis(30));
+    });
+    answers.retain(|it| format!("{it:?}").contains("CommitFor"));
+    assert!(!answers.is_empty());
+    world.kill(node);
+    world.finish_epochs(leader, 1);
+
+    world.resume(node, twin);
+    let ticket = world.act(node, |node, now| node.refresh(now));
+    world.reconnect(node, relay);
+    world.reconnect(relay, node);
+    answers.into_iter().for_each(|packet| world.deliver(relay, node, packet));
+    world.cuts.remove(&(relay, node));
+    world.run_until(|world| world.is_exposed(node));
+    let answer = world.answer(node, ticket);
+    assert_ne!(answer, Some(&Ok(Reply::Refreshed(Epoch(1)))), "epoch 1 has been announced");
+    assert!(answer.is_none_or(Result::is_err));
+}
+
+#[test]
+fn what_a_resumed_node_had_queued_for_the_relay_does_not_wipe_out_the_stamp_that_exposes_it() {
+    let ((mut world, [_, node, relay]), (twin, _)) = (detoured(|_| {}), detoured(|_| {}));
+    world.request(node, |node, now| node.refresh(now)).unwrap();
+    cut(&mut world, node, relay);
+    world.resume(node, twin);
+    let mut requests = queued(&mut world, node, relay, |world| {
+        for _ in 0..20 {
+            world.act(node, |node, now| node.close(Epoch(0), None, now));
+            world.run_for(Duration::from_millis(4));
+        }
+    });
+    requests.retain(|it| format!("{it:?}").contains("Bundle("));
+    assert!(!requests.is_empty());
+    world.reconnect(node, relay);
+    world.reconnect(relay, node);
+    requests.into_iter().for_each(|packet| world.deliver(node, relay, packet));
+    [(node, relay), (relay, node)].iter().for_each(|link| _ = world.cuts.remove(link));
+    world.run_for(seconds(10));
+    assert!(world.is_exposed(node));
+}
+
+#[test]
+fn all_that_a_detour_has_carried_may_come_again_after_any_restart_or_election() {
+    for (layout, restarted) in LAYOUTS.into_iter().flat_map(|it| [0, 1, 2].map(|role| (it, role))) {
+        let (mut world, roles @ [_, node, _]) = detoured(layout);
+        world.overheard = Some(Vec::new());
+        world.finish_epochs(node, 1);
+        world.run_for(seconds(1));
+        let mut said = world.overheard.take().unwrap();
+        said.retain(|it| {
+            !world.cuts.contains(&(it.0, it.1)) && matches!(it.2, Packet::Control(..))
+        });
+        world.kill(roles[restarted]);
+        world.start(roles[restarted]);
+        for _ in 0..10 {
+            said.iter().cloned().for_each(|(from, to, packet)| world.deliver(from, to, packet));
+            world.run_for(seconds(1));
+        }
+        world.run_for(seconds(20));
+        all_serve(&mut world, 3);
+    }
 }

@@ -50,6 +50,8 @@ struct Machine {
     /// See [`World::hold_answers`].
     held_answers: Option<Vec<Task>>,
     paused: bool,
+    /// See [`World::resume`].
+    is_resumed: bool,
     /// Its epochs are then taken to hold no keys, so that every digest must be 0.
     is_on_a_timer: bool,
     /// The most bytes of fragments that its disk holds.
@@ -237,6 +239,32 @@ impl World {
         self.step();
         let others = self.machines.iter_mut().flat_map(|machine| &mut machine.node);
         others.for_each(|other| other.refused(NodeId(node)));
+    }
+
+    /// Puts a machine back, with its memory, to what it is in a `twin` of this world that was stopped earlier.
+    pub fn resume(&mut self, node: u32, mut twin: World) {
+        let machine = twin.machines.swap_remove(node as usize);
+        self.machines[node as usize] = Machine { is_resumed: true, ..machine };
+    }
+
+    /// Whether a machine that was put back has found that out, and stopped.
+    pub fn is_exposed(&self, node: u32) -> bool {
+        let machine = &self.machines[node as usize];
+        machine.is_resumed && machine.node.is_none()
+    }
+
+    /// The answer that a request has had so far.
+    pub fn answer(&self, node: u32, ticket: Ticket) -> Option<&Result<Reply, Failure>> {
+        self.machines[node as usize].answers.get(&ticket)
+    }
+
+    /// Tells a node that its connection to `peer` has broken, and been replaced.
+    pub fn reconnect(&mut self, node: u32, peer: u32) {
+        let hello = self.node(peer).ledger().hello(NodeId(node));
+        let serial = self.now.as_millis() as u64;
+        let connection =
+            ledger::NewConnection { peer: NodeId(peer), serial, follows_a_failure: true };
+        self.act(node, |node, now| node.connected(connection, &hello, now));
     }
 
     /// Hands a packet to a node, as if over a connection from `from`.
@@ -567,11 +595,7 @@ impl World {
             step.arrived.into_iter().for_each(|packet| self.arrive(from, to, packet));
             self.count_packets(from, to, step.sent, step.lost);
             for (node, peer) in [(from, to), (to, from)].into_iter().filter(|_| step.has_broken) {
-                let hello = self.node(peer).ledger().hello(NodeId(node));
-                let serial = self.now.as_millis() as u64;
-                let connection =
-                    ledger::NewConnection { peer: NodeId(peer), serial, follows_a_failure: true };
-                self.act(node, |node, now| node.connected(connection, &hello, now));
+                self.reconnect(node, peer);
             }
         }
     }
@@ -697,6 +721,10 @@ impl Machine {
                     self.handle = handle;
                 }
                 Effect::Stop(why) if why.contains("removed") => {
+                    (self.node, self.handle) = (None, None);
+                    return sent;
+                }
+                Effect::Quarantine(_) if self.is_resumed => {
                     (self.node, self.handle) = (None, None);
                     return sent;
                 }

@@ -1,0 +1,19 @@
+# A resumed node took an old answer that had waited at a relay
+
+**Fixed.**
+
+**How it showed,** in stories. A node with a [detour](bug-node-cut-off-from-the-leader-serves-nothing.md) asked the
+leader for its commit, and was put back to a snapshot from before that. The relay still had the answer queued. The node
+gave a new question the same number, took the old answer, and named an old epoch as the latest. In the other direction,
+what the resumed node had queued for the relay replaced the stamp that the leader held, so that it was never exposed.
+
+**The cause.** A detour ended with its connection, but only for new messages. Those that were already queued crossed the
+next connection, and the far end's hello did not come before them as it does on a link of their own.
+
+**The fix.** An envelope says whether it is on a detour. The relay and the far end each drop such a one unless a hello
+between the same two nodes has come over the same connection.
+
+**The tests** are the two of a resumed node in the cluster's `detours.rs`, which both failed before.
+
+**The cost.** An envelope is a byte longer. After a relay reconnects or restarts, what it is given is lost until the next
+hello, for up to 0.2 s. A hello can wait in a queue too, and then shows only what its sender had heard when it made it.
