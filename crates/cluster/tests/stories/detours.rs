@@ -247,3 +247,26 @@ fn all_that_a_detour_has_carried_may_come_again_after_any_restart_or_election() 
         all_serve(&mut world, 3);
     }
 }
+
+/// A corner of the grid is a relay too, and no hellos pass through it.
+#[test]
+fn nor_does_a_resumed_node_take_an_old_answer_from_a_corner_of_the_grid() {
+    let [mut world, mut twin] = [(); 2].map(|()| World::new(4, LAYOUTS[1]));
+    [&mut world, &mut twin].into_iter().for_each(|world| world.run_for(seconds(5)));
+    let (leader, node) = (world.leader(0), 3 - world.leader(0));
+    world.overheard = Some(Vec::new());
+    world.request(node, |node, now| node.refresh(now)).unwrap();
+    let mut answers = world.overheard.take().unwrap();
+    answers.retain(|it| it.1 == node && format!("{it:?}").contains("CommitFor"));
+    assert!(matches!(answers[..], [(corner, ..)] if corner != leader));
+
+    world.resume(node, twin);
+    world.cuts.extend((0..4).map(|it| (it, node)));
+    let ticket = world.act(node, |node, now| node.refresh(now));
+    let (corner, _, answer) = answers.remove(0);
+    world.reconnect(node, corner);
+    world.deliver(corner, node, answer);
+    world.run_for(Duration::from_millis(30));
+    assert!(!world.is_exposed(node));
+    assert_eq!(world.answer(node, ticket), None, "that was said before it asked");
+}

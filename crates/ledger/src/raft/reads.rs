@@ -23,6 +23,14 @@ use crate::{Config, Failure, Incarnation, Membership, NodeId, Reply, Ticket};
 /// In the question of a run that has no incarnation yet. Its nonce stands in for the ticket.
 const STARTING: Incarnation = Incarnation(0);
 
+/// A run that is resumed from a snapshot gives out the same tickets again, so a question has its
+/// ticket times this prime, plus what that leaves of its deadline in nanoseconds.
+const MARKS: u64 = 1_048_573;
+
+fn marked(ticket: Ticket, deadline: Duration) -> u64 {
+    ticket.0 * MARKS + deadline.as_nanos() as u64 % MARKS
+}
+
 /// This node's reads. One question to the leader speaks for all that began before it.
 #[derive(Default)]
 pub(super) struct Reader {
@@ -56,9 +64,12 @@ impl Reader {
         if self.starting == Some((id, false)) {
             self.starting = Some((id, true));
         } else if Some(id.run) == self.run {
-            let covered = self.reads.range_mut(..=Ticket(id.ticket));
-            covered.for_each(|(_, (_, index))| _ = index.get_or_insert(commit));
-            self.asked.take_if(|(last, _)| last.0 <= id.ticket);
+            let ticket = Ticket(id.ticket / MARKS);
+            if self.reads.get(&ticket).is_some_and(|it| marked(ticket, it.0) == id.ticket) {
+                let covered = self.reads.range_mut(..=ticket);
+                covered.for_each(|(_, (_, index))| _ = index.get_or_insert(commit));
+            }
+            self.asked.take_if(|(last, _)| *last <= ticket);
         }
     }
 
@@ -69,10 +80,10 @@ impl Reader {
         }
         if let (Some(leader), Some(run)) = (leader, self.run)
             && self.asked.is_none_or(|(_, asked)| asked != leader)
-            && let Some((&last, (_, None))) = self.reads.last_key_value()
+            && let Some((&last, &(deadline, None))) = self.reads.last_key_value()
         {
             self.asked = Some((last, leader));
-            let kind = Kind::AskCommit(ReadId { run, ticket: last.0 });
+            let kind = Kind::AskCommit(ReadId { run, ticket: marked(last, deadline) });
             out.send(leader, RaftMessage { term, kind });
         }
     }
