@@ -14,9 +14,11 @@ next connection, and the far end's hello did not come before them as it does on 
 between the same two nodes has come over the same connection.
 
 **A corner of the grid is a relay too,** and no hellos pass through it, so a resumed node took an old answer there as
-well. A question to the leader now also has 20 bits of its deadline in nanoseconds, which the answer must repeat. They would match by chance once in a million times.
+well. A question to the leader now also has 20 bits of its deadline in nanoseconds, which the answer must repeat. They
+would match by chance once in a million times.
 
 **The tests** are the three of a resumed node in the cluster's `detours.rs`, which all failed before.
 
-**The cost.** An envelope is a byte longer. After a relay reconnects or restarts, what it is given is lost until the next
-hello, for up to 0.2 s. A hello can wait in a queue too, and then shows only what its sender had heard when it made it.
+**The cost.** An envelope is a byte longer. After a relay reconnects or restarts, what it is given is lost until the
+next hello, for up to 0.2 s. A hello can wait in a queue too, and then shows only what its sender had heard when it made
+it.
