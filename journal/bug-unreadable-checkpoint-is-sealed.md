@@ -1,6 +1,6 @@
 # A checkpoint was sealed though its own chunks were unreadable
 
-**Fixed.**
+**Partly fixed.**
 
 The fragments of a checkpoint's first chunks were lost while it was being saved, and the ledger listed them as
 unreadable. The last chunk sealed it all the same. That trimmed the input and the checkpoint before, which could be
@@ -25,3 +25,7 @@ for good, and the chunks only for a while, to give them up dropped the last copy
 neither can be read, a job change keeps the checkpoint pending. It is sealed if its chunks come back first, and given up
 if the input does. The test is `a_job_change_whose_input_is_unreadable_too_goes_on_with_whichever_comes_back`. Like any
 that is pending, it ends with its generation.
+
+**Open.** So if a member restarts meanwhile, the chunks are of no use when they come back. To keep a whole checkpoint
+pending beyond its generation is left to try.
+`known_bug_a_restart_drops_a_job_changes_unreadable_checkpoint_though_its_input_is_lost`

@@ -72,36 +72,52 @@ fn a_job_change_saves_such_a_checkpoint_again() {
     assert_eq!(world.node(0).status().unreadable_blobs, 0);
 }
 
+fn lose_all_during_a_job_change(does_input_return: bool, meanwhile: fn(&mut World)) {
+    // The batches are more than a node's cache holds.
+    let mut world = World::new(3, |config| config.ledger.max_pending_bytes = 2 << 20);
+    world.run_for(seconds(5));
+    world.slow_saves(2, seconds(3));
+    for batch in (0..8).map(job::ballast) {
+        world.request(0, |node, now| node.submit(batch, now)).unwrap();
+    }
+    world.close_empty_epochs(0, 1);
+    let blobs = |world: &World| {
+        Vec::from_iter(world.node(0).ledger().state().copies_in_use().map(|(blob, _)| blob))
+    };
+    let input = blobs(&world);
+    let new = NewBuild { build: Build(7), gives_equal_answers: false, give_up: None };
+    world.request(0, |node, now| node.change_build(Some(new), now)).unwrap();
+    world.run_until(|world| blobs(world).len() > input.len());
+    world.run_for(seconds(1));
+    let chunks = Vec::from_iter(blobs(&world).into_iter().filter(|it| !input.contains(it)));
+    let put_back = world.back_up_fragments();
+    world.delete_all_fragments_but(&[]);
+    world.run_until(|world| {
+        world.node(0).ledger().state().unreadable_pending_checkpoint().is_some()
+    });
+    world.slow_saves(2, seconds(0));
+    world.run_for(seconds(20));
+    meanwhile(&mut world);
+
+    put_back(&mut world, if does_input_return { &input } else { &chunks });
+    world.run_until(|world| world.node(0).status().builds.build == new.build);
+    assert_eq!(world.node(0).status().unreadable_blobs, 0);
+}
+
 #[test]
 fn a_job_change_whose_input_is_unreadable_too_goes_on_with_whichever_comes_back() {
     for does_input_return in [true, false] {
-        // The batches are more than a node's cache holds.
-        let mut world = World::new(3, |config| config.ledger.max_pending_bytes = 2 << 20);
-        world.run_for(seconds(5));
-        world.slow_saves(2, seconds(3));
-        for batch in (0..8).map(job::ballast) {
-            world.request(0, |node, now| node.submit(batch, now)).unwrap();
-        }
-        world.close_empty_epochs(0, 1);
-        let blobs = |world: &World| {
-            Vec::from_iter(world.node(0).ledger().state().copies_in_use().map(|(blob, _)| blob))
-        };
-        let input = blobs(&world);
-        let new = NewBuild { build: Build(7), gives_equal_answers: false, give_up: None };
-        world.request(0, |node, now| node.change_build(Some(new), now)).unwrap();
-        world.run_until(|world| blobs(world).len() > input.len());
-        world.run_for(seconds(1));
-        let chunks = Vec::from_iter(blobs(&world).into_iter().filter(|it| !input.contains(it)));
-        let put_back = world.back_up_fragments();
-        world.delete_all_fragments_but(&[]);
-        world.run_until(|world| {
-            world.node(0).ledger().state().unreadable_pending_checkpoint().is_some()
-        });
-        world.slow_saves(2, seconds(0));
-        world.run_for(seconds(20));
-
-        put_back(&mut world, if does_input_return { &input } else { &chunks });
-        world.run_until(|world| world.node(0).status().builds.build == new.build);
-        assert_eq!(world.node(0).status().unreadable_blobs, 0);
+        lose_all_during_a_job_change(does_input_return, |_| ());
     }
+}
+
+/// See `journal/bug-unreadable-checkpoint-is-sealed.md`.
+#[test]
+#[should_panic(expected = "still waiting")]
+fn known_bug_a_restart_drops_a_job_changes_unreadable_checkpoint_though_its_input_is_lost() {
+    lose_all_during_a_job_change(false, |world| {
+        world.kill(1);
+        world.start(1);
+        world.run_for(seconds(20));
+    });
 }
