@@ -131,9 +131,9 @@ been started 0.4 s before.
 Of the 66 scripts, 57 held. Three are above, five need `vouch` or `replace-keys` and held with those, and one could not
 set up its case.
 
-## After the last fix
+## On cd2874f
 
-On cd2874f: 40 runs, with 518 faults, 860 power cuts and 159,381 batches, at load averages of 21 to 114. The slowest
+At first 40 runs, with 518 faults, 860 power cuts and 159,381 batches, at load averages of 21 to 114. The slowest
 recovery took 16.4 s. Beside them, 12 salvages, the clients and the Kafka connector held. So did, just afterwards, a
 folder and a founder that were overwritten in place. Nothing new lost a batch or gave a wrong answer. The six known
 issues showed again, the bulk load with 61 s, and so did these:
@@ -152,3 +152,22 @@ among them the shapes of graphs, salvages amid a resize, and idle clients.
 The simulator ran 3,000 fresh seeds on cd2874f, from 27070100, with no violation. With `--tight-disks`, 2 of 3,000
 failed a little before that, both as [known](bug-bare-majority-has-no-room-for-a-checkpoint.md)
 [stalls](bug-recovery-on-slow-and-full-disks-is-late.md).
+
+A second check of the same build ran most of what the first had no time for, and added partial partitions, failing jobs
+and handovers just after disks had failed. It made 47 runs, with 475 faults, 1,857 power cuts and 182,381 batches, at
+load averages of 7 to 106. The slowest recovery took 7.4 s. Five known issues showed again, and so did these:
+
+| Violation | Since |
+|---|---|
+| `upgrade`, like `change-job`, ended the last copy if it came within 1.5 s of the loss of every fragment. | [Fixed](bug-job-change-ends-the-last-copy.md) |
+| A follower that was cut off from a member answered `503` to feeds and look-ups for up to 43 s. | [Fixed](bug-node-cut-off-from-the-leader-serves-nothing.md) |
+| The removal of a leader did not end while it was cut off from a node that the rest needed. | [Fixed](bug-removal-stalls-under-a-leader-that-is-cut-off.md) |
+| A stack overflow stopped the nodes that met it. | [Open](bug-stack-overflow-kills-the-nodes-at-every-replay.md) |
+
+It also read the five scripts that were given `vouch` or `replace-keys`, and found them as strict as before.
+
+The eight Rust test programs that run real nodes, which leaves out the acceptance tests and the checker, ran twenty
+times on 25b3de7 at load averages of 48 to 110, and never failed. Three runs killed and paused brokers, nodes and
+connectors together, 330 times, and all 278,369 records were applied exactly once. The simulator's modes ran in
+combination, for 3,043 runs in all, with no violation. Seed 7226023, which once had no leader for 6 s with
+`--strangers --unmeasured` on a build that was never committed, passes, and was not explained.

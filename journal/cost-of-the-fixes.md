@@ -133,6 +133,12 @@ The API has gained `?follows=` with `409 batch-ahead`, `same_rows` in a `410`, a
 - A flapping node [costs a spare replica a restore](bug-one-replica-runs-though-all-nodes-are-ready.md) each time. The
   leader [pings removed nodes](bug-removed-node-never-stops.md) for ever, and counts a dropped message each second.
 - On the grid, fragments [get round a dead relay](bug-backfill-on-the-grid-sends-too-much.md) 0.4 to 3.4 s later.
+- A handover, and a `resume` during one, waits until the nodes have read their fragments back, and is refused while data
+  is unreadable. So is another aim for a resize whose copies may be the last.
+- With nodes down, [less input fits](bug-bare-majority-has-no-room-for-a-checkpoint.md) on tight disks: in one test 8.8
+  MiB where 11 had, and in another 0.8 for 5. A resize on tight disks may wait 30 s for a checkpoint that never comes.
+- A member keeps up to 16 MiB of the batches that it has fed early, and a node has as many threads again for saving and
+  restoring.
 - A change of nodes waits until its copies have been read back, and on tight disks for a checkpoint.
 - To form again, or from a copy of the folder, takes `form --force`. Folders that `salvage` makes for other hosts take
   `vouch`.
