@@ -1,6 +1,6 @@
 # A resumed node took an old answer that had waited at a relay
 
-**Fixed.**
+**Partly fixed.**
 
 **How it showed,** in stories. A node with a [detour](bug-node-cut-off-from-the-leader-serves-nothing.md) asked the
 leader for its commit, and was put back to a snapshot from before that. The relay still had the answer queued. The node
@@ -22,3 +22,12 @@ would match by chance once in a million times.
 **The cost.** An envelope is a byte longer. After a relay reconnects or restarts, what it is given is lost until the
 next hello, for up to 0.2 s. A hello can wait in a queue too, and then shows only what its sender had heard when it made
 it.
+
+A run's tickets must stay below 2⁴⁴, which is over five years at 100,000 requests a second.
+
+**Open.** An entry can wait at a corner too. A resumed node gives out the same serials again, and is exposed by an entry
+of its own only if that differs from the request that now has its serial. So if a client repeats the very request that
+the node has forgotten, the old entry answers it. That is wrong if another request has undone it since: a part was told
+that it had left, and its later idle vote stood. No read is answered in this way, so the node still names no epoch as
+the latest. To put a mark like a question's into each request is left to try, and would change the log's format.
+`known_bug_a_resumed_node_takes_an_old_entry_for_a_request_that_it_repeats`

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tidewater_cluster::ledger::{Part, Vote};
 use tidewater_cluster::{Ask, Config, Reply};
 use tidewater_progress::Epoch;
 
@@ -269,4 +270,34 @@ fn nor_does_a_resumed_node_take_an_old_answer_from_a_corner_of_the_grid() {
     world.run_for(Duration::from_millis(30));
     assert!(!world.is_exposed(node));
     assert_eq!(world.answer(node, ticket), None, "that was said before it asked");
+}
+
+/// See `journal/bug-resumed-node-takes-an-old-answer-from-a-relay.md`.
+#[test]
+#[should_panic(expected = "acknowledged a vote that was not cast")]
+fn known_bug_a_resumed_node_takes_an_old_entry_for_a_request_that_it_repeats() {
+    let [mut world, mut twin] = [(); 2].map(|()| World::new(4, LAYOUTS[1]));
+    [&mut world, &mut twin].into_iter().for_each(|world| world.run_for(seconds(5)));
+    let (leader, node) = (world.leader(0), 3 - world.leader(0));
+    let [idle, left] = [Vote::Idle, Vote::Left].map(|vote| Part { index: 0, of: 2, vote });
+    let leave = |world: &mut World| world.act(node, |it, now| it.close(Epoch(0), Some(left), now));
+    world.cuts.extend((0..4).map(|it| (it, node)));
+    world.overheard = Some(Vec::new());
+    leave(&mut world);
+    world.run_for(Duration::from_millis(60));
+    let mut at_corners = world.overheard.take().unwrap();
+    at_corners.retain(|it| it.0 != leader && it.1 == node);
+    world.kill(node);
+    world.request(leader, |node, now| node.close(Epoch(0), Some(idle), now)).unwrap();
+
+    world.resume(node, twin);
+    let (vote, read) = (leave(&mut world), world.act(node, |node, now| node.refresh(now)));
+    world.cuts.extend((0..4).map(|it| (node, it)));
+    (0..4).filter(|it| ![leader, node].contains(it)).for_each(|it| world.reconnect(node, it));
+    at_corners.into_iter().for_each(|(from, to, packet)| world.deliver(from, to, packet));
+    world.run_for(Duration::from_millis(100));
+    assert!(world.answer(node, read).is_none_or(Result::is_err), "it named the latest epoch");
+    assert!(world.node(leader).ledger().state().is_part_idle(idle));
+    let answer = world.answer(node, vote);
+    assert!(answer.is_none_or(Result::is_err), "it acknowledged a vote that was not cast");
 }
