@@ -47,6 +47,13 @@ impl ReadBack {
         }
     }
 
+    /// A command that was interrupted must not take effect after the `resume` that follows it.
+    pub fn withdraw(&mut self, cx: &mut Context, client: Ticket) {
+        if self.requests.extract_if(.., |(it, ..)| *it == client).count() > 0 {
+            cx.answer(client, Err(Failure::Withdrawn));
+        }
+    }
+
     /// Takes the outcome of the empty entry.
     pub fn committed(&mut self, cx: &mut Context, failure: Option<ledger::Failure>) {
         self.is_committing = false;

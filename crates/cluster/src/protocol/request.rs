@@ -85,8 +85,8 @@ pub enum Failure {
     /// A member had no turn for the look-up.
     #[error("node {} has too many look-ups in hand; try again", .0.0)]
     TooManyLookUps(ledger::NodeId),
-    /// The look-up was [withdrawn](crate::Node::withdraw).
-    #[error("this look-up was given up")]
+    /// The request was [withdrawn](crate::Node::withdraw).
+    #[error("this request was given up")]
     Withdrawn,
     /// The generation that the look-up named has been replaced.
     #[error("the workers moved in the middle of this look-up; start it again")]

@@ -134,6 +134,33 @@ fn a_request_that_is_not_repeated_has_no_effect_and_its_read_back_does_not_count
     assert_eq!(ask(&mut world, JOB_CHANGE), Err(Failure::Ledger(ledger::Failure::Unreadable)));
 }
 
+/// A job change is interrupted while the nodes read back, and `resume` is run on another node.
+fn interrupt_and_resume(is_hang_up_seen: bool) {
+    let mut world = with_input(3);
+    world.slow_checks(seconds(1) / 2);
+    let ticket = world.act(0, |node, now| node.change_build(Some(JOB_CHANGE), now));
+    world.run_for(seconds(1) / 10);
+    if is_hang_up_seen {
+        world.act(0, |node, now| node.withdraw(ticket, now));
+    }
+    world.request(1, |node, now| node.change_build(None, now)).unwrap();
+    world.run_for(seconds(4));
+    let builds = world.node(0).status().builds;
+    assert!(builds.fence.is_none() && builds.build != JOB_CHANGE.build, "the handover went on");
+}
+
+#[test]
+fn a_handover_that_is_interrupted_while_it_is_held_back_does_not_outlast_a_resume() {
+    interrupt_and_resume(true);
+}
+
+/// See `journal/bug-interrupted-handover-outlasts-resume.md`.
+#[test]
+#[should_panic(expected = "the handover went on")]
+fn known_bug_a_handover_whose_command_vanishes_unseen_outlasts_a_resume() {
+    interrupt_and_resume(false);
+}
+
 #[test]
 fn a_node_that_hears_too_few_of_the_others_sends_the_operator_to_another() {
     let mut world = with_input(9);
