@@ -171,3 +171,27 @@ times on 25b3de7 at load averages of 48 to 110, and never failed. Three runs kil
 connectors together, 330 times, and all 278,369 records were applied exactly once. The simulator's modes ran in
 combination, for 3,043 runs in all, with no violation. Seed 7226023, which once had no leader for 6 s with
 `--strangers --unmeasured` on a build that was never committed, passes, and was not explained.
+
+## On 71f1dd2
+
+62 runs, with 510 faults, 1,297 power cuts and 191,321 batches, at load averages of 49 to 204. Nothing new lost a batch
+or gave a wrong answer, and the first three violations above were gone. The slowest recovery took 18.2 s, but for the
+stop below. Six known issues showed again, the bulk load with 43.5 s. Of the 66 scripts, 60 held: one is that bulk load,
+and five held only with `vouch` or `replace-keys`.
+
+| Violation | Since |
+|---|---|
+| After a handover's command was killed, `resume` exited with 0, but in 7 cases of 13 the handover went on, and the old nodes stopped. | [Partly fixed](bug-interrupted-handover-outlasts-resume.md) |
+
+The case of the last copy was changed to follow the runbook, now that a handover is refused at once. It still fails on
+cd2874f. One lead was not followed up: with every `openat` delayed by 150 ms on all nodes, an earlier build seemed to
+have no majority, and `resume` timed out in four tries of four.
+
+The simulator ran 10,000 fresh seeds on 71f1dd2, from 28020000, with no violation.
+
+## After the last fix
+
+On b24f1ba: 23 runs, with 248 faults, 993 power cuts and 95,671 batches, at load averages of 40 to 112. There was no
+violation, and the slowest recovery took 11.8 s. After 109 commands that were killed, no handover outlasted a `resume`
+that named the old build. The 44 scripts that were run all held. There was no time for the other 22, for the cases of
+the known issues, or for partial cuts, resizes, salvages and the clients, so their results are those of 71f1dd2.
