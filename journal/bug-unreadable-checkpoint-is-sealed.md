@@ -1,6 +1,6 @@
 # A checkpoint was sealed though its own chunks were unreadable
 
-**Partly fixed.**
+**Fixed.**
 
 The fragments of a checkpoint's first chunks were lost while it was being saved, and the ledger listed them as
 unreadable. The last chunk sealed it all the same. That trimmed the input and the checkpoint before, which could be
@@ -23,9 +23,10 @@ sealed, just as they may be lost a moment after the seal.
 **Found in review.** A job change's workers can cut only once, and their successors must replay. If its input was lost
 for good, and the chunks only for a while, to give them up dropped the last copy, which a seal would have kept. So while
 neither can be read, a job change keeps the checkpoint pending. It is sealed if its chunks come back first, and given up
-if the input does. The test is `a_job_change_whose_input_is_unreadable_too_goes_on_with_whichever_comes_back`. Like any
-that is pending, it ends with its generation.
+if the input does. The test is `a_job_change_whose_input_is_unreadable_too_goes_on_with_whichever_comes_back`.
 
-**Open.** So if a member restarts meanwhile, the chunks are of no use when they come back. To keep a whole checkpoint
-pending beyond its generation is left to try.
-`known_bug_a_restart_drops_a_job_changes_unreadable_checkpoint_though_its_input_is_lost`
+At first it still ended with its generation, like any that is pending, so after a restart the chunks were of no use. But
+a checkpoint that is whole needs no saver. It now stays for as long as the job change waits for that very cut, and the
+generations that start meanwhile plan none. If the fence moves, or there is a salvage, it is dropped. That keeps its
+chunks on the disks for longer, and is another rule for applying the log. The tests are
+`a_restart_does_not_drop_a_job_changes_unreadable_checkpoint_while_its_input_is_lost` and the one after it.

@@ -73,6 +73,10 @@ fn a_job_change_saves_such_a_checkpoint_again() {
 }
 
 fn lose_all_during_a_job_change(does_input_return: bool, meanwhile: fn(&mut World)) {
+    expect_the_new_build(back_after_losing_all(does_input_return, meanwhile));
+}
+
+fn back_after_losing_all(does_input_return: bool, meanwhile: fn(&mut World)) -> World {
     // The batches are more than a node's cache holds.
     let mut world = World::new(3, |config| config.ledger.max_pending_bytes = 2 << 20);
     world.run_for(seconds(5));
@@ -100,7 +104,11 @@ fn lose_all_during_a_job_change(does_input_return: bool, meanwhile: fn(&mut Worl
     meanwhile(&mut world);
 
     put_back(&mut world, if does_input_return { &input } else { &chunks });
-    world.run_until(|world| world.node(0).status().builds.build == new.build);
+    world
+}
+
+fn expect_the_new_build(mut world: World) {
+    world.run_until(|world| world.node(0).status().builds.build == Build(7));
     assert_eq!(world.node(0).status().unreadable_blobs, 0);
 }
 
@@ -111,13 +119,28 @@ fn a_job_change_whose_input_is_unreadable_too_goes_on_with_whichever_comes_back(
     }
 }
 
-/// See `journal/bug-unreadable-checkpoint-is-sealed.md`.
 #[test]
-#[should_panic(expected = "still waiting")]
-fn known_bug_a_restart_drops_a_job_changes_unreadable_checkpoint_though_its_input_is_lost() {
+fn a_restart_does_not_drop_a_job_changes_unreadable_checkpoint_while_its_input_is_lost() {
     lose_all_during_a_job_change(false, |world| {
         world.kill(1);
         world.start(1);
         world.run_for(seconds(20));
     });
+}
+
+#[test]
+fn whichever_comes_back_will_do_after_every_node_has_restarted() {
+    fn restart(world: &mut World) {
+        (0..3).for_each(|node| world.kill(node));
+        (0..3).for_each(|node| world.start(node));
+    }
+    for does_input_return in [true, false] {
+        let mut world = back_after_losing_all(does_input_return, |world| {
+            restart(world);
+            world.run_for(seconds(20));
+        });
+        // A node that has started without a fragment finds it only when it starts again.
+        restart(&mut world);
+        expect_the_new_build(world);
+    }
 }

@@ -5,7 +5,8 @@
 //! Each part below owns its data and keeps its own rules. This file hands each command to the parts
 //! that it concerns, and keeps the rules that span them:
 //!
-//! - A pending checkpoint belongs to a running generation.
+//! - A pending checkpoint belongs to a running generation, unless it is whole and a job change waits
+//!   until it can be read.
 //! - Only a running generation has an epoch recorded, and no epoch is trimmed until it is announced.
 //! - While a running generation may compute an unsaved bulk load, a checkpoint that covers it is
 //!   pending. Every generation cuts its state at such an epoch, so any of them can save it.
@@ -836,9 +837,12 @@ impl State {
         }
     }
 
+    /// One that is whole needs its saver no longer, and may be the last copy of what it would trim.
     fn drop_orphaned_checkpoint(&mut self, changes: &mut Changes) {
-        let saver = self.pending_checkpoint().map(|pending| pending.cut().generation);
-        if saver.is_some_and(|it| !self.generations.is_running(it)) {
+        let Some(pending) = self.pending_checkpoint() else { return };
+        let Cut { generation, epoch } = pending.cut();
+        let is_awaited = self.builds.sealing_before() == Some(epoch.next()) && pending.is_whole();
+        if !is_awaited && !self.generations.is_running(generation) {
             self.checkpoints.drop_pending(&mut self.epochs, &mut self.catalog, changes);
         }
     }
@@ -965,7 +969,7 @@ impl State {
     /// referred to must be among `codings`, which say how the new nodes hold it.
     pub(crate) fn move_to_new_nodes(&mut self, nodes: u32, codings: &BTreeMap<BlobId, Coding>) {
         self.generations.stop_all();
-        self.drop_orphaned_checkpoint(&mut Changes::default());
+        self.checkpoints.drop_pending(&mut self.epochs, &mut self.catalog, &mut Changes::default());
         // The edits may leave a handover nothing to wait for, and no request expects to find one so.
         let (builds, mut context) = self.builds_mut();
         builds.follow(false, &mut context);
